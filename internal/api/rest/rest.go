@@ -1,0 +1,80 @@
+// Package rest is what Tidemark's HTTP handlers have in common: how a route is
+// declared, and Prometheus's JSON envelope.
+//
+// A handler runs only after its caller has been authorised for the route's Scope,
+// and must take the tenant from its argument, never from a header.
+package rest
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+)
+
+// Scope is the permission that a route needs.
+type Scope string
+
+// The scopes. Admin includes all others.
+const (
+	Public Scope = "public"
+	Write  Scope = "write"
+	Read   Scope = "read"
+	Rules  Scope = "rules"
+	Admin  Scope = "admin"
+)
+
+// Route is one endpoint.
+type Route struct {
+	// Pattern is as http.ServeMux takes it, with a method: "GET /api/v1/query".
+	Pattern string
+	Scope   Scope
+	Serve   func(w http.ResponseWriter, r *http.Request, tenant string)
+}
+
+// JSON answers with v as the whole body.
+func JSON(w http.ResponseWriter, status int, v any) {
+	body, err := json.Marshal(v)
+	if err != nil {
+		Fail(w, http.StatusInternalServerError, "encoding the answer: %v", err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_, _ = w.Write(append(body, '\n')) // Fails only if the client has gone.
+}
+
+// Success answers 200 with data in Prometheus's envelope.
+func Success(w http.ResponseWriter, data any) {
+	JSON(w, http.StatusOK, struct {
+		Status string `json:"status"`
+		Data   any    `json:"data"`
+	}{"success", data})
+}
+
+// Fail answers with an error in Prometheus's envelope. A 503 always carries Retry-After.
+func Fail(w http.ResponseWriter, status int, format string, args ...any) {
+	if status == http.StatusServiceUnavailable && w.Header().Get("Retry-After") == "" {
+		w.Header().Set("Retry-After", "1")
+	}
+	JSON(w, status, struct {
+		Status    string `json:"status"`
+		ErrorType string `json:"errorType"`
+		Error     string `json:"error"`
+	}{"error", errorType(status), fmt.Sprintf(format, args...)})
+}
+
+func errorType(status int) string {
+	switch status {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return "unauthorized"
+	case http.StatusNotFound:
+		return "not_found"
+	case http.StatusUnprocessableEntity:
+		return "execution"
+	case http.StatusServiceUnavailable:
+		return "unavailable"
+	case http.StatusInternalServerError:
+		return "internal"
+	}
+	return "bad_data"
+}

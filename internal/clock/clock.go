@@ -1,0 +1,24 @@
+// Package clock hands time to the rest of Tidemark, so that tests and fault
+// injection can replace it.
+//
+// The two readings are kept apart on purpose. Wall time is compared with the
+// timestamps of points and may jump; every timeout and rate uses monotonic time.
+package clock
+
+import "time"
+
+// Clock tells wall and monotonic time.
+type Clock interface {
+	// Now is the wall time. It may be stepped in either direction.
+	Now() time.Time
+	// Mono is the time since an arbitrary origin. It never goes back.
+	Mono() time.Duration
+}
+
+// System returns the machine's clock.
+func System() Clock { return system{origin: time.Now()} }
+
+type system struct{ origin time.Time }
+
+func (system) Now() time.Time        { return time.Now().Round(0) }
+func (s system) Mono() time.Duration { return time.Since(s.origin) }

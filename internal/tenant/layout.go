@@ -1,0 +1,79 @@
+package tenant
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// A Span gives the number of partitions for points from a timestamp on.
+type Span struct {
+	From  int64 `json:"from"`
+	Width int   `json:"width"`
+}
+
+// FirstSpan is the span of a new tenant, which covers all time.
+func FirstSpan(width int) Span { return Span{From: math.MinInt64, Width: width} }
+
+// Layout maps a tenant's points to partitions. The tenant uses a prefix of its
+// own shuffle of the cluster's partitions, and the prefix only grows.
+type Layout struct {
+	// Spans rise in both From and Width.
+	Spans []Span
+	order []series.Partition
+}
+
+// NewLayout shuffles the cluster's partitions for a tenant. No span is left wider than the cluster.
+func NewLayout(id string, clusterSeed uint64, clusterPartitions int, spans ...Span) Layout {
+	l := Layout{Spans: make([]Span, len(spans))}
+	for i, s := range spans {
+		l.Spans[i] = Span{From: s.From, Width: min(s.Width, clusterPartitions)}
+	}
+	// Stored data depends on this order, so it uses PCG's raw output, which no release of Go may change.
+	random := rand.NewPCG(clusterSeed, xxh3.HashString(id))
+	swapped := map[int]int{}
+	at := func(i int) int {
+		if p, ok := swapped[i]; ok {
+			return p
+		}
+		return i
+	}
+	l.order = make([]series.Partition, l.Width())
+	for i := range l.order {
+		j := i + int(random.Uint64()%uint64(clusterPartitions-i))
+		l.order[i], swapped[j] = series.Partition(at(j)), at(i)
+	}
+	return l
+}
+
+// Width returns the number of partitions in the newest span.
+func (l Layout) Width() int { return l.Spans[len(l.Spans)-1].Width }
+
+// Partitions returns every partition that the tenant has used. The caller must not change it.
+func (l Layout) Partitions() []series.Partition { return l.order }
+
+// Fixed reports whether the tenant was never widened, so that Route ignores the timestamp.
+func (l Layout) Fixed() bool { return len(l.Spans) == 1 }
+
+// Route returns the partition of a series' point at time t.
+func (l Layout) Route(id series.ID, t int64) series.Partition {
+	i := len(l.Spans) - 1
+	for t < l.Spans[i].From {
+		i--
+	}
+	return l.order[(id.Hi>>32)*uint64(l.Spans[i].Width)>>32]
+}
+
+// Straddles reports whether the points of one series between minT and maxT,
+// both included, may lie in more than one partition.
+func (l Layout) Straddles(minT, maxT int64) bool {
+	for _, s := range l.Spans[1:] {
+		if minT < s.From && s.From <= maxT {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,154 @@
+package tenant
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+)
+
+// What happens to new series beyond MaxSeries.
+const (
+	Retry  = "retry"
+	Reject = "reject"
+)
+
+// Settings are a tenant's limits and expectations. A limit of 0 means none.
+type Settings struct {
+	Partitions int `json:"partitions"`
+
+	MaxSeries             int     `json:"max_series"`
+	OverSeriesLimit       string  `json:"over_series_limit"`
+	MaxNewSeriesPerSecond float64 `json:"max_new_series_per_second"`
+	MaxPointsPerSecond    float64 `json:"max_points_per_second"`
+	MaxLabelsPerSeries    int     `json:"max_labels_per_series"`
+	MaxLabelBytes         int     `json:"max_label_bytes"`
+
+	LatenessSeconds     float64 `json:"lateness_seconds"`
+	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
+	RetentionDays       float64 `json:"retention_days"`
+
+	MaxQuerySeries       int     `json:"max_query_series"`
+	MaxQueryPoints       int64   `json:"max_query_points"`
+	MaxQuerySeconds      float64 `json:"max_query_seconds"`
+	MaxConcurrentQueries int     `json:"max_concurrent_queries"`
+
+	MaxRules int `json:"max_rules"`
+	// AlertmanagerURLs replace the cluster's for this tenant.
+	AlertmanagerURLs []string `json:"alertmanager_urls"`
+}
+
+// Defaults returns the settings that apply when nobody has set any.
+func Defaults() Settings {
+	return Settings{
+		Partitions:            8,
+		MaxSeries:             2_000_000,
+		OverSeriesLimit:       Retry,
+		MaxNewSeriesPerSecond: 20_000,
+		MaxPointsPerSecond:    500_000,
+		MaxLabelsPerSeries:    64,
+		MaxLabelBytes:         4096,
+		LatenessSeconds:       15,
+		RetryHorizonSeconds:   90,
+		RetentionDays:         15,
+		MaxQuerySeries:        2_000_000,
+		MaxQueryPoints:        2_000_000_000,
+		MaxQuerySeconds:       60,
+		MaxConcurrentQueries:  64,
+		MaxRules:              100_000,
+		AlertmanagerURLs:      []string{},
+	}
+}
+
+// Lateness is how late a healthy agent's points may be.
+func (s Settings) Lateness() time.Duration { return seconds(s.LatenessSeconds) }
+
+// RetryHorizon is the longest that the tenant's agents wait before they try again.
+func (s Settings) RetryHorizon() time.Duration { return seconds(s.RetryHorizonSeconds) }
+
+// Retention is how long points are kept.
+func (s Settings) Retention() time.Duration { return seconds(s.RetentionDays * 24 * 60 * 60) }
+
+// QueryTimeout is how long a query may run, or 0 for no limit.
+func (s Settings) QueryTimeout() time.Duration { return seconds(s.MaxQuerySeconds) }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Overrides are the settings that someone has named, by their JSON names.
+type Overrides map[string]json.RawMessage
+
+// Merge returns o with the changes made. A null removes an override.
+func (o Overrides) Merge(changes Overrides) Overrides {
+	merged := Overrides{}
+	maps.Copy(merged, o)
+	maps.Copy(merged, changes)
+	maps.DeleteFunc(merged, func(_ string, v json.RawMessage) bool { return bytes.Equal(v, []byte("null")) })
+	return merged
+}
+
+// With returns s with the overrides applied, or an error that names the first bad one.
+func (s Settings) With(o Overrides) (Settings, error) {
+	names := SettingNames()
+	for _, name := range slices.Sorted(maps.Keys(o)) {
+		i := slices.Index(names, name)
+		if i < 0 {
+			return s, fmt.Errorf("there is no setting %q; the settings are %s", name, strings.Join(names, ", "))
+		}
+		field := reflect.ValueOf(&s).Elem().Field(i)
+		field.SetZero()
+		if err := json.Unmarshal(o[name], field.Addr().Interface()); err != nil {
+			return s, fmt.Errorf("%s must be %s, not %s", name, describe(field.Kind()), o[name])
+		}
+		if field.CanInt() && field.Int() < 0 || field.CanFloat() && field.Float() < 0 {
+			return s, fmt.Errorf("%s must not be negative", name)
+		}
+	}
+	return s, s.check()
+}
+
+// SettingNames returns the JSON name of each field of Settings, in order.
+func SettingNames() []string {
+	var names []string
+	for field := range reflect.TypeFor[Settings]().Fields() {
+		names = append(names, field.Tag.Get("json"))
+	}
+	return names
+}
+
+func describe(k reflect.Kind) string {
+	switch k {
+	case reflect.String:
+		return "a string"
+	case reflect.Slice:
+		return "a list of strings"
+	case reflect.Float64:
+		return "a number"
+	}
+	return "a whole number"
+}
+
+func (s Settings) check() error {
+	const day, century = 24 * 60 * 60, 36500
+	switch {
+	case s.Partitions < 1:
+		return errors.New("partitions must be at least 1")
+	case s.OverSeriesLimit != Retry && s.OverSeriesLimit != Reject:
+		return fmt.Errorf("over_series_limit must be %q or %q, not %q", Retry, Reject, s.OverSeriesLimit)
+	case s.RetentionDays == 0 || s.RetentionDays > century:
+		return fmt.Errorf("retention_days must be above 0 and at most %d", century)
+	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
+		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
+	}
+	for _, address := range s.AlertmanagerURLs {
+		if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+			return fmt.Errorf("alertmanager_urls: %q is not like http://alertmanager:9093", address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+// Package tenant says what a tenant is: its name, its settings, and the
+// partitions that its series are hashed over.
+//
+// A Tenant is immutable; a change makes a new one. The partition of a point
+// depends only on its series and timestamp, and never changes once the point may
+// have been stored. That is what lets a retry find its first copy.
+package tenant
+
+import (
+	"fmt"
+	"strings"
+)
+
+const (
+	// Default is the tenant of a request that names none.
+	Default = "default"
+	// Template is not a tenant. Its settings apply wherever a tenant has none of its own.
+	Template = "_default"
+
+	maxIDLength = 150
+)
+
+// Tenant is one customer's share of the cluster.
+type Tenant struct {
+	ID       string
+	Settings Settings
+	Layout   Layout
+}
+
+// New returns a tenant with the given settings in a cluster of so many partitions.
+func New(id string, s Settings, clusterSeed uint64, clusterPartitions int) *Tenant {
+	return &Tenant{ID: id, Settings: s, Layout: NewLayout(id, clusterSeed, clusterPartitions, FirstSpan(s.Partitions))}
+}
+
+// CheckID returns an error unless id may name a tenant.
+func CheckID(id string) error {
+	allowed := func(r rune) bool {
+		return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || strings.ContainsRune("!-_.*'()", r)
+	}
+	switch {
+	case id == "" || len(id) > maxIDLength:
+		return fmt.Errorf("a tenant's name has 1 to %d characters, not %d", maxIDLength, len(id))
+	case id == "." || id == ".." || id == Template:
+		return fmt.Errorf("the name %q is reserved; choose another for the tenant", id)
+	case strings.ContainsFunc(id, func(r rune) bool { return !allowed(r) }):
+		return fmt.Errorf("tenant %q: use only letters, digits and !-_.*'()", id)
+	}
+	return nil
+}
