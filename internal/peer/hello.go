@@ -1,0 +1,118 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// protocolVersion covers the frames and everything that they carry.
+const protocolVersion = 1
+
+const (
+	handshakeTimeout = 3 * time.Second
+	maxHello         = 4 << 10
+)
+
+// hello opens a connection. A node that is still looking for its cluster sends zero for cluster and to.
+type hello struct {
+	cluster  uint64
+	from, to ID
+	address  string
+}
+
+func (h hello) encode() []byte {
+	b := binary.LittleEndian.AppendUint64([]byte{protocolVersion}, h.cluster)
+	b = binary.LittleEndian.AppendUint64(b, uint64(h.from))
+	b = binary.LittleEndian.AppendUint64(b, uint64(h.to))
+	return codec.AppendString(b, h.address)
+}
+
+func decodeHello(b []byte) (hello, error) {
+	r := codec.NewReader(b)
+	if v := r.Byte(); v != protocolVersion {
+		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both", v, protocolVersion)
+	}
+	h := hello{cluster: r.Uint64(), from: ID(r.Uint64()), to: ID(r.Uint64()), address: r.Text()}
+	return h, r.Finish()
+}
+
+// dial connects to address and says hello.
+func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn, err := n.cfg.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if n.tls != nil {
+		conn = tls.Client(conn, n.tls)
+	}
+	conn = n.cfg.Wrap(conn, h.to)
+	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var answer frame
+	if err = writeAlone(conn, frame{kind: kindHello, body: h.encode()}); err == nil {
+		answer, err = readAlone(conn)
+	}
+	switch {
+	case !interrupt():
+		err = fmt.Errorf("%s did not answer", address)
+	case err != nil:
+		err = fmt.Errorf("%s hung up; check that both nodes have the same --cluster-secret: %w", address, err)
+	case answer.kind != kindHello:
+		err = &RemoteError{fmt.Sprintf("%s turned this node away: %s", address, answer.body)}
+	default:
+		return conn, nil
+	}
+	_ = conn.Close()
+	return nil, err
+}
+
+// admit reads a caller's hello and answers it.
+func (n *Network) admit(conn net.Conn) (hello, error) {
+	defer time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() }).Stop()
+	f, err := readAlone(conn)
+	if err != nil {
+		return hello{}, err
+	}
+	h, err := decodeHello(f.body)
+	if err == nil {
+		err = n.check(h)
+	}
+	if err != nil {
+		_ = writeAlone(conn, frame{kind: kindError, body: []byte(err.Error())})
+		return h, err
+	}
+	return h, writeAlone(conn, frame{kind: kindHello})
+}
+
+func (n *Network) check(h hello) error {
+	switch cluster := n.cluster.Load(); {
+	case h.cluster == 0 && h.to == 0:
+		return nil
+	case cluster == 0:
+		return fmt.Errorf("node %s has not joined a cluster yet", n.cfg.Self)
+	case h.cluster != cluster:
+		return fmt.Errorf("the caller belongs to cluster %016x and this node to %016x; check --join, and that --data is this cluster's", h.cluster, cluster)
+	case h.to != 0 && h.to != n.cfg.Self:
+		return fmt.Errorf("the caller wants node %s, but this address is now node %s", h.to, n.cfg.Self)
+	}
+	return nil
+}
+
+func writeAlone(conn net.Conn, f frame) error {
+	w := bufio.NewWriterSize(conn, 512)
+	f.writeTo(w)
+	return w.Flush()
+}
+
+// readAlone loses nothing to its buffer, because neither side sends more until the hello is answered.
+func readAlone(conn net.Conn) (frame, error) {
+	return readFrame(bufio.NewReaderSize(conn, 512), maxHello)
+}
