@@ -1,0 +1,56 @@
+package quorum
+
+import (
+	"encoding/binary"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const wireVersion = 1
+
+// AppendPositions appends the encoding that docs/formats/positions.md describes.
+func AppendPositions(dst []byte, positions []Position) []byte {
+	dst = codec.AppendCount(append(dst, wireVersion), len(positions))
+	for _, p := range positions {
+		dst = binary.AppendUvarint(dst, uint64(p.Group))
+		dst = binary.AppendUvarint(dst, p.Commit)
+		dst = binary.AppendVarint(dst, int64(p.Commit-p.Applied))
+		dst = binary.AppendUvarint(dst, p.Config)
+		dst = codec.AppendCount(dst, len(p.Voters))
+		for _, v := range p.Voters {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(v))
+		}
+	}
+	return dst
+}
+
+// DecodePositions reads what AppendPositions wrote, and nothing more.
+func DecodePositions(data []byte) ([]Position, error) {
+	r := codec.NewReader(data)
+	r.Version(wireVersion)
+	positions := make([]Position, r.Count(5))
+	voters := make([]peer.ID, 0, r.Len()/8)
+	for i := range positions {
+		p := &positions[i]
+		p.Group = uint32(r.Uvarint())
+		p.Commit = r.Uvarint()
+		p.Applied = p.Commit - uint64(r.Varint())
+		p.Config = r.Uvarint()
+		first := len(voters)
+		for range r.Count(8) {
+			voters = append(voters, peer.ID(r.Uint64()))
+		}
+		p.Voters = voters[first:len(voters):len(voters)]
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return positions, nil
+}
+
+// AppendNeed appends a Need to a larger message.
+func AppendNeed(dst []byte, n Need) []byte { return binary.AppendUvarint(dst, n.Index) }
+
+// ReadNeed reads what AppendNeed wrote.
+func ReadNeed(r *codec.Reader) Need { return Need{Index: r.Uvarint()} }
