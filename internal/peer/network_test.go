@@ -121,7 +121,7 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 		"another cluster": {"salt", 8, 2, "belongs to cluster 0000000000000008"},
 		"another node":    {"salt", 7, 3, "is now node 0000000000000002"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
 			var wires peertest.Wires
 			host := wires.Start(t, peer.Config{Self: 2, Address: "host", Secret: "salt"})
 			host.Join(7)
@@ -130,9 +130,9 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 			guest.Join(c.cluster)
 			_, err := guest.Call(t.Context(), c.wants, peer.Control, "echo", nil)
 			if c.err == "" {
-				require.NoError(t, err)
+				require.NoError(t, err, name)
 			} else {
-				require.ErrorContains(t, err, c.err)
+				require.ErrorContains(t, err, c.err, name)
 			}
 		})
 	}

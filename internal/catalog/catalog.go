@@ -1,0 +1,127 @@
+// Package catalog keeps what a cluster must agree on: its members, where the
+// replicas are, its tenants and their rules.
+//
+// The catalog is a sequence of Changes in one replicated log, held by up to five
+// nodes (Replica). Every node applies the same changes to a copy of its own
+// (Catalog) and keeps that on disk, so reading never waits, and losing the log's
+// majority stops only changes.
+//
+// Invariants:
+//   - Two copies at the same Version are equal.
+//   - A copy may be behind. After Sync or Apply it has every change that was
+//     complete when the call began.
+//   - Making a change twice has the effect of making it once, so a change is
+//     simply sent again when its outcome is unknown.
+//   - Whatever a copy hands out is immutable.
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Group is the catalog's own log. Partition p's is replog.Group(p).
+const Group replog.Group = 1 << 31
+
+// Cluster is fixed when the cluster is founded.
+type Cluster struct {
+	ID uint64 `json:"id"`
+	// Seed goes into the hash of every series.
+	Seed       uint64 `json:"seed"`
+	Partitions int    `json:"partitions"`
+	// Replicas is how many each partition has, once there are enough nodes.
+	Replicas int `json:"replicas"`
+}
+
+// Charter is the catalog before its first change.
+type Charter struct {
+	Cluster Cluster  `json:"cluster"`
+	Members []Member `json:"members"`
+	// Voters gives the first replicas of each group, the preferred leader first.
+	Voters map[replog.Group][]peer.ID `json:"voters"`
+}
+
+// Role is a kind of work that a node does.
+type Role string
+
+// The roles. A node has all three unless it is told otherwise.
+const (
+	Intake  Role = "intake"  // takes writes, and beats to every partition
+	Storage Role = "storage" // holds replicas, and evaluates the rules of those it leads
+	Query   Role = "query"   // takes queries
+)
+
+// State is where a member stands in its life.
+type State string
+
+// The states. Only an Active member is given replicas.
+const (
+	Active   State = "active"
+	Dead     State = "dead"     // silent for long; Active again if it returns
+	Draining State = "draining" // being emptied
+	Leaving  State = "leaving"  // being emptied, and then Removed
+	Removed  State = "removed"
+	Replaced State = "replaced" // a node with another disk has taken its address
+)
+
+// Gone reports whether a member has left for good.
+func (s State) Gone() bool { return s == Removed || s == Replaced }
+
+// Member is one node.
+type Member struct {
+	ID    peer.ID `json:"id"`
+	Peer  string  `json:"peer"`
+	URL   string  `json:"url"`
+	Zone  string  `json:"zone,omitempty"`
+	Roles []Role  `json:"roles"`
+	State State   `json:"state"`
+}
+
+// Has reports whether the member has a role.
+func (m Member) Has(r Role) bool { return slices.Contains(m.Roles, r) }
+
+// Placement says where a group's replicas should be. The group's leader moves them there.
+type Placement struct {
+	// Voters is the goal, with the preferred leader first.
+	Voters []peer.ID `json:"voters"`
+	// Leaving may still hold a replica, for as long as the group is Moving.
+	Leaving []peer.ID `json:"leaving,omitempty"`
+	Moving  bool      `json:"moving,omitempty"`
+	// Version is the catalog's at the last change of Voters.
+	Version uint64 `json:"version"`
+}
+
+// Holders returns Voters followed by Leaving.
+func (p Placement) Holders() []peer.ID {
+	if len(p.Leaving) == 0 {
+		return p.Voters
+	}
+	return slices.Concat(p.Voters, p.Leaving)
+}
+
+// RuleGroup is one group of rules, as its tenant sent it.
+type RuleGroup struct {
+	Tenant    string `json:"tenant"`
+	Namespace string `json:"namespace"`
+	Name      string `json:"name"`
+	YAML      []byte `json:"yaml"`
+	Rules     int    `json:"rules"`
+	// Home is the partition whose leader evaluates the group and whose log keeps its state.
+	Home series.Partition `json:"home"`
+	// Created and Revision are the catalog's versions at the group's first and last change.
+	Created   uint64 `json:"created"`
+	Revision  uint64 `json:"revision"`
+	CreatedAt int64  `json:"created_at"`
+	UpdatedAt int64  `json:"updated_at"`
+}
+
+// Invalid refuses a change that can never be made as it is.
+type Invalid struct{ Reason string }
+
+func (e *Invalid) Error() string { return e.Reason }
+
+func invalid(format string, args ...any) error { return &Invalid{fmt.Sprintf(format, args...)} }

@@ -1,0 +1,251 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Change is one entry of the catalog's log. Exactly one field is set.
+type Change struct {
+	// Join adds a member, or updates the addresses, zone and roles of a known one.
+	// A new member at the peer address of an old one inherits its replicas.
+	Join         *Member       `json:"join,omitempty"`
+	SetState     *SetState     `json:"set_state,omitempty"`
+	Moves        []Move        `json:"moves,omitempty"`
+	Configure    *Configure    `json:"configure,omitempty"`
+	Widen        *Widen        `json:"widen,omitempty"`
+	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
+	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
+}
+
+// SetState moves a member to another State, provided that it is in From, if that is set.
+type SetState struct {
+	ID   peer.ID `json:"id"`
+	From State   `json:"from,omitempty"`
+	To   State   `json:"to"`
+}
+
+// Move gives a group other voters or, with none, says that it has reached the ones it has.
+// It is ignored unless the group's placement is still at Version.
+type Move struct {
+	Group   replog.Group `json:"group"`
+	Version uint64       `json:"version"`
+	Voters  []peer.ID    `json:"voters,omitempty"`
+}
+
+// Configure changes some settings of a tenant, which it creates if need be, or of tenant.Template.
+type Configure struct {
+	Tenant    string           `json:"tenant"`
+	Overrides tenant.Overrides `json:"overrides,omitempty"`
+}
+
+// Widen adds a span to a tenant's layout. All its partitions must have been fenced for it.
+type Widen struct {
+	Tenant string      `json:"tenant"`
+	Span   tenant.Span `json:"span"`
+}
+
+// DeleteGroups deletes a tenant's rule groups. An empty Namespace or Name matches all.
+type DeleteGroups struct {
+	Tenant    string `json:"tenant"`
+	Namespace string `json:"namespace,omitempty"`
+	Name      string `json:"name,omitempty"`
+}
+
+// apply makes a change and raises the version, or returns an error and changes nothing.
+func (s *state) apply(c Change) (err error) {
+	s.Version++
+	switch {
+	case c.Join != nil:
+		err = s.join(*c.Join)
+	case c.SetState != nil:
+		err = s.setState(*c.SetState)
+	case c.Moves != nil:
+		s.move(c.Moves)
+	case c.Configure != nil && c.Configure.Tenant == tenant.Template:
+		err = s.configureTemplate(c.Configure.Overrides)
+	case c.Configure != nil:
+		err = s.configure(*c.Configure)
+	case c.Widen != nil:
+		err = s.widen(*c.Widen)
+	case c.PutGroup != nil:
+		err = s.putGroup(*c.PutGroup)
+	case c.DeleteGroups != nil:
+		s.deleteGroups(*c.DeleteGroups)
+	default:
+		err = invalid("the change is empty, or of a kind that this build does not know")
+	}
+	if err != nil {
+		s.Version--
+	}
+	return err
+}
+
+func (s *state) join(m Member) error {
+	known, returning := s.Members[m.ID]
+	if m.ID == 0 || known.State.Gone() {
+		return invalid("node %s was %s; start it with an empty --data to join as a new node", m.ID, known.State)
+	}
+	m.State = cmp.Or(known.State, Active)
+	for _, old := range s.members {
+		if !returning && old.Peer == m.Peer {
+			old.State = Replaced
+			s.Members[old.ID] = old
+			s.bequeath(old.ID, m.ID)
+		}
+	}
+	s.Members[m.ID] = m
+	s.indexMembers()
+	return nil
+}
+
+func (s *state) bequeath(from, to peer.ID) {
+	for g, p := range s.Placements {
+		if i := slices.Index(p.Voters, from); i >= 0 && !slices.Contains(p.Voters, to) {
+			s.place(g, slices.Replace(slices.Clone(p.Voters), i, i+1, to))
+		}
+	}
+}
+
+func (s *state) setState(c SetState) error {
+	m, ok := s.Members[c.ID]
+	switch {
+	case !ok || m.State.Gone() && m.State != c.To:
+		return invalid("node %s is not a member of this cluster", c.ID)
+	case c.From == "" || c.From == m.State:
+		m.State = c.To
+		s.Members[c.ID] = m
+		s.indexMembers()
+	}
+	return nil
+}
+
+func (s *state) move(moves []Move) {
+	for _, m := range moves {
+		switch p, ok := s.Placements[m.Group]; {
+		case !ok || p.Version != m.Version:
+		case len(m.Voters) == 0:
+			s.Placements[m.Group] = Placement{Voters: p.Voters, Version: p.Version}
+		default:
+			s.place(m.Group, m.Voters)
+		}
+	}
+}
+
+func (s *state) place(g replog.Group, voters []peer.ID) {
+	old := s.Placements[g]
+	leaving := slices.DeleteFunc(slices.Clone(old.Holders()), func(id peer.ID) bool { return slices.Contains(voters, id) })
+	moving := old.Moving || len(leaving) > 0 || len(voters) != len(old.Voters)
+	s.Placements[g] = Placement{Voters: voters, Leaving: leaving, Moving: moving, Version: s.Version}
+}
+
+func (s *state) configureTemplate(changes tenant.Overrides) error {
+	template := s.Template.Merge(changes)
+	if _, err := tenant.Defaults().With(template); err != nil {
+		return invalid("%v", err)
+	}
+	s.Template = template
+	for id, record := range maps.Clone(s.Tenants) {
+		_ = s.setTenant(id, record) // Each setting is checked on its own, and both sets have been.
+	}
+	return nil
+}
+
+func (s *state) configure(c Configure) error {
+	if err := tenant.CheckID(c.Tenant); err != nil {
+		return invalid("%v", err)
+	}
+	record, exists := s.Tenants[c.Tenant]
+	record.Overrides = record.Overrides.Merge(c.Overrides)
+	settings, err := s.settings(record.Overrides)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	width := min(settings.Partitions, s.Charter.Cluster.Partitions)
+	switch named := c.Overrides["partitions"] != nil && record.Overrides["partitions"] != nil; {
+	case !exists:
+		record.Width, record.Spans = width, []tenant.Span{tenant.FirstSpan(width)}
+	case named && width < record.Width:
+		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move", c.Tenant, record.Width)
+	case named:
+		record.Width = width
+	}
+	return s.setTenant(c.Tenant, record)
+}
+
+func (s *state) widen(c Widen) error {
+	record, ok := s.Tenants[c.Tenant]
+	if !ok {
+		return invalid("there is no tenant %s", c.Tenant)
+	}
+	switch last := record.Spans[len(record.Spans)-1]; {
+	case c.Span.Width <= last.Width:
+		return nil
+	case c.Span.From <= last.From || c.Span.Width > s.Charter.Cluster.Partitions:
+		return invalid("tenant %s: span %v cannot follow %v", c.Tenant, c.Span, last)
+	}
+	record.Spans, record.Width = append(slices.Clip(record.Spans), c.Span), max(record.Width, c.Span.Width)
+	return s.setTenant(c.Tenant, record)
+}
+
+func (s *state) putGroup(g RuleGroup) error {
+	t := s.tenants[g.Tenant]
+	if t == nil {
+		return invalid("there is no tenant %s", g.Tenant)
+	}
+	groups := s.RuleGroups[g.Tenant]
+	i, exists := slices.BinarySearchFunc(groups, &g, func(a, b *RuleGroup) int {
+		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
+	})
+	var old *RuleGroup
+	after, total := groups[i:], g.Rules
+	if exists {
+		old, after = groups[i], groups[i+1:]
+		if bytes.Equal(old.YAML, g.YAML) {
+			return nil
+		}
+		g.Home, g.Created, g.CreatedAt = old.Home, old.Created, old.CreatedAt
+	} else {
+		partitions := t.Layout.Partitions()
+		g.Home = partitions[xxh3.HashString(g.Namespace+"/"+g.Name)%uint64(len(partitions))]
+		g.Created, g.CreatedAt = s.Version, g.UpdatedAt
+	}
+	others := slices.Concat(groups[:i], after)
+	for _, other := range others {
+		total += other.Rules
+	}
+	if limit := t.Settings.MaxRules; limit > 0 && total > limit && (old == nil || g.Rules > old.Rules) {
+		return invalid("tenant %s would have %d rules, over its max_rules of %d", g.Tenant, total, limit)
+	}
+	g.Revision, s.RulesVersion = s.Version, s.Version
+	s.RuleGroups[g.Tenant] = slices.Insert(others, i, &g)
+	s.homes[g.Home] = append(without(s.homes[g.Home], old), &g)
+	return nil
+}
+
+func (s *state) deleteGroups(c DeleteGroups) {
+	var kept []*RuleGroup
+	for _, g := range s.RuleGroups[c.Tenant] {
+		if cmp.Or(c.Namespace, g.Namespace) != g.Namespace || cmp.Or(c.Name, g.Name) != g.Name {
+			kept = append(kept, g)
+			continue
+		}
+		s.homes[g.Home] = without(s.homes[g.Home], g)
+		s.RulesVersion = s.Version
+	}
+	if s.RuleGroups[c.Tenant] = kept; kept == nil {
+		delete(s.RuleGroups, c.Tenant)
+	}
+}
+
+func without(groups []*RuleGroup, g *RuleGroup) []*RuleGroup {
+	return slices.DeleteFunc(slices.Clone(groups), func(other *RuleGroup) bool { return other == g })
+}

@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Config is what a node's copy of the catalog needs to stay current.
+type Config struct {
+	Network *peer.Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
+}
+
+// Catalog is a node's copy. It is safe for concurrent use.
+type Catalog struct {
+	cfg     Config
+	cluster Cluster
+	leader  atomic.Uint64
+	syncs   rounds
+
+	mu      sync.RWMutex
+	state   *state
+	changed chan struct{}
+}
+
+// New returns a copy that starts from a snapshot. Run keeps it current.
+func New(cfg Config, from Snapshot) (*Catalog, error) {
+	s, err := newState(from)
+	if err != nil {
+		return nil, err
+	}
+	return &Catalog{cfg: cfg, cluster: from.Charter.Cluster, state: s, changed: make(chan struct{})}, nil
+}
+
+func read[T any](c *Catalog, f func(*state) T) T {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return f(c.state)
+}
+
+// Snapshot returns the whole copy.
+func (c *Catalog) Snapshot() Snapshot { return read(c, (*state).clone) }
+
+// Cluster returns what was fixed at the founding.
+func (c *Catalog) Cluster() Cluster { return c.cluster }
+
+// Charter returns the catalog as it was founded.
+func (c *Catalog) Charter() Charter { return read(c, func(s *state) Charter { return s.Charter }) }
+
+// Version counts the changes that the copy has seen.
+func (c *Catalog) Version() uint64 { return read(c, func(s *state) uint64 { return s.Version }) }
+
+// Changed returns a channel that is closed at the next change.
+func (c *Catalog) Changed() <-chan struct{} {
+	return read(c, func(*state) <-chan struct{} { return c.changed })
+}
+
+// Members returns those that have not left for good, sorted by URL.
+func (c *Catalog) Members() []Member { return read(c, func(s *state) []Member { return s.members }) }
+
+// Member finds a member, also one that has left.
+func (c *Catalog) Member(id peer.ID) (Member, bool) {
+	m := read(c, func(s *state) Member { return s.Members[id] })
+	return m, m.ID != 0
+}
+
+// Placements returns the placement of every group, the catalog's own included.
+func (c *Catalog) Placements() map[replog.Group]Placement {
+	return read(c, func(s *state) map[replog.Group]Placement { return maps.Clone(s.Placements) })
+}
+
+// Replicas returns every node that holds or is getting a replica of p, the preferred leader first.
+func (c *Catalog) Replicas(p series.Partition) []peer.ID { return c.Holders(replog.Group(p)) }
+
+// Holders is Replicas for any group.
+func (c *Catalog) Holders(g replog.Group) []peer.ID {
+	return read(c, func(s *state) []peer.ID { return s.Placements[g].Holders() })
+}
+
+// Tenant finds a tenant. One that is not found may still exist, unless Sync has just succeeded.
+func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
+	t := read(c, func(s *state) *tenant.Tenant { return s.tenants[id] })
+	return t, t != nil
+}
+
+// Tenants returns all tenants, sorted by ID.
+func (c *Catalog) Tenants() []*tenant.Tenant {
+	all := read(c, func(s *state) []*tenant.Tenant { return slices.Collect(maps.Values(s.tenants)) })
+	slices.SortFunc(all, func(a, b *tenant.Tenant) int { return cmp.Compare(a.ID, b.ID) })
+	return all
+}
+
+// Overrides returns the settings that have been named for a tenant, or for tenant.Template.
+func (c *Catalog) Overrides(id string) tenant.Overrides {
+	return read(c, func(s *state) tenant.Overrides {
+		if id == tenant.Template {
+			return s.Template
+		}
+		return s.Tenants[id].Overrides
+	})
+}
+
+// Template returns the settings of a tenant that has none of its own.
+func (c *Catalog) Template() tenant.Settings {
+	settings, _ := tenant.Defaults().With(c.Overrides(tenant.Template)) // Checked when they were set.
+	return settings
+}
+
+// RuleGroups returns a tenant's groups, sorted by namespace and name.
+func (c *Catalog) RuleGroups(tenant string) []*RuleGroup {
+	return read(c, func(s *state) []*RuleGroup { return s.RuleGroups[tenant] })
+}
+
+// RuleGroupsAt returns the groups whose home is p.
+func (c *Catalog) RuleGroupsAt(p series.Partition) []*RuleGroup {
+	return read(c, func(s *state) []*RuleGroup { return s.homes[p] })
+}
+
+// RulesVersion is the Version at the last change of any rule group.
+func (c *Catalog) RulesVersion() uint64 {
+	return read(c, func(s *state) uint64 { return s.RulesVersion })
+}

@@ -1,0 +1,257 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	exchangeMethod peer.Method = "catalog.exchange"
+	snapshotMethod peer.Method = "catalog.snapshot"
+
+	// pollFor is how long a replica holds a follower's request when it has no news.
+	pollFor = 2 * time.Second
+	// attemptFor is how long a change waits on one replica before it tries another.
+	attemptFor = 1500 * time.Millisecond
+	// changeFor is how long a change or a Sync is tried in all.
+	changeFor  = 10 * time.Second
+	fetchFor   = 30 * time.Second
+	retryAfter = 25 * time.Millisecond
+)
+
+// ErrUnavailable says that the catalog's log has no majority that this node can reach.
+var ErrUnavailable = errors.New("the catalog has no reachable majority; bring its nodes back, or try again")
+
+// request asks a replica for the changes after a version. With neither Change nor Sync it waits for one.
+type request struct {
+	After  uint64          `json:"after"`
+	Change json.RawMessage `json:"change,omitempty"`
+	Sync   bool            `json:"sync,omitempty"`
+}
+
+type reply struct {
+	// Redirected says that the replica does not lead, and Leader may say who does.
+	Redirected bool    `json:"redirected,omitempty"`
+	Leader     peer.ID `json:"leader,omitempty"`
+	Invalid    string  `json:"invalid,omitempty"`
+
+	// Changes bring the caller up to Version. If they are too many to be at hand, there are none.
+	Version uint64            `json:"version"`
+	Changes []json.RawMessage `json:"changes,omitempty"`
+}
+
+// Run follows the catalog's changes until ctx ends.
+func (c *Catalog) Run(ctx context.Context) error {
+	pause := retryAfter
+	for turn := rand.IntN(1 << 20); ctx.Err() == nil; {
+		sources, before := c.sources(), c.Version()
+		if members := c.Members(); pause == time.Second && turn%2 == 0 && len(members) > 0 {
+			// A copy that was away for long may know none of today's replicas, so it looks for them.
+			sources = []peer.ID{members[rand.IntN(len(members))].ID}
+		}
+		_, err := c.exchange(ctx, sources[turn%len(sources)], request{}, pollFor+time.Second)
+		if err != nil {
+			sleep(ctx, pause)
+			pause = min(2*pause, time.Second)
+		} else {
+			pause = retryAfter
+		}
+		// A replica with no news may just be cut off from the others.
+		if c.Version() == before {
+			turn++
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) sources() []peer.ID { return c.Holders(Group) }
+
+// Apply makes a change, and returns once this copy has it. The error is an *Invalid or ErrUnavailable.
+func (c *Catalog) Apply(ctx context.Context, change Change) error {
+	entry, err := json.Marshal(change)
+	if err != nil {
+		return invalid("%v", err)
+	}
+	return c.askLeader(ctx, request{Change: entry})
+}
+
+// Sync returns once this copy has every change that was complete when it was called.
+func (c *Catalog) Sync(ctx context.Context) error {
+	return c.syncs.join(ctx, func() error { return c.askLeader(context.WithoutCancel(ctx), request{Sync: true}) })
+}
+
+// EnsureTenant returns a tenant, which it creates if there is none.
+func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
+	if t, ok := c.Tenant(id); ok {
+		return t, nil
+	}
+	if err := tenant.CheckID(id); err != nil {
+		return nil, invalid("%v", err)
+	}
+	if err := c.Apply(ctx, Change{Configure: &Configure{Tenant: id}}); err != nil {
+		return nil, err
+	}
+	t, _ := c.Tenant(id)
+	return t, nil
+}
+
+// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML and Rules.
+func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
+	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
+		return err
+	}
+	g.UpdatedAt = c.cfg.Clock.Now().UnixMilli()
+	return c.Apply(ctx, Change{PutGroup: &g})
+}
+
+// DeleteRuleGroups deletes a tenant's groups. An empty namespace or name matches all.
+func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string) error {
+	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name}})
+}
+
+func (c *Catalog) askLeader(ctx context.Context, req request) error {
+	ctx, cancel := context.WithTimeout(ctx, changeFor)
+	defer cancel()
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		sources, asked := c.sources(), peer.ID(c.leader.Load())
+		if asked == 0 {
+			asked = sources[0]
+		}
+		rep, err := c.exchange(ctx, asked, req, attemptFor)
+		switch {
+		case err == nil && rep.Invalid != "":
+			return &Invalid{rep.Invalid}
+		case err == nil && !rep.Redirected:
+			return nil
+		case ctx.Err() == nil:
+			c.leader.Store(uint64(nextGuess(sources, asked, rep.Leader)))
+		}
+		if attempt > 0 {
+			sleep(ctx, retryAfter)
+		}
+	}
+	return ErrUnavailable
+}
+
+func (c *Catalog) exchange(ctx context.Context, with peer.ID, req request, timeout time.Duration) (reply, error) {
+	attempt, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	req.After = c.Version()
+	rep, err := peer.CallJSON[reply](attempt, c.cfg.Network, with, peer.Control, exchangeMethod, req)
+	if err != nil {
+		return reply{}, err
+	}
+	if len(rep.Changes) == 0 && rep.Version > c.Version() {
+		return rep, c.fetch(ctx, with)
+	}
+	return rep, c.absorb(rep)
+}
+
+// fetch replaces this copy by another node's whole catalog, if that is newer.
+func (c *Catalog) fetch(ctx context.Context, from peer.ID) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchFor)
+	defer cancel()
+	data, err := c.cfg.Network.Call(ctx, from, peer.Bulk, snapshotMethod, nil)
+	if err != nil {
+		return err
+	}
+	s, err := decodeState(data)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.Version > c.state.Version {
+		c.state = s
+		c.announce()
+	}
+	return nil
+}
+
+func (c *Catalog) absorb(rep reply) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if rep.Version <= c.state.Version {
+		return nil
+	}
+	defer c.announce()
+	missed := rep.Version - c.state.Version
+	if missed > uint64(len(rep.Changes)) {
+		return fmt.Errorf("%d changes of the catalog were missed, but only %d came", missed, len(rep.Changes))
+	}
+	for _, entry := range rep.Changes[uint64(len(rep.Changes))-missed:] {
+		if err := c.state.applyEntry(entry); err != nil {
+			c.cfg.Logger.Error("this node cannot apply a change of the catalog; run the same release on all nodes", "error", err)
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) announce() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+func (s *state) applyEntry(entry []byte) error {
+	var change Change
+	if err := json.Unmarshal(entry, &change); err != nil {
+		return invalid("%v", err)
+	}
+	return s.apply(change)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// rounds lets callers share one run of a function, but only a run that has not begun.
+type rounds struct {
+	mu         sync.Mutex
+	next, last *round
+}
+
+type round struct {
+	done chan struct{}
+	err  error
+}
+
+func (r *rounds) join(ctx context.Context, run func() error) error {
+	r.mu.Lock()
+	joined := r.next
+	if joined == nil {
+		joined = &round{done: make(chan struct{})}
+		r.next = joined
+		go r.start(joined, r.last, run)
+		r.last = joined
+	}
+	r.mu.Unlock()
+	select {
+	case <-joined.done:
+		return joined.err
+	case <-ctx.Done():
+		return ErrUnavailable
+	}
+}
+
+func (r *rounds) start(this, previous *round, run func() error) {
+	if previous != nil {
+		<-previous.done
+	}
+	r.mu.Lock()
+	r.next = nil
+	r.mu.Unlock()
+	this.err = run()
+	close(this.done)
+}

@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+)
+
+// keptChanges is how many changes a replica has at hand for followers. One that is further behind takes a snapshot.
+const keptChanges = 8192
+
+// Log is the part of replog.Host that a Replica uses.
+type Log interface {
+	Propose(g replog.Group, entry []byte, done func(result any, err error))
+	Barrier(ctx context.Context, g replog.Group) (uint64, error)
+}
+
+// Replica is the machine that the catalog's log feeds, on the nodes that hold that log.
+type Replica struct {
+	charter Charter
+
+	mu      sync.Mutex
+	state   *state // nil while this node holds no replica
+	recent  []json.RawMessage
+	changed chan struct{}
+}
+
+// NewReplica returns a replica that is not open yet.
+func NewReplica(c Charter) *Replica { return &Replica{charter: c, changed: make(chan struct{})} }
+
+// Open is replog.Config.Open for Group.
+func (r *Replica) Open(_ replog.Group, _ disk.FS, from replog.Checkpoint) (replog.Machine, error) {
+	s, err := newState(Genesis(r.charter))
+	if len(from.State) > 0 {
+		s, err = decodeState(from.State)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state, r.recent = s, nil
+	return r, nil
+}
+
+// Apply makes a change. Its result is an *Invalid or nil.
+func (r *Replica) Apply(_ uint64, entry []byte) any {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.state.applyEntry(entry); err != nil {
+		return err
+	}
+	if len(r.recent) == 2*keptChanges {
+		r.recent = slices.Clone(r.recent[keptChanges:])
+	}
+	r.recent = append(r.recent, bytes.Clone(entry))
+	close(r.changed)
+	r.changed = make(chan struct{})
+	return nil
+}
+
+// Capture takes a checkpoint.
+func (r *Replica) Capture() func() (replog.Checkpoint, error) {
+	s, _ := r.snapshot() // The log captures only an open machine.
+	return func() (replog.Checkpoint, error) {
+		data, err := json.Marshal(s)
+		return replog.Checkpoint{State: data}, err
+	}
+}
+
+// Close drops the state.
+func (r *Replica) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.state, r.recent = nil, nil
+}
+
+func (r *Replica) snapshot() (Snapshot, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.state == nil {
+		return Snapshot{}, replog.ErrNoReplica
+	}
+	return r.state.clone(), nil
+}
+
+// Serve answers other nodes' copies, and this node's.
+func (r *Replica) Serve(network *peer.Network, log Log) {
+	peer.HandleJSON(network, exchangeMethod, func(ctx context.Context, _ peer.ID, req request) (reply, error) {
+		return r.exchange(ctx, log, req)
+	})
+	network.Handle(snapshotMethod, func(context.Context, peer.ID, []byte) ([]byte, error) {
+		s, err := r.snapshot()
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(s)
+	})
+}
+
+func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, error) {
+	var err error
+	switch {
+	case req.Change != nil:
+		err = propose(ctx, log, req.Change)
+	case req.Sync:
+		_, err = log.Barrier(ctx, Group)
+	default:
+		r.await(ctx, req.After)
+	}
+	if refused, ok := errors.AsType[*Invalid](err); ok {
+		return reply{Invalid: refused.Reason}, nil
+	}
+	if other, ok := errors.AsType[*replog.NotLeader](err); ok {
+		return reply{Redirected: true, Leader: other.Leader}, nil
+	}
+	if err != nil {
+		return reply{}, err
+	}
+	return r.since(req.After)
+}
+
+func propose(ctx context.Context, log Log, entry []byte) error {
+	outcome := make(chan error, 1)
+	log.Propose(Group, entry, func(result any, err error) {
+		if err == nil {
+			err, _ = result.(error)
+		}
+		outcome <- err
+	})
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *Replica) await(ctx context.Context, after uint64) {
+	r.mu.Lock()
+	current, changed := r.state != nil && r.state.Version <= after, r.changed
+	r.mu.Unlock()
+	if current {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(pollFor):
+		}
+	}
+}
+
+func (r *Replica) since(after uint64) (reply, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.state == nil {
+		return reply{}, replog.ErrNoReplica
+	}
+	rep := reply{Version: r.state.Version}
+	if kept := uint64(len(r.recent)); after < rep.Version && rep.Version-after <= kept {
+		rep.Changes = slices.Clip(r.recent[kept-(rep.Version-after):])
+	}
+	return rep, nil
+}

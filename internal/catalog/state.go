@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const formatVersion = 1
+
+// Snapshot is the whole catalog at one version. Its maps are its own; what they hold is shared and immutable.
+type Snapshot struct {
+	Format     int                        `json:"format"`
+	Version    uint64                     `json:"version"`
+	Charter    Charter                    `json:"charter"`
+	Members    map[peer.ID]Member         `json:"members"`
+	Placements map[replog.Group]Placement `json:"placements"`
+	Template   tenant.Overrides           `json:"template,omitempty"`
+	Tenants    map[string]TenantRecord    `json:"tenants"`
+	// RuleGroups holds each tenant's groups, sorted by namespace and name.
+	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
+	RulesVersion uint64                  `json:"rules_version"`
+}
+
+// TenantRecord is what has been decided about a tenant.
+type TenantRecord struct {
+	Overrides tenant.Overrides `json:"overrides,omitempty"`
+	Spans     []tenant.Span    `json:"spans"`
+	// Width is the number of partitions that it should have. The last span catches up with it.
+	Width int `json:"width"`
+}
+
+// Genesis returns the catalog that a charter starts.
+func Genesis(c Charter) Snapshot {
+	s := Snapshot{
+		Format:     formatVersion,
+		Charter:    c,
+		Members:    map[peer.ID]Member{},
+		Placements: map[replog.Group]Placement{},
+		Tenants:    map[string]TenantRecord{},
+		RuleGroups: map[string][]*RuleGroup{},
+	}
+	for _, m := range c.Members {
+		m.State = Active
+		s.Members[m.ID] = m
+	}
+	for g, voters := range c.Voters {
+		s.Placements[g] = Placement{Voters: voters}
+	}
+	return s
+}
+
+func (s Snapshot) clone() Snapshot {
+	s.Members, s.Placements = maps.Clone(s.Members), maps.Clone(s.Placements)
+	s.Tenants, s.RuleGroups = maps.Clone(s.Tenants), maps.Clone(s.RuleGroups)
+	return s
+}
+
+// state is a Snapshot with the indexes that are derived from it.
+type state struct {
+	Snapshot
+	members []Member
+	tenants map[string]*tenant.Tenant
+	homes   map[series.Partition][]*RuleGroup
+}
+
+func decodeState(data []byte) (*state, error) {
+	var s Snapshot
+	if err := json.Unmarshal(data, &s); err != nil {
+		return nil, fmt.Errorf("reading the catalog: %w", err)
+	}
+	return newState(s)
+}
+
+func newState(from Snapshot) (*state, error) {
+	if err := from.check(); err != nil {
+		return nil, fmt.Errorf("reading the catalog: %w", err)
+	}
+	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, homes: map[series.Partition][]*RuleGroup{}}
+	s.indexMembers()
+	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
+		if err := s.setTenant(id, s.Tenants[id]); err != nil {
+			return nil, fmt.Errorf("reading the catalog: tenant %s: %w", id, err)
+		}
+		for _, g := range s.RuleGroups[id] {
+			s.homes[g.Home] = append(s.homes[g.Home], g)
+		}
+	}
+	return s, nil
+}
+
+func (s Snapshot) check() error {
+	if s.Format != formatVersion {
+		return fmt.Errorf("it has format %d, but this build reads %d", s.Format, formatVersion)
+	}
+	if n := s.Charter.Cluster.Partitions; n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil {
+		return errors.New("a part is missing")
+	}
+	for id, t := range s.Tenants {
+		if len(t.Spans) == 0 || t.Spans[0] != tenant.FirstSpan(t.Spans[0].Width) || slices.Contains(s.RuleGroups[id], nil) ||
+			slices.ContainsFunc(t.Spans, func(span tenant.Span) bool { return span.Width < 1 }) {
+			return fmt.Errorf("tenant %s is malformed", id)
+		}
+	}
+	return nil
+}
+
+func (s *state) indexMembers() {
+	s.members = nil
+	for _, m := range s.Members {
+		if !m.State.Gone() {
+			s.members = append(s.members, m)
+		}
+	}
+	slices.SortFunc(s.members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.URL, b.URL), cmp.Compare(a.ID, b.ID)) })
+}
+
+func (s *state) settings(own tenant.Overrides) (tenant.Settings, error) {
+	return tenant.Defaults().With(s.Template.Merge(own))
+}
+
+func (s *state) setTenant(id string, r TenantRecord) error {
+	settings, err := s.settings(r.Overrides)
+	if err != nil {
+		return err
+	}
+	settings.Partitions = r.Width
+	cluster := s.Charter.Cluster
+	s.Tenants[id] = r
+	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)}
+	return nil
+}
