@@ -1,17 +1,134 @@
-// Package rulestate is the replicated memory of the rule groups that live on one partition.
+// Package rulestate is the replicated memory of the rule groups that live on
+// one partition: how far each has been evaluated, its pending and firing alerts,
+// and the pages that Alertmanager has yet to hear of.
+//
+// A Ledger is a pure function of the partition's log. It keeps these invariants:
+//
+//   - Every change to a group names the window that it expects to be next, and is
+//     refused otherwise. So each window counts once and in order, whoever led.
+//   - An alert that starts to fire opens a Page in the same change, and closes it
+//     when it stops. A page outlives its alert, rule and group until it is discarded.
+//   - A group that was removed is never brought back by a leader whose catalog is older.
+//   - Groups and pages are immutable once handed out; a change replaces them.
+//
+// docs/formats/rule-ledger.md describes the entries and the snapshot.
 package rulestate
 
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// A Group is the state of one rule group. Windows are named by the time of the
+// data that they evaluate.
+type Group struct {
+	// ID is the catalog version that created the group.
+	ID     uint64
+	Tenant string
+	// Revision is the catalog version of the definition in force.
+	Revision uint64
+	// First and Last are the earliest and latest windows evaluated, or 0.
+	First, Last int64
+	// Next is the window to come. All that earlier windows wrote is acknowledged.
+	Next int64
+	// Delay is how long after a window the group means to wait for it.
+	Delay int64
+	// Rules are sorted by key.
+	Rules []Rule
+}
+
+// Rule returns the state of a rule, which is empty if the group has no such rule.
+func (g *Group) Rule(key RuleKey) Rule {
+	if i, ok := g.find(key); ok {
+		return g.Rules[i]
+	}
+	return Rule{Key: key}
+}
+
+func (g *Group) find(key RuleKey) (int, bool) {
+	return slices.BinarySearchFunc(g.Rules, key, func(r Rule, key RuleKey) int { return cmp.Compare(r.Key, key) })
+}
+
+// RuleKey identifies a rule within its group, across revisions.
+type RuleKey uint64
+
+// A Rule is the state of one rule. Its maps are keyed by encoded labels.
+type Rule struct {
+	Key RuleKey
+	// Since is when the rule was added or, if it is retired, taken away.
+	Since int64
+	// Retired marks a rule that is no longer defined, but whose outputs have
+	// still to be marked stale.
+	Retired bool
+	// Error is why the rule failed in the last window.
+	Error  string
+	Alerts map[string]Alert
+	// Outputs are the series that a recording rule wrote last.
+	Outputs map[string]struct{}
+}
+
+// An Alert is pending or firing.
+type Alert struct {
+	Labels, Annotations series.Labels
+	Value               float64
+	// ActiveAt is the first window of the breach.
+	ActiveAt int64
+	// FiredAt is 0 while the alert is pending.
+	FiredAt int64
+	// KeptSince is the first window without the breach, while keep_firing_for runs.
+	KeptSince int64
+
+	page uint64
+}
+
+// Firing reports whether the alert has outlasted its rule's "for".
+func (a Alert) Firing() bool { return a.FiredAt != 0 }
+
 // A Ledger is the rule state of one partition. It is safe for concurrent reads beside Apply.
-type Ledger struct{}
+type Ledger struct {
+	mu     sync.RWMutex
+	groups map[uint64]*Group
+	// removedAt is the newest catalog version on whose word a group was removed.
+	removedAt uint64
+	outbox    outbox
+}
 
 // New returns an empty ledger.
-func New() *Ledger { return &Ledger{} }
+func New() *Ledger {
+	return &Ledger{groups: map[uint64]*Group{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
+}
 
-// Restore returns the ledger that Snapshot encoded. An empty snapshot is an empty ledger.
-func Restore(snapshot []byte) (*Ledger, error) { return New(), nil }
+// Group returns the state of a group, or nil.
+func (l *Ledger) Group(id uint64) *Group {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.groups[id]
+}
 
-// Snapshot encodes the whole ledger.
-func (l *Ledger) Snapshot() []byte { return nil }
+// Groups returns every group, in no order.
+func (l *Ledger) Groups() []*Group {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.Collect(maps.Values(l.groups))
+}
 
-// Apply applies one log entry and returns its outcome. It keeps no part of entry.
-func (l *Ledger) Apply(entry []byte) any { return nil }
+// Apply applies one log entry, and keeps no part of it. The result is a []bool
+// that tells for each of the entry's operations whether it took effect, or an
+// error if the entry is malformed and none did.
+func (l *Ledger) Apply(entry []byte) any {
+	ops, err := decodeEntry(entry)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	applied := make([]bool, len(ops))
+	for i, op := range ops {
+		applied[i] = op.apply(l)
+	}
+	return applied
+}

@@ -1,0 +1,213 @@
+package rule
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+const (
+	alertsMetric   = "ALERTS"
+	forStateMetric = "ALERTS_FOR_STATE"
+)
+
+// A selector is the part of a vector selector that tells which rules' output it can see.
+type selector struct {
+	// name is the metric, if the selector names one outright.
+	name string
+	// matchers are those on the metric's name, unless name is set, and on the alert's.
+	matchers []*labels.Matcher
+}
+
+func (s selector) admits(label, value string) bool {
+	if label == model.MetricNameLabel && s.name != "" {
+		return s.name == value
+	}
+	return !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool { return m.Name == label && !m.Matches(value) })
+}
+
+func (s selector) seesAlerts() bool {
+	return s.admits(model.MetricNameLabel, alertsMetric) || s.admits(model.MetricNameLabel, forStateMetric)
+}
+
+// inspect returns what an expression reads, and how far past its evaluation time.
+func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		v, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		offset := v.OriginalOffset
+		for _, outer := range path {
+			if sub, ok := outer.(*parser.SubqueryExpr); ok {
+				offset += sub.OriginalOffset
+			}
+		}
+		ahead = max(ahead, -offset)
+
+		var s selector
+		for _, m := range v.LabelMatchers {
+			switch {
+			case m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != "":
+				s.name = m.Value
+			case m.Name == model.MetricNameLabel, m.Name == model.AlertNameLabel:
+				s.matchers = append(s.matchers, m)
+			}
+		}
+		reads = append(reads, s)
+		return nil
+	})
+	return reads, ahead
+}
+
+// A Flow is what a group reads and writes: all that other groups need to know of it.
+type Flow struct {
+	Interval        time.Duration
+	records, alerts []string
+	reads           []selector
+}
+
+// Flow sums up the group.
+func (g *Group) Flow() Flow {
+	f := Flow{Interval: g.Interval}
+	named := map[string]bool{}
+	for _, r := range g.Rules {
+		if r.Recording {
+			f.records = append(f.records, r.Name)
+		} else {
+			f.alerts = append(f.alerts, r.Name)
+		}
+		for _, s := range r.reads {
+			if len(s.matchers) > 0 {
+				f.reads = append(f.reads, s)
+			} else if !named[s.name] {
+				f.reads, named[s.name] = append(f.reads, s), true
+			}
+		}
+	}
+	return f
+}
+
+// A Feeder is a group whose output another may read.
+type Feeder struct {
+	ID uint64
+	// Named is set if the reader asks for one of its recording rules by name.
+	Named bool
+}
+
+// A Graph tells which of a tenant's groups feed which. It is safe for concurrent use.
+type Graph struct {
+	flows           map[uint64]Flow
+	records, alerts map[string][]uint64
+
+	mu      sync.Mutex
+	feeders map[uint64][]Feeder
+}
+
+// NewGraph indexes the groups, which are keyed by ID.
+func NewGraph(flows map[uint64]Flow) *Graph {
+	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, feeders: map[uint64][]Feeder{}}
+	for id, f := range flows {
+		for _, name := range f.records {
+			g.records[name] = append(g.records[name], id)
+		}
+		for _, name := range f.alerts {
+			g.alerts[name] = append(g.alerts[name], id)
+		}
+	}
+	return g
+}
+
+// Records reports whether some group has a recording rule of that name.
+func (g *Graph) Records(name string) bool { return len(g.records[name]) > 0 }
+
+// Feeders returns the other groups whose output a group may read, in order of ID.
+func (g *Graph) Feeders(id uint64) []Feeder {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	feeders, ok := g.feeders[id]
+	if !ok {
+		feeders = g.findFeeders(id)
+		g.feeders[id] = feeders
+	}
+	return feeders
+}
+
+func (g *Graph) findFeeders(reader uint64) (feeders []Feeder) {
+	named := map[uint64]bool{}
+	scan := func(writers map[string][]uint64, s selector, label string) {
+		for name, ids := range writers {
+			if s.admits(label, name) {
+				for _, id := range ids {
+					if _, known := named[id]; !known {
+						named[id] = false
+					}
+				}
+			}
+		}
+	}
+	for _, s := range g.flows[reader].reads {
+		if s.name == "" {
+			scan(g.records, s, model.MetricNameLabel)
+		}
+		for _, id := range g.records[s.name] {
+			named[id] = true
+		}
+		if s.seesAlerts() {
+			scan(g.alerts, s, model.AlertNameLabel)
+		}
+	}
+	delete(named, reader)
+	for _, id := range slices.Sorted(maps.Keys(named)) {
+		feeders = append(feeders, Feeder{ID: id, Named: named[id]})
+	}
+	return feeders
+}
+
+// feeds reports whether one group's output reaches another, directly or not.
+func (g *Graph) feeds(from, to uint64) bool {
+	seen := map[uint64]bool{to: true}
+	for todo := []uint64{to}; len(todo) > 0; todo = todo[1:] {
+		for _, f := range g.Feeders(todo[0]) {
+			if f.ID == from {
+				return true
+			}
+			if !seen[f.ID] {
+				seen[f.ID] = true
+				todo = append(todo, f.ID)
+			}
+		}
+	}
+	return false
+}
+
+// Waits reports whether a reader's window, which reads data up to horizon, must
+// wait for the next window of one of its feeders.
+//
+// Groups that feed each other take turns by window and then by ID. That is a
+// total order, and a circle of waits could only be among such groups, so there is none.
+func (g *Graph) Waits(reader uint64, window, horizon int64, feeder uint64, next int64) bool {
+	switch {
+	case next > horizon:
+		return false
+	case next < window, next == window && feeder < reader:
+		return true
+	default:
+		return !g.feeds(reader, feeder)
+	}
+}
+
+// lookback is how long a query sees a series' last point.
+const lookback = 5 * time.Minute
+
+// Precedes reports whether a new reader's window comes before a feeder had
+// recorded anything, first being the feeder's first window or 0. Evaluating it
+// would find the series absent only because the two groups' phases differ.
+func (g *Graph) Precedes(reader uint64, window int64, f Feeder, first int64) bool {
+	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.feeds(reader, f.ID)
+}

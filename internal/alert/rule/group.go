@@ -1,0 +1,212 @@
+// Package rule is what a rule group means: how it is written, which groups
+// feed which, and what one window does to its state.
+//
+// The semantics are Prometheus's. The package has no clock and starts nothing:
+// a Window is given the committed state and a Store to query and write, and
+// returns the operation that the partition's log is to record.
+package rule
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/zeebo/xxh3"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rulestate"
+)
+
+const (
+	// MaxBytes bounds the YAML of one group.
+	MaxBytes = 1 << 20
+	// DefaultInterval applies to a group that names none.
+	DefaultInterval = 30 * time.Second
+
+	minInterval  = 100 * time.Millisecond
+	maxNameBytes = 1024
+)
+
+// A Group is a parsed rule group. It is immutable.
+type Group struct {
+	Name                  string
+	Interval, QueryOffset time.Duration
+	Limit                 int
+	Rules                 []*Rule
+	// Ahead is how far past a window the rules read, by negative offsets.
+	Ahead time.Duration
+}
+
+// A Rule is a recording or an alerting rule.
+type Rule struct {
+	// Key stays the same while the rule keeps its kind, name and labels.
+	Key                rulestate.RuleKey
+	Name               string
+	Recording          bool
+	Expr               *query.Prepared
+	For, KeepFiringFor time.Duration
+	// Labels include the group's. They and Annotations are as written.
+	Labels, Annotations labels.Labels
+
+	labels, annotations []field
+	reads               []selector
+}
+
+// Parse reads one group in Prometheus's YAML. An error names the line at fault.
+func Parse(text []byte) (*Group, error) {
+	if len(text) > MaxBytes {
+		return nil, fmt.Errorf("a rule group may have %d bytes at most: split it", MaxBytes)
+	}
+	var head rulefmt.RuleGroup
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&head); err != nil && !errors.Is(err, io.EOF) {
+		return nil, locate(text, err)
+	}
+	var extra yaml.Node
+	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) {
+		return nil, cmp.Or(err, fmt.Errorf("line %d: send one rule group at a time", extra.Line))
+	}
+	var nodes struct {
+		Name, Interval, Limit, Labels yaml.Node
+		Rules                         []yaml.Node
+	}
+	if err := yaml.Unmarshal(text, &nodes); err != nil {
+		return nil, err
+	}
+
+	g := &Group{Name: head.Name, Interval: cmp.Or(time.Duration(head.Interval), DefaultInterval), Limit: head.Limit}
+	if head.QueryOffset != nil {
+		g.QueryOffset = time.Duration(*head.QueryOffset)
+	}
+	switch {
+	case g.Name == "" || len(g.Name) > maxNameBytes:
+		return nil, fmt.Errorf("line %d: the group needs a name of 1 to %d bytes", max(1, nodes.Name.Line), maxNameBytes)
+	case g.Interval < minInterval:
+		return nil, fmt.Errorf("line %d: interval must be at least %v", nodes.Interval.Line, minInterval)
+	case g.Limit < 0:
+		return nil, fmt.Errorf("line %d: limit must not be negative", nodes.Limit.Line)
+	case len(nodes.Rules) == 0:
+		return nil, fmt.Errorf("line %d: group %q has no rules", nodes.Name.Line, g.Name)
+	}
+	for name, value := range head.Labels {
+		if !model.UTF8Validation.IsValidLabelName(name) || name == model.MetricNameLabel || !model.LabelValue(value).IsValid() {
+			return nil, fmt.Errorf("line %d: invalid label %s=%q", nodes.Labels.Line, name, value)
+		}
+	}
+	twins := map[rulestate.RuleKey]int{}
+	for i := range nodes.Rules {
+		if err := g.add(&nodes.Rules[i], head.Labels, twins); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// locate adds the line to an error about a duration, which the decoder reports without.
+func locate(text []byte, err error) error {
+	var root yaml.Node
+	if yaml.Unmarshal(text, &root) != nil {
+		return err
+	}
+	if node := badDuration(&root); node != nil {
+		return fmt.Errorf("line %d: %w", node.Line, err)
+	}
+	return err
+}
+
+func badDuration(n *yaml.Node) *yaml.Node {
+	for i, child := range n.Content {
+		if n.Kind == yaml.MappingNode && i%2 == 1 {
+			switch n.Content[i-1].Value {
+			case "labels", "annotations":
+				continue
+			case "interval", "query_offset", "for", "keep_firing_for":
+				if child.Decode(new(model.Duration)) != nil {
+					return child
+				}
+			}
+		}
+		if bad := badDuration(child); bad != nil {
+			return bad
+		}
+	}
+	return nil
+}
+
+// add parses the group's next rule. twins counts the rules so far that share a kind, name and labels.
+func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[rulestate.RuleKey]int) error {
+	var written rulefmt.Rule
+	var places rulefmt.RuleNode
+	if err := errors.Join(node.Decode(&written), node.Decode(&places)); err != nil {
+		return err
+	}
+	r := &Rule{
+		Name: cmp.Or(written.Record, written.Alert), Recording: written.Record != "",
+		For: time.Duration(written.For), KeepFiringFor: time.Duration(written.KeepFiringFor),
+		Annotations: labels.FromMap(written.Annotations),
+	}
+	fail := func(line int, err error) error {
+		return fmt.Errorf("line %d: rule %d (%s): %w", cmp.Or(line, node.Line), len(g.Rules)+1, r.Name, err)
+	}
+	expr, err := query.Parse(written.Expr)
+	if err != nil && written.Expr != "" {
+		return fail(places.Expr.Line, fmt.Errorf("could not parse expression: %w", err))
+	}
+	if errs := written.Validate(places, model.UTF8Validation, query.Parser()); len(errs) > 0 {
+		return fail(0, errs[0].Unwrap())
+	}
+	if r.Expr, err = query.Prepare(written.Expr); err != nil {
+		return fail(places.Expr.Line, err)
+	}
+
+	merged := map[string]string{}
+	maps.Copy(merged, groupLabels)
+	maps.Copy(merged, written.Labels)
+	r.Labels = labels.FromMap(merged)
+	if !r.Recording {
+		if r.labels, err = compileFields(r.Labels); err != nil {
+			return fail(0, fmt.Errorf("label %w", err))
+		}
+		if r.annotations, err = compileFields(r.Annotations); err != nil {
+			return fail(0, fmt.Errorf("annotation %w", err))
+		}
+	}
+	var ahead time.Duration
+	r.reads, ahead = inspect(expr)
+	g.Ahead = max(g.Ahead, ahead)
+
+	identity := fmt.Sprintf("%t %q %s ", r.Recording, r.Name, r.Labels)
+	kin := rulestate.RuleKey(xxh3.HashString(identity))
+	r.Key = rulestate.RuleKey(xxh3.HashString(identity + strconv.Itoa(twins[kin])))
+	twins[kin]++
+	g.Rules = append(g.Rules, r)
+	return nil
+}
+
+// WindowFrom returns the first window at or after t of the group with the given
+// ID. The ID sets the group's phase, which spreads groups over their interval.
+func (g *Group) WindowFrom(id uint64, t int64) int64 {
+	interval := g.Interval.Milliseconds()
+	phase := int64(xxh3.Hash(binary.LittleEndian.AppendUint64(nil, id)) % uint64(interval))
+	return t + ((phase-t)%interval+interval)%interval
+}
+
+// Keys returns the keys of the group's rules.
+func (g *Group) Keys() []rulestate.RuleKey {
+	keys := make([]rulestate.RuleKey, len(g.Rules))
+	for i, r := range g.Rules {
+		keys[i] = r.Key
+	}
+	return keys
+}

@@ -1,0 +1,135 @@
+package rule
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// An output collects the points of one window. They are written together, unless
+// a later rule of the group reads them.
+type output struct {
+	at      int64
+	points  []series.Series
+	markers []series.Labels
+	names   map[string]struct{}
+}
+
+func (o *output) note(ls series.Labels) {
+	name := ls.Get(model.MetricNameLabel)
+	if _, ok := o.names[string(name)]; !ok {
+		if o.names == nil {
+			o.names = map[string]struct{}{}
+		}
+		o.names[string(name)] = struct{}{}
+	}
+}
+
+func (o *output) sample(ls series.Labels, s promql.Sample) {
+	point := series.Series{Labels: ls}
+	if s.H != nil {
+		point.Histograms = []series.Histogram{{T: o.at, Data: series.AppendHistogram(nil, s.H)}}
+	} else {
+		point.Points = []series.Point{{T: o.at, V: s.F}}
+	}
+	o.points = append(o.points, point)
+	o.note(ls)
+}
+
+func (o *output) stale(ls series.Labels) {
+	o.markers = append(o.markers, ls)
+	o.note(ls)
+}
+
+func (o *output) alert(a rulestate.Alert) {
+	o.sample(stateSeries(a), promql.Sample{F: 1})
+	o.sample(forStateSeries(a), promql.Sample{F: float64(a.ActiveAt / 1000)})
+}
+
+func (o *output) ended(a rulestate.Alert) {
+	o.stale(stateSeries(a))
+	o.stale(forStateSeries(a))
+}
+
+func (o *output) merge(other output) {
+	o.points = append(o.points, other.points...)
+	for _, p := range other.points {
+		o.note(p.Labels)
+	}
+	for _, ls := range other.markers {
+		o.stale(ls)
+	}
+}
+
+func (o *output) visibleTo(s selector) bool {
+	if s.name == "" {
+		return len(o.names) > 0
+	}
+	_, ok := o.names[s.name]
+	return ok
+}
+
+// batch returns the points, and the markers of the series that no rule has a point for.
+func (o *output) batch() []series.Series {
+	batch := slices.Clone(o.points)
+	if len(o.markers) == 0 {
+		return batch
+	}
+	alive := make(map[string]bool, len(o.points))
+	for _, p := range o.points {
+		alive[string(p.Labels)] = true
+	}
+	for _, ls := range o.markers {
+		if !alive[string(ls)] {
+			batch = append(batch, series.Series{Labels: ls, Points: []series.Point{{T: o.at, V: math.Float64frombits(value.StaleNaN)}}})
+		}
+	}
+	return batch
+}
+
+func (o *output) flush(ctx context.Context, store Store) error {
+	if len(o.names) == 0 {
+		return nil
+	}
+	if err := store.Write(ctx, o.batch()); err != nil {
+		return err
+	}
+	*o = output{at: o.at}
+	return nil
+}
+
+// EndAlerts marks stale, just after the group's last window, the ALERTS series
+// of its rules other than those to keep.
+func EndAlerts(ctx context.Context, store Store, state *rulestate.Group, keep []rulestate.RuleKey) error {
+	out := output{at: state.Last + 1}
+	for _, r := range state.Rules {
+		if len(r.Alerts) > 0 && !slices.Contains(keep, r.Key) {
+			for _, a := range r.Alerts {
+				out.ended(a)
+			}
+		}
+	}
+	return out.flush(ctx, store)
+}
+
+// EndOutputs marks stale what a deleted group recorded. It spares the metrics
+// that another group records too: when a rule moves between groups, a marker
+// would leave a gap until the new group's first window.
+func EndOutputs(ctx context.Context, store Store, state *rulestate.Group, others *Graph, at int64) error {
+	out := output{at: max(at, state.Last+1)}
+	for _, r := range state.Rules {
+		for key := range r.Outputs {
+			if ls := series.Labels(key); !others.Records(string(ls.Get(model.MetricNameLabel))) {
+				out.stale(ls)
+			}
+		}
+	}
+	return out.flush(ctx, store)
+}

@@ -1,0 +1,238 @@
+package rule
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	// maxResultBytes bounds the labels and annotations of one rule's result, and
+	// maxChangeBytes what a window adds to the log. A rule beyond either fails.
+	maxResultBytes = 8 << 20
+	maxChangeBytes = 16 << 20
+	maxErrorBytes  = 512
+	// limitStrikes is how often a healthy rule must hit a query limit in one window
+	// before it is blamed: a node that was paused runs out of time too.
+	limitStrikes = 3
+)
+
+// A Store is a tenant's data, as rules see it.
+type Store interface {
+	// Query returns a complete answer that reflects every earlier Write, or an
+	// error. Errors of package query that blame the expression fail the rule;
+	// any other makes the window wait.
+	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
+	// Write returns nil once the points are acknowledged.
+	Write(ctx context.Context, batch []series.Series) error
+}
+
+// A fault is a rule's own failure, which waiting would not cure.
+type fault struct{ error }
+
+func faultf(format string, args ...any) error { return fault{fmt.Errorf(format, args...)} }
+
+func isFault(err error) bool {
+	return errors.As(err, new(fault)) ||
+		errors.Is(err, query.ErrBadQuery) || errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrLimit)
+}
+
+func clip(err error) string {
+	text := err.Error()
+	if len(text) > maxErrorBytes {
+		text = text[:maxErrorBytes] + "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+// A Window is the evaluation of a group's next window. It can be run again
+// after an error, and goes on from the rule at which it had to stop.
+type Window struct {
+	group    *Group
+	state    *rulestate.Group
+	external *url.URL
+
+	done    int
+	strikes int
+	out     output
+	changes []rulestate.Change
+	logged  int
+}
+
+// NewWindow begins the window state.Next. The state must be of the group's revision.
+func NewWindow(g *Group, state *rulestate.Group, external *url.URL) *Window {
+	w := &Window{group: g, state: state, external: external, out: output{at: state.Next}}
+	for _, r := range state.Rules {
+		if r.Retired && r.Since <= state.Next {
+			w.keep(recorded(r, nil, &w.out))
+		}
+	}
+	return w
+}
+
+// Follows reports whether the window was begun from the given state.
+func (w *Window) Follows(state *rulestate.Group) bool { return w != nil && w.state == state }
+
+// Run evaluates the rules in order and stores their output. An error means that
+// the window must wait; a rule's own failure is part of the result instead.
+func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error) {
+	for ; w.done < len(w.group.Rules); w.done++ {
+		r := w.group.Rules[w.done]
+		if before := w.state.Rule(r.Key); before.Since <= w.state.Next {
+			if err := w.evaluate(ctx, store, r, before); err != nil {
+				return rulestate.Advance{}, err
+			}
+		}
+		w.strikes = 0
+	}
+	if err := w.out.flush(ctx, store); err != nil {
+		return rulestate.Advance{}, err
+	}
+	return rulestate.Advance{
+		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
+		Window: w.state.Next, Next: w.state.Next + w.group.Interval.Milliseconds(),
+	}, nil
+}
+
+func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rulestate.Rule) error {
+	if slices.ContainsFunc(r.reads, w.out.visibleTo) {
+		if err := w.out.flush(ctx, store); err != nil {
+			return err
+		}
+	}
+	out := output{at: w.state.Next}
+	change, err := w.apply(ctx, store, r, before, &out)
+	if err == nil && w.logged+size(change) > maxChangeBytes {
+		err = faultf("the group's alerts and series change by more than %d bytes in one window: split it", maxChangeBytes)
+	}
+	if errors.Is(err, query.ErrLimit) && before.Error == "" {
+		if w.strikes++; w.strikes < limitStrikes {
+			return err
+		}
+	}
+	if err != nil {
+		if !isFault(err) {
+			return err
+		}
+		change, out = rulestate.Change{Rule: r.Key, Error: clip(err)}, output{at: out.at}
+		for _, a := range before.Alerts {
+			out.alert(a)
+		}
+	}
+	w.out.merge(out)
+	if size(change) > 0 || change.Error != before.Error {
+		w.keep(change)
+	}
+	return nil
+}
+
+func (w *Window) keep(c rulestate.Change) {
+	w.changes = append(w.changes, c)
+	w.logged += size(c)
+}
+
+// size is roughly what the alerts and series of a change take in the log.
+func size(c rulestate.Change) (n int) {
+	for _, a := range c.Put {
+		n += len(a.Labels) + len(a.Annotations)
+	}
+	for _, list := range [][]series.Labels{c.Drop, c.Appeared, c.Vanished} {
+		for _, ls := range list {
+			n += len(ls)
+		}
+	}
+	return n
+}
+
+func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	vector, err := instant(ctx, store, r.Expr, out.at)
+	if err != nil {
+		return rulestate.Change{}, err
+	}
+	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
+		if r.Recording {
+			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
+		}
+		return rulestate.Change{}, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
+	}
+	if r.Recording {
+		return r.record(vector, before, out)
+	}
+	breaches, err := r.breaches(ctx, vector, &expander{store: store, external: w.external, at: out.at})
+	if err != nil {
+		return rulestate.Change{}, err
+	}
+	return r.transition(breaches, before, out), nil
+}
+
+func instant(ctx context.Context, store Store, expr *query.Prepared, at int64) (promql.Vector, error) {
+	value, err := store.Query(ctx, expr, at)
+	if err != nil {
+		return nil, err
+	}
+	switch v := value.(type) {
+	case promql.Vector:
+		return v, nil
+	case promql.Scalar:
+		return promql.Vector{{T: v.T, F: v.V, Metric: labels.EmptyLabels()}}, nil
+	default:
+		return nil, faultf("rule result is not a vector or scalar")
+	}
+}
+
+func tooLarge() error {
+	return faultf("the rule's result has more than %d bytes of labels and annotations: aggregate it", maxResultBytes)
+}
+
+func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	outputs := make(map[string]struct{}, len(vector))
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	total := 0
+	for _, s := range vector {
+		builder.Reset(s.Metric)
+		builder.Set(model.MetricNameLabel, r.Name)
+		r.Labels.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
+		ls := series.FromPrometheus(builder.Labels())
+		if _, twice := outputs[string(ls)]; twice {
+			return rulestate.Change{}, faultf("vector contains metrics with the same labelset after applying rule labels")
+		}
+		if total += len(ls); total > maxResultBytes {
+			return rulestate.Change{}, tooLarge()
+		}
+		outputs[string(ls)] = struct{}{}
+		out.sample(ls, s)
+	}
+	return recorded(before, outputs, out), nil
+}
+
+// recorded returns how a rule's outputs have changed, and marks the vanished ones stale.
+func recorded(before rulestate.Rule, outputs map[string]struct{}, out *output) rulestate.Change {
+	c := rulestate.Change{Rule: before.Key, Appeared: missing(outputs, before.Outputs), Vanished: missing(before.Outputs, outputs)}
+	for _, ls := range c.Vanished {
+		out.stale(ls)
+	}
+	return c
+}
+
+// missing returns, in order, the label sets that are keys of a and not of b.
+func missing[V any](a, b map[string]V) (keys []series.Labels) {
+	for key := range a {
+		if _, ok := b[key]; !ok {
+			keys = append(keys, series.Labels(key))
+		}
+	}
+	slices.SortFunc(keys, slices.Compare)
+	return keys
+}

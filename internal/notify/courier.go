@@ -1,0 +1,241 @@
+package notify
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/rulestate"
+)
+
+const (
+	// lifetime is how far ahead a firing alert's endsAt lies. Alertmanager resolves
+	// it then unless told again, so this is the longest outage that resolves nothing.
+	lifetime = 6 * time.Hour
+	// repeatEvery restores an Alertmanager that has restarted, and refreshes annotations.
+	repeatEvery = time.Minute
+	batchSize   = 128
+	firstRetry  = 250 * time.Millisecond
+	// lastRetry is also how soon a change of destinations is noticed.
+	lastRetry = 5 * time.Second
+)
+
+// A Log is the log of a partition, at its leader.
+type Log interface {
+	// Commit returns nil once an entry with the operations, of which there may be
+	// none, has been proposed after the call, committed and applied.
+	Commit(ctx context.Context, ops ...rulestate.Op) error
+}
+
+// CourierConfig is what a Courier needs.
+type CourierConfig struct {
+	Client *Client
+	Ledger *rulestate.Ledger
+	Log    Log
+	Clock  clock.Clock
+	Logger *slog.Logger
+}
+
+// A Courier delivers the pages of one partition for as long as this node leads it.
+type Courier struct {
+	CourierConfig
+	wake     chan struct{}
+	finished chan func()
+	errands  sync.WaitGroup
+
+	lines map[route]*line
+}
+
+// A route leads from a tenant to a destination. The one to no destination discards pages.
+type route struct{ tenant, destination string }
+
+// A line is a route's one errand at a time, which keeps its alerts in order.
+type line struct {
+	busy, wanted      bool
+	retryAt, repeatAt time.Duration
+	backoff           time.Duration
+}
+
+// NewCourier returns a Courier that is not yet running.
+func NewCourier(cfg CourierConfig) *Courier {
+	return &Courier{CourierConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), lines: map[route]*line{}}
+}
+
+// Wake says that the ledger has news. It never blocks.
+func (c *Courier) Wake() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run delivers until ctx ends.
+func (c *Courier) Run(ctx context.Context) {
+	defer c.errands.Wait()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case settle := <-c.finished:
+			settle()
+		case <-c.wake:
+		case <-timer.C:
+		}
+		timer.Reset(c.dispatch(ctx))
+	}
+}
+
+// dispatch starts the errands that are due, and returns when to look again.
+func (c *Courier) dispatch(ctx context.Context) time.Duration {
+	now, mono, next := c.Clock.Now().UnixMilli(), c.Clock.Mono(), lastRetry
+	idle := func(r route) (*line, bool) {
+		l := c.lines[r]
+		if l == nil {
+			l = &line{repeatAt: mono + rand.N(repeatEvery)}
+			c.lines[r] = l
+		}
+		l.wanted = true
+		if l.retryAt > mono {
+			next = min(next, l.retryAt-mono)
+		}
+		return l, !l.busy && l.retryAt <= mono
+	}
+	for _, tenant := range c.Ledger.Paging() {
+		pages, destinations := c.Ledger.Pages(tenant), c.Client.Destinations(tenant)
+		for _, destination := range destinations {
+			r := route{tenant, destination}
+			l, ok := idle(r)
+			if !ok {
+				continue
+			}
+			p := planFor(pages, address(destination), now)
+			repeat := l.repeatAt <= mono && len(p.repeats) > 0
+			if repeat || len(p.firing)+len(p.resolved) > 0 {
+				c.start(ctx, r, l, repeat, func() error { return c.deliver(ctx, r, repeat) })
+			} else if p.wait > 0 {
+				next = min(next, p.wait)
+			}
+		}
+		if l, ok := idle(route{tenant: tenant}); ok {
+			if ids, lost := spent(pages, destinations, now); len(ids) > 0 {
+				c.start(ctx, route{tenant: tenant}, l, false, func() error { return c.discard(ctx, tenant, ids, lost) })
+			}
+		}
+	}
+	for r, l := range c.lines {
+		if !l.wanted && !l.busy {
+			delete(c.lines, r)
+		}
+		l.wanted = false
+	}
+	return next
+}
+
+func (c *Courier) start(ctx context.Context, r route, l *line, repeat bool, errand func() error) {
+	l.busy = true
+	c.errands.Go(func() {
+		err := errand()
+		select {
+		case c.finished <- func() { c.settle(r, l, repeat, err) }:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (c *Courier) settle(r route, l *line, repeated bool, err error) {
+	l.busy = false
+	if err == nil {
+		l.backoff = 0
+		if repeated {
+			l.repeatAt = c.Clock.Mono() + repeatEvery
+		}
+		return
+	}
+	if l.backoff < lastRetry && 2*l.backoff >= lastRetry {
+		c.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "err", err)
+	}
+	l.backoff = min(max(2*l.backoff, firstRetry), lastRetry)
+	l.retryAt = c.Clock.Mono() + l.backoff
+}
+
+// deliver sends what is due on a route, batch by batch. Each batch follows a
+// commit: a deposed leader would otherwise send as firing what its successor has
+// already resolved, and so page again.
+func (c *Courier) deliver(ctx context.Context, r route, repeat bool) error {
+	confirmed := c.Clock.Mono()
+	if err := c.Log.Commit(ctx); err != nil {
+		return err
+	}
+	p := planFor(c.Ledger.Pages(r.tenant), address(r.destination), c.Clock.Now().UnixMilli())
+	notices := slices.Concat(noticesOf(p.firing, asFiring), noticesOf(p.resolved, asResolved))
+	if repeat {
+		notices = append(notices, noticesOf(p.repeats, asRepeat)...)
+	}
+	for batch := range slices.Chunk(notices, batchSize) {
+		receipt, err := c.send(ctx, r, batch, confirmed)
+		if err != nil {
+			return err
+		}
+		confirmed = c.Clock.Mono()
+		if err := c.Log.Commit(ctx, receipt); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type purpose int
+
+const (
+	asFiring purpose = iota
+	asResolved
+	asRepeat
+)
+
+type notice struct {
+	*rulestate.Page
+	purpose
+}
+
+func noticesOf(pages []*rulestate.Page, p purpose) []notice {
+	notices := make([]notice, len(pages))
+	for i, page := range pages {
+		notices[i] = notice{page, p}
+	}
+	return notices
+}
+
+// send posts one batch, unless the node was held up for long since it was last known to lead.
+func (c *Courier) send(ctx context.Context, r route, batch []notice, confirmed time.Duration) (rulestate.Deliver, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmed+postTimeout-c.Clock.Mono())
+	defer cancel()
+	receipt := rulestate.Deliver{Tenant: r.tenant, To: address(r.destination)}
+	now := c.Clock.Now().UnixMilli()
+	alerts := make([]Alert, len(batch))
+	for i, n := range batch {
+		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: max(now, n.StartsAt) + lifetime.Milliseconds()}
+		switch n.purpose {
+		case asFiring:
+			receipt.Firing = append(receipt.Firing, n.ID)
+		case asResolved:
+			alerts[i].EndsAt = n.EndsAt
+			receipt.Resolved = append(receipt.Resolved, n.ID)
+		}
+	}
+	err := c.Client.Post(ctx, r.destination, r.tenant, alerts)
+	receipt.At = c.Clock.Now().UnixMilli()
+	return receipt, err
+}
+
+func (c *Courier) discard(ctx context.Context, tenant string, ids []uint64, lost int) error {
+	if lost > 0 {
+		c.Logger.Error("giving up resolved alerts that no Alertmanager has taken: the outbox is full", "tenant", tenant, "alerts", lost)
+	}
+	return c.Log.Commit(ctx, rulestate.Discard{Tenant: tenant, Pages: ids})
+}

@@ -1,0 +1,97 @@
+package notify
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/rulestate"
+)
+
+const (
+	// maxHold is Alertmanager's default group_interval, and a little more: the
+	// longest that it sits on a new alert. One that resolves meanwhile pages nobody.
+	maxHold = 5*time.Minute + 10*time.Second
+	// patience is how long a page that one destination has taken whole waits for
+	// the others. After that it would only page a second time.
+	patience = time.Hour
+	// maxResolved bounds the resolved pages of a tenant in one partition. The oldest are given up.
+	maxResolved = 50_000
+)
+
+// address is how the ledger knows a destination, whose URL may hold a password.
+func address(destination string) uint64 { return xxh3.HashString(destination) }
+
+// A plan is what one destination is to be told now.
+type plan struct {
+	// firing have not been taken yet, and repeats have.
+	firing, resolved, repeats []*rulestate.Page
+	// wait is the time until a held resolution is due, or 0 if none is held.
+	wait time.Duration
+}
+
+// planFor looks through a tenant's pages, oldest first.
+//
+// A page that is late is replayed: it stays firing at the destination for as long
+// as it did fire, up to maxHold. So an outage doesn't lessen its chance to reach a
+// person. If the same alert has fired again since, the newest page does the waiting.
+func planFor(pages []*rulestate.Page, to uint64, now int64) (p plan) {
+	newest := make(map[string]uint64, len(pages))
+	for _, page := range pages {
+		newest[string(page.Labels)] = page.ID
+	}
+	unfinished := map[string]bool{}
+	for _, page := range pages {
+		receipt, taken := page.Receipt(to)
+		if receipt.Resolved || unfinished[string(page.Labels)] {
+			continue
+		}
+		if page.EndsAt != 0 {
+			unfinished[string(page.Labels)] = true
+		}
+		// A clock that was stepped back must not prolong the hold.
+		shown := max(now-receipt.At, receipt.At-now)
+		hold := time.Duration(min(page.EndsAt-page.StartsAt, maxHold.Milliseconds())-shown) * time.Millisecond
+		switch {
+		case !taken:
+			p.firing = append(p.firing, page)
+		case page.EndsAt == 0:
+			p.repeats = append(p.repeats, page)
+		case hold <= 0 || newest[string(page.Labels)] != page.ID:
+			p.resolved = append(p.resolved, page)
+		case p.wait == 0 || hold < p.wait:
+			p.wait = hold
+		}
+	}
+	return p
+}
+
+// spent returns the pages that can be discarded, and how many of them no destination has heard of.
+func spent(pages []*rulestate.Page, destinations []string, now int64) (ids []uint64, lost int) {
+	waiting := 0
+	for _, page := range slices.Backward(pages) {
+		if page.EndsAt == 0 {
+			continue
+		}
+		finished, unaware, old := 0, 0, false
+		for _, destination := range destinations {
+			switch receipt, taken := page.Receipt(address(destination)); {
+			case receipt.Resolved:
+				finished++
+				old = old || now-max(receipt.At, page.EndsAt) > patience.Milliseconds()
+			case !taken:
+				unaware++
+			}
+		}
+		if finished == len(destinations) || old && finished+unaware == len(destinations) {
+			ids = append(ids, page.ID)
+		} else if waiting++; waiting > maxResolved {
+			ids = append(ids, page.ID)
+			if len(page.Receipts) == 0 {
+				lost++
+			}
+		}
+	}
+	return ids, lost
+}

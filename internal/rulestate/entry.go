@@ -1,0 +1,183 @@
+package rulestate
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const entryVersion = 1
+
+const (
+	opDefine = iota + 1
+	opAdvance
+	opRemove
+	opDeliver
+	opDiscard
+)
+
+// Entry encodes a log entry. One without operations changes nothing, and is
+// committed only if its proposer still leads.
+func Entry(ops ...Op) []byte { return Append([]byte{entryVersion}, ops...) }
+
+// Append adds operations to an entry. Each takes effect, or not, on its own.
+func Append(entry []byte, ops ...Op) []byte {
+	for _, op := range ops {
+		entry = op.appendTo(entry)
+	}
+	return entry
+}
+
+func decodeEntry(entry []byte) ([]Op, error) {
+	r := codec.NewReader(entry)
+	r.Version(entryVersion)
+	var ops []Op
+	for r.Err() == nil && r.Len() > 0 {
+		switch kind := r.Byte(); kind {
+		case opDefine:
+			ops = append(ops, readDefine(r))
+		case opAdvance:
+			ops = append(ops, readAdvance(r))
+		case opRemove:
+			ops = append(ops, Remove{Group: r.Uvarint(), Catalog: r.Uvarint(), Expect: r.Varint()})
+		case opDeliver:
+			ops = append(ops, Deliver{Tenant: r.Text(), To: r.Uint64(), At: r.Varint(), Firing: readIDs(r), Resolved: readIDs(r)})
+		case opDiscard:
+			ops = append(ops, Discard{Tenant: r.Text(), Pages: readIDs(r)})
+		default:
+			r.Fail("unknown rule operation %d", kind)
+		}
+	}
+	return ops, r.Finish()
+}
+
+func (d Define) appendTo(b []byte) []byte {
+	b = appendUvarints(append(b, opDefine), d.Group, d.Catalog, d.Revision)
+	b = codec.AppendString(b, d.Tenant)
+	b = appendVarints(b, d.At, d.Expect, d.Next, d.Delay)
+	return appendList(b, d.Rules, appendKey)
+}
+
+func readDefine(r *codec.Reader) Define {
+	return Define{
+		Group: r.Uvarint(), Catalog: r.Uvarint(), Revision: r.Uvarint(), Tenant: r.Text(),
+		At: r.Varint(), Expect: r.Varint(), Next: r.Varint(), Delay: r.Varint(),
+		Rules: readList(r, 8, readKey),
+	}
+}
+
+func (a Advance) appendTo(b []byte) []byte {
+	b = appendUvarints(append(b, opAdvance), a.Group, a.Revision-a.Group)
+	b = appendVarints(b, a.Window, a.Next-a.Window)
+	b = codec.AppendBool(b, a.Unborn)
+	return appendList(b, a.Changes, appendChange)
+}
+
+func readAdvance(r *codec.Reader) Advance {
+	a := Advance{
+		Group: r.Uvarint(), Revision: r.Uvarint(), Window: r.Varint(), Next: r.Varint(),
+		Unborn: r.Bool(), Changes: readList(r, 13, readChange),
+	}
+	a.Revision += a.Group
+	a.Next += a.Window
+	return a
+}
+
+func appendChange(b []byte, c Change) []byte {
+	b = codec.AppendString(appendKey(b, c.Rule), c.Error)
+	b = appendList(b, c.Put, appendAlert)
+	b = appendList(b, c.Drop, appendLabels)
+	b = appendList(b, c.Appeared, appendLabels)
+	return appendList(b, c.Vanished, appendLabels)
+}
+
+func readChange(r *codec.Reader) Change {
+	return Change{
+		Rule: readKey(r), Error: r.Text(),
+		Put: readList(r, minAlertSize, readAlert), Drop: readList(r, 1, readLabels),
+		Appeared: readList(r, 1, readLabels), Vanished: readList(r, 1, readLabels),
+	}
+}
+
+func (r Remove) appendTo(b []byte) []byte {
+	return binary.AppendVarint(appendUvarints(append(b, opRemove), r.Group, r.Catalog), r.Expect)
+}
+
+func (d Deliver) appendTo(b []byte) []byte {
+	b = codec.AppendString(append(b, opDeliver), d.Tenant)
+	b = binary.AppendVarint(binary.LittleEndian.AppendUint64(b, d.To), d.At)
+	return appendList(appendList(b, d.Firing, binary.AppendUvarint), d.Resolved, binary.AppendUvarint)
+}
+
+func (d Discard) appendTo(b []byte) []byte {
+	return appendList(codec.AppendString(append(b, opDiscard), d.Tenant), d.Pages, binary.AppendUvarint)
+}
+
+const minAlertSize = 13
+
+func appendAlert(b []byte, a Alert) []byte {
+	b = appendLabels(appendLabels(b, a.Labels), a.Annotations)
+	return appendVarints(codec.AppendFloat(b, a.Value), a.ActiveAt, a.FiredAt, a.KeptSince)
+}
+
+func readAlert(r *codec.Reader) Alert {
+	return Alert{
+		Labels: readLabels(r), Annotations: readLabels(r), Value: r.Float(),
+		ActiveAt: r.Varint(), FiredAt: r.Varint(), KeptSince: r.Varint(),
+	}
+}
+
+func appendLabels(b []byte, ls series.Labels) []byte { return codec.AppendBytes(b, ls) }
+
+func readLabels(r *codec.Reader) series.Labels {
+	ls := series.Labels(r.Bytes())
+	if len(ls) == 0 {
+		return nil
+	}
+	if !ls.Valid() {
+		r.Fail("labels are not in the canonical encoding")
+	}
+	return bytes.Clone(ls)
+}
+
+func appendKey(b []byte, k RuleKey) []byte { return binary.LittleEndian.AppendUint64(b, uint64(k)) }
+
+func readKey(r *codec.Reader) RuleKey { return RuleKey(r.Uint64()) }
+
+func readIDs(r *codec.Reader) []uint64 { return readList(r, 1, (*codec.Reader).Uvarint) }
+
+func appendUvarints(b []byte, vs ...uint64) []byte {
+	for _, v := range vs {
+		b = binary.AppendUvarint(b, v)
+	}
+	return b
+}
+
+func appendVarints(b []byte, vs ...int64) []byte {
+	for _, v := range vs {
+		b = binary.AppendVarint(b, v)
+	}
+	return b
+}
+
+func appendList[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	b = codec.AppendCount(b, len(items))
+	for _, item := range items {
+		b = appendItem(b, item)
+	}
+	return b
+}
+
+func readList[T any](r *codec.Reader, minSize int, readItem func(*codec.Reader) T) []T {
+	n := r.Count(minSize)
+	if n == 0 {
+		return nil
+	}
+	items := make([]T, n)
+	for i := range items {
+		items[i] = readItem(r)
+	}
+	return items
+}

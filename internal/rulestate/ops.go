@@ -1,0 +1,191 @@
+package rulestate
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// An Op is one change to a ledger: a Define, Advance, Remove, Deliver or Discard.
+type Op interface {
+	appendTo(dst []byte) []byte
+	apply(l *Ledger) bool
+}
+
+// Define creates a group, or moves it to a newer revision. Rules that it names
+// again keep their state; the alerts of the others are resolved.
+type Define struct {
+	Group  uint64
+	Tenant string
+	// Catalog is a catalog version that holds the group.
+	Catalog  uint64
+	Revision uint64
+	// At is when the revision was made.
+	At int64
+	// Expect is the group's Next before the change, and 0 for a new group.
+	Expect      int64
+	Next, Delay int64
+	Rules       []RuleKey
+}
+
+func (d Define) apply(l *Ledger) bool {
+	g := Group{ID: d.Group, Tenant: d.Tenant}
+	if old := l.groups[d.Group]; old != nil {
+		g = *old
+	} else if d.Catalog < l.removedAt {
+		return false
+	}
+	if g.Next != d.Expect || d.Revision <= g.Revision || d.Next <= g.Last {
+		return false
+	}
+	keys := slices.Compact(slices.Sorted(slices.Values(d.Rules)))
+	rules := make([]Rule, 0, len(keys))
+	for _, key := range keys {
+		r := g.Rule(key)
+		if r.Since == 0 {
+			r.Since = d.At
+		} else if r.Retired {
+			r.Retired, r.Since = false, d.At
+		}
+		rules = append(rules, r)
+	}
+	for _, r := range g.Rules {
+		if _, kept := slices.BinarySearch(keys, r.Key); kept {
+			continue
+		}
+		l.resolveAll(&g, r)
+		if !r.Retired {
+			r = Rule{Key: r.Key, Since: d.At, Retired: true, Outputs: r.Outputs}
+		}
+		if len(r.Outputs) > 0 {
+			rules = append(rules, r)
+		}
+	}
+	slices.SortFunc(rules, byKey)
+	g.Revision, g.Next, g.Delay, g.Rules = d.Revision, d.Next, d.Delay, rules
+	l.groups[g.ID] = &g
+	return true
+}
+
+// Advance records the outcome of a group's next window.
+type Advance struct {
+	Group    uint64
+	Revision uint64
+	Window   int64
+	Next     int64
+	// Unborn marks a window that was passed over because what the group reads
+	// was not being recorded yet.
+	Unborn bool
+	// Changes name only the rules whose state differs from the last window's.
+	Changes []Change
+}
+
+// A Change is what one window did to one rule.
+type Change struct {
+	Rule  RuleKey
+	Error string
+	// Put are new or changed alerts, and Drop those that have ended.
+	Put  []Alert
+	Drop []series.Labels
+	// Appeared and Vanished change the rule's outputs.
+	Appeared, Vanished []series.Labels
+}
+
+func (a Advance) apply(l *Ledger) bool {
+	old := l.groups[a.Group]
+	if old == nil || old.Revision != a.Revision || old.Next != a.Window || a.Next <= a.Window {
+		return false
+	}
+	g := *old
+	g.Next = a.Next
+	if !a.Unborn {
+		g.Last = a.Window
+		if g.First == 0 {
+			g.First = a.Window
+		}
+	}
+	if len(a.Changes) > 0 {
+		g.Rules = slices.Clone(g.Rules)
+		for _, c := range a.Changes {
+			if i, ok := g.find(c.Rule); ok {
+				r := &g.Rules[i]
+				r.Error = c.Error
+				r.Alerts = l.changeAlerts(&g, r.Alerts, c)
+				r.Outputs = changeOutputs(r.Outputs, c)
+			}
+		}
+		g.Rules = slices.DeleteFunc(g.Rules, func(r Rule) bool { return r.Retired && len(r.Outputs) == 0 })
+	}
+	l.groups[g.ID] = &g
+	return true
+}
+
+func (l *Ledger) changeAlerts(g *Group, old map[string]Alert, c Change) map[string]Alert {
+	if len(c.Put)+len(c.Drop) == 0 {
+		return old
+	}
+	alerts := make(map[string]Alert, len(old)+len(c.Put))
+	maps.Copy(alerts, old)
+	for _, ls := range c.Drop {
+		l.outbox.resolve(g.Tenant, alerts[string(ls)].page, g.Last)
+		delete(alerts, string(ls))
+	}
+	for _, a := range c.Put {
+		a.page = alerts[string(a.Labels)].page
+		switch {
+		case a.page != 0:
+			l.outbox.annotate(g.Tenant, a.page, a.Annotations)
+		case a.Firing():
+			a.page = l.outbox.open(g.Tenant, a)
+		}
+		alerts[string(a.Labels)] = a
+	}
+	if len(alerts) == 0 {
+		return nil
+	}
+	return alerts
+}
+
+func changeOutputs(old map[string]struct{}, c Change) map[string]struct{} {
+	if len(c.Appeared)+len(c.Vanished) == 0 {
+		return old
+	}
+	outputs := make(map[string]struct{}, len(old)+len(c.Appeared))
+	maps.Copy(outputs, old)
+	for _, ls := range c.Vanished {
+		delete(outputs, string(ls))
+	}
+	for _, ls := range c.Appeared {
+		outputs[string(ls)] = struct{}{}
+	}
+	return outputs
+}
+
+// Remove forgets a group and resolves its alerts.
+type Remove struct {
+	Group uint64
+	// Catalog is a catalog version that no longer holds the group.
+	Catalog uint64
+	// Expect is the group's Next.
+	Expect int64
+}
+
+func (r Remove) apply(l *Ledger) bool {
+	g := l.groups[r.Group]
+	if g == nil || g.Next != r.Expect || r.Catalog <= g.Revision {
+		return false
+	}
+	for _, rule := range g.Rules {
+		l.resolveAll(g, rule)
+	}
+	delete(l.groups, g.ID)
+	l.removedAt = max(l.removedAt, r.Catalog)
+	return true
+}
+
+func (l *Ledger) resolveAll(g *Group, r Rule) {
+	for _, a := range r.Alerts {
+		l.outbox.resolve(g.Tenant, a.page, g.Last)
+	}
+}

@@ -1,0 +1,148 @@
+package rulestate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// A Page is one spell of firing of one alert, and who has been told of it.
+type Page struct {
+	// ID rises in the order in which a partition's pages were opened.
+	ID                  uint64
+	Labels, Annotations series.Labels
+	StartsAt            int64
+	// EndsAt is 0 while the alert fires, and later than StartsAt afterwards.
+	EndsAt   int64
+	Receipts []Receipt
+}
+
+// A Receipt says that a destination has taken a page as firing.
+type Receipt struct {
+	To uint64
+	// At is when it first did.
+	At int64
+	// Resolved is set once it has taken the resolution too.
+	Resolved bool
+}
+
+// Receipt returns what a destination has taken of the page, if anything.
+func (p *Page) Receipt(to uint64) (Receipt, bool) {
+	for _, r := range p.Receipts {
+		if r.To == to {
+			return r, true
+		}
+	}
+	return Receipt{}, false
+}
+
+// Pages returns a tenant's pages, oldest first.
+func (l *Ledger) Pages(tenant string) []*Page {
+	l.mu.RLock()
+	pages := slices.Collect(maps.Values(l.outbox.pages[tenant]))
+	l.mu.RUnlock()
+	slices.SortFunc(pages, func(a, b *Page) int { return cmp.Compare(a.ID, b.ID) })
+	return pages
+}
+
+// Paging returns the tenants that have pages, in order.
+func (l *Ledger) Paging() []string {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return slices.Sorted(maps.Keys(l.outbox.pages))
+}
+
+// News counts the pages opened and resolved since this ledger was made or restored.
+func (l *Ledger) News() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.outbox.news
+}
+
+type outbox struct {
+	pages  map[string]map[uint64]*Page
+	lastID uint64
+	news   uint64
+}
+
+func (o *outbox) put(tenant string, p *Page) {
+	if o.pages[tenant] == nil {
+		o.pages[tenant] = map[uint64]*Page{}
+	}
+	o.pages[tenant][p.ID] = p
+}
+
+// edit replaces a page, if it exists, by a changed copy.
+func (o *outbox) edit(tenant string, id uint64, change func(*Page)) {
+	if old := o.pages[tenant][id]; old != nil {
+		p := *old
+		change(&p)
+		o.pages[tenant][id] = &p
+	}
+}
+
+func (o *outbox) open(tenant string, a Alert) uint64 {
+	o.lastID++
+	o.news++
+	o.put(tenant, &Page{ID: o.lastID, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt})
+	return o.lastID
+}
+
+func (o *outbox) annotate(tenant string, id uint64, annotations series.Labels) {
+	o.edit(tenant, id, func(p *Page) { p.Annotations = annotations })
+}
+
+func (o *outbox) resolve(tenant string, id uint64, at int64) {
+	o.edit(tenant, id, func(p *Page) {
+		p.EndsAt = max(at, p.StartsAt+1)
+		o.news++
+	})
+}
+
+// Deliver records what a destination has taken.
+type Deliver struct {
+	Tenant           string
+	To               uint64
+	At               int64
+	Firing, Resolved []uint64
+}
+
+func (d Deliver) apply(l *Ledger) bool {
+	for _, id := range d.Firing {
+		l.outbox.edit(d.Tenant, id, func(p *Page) {
+			if _, ok := p.Receipt(d.To); !ok {
+				p.Receipts = append(slices.Clip(p.Receipts), Receipt{To: d.To, At: d.At})
+			}
+		})
+	}
+	for _, id := range d.Resolved {
+		l.outbox.edit(d.Tenant, id, func(p *Page) {
+			p.Receipts = slices.Clone(p.Receipts)
+			for i, r := range p.Receipts {
+				p.Receipts[i].Resolved = r.Resolved || r.To == d.To && p.EndsAt != 0
+			}
+		})
+	}
+	return true
+}
+
+// Discard forgets pages. One that still fires is kept.
+type Discard struct {
+	Tenant string
+	Pages  []uint64
+}
+
+func (d Discard) apply(l *Ledger) bool {
+	pages := l.outbox.pages[d.Tenant]
+	for _, id := range d.Pages {
+		if p := pages[id]; p != nil && p.EndsAt != 0 {
+			delete(pages, id)
+		}
+	}
+	if len(pages) == 0 {
+		delete(l.outbox.pages, d.Tenant)
+	}
+	return true
+}

@@ -1,0 +1,117 @@
+package rulestate
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+const snapshotVersion = 1
+
+// Snapshot encodes the whole ledger. Equal ledgers give equal bytes.
+func (l *Ledger) Snapshot() []byte {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	b := appendUvarints([]byte{snapshotVersion}, l.removedAt, l.outbox.lastID)
+	b = appendMap(b, l.groups, appendGroup)
+	return appendMap(b, l.outbox.pages, func(b []byte, tenant string, pages map[uint64]*Page) []byte {
+		return appendMap(codec.AppendString(b, tenant), pages, appendPage)
+	})
+}
+
+// Restore returns the ledger that Snapshot encoded. An empty snapshot is an empty ledger.
+func Restore(snapshot []byte) (*Ledger, error) {
+	l := New()
+	if len(snapshot) == 0 {
+		return l, nil
+	}
+	r := codec.NewReader(snapshot)
+	r.Version(snapshotVersion)
+	l.removedAt, l.outbox.lastID = r.Uvarint(), r.Uvarint()
+	for _, g := range readList(r, 8, readGroup) {
+		l.groups[g.ID] = g
+	}
+	for range r.Count(2) {
+		tenant := r.Text()
+		for _, p := range readList(r, 6, readPage) {
+			l.outbox.put(tenant, p)
+		}
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("rule ledger: %w", err)
+	}
+	return l, nil
+}
+
+func appendGroup(b []byte, id uint64, g *Group) []byte {
+	b = codec.AppendString(appendUvarints(b, id, g.Revision), g.Tenant)
+	return appendList(appendVarints(b, g.First, g.Last, g.Next, g.Delay), g.Rules, appendRule)
+}
+
+func readGroup(r *codec.Reader) *Group {
+	g := &Group{
+		ID: r.Uvarint(), Revision: r.Uvarint(), Tenant: r.Text(),
+		First: r.Varint(), Last: r.Varint(), Next: r.Varint(), Delay: r.Varint(),
+		Rules: readList(r, 13, readRule),
+	}
+	if !slices.IsSortedFunc(g.Rules, byKey) {
+		r.Fail("the rules of group %d are out of order", g.ID)
+	}
+	return g
+}
+
+func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
+
+func appendRule(b []byte, r Rule) []byte {
+	b = binary.AppendVarint(appendKey(b, r.Key), r.Since)
+	b = codec.AppendString(codec.AppendBool(b, r.Retired), r.Error)
+	b = appendMap(b, r.Alerts, func(b []byte, _ string, a Alert) []byte {
+		return binary.AppendUvarint(appendAlert(b, a), a.page)
+	})
+	return appendMap(b, r.Outputs, func(b []byte, ls string, _ struct{}) []byte { return codec.AppendString(b, ls) })
+}
+
+func readRule(r *codec.Reader) Rule {
+	rule := Rule{Key: readKey(r), Since: r.Varint(), Retired: r.Bool(), Error: r.Text()}
+	if n := r.Count(minAlertSize + 1); n > 0 {
+		rule.Alerts = make(map[string]Alert, n)
+		for range n {
+			a := readAlert(r)
+			a.page = r.Uvarint()
+			rule.Alerts[string(a.Labels)] = a
+		}
+	}
+	rule.Outputs = changeOutputs(nil, Change{Appeared: readList(r, 1, readLabels)})
+	return rule
+}
+
+func appendPage(b []byte, id uint64, p *Page) []byte {
+	b = appendLabels(appendLabels(binary.AppendUvarint(b, id), p.Labels), p.Annotations)
+	return appendList(appendVarints(b, p.StartsAt, p.EndsAt), p.Receipts, func(b []byte, r Receipt) []byte {
+		return codec.AppendBool(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, r.To), r.At), r.Resolved)
+	})
+}
+
+func readPage(r *codec.Reader) *Page {
+	return &Page{
+		ID: r.Uvarint(), Labels: readLabels(r), Annotations: readLabels(r), StartsAt: r.Varint(), EndsAt: r.Varint(),
+		Receipts: readList(r, 10, func(r *codec.Reader) Receipt {
+			return Receipt{To: r.Uint64(), At: r.Varint(), Resolved: r.Bool()}
+		}),
+	}
+}
+
+func appendMap[K cmp.Ordered, V any](b []byte, m map[K]V, appendItem func([]byte, K, V) []byte) []byte {
+	b = codec.AppendCount(b, len(m))
+	if len(m) == 0 {
+		return b
+	}
+	for _, k := range slices.Sorted(maps.Keys(m)) {
+		b = appendItem(b, k, m[k])
+	}
+	return b
+}
