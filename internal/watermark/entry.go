@@ -1,0 +1,202 @@
+package watermark
+
+import (
+	"encoding/binary"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	entryVersion = 1
+
+	kindTick    = 1
+	kindRelease = 2
+)
+
+// A Tick is what a partition's leader writes into the log each second.
+type Tick struct {
+	// Now is the cluster's time as the leader sees it. The clock goes no further.
+	Now int64
+	// Wait keeps the clock still, for an intake that is about to be heard from.
+	Wait bool
+	// All, unless it is zero, says that every intake on version Roster of the
+	// roster has sent a beat at or after this time. Only those with news are in Beats.
+	All    int64
+	Roster uint64
+	Beats  []Beat
+	// Lost are the intakes that have fallen silent.
+	Lost []peer.ID
+}
+
+// A Beat is an intake's word that every request it had seen by At was
+// acknowledged, rejected for good, or is under one of its holds.
+type Beat struct {
+	Intake peer.ID
+	// Run changes whenever the intake may have missed senders without a record:
+	// it restarted, was paused, or told its load balancer to stay away.
+	Run int64
+	At  int64
+	// Name is the address at which senders know the intake.
+	Name    string
+	Goodbye bool
+	Holds   []Hold
+}
+
+// Kind is what an intake saw that made it place a hold.
+type Kind uint8
+
+// The kinds of hold.
+const (
+	Refused  Kind = iota // a request will be sent again
+	InFlight             // a request has no answer yet
+	Backlog              // a request was accepted late, so more may follow
+)
+
+// A Hold asks a partition to keep one tenant's watermark back until its clock reaches Until.
+type Hold struct {
+	Terms
+	Kind Kind
+	// Points between From and To are on their way. A refusal has neither, and
+	// holds the watermark where it stands.
+	From, To int64
+	// Seen is when the intake saw the cause. A release voids what was seen before it.
+	Seen, Until int64
+	// An empty Detail leaves the last one standing.
+	Sender, Reason, Detail string
+}
+
+// Encode returns the log entry.
+func (t *Tick) Encode() []byte {
+	b := binary.AppendVarint([]byte{entryVersion, kindTick}, t.Now)
+	b = codec.AppendBool(b, t.Wait)
+	b = codec.AppendBool(b, t.All != 0)
+	if t.All != 0 {
+		b = binary.AppendVarint(b, t.Now-t.All)
+		b = binary.AppendUvarint(b, t.Roster)
+	}
+	b = codec.AppendCount(b, len(t.Beats))
+	for i := range t.Beats {
+		b = t.Beats[i].Append(b)
+	}
+	b = codec.AppendCount(b, len(t.Lost))
+	for _, id := range t.Lost {
+		b = binary.LittleEndian.AppendUint64(b, uint64(id))
+	}
+	return b
+}
+
+// DecodeTick is the inverse of Tick.Encode.
+func DecodeTick(entry []byte) (*Tick, error) {
+	r := codec.NewReader(entry)
+	r.Version(entryVersion)
+	if kind := r.Byte(); kind != kindTick {
+		r.Fail("entry of unknown kind %d", kind)
+	}
+	t := &Tick{Now: r.Varint(), Wait: r.Bool()}
+	if r.Bool() {
+		t.All, t.Roster = t.Now-r.Varint(), r.Uvarint()
+	}
+	for range r.Count(minBeatSize) {
+		t.Beats = append(t.Beats, ReadBeat(r))
+	}
+	for range r.Count(8) {
+		t.Lost = append(t.Lost, peer.ID(r.Uint64()))
+	}
+	return t, r.Finish()
+}
+
+const (
+	minBeatSize = 14
+	minHoldSize = 9
+)
+
+// Append appends the beat. Holds share their texts, since a thousand tenants
+// are usually refused for one reason.
+func (beat *Beat) Append(b []byte) []byte {
+	b = binary.LittleEndian.AppendUint64(b, uint64(beat.Intake))
+	b = binary.AppendVarint(b, beat.At)
+	b = binary.AppendVarint(b, beat.At-beat.Run)
+	b = codec.AppendString(b, beat.Name)
+	b = codec.AppendBool(b, beat.Goodbye)
+
+	numbers := map[string]int{}
+	var texts []string
+	for _, h := range beat.Holds {
+		for _, s := range [...]string{h.Sender, h.Reason, h.Detail} {
+			if _, ok := numbers[s]; !ok {
+				numbers[s], texts = len(texts), append(texts, s)
+			}
+		}
+	}
+	b = codec.AppendCount(b, len(texts))
+	for _, s := range texts {
+		b = codec.AppendString(b, s)
+	}
+	b = codec.AppendCount(b, len(beat.Holds))
+	for _, h := range beat.Holds {
+		b = append(h.Terms.Append(b), byte(h.Kind))
+		b = binary.AppendVarint(b, beat.At-h.Seen)
+		b = binary.AppendVarint(b, h.Until-beat.At)
+		if h.Kind != Refused {
+			b = binary.AppendVarint(b, beat.At-h.From)
+			b = binary.AppendVarint(b, h.To-h.From)
+		}
+		for _, s := range [...]string{h.Sender, h.Reason, h.Detail} {
+			b = codec.AppendCount(b, numbers[s])
+		}
+	}
+	return b
+}
+
+// ReadBeat reads what Beat.Append wrote.
+func ReadBeat(r *codec.Reader) Beat {
+	beat := Beat{Intake: peer.ID(r.Uint64()), At: r.Varint()}
+	beat.Run, beat.Name, beat.Goodbye = beat.At-r.Varint(), r.Text(), r.Bool()
+
+	texts := make([]string, r.Count(1))
+	for i := range texts {
+		texts[i] = r.Text()
+	}
+	text := func() string {
+		i := r.Uvarint()
+		if i >= uint64(len(texts)) {
+			r.Fail("text %d of %d", i, len(texts))
+			return ""
+		}
+		return texts[i]
+	}
+	for range r.Count(minHoldSize) {
+		h := Hold{Terms: ReadTerms(r), Kind: readKind(r), Seen: beat.At - r.Varint(), Until: beat.At + r.Varint()}
+		if h.Kind != Refused {
+			h.From = beat.At - r.Varint()
+			h.To = h.From + r.Varint()
+		}
+		h.Sender, h.Reason, h.Detail = text(), text(), text()
+		beat.Holds = append(beat.Holds, h)
+	}
+	return beat
+}
+
+func readKind(r *codec.Reader) Kind {
+	k := Kind(r.Byte())
+	if k > Backlog {
+		r.Fail("hold of unknown kind %d", k)
+	}
+	return k
+}
+
+// Release returns the log entry that lets go of all that held a tenant's watermark at the given time.
+func Release(tenant string, at int64) []byte {
+	return codec.AppendString(binary.AppendVarint([]byte{entryVersion, kindRelease}, at), tenant)
+}
+
+func isRelease(entry []byte) bool { return len(entry) > 1 && entry[1] == kindRelease }
+
+func decodeRelease(entry []byte) (tenant string, at int64, err error) {
+	r := codec.NewReader(entry)
+	r.Version(entryVersion)
+	r.Byte()
+	at, tenant = r.Varint(), r.Text()
+	return tenant, at, r.Finish()
+}

@@ -1,0 +1,136 @@
+package watermark
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// The reasons for which a watermark is behind.
+const (
+	ReasonRefused      = "refused"
+	ReasonInFlight     = "in_flight"
+	ReasonBacklog      = "backlog"
+	ReasonIntakeLost   = "intake_lost"
+	ReasonRollCall     = "roll_call"
+	ReasonIntakeBehind = "intake_behind"
+	ReasonNoIntake     = "no_intake"
+	// ReasonPartition is for those who can see that a partition's log is not
+	// moving. The partition itself cannot.
+	ReasonPartition = "partition_unavailable"
+)
+
+const (
+	// noticeable is the least delay by a passing request that is worth a mention.
+	noticeable = second
+	// overdue is how old a heartbeat is before the intake is named for it.
+	overdue = 2500
+)
+
+// A Cause is one thing that keeps a watermark behind.
+type Cause struct {
+	Reason string
+	Since  int64
+	Detail string
+	// Sender is the address of a sender concerned, if there is one.
+	Sender string
+	// Ceiling is how far this cause alone lets the watermark go.
+	Ceiling int64
+}
+
+// Explain returns what keeps the tenant's watermark behind, the strictest cause first.
+func (s *State) Explain(t *tenant.Tenant) []Cause { return s.ExplainOn(TermsOf(t)) }
+
+// ExplainOn is Explain for a tenant known only by its terms.
+func (s *State) ExplainOn(t Terms) []Cause {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	free := s.Clock() - t.Lateness
+	var causes []Cause
+	var told [Backlog + 1]bool
+	for _, p := range s.pins[t.Tenant] {
+		if mark := p.watermark(t); !told[p.kind] && (p.kind == Refused || mark < free-noticeable) {
+			told[p.kind] = true
+			causes = append(causes, s.explainPin(p, mark))
+		}
+	}
+	for l := range s.lossesHolding(t) {
+		causes = append(causes, l.explain(t, s.Clock()))
+	}
+	for _, in := range s.roster {
+		if !in.Away && s.now-in.At > overdue {
+			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))
+			causes = append(causes, Cause{Reason: ReasonIntakeBehind, Since: in.At, Detail: detail, Ceiling: in.At - t.Lateness})
+		}
+	}
+	if !s.anyPresent() {
+		causes = append(causes, Cause{Reason: ReasonNoIntake, Since: s.Clock(), Detail: "no intake is sending heartbeats", Ceiling: max(free, 0)})
+	}
+	slices.SortStableFunc(causes, func(a, b Cause) int { return cmp.Compare(a.Ceiling, b.Ceiling) })
+	return causes
+}
+
+func (s *State) explainPin(p pin, mark int64) Cause {
+	intake := describe(p.intake, "")
+	if i, ok := s.find(p.intake); ok {
+		intake = describe(p.intake, s.roster[i].Name)
+	}
+	c := Cause{Since: p.since, Sender: p.sender, Ceiling: mark}
+	switch p.kind {
+	case Refused:
+		why := p.reason
+		if p.detail != "" {
+			why += ": " + p.detail
+		}
+		c.Reason = ReasonRefused
+		c.Detail = fmt.Sprintf("%s refused sender %s (%s); its retry is awaited for %s more", intake, p.sender, why, span(p.until-s.Clock()))
+	case InFlight:
+		c.Reason = ReasonInFlight
+		c.Detail = fmt.Sprintf("%s has not yet acknowledged a request of sender %s", intake, p.sender)
+	case Backlog:
+		c.Reason = ReasonBacklog
+		c.Detail = fmt.Sprintf("sender %s is sending points about %s old to %s: it has a backlog, or a slow clock", p.sender, span(s.Clock()-mark), intake)
+	}
+	return c
+}
+
+func (l *loss) explain(t Terms, clock int64) Cause {
+	c := Cause{Reason: ReasonIntakeLost, Since: l.clock, Ceiling: l.ceiling(t.Tenant).watermark(t)}
+	intake := describe(l.intake, l.name)
+	what := [...]string{
+		silent:       intake + " fell silent",
+		restarted:    intake + " restarted or was out of service",
+		saidGoodbye:  intake + " was stopped",
+		nobodyServed: "no intake was in service",
+	}[l.manner]
+	end := l.at + t.Horizon
+	if r := l.rolls[t.Tenant]; r != nil && r.holds(t, clock) {
+		if !l.freezes(t, clock) {
+			c.Reason = ReasonRollCall
+		}
+		if r.tail == never {
+			c.Detail = fmt.Sprintf("%s, and %d of the %d series last sent through it have not turned up; they are awaited for %s more at most",
+				what, r.missing, r.series, span(l.deadline+t.Horizon-clock))
+			return c
+		}
+		end = min(r.tail+t.Horizon, r.early)
+	}
+	c.Detail = what + "; senders that it may have turned away are awaited"
+	if end > clock {
+		c.Detail += " for " + span(end-clock) + " more"
+	}
+	return c
+}
+
+func describe(id peer.ID, name string) string {
+	if name == "" {
+		return "intake " + id.String()
+	}
+	return fmt.Sprintf("intake %s (%s)", id, name)
+}
+
+func span(ms int64) string { return (time.Duration(ms) * time.Millisecond).Round(time.Second).String() }

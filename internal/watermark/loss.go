@@ -1,0 +1,131 @@
+package watermark
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	maxLosses = 1024
+	// longestChain bounds how long outages in a row can keep the ceiling of the first.
+	longestChain = 10 * minute
+)
+
+// manner is how service was lost.
+type manner uint8
+
+const (
+	silent manner = iota
+	restarted
+	saidGoodbye
+	nobodyServed // not one intake's loss, but the end of a time without any
+)
+
+// A loss is a moment from which senders may have been turned away without a record.
+//
+// Each has its own ceiling, taken without regard to other losses, so that one
+// loss after another delays alerts but does not stop them.
+type loss struct {
+	intake peer.ID
+	name   string
+	manner manner
+	// total says that no intake was left, so that nobody who was waiting out an
+	// earlier loss could have got through since.
+	total bool
+	clock int64              // the partition's, when it happened
+	held  map[string]ceiling // the holds of that moment, which may expire before the loss does
+
+	at   int64 // when it was recorded
+	back int64 // when the intake returned, or zero
+	last int64 // the latest time from which any tenant's retry horizon runs
+
+	rollCall
+}
+
+func (l *loss) ceiling(tenant string) ceiling {
+	c := clockCeiling(l.clock)
+	if held, ok := l.held[tenant]; ok {
+		return c.lower(held)
+	}
+	return c
+}
+
+func (l *loss) freezes(t Terms, clock int64) bool {
+	return l.manner != saidGoodbye && clock < l.at+t.Horizon
+}
+
+func (l *loss) holds(t Terms, clock int64) bool {
+	if !l.calling() && clock >= l.last+t.Horizon {
+		return false
+	}
+	r := l.rolls[t.Tenant]
+	return l.freezes(t, clock) || r != nil && r.holds(t, clock)
+}
+
+// lossesHolding yields the losses that keep a tenant back, newest first.
+func (s *State) lossesHolding(t Terms) iter.Seq[*loss] {
+	return func(yield func(*loss) bool) {
+		clock, released := s.Clock(), s.releases[t.Tenant]
+		asOf := clock
+		for _, l := range slices.Backward(s.losses) {
+			if l.at <= released || !l.holds(t, asOf) {
+				continue
+			}
+			if !yield(l) {
+				return
+			}
+			if l.total && clock < l.at+longestChain {
+				asOf = min(asOf, l.clock)
+			}
+		}
+	}
+}
+
+// depart takes an intake off the list of those that the clock waits for.
+func (s *State) depart(in *Intake, how manner, census Census) {
+	if in.Away {
+		return
+	}
+	in.Away = true
+	s.version++
+	if s.Clock() == 0 {
+		return
+	}
+	l := s.record(how)
+	l.intake, l.name = in.ID, in.Name
+	if how != restarted { // A restarted intake is back already, and the freeze lasts as long as a roll call would.
+		l.open(census, s.refused)
+	}
+}
+
+func (s *State) refused(tenant string) bool {
+	return slices.ContainsFunc(s.pins[tenant], func(p pin) bool { return p.kind == Refused })
+}
+
+// recordOutage starts a freeze when service resumes, however cleanly it ended.
+func (s *State) recordOutage() {
+	if n := len(s.losses); n > 0 {
+		if l := s.losses[n-1]; l.total && l.manner != saidGoodbye && l.at == s.now {
+			return
+		}
+	}
+	s.record(nobodyServed)
+}
+
+func (s *State) record(how manner) *loss {
+	l := &loss{manner: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, last: s.now}
+	for id, pins := range s.pins {
+		c := pins[0].ceiling
+		for _, p := range pins[1:] {
+			c = c.lower(p.ceiling)
+		}
+		l.held[id] = c
+	}
+	if len(s.losses) == maxLosses {
+		s.losses = slices.Delete(s.losses, 0, 1)
+	}
+	s.losses = append(s.losses, l)
+	return l
+}

@@ -1,0 +1,156 @@
+package watermark
+
+import "math"
+
+const (
+	// recent is how lately a series must have come through an intake to be on its
+	// roll: long enough for a sender with an interval of a minute.
+	recent = 62 * second
+	// longestCall is how long a roll is called for an intake that stays away.
+	longestCall = 10 * minute
+	// afterReturn is how long a roll is still called once an intake that said
+	// goodbye is back, in the hope of ending it before the retry horizon does.
+	afterReturn = minute
+	// stragglers is how long after a goodbye the last tenth of a roll is waited
+	// for. It keeps a rolling restart within one evaluation of 30 seconds.
+	stragglers = 25 * second
+
+	never = math.MaxInt64
+)
+
+// A rollCall follows the series that last came through a lost intake, until
+// they turn up again. It protects senders that know no other address.
+type rollCall struct {
+	rolls              map[string]*roll
+	unanswered         int // rolls that are still being called
+	nextCall, deadline int64
+}
+
+// A roll is one tenant's part of a roll call.
+type roll struct {
+	series, missing int
+	// stale says that the tenant was being refused, and had written nothing
+	// recently. All its series that last came through the intake are on the roll.
+	stale bool
+	// moved says that series turned up while the intake was away, as they do behind a load balancer.
+	moved bool
+	done  bool
+	// The roll holds for one retry horizon from tail, but not beyond early.
+	tail, early int64
+}
+
+func (r *roll) holds(t Terms, clock int64) bool { return clock < r.early && clock-t.Horizon < r.tail }
+
+func (c *rollCall) calling() bool { return c.unanswered > 0 }
+
+func (l *loss) open(census Census, refused func(tenant string) bool) {
+	l.rolls = map[string]*roll{}
+	add := func(tenant string, series int, stale bool) {
+		if series > 0 {
+			l.rolls[tenant] = &roll{series: series, missing: series, stale: stale, tail: never, early: never}
+		}
+	}
+	for tenant, n := range census(uint32(l.intake), l.clock-recent) {
+		add(tenant, n, false)
+	}
+	var all map[string]int
+	for tenant := range l.held {
+		if l.rolls[tenant] == nil && refused(tenant) {
+			if all == nil {
+				all = census(uint32(l.intake), 0)
+			}
+			add(tenant, all[tenant], true)
+		}
+	}
+	l.unanswered, l.nextCall, l.deadline = len(l.rolls), l.at+second, l.at+longestCall
+}
+
+// call counts who is still missing. A census reads every series of the
+// partition, so calls grow rarer as the hope of an answer fades.
+func (l *loss) call(now int64, census Census) {
+	via := uint32(l.intake)
+	lately := census(via, l.clock-recent)
+	var all, anew map[string]int
+	if l.back != 0 {
+		anew = census(via, (l.clock/second+1)*second)
+	}
+	for tenant, r := range l.rolls {
+		if r.done {
+			continue
+		}
+		last := lately
+		if r.stale {
+			if all == nil {
+				all = census(via, 0)
+			}
+			last = all
+		}
+		r.missing = last[tenant] - anew[tenant]
+		if l.back == 0 {
+			l.judgeAway(r, now)
+		} else {
+			l.judgeBack(r, now)
+		}
+		if r.done || now >= l.deadline {
+			l.finish(r, now)
+		}
+	}
+	l.nextCall = now + min(max((now-l.at)/10, 3*second/2), 10*second)
+}
+
+func (r *roll) mostlyPresent() bool { return r.missing*10 <= r.series }
+
+// After a goodbye nobody was cut off in mid-request, and a sender's backoff
+// grows with the time for which it has been failing. So the wait for those still
+// unheard is in proportion to how long the others took, not a whole horizon.
+func (l *loss) judgeAway(r *roll, now int64) {
+	r.moved = r.moved || r.missing < r.series
+	r.done = r.mostlyPresent()
+	switch took := now - l.at; {
+	case !r.done || l.manner != saidGoodbye:
+	case r.missing == 0 && took <= stragglers:
+		r.early = now
+	default:
+		r.early = l.at + max(stragglers, took*3/2)
+	}
+}
+
+// A sender that knows only this address and doubles its backoff may stay away
+// once more as long as the intake did.
+func (l *loss) judgeBack(r *roll, now int64) {
+	if r.done = r.missing <= 0 || r.moved && r.mostlyPresent(); r.done {
+		r.early = l.at + max(stragglers, (now-l.at)*3/2, (l.back-l.at)*5/2)
+	}
+}
+
+func (l *loss) finish(r *roll, now int64) {
+	r.done, r.tail = true, min(r.tail, now)
+	l.last = max(l.last, r.tail)
+	l.unanswered--
+}
+
+// welcome notes that the intake is back, so that its senders need one more retry at most.
+func (l *loss) welcome(now int64, census Census) {
+	if l.calling() {
+		l.call(now, census)
+	}
+	l.back, l.deadline = now, now+afterReturn
+	for _, r := range l.rolls {
+		switch {
+		case r.done:
+		case l.manner == saidGoodbye:
+			r.tail = now
+		default:
+			l.finish(r, now)
+		}
+	}
+}
+
+// pauseRollCalls does not count time in which no series could have turned up.
+func (s *State) pauseRollCalls(d int64) {
+	for _, l := range s.losses {
+		if l.calling() {
+			l.deadline += max(d, 0)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package watermark
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const snapshotVersion = 1
+
+// Snapshot returns the whole state. Equal states give equal bytes.
+func (s *State) Snapshot() []byte {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	b := appendInts([]byte{snapshotVersion}, s.Clock(), s.now, int64(s.version))
+	b = appendList(b, s.roster, appendIntake)
+	b = appendByTenant(b, s.pins, func(b []byte, pins []pin) []byte { return appendList(b, pins, appendPin) })
+	b = appendList(b, s.losses, appendLoss)
+	return appendByTenant(b, s.releases, binary.AppendVarint)
+}
+
+// Restore is the inverse of Snapshot.
+func Restore(snapshot []byte) (*State, error) {
+	r := codec.NewReader(snapshot)
+	r.Version(snapshotVersion)
+	s := &State{}
+	s.clock.Store(r.Varint())
+	s.now, s.version = r.Varint(), uint64(r.Varint())
+	s.roster = readList(r, readIntake)
+	s.pins = readByTenant(r, func(r *codec.Reader) []pin {
+		pins := readList(r, readPin)
+		if len(pins) == 0 {
+			r.Fail("a held tenant without holds")
+		}
+		return pins
+	})
+	s.losses = readList(r, readLoss)
+	s.releases = readByTenant(r, (*codec.Reader).Varint)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("watermark snapshot: %w", err)
+	}
+	return s, nil
+}
+
+func appendIntake(b []byte, in Intake) []byte {
+	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(in.ID)), in.Name)
+	return codec.AppendBool(appendInts(b, in.Run, in.Joined, in.At), in.Away)
+}
+
+func readIntake(r *codec.Reader) Intake {
+	return Intake{ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(), Away: r.Bool()}
+}
+
+func appendCeiling(b []byte, c ceiling) []byte { return appendInts(b, c.mark, c.clock) }
+
+func readCeiling(r *codec.Reader) ceiling { return ceiling{r.Varint(), r.Varint()} }
+
+func appendPin(b []byte, p pin) []byte {
+	b = appendInts(append(appendCeiling(b, p.ceiling), byte(p.kind)), p.since, p.until)
+	b = binary.LittleEndian.AppendUint64(b, uint64(p.intake))
+	return codec.AppendString(codec.AppendString(codec.AppendString(b, p.sender), p.reason), p.detail)
+}
+
+func readPin(r *codec.Reader) pin {
+	return pin{
+		ceiling: readCeiling(r), kind: readKind(r), since: r.Varint(), until: r.Varint(),
+		intake: peer.ID(r.Uint64()), sender: r.Text(), reason: r.Text(), detail: r.Text(),
+	}
+}
+
+func appendLoss(b []byte, l *loss) []byte {
+	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(l.intake)), l.name)
+	b = codec.AppendBool(append(b, byte(l.manner)), l.total)
+	b = appendInts(b, l.clock, l.at, l.back, l.last, l.nextCall, l.deadline)
+	return appendByTenant(appendByTenant(b, l.held, appendCeiling), l.rolls, appendRoll)
+}
+
+func readLoss(r *codec.Reader) *loss {
+	l := &loss{
+		intake: peer.ID(r.Uint64()), name: r.Text(), manner: manner(r.Byte()), total: r.Bool(),
+		clock: r.Varint(), at: r.Varint(), back: r.Varint(), last: r.Varint(),
+	}
+	if l.manner > nobodyServed {
+		r.Fail("loss of unknown manner %d", l.manner)
+	}
+	l.nextCall, l.deadline = r.Varint(), r.Varint()
+	l.held, l.rolls = readByTenant(r, readCeiling), readByTenant(r, readRoll)
+	for _, roll := range l.rolls {
+		if !roll.done {
+			l.unanswered++
+		}
+	}
+	return l
+}
+
+func appendRoll(b []byte, r *roll) []byte {
+	b = appendInts(b, int64(r.series), int64(r.missing), r.tail, r.early)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, r.stale), r.moved), r.done)
+}
+
+func readRoll(r *codec.Reader) *roll {
+	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), stale: r.Bool(), moved: r.Bool(), done: r.Bool()}
+}
+
+func appendInts(b []byte, values ...int64) []byte {
+	for _, v := range values {
+		b = binary.AppendVarint(b, v)
+	}
+	return b
+}
+
+func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []byte {
+	b = codec.AppendCount(b, len(list))
+	for _, v := range list {
+		b = appendOne(b, v)
+	}
+	return b
+}
+
+func readList[T any](r *codec.Reader, readOne func(*codec.Reader) T) (list []T) {
+	for n := r.Count(1); n > 0 && r.Err() == nil; n-- {
+		list = append(list, readOne(r))
+	}
+	return list
+}
+
+func appendByTenant[T any](b []byte, m map[string]T, appendOne func([]byte, T) []byte) []byte {
+	return appendList(b, slices.Sorted(maps.Keys(m)), func(b []byte, id string) []byte {
+		return appendOne(codec.AppendString(b, id), m[id])
+	})
+}
+
+func readByTenant[T any](r *codec.Reader, readOne func(*codec.Reader) T) map[string]T {
+	m := map[string]T{}
+	for n := r.Count(2); n > 0 && r.Err() == nil; n-- {
+		id := r.Text()
+		m[id] = readOne(r)
+	}
+	return m
+}

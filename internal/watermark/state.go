@@ -1,0 +1,270 @@
+package watermark
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// outage is the shortest break in service that counts as one. Intakes let a
+	// request wait about this long, so a shorter one has refused nobody.
+	outage = 10 * second
+	// memory is how long losses, releases and departed intakes are remembered,
+	// and so the longest freeze, whatever a tenant's retry horizon.
+	memory = 60 * minute
+	// runaway is how far the clock must be ahead of everyone to be set back.
+	runaway = minute
+)
+
+// Census counts, for each tenant, the partition's series that were last written
+// through an intake (the low bits of its ID) at or after a time on the partition's clock.
+type Census = func(via uint32, since int64) map[string]int
+
+// Intake is one line of a partition's roster.
+type Intake struct {
+	ID   peer.ID
+	Name string
+	Run  int64
+	// Joined and At are the times of its first and its last beat since it was last away.
+	Joined, At int64
+	// Away says that the partition no longer waits for it.
+	Away bool
+}
+
+// State is one partition's watermarks. Apply has one caller at a time; all else
+// is safe for concurrent use beside it.
+type State struct {
+	clock atomic.Int64 // written under mu
+
+	mu       sync.RWMutex
+	now      int64    // of the last tick
+	roster   []Intake // by ID
+	version  uint64   // of the roster; changes when an intake comes or goes
+	pins     map[string][]pin
+	losses   []*loss // oldest first
+	releases map[string]int64
+}
+
+// New returns the state of a partition that has heard nothing yet.
+func New() *State {
+	return &State{pins: map[string][]pin{}, releases: map[string]int64{}}
+}
+
+// Clock returns the partition's clock, which is zero until the first heartbeat.
+func (s *State) Clock() int64 { return s.clock.Load() }
+
+// Mark returns the tenant's watermark in this partition, or zero before the first heartbeat.
+func (s *State) Mark(t *tenant.Tenant) int64 { return s.MarkOn(TermsOf(t)) }
+
+// MarkOn is Mark for a tenant known only by its terms.
+func (s *State) MarkOn(t Terms) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return max(s.ceiling(t).watermark(t), 0)
+}
+
+func (s *State) ceiling(t Terms) ceiling {
+	c := clockCeiling(s.Clock())
+	for _, p := range s.pins[t.Tenant] {
+		c = c.lower(p.ceiling)
+	}
+	for l := range s.lossesHolding(t) {
+		c = c.lower(l.ceiling(t.Tenant))
+	}
+	return c
+}
+
+// Roster appends the intakes that the partition knows to dst, and returns the roster's version.
+func (s *State) Roster(dst []Intake) ([]Intake, uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return append(dst, s.roster...), s.version
+}
+
+// Intake returns one line of the roster.
+func (s *State) Intake(id peer.ID) (Intake, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if i, ok := s.find(id); ok {
+		return s.roster[i], true
+	}
+	return Intake{}, false
+}
+
+func (s *State) find(id peer.ID) (int, bool) {
+	return slices.BinarySearchFunc(s.roster, id, func(in Intake, id peer.ID) int { return cmp.Compare(in.ID, id) })
+}
+
+// Apply takes the next entry of the log. It returns nil, or the error for which
+// it ignored a malformed entry.
+func (s *State) Apply(entry []byte, census Census) any {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if isRelease(entry) {
+		id, at, err := decodeRelease(entry)
+		if err != nil {
+			return err
+		}
+		delete(s.pins, id)
+		s.releases[id] = max(at, s.now)
+		return nil
+	}
+	t, err := DecodeTick(entry)
+	if err != nil {
+		return err
+	}
+	s.tick(t, census)
+	return nil
+}
+
+// tick places holds first and records losses next, so that both take their
+// ceilings from where things stood before the clock moves.
+func (s *State) tick(t *Tick, census Census) {
+	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
+	before := s.now
+	s.now = t.Now
+	for _, b := range beats {
+		s.now = max(s.now, b.At)
+	}
+	if !s.anyPresent() || s.now-before > outage {
+		s.pauseRollCalls(s.now - before)
+	}
+	if s.Clock() == 0 && len(beats) > 0 {
+		first := slices.MinFunc(beats, func(a, b Beat) int { return cmp.Compare(a.At, b.At) })
+		s.clock.Store(min(first.At, t.Now))
+	}
+	for _, b := range beats {
+		for _, h := range b.Holds {
+			s.place(h, b.Intake)
+		}
+	}
+	if t.All != 0 && t.Roster == s.version {
+		for i := range s.roster {
+			if in := &s.roster[i]; !in.Away {
+				in.At = max(in.At, t.All)
+			}
+		}
+	}
+	for _, id := range t.Lost {
+		s.depart(s.enrol(id), silent, census)
+	}
+	for _, b := range beats {
+		s.hear(b, census)
+	}
+	for _, l := range s.losses {
+		if l.calling() && s.now >= l.nextCall {
+			l.call(s.now, census)
+		}
+	}
+	if !t.Wait {
+		s.advance(t.Now)
+	}
+	s.forget()
+}
+
+func (s *State) alreadyHeard(b Beat) bool {
+	i, ok := s.find(b.Intake)
+	return ok && s.roster[i].Run == b.Run && b.At <= s.roster[i].At
+}
+
+func (s *State) anyPresent() bool {
+	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away })
+}
+
+// anySurvivor reports whether some intake has been in service ever since the time on the clock.
+func (s *State) anySurvivor() bool {
+	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && in.Joined <= s.Clock() })
+}
+
+// enrol returns an intake's line of the roster, adding one if need be.
+func (s *State) enrol(id peer.ID) *Intake {
+	i, ok := s.find(id)
+	if !ok {
+		s.roster = slices.Insert(s.roster, i, Intake{ID: id, At: s.now})
+		s.version++
+	}
+	return &s.roster[i]
+}
+
+func (s *State) hear(b Beat, census Census) {
+	_, known := s.find(b.Intake)
+	in := s.enrol(b.Intake)
+	switch {
+	case !known:
+		in.Away = true
+	case in.Run != b.Run:
+		s.depart(in, restarted, census)
+	}
+	in.Run, in.At, in.Name = b.Run, b.At, cmp.Or(b.Name, in.Name)
+	switch {
+	case b.Goodbye:
+		s.depart(in, saidGoodbye, census)
+	case in.Away:
+		s.arrive(in, census)
+	}
+}
+
+func (s *State) arrive(in *Intake, census Census) {
+	if !s.anySurvivor() && s.now-s.Clock() > outage {
+		s.recordOutage()
+	}
+	for _, l := range s.losses {
+		// A wiped node returns under a new ID, but its senders know it by its name.
+		if l.back == 0 && (l.intake == in.ID || l.name != "" && l.name == in.Name) {
+			l.welcome(s.now, census)
+		}
+	}
+	in.Away, in.Joined = false, in.At
+	s.version++
+}
+
+func (s *State) advance(limit int64) {
+	oldest, newest := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, in := range s.roster {
+		if !in.Away {
+			oldest, newest = min(oldest, in.At), max(newest, in.At)
+		}
+	}
+	switch {
+	case oldest > newest:
+	case max(newest, limit) < s.Clock()-runaway:
+		s.rewind(min(oldest, limit))
+	default:
+		s.clock.Store(max(s.Clock(), min(oldest, limit)))
+	}
+}
+
+// rewind sets back a clock that every intake and the leader say is far in the
+// future, as it is after a lone node has run with a wrong date. Left there, it
+// would let every window through before its data.
+func (s *State) rewind(to int64) {
+	s.clock.Store(to)
+	s.losses = nil
+	clear(s.pins)
+	clear(s.releases)
+	s.recordOutage()
+}
+
+func (s *State) forget() {
+	clock := s.Clock()
+	for id, pins := range s.pins {
+		if pins = slices.DeleteFunc(pins, func(p pin) bool { return p.until <= clock }); len(pins) > 0 {
+			s.pins[id] = pins
+		} else {
+			delete(s.pins, id)
+		}
+	}
+	old := clock - memory
+	s.losses = slices.DeleteFunc(s.losses, func(l *loss) bool { return !l.calling() && l.last < old })
+	s.roster = slices.DeleteFunc(s.roster, func(in Intake) bool { return in.Away && in.At < old })
+	maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
+		return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
+	})
+}
