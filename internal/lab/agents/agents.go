@@ -163,7 +163,7 @@ func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape)
 		if a.cfg.Observe != nil {
 			a.cfg.Observe(Attempt{Reply: reply, Sender: s, Scrapes: scrapes, Try: try, Dropped: dropped})
 		}
-		if reply.Acknowledged() || dropped || !Sleep(ctx, s.Style.wait(try, reply.RetryAfter)) {
+		if reply.Acknowledged() || dropped || !Sleep(ctx, s.Style.Wait(try, reply.RetryAfter)) {
 			return reply.Acknowledged()
 		}
 	}

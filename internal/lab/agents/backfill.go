@@ -69,7 +69,7 @@ func backfillBatch(ctx context.Context, c *Client, hosts []*fleet.Host, from, to
 		if reply.Status/100 == 4 || time.Since(began) > backfillPatience {
 			return fmt.Errorf("backfill of %s: status %d: %s", req.Tenant.ID, reply.Status, reply.Message)
 		}
-		if !Sleep(ctx, style.wait(try, 0)) {
+		if !Sleep(ctx, style.Wait(try, 0)) {
 			return ctx.Err()
 		}
 	}

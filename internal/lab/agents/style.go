@@ -67,8 +67,8 @@ func Telegraf() Style {
 // Styles returns all four.
 func Styles() []Style { return []Style{Prometheus(), VMAgent(), Collector(), Telegraf()} }
 
-// wait is the pause after a batch's nth failed attempt.
-func (s Style) wait(failures int, retryAfter time.Duration) time.Duration {
+// Wait is the pause after a batch's nth failed attempt.
+func (s Style) Wait(failures int, retryAfter time.Duration) time.Duration {
 	backoff := float64(s.MinBackoff)
 	for ; failures > 1 && backoff < float64(s.MaxBackoff); failures-- {
 		backoff *= s.Growth
