@@ -1,14 +1,28 @@
 // Package query answers PromQL, series and label queries from a cluster.
+//
+// A query probes the replicas of its tenant's partitions for how far a read must
+// see (package probe), picks nodes that cover the partitions (fanout), has each
+// read its share (scan), and puts the answer together here. No leader is
+// involved, so neither an election nor a stalled leader holds up a read.
+//
+// Invariants:
+//   - An answer marked complete reflects every point that was acknowledged
+//     before the query began, and each of them once.
+//   - A partition is named missing only if no majority of its replicas answers, or
+//     none of them can serve it for ten seconds. Slow work is never a reason.
+//   - Nothing is cut short in silence: a query over a limit fails and names it.
 package query
 
 import (
-	"context"
 	"errors"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -20,18 +34,32 @@ var (
 	// ErrExecution: PromQL has no answer for this data, as with a many-to-many match.
 	ErrExecution = errors.New("query cannot be evaluated")
 	// ErrLimit: the query is over the limit that the error's text names.
-	ErrLimit = errors.New("query over a limit")
+	ErrLimit = budget.ErrExceeded
 	// ErrUnavailable: the cluster can't take the query now; it may later.
 	ErrUnavailable = errors.New("query unavailable")
 )
 
+// failure gives an error its kind and leaves its text alone.
+type failure struct{ kind, cause error }
+
+func (f failure) Error() string   { return f.cause.Error() }
+func (f failure) Unwrap() []error { return []error{f.kind, f.cause} }
+
 // Options are a caller's wishes for one query. The zero value suits a dashboard.
 type Options struct {
-	// Background work, such as rules, yields to dashboards.
+	// Background work, such as rules, yields to dashboards. It is not counted
+	// against the tenant's concurrent queries, so its caller must bound it.
 	Background bool
 	// View, if set, saves the query its own probe. The answer then holds
 	// everything acknowledged before Engine.View was called.
 	View *View
+	// Timeout, if set, shortens the tenant's limit on time.
+	Timeout time.Duration
+	// Lookback, if set, replaces the five minutes for which a point stays current.
+	Lookback time.Duration
+	// Linger counts the answer's memory against the tenant until the query's
+	// context ends, for a caller that may be slow to pass the answer on.
+	Linger bool
 }
 
 // Coverage says how far an answer can be trusted.
@@ -39,7 +67,9 @@ type Coverage struct {
 	// Complete is true only if the answer reflects every point acknowledged
 	// before the query began.
 	Complete bool
-	// Missing are the partitions for which that could not be established.
+	// Missing are the partitions for which that could not be established, in
+	// order. It is empty in an incomplete answer if the tenant's partitions
+	// could not be learned from the catalog.
 	Missing []series.Partition
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known.
@@ -51,54 +81,25 @@ type Answer struct {
 	Coverage
 	Value    parser.Value
 	Warnings annotations.Annotations
+	Stats    Stats
 }
 
-// Engine answers queries for any tenant. It is safe for concurrent use.
-type Engine struct{}
-
-// View is how far some tenants' partitions had got at one moment. Any number
-// of queries may share it.
-type View struct{}
-
-// Prepared is an expression that is known to parse. It is immutable.
-type Prepared struct{ text string }
-
-// Parse parses PromQL in which names may have dots.
-func Parse(expr string) (parser.Expr, error) { return Parser().ParseExpr(expr) }
-
-// Parser returns the parser behind Parse.
-func Parser() parser.Parser {
-	return parser.NewParser(parser.Options{EnableUnquotedUTF8Names: true, EnableExperimentalFunctions: true, EnableBinopFillModifiers: true})
+// Stats say where a query's time went.
+type Stats struct {
+	// Probe, Queue and Fetch are the waits for majorities, for one of the
+	// tenant's seats and for the nodes. The rest of Total is evaluation here.
+	Probe, Queue, Fetch, Total time.Duration
+	Series, Points             int64
+	Calls                      []CallStats
 }
 
-// Prepare does once the work that all evaluations of expr share.
-func Prepare(expr string) (*Prepared, error) {
-	if _, err := Parse(expr); err != nil {
-		return nil, errors.Join(ErrBadQuery, err)
-	}
-	return &Prepared{text: expr}, nil
-}
-
-// String returns the expression as it was given.
-func (p *Prepared) String() string { return p.text }
-
-// View probes the partitions of the tenants. Queries that start together share
-// probes anyway; a View is for queries that run one after the other.
-func (e *Engine) View(ctx context.Context, tenants ...string) (*View, error) {
-	return nil, ErrUnavailable
-}
-
-// Evaluate is Instant for a prepared expression.
-func (e *Engine) Evaluate(ctx context.Context, tenant string, p *Prepared, at time.Time, o Options) (*Answer, error) {
-	return nil, ErrUnavailable
-}
-
-// Instant evaluates expr at one time.
-func (e *Engine) Instant(ctx context.Context, tenant, expr string, at time.Time, o Options) (*Answer, error) {
-	return nil, ErrUnavailable
-}
-
-// Range evaluates expr at every step from start to end.
-func (e *Engine) Range(ctx context.Context, tenant, expr string, start, end time.Time, step time.Duration, o Options) (*Answer, error) {
-	return nil, ErrUnavailable
+// CallStats describe one call to one node.
+type CallStats struct {
+	Node       peer.ID
+	Partitions int
+	// Start is counted from the start of the query.
+	Start, Took time.Duration
+	Outcome     string
+	Bytes       int
+	scan.Work
 }

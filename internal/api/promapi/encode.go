@@ -1,0 +1,244 @@
+package promapi
+
+import (
+	"encoding/json"
+	"math"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	// An answer goes out in pieces of about pieceSize, each of which the client
+	// must take within pieceTimeout.
+	pieceSize    = 128 << 10
+	pieceTimeout = 30 * time.Second
+)
+
+// encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
+type encoder struct {
+	w   http.ResponseWriter
+	buf []byte
+	err error
+}
+
+var encoders = sync.Pool{New: func() any { return &encoder{} }}
+
+func write(w http.ResponseWriter, r *response) {
+	e := encoders.Get().(*encoder)
+	e.w = w
+	defer func() {
+		*e = encoder{buf: e.buf[:0]}
+		encoders.Put(e)
+	}()
+	w.Header().Set("Content-Type", "application/json")
+	e.raw(`{"status":"success","data":`)
+	r.data(e)
+	if c := r.coverage; c != nil {
+		e.raw(`,"tidemark":{"complete":` + strconv.FormatBool(c.Complete) + `,"watermark":`)
+		e.time(c.Watermark)
+		e.raw(`,"missing_partitions":`)
+		array(e, c.Missing, func(e *encoder, p series.Partition) { e.buf = strconv.AppendUint(e.buf, uint64(p), 10) })
+		e.raw("}")
+		if !c.Complete {
+			r.warnings = append([]string{incomplete(c)}, r.warnings...)
+		}
+	}
+	if len(r.warnings) > 0 {
+		e.raw(`,"warnings":`)
+		array(e, r.warnings, (*encoder).text)
+	}
+	if len(r.infos) > 0 {
+		e.raw(`,"infos":`)
+		array(e, r.infos, (*encoder).text)
+	}
+	e.raw("}\n")
+	e.flush()
+}
+
+func (e *encoder) flush() {
+	if e.err == nil {
+		// A writer that has no deadlines does without.
+		_ = http.NewResponseController(e.w).SetWriteDeadline(time.Now().Add(pieceTimeout))
+		_, e.err = e.w.Write(e.buf)
+	}
+	e.buf = e.buf[:0]
+}
+
+func (e *encoder) raw(s string) { e.buf = append(e.buf, s...) }
+
+// any is for the small and rare.
+func (e *encoder) any(v any) {
+	b, err := json.Marshal(v)
+	if err != nil {
+		b = []byte("null")
+	}
+	e.buf = append(e.buf, b...)
+}
+
+func array[T any](e *encoder, items []T, encode func(*encoder, T)) {
+	e.raw("[")
+	for i, item := range items {
+		if i > 0 {
+			e.raw(",")
+		}
+		if encode(e, item); len(e.buf) > pieceSize {
+			if e.flush(); e.err != nil {
+				return
+			}
+		}
+	}
+	e.raw("]")
+}
+
+func (e *encoder) text(s string) {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' {
+			e.any(s)
+			return
+		}
+	}
+	e.buf = append(append(append(e.buf, '"'), s...), '"')
+}
+
+// time writes milliseconds as seconds.
+func (e *encoder) time(t int64) {
+	ms := uint64(t)
+	if t < 0 {
+		e.buf, ms = append(e.buf, '-'), -ms
+	}
+	e.buf = strconv.AppendUint(e.buf, ms/1000, 10)
+	if ms %= 1000; ms > 0 {
+		e.buf = append(e.buf, '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10))
+	}
+}
+
+// number writes a value as Prometheus does: quoted, in the fewest digits that give it back.
+func (e *encoder) number(v float64) {
+	e.buf = append(e.buf, '"')
+	switch size := math.Abs(v); {
+	case size >= 1 && size < 1<<53 && v == math.Trunc(v):
+		e.buf = strconv.AppendInt(e.buf, int64(v), 10)
+	case size >= 1e21 || size < 1e-6 && size > 0:
+		e.buf = strconv.AppendFloat(e.buf, v, 'e', -1, 64)
+	default:
+		e.buf = strconv.AppendFloat(e.buf, v, 'f', -1, 64)
+	}
+	e.buf = append(e.buf, '"')
+}
+
+func (e *encoder) labels(ls labels.Labels) {
+	e.raw("{")
+	first := true
+	ls.Range(func(l labels.Label) {
+		if !first {
+			e.raw(",")
+		}
+		first = false
+		e.text(l.Name)
+		e.raw(":")
+		e.text(l.Value)
+	})
+	e.raw("}")
+}
+
+func (e *encoder) encodedLabels(l series.Labels) { e.labels(l.Prometheus()) }
+
+func (e *encoder) value(v parser.Value) {
+	switch v := v.(type) {
+	case promql.Matrix:
+		array(e, v, (*encoder).series)
+	case promql.Vector:
+		array(e, v, (*encoder).sample)
+	case promql.Scalar:
+		e.point(promql.FPoint{T: v.T, F: v.V})
+	case promql.String:
+		e.raw("[")
+		e.time(v.T)
+		e.raw(",")
+		e.text(v.V)
+		e.raw("]")
+	}
+}
+
+func (e *encoder) series(s promql.Series) {
+	e.raw(`{"metric":`)
+	e.labels(s.Metric)
+	if len(s.Floats) > 0 {
+		e.raw(`,"values":`)
+		array(e, s.Floats, (*encoder).point)
+	}
+	if len(s.Histograms) > 0 {
+		e.raw(`,"histograms":`)
+		array(e, s.Histograms, (*encoder).histogram)
+	}
+	e.raw("}")
+}
+
+func (e *encoder) sample(s promql.Sample) {
+	e.raw(`{"metric":`)
+	e.labels(s.Metric)
+	if s.H == nil {
+		e.raw(`,"value":`)
+		e.point(promql.FPoint{T: s.T, F: s.F})
+	} else {
+		e.raw(`,"histogram":`)
+		e.histogram(promql.HPoint{T: s.T, H: s.H})
+	}
+	e.raw("}")
+}
+
+func (e *encoder) point(p promql.FPoint) {
+	e.raw("[")
+	e.time(p.T)
+	e.raw(",")
+	e.number(p.F)
+	e.raw("]")
+}
+
+func (e *encoder) histogram(p promql.HPoint) {
+	e.raw("[")
+	e.time(p.T)
+	e.raw(`,{"count":`)
+	e.number(p.H.Count)
+	e.raw(`,"sum":`)
+	e.number(p.H.Sum)
+	var buckets []histogram.Bucket[float64]
+	for it := p.H.AllBucketIterator(); it.Next(); {
+		if b := it.At(); b.Count != 0 {
+			buckets = append(buckets, b)
+		}
+	}
+	if len(buckets) > 0 {
+		e.raw(`,"buckets":`)
+		array(e, buckets, (*encoder).bucket)
+	}
+	e.raw("}]")
+}
+
+// bucket starts with a code for the ends that the bucket includes.
+func (e *encoder) bucket(b histogram.Bucket[float64]) {
+	switch {
+	case b.LowerInclusive && b.UpperInclusive:
+		e.raw("[3")
+	case b.LowerInclusive:
+		e.raw("[1")
+	case b.UpperInclusive:
+		e.raw("[0")
+	default:
+		e.raw("[2")
+	}
+	for _, v := range [...]float64{b.Lower, b.Upper, b.Count} {
+		e.raw(",")
+		e.number(v)
+	}
+	e.raw("]")
+}

@@ -1,0 +1,130 @@
+// Package promapi serves the reading half of Prometheus's HTTP API.
+//
+// Every answer that holds data says how far it can be trusted, in a top-level
+// "tidemark" field. An incomplete one also has a warning that starts with
+// "incomplete:", or is refused with 503 if the client sent partial_response=false.
+package promapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Engine answers the queries. *query.Engine is one.
+type Engine interface {
+	Instant(ctx context.Context, tenant, expr string, at time.Time, o query.Options) (*query.Answer, error)
+	Range(ctx context.Context, tenant, expr string, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
+	Series(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[series.Labels], error)
+	LabelNames(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[string], error)
+	LabelValues(ctx context.Context, tenant, name string, s query.Search, o query.Options) (*query.List[string], error)
+	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Census, error)
+}
+
+// Config configures the routes.
+type Config struct {
+	Engine Engine
+	Clock  clock.Clock
+	// Version and Revision describe this build.
+	Version, Revision string
+}
+
+type api struct{ Config }
+
+// Routes returns the endpoints.
+func Routes(cfg Config) []rest.Route {
+	a := api{cfg}
+	var routes []rest.Route
+	for _, e := range []struct {
+		path  string
+		serve func(*request) (*response, error)
+	}{
+		{"query", a.query},
+		{"query_range", a.queryRange},
+		{"query_exemplars", exemplars},
+		{"series", a.series},
+		{"labels", a.labelNames},
+		{"label/{name}/values", a.labelValues},
+		{"format_query", formatQuery},
+		{"parse_query", parseQuery},
+		{"status/tsdb", a.cardinality},
+		{"status/buildinfo", a.buildInfo},
+	} {
+		for _, method := range []string{http.MethodGet, http.MethodPost} {
+			routes = append(routes, rest.Route{Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: handler(e.serve)})
+		}
+	}
+	return routes
+}
+
+// response is a successful answer.
+type response struct {
+	data            func(*encoder)
+	warnings, infos []string
+	coverage        *query.Coverage // nil if the answer holds no data
+}
+
+func value(v any) func(*encoder) { return func(e *encoder) { e.any(v) } }
+
+const truncated = "results truncated due to limit"
+
+// statusClientGone is what proxies log for a request that its client gave up.
+const statusClientGone = 499
+
+func handler(serve func(*request) (*response, error)) func(http.ResponseWriter, *http.Request, string) {
+	return func(w http.ResponseWriter, r *http.Request, tenant string) {
+		// The answer's memory is the tenant's until it has been sent.
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		q := newRequest(ctx, w, r, tenant)
+		partial := q.boolean("partial_response", true)
+		answer, err := serve(q)
+		switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {
+		case tooLarge:
+			rest.Fail(w, http.StatusRequestEntityTooLarge, "the request is over %d bytes", maxForm)
+		case err != nil && q.err != nil, errors.Is(err, query.ErrBadQuery):
+			rest.Fail(w, http.StatusBadRequest, "%v", err)
+		case errors.Is(err, query.ErrLimit), errors.Is(err, query.ErrExecution):
+			rest.Fail(w, http.StatusUnprocessableEntity, "%v", err)
+		case errors.Is(err, context.Canceled):
+			rest.Fail(w, statusClientGone, "the query was cancelled")
+		case err != nil:
+			rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		case !partial && answer.coverage != nil && !answer.coverage.Complete:
+			rest.Fail(w, http.StatusServiceUnavailable, "%s", incomplete(answer.coverage))
+		default:
+			write(w, answer)
+		}
+	}
+}
+
+func incomplete(c *query.Coverage) string {
+	const named = 32
+	if len(c.Missing) == 0 {
+		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing"
+	}
+	list := strings.Trim(strings.ReplaceAll(fmt.Sprint(c.Missing[:min(len(c.Missing), named)]), " ", ", "), "[]")
+	if len(c.Missing) > named {
+		list += fmt.Sprintf(" and %d more", len(c.Missing)-named)
+	}
+	if len(c.Missing) == 1 {
+		return "incomplete: partition " + list + " has no working majority of replicas; its points may be missing"
+	}
+	return "incomplete: partitions " + list + " have no working majority of replicas; their points may be missing"
+}
+
+func (a api) buildInfo(q *request) (*response, error) {
+	return &response{data: value(map[string]string{
+		"application": "Tidemark", "version": a.Version, "revision": a.Revision, "goVersion": runtime.Version(),
+		"branch": "", "buildUser": "", "buildDate": "",
+	})}, q.err
+}

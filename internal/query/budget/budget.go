@@ -1,0 +1,111 @@
+// Package budget shares a node's processors and memory between queries.
+//
+// What a tenant asks for decides only how long its own queries wait and which of
+// them are refused. Every refusal wraps ErrExceeded and names the limit.
+package budget
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// ErrExceeded is wrapped by the error of every query that is over a limit.
+var ErrExceeded = errors.New("query over a limit")
+
+// Excess is a limit that a query ran into.
+type Excess struct {
+	Limit  string // the setting's name
+	Detail string // what was too much, and what to do
+}
+
+// Exceeded returns an Excess.
+func Exceeded(limit, format string, args ...any) *Excess {
+	return &Excess{Limit: limit, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (e *Excess) Error() string { return "query over the limit " + e.Limit + ": " + e.Detail }
+func (e *Excess) Unwrap() error { return ErrExceeded }
+
+// waitingPerSeat bounds a tenant's queue at a multiple of its concurrency. A
+// dashboard that opens asks for all its panels at once, and should see no error.
+const waitingPerSeat = 4
+
+// Seats bounds how many queries each tenant runs at once. The zero value is ready.
+type Seats struct {
+	mu      sync.Mutex
+	tenants map[string]*row
+}
+
+type row struct {
+	taken   int
+	waiting []chan struct{}
+}
+
+// Take waits for one of a tenant's seats, of which 0 means any number. Unless
+// it fails, Leave must follow.
+func (s *Seats) Take(ctx context.Context, tenant string, seats int) error {
+	turn, err := s.join(tenant, seats)
+	if turn == nil {
+		return err
+	}
+	select {
+	case <-turn:
+		return nil
+	case <-ctx.Done():
+		if !s.withdraw(tenant, turn) {
+			s.Leave(tenant)
+		}
+		return context.Cause(ctx)
+	}
+}
+
+func (s *Seats) join(tenant string, seats int) (turn chan struct{}, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.tenants[tenant]
+	if r == nil {
+		if s.tenants == nil {
+			s.tenants = map[string]*row{}
+		}
+		r = &row{}
+		s.tenants[tenant] = r
+	}
+	switch {
+	case seats == 0 || r.taken < seats:
+		r.taken++
+		return nil, nil
+	case len(r.waiting)/waitingPerSeat >= seats:
+		return nil, Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node and %d are waiting; try again, with fewer at once", r.taken, len(r.waiting))
+	}
+	turn = make(chan struct{})
+	r.waiting = append(r.waiting, turn)
+	return turn, nil
+}
+
+// withdraw leaves the queue, unless the turn has come meanwhile.
+func (s *Seats) withdraw(tenant string, turn chan struct{}) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.tenants[tenant]
+	i := slices.Index(r.waiting, turn)
+	if i >= 0 {
+		r.waiting = slices.Delete(r.waiting, i, i+1)
+	}
+	return i >= 0
+}
+
+// Leave passes a seat on to the tenant's longest-waiting query.
+func (s *Seats) Leave(tenant string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.tenants[tenant]
+	if len(r.waiting) > 0 {
+		close(r.waiting[0])
+		r.waiting = r.waiting[1:]
+	} else if r.taken--; r.taken == 0 {
+		delete(s.tenants, tenant)
+	}
+}

@@ -1,0 +1,172 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/fanout"
+	"github.com/harborlight/tidemark/internal/query/probe"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	defaultMemory = 2 << 30
+	// syncTimeout leaves time to answer within a second when the catalog has no majority.
+	syncTimeout = 700 * time.Millisecond
+)
+
+// Catalog is this node's cache of tenants and placement.
+type Catalog interface {
+	Tenant(id string) (*tenant.Tenant, bool)
+	Replicas(p series.Partition) []peer.ID
+	// Sync catches up with every change made before the call.
+	Sync(ctx context.Context) error
+}
+
+// Log is this node's replicas of the partitions' logs.
+type Log interface {
+	Positions(groups []replog.Group) []quorum.Position
+	WaitApplied(ctx context.Context, g replog.Group, need quorum.Need) error
+}
+
+// Replica is this node's copy of a partition.
+type Replica = scan.Replica
+
+// Config configures an Engine. Clock, Logger, Metrics and Memory are optional.
+type Config struct {
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	Network probe.Network
+	Catalog Catalog
+	Log     Log
+	Store   *shard.Store
+	Replica func(series.Partition) (Replica, bool)
+	// Memory is the bytes that all queries on this node may hold together.
+	Memory int64
+}
+
+// Engine answers queries for any tenant, and serves this node's part in those
+// of other nodes. It is safe for concurrent use.
+type Engine struct {
+	cfg     Config
+	prober  *probe.Prober
+	fanout  *fanout.Fanout
+	stock   *stock
+	seats   budget.Seats
+	memory  *budget.Memory
+	metrics *metrics
+}
+
+// New returns an Engine that serves its peers from now on.
+func New(cfg Config) *Engine {
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System()
+	}
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	// One processor is left for the network and the log, which Go would otherwise
+	// get to only every ten milliseconds during a large query.
+	cores := max(1, runtime.GOMAXPROCS(0)-1)
+
+	e := &Engine{cfg: cfg, memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e.metrics = newMetrics(cfg.Metrics, e.memory)
+	e.stock = newStock(cfg, e.memory, cores)
+	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
+	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Silence: e.prober.Silence})
+	server := scan.NewServer(scan.Config{
+		Clock: cfg.Clock, Store: cfg.Store, Cores: budget.NewCores(cfg.Clock, cores), Memory: e.memory, Replica: cfg.Replica,
+		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
+			t, _ := e.lookUp(ctx, id, syncTimeout/8)
+			return t
+		},
+		WaitApplied: func(ctx context.Context, p series.Partition, need quorum.Need) error {
+			return cfg.Log.WaitApplied(ctx, replog.Group(p), need)
+		},
+	})
+	cfg.Network.Handle(scan.Method, server.Serve)
+	return e
+}
+
+func (e *Engine) positions(partitions []uint32) []quorum.Position {
+	groups := make([]replog.Group, len(partitions))
+	for i, p := range partitions {
+		groups[i] = replog.Group(p)
+	}
+	return e.cfg.Log.Positions(groups)
+}
+
+// lookUp finds a tenant. If it returns nil, sure says whether there is none.
+func (e *Engine) lookUp(ctx context.Context, id string, patience time.Duration) (t *tenant.Tenant, sure bool) {
+	if t, ok := e.cfg.Catalog.Tenant(id); ok {
+		return t, true
+	}
+	return e.latest(ctx, id, patience)
+}
+
+// latest is lookUp without trust in the cache.
+func (e *Engine) latest(ctx context.Context, id string, patience time.Duration) (t *tenant.Tenant, sure bool) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := e.cfg.Catalog.Sync(ctx)
+	t, _ = e.cfg.Catalog.Tenant(id)
+	return t, err == nil
+}
+
+// View is how far some tenants' partitions had got at one moment. Any number
+// of queries may share it.
+type View struct {
+	tenants map[string]*tenant.Tenant
+	survey  *probe.Survey
+}
+
+// View probes the partitions of the tenants. Queries that start together share
+// probes anyway; a View is for queries that run one after the other.
+func (e *Engine) View(ctx context.Context, tenants ...string) (*View, error) {
+	v := &View{tenants: make(map[string]*tenant.Tenant, len(tenants))}
+	var partitions []series.Partition
+	for _, id := range tenants {
+		if t, ok := e.cfg.Catalog.Tenant(id); ok && v.tenants[id] == nil {
+			v.tenants[id] = t
+			partitions = append(partitions, t.Layout.Partitions()...)
+		}
+	}
+	slices.Sort(partitions)
+	var err error
+	if v.survey, err = e.prober.Survey(ctx, slices.Compact(partitions)); err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// run gives f a read of the tenant, and another if the tenant turns out to have been widened.
+func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.Context, *read) error) (Coverage, Stats, error) {
+	r := &read{Engine: e, id: id, options: o, began: e.cfg.Clock.Mono(), lease: e.memory.Lease(id)}
+	if o.Linger {
+		context.AfterFunc(ctx, r.lease.Release)
+	} else {
+		defer r.lease.Release()
+	}
+	err := r.attempt(ctx, f)
+	for errors.Is(err, errWidened) {
+		r.options.View = nil
+		err = r.attempt(ctx, f)
+	}
+	stats := r.finish()
+	e.metrics.observe(o, r.coverage, stats, err)
+	return r.coverage, stats, err
+}

@@ -1,0 +1,66 @@
+package fanout
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// choice is a partition and the nodes that are equally fit to serve it.
+type choice struct {
+	partition series.Partition
+	nodes     []peer.ID
+}
+
+// assign gives each partition to one node that has not been tried.
+func assign(s Survey, partitions []series.Partition, tried []peer.ID, self peer.ID) (calls []Call, unserved []series.Partition) {
+	choices := make([]choice, 0, len(partitions))
+	all := make([]peer.ID, 0, 3*len(partitions))
+	for _, p := range partitions {
+		first, prime := len(all), 0
+		all, prime = s.Candidates(all, p)
+		nodes := all[first:first]
+		for i, node := range all[first:] {
+			if (i < prime || len(nodes) == 0) && !slices.Contains(tried, node) {
+				nodes = append(nodes, node)
+			}
+		}
+		if len(nodes) == 0 {
+			unserved = append(unserved, p)
+			continue
+		}
+		choices = append(choices, choice{p, nodes})
+	}
+	return fewest(choices, self), unserved
+}
+
+// fewest covers the partitions greedily with few nodes. This node comes first,
+// since a call to it costs no round trip.
+func fewest(choices []choice, self peer.ID) (calls []Call) {
+	offers := map[peer.ID]int{}
+	for len(choices) > 0 {
+		clear(offers)
+		best := choices[0].nodes[0]
+		for _, c := range choices {
+			for _, node := range c.nodes {
+				if offers[node]++; offers[node] > offers[best] {
+					best = node
+				}
+			}
+		}
+		if offers[self] > 0 {
+			best = self
+		}
+		call := Call{Node: best, Partitions: make([]series.Partition, 0, offers[best])}
+		choices = slices.DeleteFunc(choices, func(c choice) bool {
+			taken := slices.Contains(c.nodes, best)
+			if taken {
+				call.Partitions = append(call.Partitions, c.partition)
+			}
+			return taken
+		})
+		calls = append(calls, call)
+	}
+	return calls
+}

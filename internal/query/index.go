@@ -1,0 +1,155 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// Search names the series that match any of some selectors and have points in a range.
+type Search struct {
+	// Selectors, if there are none, select every series.
+	Selectors  [][]*labels.Matcher
+	MinT, MaxT int64 // inclusive
+	// Limit, unless 0, is the most items wanted.
+	Limit int
+}
+
+// List is the sorted answer to a Search.
+type List[T any] struct {
+	Coverage
+	Items []T
+	// Truncated says that there were more than the Search's Limit.
+	Truncated bool
+}
+
+// Series lists series.
+func (e *Engine) Series(ctx context.Context, tenant string, s Search, o Options) (*List[series.Labels], error) {
+	return list[series.Labels](ctx, e, tenant, s, o, scan.Task{Kind: scan.Series}, func(a, b []byte) int { return raw.Compare(a, b) })
+}
+
+// LabelNames lists the names of the series' labels.
+func (e *Engine) LabelNames(ctx context.Context, tenant string, s Search, o Options) (*List[string], error) {
+	return list[string](ctx, e, tenant, s, o, scan.Task{Kind: scan.LabelNames}, bytes.Compare)
+}
+
+// LabelValues lists the values that the series have for one label.
+func (e *Engine) LabelValues(ctx context.Context, tenant, name string, s Search, o Options) (*List[string], error) {
+	return list[string](ctx, e, tenant, s, o, scan.Task{Kind: scan.LabelValues, Label: name}, bytes.Compare)
+}
+
+func list[T string | series.Labels](ctx context.Context, e *Engine, tenant string, s Search, o Options, task scan.Task, compare func(a, b []byte) int) (*List[T], error) {
+	if len(s.Selectors) == 0 {
+		s.Selectors = [][]*labels.Matcher{nil}
+	}
+	l := &List[T]{}
+	var err error
+	l.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
+		task.MinT, task.MaxT = s.MinT, s.MaxT
+		if s.Limit > 0 && r.tenant != nil {
+			// One more shows whether there are more, and a node may meet a series once in each span.
+			task.Limit = (min(s.Limit, math.MaxInt32) + 1) * len(r.tenant.Layout.Spans)
+		}
+		var tasks []scan.Task
+		for _, task.Matchers = range s.Selectors {
+			tasks = append(tasks, task)
+		}
+		results, err := r.fetch(ctx, tasks)
+		if err != nil {
+			return err
+		}
+		items, err := scan.DecodeLists(slices.Concat(results...))
+		if err != nil {
+			return failure{ErrUnavailable, err}
+		}
+		slices.SortFunc(items, compare)
+		items = slices.CompactFunc(items, bytes.Equal)
+		if l.Truncated = s.Limit > 0 && len(items) > s.Limit; l.Truncated {
+			items = items[:s.Limit]
+		}
+		l.Items = make([]T, len(items))
+		for i, item := range items {
+			l.Items[i] = T(item)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// Census describes a tenant's active series. Counts of series are sums over the
+// nodes. Counts of distinct values are the largest that one node saw, and so lower bounds.
+type Census struct {
+	Coverage
+	shard.Cardinality
+}
+
+// Cardinality takes a tenant's Census, with at most rows in each table.
+func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Options) (*Census, error) {
+	c := &Census{}
+	var err error
+	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
+		results, err := r.fetch(ctx, []scan.Task{{Kind: scan.Cardinality, MinT: math.MinInt64, MaxT: math.MaxInt64}})
+		if err != nil {
+			return err
+		}
+		for _, result := range results[0] {
+			var part shard.Cardinality
+			if err := json.Unmarshal(result, &part); err != nil {
+				return failure{ErrUnavailable, err}
+			}
+			c.add(part)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	sum := func(a, b int) int { return a + b }
+	for _, table := range []*[]shard.Count{&c.SeriesByMetric, &c.SeriesByPair, &c.NewSeriesByMetric} {
+		*table = fold(*table, sum, rows)
+	}
+	larger := func(a, b int) int { return max(a, b) }
+	for _, table := range []*[]shard.Count{&c.ValuesByLabel, &c.BytesByLabel, &c.NewValuesByLabel} {
+		*table = fold(*table, larger, rows)
+	}
+	return c, nil
+}
+
+func (c *Census) add(part shard.Cardinality) {
+	c.Series += part.Series
+	c.Pairs = max(c.Pairs, part.Pairs)
+	c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)
+	c.SeriesByPair = append(c.SeriesByPair, part.SeriesByPair...)
+	c.NewSeriesByMetric = append(c.NewSeriesByMetric, part.NewSeriesByMetric...)
+	c.ValuesByLabel = append(c.ValuesByLabel, part.ValuesByLabel...)
+	c.BytesByLabel = append(c.BytesByLabel, part.BytesByLabel...)
+	c.NewValuesByLabel = append(c.NewValuesByLabel, part.NewValuesByLabel...)
+}
+
+// fold combines the rows of one name, and keeps the largest.
+func fold(table []shard.Count, combine func(a, b int) int, rows int) []shard.Count {
+	counts := map[string]int{}
+	for _, row := range table {
+		counts[row.Name] = combine(counts[row.Name], row.Count)
+	}
+	table = table[:0]
+	for name, count := range counts {
+		table = append(table, shard.Count{Name: name, Count: count})
+	}
+	slices.SortFunc(table, func(a, b shard.Count) int { return cmp.Or(b.Count-a.Count, strings.Compare(a.Name, b.Name)) })
+	return table[:min(rows, len(table))]
+}

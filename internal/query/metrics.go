@@ -1,0 +1,57 @@
+package query
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/query/budget"
+)
+
+type metrics struct {
+	queries  *prometheus.CounterVec
+	duration *prometheus.HistogramVec
+	points   prometheus.Counter
+}
+
+func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
+	with := promauto.With(r)
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_query_memory_bytes", Help: "Memory held by large queries on this node.",
+	}, func() float64 { return float64(memory.Used()) })
+	return &metrics{
+		queries: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_queries_total", Help: "Queries that this node was asked, by class and outcome.",
+		}, []string{"class", "outcome"}),
+		duration: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tidemark_query_duration_seconds", Help: "Time to answer a query, by class.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .2, .5, 1, 2.5, 10},
+		}, []string{"class"}),
+		points: with.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
+		}),
+	}
+}
+
+func (m *metrics) observe(o Options, c Coverage, s Stats, err error) {
+	class, outcome := "dashboard", "cancelled"
+	if o.Background {
+		class = "background"
+	}
+	switch {
+	case err == nil && c.Complete:
+		outcome = "complete"
+	case err == nil:
+		outcome = "incomplete"
+	case errors.Is(err, ErrLimit):
+		outcome = "limit"
+	case errors.Is(err, ErrBadQuery) || errors.Is(err, ErrExecution):
+		outcome = "bad"
+	case errors.Is(err, ErrUnavailable):
+		outcome = "unavailable"
+	}
+	m.queries.WithLabelValues(class, outcome).Inc()
+	m.duration.WithLabelValues(class).Observe(s.Total.Seconds())
+	m.points.Add(float64(s.Points))
+}

@@ -1,0 +1,149 @@
+package query
+
+import (
+	"regexp/syntax"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"github.com/harborlight/tidemark/internal/query/budget"
+)
+
+// Limits on the text of a query. They are far beyond what dashboards send, and
+// keep parsing and evaluation from using memory out of proportion to it.
+const (
+	maxQueryBytes = 256 << 10
+	maxDepth      = 500
+	maxRegexSize  = 200_000 // of all a query's regular expressions, with repetitions written out
+	maxLabelGain  = 1000    // by which label_replace and label_join may multiply a label's length
+)
+
+var promQL = parser.NewParser(parser.Options{
+	EnableUnquotedUTF8Names: true, EnableExperimentalFunctions: true, EnableBinopFillModifiers: true,
+})
+
+// Parser returns the parser behind Parse, without its limits.
+func Parser() parser.Parser { return promQL }
+
+// Parse parses PromQL in which names may have dots.
+func Parse(text string) (parser.Expr, error) {
+	if err := weigh(text); err != nil {
+		return nil, err
+	}
+	expr, err := promQL.ParseExpr(text)
+	if err != nil {
+		return nil, failure{ErrBadQuery, err}
+	}
+	if deeper(expr, maxDepth) {
+		return nil, budget.Exceeded("query_depth", "it is nested more than %d deep; split it up, or use recording rules", maxDepth)
+	}
+	if labelGain(expr) > maxLabelGain {
+		return nil, budget.Exceeded("label_size", "its label_replace and label_join calls could make a label over %d times as long", maxLabelGain)
+	}
+	return expr, nil
+}
+
+// ParseSelector parses a series selector, such as the match[] parameter holds.
+func ParseSelector(text string) ([]*labels.Matcher, error) {
+	if err := weigh(text); err != nil {
+		return nil, err
+	}
+	matchers, err := promQL.ParseMetricSelector(text)
+	if err != nil {
+		return nil, failure{ErrBadQuery, err}
+	}
+	return matchers, nil
+}
+
+// weigh checks what must be checked before parsing, which compiles the matchers.
+func weigh(text string) error {
+	if len(text) > maxQueryBytes {
+		return budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
+	}
+	regexes := 0
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; c {
+		case '#':
+			for i < len(text) && text[i] != '\n' && text[i] != '\r' {
+				i++
+			}
+		case '"', '\'', '`':
+			from := i
+			for i++; i < len(text) && text[i] != c; i++ {
+				if text[i] == '\\' && c != '`' {
+					i++
+				}
+			}
+			// Any string may be a regular expression, but only a count or an escape lets one outgrow its text.
+			if literal := text[from:min(i+1, len(text))]; strings.Contains(literal, "{") || strings.Contains(literal, `\`) {
+				pattern, _ := strutil.Unquote(literal)
+				regexes += regexSize(pattern)
+			}
+		}
+	}
+	if regexes > maxRegexSize {
+		return budget.Exceeded("regex_size", "its regular expressions have over %d steps once their repetitions are written out; use smaller counts", maxRegexSize)
+	}
+	return nil
+}
+
+func regexSize(pattern string) int {
+	re, err := syntax.Parse(pattern, syntax.Perl)
+	if err != nil {
+		return 0
+	}
+	var size func(*syntax.Regexp) int
+	size = func(re *syntax.Regexp) int {
+		n := max(1, len(re.Rune)/2)
+		for _, sub := range re.Sub {
+			n += size(sub)
+		}
+		if re.Op == syntax.OpRepeat {
+			n *= max(1, re.Min, re.Max)
+		}
+		return n
+	}
+	return size(re)
+}
+
+func deeper(n parser.Node, than int) bool {
+	for child := range parser.ChildrenIter(n) {
+		if than == 0 || deeper(child, than-1) {
+			return true
+		}
+	}
+	return false
+}
+
+// labelGain bounds the factor by which evaluating n can lengthen a label.
+func labelGain(n parser.Node) float64 {
+	gain := 1.0
+	for child := range parser.ChildrenIter(n) {
+		gain = max(gain, labelGain(child))
+	}
+	if call, ok := n.(*parser.Call); ok {
+		switch call.Func.Name {
+		case "label_replace":
+			gain *= float64(max(1, strings.Count(call.Args[2].String(), "$")))
+		case "label_join":
+			gain *= float64(max(1, len(call.Args)-3))
+		}
+	}
+	return gain
+}
+
+// Prepared is an expression that is known to parse. It is immutable.
+type Prepared struct{ text string }
+
+// Prepare does once the work that all evaluations of expr share.
+func Prepare(expr string) (*Prepared, error) {
+	if _, err := Parse(expr); err != nil {
+		return nil, err
+	}
+	return &Prepared{text: expr}, nil
+}
+
+// String returns the expression as it was given.
+func (p *Prepared) String() string { return p.text }

@@ -1,0 +1,206 @@
+// Package probe finds out how far a read must see, by asking the replicas of
+// its partitions for their commit positions.
+//
+// A node is sent one probe at a time. Whoever wants its positions meanwhile
+// joins the next one, never the one on its way, because an answer only vouches
+// for writes acknowledged before the question left. Every node has its own
+// line of probes, so one that stalls holds up nobody who can do without it.
+package probe
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	method      peer.Method = "query.probe"
+	wireVersion             = 1
+
+	// callTimeout bounds how long askers pile up behind a probe that is lost.
+	callTimeout = time.Second
+)
+
+// Network carries probes.
+type Network interface {
+	Self() peer.ID
+	Call(ctx context.Context, to peer.ID, lane peer.Lane, m peer.Method, body []byte) ([]byte, error)
+	Handle(m peer.Method, h func(ctx context.Context, from peer.ID, body []byte) ([]byte, error))
+}
+
+// Config configures a Prober.
+type Config struct {
+	Clock   clock.Clock
+	Network Network
+	// Replicas names the nodes that probably hold a partition.
+	Replicas func(series.Partition) []peer.ID
+	// Positions reports on this node's own replicas. It must not block.
+	Positions func(groups []uint32) []quorum.Position
+}
+
+// Prober asks other nodes for their positions, and tells them this node's.
+type Prober struct {
+	cfg Config
+
+	mu    sync.Mutex
+	lines map[peer.ID]*line // only those with a probe on its way, or unanswered
+}
+
+// line is the traffic with one node.
+type line struct {
+	next    []ask
+	sending bool
+	unheard bool          // a probe has been sent since the last answer
+	since   time.Duration // when the first of those was
+}
+
+// ask is one survey's interest in one node.
+type ask struct {
+	survey *Survey
+	groups []uint32
+}
+
+// New returns a Prober that answers probes from now on.
+func New(cfg Config) *Prober {
+	p := &Prober{cfg: cfg, lines: map[peer.ID]*line{}}
+	cfg.Network.Handle(method, p.serve)
+	return p
+}
+
+func (p *Prober) serve(_ context.Context, _ peer.ID, body []byte) ([]byte, error) {
+	groups, err := decodeGroups(body)
+	if err != nil {
+		return nil, err
+	}
+	return quorum.AppendPositions(nil, p.cfg.Positions(groups)), nil
+}
+
+// Silence says for how long a node has left probes unanswered, and sees to it
+// that one is on its way. It tells a node that has stalled from one that is
+// busy with a large query.
+func (p *Prober) Silence(node peer.ID) time.Duration {
+	if node == p.cfg.Network.Self() {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.line(node)
+	p.start(node, l)
+	return p.cfg.Clock.Mono() - l.since
+}
+
+func (p *Prober) line(node peer.ID) *line {
+	l := p.lines[node]
+	if l == nil {
+		l = &line{}
+		p.lines[node] = l
+	}
+	return l
+}
+
+// enqueue joins the next probe of each node.
+func (p *Prober) enqueue(s *Survey, asks map[peer.ID][]uint32) {
+	self := p.cfg.Network.Self()
+	p.mu.Lock()
+	for node, groups := range asks {
+		if node != self {
+			l := p.line(node)
+			l.next = append(l.next, ask{s, groups})
+			p.start(node, l)
+		}
+	}
+	p.mu.Unlock()
+	if groups, ok := asks[self]; ok {
+		s.hear(self, groups, sorted(p.cfg.Positions(groups)))
+	}
+}
+
+func (p *Prober) start(node peer.ID, l *line) {
+	if !l.unheard {
+		l.unheard, l.since = true, p.cfg.Clock.Mono()
+	}
+	if !l.sending {
+		l.sending = true
+		go p.send(node, l)
+	}
+}
+
+// send probes a node until nobody is waiting for it.
+func (p *Prober) send(node peer.ID, l *line) {
+	for more := true; more; {
+		p.mu.Lock()
+		asks := l.next
+		l.next = nil
+		p.mu.Unlock()
+
+		positions, err := p.call(node, asks)
+
+		p.mu.Lock()
+		more = len(l.next) > 0
+		l.sending = more
+		if err == nil {
+			l.since = p.cfg.Clock.Mono()
+			if !more {
+				delete(p.lines, node)
+			}
+		}
+		p.mu.Unlock()
+
+		for _, a := range asks {
+			if err == nil {
+				a.survey.hear(node, a.groups, positions)
+			} else {
+				a.survey.miss(node)
+			}
+		}
+	}
+}
+
+func (p *Prober) call(node peer.ID, asks []ask) ([]quorum.Position, error) {
+	var groups []uint32
+	for _, a := range asks {
+		groups = append(groups, a.groups...)
+	}
+	slices.Sort(groups)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	// The Control lane, so that a probe never waits behind a large answer.
+	body, err := p.cfg.Network.Call(ctx, node, peer.Control, method, encodeGroups(slices.Compact(groups)))
+	if err != nil {
+		return nil, err
+	}
+	positions, err := quorum.DecodePositions(body)
+	return sorted(positions), err
+}
+
+func sorted(positions []quorum.Position) []quorum.Position {
+	slices.SortFunc(positions, func(a, b quorum.Position) int { return cmp.Compare(a.Group, b.Group) })
+	return positions
+}
+
+func encodeGroups(groups []uint32) []byte {
+	body := codec.AppendCount(append(make([]byte, 0, 4+2*len(groups)), wireVersion), len(groups))
+	for _, g := range groups {
+		body = binary.AppendUvarint(body, uint64(g))
+	}
+	return body
+}
+
+func decodeGroups(body []byte) ([]uint32, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	groups := make([]uint32, r.Count(1))
+	for i := range groups {
+		groups[i] = uint32(r.Uvarint())
+	}
+	return groups, r.Finish()
+}

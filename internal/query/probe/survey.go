@@ -1,0 +1,161 @@
+package probe
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// A survey that lacks a majority asks again every retryInterval, and gives up
+// after so many rounds. Counting rounds, not time, means that a pause of this
+// node is not held against the others.
+const (
+	retryInterval = 50 * time.Millisecond
+	rounds        = 14
+)
+
+// Survey is what the replicas of some partitions have said since it began. It
+// goes on taking in late answers, and is safe for concurrent use.
+type Survey struct {
+	replicas func(series.Partition) []peer.ID
+	decided  chan struct{} // closed once every partition has a majority
+
+	mu      sync.Mutex
+	tally   *quorum.Tally
+	pending []peer.ID
+	answers []answer
+}
+
+type answer struct {
+	node      peer.ID
+	positions []quorum.Position // sorted; shared with other surveys
+}
+
+// Survey returns as soon as a majority has answered for each partition, and
+// well within a second if none does. It fails only if ctx ends.
+func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Survey, error) {
+	groups := make([]uint32, len(partitions))
+	for i, partition := range partitions {
+		groups[i] = uint32(partition)
+	}
+	s := &Survey{replicas: p.cfg.Replicas, decided: make(chan struct{}), tally: quorum.NewTally(groups)}
+	if len(groups) == 0 {
+		return s, nil
+	}
+	timer := time.NewTimer(retryInterval)
+	defer timer.Stop()
+	for range rounds {
+		p.enqueue(s, s.questions())
+		select {
+		case <-s.decided:
+			return s, nil
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-timer.C:
+			timer.Reset(retryInterval)
+		}
+	}
+	return s, nil
+}
+
+// questions lists what to ask of whom, leaving out nodes that still owe an answer.
+func (s *Survey) questions() map[peer.ID][]uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	asks := map[peer.ID][]uint32{}
+	for _, g := range s.tally.Missing() {
+		placed := s.replicas(series.Partition(g))
+		for _, node := range placed {
+			asks[node] = append(asks[node], g)
+		}
+		for _, node := range s.tally.Voters(g) {
+			if !slices.Contains(placed, node) {
+				asks[node] = append(asks[node], g)
+			}
+		}
+	}
+	for _, node := range s.pending {
+		delete(asks, node)
+	}
+	for node := range asks {
+		s.pending = append(s.pending, node)
+	}
+	return asks
+}
+
+func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settle(node)
+	s.answers = append(s.answers, answer{node, positions})
+	before := s.tally.Done()
+	for _, g := range groups {
+		if i, ok := find(positions, g); ok {
+			s.tally.Add(node, positions[i])
+		}
+	}
+	if !before && s.tally.Done() {
+		close(s.decided)
+	}
+}
+
+func (s *Survey) miss(node peer.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settle(node)
+}
+
+func (s *Survey) settle(node peer.ID) {
+	s.pending = slices.DeleteFunc(s.pending, func(n peer.ID) bool { return n == node })
+}
+
+func find(positions []quorum.Position, group uint32) (int, bool) {
+	return slices.BinarySearchFunc(positions, group, func(p quorum.Position, g uint32) int { return cmp.Compare(p.Group, g) })
+}
+
+// Need returns what a replica must have applied to serve every write that was
+// acknowledged before the survey began. It is false if no majority answered.
+func (s *Survey) Need(p series.Partition) (quorum.Need, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.tally.Need(uint32(p))
+}
+
+// Candidates appends to dst the nodes from which to read p, best first. The
+// first prime of them are equally good; the others are for when those fail.
+func (s *Survey) Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID, prime int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.tally.Need(uint32(p)); !ok {
+		return s.survivors(dst, p), 1
+	}
+	nodes, prime = s.tally.Servers(dst, uint32(p))
+	for _, node := range s.tally.Voters(uint32(p)) {
+		if !slices.Contains(nodes[len(dst):], node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes, max(prime, 1)
+}
+
+// survivors are the nodes that answered and may hold something of a partition
+// without a majority. Those that gave no position, such as a replica that has
+// restarted and found no leader, come last.
+func (s *Survey) survivors(dst []peer.ID, p series.Partition) []peer.ID {
+	first, placed := len(dst), s.replicas(p)
+	for _, wantPosition := range []bool{true, false} {
+		for _, a := range s.answers {
+			_, positioned := find(a.positions, uint32(p))
+			if (positioned || !wantPosition && slices.Contains(placed, a.node)) && !slices.Contains(dst[first:], a.node) {
+				dst = append(dst, a.node)
+			}
+		}
+	}
+	return dst
+}

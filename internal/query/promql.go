@@ -1,0 +1,71 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	defaultLookback = 5 * time.Minute
+	// maxSteps is Prometheus's bound on the points of one series in an answer.
+	maxSteps = 11_000
+	// maxSeconds keeps times within what the engine's nanoseconds can hold.
+	maxSeconds = 9e9
+)
+
+// span is the times at which a query is evaluated. An instant has no step.
+type span struct {
+	start, end     time.Time
+	step, lookback time.Duration
+}
+
+// Instant evaluates expr at one time.
+func (e *Engine) Instant(ctx context.Context, tenant, expr string, at time.Time, o Options) (*Answer, error) {
+	p, err := Prepare(expr)
+	if err != nil {
+		return nil, err
+	}
+	return e.Evaluate(ctx, tenant, p, at, o)
+}
+
+// Evaluate is Instant for a prepared expression.
+func (e *Engine) Evaluate(ctx context.Context, tenant string, p *Prepared, at time.Time, o Options) (*Answer, error) {
+	return e.evaluate(ctx, tenant, p, span{start: at, end: at}, o)
+}
+
+// Range evaluates expr at every step from start to end.
+func (e *Engine) Range(ctx context.Context, tenant, expr string, start, end time.Time, step time.Duration, o Options) (*Answer, error) {
+	switch {
+	case end.Before(start):
+		return nil, failure{ErrBadQuery, errors.New("end timestamp must not be before start time")}
+	case step < time.Millisecond:
+		return nil, failure{ErrBadQuery, errors.New("the step must be at least a millisecond")}
+	case end.Sub(start)/step.Truncate(time.Millisecond) > maxSteps:
+		return nil, failure{ErrBadQuery, errors.New("exceeded maximum resolution of 11,000 points per timeseries; use a longer step")}
+	}
+	p, err := Prepare(expr)
+	if err != nil {
+		return nil, err
+	}
+	return e.evaluate(ctx, tenant, p, span{start: start, end: end, step: step}, o)
+}
+
+func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s span, o Options) (*Answer, error) {
+	if s.start.Unix() < -maxSeconds || s.end.Unix() > maxSeconds {
+		return nil, failure{ErrBadQuery, fmt.Errorf("times must be within %.0f seconds of 1970; are these milliseconds?", maxSeconds)}
+	}
+	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
+	a := &Answer{}
+	var err error
+	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
+		a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return a, nil
+}

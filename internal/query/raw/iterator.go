@@ -1,0 +1,95 @@
+package raw
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// iterator is a chunkenc.Iterator over the decoded parts of a series.
+type iterator struct {
+	points     []point
+	histograms [][]byte
+	at         int
+	err        error
+}
+
+type point struct {
+	t         int64
+	v         float64
+	histogram int // 1 + its index in histograms; 0 for a float
+}
+
+func (it *iterator) reset(parts []part) {
+	*it = iterator{points: it.points[:0], histograms: it.histograms[:0], at: -1}
+	for _, p := range parts {
+		r := codec.NewReader(p.points)
+		var t int64
+		for range r.Count(9) {
+			t += int64(r.Uvarint())
+			it.points = append(it.points, point{t: t, v: r.Float()})
+		}
+		for range r.Count(2) {
+			it.points = append(it.points, point{t: r.Varint(), histogram: len(it.histograms) + 1})
+			it.histograms = append(it.histograms, r.Bytes())
+		}
+		it.err = cmp.Or(it.err, r.Finish())
+	}
+	if len(parts) > 1 || len(it.histograms) > 0 {
+		slices.SortFunc(it.points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
+	}
+}
+
+func (it *iterator) kind() chunkenc.ValueType {
+	switch {
+	case it.at >= len(it.points) || it.err != nil:
+		return chunkenc.ValNone
+	case it.points[it.at].histogram > 0:
+		return chunkenc.ValFloatHistogram
+	}
+	return chunkenc.ValFloat
+}
+
+func (it *iterator) Next() chunkenc.ValueType {
+	it.at++
+	return it.kind()
+}
+
+// millis keeps go vet from taking Seek for a mistaken io.Seeker.
+type millis = int64
+
+func (it *iterator) Seek(t millis) chunkenc.ValueType {
+	it.at = max(it.at, 0)
+	for it.at < len(it.points) && it.points[it.at].t < t {
+		it.at++
+	}
+	return it.kind()
+}
+
+func (it *iterator) At() (int64, float64) { return it.points[it.at].t, it.points[it.at].v }
+func (it *iterator) AtT() int64           { return it.points[it.at].t }
+func (it *iterator) AtST() int64          { return 0 }
+func (it *iterator) Err() error           { return it.err }
+
+func (it *iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
+	panic("raw: every histogram is a float histogram")
+}
+
+func (it *iterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	if h == nil {
+		h = &histogram.FloatHistogram{}
+	}
+	p := it.points[it.at]
+	it.err = cmp.Or(it.err, series.DecodeHistogram(it.histograms[p.histogram-1], h))
+	// A sender's word on resets is about the point it sent before, which may be
+	// missing here. Without it the engine compares the buckets.
+	if h.CounterResetHint != histogram.GaugeType {
+		h.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return p.t, h
+}

@@ -1,0 +1,113 @@
+// Package raw carries series with all their points from the nodes that hold them
+// to Prometheus's engine.
+//
+// A tenant that was widened has series whose earlier points lie in one partition
+// and later points in another. Join makes one series of such parts, so that no
+// function ever sees half of one.
+package raw
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// BytesPerPoint is about what a float point takes in a batch.
+const BytesPerPoint = 10
+
+// Append adds a series to a batch. Two batches appended to each other are a batch.
+func Append(batch []byte, l series.Labels, s *shard.Samples) []byte {
+	batch = codec.AppendBytes(batch, l)
+	sizeAt := len(batch)
+	batch = append(batch, 0, 0, 0, 0)
+
+	batch = codec.AppendCount(slices.Grow(batch, (BytesPerPoint+1)*len(s.T)), len(s.T))
+	var last int64
+	for i, t := range s.T {
+		batch = codec.AppendFloat(binary.AppendUvarint(batch, uint64(t-last)), s.V[i])
+		last = t
+	}
+	batch = codec.AppendCount(batch, len(s.Histograms))
+	for _, h := range s.Histograms {
+		batch = codec.AppendBytes(binary.AppendVarint(batch, h.T), h.Data)
+	}
+	binary.LittleEndian.PutUint32(batch[sizeAt:], uint32(len(batch)-sizeAt-4))
+	return batch
+}
+
+// Series is one series. Its points stay encoded until they are iterated over.
+type Series struct {
+	labels labels.Labels
+	parts  []part
+}
+
+type part struct {
+	labels series.Labels
+	points []byte
+}
+
+// Join returns the series of some batches, which it keeps, sorted by their labels.
+func Join(batches [][]byte) ([]Series, error) {
+	var parts []part
+	for _, batch := range batches {
+		r := codec.NewReader(batch)
+		for r.Len() > 0 {
+			parts = append(parts, part{labels: r.Bytes(), points: r.Take(int(r.Uint32()))})
+		}
+		if err := r.Err(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(parts, func(a, b part) int { return Compare(a.labels, b.labels) })
+	joined := make([]Series, 0, len(parts))
+	for len(parts) > 0 {
+		n := 1
+		for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {
+			n++
+		}
+		joined = append(joined, Series{labels: parts[0].labels.Prometheus(), parts: parts[:n]})
+		parts = parts[n:]
+	}
+	return joined, nil
+}
+
+// Compare orders label sets as Prometheus does.
+func Compare(a, b series.Labels) int {
+	for {
+		aName, aValue, aRest, aOK := a.Next()
+		bName, bValue, bRest, bOK := b.Next()
+		if !aOK || !bOK {
+			return len(a) - len(b)
+		}
+		if c := bytes.Compare(aName, bName); c != 0 {
+			return c
+		}
+		if c := bytes.Compare(aValue, bValue); c != 0 {
+			return c
+		}
+		a, b = aRest, bRest
+	}
+}
+
+var _ storage.Series = (*Series)(nil)
+
+// Labels implements storage.Series.
+func (s *Series) Labels() labels.Labels { return s.labels }
+
+// Iterator implements storage.Series.
+func (s *Series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*iterator)
+	if !ok {
+		it = &iterator{}
+	}
+	it.reset(s.parts)
+	return it
+}

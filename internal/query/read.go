@@ -1,0 +1,292 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/fanout"
+	"github.com/harborlight/tidemark/internal/query/probe"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// A replica that is behind gets firstPatience to catch up while others are
+	// untried, and laterPatience once they have all been behind.
+	firstPatience = 20 * time.Millisecond
+	laterPatience = 200 * time.Millisecond
+	// unservedLimit is how long a partition with a majority may go without a
+	// replica that can serve it before it is named missing.
+	unservedLimit = 10 * time.Second
+)
+
+var errWidened = errors.New("the tenant has been widened")
+
+// read is one query's dealings with the cluster.
+type read struct {
+	*Engine
+	id      string // the tenant's
+	options Options
+	began   time.Duration
+	lease   *budget.Lease
+
+	tenant   *tenant.Tenant // nil if there is none, or the catalog can't say
+	survey   *probe.Survey
+	coverage Coverage
+	fetched  bool
+
+	mu    sync.Mutex // calls that were given up may outlive the query
+	stats Stats
+}
+
+func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
+
+// timed adds to *d the time until the function that it returns is called.
+func (r *read) timed(d *time.Duration) func() {
+	from := r.elapsed()
+	return func() { *d += r.elapsed() - from }
+}
+
+// attempt probes, takes a seat and runs f. The probe comes first so that queries
+// that wait for a lost majority hold no seats.
+func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
+	r.coverage, r.fetched, r.tenant = Coverage{Complete: true}, false, nil
+	if r.options.View != nil {
+		r.tenant, r.survey = r.options.View.tenants[r.id], r.options.View.survey
+	}
+	if r.tenant == nil {
+		r.survey = nil
+		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
+	}
+	settings := tenant.Defaults()
+	if r.tenant != nil {
+		settings, r.coverage = r.tenant.Settings, Coverage{Complete: true, Watermark: math.MaxInt64}
+	}
+	ctx, cancel := r.limitTime(ctx, settings)
+	defer cancel()
+	defer func() {
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+	}()
+
+	if r.tenant != nil && r.survey == nil {
+		if r.survey, err = r.probe(ctx, r.tenant.Layout.Partitions()); err != nil {
+			return err
+		}
+	}
+	if !r.options.Background {
+		stop := r.timed(&r.stats.Queue)
+		if err := r.seats.Take(ctx, r.id, settings.MaxConcurrentQueries); err != nil {
+			return err
+		}
+		stop()
+		defer r.seats.Leave(r.id)
+	}
+	if err := f(ctx, r); err != nil || r.fetched {
+		return err
+	}
+	// A query that selects nothing can miss nothing, but has a watermark too.
+	_, err = r.fetch(ctx, nil)
+	r.coverage.Complete, r.coverage.Missing = true, nil
+	return err
+}
+
+type timeLimit struct {
+	name  string
+	limit time.Duration
+}
+
+func (t timeLimit) Unwrap() error { return ErrLimit }
+
+func (t timeLimit) Error() string {
+	return budget.Exceeded(t.name, "it ran for more than %v; select fewer series, or use a shorter range", t.limit).Error()
+}
+
+func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Context, context.CancelFunc) {
+	t := timeLimit{"max_query_seconds", s.QueryTimeout()}
+	if wish := r.options.Timeout; wish > 0 && (t.limit == 0 || wish < t.limit) {
+		t = timeLimit{"timeout", wish}
+	}
+	if t.limit == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeoutCause(ctx, t.limit-r.elapsed(), t)
+}
+
+func (r *read) probe(ctx context.Context, partitions []series.Partition) (*probe.Survey, error) {
+	defer r.timed(&r.stats.Probe)()
+	return r.prober.Survey(ctx, partitions)
+}
+
+// fetch runs the tasks on all of the tenant's partitions. For each task it
+// returns the results of the nodes.
+func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
+	r.fetched = true
+	results := make([][][]byte, len(tasks))
+	if r.tenant == nil {
+		return results, nil
+	}
+	replies, err := r.gather(ctx, tasks)
+	if err != nil {
+		return nil, err
+	}
+	widened := false
+	for _, reply := range replies {
+		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
+		r.stats.Series += reply.Work.Series
+		r.stats.Points += reply.Work.Points
+		widened = widened || reply.Widened
+		for i, result := range reply.Results {
+			results[i] = append(results[i], result)
+		}
+	}
+	switch s := r.tenant.Settings; {
+	case s.MaxQuerySeries > 0 && r.stats.Series > int64(s.MaxQuerySeries):
+		return nil, scan.TooManySeries(int64(s.MaxQuerySeries))
+	case s.MaxQueryPoints > 0 && r.stats.Points > s.MaxQueryPoints:
+		return nil, scan.TooManyPoints(s.MaxQueryPoints)
+	case widened:
+		// Until the catalog has the new width, nothing is written under it.
+		t, sure := r.latest(ctx, r.tenant.ID, syncTimeout)
+		if t != nil && t.Layout.Width() > r.tenant.Layout.Width() {
+			r.stats.Series, r.stats.Points = 0, 0
+			return nil, errWidened
+		}
+		r.coverage.Complete = r.coverage.Complete && sure
+	}
+	return results, nil
+}
+
+// gather returns replies that cover each partition at most once, and names
+// missing every partition that they do not cover in full.
+func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.Reply, err error) {
+	defer r.timed(&r.stats.Fetch)()
+	partitions, alive, patience := r.tenant.Layout.Partitions(), r.survey, firstPatience
+	var giveUpAt time.Duration
+	for {
+		for _, p := range partitions {
+			_, known := r.survey.Need(p)
+			if _, majority := alive.Need(p); !known || !majority {
+				r.miss(p)
+			}
+		}
+		result := fanout.Run(ctx, r.fanout, r.job(tasks, alive, patience), partitions)
+		replies, partitions = append(replies, result.Replies...), result.Unserved
+		if result.Err != nil || len(partitions) == 0 {
+			return replies, result.Err
+		}
+
+		if giveUpAt == 0 {
+			giveUpAt = r.elapsed() + unservedLimit
+		} else if err := sleep(ctx, firstPatience); err != nil {
+			return nil, err
+		}
+		partitions = slices.DeleteFunc(partitions, func(p series.Partition) bool {
+			_, lost := slices.BinarySearch(r.coverage.Missing, p)
+			if lost {
+				r.coverage.Watermark = 0
+			} else if r.elapsed() > giveUpAt {
+				r.miss(p)
+			}
+			return lost
+		})
+		// The first survey's needs still hold. This one only says who is left.
+		if alive, err = r.prober.Survey(ctx, partitions); err != nil {
+			return nil, err
+		}
+		patience = laterPatience
+	}
+}
+
+func (r *read) miss(p series.Partition) {
+	r.coverage.Complete = false
+	if i, found := slices.BinarySearch(r.coverage.Missing, p); !found {
+		r.coverage.Missing = slices.Insert(r.coverage.Missing, i, p)
+	}
+}
+
+// job asks of missing partitions only what their replicas have.
+func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duration) fanout.Job[*scan.Reply] {
+	t, needs, missing := r.tenant, r.survey, slices.Clone(r.coverage.Missing)
+	request := scan.Request{
+		Tenant: t.ID, Width: t.Layout.Width(), Background: r.options.Background, Patience: patience, Tasks: tasks,
+		MaxSeries: int64(t.Settings.MaxQuerySeries), MaxPoints: t.Settings.MaxQueryPoints,
+	}
+	return fanout.Job[*scan.Reply]{
+		Survey: alive,
+		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []series.Partition, error) {
+			q := request
+			q.Sources = make([]scan.Source, len(c.Partitions))
+			for i, p := range c.Partitions {
+				q.Sources[i].Partition = p
+				if _, lost := slices.BinarySearch(missing, p); !lost {
+					q.Sources[i].Need, _ = needs.Need(p)
+				}
+			}
+			return r.call(ctx, c, &q)
+		},
+	}
+}
+
+func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.Reply, []series.Partition, error) {
+	stats := CallStats{Node: c.Node, Partitions: len(c.Partitions), Start: r.elapsed(), Outcome: "cancelled"}
+	r.mu.Lock()
+	number := len(r.stats.Calls)
+	r.stats.Calls = append(r.stats.Calls, stats)
+	r.mu.Unlock()
+	defer func() {
+		stats.Took = r.elapsed() - stats.Start
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.stats.Calls[number] = stats
+	}()
+
+	var reply *scan.Reply
+	body, err := r.cfg.Network.Call(ctx, c.Node, peer.Read, scan.Method, q.Encode())
+	if err == nil {
+		reply, err = scan.DecodeReply(body)
+	}
+	if err == nil && reply.Excess == nil && len(reply.Refused) < len(q.Sources) && len(reply.Results) != len(q.Tasks) {
+		err = fmt.Errorf("%d results for %d tasks", len(reply.Results), len(q.Tasks))
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			stats.Outcome = "failed: " + err.Error()
+		}
+		return nil, c.Partitions, nil
+	}
+	stats.Outcome, stats.Bytes, stats.Work = "answered", len(body), reply.Work
+	if len(reply.Refused) > 0 {
+		stats.Outcome = fmt.Sprintf("refused %d partitions", len(reply.Refused))
+	}
+	if reply.Excess != nil {
+		return nil, nil, reply.Excess
+	}
+	return reply, reply.Refused, r.lease.Grow(int64(len(body)))
+}
+
+func (r *read) finish() Stats {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	stats := r.stats
+	stats.Total, stats.Calls = r.elapsed(), slices.Clone(stats.Calls)
+	return stats
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

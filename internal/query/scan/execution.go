@@ -1,0 +1,210 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+const (
+	// Effort is counted in points read. A turn on a core is about turnEffort.
+	turnEffort   = 100_000
+	seriesEffort = 50
+	// claim is how many series a worker takes at a time.
+	claim = 16
+
+	maxResults = peer.MaxBody - 1<<20
+)
+
+// execution is one request being carried out.
+type execution struct {
+	*Request
+	cfg        *Config
+	partitions []series.Partition
+	job        *budget.Job
+	lease      *budget.Lease
+
+	series          int64
+	points, results atomic.Int64
+}
+
+func (s *Server) begin(q *Request, partitions []series.Partition) *execution {
+	return &execution{
+		Request: q, cfg: &s.cfg, partitions: partitions,
+		job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: s.cfg.Memory.Lease(q.Tenant),
+	}
+}
+
+func (x *execution) end() Work {
+	busy, queued := x.job.Close()
+	return Work{Series: x.series, Points: x.points.Load(), Queued: queued, Busy: busy}
+}
+
+// turn runs f on a core. A bug that it meets fails the query and not the node.
+func (x *execution) turn(ctx context.Context, f func() error) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("reading the shard: unexpected %v", r)
+		}
+	}()
+	return x.job.Do(ctx, f)
+}
+
+// keep accounts for n more bytes of results, which are held twice while the reply is put together.
+func (x *execution) keep(n int) error {
+	if x.results.Add(int64(n)) > maxResults {
+		return budget.Exceeded("memory", "one node would have to send over %d MiB; select fewer series, aggregate, or use a shorter range", maxResults>>20)
+	}
+	return x.lease.Grow(2 * int64(n))
+}
+
+// TooManySeries is the error of a query that selects more than limit.
+func TooManySeries(limit int64) error {
+	return budget.Exceeded("max_query_series", "it selects more than %d series; add matchers, or raise the tenant's limit", limit)
+}
+
+// TooManyPoints is the error of a query that reads more than limit.
+func TooManyPoints(limit int64) error {
+	return budget.Exceeded("max_query_points", "it reads more than %d points; add matchers, use a shorter range, or raise the tenant's limit", limit)
+}
+
+func (x *execution) selection(t *Task) shard.Selection {
+	return shard.Selection{Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT}
+}
+
+// A visitor takes some of a task's series, on one goroutine.
+type visitor interface {
+	// visit returns the effort it took beyond reading.
+	visit(c *cursor) (effort int, err error)
+}
+
+// cursor is a worker's place in a set, and its buffers.
+type cursor struct {
+	set     *shard.Set
+	index   int
+	read    int // points, in this turn
+	buffer  series.Labels
+	samples shard.Samples
+}
+
+var cursors = sync.Pool{New: func() any { return &cursor{} }}
+
+// labels and points give the current series. What they return lasts until they are next called.
+func (c *cursor) labels() series.Labels {
+	c.buffer = c.set.Labels(c.index, c.buffer)
+	return c.buffer
+}
+
+func (c *cursor) points() (*shard.Samples, error) {
+	err := c.set.Read(c.index, &c.samples)
+	c.read += len(c.samples.T) + len(c.samples.Histograms)
+	return &c.samples, err
+}
+
+// sweep is the visiting of one set.
+type sweep struct {
+	*execution
+	set  *shard.Set
+	next atomic.Int64
+}
+
+// each shows every selected series to one of the visitors that it returns.
+// Work that outlasts its first turn is shared between as many cores as it can keep busy.
+func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func() V) ([]V, error) {
+	s := &sweep{execution: x}
+	defer func() {
+		if s.set != nil {
+			s.set.Close()
+		}
+	}()
+	visitors := []V{newVisitor()}
+	first := worker{sweep: s, visitor: visitors[0]}
+	err := x.turn(ctx, func() error {
+		if err := s.open(ctx, t); err != nil {
+			return err
+		}
+		return first.work()
+	})
+	if err != nil || first.finished {
+		return visitors, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	turns := s.set.Len() / first.at
+	for range min(x.cfg.Cores.Count(), turns/2) - 1 {
+		v := newVisitor()
+		visitors = append(visitors, v)
+		group.Go(func() error { return (&worker{sweep: s, visitor: v}).run(ctx) })
+	}
+	group.Go(func() error { return first.run(ctx) })
+	return visitors, group.Wait()
+}
+
+func (s *sweep) open(ctx context.Context, t *Task) error {
+	selection := s.selection(t)
+	selection.MaxSeries = int(s.MaxSeries)
+	set, err := s.cfg.Store.Select(ctx, selection)
+	if errors.Is(err, shard.ErrTooManySeries) {
+		return TooManySeries(s.MaxSeries)
+	}
+	if err != nil {
+		return err
+	}
+	s.set = set
+	if s.series += int64(set.Len()); s.MaxSeries > 0 && s.series > s.MaxSeries {
+		return TooManySeries(s.MaxSeries)
+	}
+	const bytesPerSelected = 32
+	return s.lease.Grow(bytesPerSelected * int64(set.Len()))
+}
+
+type worker struct {
+	*sweep
+	visitor  visitor
+	at, end  int // the series it has claimed and not yet visited
+	finished bool
+}
+
+func (w *worker) run(ctx context.Context) (err error) {
+	for err == nil && !w.finished {
+		err = w.turn(ctx, w.work)
+	}
+	return err
+}
+
+// work visits series for one turn.
+func (w *worker) work() error {
+	c := cursors.Get().(*cursor)
+	c.set, c.read = w.set, 0
+	defer func() {
+		c.set = nil
+		cursors.Put(c)
+	}()
+	for effort := 0; effort+c.read < turnEffort; w.at++ {
+		if w.at == w.end {
+			w.end = int(w.next.Add(claim))
+			w.at = w.end - claim
+		}
+		if w.finished = w.at >= w.set.Len(); w.finished {
+			break
+		}
+		c.index = w.at
+		more, err := w.visitor.visit(c)
+		if err != nil {
+			return err
+		}
+		effort += seriesEffort + more
+	}
+	if w.points.Add(int64(c.read)) > w.MaxPoints && w.MaxPoints > 0 {
+		return TooManyPoints(w.MaxPoints)
+	}
+	return nil
+}

@@ -1,0 +1,105 @@
+package scan
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Reply is a node's answer for the partitions that it did not refuse.
+type Reply struct {
+	Refused []series.Partition
+	// Watermark is the least of those partitions', taken before reading.
+	Watermark int64
+	// Widened says that the tenant may have more partitions than the request assumed.
+	Widened bool
+	// Excess, if set, is the limit that ended the work. There are no results then.
+	Excess *budget.Excess
+	Work   Work
+	// Results has one for each task.
+	Results [][]byte
+}
+
+// Work is what a request cost.
+type Work struct {
+	Series, Points int64
+	// Behind is the wait for replicas to apply their logs.
+	Behind time.Duration
+	// Queued and Busy are the times spent waiting for cores and on them, summed over all workers.
+	Queued, Busy time.Duration
+}
+
+// encode takes each result in pieces, to copy them only once.
+func (p *Reply) encode(results []pieces) []byte {
+	size := 128 + 3*len(p.Refused)
+	for _, result := range results {
+		size += binary.MaxVarintLen64 + result.size()
+	}
+	b := codec.AppendCount(append(make([]byte, 0, size), wireVersion), len(p.Refused))
+	for _, partition := range p.Refused {
+		b = binary.AppendUvarint(b, uint64(partition))
+	}
+	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Widened)
+	if b = codec.AppendBool(b, p.Excess != nil); p.Excess != nil {
+		b = codec.AppendString(codec.AppendString(b, p.Excess.Limit), p.Excess.Detail)
+	}
+	w := p.Work
+	for _, n := range [...]int64{w.Series, w.Points, int64(w.Behind), int64(w.Queued), int64(w.Busy)} {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	b = codec.AppendCount(b, len(results))
+	for _, result := range results {
+		b = codec.AppendCount(b, result.size())
+		for _, piece := range result {
+			b = append(b, piece...)
+		}
+	}
+	return b
+}
+
+// DecodeReply reads the answer to a call. The results are parts of body.
+func DecodeReply(body []byte) (*Reply, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	p := &Reply{Refused: make([]series.Partition, r.Count(1))}
+	for i := range p.Refused {
+		p.Refused[i] = series.Partition(r.Uvarint())
+	}
+	p.Watermark, p.Widened = r.Varint(), r.Bool()
+	if r.Bool() {
+		p.Excess = &budget.Excess{Limit: r.Text(), Detail: r.Text()}
+	}
+	p.Work = Work{natural(r), natural(r), time.Duration(natural(r)), time.Duration(natural(r)), time.Duration(natural(r))}
+	p.Results = make([][]byte, r.Count(1))
+	for i := range p.Results {
+		p.Results[i] = r.Bytes()
+	}
+	return p, r.Finish()
+}
+
+// pieces is a result that has yet to be put together.
+type pieces [][]byte
+
+func (p pieces) size() (n int) {
+	for _, piece := range p {
+		n += len(piece)
+	}
+	return n
+}
+
+// DecodeLists returns the items of some results that are lists. They are parts of the results.
+func DecodeLists(results [][]byte) (items [][]byte, err error) {
+	for _, result := range results {
+		r := codec.NewReader(result)
+		for r.Len() > 0 {
+			items = append(items, r.Bytes())
+		}
+		if err := r.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return items, nil
+}

@@ -1,0 +1,135 @@
+// Package scan is one node's part in a query: the request that it gets, the
+// reading of its shards, and its reply.
+//
+// For each partition that it serves, a node waits until its replica has applied
+// what the request needs, takes the watermark, reads, and then checks that it
+// was the same replica throughout. So a reply holds everything that its
+// watermark and the request's needs vouch for. A partition for which it can't do
+// that is refused, and nothing of it is in the reply.
+//
+// docs/formats/query.md describes the bytes.
+package scan
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Method is the call that takes a Request and answers with a Reply.
+const Method peer.Method = "query.scan"
+
+const wireVersion = 1
+
+// Request asks a node to run some tasks on some of a tenant's partitions.
+type Request struct {
+	Tenant string
+	// Width is the number of partitions that the asker takes the tenant to have.
+	Width      int
+	Background bool
+	// MaxSeries and MaxPoints bound the reading of all tasks together; 0 is no limit.
+	MaxSeries, MaxPoints int64
+	// Patience is how long to wait for replicas that are behind.
+	Patience time.Duration
+	Sources  []Source
+	Tasks    []Task
+}
+
+// Source is a partition to read. With a zero Need, whatever the replica has will do.
+type Source struct {
+	Partition series.Partition
+	Need      quorum.Need
+}
+
+// Kind says what a task wants, and so what its result is.
+type Kind byte
+
+// The kinds of task.
+const (
+	Points      Kind = iota // a batch of package raw
+	Series                  // a list of label sets
+	LabelNames              // a list of names
+	LabelValues             // a list of values
+	Cardinality             // a shard.Cardinality in JSON
+	kinds
+)
+
+// Task is one selection, and what to do with it.
+type Task struct {
+	Kind       Kind
+	Matchers   []*labels.Matcher
+	MinT, MaxT int64  // inclusive
+	Label      string // for LabelValues
+	Limit      int    // of a list's length; 0 is none
+}
+
+// Encode returns the body of a call.
+func (q *Request) Encode() []byte {
+	b := append(make([]byte, 0, 128+8*len(q.Sources)+128*len(q.Tasks)), wireVersion)
+	b = codec.AppendBool(codec.AppendString(b, q.Tenant), q.Background)
+	for _, n := range [...]int64{int64(q.Width), q.MaxSeries, q.MaxPoints, int64(q.Patience)} {
+		b = binary.AppendUvarint(b, uint64(n))
+	}
+	b = codec.AppendCount(b, len(q.Sources))
+	for _, s := range q.Sources {
+		b = quorum.AppendNeed(binary.AppendUvarint(b, uint64(s.Partition)), s.Need)
+	}
+	b = codec.AppendCount(b, len(q.Tasks))
+	for _, t := range q.Tasks {
+		b = binary.AppendVarint(binary.AppendVarint(append(b, byte(t.Kind)), t.MinT), t.MaxT)
+		b = binary.AppendUvarint(codec.AppendString(b, t.Label), uint64(t.Limit))
+		b = codec.AppendCount(b, len(t.Matchers))
+		for _, m := range t.Matchers {
+			b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
+		}
+	}
+	return b
+}
+
+// DecodeRequest reads what Encode wrote.
+func DecodeRequest(body []byte) (*Request, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	q := &Request{
+		Tenant: r.Text(), Background: r.Bool(),
+		Width: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r), Patience: time.Duration(natural(r)),
+		Sources: make([]Source, r.Count(2)),
+	}
+	for i := range q.Sources {
+		q.Sources[i] = Source{Partition: series.Partition(r.Uvarint()), Need: quorum.ReadNeed(r)}
+	}
+	q.Tasks = make([]Task, r.Count(6))
+	for i := range q.Tasks {
+		q.Tasks[i] = readTask(r)
+	}
+	return q, r.Finish()
+}
+
+func readTask(r *codec.Reader) Task {
+	t := Task{
+		Kind: Kind(r.Byte()), MinT: r.Varint(), MaxT: r.Varint(), Label: r.Text(), Limit: int(natural(r)),
+		Matchers: make([]*labels.Matcher, r.Count(3)),
+	}
+	if t.Kind >= kinds {
+		r.Fail("task of kind %d", t.Kind)
+	}
+	for i := range t.Matchers {
+		kind, name, value := labels.MatchType(r.Byte()), r.Text(), r.Text()
+		var err error
+		if kind > labels.MatchNotRegexp {
+			r.Fail("matcher of kind %d", kind)
+		} else if t.Matchers[i], err = labels.NewMatcher(kind, name, value); err != nil {
+			r.Fail("%v", err)
+		}
+	}
+	return t
+}
+
+func natural(r *codec.Reader) int64 { return int64(min(r.Uvarint(), math.MaxInt64)) }

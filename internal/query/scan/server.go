@@ -1,0 +1,104 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Replica is this node's copy of a partition. One that is opened afresh must
+// compare unequal to the one before.
+type Replica interface {
+	// Mark is the tenant's watermark.
+	Mark(t *tenant.Tenant) int64
+	// Stale reports whether points up to maxT may lie outside the assumed width.
+	Stale(tenant string, assumedWidth int, maxT int64) bool
+}
+
+// Config configures a Server.
+type Config struct {
+	Clock  clock.Clock
+	Store  *shard.Store
+	Cores  *budget.Cores
+	Memory *budget.Memory
+	// Tenant looks a tenant up, and gives nil if it can't soon.
+	Tenant      func(ctx context.Context, id string) *tenant.Tenant
+	Replica     func(series.Partition) (Replica, bool)
+	WaitApplied func(ctx context.Context, p series.Partition, need quorum.Need) error
+}
+
+// Server answers Requests.
+type Server struct{ cfg Config }
+
+// NewServer returns a Server.
+func NewServer(cfg Config) *Server { return &Server{cfg: cfg} }
+
+var errReplaced = errors.New("a replica was removed while it was being read")
+
+// Serve is the handler of Method. After an error, another node may do better.
+func (s *Server) Serve(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
+	q, err := DecodeRequest(body)
+	if err != nil {
+		return nil, err
+	}
+	reply := &Reply{}
+	began := s.cfg.Clock.Mono()
+	partitions, replicas := s.await(ctx, q, reply)
+	behind := s.cfg.Clock.Mono() - began
+	if len(partitions) == 0 {
+		return reply.encode(nil), nil
+	}
+	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
+		reply.Watermark = math.MaxInt64
+		for _, r := range replicas {
+			reply.Watermark = min(reply.Watermark, r.Mark(t))
+		}
+	}
+
+	x := s.begin(q, partitions)
+	defer x.lease.Release()
+	results, err := x.run(ctx)
+	reply.Work = x.end()
+	reply.Work.Behind = behind
+	if err != nil && !errors.As(err, &reply.Excess) {
+		return nil, err
+	}
+
+	maxT := int64(math.MinInt64)
+	for _, t := range q.Tasks {
+		maxT = max(maxT, t.MaxT)
+	}
+	for i, r := range replicas {
+		if now, ok := s.cfg.Replica(partitions[i]); !ok || now != r {
+			return nil, errReplaced
+		}
+		reply.Widened = reply.Widened || r.Stale(q.Tenant, q.Width, maxT)
+	}
+	return reply.encode(results), nil
+}
+
+// await returns the partitions whose replicas have caught up in time, and refuses the others.
+func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]series.Partition, []Replica) {
+	ctx, cancel := context.WithTimeout(ctx, q.Patience)
+	defer cancel()
+	partitions := slices.Grow([]series.Partition(nil), len(q.Sources))
+	replicas := slices.Grow([]Replica(nil), len(q.Sources))
+	for _, source := range q.Sources {
+		r, ok := s.cfg.Replica(source.Partition)
+		if ok && (source.Need == quorum.Need{} || s.cfg.WaitApplied(ctx, source.Partition, source.Need) == nil) {
+			partitions, replicas = append(partitions, source.Partition), append(replicas, r)
+		} else {
+			reply.Refused = append(reply.Refused, source.Partition)
+		}
+	}
+	return partitions, replicas
+}
