@@ -20,7 +20,7 @@ const (
 	maxHello         = 4 << 10
 )
 
-// hello opens a connection. A node that is still looking for its cluster sends zero for cluster and to.
+// hello opens a connection. to is zero for Ask, and so is cluster while the caller has none.
 type hello struct {
 	cluster  uint64
 	from, to ID
@@ -66,7 +66,7 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 	case err != nil:
 		err = fmt.Errorf("%s hung up; check that both nodes have the same --cluster-secret: %w", address, err)
 	case answer.kind != kindHello:
-		err = &RemoteError{fmt.Sprintf("%s turned this node away: %s", address, answer.body)}
+		err = fmt.Errorf("%s %w: %s", address, ErrStranger, answer.body)
 	default:
 		return conn, nil
 	}
@@ -94,7 +94,7 @@ func (n *Network) admit(conn net.Conn) (hello, error) {
 
 func (n *Network) check(h hello) error {
 	switch cluster := n.cluster.Load(); {
-	case h.cluster == 0 && h.to == 0:
+	case h.to == 0 && (h.cluster == 0 || cluster == 0):
 		return nil
 	case cluster == 0:
 		return fmt.Errorf("node %s has not joined a cluster yet", n.cfg.Self)

@@ -40,7 +40,7 @@ func (n *Network) serve(conn net.Conn) {
 		_ = conn.Close()
 		return
 	}
-	if _, known := n.cfg.Resolve(h.from); !known && h.cluster != 0 {
+	if _, known := n.cfg.Resolve(h.from); !known && h.to != 0 {
 		n.mu.Lock()
 		n.callers[h.from] = h.address
 		n.mu.Unlock()
@@ -63,7 +63,7 @@ func (c *caller) receive(ctx context.Context, f frame) {
 	switch {
 	case f.kind == kindCancel:
 		c.end(f.call)
-	case c.cluster == 0 && !strings.HasPrefix(string(f.method), Open):
+	case c.to == 0 && !strings.HasPrefix(string(f.method), Open):
 		c.refuse(f, fmt.Errorf("%s is only for members of the cluster", f.method))
 	case f.kind == kindMessage:
 		c.network.deliver(c.from, f.method, f.body)

@@ -1,0 +1,206 @@
+// Package adminapi serves the operator's view of nodes, partitions and tenants.
+//
+// What it shows comes from this node's copy of the catalog and from a survey, so
+// it still answers when the catalog has no majority. Only changes need one.
+package adminapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/survey"
+)
+
+// refreshWithin is how long a read waits for the catalog's latest changes before it does without.
+const refreshWithin = 500 * time.Millisecond
+
+type server struct {
+	catalog *catalog.Catalog
+	network *peer.Network
+}
+
+// Routes returns the endpoints under /admin/nodes, /admin/partitions and /admin/tenants.
+func Routes(c *catalog.Catalog, network *peer.Network) []rest.Route {
+	s := server{c, network}
+	return []rest.Route{
+		{Pattern: "GET /admin/nodes", Scope: rest.Admin, Serve: s.nodes},
+		{Pattern: "POST /admin/nodes/{id}/drain", Scope: rest.Admin, Serve: s.setState(catalog.Draining)},
+		{Pattern: "POST /admin/nodes/{id}/resume", Scope: rest.Admin, Serve: s.setState(catalog.Active)},
+		{Pattern: "DELETE /admin/nodes/{id}", Scope: rest.Admin, Serve: s.setState(catalog.Leaving)},
+		{Pattern: "GET /admin/partitions", Scope: rest.Admin, Serve: s.partitions},
+		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
+		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},
+		{Pattern: "PUT /admin/tenants/{id}", Scope: rest.Admin, Serve: s.configure},
+		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.describe},
+	}
+}
+
+// Node is an entry of GET /admin/nodes.
+type Node struct {
+	ID  peer.ID `json:"id"`
+	URL string  `json:"url"`
+	// State is up, starting, syncing, down, dead, draining, drained or leaving.
+	State   string         `json:"state"`
+	Peer    string         `json:"peer"`
+	Zone    string         `json:"zone"`
+	Roles   []catalog.Role `json:"roles"`
+	Release string         `json:"release"`
+	// Replicas counts the partitions that it votes in, Leaders those that it leads,
+	// and Arriving and Leaving those on their way.
+	Replicas      int   `json:"replicas"`
+	Leaders       int   `json:"leaders"`
+	Arriving      int   `json:"arriving"`
+	Leaving       int   `json:"leaving"`
+	DiskBytes     int64 `json:"disk_bytes"`
+	DiskFreeBytes int64 `json:"disk_free_bytes"`
+
+	holds, needed bool
+}
+
+// Partition is an entry of GET /admin/partitions.
+type Partition struct {
+	ID       int       `json:"id"`
+	Leader   peer.ID   `json:"leader"`
+	Replicas []peer.ID `json:"replicas"`
+	// Watermark is in Unix seconds, and 0 if no replica answered.
+	Watermark float64   `json:"watermark"`
+	MovingTo  []peer.ID `json:"moving_to,omitempty"`
+	Bytes     int64     `json:"bytes"`
+}
+
+func (s server) refresh(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, refreshWithin)
+	defer cancel()
+	return s.catalog.Sync(ctx)
+}
+
+func (s server) survey(ctx context.Context, q survey.Question) survey.Survey {
+	return survey.Take(ctx, s.network, s.catalog.Members(), q)
+}
+
+// voters returns the members that hold a voting replica, going by the catalog if no replica answered.
+func (s server) voters(want catalog.Placement, is survey.Group) []peer.ID {
+	voters := is.Voters
+	if len(voters) == 0 {
+		voters = want.Voters
+	}
+	return slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool {
+		m, _ := s.catalog.Member(id)
+		return m.State.Gone()
+	})
+}
+
+func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
+	_ = s.refresh(r.Context())
+	members, reports := s.catalog.Members(), s.survey(r.Context(), survey.Question{})
+	nodes, byID := make([]Node, len(members)), map[peer.ID]*Node{}
+	for i, m := range members {
+		report := reports[m.ID]
+		nodes[i] = Node{ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release, DiskFreeBytes: report.DiskFreeBytes}
+		for _, replica := range report.Replicas {
+			nodes[i].DiskBytes += replica.Bytes
+		}
+		byID[m.ID] = &nodes[i]
+	}
+	groups := reports.Groups()
+	for g, want := range s.catalog.Placements() {
+		voters := s.voters(want, groups[g])
+		for _, id := range want.Holders() {
+			if n := byID[id]; n != nil {
+				n.count(g, want, voters, groups[g].Leader)
+			}
+		}
+	}
+	for i, m := range members {
+		report, answered := reports[m.ID]
+		nodes[i].State = nodes[i].state(m.State, answered, report.Ready)
+	}
+	rest.JSON(w, http.StatusOK, nodes)
+}
+
+func (n *Node) count(g replog.Group, want catalog.Placement, voters []peer.ID, leader peer.ID) {
+	votes, wanted := slices.Contains(voters, n.ID), slices.Contains(want.Voters, n.ID)
+	n.holds, n.needed = true, n.needed || wanted && !votes && len(voters) < len(want.Voters)
+	add := func(counter *int, yes bool) {
+		if yes && g != catalog.Group {
+			*counter++
+		}
+	}
+	add(&n.Replicas, votes)
+	add(&n.Leaders, leader == n.ID)
+	add(&n.Arriving, wanted && !votes)
+	add(&n.Leaving, !wanted)
+}
+
+func (n *Node) state(s catalog.State, answered, ready bool) string {
+	switch {
+	case s == catalog.Draining && !n.holds:
+		return "drained"
+	case s != catalog.Active:
+		return string(s)
+	case !answered:
+		return "down"
+	case !ready:
+		return "starting"
+	case n.needed:
+		return "syncing"
+	}
+	return "up"
+}
+
+func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
+	groups, placements := s.survey(r.Context(), survey.Question{}).Groups(), s.catalog.Placements()
+	partitions := make([]Partition, s.catalog.Cluster().Partitions)
+	for i := range partitions {
+		want, is := placements[replog.Group(i)], groups[replog.Group(i)]
+		partitions[i] = Partition{ID: i, Leader: is.Leader, Replicas: s.voters(want, is), Watermark: float64(is.Watermark) / 1000, Bytes: is.Bytes}
+		if want.Moving {
+			partitions[i].MovingTo = want.Voters
+		}
+	}
+	rest.JSON(w, http.StatusOK, partitions)
+}
+
+func (s server) setState(to catalog.State) func(http.ResponseWriter, *http.Request, string) {
+	return func(w http.ResponseWriter, r *http.Request, _ string) {
+		_ = s.refresh(r.Context())
+		id, _ := peer.ParseID(r.PathValue("id"))
+		m, ok := s.catalog.Member(id)
+		if !ok || m.State.Gone() {
+			rest.Fail(w, http.StatusNotFound, "there is no node %q; GET /admin/nodes lists them", r.PathValue("id"))
+			return
+		}
+		others := 0
+		for _, other := range s.catalog.Members() {
+			if other.ID != id && other.State == catalog.Active && other.Has(catalog.Storage) {
+				others++
+			}
+		}
+		if replicas := s.catalog.Cluster().Replicas; to != catalog.Active && m.Has(catalog.Storage) && others < replicas {
+			rest.Fail(w, http.StatusConflict, "each partition needs %d nodes, and only %d would be left; add a node first", replicas, others)
+			return
+		}
+		if s.change(w, r, catalog.Change{SetState: &catalog.SetState{ID: id, To: to}}) {
+			m.State = to
+			rest.JSON(w, http.StatusOK, m)
+		}
+	}
+}
+
+// change makes a change, or else answers with the error.
+func (s server) change(w http.ResponseWriter, r *http.Request, c catalog.Change) bool {
+	err := s.catalog.Apply(r.Context(), c)
+	if _, refused := errors.AsType[*catalog.Invalid](err); refused {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+	} else if err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+	}
+	return err == nil
+}

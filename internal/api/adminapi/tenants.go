@@ -1,0 +1,123 @@
+package adminapi
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/survey"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	maxSettingsBody = 64 << 10
+	// widenWithin is how long a PUT waits for a new width to be settled. It is settled later if not.
+	widenWithin = 5 * time.Second
+)
+
+// Tenant is the answer of GET /admin/tenants/{id}: the settings in force, and more.
+type Tenant struct {
+	ID string `json:"id"`
+	tenant.Settings
+	// Overridden names the settings that are the tenant's own.
+	Overridden   []string           `json:"overridden"`
+	PartitionIDs []series.Partition `json:"partition_ids"`
+	Usage        Usage              `json:"usage"`
+}
+
+// Usage is what a tenant has now, not counting replicas.
+type Usage struct {
+	survey.Usage
+	Rules int `json:"rules"`
+}
+
+func (s server) view(t *tenant.Tenant, stored survey.Usage) Tenant {
+	v := Tenant{ID: t.ID, Settings: t.Settings, Usage: Usage{Usage: stored}}
+	v.Overridden = append([]string{}, slices.Sorted(maps.Keys(s.catalog.Overrides(t.ID)))...)
+	v.PartitionIDs = append([]series.Partition{}, t.Layout.Partitions()...)
+	for _, g := range s.catalog.RuleGroups(t.ID) {
+		v.Usage.Rules += g.Rules
+	}
+	return v
+}
+
+func (s server) tenants(w http.ResponseWriter, r *http.Request, _ string) {
+	_ = s.refresh(r.Context())
+	usage := s.survey(r.Context(), survey.Question{AllTenants: true}).Usage()
+	views := []Tenant{}
+	for _, t := range s.catalog.Tenants() {
+		views = append(views, s.view(t, usage[t.ID]))
+	}
+	rest.JSON(w, http.StatusOK, views)
+}
+
+func (s server) tenant(w http.ResponseWriter, r *http.Request, _ string) {
+	s.describe(w, r, r.PathValue("id"))
+}
+
+func (s server) describe(w http.ResponseWriter, r *http.Request, id string) {
+	err := s.refresh(r.Context())
+	t, ok := s.lookUp(id)
+	switch {
+	case ok:
+		var holders []catalog.Member
+		for _, p := range t.Layout.Partitions() {
+			for _, id := range s.catalog.Replicas(p) {
+				if m, ok := s.catalog.Member(id); ok && !slices.ContainsFunc(holders, func(h catalog.Member) bool { return h.ID == id }) {
+					holders = append(holders, m)
+				}
+			}
+		}
+		rest.JSON(w, http.StatusOK, s.view(t, survey.Take(r.Context(), s.network, holders, survey.Question{Tenant: id}).Usage()[id]))
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no tenant %q, and %v", id, err)
+	default:
+		rest.Fail(w, http.StatusNotFound, "there is no tenant %q; its first write, rule or setting creates it", id)
+	}
+}
+
+func (s server) lookUp(id string) (*tenant.Tenant, bool) {
+	if id == tenant.Template {
+		return &tenant.Tenant{ID: id, Settings: s.catalog.Template()}, true
+	}
+	return s.catalog.Tenant(id)
+}
+
+func (s server) configure(w http.ResponseWriter, r *http.Request, _ string) {
+	var overrides tenant.Overrides
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSettingsBody)).Decode(&overrides); err != nil {
+		rest.Fail(w, http.StatusBadRequest, `the body must be a JSON object of settings, such as {"max_series": 100000}: %v`, err)
+		return
+	}
+	// What GET has added is ignored, so that its answer can be edited and sent back.
+	for _, name := range []string{"id", "overridden", "partition_ids", "usage"} {
+		delete(overrides, name)
+	}
+	id := r.PathValue("id")
+	if s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: overrides}}) {
+		rest.JSON(w, http.StatusOK, s.view(s.awaitWidth(r.Context(), id), survey.Usage{}))
+	}
+}
+
+func (s server) awaitWidth(ctx context.Context, id string) *tenant.Tenant {
+	ctx, cancel := context.WithTimeout(ctx, widenWithin)
+	defer cancel()
+	for {
+		changed := s.catalog.Changed()
+		t, _ := s.lookUp(id)
+		if id == tenant.Template || t.Layout.Width() == t.Settings.Partitions {
+			return t
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return t
+		}
+	}
+}

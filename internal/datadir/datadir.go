@@ -1,0 +1,139 @@
+// Package datadir owns the top of a node's data folder: the lock that keeps a
+// second process out, the node's identity, and its copy of the catalog.
+//
+// The identity lives and dies with the logs beside it. Logs that cannot be
+// trusted are put aside together with it, so that no node ever votes under an ID
+// whose promises it has forgotten. docs/formats/data-folder.md describes the files.
+package datadir
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	catalogFile  = "catalog"
+	nodeDir      = "node"
+	identityFile = nodeDir + "/identity"
+	logDir       = nodeDir + "/log"
+	discardedDir = "discarded"
+
+	formatVersion = 1
+)
+
+// ErrDamaged says that one of this package's files has failed its checksum, or is missing.
+var ErrDamaged = errors.New("damaged")
+
+// Lock makes the folder if need be, and keeps other processes out of it until unlock is called.
+func Lock(path string) (unlock func(), err error) {
+	if err := disk.OS(path).MkdirAll("."); err != nil {
+		return nil, fmt.Errorf("making the data folder: %w; choose another with --data", err)
+	}
+	f, err := os.OpenFile(filepath.Join(path, "lock"), os.O_CREATE|os.O_RDWR, 0o644)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another folder with --data", err)
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = f.Close()
+		return nil, fmt.Errorf("%s is in use by another process; give each node its own --data", path)
+	}
+	return func() { _ = f.Close() }, nil
+}
+
+// Dir is a data folder.
+type Dir struct{ FS disk.FS }
+
+// Identity returns the node's ID, and makes one if the folder has never had logs.
+func (d Dir) Identity() (peer.ID, error) {
+	var id peer.ID
+	err := d.load(identityFile, &id)
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return id, err
+	case d.HasLogs():
+		return 0, fmt.Errorf("%s is %w: it is missing", identityFile, ErrDamaged)
+	}
+	if err := d.FS.MkdirAll(nodeDir); err != nil {
+		return 0, err
+	}
+	id = peer.ID(rand.Uint64() | 1)
+	return id, d.save(identityFile, id)
+}
+
+// Logs returns the folder of the replicated logs.
+func (d Dir) Logs() (disk.FS, error) { return disk.Sub(d.FS, logDir), d.FS.MkdirAll(logDir) }
+
+// HasLogs reports whether Logs has been called under the present identity.
+func (d Dir) HasLogs() bool {
+	_, err := d.FS.List(logDir)
+	return err == nil
+}
+
+// Catalog returns the saved copy of the catalog, or nil if the node has never joined a cluster.
+func (d Dir) Catalog() (*catalog.Snapshot, error) {
+	var s catalog.Snapshot
+	switch err := d.load(catalogFile, &s); {
+	case err == nil:
+		return &s, nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case d.HasLogs():
+		return nil, fmt.Errorf("%s is %w: it is missing", catalogFile, ErrDamaged)
+	}
+	return nil, nil
+}
+
+// SaveCatalog durably replaces the saved copy.
+func (d Dir) SaveCatalog(s catalog.Snapshot) error { return d.save(catalogFile, s) }
+
+// Disown puts the identity and the logs aside in one step. They stay on the disk until Purge.
+func (d Dir) Disown() error {
+	if err := d.FS.MkdirAll(discardedDir); err != nil {
+		return err
+	}
+	if err := d.FS.Rename(nodeDir, fmt.Sprintf("%s/%016x", discardedDir, rand.Uint64())); err != nil {
+		return err
+	}
+	return errors.Join(d.FS.SyncDir(discardedDir), d.FS.SyncDir("."))
+}
+
+// Purge deletes what Disown has put aside.
+func (d Dir) Purge() error { return d.FS.RemoveAll(discardedDir) }
+
+func (d Dir) save(name string, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	data := append([]byte{formatVersion}, body...)
+	return disk.WriteAtomic(d.FS, name, binary.LittleEndian.AppendUint32(data, checksum(data)))
+}
+
+func (d Dir) load(name string, v any) error {
+	data, err := disk.ReadFile(d.FS, name)
+	if err != nil {
+		return err
+	}
+	end := len(data) - crc32.Size
+	if end < 1 || checksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return fmt.Errorf("%s is %w: its checksum is wrong", name, ErrDamaged)
+	}
+	if data[0] != formatVersion {
+		return fmt.Errorf("%s has format %d, but this build reads %d; run the release that wrote it", name, data[0], formatVersion)
+	}
+	return json.Unmarshal(data[1:end], v)
+}
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }

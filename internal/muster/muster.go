@@ -1,0 +1,269 @@
+// Package muster finds a starting node its cluster, or founds one.
+//
+// A node asks its seeds. If one belongs to a cluster, the node joins that. If
+// none does, the nodes converge on the lowest address that any of them has heard
+// of, the convener, and report to it. Once enough have, the convener asks each
+// for a pledge and writes the charter. A node pledges to one convener at a time,
+// so it is a founder of at most one cluster.
+package muster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	meetMethod peer.Method = peer.Open + "meet"
+	joinMethod peer.Method = peer.Open + "join"
+
+	meetWithin = 2 * time.Second
+	joinWithin = 30 * time.Second
+	// rememberFor is how long a report to the convener counts, and a pledge binds.
+	rememberFor   = 10 * time.Second
+	complainEvery = 10 * time.Second
+)
+
+// Config describes the node and the cluster that it would found.
+type Config struct {
+	Network *peer.Network
+	Self    catalog.Member
+	Seeds   []string
+	// Expect is how many nodes found a cluster. With 0 the node only joins one.
+	Expect               int
+	Partitions, Replicas int
+	// Charter writes the charter for some founders.
+	Charter func(founders []catalog.Member) (catalog.Charter, error)
+	Logger  *slog.Logger
+}
+
+// Muster is one node's part in finding and founding.
+type Muster struct {
+	cfg Config
+
+	mu        sync.Mutex
+	catalog   *catalog.Catalog
+	gathered  bool
+	convener  string
+	reports   map[string]report
+	pledgedTo string
+	pledgedAt time.Time
+}
+
+type report struct {
+	member catalog.Member
+	at     time.Time
+}
+
+// terms are the flags that all founders must share.
+type terms struct{ Expect, Partitions, Replicas int }
+
+type greeting struct {
+	From   catalog.Member `json:"from"`
+	Terms  terms          `json:"terms"`
+	Pledge bool           `json:"pledge,omitempty"`
+}
+
+type meeting struct {
+	Member   catalog.Member `json:"member"`
+	Formed   bool           `json:"formed,omitempty"`
+	Convener string         `json:"convener,omitempty"`
+	Pledged  bool           `json:"pledged,omitempty"`
+}
+
+// New starts to answer other nodes.
+func New(cfg Config) *Muster {
+	m := &Muster{cfg: cfg, convener: cfg.Self.Peer, reports: map[string]report{}}
+	peer.HandleJSON(cfg.Network, meetMethod, m.greet)
+	peer.HandleJSON(cfg.Network, joinMethod, m.admit)
+	return m
+}
+
+// Serve lets other nodes join through this one, whose copy of the catalog is on its disk.
+func (m *Muster) Serve(c *catalog.Catalog) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.catalog, m.gathered = c, true
+}
+
+// Gather returns once the node is a member of a cluster, with that cluster's catalog.
+func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
+	complaint := time.Now().Add(complainEvery)
+	for hints := []string(nil); ; {
+		met, err := m.meet(ctx, append(hints, m.cfg.Seeds...), false)
+		var s catalog.Snapshot
+		var tryErr error
+		if i := slices.IndexFunc(met, func(x meeting) bool { return x.Formed }); i >= 0 {
+			s, tryErr = m.join(ctx, met[i].Member.Peer)
+		} else {
+			s, tryErr = m.found(ctx, m.converge(met))
+		}
+		if tryErr == nil {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.gathered = true
+			return s, nil
+		}
+		if time.Now().After(complaint) {
+			m.cfg.Logger.Warn("still looking for the cluster", "why", errors.Join(tryErr, err))
+			complaint = time.Now().Add(complainEvery)
+		}
+		hints = m.hints(met)
+		select {
+		case <-ctx.Done():
+			return catalog.Snapshot{}, ctx.Err()
+		case <-time.After(time.Duration(100+m.cfg.Expect) * time.Millisecond):
+		}
+	}
+}
+
+// CheckSeeds fails if a seed turns this node away as a stranger, and none accepts it.
+func (m *Muster) CheckSeeds(ctx context.Context) error {
+	met, err := m.meet(ctx, m.cfg.Seeds, false)
+	if len(met) == 0 && errors.Is(err, peer.ErrStranger) {
+		return err
+	}
+	return nil
+}
+
+// meet greets all addresses at once, and returns the answers of those that are not this node.
+func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]meeting, error) {
+	ctx, cancel := context.WithTimeout(ctx, meetWithin+time.Duration(len(addresses))*10*time.Millisecond)
+	defer cancel()
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+	met, errs := make([]meeting, len(addresses)), make([]error, len(addresses))
+	var all sync.WaitGroup
+	for i, address := range addresses {
+		all.Go(func() {
+			met[i], errs[i] = peer.AskJSON[meeting](ctx, m.cfg.Network, address, meetMethod, greeting{m.cfg.Self, m.terms(), pledge})
+			if met[i].Formed && met[i].Member.ID != m.cfg.Self.ID {
+				cancel()
+			}
+		})
+	}
+	all.Wait()
+	return slices.DeleteFunc(met, func(x meeting) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID }), errors.Join(errs...)
+}
+
+func (m *Muster) terms() terms { return terms{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas} }
+
+// converge picks the convener among the nodes that this one has heard from
+// itself, so that a dead one is forgotten. If that is this node, it returns who has reported.
+func (m *Muster) converge(met []meeting) (present []catalog.Member) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, x := range met {
+		if x.Convener != "" {
+			m.reports[x.Member.Peer] = report{x.Member, time.Now()}
+		}
+	}
+	m.reports[m.cfg.Self.Peer] = report{m.cfg.Self, time.Now()}
+	maps.DeleteFunc(m.reports, func(_ string, r report) bool { return time.Since(r.at) > rememberFor })
+	addresses := slices.Sorted(maps.Keys(m.reports))
+	if m.convener = addresses[0]; m.convener != m.cfg.Self.Peer {
+		return nil
+	}
+	for _, address := range addresses {
+		present = append(present, m.reports[address].member)
+	}
+	return present
+}
+
+func (m *Muster) hints(met []meeting) []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	hints := []string{m.convener}
+	for _, x := range met {
+		hints = append(hints, cmp.Or(x.Convener, m.convener))
+	}
+	return hints
+}
+
+func (m *Muster) found(ctx context.Context, present []catalog.Member) (catalog.Snapshot, error) {
+	switch {
+	case m.cfg.Expect == 0:
+		return catalog.Snapshot{}, errors.New("no node of --join belongs to a cluster; give --expect to found one")
+	case present == nil:
+		return catalog.Snapshot{}, errors.New("another node is to found the cluster, and has not yet")
+	case len(present) < m.cfg.Expect:
+		return catalog.Snapshot{}, fmt.Errorf("%d of the %d expected nodes have met", len(present), m.cfg.Expect)
+	}
+	var others []string
+	for _, member := range present[1:] {
+		others = append(others, member.Peer)
+	}
+	met, err := m.meet(ctx, others, true)
+	founders := []catalog.Member{m.cfg.Self}
+	for _, x := range met {
+		if x.Formed {
+			return m.join(ctx, x.Member.Peer)
+		}
+		if x.Pledged {
+			founders = append(founders, x.Member)
+		}
+	}
+	if len(founders) < m.cfg.Expect || !m.pledge(m.cfg.Self.Peer) {
+		return catalog.Snapshot{}, errors.Join(fmt.Errorf("%d of the %d expected nodes have pledged", len(founders), m.cfg.Expect), err)
+	}
+	charter, err := m.cfg.Charter(founders)
+	return catalog.Genesis(charter), err
+}
+
+func (m *Muster) pledge(to string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.gathered || to > m.convener || m.pledgedTo != to && time.Since(m.pledgedAt) < rememberFor {
+		return false
+	}
+	m.pledgedTo, m.pledgedAt = to, time.Now()
+	return true
+}
+
+func (m *Muster) join(ctx context.Context, through string) (catalog.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinWithin)
+	defer cancel()
+	return peer.AskJSON[catalog.Snapshot](ctx, m.cfg.Network, through, joinMethod, m.cfg.Self)
+}
+
+func (m *Muster) greet(_ context.Context, _ peer.ID, g greeting) (meeting, error) {
+	answer, err := m.note(g)
+	answer.Pledged = g.Pledge && answer.Convener != "" && m.pledge(g.From.Peer)
+	return answer, err
+}
+
+func (m *Muster) note(g greeting) (meeting, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch mine := m.terms(); {
+	case m.catalog != nil || mine.Expect == 0 || g.Terms.Expect == 0:
+		return meeting{Member: m.cfg.Self, Formed: m.catalog != nil}, nil
+	case g.Terms != mine:
+		return meeting{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v", g.From.Peer, g.Terms, m.cfg.Self.Peer, mine)
+	}
+	m.reports[g.From.Peer] = report{g.From, time.Now()}
+	return meeting{Member: m.cfg.Self, Convener: m.convener}, nil
+}
+
+func (m *Muster) admit(ctx context.Context, _ peer.ID, newcomer catalog.Member) (catalog.Snapshot, error) {
+	m.mu.Lock()
+	c := m.catalog
+	m.mu.Unlock()
+	if c == nil {
+		return catalog.Snapshot{}, errors.New("this node has not joined a cluster yet")
+	}
+	if _, founder := c.Member(newcomer.ID); !founder {
+		if err := c.Apply(ctx, catalog.Change{Join: &newcomer}); err != nil {
+			return catalog.Snapshot{}, err
+		}
+	}
+	return c.Snapshot(), nil
+}

@@ -1,0 +1,206 @@
+package steward
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/placement"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/survey"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// loadMemory is how slowly a partition's load follows its series, so that a burst moves nothing.
+	loadMemory = 30 * time.Minute
+	// A tenant is widened once it has had over largeShare series in each partition for
+	// largeFor. That is longer than the idle series of a burst stay active.
+	largeShare = 100_000
+	largeFor   = 2 * time.Hour
+)
+
+// Charter places a new cluster's groups on its founders.
+func Charter(founders []catalog.Member, partitions, replicas int) (catalog.Charter, error) {
+	c := catalog.Charter{
+		Cluster: catalog.Cluster{ID: rand.Uint64() | 1, Seed: rand.Uint64(), Partitions: partitions, Replicas: replicas},
+		Members: founders,
+		Voters:  map[replog.Group][]peer.ID{},
+	}
+	var nodes []placement.Node
+	for _, m := range founders {
+		if m.Has(catalog.Storage) {
+			nodes = append(nodes, place(m))
+		}
+	}
+	if len(nodes) == 0 {
+		return c, errors.New("no founder has the storage role; give it to some with --roles")
+	}
+	groups := slices.Repeat([]placement.Group{{Replicas: replicas, Load: 1}}, partitions)
+	groups = append(groups, placement.Group{Replicas: catalogReplicas(len(nodes))})
+	for i, voters := range placement.Found(nodes, groups) {
+		c.Voters[groupAt(i, partitions)] = voters
+	}
+	return c, nil
+}
+
+func place(m catalog.Member) placement.Node {
+	host, _, _ := net.SplitHostPort(m.Peer)
+	return placement.Node{ID: m.ID, Zone: m.Zone, Machine: host}
+}
+
+func catalogReplicas(nodes int) int {
+	if nodes >= 5 {
+		return 5
+	}
+	return 3
+}
+
+func groupAt(i, partitions int) replog.Group {
+	if i == partitions {
+		return catalog.Group
+	}
+	return replog.Group(i)
+}
+
+// A view is what the catalog wants beside what a survey found.
+type view struct {
+	cluster    catalog.Cluster
+	members    []catalog.Member
+	placements map[replog.Group]catalog.Placement
+	reports    survey.Survey
+	groups     map[replog.Group]survey.Group
+}
+
+// A judge decides what to change. It is pure, and remembers only how long things have been so.
+type judge struct {
+	deadAfter time.Duration
+	silent    map[peer.ID]time.Duration
+	large     map[string]time.Duration
+	// excess is a partition's load, less the mean.
+	excess map[replog.Group]float64
+}
+
+func newJudge(deadAfter time.Duration) *judge {
+	return &judge{deadAfter: deadAfter, excess: map[replog.Group]float64{}}
+}
+
+// members marks as dead those that have been silent for too long, revives those that answer, and lets emptied ones go.
+func (j *judge) members(v view, elapsed time.Duration) (changes []catalog.Change) {
+	holding := map[peer.ID]bool{}
+	for _, p := range v.placements {
+		for _, id := range p.Holders() {
+			holding[id] = true
+		}
+	}
+	silent := map[peer.ID]time.Duration{}
+	for _, m := range v.members {
+		_, answered := v.reports[m.ID]
+		if !answered {
+			silent[m.ID] = j.silent[m.ID] + elapsed
+		}
+		to := m.State
+		switch {
+		case m.State == catalog.Active && silent[m.ID] > j.deadAfter:
+			to = catalog.Dead
+		case m.State == catalog.Dead && answered:
+			to = catalog.Active
+		case m.State == catalog.Leaving && !holding[m.ID]:
+			to = catalog.Removed
+		}
+		if to != m.State {
+			changes = append(changes, catalog.Change{SetState: &catalog.SetState{ID: m.ID, From: m.State, To: to}})
+		}
+	}
+	j.silent = silent
+	return changes
+}
+
+// moves ends the moves that are complete, and starts the next ones.
+func (j *judge) moves(v view) (moves []catalog.Move) {
+	var nodes []placement.Node
+	inService := 0
+	for _, m := range v.members {
+		n := place(m)
+		_, answered := v.reports[m.ID]
+		n.Retiring, n.Away = m.State != catalog.Active || !m.Has(catalog.Storage), !answered
+		if nodes = append(nodes, n); !n.Retiring {
+			inService++
+		}
+	}
+	groups := make([]placement.Group, v.cluster.Partitions+1)
+	for i := range groups {
+		id := groupAt(i, v.cluster.Partitions)
+		want, is := v.placements[id], v.groups[id]
+		g := placement.Group{Replicas: v.cluster.Replicas, Voters: want.Voters, Load: 1 + j.excess[id], Leaderless: is.Leader == 0}
+		if id == catalog.Group {
+			g.Replicas, g.Load = catalogReplicas(inService), 0
+		}
+		if want.Moving && !g.Leaderless {
+			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id peer.ID) bool { return slices.Contains(is.Voters, id) })
+		}
+		if groups[i] = g; v.arrived(id) {
+			moves = append(moves, catalog.Move{Group: id, Version: want.Version})
+		}
+	}
+	plan := placement.Plan(nodes, groups)
+	for _, i := range slices.Sorted(maps.Keys(plan)) {
+		id := groupAt(i, v.cluster.Partitions)
+		moves = append(moves, catalog.Move{Group: id, Version: v.placements[id].Version, Voters: plan[i]})
+	}
+	return moves
+}
+
+// arrived reports whether a moving group is where it should be, under a leader that knows so and will not move it back.
+func (v view) arrived(id replog.Group) bool {
+	want, is := v.placements[id], v.groups[id]
+	return want.Moving && is.Leader != 0 && v.reports[is.Leader].Steered >= want.Version && len(is.Learners) == 0 &&
+		slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(want.Voters)))
+}
+
+// weigh moves each partition's load towards its share of the series, half of the load being the same for all.
+func (j *judge) weigh(v view, elapsed time.Duration) {
+	series, total := map[replog.Group]float64{}, 0.0
+	for id, g := range v.groups {
+		for _, u := range g.Usage {
+			series[id] += float64(u.Series)
+			total += float64(u.Series)
+		}
+	}
+	// A few thousand series are no load, however unevenly they lie.
+	mean := total / float64(v.cluster.Partitions)
+	for id, g := range v.groups {
+		if g.Leader != 0 {
+			now := (series[id] - mean) / max(mean, 10_000) / 2
+			j.excess[id] += (now - j.excess[id]) * min(1, float64(elapsed)/float64(loadMemory))
+		}
+	}
+}
+
+// widenings doubles the width of tenants that have stayed large, until their partitions are half full at most.
+func (j *judge) widenings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
+	usage, large := v.reports.Usage(), map[string]time.Duration{}
+	for _, t := range tenants {
+		series, width := usage[t.ID].Series, t.Settings.Partitions
+		if series <= largeShare*width || width == v.cluster.Partitions {
+			continue
+		}
+		if large[t.ID] = j.large[t.ID] + elapsed; large[t.ID] < largeFor {
+			continue
+		}
+		for 2*series > largeShare*width {
+			width *= 2
+		}
+		overrides := tenant.Overrides{"partitions": json.RawMessage(strconv.Itoa(min(width, v.cluster.Partitions)))}
+		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
+	}
+	j.large = large
+	return changes
+}

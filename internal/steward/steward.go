@@ -1,0 +1,169 @@
+// Package steward keeps the cluster in shape with no operator: it notices dead
+// nodes, moves replicas and leaders, and widens tenants.
+//
+// It works on whichever node leads the catalog, by comparing the catalog with a
+// survey. All that it decides goes through the catalog's log, conditional on what
+// it saw, so a deposed steward does no harm, and a new one needs nothing from the
+// last. Nothing that serves a client waits for it.
+package steward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/survey"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	fenceMethod peer.Method = "steward.fence"
+
+	tick = 500 * time.Millisecond
+	// idleRound is the time between rounds while the catalog does not change and nothing moves.
+	idleRound  = 3 * time.Second
+	weighEvery = time.Minute
+	// widenAhead gives the nodes time to hear of a new width before it applies.
+	widenAhead  = 5 * time.Second
+	fenceWithin = 5 * time.Second
+)
+
+// Config connects a steward to its node.
+type Config struct {
+	Catalog *catalog.Catalog
+	Network *peer.Network
+	// Leading reports whether this node leads the catalog.
+	Leading func() bool
+	// Fence fences a partition that this node leads, and returns the timestamp from which the fence holds.
+	Fence func(ctx context.Context, p series.Partition, tenant string, width int, notBefore int64) (int64, error)
+	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
+	DeadAfter time.Duration
+	Clock     clock.Clock
+	Logger    *slog.Logger
+}
+
+// Steward runs on every node, and acts on one.
+type Steward struct {
+	cfg Config
+
+	judge            *judge
+	rounded, weighed time.Duration
+	// settled is the catalog's version at the last round that left nothing under way.
+	settled uint64
+}
+
+type fence struct {
+	Partition series.Partition `json:"partition"`
+	Tenant    string           `json:"tenant"`
+	Width     int              `json:"width"`
+	NotBefore int64            `json:"not_before"`
+}
+
+// New returns a steward, which starts to answer the acting one.
+func New(cfg Config) *Steward {
+	peer.HandleJSON(cfg.Network, fenceMethod, func(ctx context.Context, _ peer.ID, f fence) (int64, error) {
+		return cfg.Fence(ctx, f.Partition, f.Tenant, f.Width, f.NotBefore)
+	})
+	return &Steward{cfg: cfg}
+}
+
+// Run works until ctx ends.
+func (s *Steward) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(tick):
+		}
+		switch now := s.cfg.Clock.Mono(); {
+		case !s.cfg.Leading():
+			s.judge = nil
+		case s.judge == nil:
+			s.judge, s.rounded, s.weighed = newJudge(s.cfg.DeadAfter), now, now
+		case s.settled != s.cfg.Catalog.Version() || now-s.rounded >= idleRound:
+			if err := s.round(ctx, now); err != nil && ctx.Err() == nil && s.cfg.Leading() {
+				s.cfg.Logger.Warn("the cluster's upkeep is delayed", "error", err)
+			}
+		}
+	}
+}
+
+func (s *Steward) round(ctx context.Context, now time.Duration) error {
+	c := s.cfg.Catalog
+	version, weigh := c.Version(), now-s.weighed >= weighEvery
+	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
+	v.reports = survey.Take(ctx, s.cfg.Network, v.members, survey.Question{AllTenants: weigh})
+	v.groups = v.reports.Groups()
+
+	// Time in which this node was itself stalled counts against nobody.
+	changes := s.judge.members(v, min(now-s.rounded, 2*idleRound))
+	s.rounded = now
+	if weigh {
+		s.judge.weigh(v, weighEvery)
+		changes = append(changes, s.judge.widenings(v, c.Tenants(), weighEvery)...)
+		s.weighed = now
+	}
+	if moves := s.judge.moves(v); moves != nil {
+		changes = append(changes, catalog.Change{Moves: moves})
+	}
+	var errs []error
+	for _, change := range changes {
+		if err := c.Apply(ctx, change); err != nil {
+			errs = append(errs, err)
+		} else if m := change.SetState; m != nil {
+			s.cfg.Logger.Info("a node's state has changed", "node", m.ID, "from", m.From, "to", m.To)
+		}
+	}
+	busy := false
+	for _, t := range c.Tenants() {
+		if t.Settings.Partitions > t.Layout.Width() {
+			errs, busy = append(errs, s.widen(ctx, v, t)), true
+		}
+	}
+	for _, p := range v.placements {
+		busy = busy || p.Moving
+	}
+	if !busy {
+		s.settled = version
+	}
+	return errors.Join(errs...)
+}
+
+// widen fences each of a tenant's partitions, and starts the new span where the last fence stands.
+// No point at or after that is stored under the old width, so no retry can be stored twice.
+func (s *Steward) widen(ctx context.Context, v view, t *tenant.Tenant) error {
+	partitions := t.Layout.Partitions()
+	if slices.ContainsFunc(partitions, func(p series.Partition) bool { return v.groups[replog.Group(p)].Leader == 0 }) {
+		return nil
+	}
+	last := t.Layout.Spans[len(t.Layout.Spans)-1]
+	notBefore := max(s.cfg.Clock.Now().Add(widenAhead).UnixMilli(), last.From+1)
+
+	fencing, cancel := context.WithTimeout(ctx, fenceWithin)
+	defer cancel()
+	var fences errgroup.Group
+	from := make([]int64, len(partitions))
+	for i, p := range partitions {
+		fences.Go(func() (err error) {
+			from[i], err = peer.CallJSON[int64](fencing, s.cfg.Network, v.groups[replog.Group(p)].Leader, peer.Control,
+				fenceMethod, fence{Partition: p, Tenant: t.ID, Width: t.Settings.Partitions, NotBefore: notBefore})
+			return err
+		})
+	}
+	if err := fences.Wait(); err != nil {
+		return fmt.Errorf("widening tenant %s: %w", t.ID, err)
+	}
+	span := tenant.Span{From: max(slices.Max(from), notBefore), Width: t.Settings.Partitions}
+	s.cfg.Logger.Info("widening a tenant", "tenant", t.ID, "partitions", span.Width, "from", time.UnixMilli(span.From))
+	return s.cfg.Catalog.Apply(ctx, catalog.Change{Widen: &catalog.Widen{Tenant: t.ID, Span: span}})
+}

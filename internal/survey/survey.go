@@ -1,0 +1,136 @@
+// Package survey asks the nodes how they and their replicas are doing.
+//
+// The catalog says where replicas should be; a survey says where they are and
+// who leads them. It needs no majority of anything, so it also works in an outage.
+package survey
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+)
+
+const (
+	method peer.Method = "survey"
+	// patience is how long a node has to answer.
+	patience = time.Second
+)
+
+// Question says what to report beyond the node and its replicas.
+type Question struct {
+	// Tenant, if set, asks for that tenant's usage.
+	Tenant string `json:"tenant,omitempty"`
+	// AllTenants asks for every tenant's usage.
+	AllTenants bool `json:"all_tenants,omitempty"`
+}
+
+// Report is one node's answer.
+type Report struct {
+	Ready   bool   `json:"ready"`
+	Release string `json:"release"`
+	// Steered is the version of the catalog whose placement the node follows.
+	Steered       uint64    `json:"steered"`
+	DiskFreeBytes int64     `json:"disk_free_bytes"`
+	Replicas      []Replica `json:"replicas"`
+}
+
+// Replica is one replica's view of its group.
+type Replica struct {
+	Group       replog.Group `json:"group"`
+	Leading     bool         `json:"leading,omitempty"`
+	Term        uint64       `json:"term"`
+	Applied     uint64       `json:"applied"`
+	ConfigIndex uint64       `json:"config_index"`
+	Voters      []peer.ID    `json:"voters"`
+	Learners    []peer.ID    `json:"learners,omitempty"`
+	Bytes       int64        `json:"bytes,omitempty"`
+	// Watermark is that of a tenant with the default settings and no holds of its own.
+	Watermark int64 `json:"watermark,omitempty"`
+	// Usage is reported by the leader alone.
+	Usage map[string]Usage `json:"usage,omitempty"`
+}
+
+// Usage is what a tenant has in one or more partitions, not counting replicas.
+type Usage struct {
+	Series int    `json:"series"`
+	Points uint64 `json:"points"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// Serve answers surveys with the reports that report makes.
+func Serve(network *peer.Network, report func(Question) Report) {
+	peer.HandleJSON(network, method, func(_ context.Context, _ peer.ID, q Question) (Report, error) { return report(q), nil })
+}
+
+// Survey holds the reports of the nodes that answered.
+type Survey map[peer.ID]Report
+
+// Take asks all members at once.
+func Take(ctx context.Context, network *peer.Network, members []catalog.Member, q Question) Survey {
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(len(members))*time.Millisecond)
+	defer cancel()
+	s := Survey{}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, m := range members {
+		all.Go(func() {
+			if report, err := peer.CallJSON[Report](ctx, network, m.ID, peer.Control, method, q); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s[m.ID] = report
+			}
+		})
+	}
+	all.Wait()
+	return s
+}
+
+// Group is the best knowledge of one group: that of its leader, or else of its most advanced replica.
+type Group struct {
+	Replica
+	// Leader is 0 if no node that answered leads the group.
+	Leader peer.ID
+}
+
+// Groups merges the replicas' views.
+func (s Survey) Groups() map[replog.Group]Group {
+	groups := map[replog.Group]Group{}
+	for id, report := range s {
+		for _, r := range report.Replicas {
+			best, seen := groups[r.Group]
+			if seen && !r.outranks(best.Replica) {
+				continue
+			}
+			best = Group{Replica: r}
+			if r.Leading {
+				best.Leader = id
+			}
+			groups[r.Group] = best
+		}
+	}
+	return groups
+}
+
+func (r Replica) outranks(other Replica) bool {
+	if r.Term == other.Term && r.Leading != other.Leading {
+		return r.Leading
+	}
+	return cmp.Or(cmp.Compare(r.Term, other.Term), cmp.Compare(r.Applied, other.Applied)) > 0
+}
+
+// Usage adds up each tenant's usage over the partitions that have a leader.
+func (s Survey) Usage() map[string]Usage {
+	total := map[string]Usage{}
+	for _, g := range s.Groups() {
+		for tenant, u := range g.Usage {
+			sum := total[tenant]
+			total[tenant] = Usage{sum.Series + u.Series, sum.Points + u.Points, sum.Bytes + u.Bytes}
+		}
+	}
+	return total
+}
