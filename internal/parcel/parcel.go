@@ -1,0 +1,150 @@
+// Package parcel encodes one tenant's points for one partition.
+//
+// A parcel is made once, by the intake that received the points, and the same
+// bytes cross the network and enter the log. It names series by their IDs and
+// carries labels only for those that the partition has asked for. The IDs come
+// first, so that a leader can check them without reading any point. Values come
+// back bit for bit. docs/formats/parcel.md gives the bytes.
+package parcel
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	version = 1
+	idSize  = 16
+
+	// The low bits of the number that opens a series' points.
+	codingMask    = 0b0111
+	hasHistograms = 0b1000
+	countShift    = 4
+)
+
+// Append encodes a batch. width is the number of partitions that its sender took the tenant to have.
+func Append(dst []byte, tenant string, width int, batch []series.Series) []byte {
+	dst = codec.AppendString(append(dst, version), tenant)
+	dst = codec.AppendCount(codec.AppendCount(dst, width), len(batch))
+	labelled := 0
+	for i := range batch {
+		s := &batch[i]
+		dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.ID.Hi), s.ID.Lo)
+		if s.Labels != nil {
+			labelled++
+		}
+	}
+	dst = codec.AppendCount(dst, labelled)
+	for i := 0; labelled > 0; i++ {
+		if l := batch[i].Labels; l != nil {
+			dst = codec.AppendBytes(codec.AppendCount(dst, i), l)
+			labelled--
+		}
+	}
+	var base int64
+	for i := range batch {
+		s := &batch[i]
+		dst = appendPoints(dst, s.Points, len(s.Histograms) > 0, base)
+		if len(s.Points) > 0 {
+			base = s.Points[0].T
+		}
+		if len(s.Histograms) > 0 {
+			dst = codec.AppendCount(dst, len(s.Histograms))
+			for _, h := range s.Histograms {
+				dst = codec.AppendBytes(binary.AppendVarint(dst, h.T-base), h.Data)
+				base = h.T
+			}
+		}
+	}
+	return dst
+}
+
+// A Parcel is a decoded parcel, and reuses its memory from one to the next.
+// Its labels and histograms point into the encoded bytes.
+type Parcel struct {
+	Tenant string
+	Width  int
+	Series []series.Series
+	// Labelled counts the series that came with labels.
+	Labelled int
+	// MaxT is the newest timestamp, or math.MinInt64. Only Decode sets it.
+	MaxT int64
+
+	points     []series.Point
+	histograms []series.Histogram
+	tenants    map[string]string
+}
+
+// Peek decodes all but the points.
+func (p *Parcel) Peek(data []byte) error {
+	r := codec.NewReader(data)
+	p.readSeries(r)
+	return r.Err()
+}
+
+// Decode decodes everything.
+func (p *Parcel) Decode(data []byte) error {
+	r := codec.NewReader(data)
+	p.readSeries(r)
+	p.points, p.histograms, p.MaxT = p.points[:0], p.histograms[:0], math.MinInt64
+	var base int64
+	for i := range p.Series {
+		s := &p.Series[i]
+		head := r.Uvarint()
+		if s.Points = p.readPoints(r, head, base); len(s.Points) > 0 {
+			base = s.Points[0].T
+		}
+		if head&hasHistograms != 0 {
+			first := len(p.histograms)
+			for range r.Count(2) {
+				base += r.Varint()
+				p.MaxT = max(p.MaxT, base)
+				p.histograms = append(p.histograms, series.Histogram{T: base, Data: r.Bytes()})
+			}
+			s.Histograms = slices.Clip(p.histograms[first:])
+		}
+	}
+	return r.Finish()
+}
+
+func (p *Parcel) readSeries(r *codec.Reader) {
+	r.Version(version)
+	p.Tenant = p.intern(r.Bytes())
+	p.Width = int(r.Uvarint() & math.MaxInt32)
+	ids := r.Take(r.Count(idSize) * idSize)
+	p.Series = slices.Grow(p.Series[:0], len(ids)/idSize)
+	for ; len(ids) >= idSize; ids = ids[idSize:] {
+		id := series.ID{Hi: binary.LittleEndian.Uint64(ids), Lo: binary.LittleEndian.Uint64(ids[8:])}
+		p.Series = append(p.Series, series.Series{ID: id})
+	}
+	p.Labelled = r.Count(2)
+	for range p.Labelled {
+		i, labels := r.Uvarint(), series.Labels(r.Bytes())
+		if i >= uint64(len(p.Series)) || len(labels) == 0 || !labels.Valid() {
+			r.Fail("bad labels for series %d of %d", i, len(p.Series))
+			return
+		}
+		p.Series[i].Labels = labels
+	}
+}
+
+// intern spares an allocation for each parcel of a tenant seen before.
+func (p *Parcel) intern(name []byte) string {
+	const mostTenants = 4096
+	if string(name) == p.Tenant {
+		return p.Tenant
+	}
+	tenant, ok := p.tenants[string(name)]
+	if !ok {
+		if p.tenants == nil || len(p.tenants) >= mostTenants {
+			p.tenants = map[string]string{}
+		}
+		tenant = string(name)
+		p.tenants[tenant] = tenant
+	}
+	return tenant
+}
