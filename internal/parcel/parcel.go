@@ -30,9 +30,15 @@ const (
 func Append(dst []byte, tenant string, width int, batch []series.Series) []byte {
 	dst = codec.AppendString(append(dst, version), tenant)
 	dst = codec.AppendCount(codec.AppendCount(dst, width), len(batch))
-	labelled := 0
+	labelled, base := 0, int64(math.MaxInt64)
 	for i := range batch {
 		s := &batch[i]
+		for _, p := range s.Points {
+			base = min(base, p.T)
+		}
+		for _, h := range s.Histograms {
+			base = min(base, h.T)
+		}
 		dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.ID.Hi), s.ID.Lo)
 		if s.Labels != nil {
 			labelled++
@@ -45,7 +51,7 @@ func Append(dst []byte, tenant string, width int, batch []series.Series) []byte 
 			labelled--
 		}
 	}
-	var base int64
+	dst = binary.AppendVarint(dst, base)
 	for i := range batch {
 		s := &batch[i]
 		dst = appendPoints(dst, s.Points, len(s.Histograms) > 0, base)
@@ -71,8 +77,8 @@ type Parcel struct {
 	Series []series.Series
 	// Labelled counts the series that came with labels.
 	Labelled int
-	// MaxT is the newest timestamp, or math.MinInt64. Only Decode sets it.
-	MaxT int64
+	// MinT and MaxT bound the timestamps. Only Decode sets MaxT.
+	MinT, MaxT int64
 
 	points     []series.Point
 	histograms []series.Histogram
@@ -91,7 +97,7 @@ func (p *Parcel) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	p.readSeries(r)
 	p.points, p.histograms, p.MaxT = p.points[:0], p.histograms[:0], math.MinInt64
-	var base int64
+	base := p.MinT
 	for i := range p.Series {
 		s := &p.Series[i]
 		head := r.Uvarint()
@@ -130,6 +136,7 @@ func (p *Parcel) readSeries(r *codec.Reader) {
 		}
 		p.Series[i].Labels = labels
 	}
+	p.MinT = r.Varint()
 }
 
 // intern spares an allocation for each parcel of a tenant seen before.

@@ -16,7 +16,9 @@ type coding uint64
 const raw coding = codingMask
 
 // scale is 10 to the power of c.
-func (c coding) scale() float64 { return [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 0}[c&codingMask] }
+func (c coding) scale() float64 {
+	return [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 0}[c&codingMask]
+}
 
 // whole returns the n for which n/scale is exactly v, if there is one.
 func whole(v, scale float64) (n int64, ok bool) {

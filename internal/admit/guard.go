@@ -1,0 +1,106 @@
+package admit
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+const (
+	// The shares of the memory limit at which a Guard acts.
+	tight    = 0.75
+	critical = 0.90
+
+	// Each Gate gets this part of the limit.
+	gatesPerLimit = 16
+
+	// What a series costs, for judging whether a tenant's growth matters.
+	bytesPerSeries = 1000
+	growthHalfLife = time.Minute
+)
+
+// A Guard keeps a node within its memory by turning away whoever fills it.
+//
+// Once memory is tight, the tenants that have lately asked for the most new
+// series get no more, and the gates begin to narrow. Once it is critical nobody
+// gets new series. Points of existing series always have a way in.
+type Guard struct {
+	// Requests bounds what an intake holds, and Proposals what a leader does.
+	Requests, Proposals *Gate
+
+	limit int64
+	clock clock.Clock
+	used  atomic.Int64
+
+	mu     sync.Mutex
+	growth map[string]float64 // series asked for, fading
+	most   float64
+	fadeAt time.Duration
+}
+
+// NewGuard returns a Guard for a node that may use limit bytes.
+func NewGuard(limit int64, c clock.Clock) *Guard {
+	capacity := int(limit / gatesPerLimit)
+	return &Guard{Requests: NewGate(capacity), Proposals: NewGate(capacity), limit: limit, clock: c, growth: map[string]float64{}}
+}
+
+// Observe tells g how much memory the node is using. It is to be called several times a second.
+func (g *Guard) Observe(used int64) {
+	g.used.Store(used)
+	const narrowest = 1.0 / 16
+	open := min(1, max(narrowest, (critical-g.pressure())/(critical-tight)))
+	capacity := int(float64(g.limit/gatesPerLimit) * open)
+	g.Requests.Limit(capacity, capacity)
+	g.Proposals.Limit(capacity, capacity)
+	g.fade()
+}
+
+func (g *Guard) pressure() float64 { return float64(g.used.Load()) / float64(g.limit) }
+
+func (g *Guard) fade() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.clock.Mono()
+	if now-g.fadeAt < growthHalfLife/10 {
+		return
+	}
+	keep := math.Exp2(-float64(now-g.fadeAt) / float64(growthHalfLife))
+	g.fadeAt, g.most = now, g.most*keep
+	for tenant, n := range g.growth {
+		if g.growth[tenant] = n * keep; n < 1 {
+			delete(g.growth, tenant)
+		}
+	}
+}
+
+// MayCreate decides whether a tenant may create so many series here.
+// Refused ones count too, so a tenant that keeps trying stays the culprit.
+func (g *Guard) MayCreate(tenant string, series int) *Refusal {
+	g.mu.Lock()
+	growth := g.growth[tenant] + float64(series)
+	g.growth[tenant], g.most = growth, max(g.most, growth)
+	culprit := growth >= g.most/2 && growth*bytesPerSeries >= float64(g.limit)/100
+	g.mu.Unlock()
+	switch pressure := g.pressure(); {
+	case pressure >= tight && culprit:
+		return g.refusal("tenant " + tenant + " is creating the most series")
+	case pressure >= critical:
+		return g.refusal("it creates no series for anyone")
+	}
+	return nil
+}
+
+// MayBackfill decides whether history may be written now.
+func (g *Guard) MayBackfill() *Refusal {
+	if g.pressure() >= critical {
+		return g.refusal("it takes no backfill")
+	}
+	return nil
+}
+
+func (g *Guard) refusal(consequence string) *Refusal {
+	return Refuse(Memory, 10*time.Second, "a node is using %d of the %d MiB that --memory allows, and %s", g.used.Load()>>20, g.limit>>20, consequence)
+}

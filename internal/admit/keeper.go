@@ -1,0 +1,217 @@
+package admit
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	// A granted series is in its shard within this time, unless its partition is in trouble.
+	settleTime = 5 * time.Second
+	// maxRecent bounds the granted series that an account remembers, in each of two generations.
+	maxRecent = 1 << 19
+
+	recountNear  = time.Second
+	recountFar   = time.Minute
+	countTimeout = 200 * time.Millisecond
+)
+
+// A Keeper holds the cluster-wide accounts of some tenants: those whose first
+// partition is here. It also counts series for other keepers.
+//
+// Series are granted one by one against the tenant's whole total, so how they
+// happen to hash plays no part. The total is an estimate that each grant raises
+// and that a count of the shards corrects.
+type Keeper struct {
+	network   Network
+	placement Placement
+	active    func(p series.Partition, tenant string) (int, bool)
+	clock     clock.Clock
+	absent    absentees
+
+	mu       sync.Mutex
+	accounts map[string]*account
+}
+
+type account struct {
+	usedAt time.Duration // guarded by the Keeper's lock
+
+	mu                       sync.Mutex
+	points, series           bucket
+	pointsUsage, seriesUsage meter
+
+	estimate  int
+	counts    map[series.Partition]int // nil before the first count
+	countedAt time.Duration
+
+	// The series granted lately, which may not be in any count yet. Asking for one again is free.
+	recent, older map[uint64]struct{}
+	rotatedAt     time.Duration
+}
+
+func newKeeper(cfg Config) *Keeper {
+	k := &Keeper{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
+	k.network.Handle(methodClaim, k.serveClaim)
+	k.network.Handle(methodCount, k.serveCount)
+	return k
+}
+
+func (k *Keeper) serveClaim(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
+	var c claim
+	if err := c.decode(body); err != nil {
+		return nil, err
+	}
+	g := k.settle(ctx, &c)
+	return g.encode(), nil
+}
+
+func (k *Keeper) settle(ctx context.Context, c *claim) grant {
+	a := k.accountOf(c.tenant)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := k.clock.Mono()
+	a.points.fill(c.pointsRate, now)
+	a.points.level -= float64(c.points)
+	a.pointsUsage.add(float64(c.points), now)
+	g := grant{pointsLevel: a.points.level, pointsUsage: a.pointsUsage.perSecond()}
+	if len(c.fresh) == 0 {
+		return g
+	}
+	a.rotate(now)
+	if a.needsCount(c, now) {
+		k.count(context.WithoutCancel(ctx), c, a)
+	}
+	a.grantSeries(c, now, &g)
+	return g
+}
+
+func (k *Keeper) accountOf(tenant string) *account {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	a := k.accounts[tenant]
+	if a == nil {
+		a = &account{}
+		k.accounts[tenant] = a
+	}
+	a.usedAt = k.clock.Mono()
+	return a
+}
+
+// sweep drops the accounts that have been idle for long enough to say nothing.
+func (k *Keeper) sweep() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := k.clock.Mono()
+	maps.DeleteFunc(k.accounts, func(_ string, a *account) bool { return now-a.usedAt > recountFar })
+}
+
+func (a *account) rotate(now time.Duration) {
+	age := now - a.rotatedAt
+	if a.recent != nil && age < settleTime && len(a.recent) < maxRecent {
+		return
+	}
+	a.older, a.recent, a.rotatedAt = a.recent, map[uint64]struct{}{}, now
+	if age >= 2*settleTime {
+		a.older = nil
+	}
+}
+
+func (a *account) needsCount(c *claim, now time.Duration) bool {
+	age := now - a.countedAt
+	near := a.estimate+len(c.fresh) > c.maxSeries/2
+	return c.maxSeries > 0 && (a.counts == nil || age >= recountFar || near && age >= recountNear)
+}
+
+func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
+	a.series.fill(c.seriesRate, now)
+	a.seriesUsage.add(float64(len(c.fresh)), now)
+	g.allowed = make([]byte, len(c.fresh))
+	for i, id := range c.fresh {
+		_, recent := a.recent[id]
+		_, older := a.older[id]
+		switch {
+		case recent || older:
+		case c.maxSeries > 0 && a.estimate >= c.maxSeries:
+			continue
+		case c.seriesRate > 0 && a.series.level < 1:
+			g.byRate = true
+			continue
+		default:
+			a.series.level--
+			a.estimate++
+			a.recent[id] = struct{}{}
+		}
+		g.allowed[i] = 1
+	}
+	g.active, g.seriesUsage = a.estimate, a.seriesUsage.perSecond()
+}
+
+// count asks one replica of each of the tenant's partitions. One that does not answer keeps its last count.
+func (k *Keeper) count(ctx context.Context, c *claim, a *account) {
+	if a.counts == nil {
+		a.counts = map[series.Partition]int{}
+	}
+	missed := k.countOnce(ctx, c.tenant, c.partitions, a.counts)
+	k.countOnce(ctx, c.tenant, missed, a.counts)
+	total := 0
+	for _, n := range a.counts {
+		total += n
+	}
+	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
+	a.countedAt = k.clock.Mono()
+}
+
+// countOnce returns the partitions whose node failed to answer.
+func (k *Keeper) countOnce(ctx context.Context, tenant string, partitions []series.Partition, counts map[series.Partition]int) (missed []series.Partition) {
+	byNode, now := map[peer.ID][]series.Partition{}, k.clock.Mono()
+	for _, p := range partitions {
+		if node := k.absent.firstPresent(k.placement.Replicas(p), now); node != 0 {
+			byNode[node] = append(byNode[node], p)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for node, asked := range byNode {
+		calls.Go(func() {
+			answer, err := k.network.Call(ctx, node, peer.Control, methodCount, appendPartitions([]byte{version}, tenant, asked))
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				k.absent.add(node, now)
+				missed = append(missed, asked...)
+				return
+			}
+			r := codec.NewReader(answer)
+			for _, p := range asked {
+				if held, n := r.Bool(), readInt(r); held && r.Err() == nil {
+					counts[p] = n
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return missed
+}
+
+func (k *Keeper) serveCount(_ context.Context, _ peer.ID, body []byte) (answer []byte, err error) {
+	r := codec.NewReader(body)
+	r.Version(version)
+	tenant, partitions := readPartitions(r)
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	for _, p := range partitions {
+		n, held := k.active(p, tenant)
+		answer = codec.AppendCount(codec.AppendBool(answer, held), n)
+	}
+	return answer, nil
+}

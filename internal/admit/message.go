@@ -1,0 +1,140 @@
+package admit
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	methodClaim peer.Method = "admit.claim"
+	methodCount peer.Method = "admit.count"
+
+	version = 1
+)
+
+// Network is the part of peer.Network that this package uses.
+type Network interface {
+	Self() peer.ID
+	Call(ctx context.Context, to peer.ID, lane peer.Lane, m peer.Method, body []byte) ([]byte, error)
+	Handle(m peer.Method, h peer.Handler)
+}
+
+// Placement says where partitions are.
+type Placement interface {
+	// Replicas lists the nodes that hold p, the preferred leader first.
+	Replicas(p series.Partition) []peer.ID
+}
+
+// A claim is what a Limiter tells a tenant's Keeper. It carries the limits and
+// partitions, so that a keeper never has to wait for the catalog.
+type claim struct {
+	tenant     string
+	partitions []series.Partition
+	maxSeries  int
+	seriesRate float64
+	pointsRate float64
+	points     int      // let in since the last claim
+	fresh      []uint64 // the series that it wants to create, by ID.Lo
+}
+
+// A grant answers a claim.
+type grant struct {
+	pointsLevel float64
+	pointsUsage float64 // per second, in the whole cluster
+	active      int
+	seriesUsage float64 // asked for per second, in the whole cluster
+	byRate      bool    // it was the rate, not the total, that stopped some series
+	allowed     []byte  // for each fresh series, 1 or 0
+}
+
+func (c *claim) encode() []byte {
+	out := appendPartitions([]byte{version}, c.tenant, c.partitions)
+	out = codec.AppendFloat(codec.AppendFloat(codec.AppendCount(out, c.maxSeries), c.seriesRate), c.pointsRate)
+	out = codec.AppendCount(codec.AppendCount(out, c.points), len(c.fresh))
+	for _, id := range c.fresh {
+		out = binary.LittleEndian.AppendUint64(out, id)
+	}
+	return out
+}
+
+func (c *claim) decode(body []byte) error {
+	r := codec.NewReader(body)
+	r.Version(version)
+	c.tenant, c.partitions = readPartitions(r)
+	c.maxSeries, c.seriesRate, c.pointsRate, c.points = readInt(r), r.Float(), r.Float(), readInt(r)
+	c.fresh = make([]uint64, r.Count(8))
+	for i := range c.fresh {
+		c.fresh[i] = r.Uint64()
+	}
+	return r.Finish()
+}
+
+func (g *grant) encode() []byte {
+	out := codec.AppendFloat(codec.AppendFloat([]byte{version}, g.pointsLevel), g.pointsUsage)
+	out = codec.AppendFloat(codec.AppendCount(out, g.active), g.seriesUsage)
+	return codec.AppendBytes(codec.AppendBool(out, g.byRate), g.allowed)
+}
+
+func (g *grant) decode(body []byte, fresh int) error {
+	r := codec.NewReader(body)
+	r.Version(version)
+	g.pointsLevel, g.pointsUsage, g.active, g.seriesUsage = r.Float(), r.Float(), readInt(r), r.Float()
+	if g.byRate, g.allowed = r.Bool(), r.Bytes(); len(g.allowed) != fresh {
+		r.Fail("%d answers for %d series", len(g.allowed), fresh)
+	}
+	return r.Finish()
+}
+
+func appendPartitions(dst []byte, tenant string, partitions []series.Partition) []byte {
+	dst = codec.AppendCount(codec.AppendString(dst, tenant), len(partitions))
+	for _, p := range partitions {
+		dst = binary.AppendUvarint(dst, uint64(p))
+	}
+	return dst
+}
+
+func readPartitions(r *codec.Reader) (tenant string, partitions []series.Partition) {
+	tenant, partitions = r.Text(), make([]series.Partition, r.Count(1))
+	for i := range partitions {
+		partitions[i] = series.Partition(r.Uvarint())
+	}
+	return tenant, partitions
+}
+
+func readInt(r *codec.Reader) int { return int(min(r.Uvarint(), math.MaxInt>>8)) }
+
+// absentees remembers the nodes that have just failed to answer, so that one
+// paused node costs a wait every few seconds and not on every call.
+type absentees struct {
+	mu    sync.Mutex
+	until map[peer.ID]time.Duration
+}
+
+func (a *absentees) add(node peer.ID, now time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.until == nil {
+		a.until = map[peer.ID]time.Duration{}
+	}
+	a.until[node] = now + 10*time.Second
+}
+
+// firstPresent returns the first of nodes that is not absent, or 0.
+func (a *absentees) firstPresent(nodes []peer.ID, now time.Duration) peer.ID {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, node := range nodes {
+		if now >= a.until[node] {
+			delete(a.until, node)
+			return node
+		}
+	}
+	return 0
+}

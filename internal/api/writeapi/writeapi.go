@@ -1,0 +1,123 @@
+// Package writeapi serves the endpoints that agents write to.
+//
+// A handler works out the request's format from its headers and leaves the rest
+// to the intake. Whatever the format, the answer is 2xx, 503 for anything that
+// may succeed later, or a 4xx for what never will. It is never 429 or 500,
+// on which common senders drop their data.
+package writeapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/admit"
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/wire"
+)
+
+const maxRetrySeconds = 30
+
+// Intake stores requests. See intake.Intake.Accept.
+type Intake interface {
+	Accept(ctx context.Context, r intake.Request) (intake.Written, error)
+}
+
+// Routes returns the write endpoints.
+func Routes(in Intake) []rest.Route {
+	h := handlers{in}
+	return []rest.Route{
+		{Pattern: "POST /api/v1/write", Scope: rest.Write, Serve: h.remoteWrite},
+	}
+}
+
+type handlers struct{ intake Intake }
+
+func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant string) {
+	second, err := isRemoteWrite2(r.Header.Get("Content-Type"))
+	if err != nil {
+		fail(w, r, err)
+		return
+	}
+	decoder := wire.RemoteWrite1
+	if second {
+		decoder = wire.RemoteWrite2
+	}
+	written, err := h.accept(r, tenant, decoder, wire.Snappy)
+	if second {
+		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	}
+	if err != nil {
+		fail(w, r, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func isRemoteWrite2(contentType string) (bool, error) {
+	const protobuf, first, second = "application/x-protobuf", "prometheus.WriteRequest", "io.prometheus.write.v2.Request"
+	if contentType == protobuf || contentType == "" {
+		return false, nil
+	}
+	kind, params, err := mime.ParseMediaType(contentType)
+	if message := params["proto"]; err == nil && kind == protobuf && (message == "" || message == first || message == second) {
+		return message == second, nil
+	}
+	return false, fmt.Errorf("%w: Content-Type is %.100q; use %s, with proto=%s for remote write 2.0", wire.ErrUnsupported, contentType, protobuf, second)
+}
+
+// accept hands a request to the intake. usual is its compression if it names none.
+func (h handlers) accept(r *http.Request, tenant string, decoder wire.Decoder, usual wire.Encoding) (intake.Written, error) {
+	encoding, err := wire.ParseEncoding(r.Header.Get("Content-Encoding"), usual)
+	if err != nil {
+		return intake.Written{}, err
+	}
+	return h.intake.Accept(r.Context(), intake.Request{
+		Tenant: tenant, Sender: sender(r), Backfill: strings.EqualFold(r.Header.Get("X-Tidemark-Backfill"), "true"),
+		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
+	})
+}
+
+// sender names who to look at when a request holds a watermark. Nothing is decided by it, so a proxy's word will do.
+func sender(r *http.Request) string {
+	const longest = 64
+	if first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ","); first != "" && len(first) <= longest {
+		return first
+	}
+	return r.RemoteAddr
+}
+
+// fail answers in plain text, which senders copy into their logs.
+func fail(w http.ResponseWriter, r *http.Request, err error) {
+	http.Error(w, err.Error(), prepareFailure(w, r, err))
+}
+
+// prepareFailure does all that an answer with err needs but its body, and returns its status.
+func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status int) {
+	// A sender whose body is left unread sees a broken connection, and not why.
+	const mostDrained = 4 * wire.MaxBodyBytes
+	if r.ContentLength <= mostDrained {
+		_, _ = io.CopyN(io.Discard, r.Body, mostDrained)
+	}
+	refusal, refused := errors.AsType[*admit.Refusal](err)
+	switch {
+	case refused && !refusal.Final:
+		seconds := min(max(1, math.Ceil(refusal.RetryAfter.Seconds())), maxRetrySeconds)
+		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
+		return http.StatusServiceUnavailable
+	case errors.Is(err, wire.ErrTooLarge):
+		return http.StatusRequestEntityTooLarge
+	case errors.Is(err, wire.ErrUnsupported):
+		return http.StatusUnsupportedMediaType
+	}
+	return http.StatusBadRequest
+}

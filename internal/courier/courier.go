@@ -1,0 +1,291 @@
+// Package courier carries parcels from the node that made them to their partitions' logs.
+//
+// A [Courier] gathers the parcels of all its node's requests and, on a beat that
+// the whole cluster shares, sends one message to each leading node. There a
+// [Desk] proposes one entry for each partition. A request that has the node to
+// itself does not wait for the beat.
+//
+// Storing a parcel twice is harmless, so the courier sends again whenever it is
+// in doubt. Invariants:
+//   - A parcel is reported Stored only on a leader's word that it is.
+//   - No parcel waits for another partition's. A desk reports progress while a
+//     message is open, and that is also how a paused node is told from a busy one.
+//   - A partition that has just failed is tried with one parcel at a time,
+//     so the traffic during an outage does not grow with the backlog.
+//
+// The queues hold only what open shipments have sent, so whoever admits
+// requests bounds them. docs/formats/courier.md gives the bytes.
+package courier
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	beat = 40 * time.Millisecond
+	// Patience is how long a shipment may stay open: enough for a failover or two.
+	Patience = 10 * time.Second
+
+	maxMessageBytes = 2 << 20
+)
+
+// Network is the part of peer.Network that this package uses.
+type Network interface {
+	Call(ctx context.Context, to peer.ID, lane peer.Lane, m peer.Method, body []byte) ([]byte, error)
+	Handle(m peer.Method, h peer.Handler)
+	Send(to peer.ID, lane peer.Lane, m peer.Method, body []byte) bool
+	Receive(m peer.Method, f func(from peer.ID, body []byte))
+}
+
+// Leaders is the node's guess of who leads each partition. Its methods must not block.
+type Leaders interface {
+	Leader(p series.Partition) peer.ID
+	// Missed says that asked does not lead p, and who does if hint is not 0.
+	Missed(p series.Partition, asked, hint peer.ID)
+}
+
+// Config configures a Courier.
+type Config struct {
+	Network Network
+	Leaders Leaders
+	Clock   clock.Clock
+	Metrics prometheus.Registerer // optional
+}
+
+// A Courier delivers one node's parcels, while Run runs.
+type Courier struct {
+	network  Network
+	leaders  Leaders
+	clock    clock.Clock
+	messages prometheus.Counter
+	retries  prometheus.Counter
+	kick     chan struct{}
+
+	mu        sync.Mutex
+	open      int // shipments
+	beating   bool
+	queues    []*queue // by partition and class
+	due       []*queue // to be sent on the next beat
+	prompt    []*queue // to be sent now
+	flights   map[uint64]*flight
+	lastID    uint64
+	heard     map[route]time.Duration
+	silent    map[peer.ID]bool
+	goroutine sync.WaitGroup
+}
+
+// A queue holds the parcels of one class that wait to leave for one partition.
+type queue struct {
+	partition   series.Partition
+	class       Class
+	items       []*Item
+	due, prompt bool
+
+	failures int // in a row
+	cause    string
+	retryAt  time.Duration
+	scout    *Item // the one parcel that is out while failures > 0
+}
+
+// An Item is one parcel on its way. From Send until Wait returns it, it belongs to the Courier.
+type Item struct {
+	Partition series.Partition
+	Parcel    []byte
+	// Tag is for the sender.
+	Tag     int
+	Receipt Receipt
+
+	shipment *Shipment
+	queue    *queue
+}
+
+// A Shipment follows the parcels of one request. It is used by one goroutine,
+// and may be opened again if Close says so.
+type Shipment struct {
+	courier  *Courier
+	class    Class
+	deadline *time.Timer
+	wake     chan struct{}
+	handed   []*Item
+
+	// Guarded by the Courier's lock.
+	out       int
+	sent      bool
+	returned  []*Item
+	failing   *queue
+	abandoned bool
+}
+
+// New returns a Courier.
+func New(cfg Config) *Courier {
+	metrics := promauto.With(cfg.Metrics)
+	c := &Courier{
+		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock,
+		// A late receipt for this node's previous life must not match a message of this one.
+		lastID: rand.Uint64() >> 1,
+		kick:   make(chan struct{}, 1), flights: map[uint64]*flight{}, heard: map[route]time.Duration{}, silent: map[peer.ID]bool{},
+		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_messages_total", Help: "Messages of parcels sent to leaders."}),
+		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_retries_total", Help: "Parcels sent again because a leader had moved, failed or fallen silent."}),
+	}
+	c.network.Receive(methodProgress, c.progress)
+	return c
+}
+
+// Open begins a shipment, which has Patience from now.
+func (c *Courier) Open(s *Shipment, class Class) {
+	if s.wake == nil {
+		s.wake, s.deadline = make(chan struct{}, 1), time.NewTimer(Patience)
+	} else {
+		s.deadline.Reset(Patience)
+	}
+	s.courier, s.class, s.sent, s.failing = c, class, false, nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open++
+}
+
+// Send queues items. Only a shipment's first ones wait for the beat: the later have waited once already.
+func (s *Shipment) Send(items []*Item) {
+	c := s.courier
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	prompt := s.sent || s.class == Backfill || c.open == 1
+	s.out, s.sent = s.out+len(items), true
+	for _, item := range items {
+		item.shipment, item.queue = s, c.queueOf(item.Partition, s.class)
+		c.enqueue(item, prompt)
+	}
+}
+
+// Wait returns the items that have come back without being Stored, as soon as
+// there are any. It returns none once all are stored. The slice is valid until the next call.
+func (s *Shipment) Wait(ctx context.Context) ([]*Item, error) {
+	c := s.courier
+	for {
+		c.mu.Lock()
+		s.handed, s.returned = s.returned, s.handed[:0]
+		out := s.out
+		c.mu.Unlock()
+		if len(s.handed) > 0 || out == 0 {
+			return s.handed, nil
+		}
+		select {
+		case <-s.wake:
+		case <-s.deadline.C:
+			return nil, s.overdue()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Pause waits a beat, before throttled items are sent again. It is false if the shipment is over.
+func (s *Shipment) Pause(ctx context.Context) bool {
+	select {
+	case <-time.After(beat):
+		return true
+	case <-s.deadline.C:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (s *Shipment) overdue() error {
+	s.courier.mu.Lock()
+	defer s.courier.mu.Unlock()
+	if q := s.failing; q != nil {
+		return fmt.Errorf("partition %d has not stored the write within %v: %s", q.partition, Patience, q.cause)
+	}
+	return fmt.Errorf("no majority of replicas has confirmed the write within %v", Patience)
+}
+
+// Close ends the shipment. Unless reusable, the Courier may still be reading
+// it, its items and their parcels, and they must be left to the garbage collector.
+func (s *Shipment) Close() (reusable bool) {
+	s.deadline.Stop()
+	c := s.courier
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open--
+	s.returned, s.abandoned = s.returned[:0], s.out > 0
+	return !s.abandoned
+}
+
+func (c *Courier) queueOf(p series.Partition, class Class) *queue {
+	i := int(p)*int(classes) + int(class)
+	if i >= len(c.queues) {
+		c.queues = append(c.queues, make([]*queue, i+1-len(c.queues))...)
+	}
+	if c.queues[i] == nil {
+		c.queues[i] = &queue{partition: p, class: class}
+	}
+	return c.queues[i]
+}
+
+func (c *Courier) enqueue(item *Item, prompt bool) {
+	q := item.queue
+	q.items = append(q.items, item)
+	if q.failures > 0 {
+		item.shipment.failing = q
+	}
+	c.schedule(q, prompt)
+}
+
+func (c *Courier) schedule(q *queue, prompt bool) {
+	switch {
+	case prompt && !q.prompt:
+		q.prompt, c.prompt = true, append(c.prompt, q)
+		signal(c.kick)
+	case !prompt && !q.due:
+		q.due, c.due = true, append(c.due, q)
+		if !c.beating {
+			signal(c.kick)
+		}
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Run sends what is queued until ctx ends.
+func (c *Courier) Run(ctx context.Context) error {
+	defer c.goroutine.Wait()
+	next := time.NewTimer(beat)
+	defer next.Stop()
+	for {
+		onBeat := false
+		select {
+		case <-c.kick:
+		case <-next.C:
+			onBeat = true
+		case <-ctx.Done():
+			return nil
+		}
+		c.mu.Lock()
+		if onBeat {
+			c.beating = false
+			c.abandonSilent()
+		}
+		c.dispatch(ctx, onBeat)
+		if !c.beating && len(c.due)+len(c.flights) > 0 {
+			c.beating = true
+			next.Reset(beat - time.Duration(c.clock.Now().UnixNano())%beat)
+		}
+		c.mu.Unlock()
+	}
+}

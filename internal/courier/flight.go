@@ -1,0 +1,241 @@
+package courier
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	// A node that has said nothing for this long is given up. A desk speaks every progressEvery.
+	silence = 750 * time.Millisecond
+	// Each byte of a message earns it this much longer, for slow links.
+	silencePerByte = 500 * time.Nanosecond
+
+	maxBackoff = 160 * time.Millisecond
+)
+
+var errSilent = errors.New("it does not answer")
+
+type route struct {
+	node  peer.ID
+	class Class
+}
+
+// A flight is one message that has not been answered in full.
+type flight struct {
+	route
+	id     uint64
+	items  []*Item // nil once settled
+	bytes  int
+	sentAt time.Duration
+	cancel context.CancelCauseFunc
+}
+
+// dispatch sends the prompt queues, and on a beat the due ones too.
+func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
+	ready := c.prompt
+	for _, q := range c.prompt {
+		q.prompt = false
+	}
+	if onBeat {
+		for _, q := range c.due {
+			q.due = false
+		}
+		ready, c.due = append(ready, c.due...), c.due[:0]
+	}
+	now, loading := c.clock.Mono(), map[route]*flight{}
+	for _, q := range ready {
+		items := q.leaving(now)
+		if len(q.items) > 0 {
+			c.schedule(q, false)
+		}
+		if len(items) == 0 {
+			continue
+		}
+		to := route{c.leaderOf(q), q.class}
+		f := loading[to]
+		for _, item := range items {
+			if f == nil {
+				f = &flight{route: to, sentAt: now}
+			}
+			f.items, f.bytes = append(f.items, item), f.bytes+len(item.Parcel)
+			if f.bytes >= maxMessageBytes {
+				c.launch(ctx, f)
+				f = nil
+			}
+		}
+		loading[to] = f
+		clear(items)
+	}
+	c.prompt = ready[:0]
+	for _, f := range loading {
+		if f != nil {
+			c.launch(ctx, f)
+		}
+	}
+}
+
+// leaving takes the items that may go now. They are valid until the next enqueue.
+func (q *queue) leaving(now time.Duration) []*Item {
+	items := slices.DeleteFunc(q.items, func(item *Item) bool { return item.shipment.abandoned })
+	switch {
+	case q.failures == 0:
+		q.items = items[:0]
+		return items
+	case q.scout != nil || now < q.retryAt || len(items) == 0:
+		q.items = items
+		return nil
+	}
+	q.scout, q.items = items[0], items[1:]
+	return items[:1]
+}
+
+// leaderOf passes over a silent node. Its followers name it until they have elected another.
+func (c *Courier) leaderOf(q *queue) peer.ID {
+	node := c.leaders.Leader(q.partition)
+	if c.silent[node] {
+		c.leaders.Missed(q.partition, node, 0)
+		node = c.leaders.Leader(q.partition)
+	}
+	return node
+}
+
+func (c *Courier) launch(ctx context.Context, f *flight) {
+	c.lastID++
+	f.id = c.lastID
+	c.flights[f.id] = f
+	call, cancel := context.WithCancelCause(ctx)
+	f.cancel = cancel
+	c.messages.Inc()
+	c.goroutine.Go(func() {
+		// No receipt can touch f.items before the message has been sent.
+		body := appendMessage(make([]byte, 0, f.bytes+(len(f.items)+4)*binary.MaxVarintLen32), f.id, f.class, f.items)
+		answer, err := c.network.Call(call, f.node, f.class.lane(), methodDeliver, body)
+		if call.Err() != nil && err != nil {
+			err = context.Cause(call)
+		}
+		cancel(nil)
+		c.land(ctx, f, answer, err)
+	})
+}
+
+// progress takes the receipts that a desk sends ahead of its answer.
+func (c *Courier) progress(from peer.ID, body []byte) {
+	id, receipts := openAnswer(body)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.flights[id]; f != nil && f.node == from {
+		c.takeReceipts(f, receipts)
+	}
+}
+
+// land ends a flight. Whatever it has no receipt for is sent again.
+func (c *Courier) land(ctx context.Context, f *flight, answer []byte, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.flights, f.id)
+	cause := "no majority of its replicas has confirmed it"
+	if err == nil {
+		_, receipts := openAnswer(answer)
+		c.takeReceipts(f, receipts)
+	} else {
+		cause = fmt.Sprintf("node %v: %v", f.node, err)
+		if !c.silent[f.node] && ctx.Err() == nil {
+			c.silent[f.node] = true
+			c.goroutine.Go(func() { c.awaitReturn(ctx, f.node) })
+		}
+	}
+	for _, item := range f.items {
+		if item != nil {
+			c.retry(item, cause)
+		}
+	}
+}
+
+func (c *Courier) takeReceipts(f *flight, receipts *codec.Reader) {
+	c.heard[f.route] = c.clock.Mono()
+	for receipts.Len() > 0 {
+		i, receipt := readReceipt(receipts)
+		if receipts.Err() != nil || i >= len(f.items) || f.items[i] == nil {
+			continue
+		}
+		item := f.items[i]
+		f.items[i] = nil
+		switch receipt.Verdict {
+		case elsewhere:
+			if receipt.leader != f.node {
+				c.leaders.Missed(item.Partition, f.node, receipt.leader)
+			}
+			c.retry(item, "it has no leader that a majority of its replicas follows")
+		case trouble:
+			c.retry(item, receipt.Detail)
+		default:
+			c.settle(item, receipt)
+		}
+	}
+}
+
+func (c *Courier) settle(item *Item, receipt Receipt) {
+	q, s := item.queue, item.shipment
+	if q.scout == item {
+		q.scout, q.failures = nil, 0
+		c.schedule(q, true)
+	}
+	if receipt.Verdict != Stored {
+		item.Receipt, s.returned = receipt, append(s.returned, item)
+	}
+	if s.out--; s.out == 0 || receipt.Verdict != Stored {
+		signal(s.wake)
+	}
+}
+
+// retry queues an item again. A leader that has merely moved is followed at once.
+func (c *Courier) retry(item *Item, cause string) {
+	const eagerTries = 2
+	q := item.queue
+	if q.scout == item || q.failures == 0 {
+		q.scout, q.cause, q.failures = nil, cause, q.failures+1
+		q.retryAt = c.clock.Mono() + min(time.Duration(max(0, q.failures-eagerTries))*beat/2, maxBackoff)
+		for _, waiting := range q.items {
+			waiting.shipment.failing = q
+		}
+	}
+	c.retries.Inc()
+	c.enqueue(item, q.failures <= eagerTries)
+}
+
+func (c *Courier) abandonSilent() {
+	now := c.clock.Mono()
+	for _, f := range c.flights {
+		quiet := now - max(f.sentAt, c.heard[f.route])
+		if quiet > silence+time.Duration(f.bytes)*silencePerByte || now-f.sentAt > Patience {
+			f.cancel(errSilent)
+		}
+	}
+}
+
+// awaitReturn sends a silent node empty messages until it answers one. After a
+// while it gives up, and then the next parcel for that node finds out.
+func (c *Courier) awaitReturn(ctx context.Context, node peer.ID) {
+	ctx, cancel := context.WithTimeout(ctx, 3*Patience)
+	defer cancel()
+	for ctx.Err() == nil {
+		if _, err := c.network.Call(ctx, node, peer.Write, methodDeliver, appendMessage(nil, 0, Live, nil)); err == nil {
+			break
+		}
+		select {
+		case <-time.After(maxBackoff):
+		case <-ctx.Done():
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.silent, node)
+}

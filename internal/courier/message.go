@@ -1,0 +1,148 @@
+package courier
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	methodDeliver  peer.Method = "courier.deliver"
+	methodProgress peer.Method = "courier.progress"
+
+	version = 1
+)
+
+// Class says what kind of points a parcel holds. Classes travel in separate messages.
+type Class byte
+
+// The classes.
+const (
+	// Live points come from agents.
+	Live Class = iota
+	// Derived points are made inside the cluster, by rules.
+	Derived
+	// Backfill is history, and gives way to the others.
+	Backfill
+
+	classes
+)
+
+func (c Class) lane() peer.Lane {
+	if c == Backfill {
+		return peer.Bulk
+	}
+	return peer.Write
+}
+
+// A Verdict is what became of a parcel.
+type Verdict byte
+
+// The verdicts. Only after Stored is all of a parcel in the log.
+const (
+	// Stored says that a majority of the partition's replicas has the parcel.
+	Stored Verdict = iota
+	// Unknown says that some series need their labels.
+	Unknown
+	// NoRoom is Unknown from a node that has no memory for those series.
+	NoRoom
+	// Stale says that the tenant is wider than the parcel assumed.
+	Stale
+	// Throttled says that the tenant has its share of the leader already.
+	Throttled
+	// Malformed says that the parcel will never be stored.
+	Malformed
+
+	// The Courier deals with these two itself.
+	elsewhere // the node does not lead the partition
+	trouble   // the partition can't store anything just now
+
+	verdicts
+)
+
+// A Receipt is a leader's answer about one parcel.
+type Receipt struct {
+	Verdict Verdict
+	// Series are the positions, rising, of the series that Unknown or NoRoom is about.
+	Series []int
+	// Detail explains NoRoom, Throttled and Malformed.
+	Detail string
+
+	leader peer.ID // for elsewhere; 0 if unknown
+}
+
+// appendMessage writes items, of which those for one partition must be next to each other.
+func appendMessage(dst []byte, id uint64, class Class, items []*Item) []byte {
+	dst = codec.AppendCount(binary.AppendUvarint(append(dst, version, byte(class)), id), len(items))
+	for _, item := range items {
+		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(item.Partition)), item.Parcel)
+	}
+	return dst
+}
+
+type message struct {
+	id         uint64
+	class      Class
+	partitions []series.Partition
+	parcels    [][]byte
+}
+
+func (m *message) decode(body []byte) error {
+	r := codec.NewReader(body)
+	r.Version(version)
+	if m.class, m.id = Class(r.Byte()), r.Uvarint(); m.class >= classes {
+		r.Fail("unknown class %d", m.class)
+	}
+	n := r.Count(2)
+	m.partitions, m.parcels = make([]series.Partition, n), make([][]byte, n)
+	for i := range n {
+		m.partitions[i], m.parcels[i] = series.Partition(r.Uvarint()), r.Bytes()
+	}
+	return r.Finish()
+}
+
+// An answer is a message's id and then any number of receipts, each behind its parcel's position.
+func newAnswer(id uint64, room int) []byte {
+	return binary.AppendUvarint(append(make([]byte, 0, 1+binary.MaxVarintLen64+room), version), id)
+}
+
+func appendReceipt(dst []byte, position int, r Receipt) []byte {
+	dst = append(codec.AppendCount(dst, position), byte(r.Verdict))
+	if r.Verdict == Stored {
+		return dst
+	}
+	dst = codec.AppendString(binary.AppendUvarint(dst, uint64(r.leader)), r.Detail)
+	dst = codec.AppendCount(dst, len(r.Series))
+	next := 0
+	for _, i := range r.Series {
+		dst, next = codec.AppendCount(dst, i-next), i+1
+	}
+	return dst
+}
+
+func openAnswer(body []byte) (id uint64, receipts *codec.Reader) {
+	r := codec.NewReader(body)
+	r.Version(version)
+	return r.Uvarint(), r
+}
+
+func readReceipt(r *codec.Reader) (position int, receipt Receipt) {
+	position, receipt.Verdict = int(min(r.Uvarint(), math.MaxInt32)), Verdict(r.Byte())
+	if receipt.Verdict >= verdicts {
+		r.Fail("unknown verdict %d", receipt.Verdict)
+	}
+	if receipt.Verdict == Stored {
+		return position, receipt
+	}
+	receipt.leader, receipt.Detail = peer.ID(r.Uvarint()), r.Text()
+	receipt.Series = make([]int, r.Count(1))
+	next := 0
+	for i := range receipt.Series {
+		receipt.Series[i] = next + int(min(r.Uvarint(), math.MaxInt32))
+		next = receipt.Series[i] + 1
+	}
+	return position, receipt
+}

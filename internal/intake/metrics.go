@@ -1,0 +1,59 @@
+package intake
+
+import (
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/admit"
+)
+
+type metrics struct {
+	requests       *prometheus.CounterVec
+	accepted       prometheus.Counter
+	live, backfill prometheus.Counter
+	seconds        prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer, gate *admit.Gate) *metrics {
+	auto := promauto.With(registerer)
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_held_bytes", Help: "Memory held by the write requests under way."},
+		func() float64 { bytes, _ := gate.Load(); return float64(bytes) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_waiting_requests", Help: "Write requests that wait for their tenant's share of memory."},
+		func() float64 { _, waiting := gate.Load(); return float64(waiting) })
+	requests := auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tidemark_intake_requests_total", Help: "Write requests by outcome: accepted, invalid, or the reason for refusing them.",
+	}, []string{"outcome"})
+	points := auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "tidemark_intake_points_total", Help: "Points acknowledged, native histograms included.",
+	}, []string{"class"})
+	return &metrics{
+		requests: requests, accepted: requests.WithLabelValues("accepted"),
+		live: points.WithLabelValues("live"), backfill: points.WithLabelValues("backfill"),
+		seconds: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_intake_request_seconds", Help: "Time from the headers of a live write to its acknowledgement.",
+			Buckets: []float64{.005, .01, .025, .05, .075, .1, .25, .5, 1, 2.5, 5, 10},
+		}),
+	}
+}
+
+func (m *metrics) observe(backfill bool, written Written, err error, took time.Duration) {
+	if points := float64(written.Points + written.Histograms); backfill {
+		m.backfill.Add(points)
+	} else {
+		m.live.Add(points)
+	}
+	if refusal, ok := errors.AsType[*admit.Refusal](err); ok {
+		m.requests.WithLabelValues(refusal.Reason).Inc()
+		return
+	}
+	if err != nil {
+		m.requests.WithLabelValues("invalid").Inc()
+		return
+	}
+	if m.accepted.Inc(); !backfill {
+		m.seconds.Observe(took.Seconds())
+	}
+}

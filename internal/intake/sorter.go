@@ -1,0 +1,117 @@
+package intake
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A sorter groups a batch by partition, with each series once in each. Points
+// keep their order, since of two for one timestamp the first is kept. It reuses
+// its memory from one batch to the next.
+type sorter struct {
+	// sorted holds the series of partitions[0], then those of partitions[1], and so on.
+	sorted     []series.Series
+	partitions []series.Partition
+	ends       []int32 // indexed by partition: where its series end in sorted
+
+	pieces     []piece
+	table      []int32 // open addressing: 1 + the last piece of a series and partition
+	points     []series.Point
+	histograms []series.Histogram
+}
+
+// A piece is some of the points of one series that go to one partition.
+type piece struct {
+	series.Series
+	partition series.Partition
+	next      int32 // the series' following piece for that partition, or 0
+	follows   bool
+}
+
+func (s *sorter) sort(hasher series.Hasher, layout tenant.Layout, batch []series.Series) {
+	for _, p := range s.partitions {
+		s.ends[p] = 0
+	}
+	s.partitions, s.pieces, s.points, s.histograms = s.partitions[:0], s.pieces[:0], s.points[:0], s.histograms[:0]
+	for _, whole := range batch {
+		whole.ID = hasher.ID(whole.Labels)
+		s.cut(layout, whole)
+	}
+	s.link()
+	total := int32(0)
+	for _, p := range s.partitions {
+		s.ends[p], total = total, total+s.ends[p]
+	}
+	s.sorted = slices.Grow(s.sorted[:0], int(total))[:total]
+	for i := range s.pieces {
+		if p := &s.pieces[i]; !p.follows {
+			s.sorted[s.ends[p.partition]] = s.join(p)
+			s.ends[p.partition]++
+		}
+	}
+}
+
+// cut makes one piece of a series, unless its points lie on both sides of a widening.
+func (s *sorter) cut(layout tenant.Layout, whole series.Series) {
+	if layout.Fixed() && len(whole.Points)+len(whole.Histograms) > 0 {
+		s.pieces = append(s.pieces, piece{Series: whole, partition: layout.Route(whole.ID, 0)})
+		return
+	}
+	for rest := whole.Points; len(rest) > 0; {
+		p, n := layout.Route(whole.ID, rest[0].T), 1
+		for n < len(rest) && layout.Route(whole.ID, rest[n].T) == p {
+			n++
+		}
+		s.pieces = append(s.pieces, piece{Series: series.Series{ID: whole.ID, Labels: whole.Labels, Points: rest[:n]}, partition: p})
+		rest = rest[n:]
+	}
+	for i, h := range whole.Histograms {
+		one := series.Series{ID: whole.ID, Labels: whole.Labels, Histograms: whole.Histograms[i : i+1]}
+		s.pieces = append(s.pieces, piece{Series: one, partition: layout.Route(whole.ID, h.T)})
+	}
+}
+
+// link chains the pieces that belong together, and counts each partition's series in ends.
+func (s *sorter) link() {
+	size := 2 << bits.Len(uint(len(s.pieces)))
+	s.table = slices.Grow(s.table[:0], size)[:size]
+	clear(s.table)
+	for i := range s.pieces {
+		p := &s.pieces[i]
+		slot := int(p.ID.Lo) & (size - 1)
+		for ; s.table[slot] != 0; slot = (slot + 1) & (size - 1) {
+			if last := &s.pieces[s.table[slot]-1]; last.ID == p.ID && last.partition == p.partition {
+				last.next, p.follows = int32(i), true
+				break
+			}
+		}
+		if s.table[slot] = int32(i + 1); p.follows {
+			continue
+		}
+		if missing := int(p.partition) + 1 - len(s.ends); missing > 0 {
+			s.ends = append(s.ends, make([]int32, missing)...)
+		}
+		if s.ends[p.partition]++; s.ends[p.partition] == 1 {
+			s.partitions = append(s.partitions, p.partition)
+		}
+	}
+}
+
+// join returns the series that a chain of pieces makes.
+func (s *sorter) join(p *piece) series.Series {
+	joined := p.Series
+	if p.next == 0 {
+		return joined
+	}
+	points, histograms := len(s.points), len(s.histograms)
+	for ; ; p = &s.pieces[p.next] {
+		s.points, s.histograms = append(s.points, p.Points...), append(s.histograms, p.Histograms...)
+		if p.next == 0 {
+			joined.Points, joined.Histograms = s.points[points:], s.histograms[histograms:]
+			return joined
+		}
+	}
+}

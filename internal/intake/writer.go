@@ -1,0 +1,251 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/admit"
+	"github.com/harborlight/tidemark/internal/courier"
+	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// maxParcelBytes keeps the entries of a huge request small. A single series may exceed it.
+const maxParcelBytes = 1 << 20
+
+var errStale = errors.New("the tenant is being widened")
+
+// Catalog is what the write path needs to know of the cluster.
+type Catalog interface {
+	admit.Placement
+	Tenant(id string) (*tenant.Tenant, bool)
+	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
+	Sync(ctx context.Context) error
+}
+
+// A Writer stores series that are made inside the cluster. It applies none of
+// the tenant's limits and holds no watermark.
+type Writer struct {
+	seed    uint64
+	catalog Catalog
+	courier *courier.Courier
+	writes  sync.Pool
+}
+
+// Write stores a batch whose Labels are set, and does not change it. It returns
+// nil once every point is acknowledged. After an error some may be stored, and
+// it is safe to write them all again.
+func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series) error {
+	job, _ := w.writes.Get().(*write)
+	if job == nil {
+		job = new(write)
+	}
+	err := w.write(ctx, job, t, courier.Derived, batch, nil)
+	for errors.Is(err, errStale) && job.reusable {
+		if t, err = w.widened(ctx, t); err == nil {
+			err = w.write(ctx, job, t, courier.Derived, batch, nil)
+		}
+	}
+	if job.reusable && len(batch) < smallBatch {
+		w.writes.Put(job)
+	}
+	return err
+}
+
+// widened waits for the catalog to have the layout for which a partition turned t's back.
+func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
+	defer cancel()
+	for w.catalog.Sync(ctx) == nil {
+		if now, ok := w.catalog.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
+			return now, nil
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-ctx.Done():
+			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and that has not finished", errStale)
+		}
+	}
+	return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and the catalog cannot be reached", errStale)
+}
+
+// A write is one batch on its way, and the memory for the next.
+type write struct {
+	sorter
+	shipment courier.Shipment
+	tenant   *tenant.Tenant
+	reusable bool
+
+	items   []courier.Item // Tag is the position in spans
+	spans   []span
+	states  []state // beside sorted
+	encoded []byte
+
+	leaving []*courier.Item
+	scratch []series.Series
+	asked   []int
+
+	// refusal says why some series were left out; the others were stored.
+	refusal *admit.Refusal
+	// leftOut counts their points.
+	leftOut Written
+}
+
+// A span is the part of sorted that one parcel was made from.
+type span struct{ start, end int }
+
+type state byte
+
+const (
+	bare     state = iota // sent as an ID
+	labelled              // sent with its labels
+	omitted
+)
+
+// write delivers a batch. New series need the limiter's consent, if there is one.
+// The error is an *admit.Refusal if writing again may help.
+func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, batch []series.Series, limiter *admit.Limiter) error {
+	job.begin(t, series.NewHasher(w.seed, t.ID), batch)
+	w.courier.Open(&job.shipment, class)
+	defer func() { job.reusable = job.shipment.Close() }()
+	var failure error
+	for {
+		job.shipment.Send(job.leaving)
+		job.leaving = job.leaving[:0]
+		returned, err := job.shipment.Wait(ctx)
+		switch {
+		case err != nil:
+			return admit.Refuse(admit.Unavailable, time.Second, "%v", err)
+		case len(returned) == 0 && failure == nil && job.refusal != nil:
+			return job.refusal
+		case len(returned) == 0:
+			return failure
+		}
+		var throttled string
+		for _, item := range returned {
+			switch receipt := &item.Receipt; receipt.Verdict {
+			case courier.Stale:
+				failure = errStale
+			case courier.Malformed:
+				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, receipt.Detail))
+			case courier.Throttled:
+				throttled, job.leaving = receipt.Detail, append(job.leaving, item)
+			}
+		}
+		job.introduce(ctx, returned, limiter)
+		if throttled != "" && !job.shipment.Pause(ctx) {
+			return admit.Refuse(admit.Overload, 5*time.Second, "%s", throttled)
+		}
+	}
+}
+
+// begin makes the first parcels, without labels.
+func (job *write) begin(t *tenant.Tenant, hasher series.Hasher, batch []series.Series) {
+	job.sort(hasher, t.Layout, batch)
+	job.tenant, job.refusal, job.leftOut = t, nil, Written{}
+	job.items, job.spans, job.encoded, job.leaving = job.items[:0], job.spans[:0], job.encoded[:0], job.leaving[:0]
+	job.states = append(job.states[:0], make([]state, len(job.sorted))...)
+	next := 0
+	for _, p := range job.partitions {
+		for next < int(job.ends[p]) {
+			start := next
+			for size := 0; next < int(job.ends[p]) && size < maxParcelBytes; next++ {
+				size += mostBytes(&job.sorted[next])
+			}
+			job.items = append(job.items, courier.Item{Partition: p, Tag: len(job.spans)})
+			job.spans = append(job.spans, span{start, next})
+		}
+	}
+	for i := range job.items {
+		job.pack(&job.items[i])
+	}
+}
+
+func mostBytes(s *series.Series) int {
+	size := 32 + len(s.Labels) + 12*len(s.Points)
+	for _, h := range s.Histograms {
+		size += 8 + len(h.Data)
+	}
+	return size
+}
+
+// pack encodes an item's parcel as the states of its series now say, and readies it to leave.
+func (job *write) pack(item *courier.Item) {
+	job.scratch = job.scratch[:0]
+	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end; i++ {
+		if job.states[i] != omitted {
+			job.scratch = append(job.scratch, job.sorted[i])
+		}
+		if job.states[i] == bare {
+			job.scratch[len(job.scratch)-1].Labels = nil
+		}
+	}
+	if len(job.scratch) == 0 {
+		return
+	}
+	start := len(job.encoded)
+	job.encoded = parcel.Append(job.encoded, job.tenant.ID, job.tenant.Layout.Width(), job.scratch)
+	item.Parcel, job.leaving = job.encoded[start:], append(job.leaving, item)
+}
+
+// introduce answers the leaders that did not know some series: each gets its labels, or is left out.
+func (job *write) introduce(ctx context.Context, returned []*courier.Item, limiter *admit.Limiter) {
+	job.asked = job.asked[:0]
+	for _, item := range returned {
+		first := len(job.asked)
+		job.asked = job.locate(job.asked, item)
+		if item.Receipt.Verdict == courier.NoRoom {
+			job.omit(job.asked[first:], &admit.Refusal{Reason: admit.Memory, Detail: item.Receipt.Detail, RetryAfter: 10 * time.Second})
+			job.asked = job.asked[:first]
+		}
+	}
+	job.scratch = job.scratch[:0]
+	for _, i := range job.asked {
+		job.states[i], job.scratch = labelled, append(job.scratch, job.sorted[i])
+	}
+	if limiter != nil && len(job.asked) > 0 {
+		allowed, refusal := limiter.Series(ctx, job.tenant, job.scratch)
+		for n, yes := range allowed {
+			if yes == 0 {
+				job.omit(job.asked[n:n+1], refusal)
+			}
+		}
+	}
+	for _, item := range returned {
+		if v := item.Receipt.Verdict; v == courier.Unknown || v == courier.NoRoom {
+			job.pack(item)
+		}
+	}
+}
+
+// locate appends the positions in sorted of the series that an item's receipt names.
+func (job *write) locate(dst []int, item *courier.Item) []int {
+	named, position := item.Receipt.Series, 0
+	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end && len(named) > 0; i++ {
+		if job.states[i] == omitted {
+			continue
+		}
+		if named[0] == position {
+			dst, named = append(dst, i), named[1:]
+		}
+		position++
+	}
+	return dst
+}
+
+// omit leaves series out. A refusal that asks for a retry outranks a final one.
+func (job *write) omit(positions []int, why *admit.Refusal) {
+	for _, i := range positions {
+		job.states[i] = omitted
+		job.leftOut.Points += len(job.sorted[i].Points)
+		job.leftOut.Histograms += len(job.sorted[i].Histograms)
+	}
+	if job.refusal == nil || job.refusal.Final && !why.Final {
+		job.refusal = why
+	}
+}

@@ -1,0 +1,160 @@
+package partition
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	entryVersion      = 1
+	checkpointVersion = 1
+)
+
+// The kinds of entry.
+const (
+	kindWrite byte = iota + 1
+	kindWatermark
+	kindRules
+	kindFence
+	kindForget
+)
+
+// Replica is one node's copy of a partition.
+type Replica struct {
+	set       *Set
+	id        series.Partition
+	shard     *shard.Shard
+	watermark *watermark.State
+	rules     *rulestate.Ledger
+	fences    fences
+}
+
+// ID names the partition.
+func (r *Replica) ID() series.Partition { return r.id }
+
+// Shard holds the partition's points. Only the log may change it.
+func (r *Replica) Shard() *shard.Shard { return r.shard }
+
+// Watermark says how complete the points are. Only the log may change it.
+func (r *Replica) Watermark() *watermark.State { return r.watermark }
+
+// Rules is the state of the rule groups that live here. Only the log may change it.
+func (r *Replica) Rules() *rulestate.Ledger { return r.rules }
+
+// Status reports on the partition's log. It is zero if the host does not run it.
+func (r *Replica) Status() replog.Status {
+	host := r.set.host.Load()
+	if host == nil {
+		return replog.Status{}
+	}
+	status, _ := (*host).Status(replog.Group(r.id))
+	return status
+}
+
+// ProposeWatermark proposes an entry for watermark.State.Apply. done is as for replog.Host.Propose.
+func (r *Replica) ProposeWatermark(entry []byte, done func(result any, err error)) {
+	r.propose(append(newEntry(kindWatermark, len(entry)), entry...), done)
+}
+
+// ProposeRules proposes an entry for rulestate.Ledger.Apply. done is as for replog.Host.Propose.
+func (r *Replica) ProposeRules(entry []byte, done func(result any, err error)) {
+	r.propose(append(newEntry(kindRules, len(entry)), entry...), done)
+}
+
+// ProposeForget proposes to forget the series last written before a time on the partition's clock.
+func (r *Replica) ProposeForget(before int64, done func(result any, err error)) {
+	r.propose(binary.AppendVarint(newEntry(kindForget, binary.MaxVarintLen64), before), done)
+}
+
+func newEntry(kind byte, room int) []byte {
+	return append(make([]byte, 0, 2+room), entryVersion, kind)
+}
+
+func (r *Replica) propose(entry []byte, done func(result any, err error)) {
+	host := r.set.host.Load()
+	if host == nil {
+		done(nil, &replog.NotLeader{})
+		return
+	}
+	(*host).Propose(replog.Group(r.id), entry, done)
+}
+
+// Apply implements replog.Machine. The result of a malformed entry is an error.
+func (r *Replica) Apply(index uint64, entry []byte) any {
+	in := codec.NewReader(entry)
+	in.Version(entryVersion)
+	var result any
+	switch kind := in.Byte(); kind {
+	case kindWrite:
+		result = r.applyWrite(in)
+	case kindWatermark:
+		result = r.watermark.Apply(in.Rest(), r.shard.Census)
+	case kindRules:
+		result = r.rules.Apply(in.Rest())
+	case kindFence:
+		result = r.applyFence(in)
+	case kindForget:
+		if before := in.Varint(); in.Finish() == nil {
+			r.shard.Forget(before)
+		}
+	default:
+		in.Fail("unknown kind %d", kind)
+	}
+	if err := in.Finish(); err != nil {
+		r.set.logger.Error("cannot apply a log entry", "partition", r.id, "index", index, "error", err)
+		return fmt.Errorf("entry %d of partition %d: %w", index, r.id, err)
+	}
+	return result
+}
+
+// Capture implements replog.Machine.
+func (r *Replica) Capture() (write func() (replog.Checkpoint, error)) {
+	head := r.fences.append([]byte{checkpointVersion})
+	head = codec.AppendBytes(head, r.watermark.Snapshot())
+	head = codec.AppendBytes(head, r.rules.Snapshot())
+	writeShard := r.shard.Capture()
+	return func() (replog.Checkpoint, error) {
+		shardState, files, err := writeShard()
+		if err != nil {
+			return replog.Checkpoint{}, err
+		}
+		return replog.Checkpoint{State: append(head, shardState...), Files: files}, nil
+	}
+}
+
+func (r *Replica) restore(dir disk.FS, state []byte) (err error) {
+	if len(state) == 0 {
+		r.watermark, r.rules = watermark.New(), rulestate.New()
+		r.shard, err = r.set.store.Open(r.id, dir, nil)
+		return err
+	}
+	in := codec.NewReader(state)
+	in.Version(checkpointVersion)
+	r.fences.read(in)
+	marks, rules, shardState := in.Bytes(), in.Bytes(), in.Rest()
+	if err := in.Finish(); err != nil {
+		return err
+	}
+	if r.watermark, err = watermark.Restore(marks); err != nil {
+		return err
+	}
+	if r.rules, err = rulestate.Restore(rules); err != nil {
+		return err
+	}
+	r.shard, err = r.set.store.Open(r.id, dir, shardState)
+	return err
+}
+
+// Close implements replog.Machine.
+func (r *Replica) Close() {
+	r.set.remove(r)
+	r.shard.Close()
+}

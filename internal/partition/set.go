@@ -1,0 +1,98 @@
+// Package partition says what the entries of a partition's log mean.
+//
+// A [Replica] is the state machine behind one log. It sends each entry to the
+// shard, the watermark or the rule ledger, and its checkpoint holds all three
+// as of the same entry. Applying depends on nothing but the entries before it:
+// not on the node, its clock or the catalog. So every replica of a partition
+// reaches the same state and gives the same result for each entry.
+// docs/formats/partition.md gives the bytes.
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// Host is what replicas need of the node's replog.Host.
+type Host interface {
+	Propose(g replog.Group, entry []byte, done func(result any, err error))
+	Status(g replog.Group) (replog.Status, bool)
+}
+
+// Config configures a Set.
+type Config struct {
+	Store  *shard.Store
+	Logger *slog.Logger // optional
+}
+
+// Set holds the replicas that are open on one node.
+type Set struct {
+	store   *shard.Store
+	logger  *slog.Logger
+	host    atomic.Pointer[Host]
+	parcels sync.Pool
+
+	mu       sync.RWMutex
+	replicas map[series.Partition]*Replica
+}
+
+// NewSet returns an empty Set.
+func NewSet(cfg Config) *Set {
+	return &Set{
+		store:    cfg.Store,
+		logger:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		parcels:  sync.Pool{New: func() any { return new(parcel.Parcel) }},
+		replicas: map[series.Partition]*Replica{},
+	}
+}
+
+// Attach gives the Set its host, which cannot be made before the Set is. Until then no replica leads.
+func (s *Set) Attach(host Host) { s.host.Store(&host) }
+
+// Open is replog.Config.Open for the groups that are partitions.
+func (s *Set) Open(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
+	r := &Replica{set: s, id: series.Partition(g)}
+	if err := r.restore(dir, from.State); err != nil {
+		return nil, fmt.Errorf("opening partition %d: %w", g, err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replicas[r.id] = r
+	return r, nil
+}
+
+// Get returns this node's replica of p, if it has one.
+func (s *Set) Get(p series.Partition) (*Replica, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r, ok := s.replicas[p]
+	return r, ok
+}
+
+// All returns this node's replicas, in order of partition.
+func (s *Set) All() []*Replica {
+	s.mu.RLock()
+	all := slices.AppendSeq(make([]*Replica, 0, len(s.replicas)), maps.Values(s.replicas))
+	s.mu.RUnlock()
+	slices.SortFunc(all, func(a, b *Replica) int { return cmp.Compare(a.id, b.id) })
+	return all
+}
+
+func (s *Set) remove(r *Replica) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replicas[r.id] == r {
+		delete(s.replicas, r.id)
+	}
+}

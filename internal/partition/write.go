@@ -1,0 +1,56 @@
+package partition
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// A Shortfall says that one parcel of a write was not stored in full.
+type Shortfall struct {
+	// Parcel is its position in the write.
+	Parcel int
+	// Stale says that it assumed an old width, and that none of it was stored.
+	Stale bool
+	// Unknown lists its series that came without labels and are not known. The others were stored.
+	Unknown []int
+}
+
+// ProposeWrite proposes one entry that holds the given parcels, which came through
+// the intake via. If done gets no error, each parcel without a Shortfall is durable.
+func (r *Replica) ProposeWrite(via uint32, parcels [][]byte, done func([]Shortfall, error)) {
+	room := 4
+	for _, p := range parcels {
+		room += binary.MaxVarintLen32 + len(p)
+	}
+	entry := binary.LittleEndian.AppendUint32(newEntry(kindWrite, room), via)
+	for _, p := range parcels {
+		entry = codec.AppendBytes(entry, p)
+	}
+	r.propose(entry, func(result any, err error) {
+		if malformed, ok := result.(error); ok {
+			err = malformed
+		}
+		short, _ := result.([]Shortfall)
+		done(short, err)
+	})
+}
+
+func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
+	p := r.set.parcels.Get().(*parcel.Parcel)
+	defer r.set.parcels.Put(p)
+	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
+	for i := 0; in.Len() > 0; i++ {
+		if err := p.Decode(in.Bytes()); err != nil {
+			in.Fail("parcel %d: %v", i, err)
+		} else if r.Stale(p.Tenant, p.Width, p.MaxT) {
+			short = append(short, Shortfall{Parcel: i, Stale: true})
+		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 {
+			short = append(short, Shortfall{Parcel: i, Unknown: slices.Clone(unknown)})
+		}
+	}
+	return short
+}

@@ -1,0 +1,203 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
+)
+
+// RemoteWrite1 is the Decoder of Prometheus remote write 1.0: prometheus.WriteRequest.
+func RemoteWrite1(body []byte, b *Batch) error {
+	f := fields{rest: body}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireBytes:
+			f.check(timeSeries1(f.bytes, b))
+		case 4<<3 | wireBytes:
+			return errors.New("the body looks like remote write 2.0, which needs Content-Type: application/x-protobuf;proto=io.prometheus.write.v2.Request")
+		default:
+			f.skip(1)
+		}
+	}
+	return f.err
+}
+
+func timeSeries1(message []byte, b *Batch) error {
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireBytes:
+			f.check(label1(f.bytes, b))
+		case 2<<3 | wireBytes:
+			f.check(sample(f.bytes, b))
+		case 3<<3 | wireBytes:
+			b.Exemplars++
+		case 4<<3 | wireBytes:
+			f.check(nativeHistogram(f.bytes, b))
+		default:
+			f.skip(1, 2, 4)
+		}
+	}
+	b.End()
+	return f.err
+}
+
+func label1(message []byte, b *Batch) error {
+	// Nearly every label is a short name and then a short value.
+	if n := len(message); n >= 4 && n < 0x80 && message[0] == 1<<3|wireBytes {
+		if at := 2 + int(message[1]); at+2 <= n && message[at] == 2<<3|wireBytes && int(message[at+1]) == n-at-2 {
+			b.Label(message[2:at], message[at+2:])
+			return nil
+		}
+	}
+	var name, value []byte
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireBytes:
+			name = f.bytes
+		case 2<<3 | wireBytes:
+			value = f.bytes
+		default:
+			f.skip(1, 2)
+		}
+	}
+	b.Label(name, value)
+	return f.err
+}
+
+// sample reads a Sample of either version.
+func sample(message []byte, b *Batch) error {
+	// Nearly every sample is a value and then a timestamp.
+	if len(message) > 10 && message[0] == 1<<3|wireFixed64 && message[9] == 2<<3|wireVarint {
+		if t, n := binary.Uvarint(message[10:]); n == len(message)-10 {
+			b.Point(int64(t), math.Float64frombits(binary.LittleEndian.Uint64(message[1:])))
+			return nil
+		}
+	}
+	var t, bits uint64
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireFixed64:
+			bits = f.number
+		case 2<<3 | wireVarint:
+			t = f.number
+		default:
+			f.skip(1, 2)
+		}
+	}
+	b.Point(int64(t), math.Float64frombits(bits))
+	return f.err
+}
+
+// nativeHistogram reads a Histogram of either version.
+func nativeHistogram(message []byte, b *Batch) error {
+	// The generated decoder takes several times a message's size.
+	const maxBytes = 1 << 20
+	if len(message) > maxBytes {
+		b.Flaw("it has a histogram of %d bytes, and the limit is %d", len(message), maxBytes)
+		return nil
+	}
+	var sent prompb.Histogram
+	if err := sent.Unmarshal(message); err != nil {
+		return fmt.Errorf("%w: histogram: %w", errProtobuf, err)
+	}
+	h := sent.ToFloatHistogram()
+	if histogram.IsExponentialSchemaReserved(h.Schema) && h.Schema > histogram.ExponentialSchemaMax {
+		if err := h.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+			b.Flaw("the histogram at %s is invalid: %v", stamp(sent.Timestamp), err)
+			return nil
+		}
+	}
+	b.Histogram(sent.Timestamp, h)
+	return nil
+}
+
+// RemoteWrite2 is the Decoder of Prometheus remote write 2.0: io.prometheus.write.v2.Request.
+func RemoteWrite2(body []byte, b *Batch) error {
+	// The symbols may come after the series that refer to them.
+	f := fields{rest: body}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireBytes:
+			return errors.New("the body looks like remote write 1.0, but its Content-Type names 2.0")
+		case 4<<3 | wireBytes:
+			if b.symbols = append(b.symbols, f.bytes); !b.fits(0) {
+				return b.err
+			}
+		case 5<<3 | wireBytes:
+		default:
+			f.skip(4, 5)
+		}
+	}
+	if f.err != nil {
+		return f.err
+	}
+	for f.rest = body; f.next(); {
+		if f.tag == 5<<3|wireBytes {
+			f.check(timeSeries2(f.bytes, b))
+		}
+	}
+	return f.err
+}
+
+func timeSeries2(message []byte, b *Batch) error {
+	var refs references
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireVarint:
+			refs.add(f.number, b)
+		case 1<<3 | wireBytes:
+			for packed := f.bytes; len(packed) > 0; {
+				ref, n := binary.Uvarint(packed)
+				if n <= 0 {
+					f.fail("bad label reference")
+					break
+				}
+				refs.add(ref, b)
+				packed = packed[n:]
+			}
+		case 2<<3 | wireBytes:
+			f.check(sample(f.bytes, b))
+		case 3<<3 | wireBytes:
+			f.check(nativeHistogram(f.bytes, b))
+		case 4<<3 | wireBytes:
+			b.Exemplars++
+		default:
+			f.skip(1, 2, 3)
+		}
+	}
+	switch {
+	case refs.dangling:
+		b.Drop("a label reference is beyond the request's %d symbols", len(b.symbols))
+	case refs.count%2 != 0:
+		b.Drop("it has an odd number of label references")
+	default:
+		b.End()
+	}
+	return f.err
+}
+
+// references pairs up the symbols that one series refers to.
+type references struct {
+	count    int
+	name     []byte
+	dangling bool
+}
+
+func (r *references) add(ref uint64, b *Batch) {
+	switch r.count++; {
+	case r.dangling || ref >= uint64(len(b.symbols)):
+		r.dangling = true
+	case r.count%2 == 1:
+		r.name = b.symbols[ref]
+	default:
+		b.Label(r.name, b.symbols[ref])
+	}
+}
