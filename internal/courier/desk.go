@@ -197,7 +197,7 @@ func (d *Desk) countLate(replica *partition.Replica, data []byte, p *parcel.Parc
 	if !ok {
 		return
 	}
-	mark := replica.Watermark().Mark(t)
+	mark := replica.Mark(t)
 	if p.MinT > mark || p.Decode(data) != nil {
 		return
 	}

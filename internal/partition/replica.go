@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rulestate"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -45,6 +46,9 @@ func (r *Replica) Shard() *shard.Shard { return r.shard }
 
 // Watermark says how complete the points are. Only the log may change it.
 func (r *Replica) Watermark() *watermark.State { return r.watermark }
+
+// Mark returns a tenant's watermark in this replica.
+func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 
 // Rules is the state of the rule groups that live here. Only the log may change it.
 func (r *Replica) Rules() *rulestate.Ledger { return r.rules }

@@ -1,0 +1,59 @@
+// Package footprint measures the memory that this process can't do without.
+//
+// That is neither its resident size, which includes garbage and cached files,
+// nor the Go heap, which leaves out the shards' slabs.
+package footprint
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+// Usage is the process's memory, in bytes.
+type Usage struct {
+	// Go is what the Go runtime would hold just after a collection.
+	Go int64
+	// Outside is the resident memory that the runtime knows nothing of. It is 0 where there is no /proc.
+	Outside int64
+}
+
+// Measure returns the present Usage.
+func Measure() Usage {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	held, free, objects, live := value(0)-value(1), value(2), value(3), value(4)
+	return Usage{Go: held - free - objects + live, Outside: max(0, anonymous()-held)}
+}
+
+func anonymous() int64 {
+	var size, resident, shared int64
+	statm, err := os.ReadFile("/proc/self/statm")
+	if err != nil {
+		return 0
+	}
+	if _, err := fmt.Sscan(string(statm), &size, &resident, &shared); err != nil {
+		return 0
+	}
+	return (resident - shared) * int64(os.Getpagesize())
+}
+
+// Within returns a function that gives the process's footprint. Each call also
+// tells the garbage collector how much of limit is left for it, so that garbage
+// is never what takes the process beyond. It is for one node in a process of its own.
+func Within(limit int64) func() int64 {
+	return func() int64 {
+		u := Measure()
+		// With no headroom at all, the collector would run without pause.
+		debug.SetMemoryLimit(max(limit/10*9-u.Outside, u.Go+u.Go/4))
+		return u.Go + u.Outside
+	}
+}
