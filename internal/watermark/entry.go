@@ -18,8 +18,6 @@ const (
 type Tick struct {
 	// Now is the cluster's time as the leader sees it. The clock goes no further.
 	Now int64
-	// Wait keeps the clock still, for an intake that is about to be heard from.
-	Wait bool
 	// All, unless it is zero, says that every intake on version Roster of the
 	// roster has sent a beat at or after this time. Only those with news are in Beats.
 	All    int64
@@ -69,7 +67,6 @@ type Hold struct {
 // Encode returns the log entry.
 func (t *Tick) Encode() []byte {
 	b := binary.AppendVarint([]byte{entryVersion, kindTick}, t.Now)
-	b = codec.AppendBool(b, t.Wait)
 	b = codec.AppendBool(b, t.All != 0)
 	if t.All != 0 {
 		b = binary.AppendVarint(b, t.Now-t.All)
@@ -93,7 +90,7 @@ func DecodeTick(entry []byte) (*Tick, error) {
 	if kind := r.Byte(); kind != kindTick {
 		r.Fail("entry of unknown kind %d", kind)
 	}
-	t := &Tick{Now: r.Varint(), Wait: r.Bool()}
+	t := &Tick{Now: r.Varint()}
 	if r.Bool() {
 		t.All, t.Roster = t.Now-r.Varint(), r.Uvarint()
 	}

@@ -36,8 +36,9 @@ type Cause struct {
 	Reason string
 	Since  int64
 	Detail string
-	// Sender is the address of a sender concerned, if there is one.
+	// Sender and Intake are those concerned, if any.
 	Sender string
+	Intake peer.ID
 	// Ceiling is how far this cause alone lets the watermark go.
 	Ceiling int64
 }
@@ -64,7 +65,7 @@ func (s *State) ExplainOn(t Terms) []Cause {
 	for _, in := range s.roster {
 		if !in.Away && s.now-in.At > overdue {
 			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))
-			causes = append(causes, Cause{Reason: ReasonIntakeBehind, Since: in.At, Detail: detail, Ceiling: in.At - t.Lateness})
+			causes = append(causes, Cause{Reason: ReasonIntakeBehind, Since: in.At, Detail: detail, Intake: in.ID, Ceiling: in.At - t.Lateness})
 		}
 	}
 	if !s.anyPresent() {
@@ -79,7 +80,7 @@ func (s *State) explainPin(p pin, mark int64) Cause {
 	if i, ok := s.find(p.intake); ok {
 		intake = describe(p.intake, s.roster[i].Name)
 	}
-	c := Cause{Since: p.since, Sender: p.sender, Ceiling: mark}
+	c := Cause{Since: p.since, Sender: p.sender, Intake: p.intake, Ceiling: mark}
 	switch p.kind {
 	case Refused:
 		why := p.reason
@@ -99,7 +100,7 @@ func (s *State) explainPin(p pin, mark int64) Cause {
 }
 
 func (l *loss) explain(t Terms, clock int64) Cause {
-	c := Cause{Reason: ReasonIntakeLost, Since: l.clock, Ceiling: l.ceiling(t.Tenant).watermark(t)}
+	c := Cause{Reason: ReasonIntakeLost, Since: l.clock, Intake: l.intake, Ceiling: l.ceiling(t.Tenant).watermark(t)}
 	intake := describe(l.intake, l.name)
 	what := [...]string{
 		silent:       intake + " fell silent",

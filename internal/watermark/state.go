@@ -60,7 +60,15 @@ func New() *State {
 // Clock returns the partition's clock, which is zero until the first heartbeat.
 func (s *State) Clock() int64 { return s.clock.Load() }
 
-// Mark returns the tenant's watermark in this partition, or zero before the first heartbeat.
+// LastTick returns the time at which the partition's leader last wrote a tick.
+func (s *State) LastTick() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.now
+}
+
+// Mark returns the tenant's watermark in this partition, or zero before the
+// first heartbeat. It vouches for points up to and including that time.
 func (s *State) Mark(t *tenant.Tenant) int64 { return s.MarkOn(TermsOf(t)) }
 
 // MarkOn is Mark for a tenant known only by its terms.
@@ -113,7 +121,7 @@ func (s *State) Apply(entry []byte, census Census) any {
 			return err
 		}
 		delete(s.pins, id)
-		s.releases[id] = max(at, s.now)
+		s.releases[id] = min(max(at, s.now), s.now+second) // A wrong clock must not void holds to come.
 		return nil
 	}
 	t, err := DecodeTick(entry)
@@ -129,10 +137,7 @@ func (s *State) Apply(entry []byte, census Census) any {
 func (s *State) tick(t *Tick, census Census) {
 	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
 	before := s.now
-	s.now = t.Now
-	for _, b := range beats {
-		s.now = max(s.now, b.At)
-	}
+	s.now = max(t.Now, t.All)
 	if !s.anyPresent() || s.now-before > outage {
 		s.pauseRollCalls(s.now - before)
 	}
@@ -163,9 +168,7 @@ func (s *State) tick(t *Tick, census Census) {
 			l.call(s.now, census)
 		}
 	}
-	if !t.Wait {
-		s.advance(t.Now)
-	}
+	s.advance(t.Now)
 	s.forget()
 }
 

@@ -1,0 +1,361 @@
+package heartbeat
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// pause is the gap between two beats in which a sender may have given up
+	// unseen. The least patient of them wait five seconds.
+	pause = 4500
+	// unheard is how long an intake stays ready when no partition commits its beats.
+	unheard = 6 * second
+	// patience is how long a starting intake waits for the last partitions before it is ready without them.
+	patience = 5 * second
+
+	beatTimeout    = 2500 * time.Millisecond
+	goodbyeTimeout = 2500 * time.Millisecond
+)
+
+// BeaconConfig is what a Beacon needs.
+type BeaconConfig struct {
+	// Name is the URL at which senders reach this intake.
+	Name       string
+	Partitions int
+	Placement  Placement
+	Network    Network
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+}
+
+// A Beacon is an intake's source of heartbeats. It is safe for concurrent use.
+type Beacon struct {
+	cfg       BeaconConfig
+	wake      chan struct{}
+	sentBytes prometheus.Counter
+	runs      prometheus.Counter
+
+	mu        sync.Mutex
+	time      steady
+	book      *book
+	run, last int64 // the time of the run's first beat, and of its last
+	goodbye   int64 // the time from which beats say so, or zero
+	listeners map[peer.ID]*listener
+	waitedFor []bool // by partition
+	skew      int64  // how far most nodes say this clock is ahead, or zero
+	// firstHeard and lastHeard are when any partition was seen to commit a beat, in monotonic time.
+	firstHeard, lastHeard int64
+	heard, ready          bool
+	changed               chan struct{}
+}
+
+// A listener is a node that holds replicas, as of its last receipt.
+type listener struct {
+	answered int64 // the time of the beat
+	leads    partitionSet
+	skew     int64
+}
+
+// NewBeacon returns a Beacon that is silent until Run.
+func NewBeacon(cfg BeaconConfig) *Beacon {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	b := &Beacon{
+		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
+		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, waitedFor: make([]bool, cfg.Partitions),
+	}
+	b.time.adopt(cfg.Clock.Now().UnixMilli(), b.mono())
+	metrics := promauto.With(cfg.Metrics)
+	b.sentBytes = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_heartbeat_sent_bytes_total", Help: "Bytes of heartbeats that this intake has sent.",
+	})
+	b.runs = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_heartbeat_interruptions_total", Help: "Times that this intake may have missed senders, each of which freezes watermarks.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_heartbeat_missing_partitions", Help: "Partitions that do not wait for this intake, whose tenants it cannot serve.",
+	}, b.missingPartitions)
+	return b
+}
+
+func (b *Beacon) missingPartitions() (n float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, ok := range b.waitedFor {
+		if !ok {
+			n++
+		}
+	}
+	return n
+}
+
+func (b *Beacon) mono() int64 { return b.cfg.Clock.Mono().Milliseconds() }
+func (b *Beacon) now() int64  { return b.time.at(b.mono()) }
+
+// Now returns the intake's time, which a step of the wall clock does not move.
+func (b *Beacon) Now() time.Time {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.UnixMilli(b.now())
+}
+
+// Ready reports whether a load balancer should send writes here.
+func (b *Beacon) Ready() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.ready && b.goodbye == 0
+}
+
+// Run beats at the start of every second, as all intakes do, until ctx ends.
+func (b *Beacon) Run(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for {
+		for to, m := range b.beat() {
+			calls.Go(func() { b.send(ctx, to, m) })
+		}
+		select {
+		case <-time.After(untilPhase(b.Now().UnixMilli(), 0)):
+		case <-b.wake:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// untilPhase returns the time until a clock next reads phase past a whole
+// second. A timer that fires a little early does not get a second turn.
+func untilPhase(now, phase int64) time.Duration {
+	const early = 50
+	return time.Duration(second+early-(now+early-phase+second)%second) * time.Millisecond
+}
+
+// Goodbye tells the partitions that this intake is stopping and has turned
+// nobody away, so that they need not freeze. Call it after the last request has
+// been answered, while Run still runs. It waits briefly for the partitions to commit it.
+func (b *Beacon) Goodbye(ctx context.Context) {
+	b.mu.Lock()
+	if b.goodbye == 0 {
+		b.goodbye = b.last + 1
+		for f := range b.book.flights {
+			b.book.refuse(f, "shutdown", "the intake stopped before it could answer", b.now())
+		}
+		b.announce()
+	}
+	b.mu.Unlock()
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+	ctx, cancel := context.WithTimeout(ctx, goodbyeTimeout)
+	defer cancel()
+	for {
+		b.mu.Lock()
+		done, changed := slices.Min(b.book.committed) >= b.goodbye && !slices.Contains(b.waitedFor, true), b.changed
+		b.mu.Unlock()
+		if done {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (b *Beacon) announce() {
+	close(b.changed)
+	b.changed = make(chan struct{})
+}
+
+// beat returns the next message for every node that holds a replica.
+func (b *Beacon) beat() map[peer.ID]*message {
+	b.mu.Lock()
+	b.checkContinuity()
+	beat := watermark.Beat{Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name, Goodbye: b.goodbye != 0}
+	holds := b.book.holds(beat.At)
+	leads := make(map[peer.ID]partitionSet, len(b.listeners))
+	for id, l := range b.listeners {
+		leads[id] = l.leads
+	}
+	b.mu.Unlock()
+	return address(beat, holds, leads, b.cfg.Partitions, b.cfg.Placement)
+}
+
+// checkContinuity sets the time of the next beat, and starts a new run if
+// senders may have been missed since the last.
+func (b *Beacon) checkContinuity() {
+	mono, wasReady, wasStepped := b.mono(), b.ready, b.time.step != 0
+	gap := mono - b.time.followed
+	b.checkReady(mono)
+	var why string
+	switch jumped := b.time.follow(b.cfg.Clock.Now().UnixMilli(), mono, b.skew != 0); {
+	case jumped:
+		why = "its clock was set"
+		b.forgetOldTime()
+	case gap > pause:
+		why = "it was paused"
+	case wasReady && !b.ready:
+		why = "no partition records its heartbeats"
+	case b.time.step != 0 && !wasStepped:
+		b.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(b.time.step)*time.Millisecond)
+	}
+	b.last = max(b.now(), b.last+1)
+	if why != "" && b.run != 0 {
+		b.cfg.Logger.Warn("this intake may have missed senders, so watermarks will freeze", "because", why)
+		b.runs.Inc()
+	}
+	if why != "" || b.run == 0 {
+		b.run = b.last
+	}
+}
+
+// forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.
+func (b *Beacon) forgetOldTime() {
+	flights := b.book.flights
+	b.book, b.last, b.skew = newBook(b.cfg.Partitions), 0, 0
+	b.book.flights = flights
+	for f := range flights {
+		f.began = b.now()
+	}
+	clear(b.listeners)
+}
+
+func (b *Beacon) checkReady(mono int64) {
+	settled := mono-b.firstHeard >= patience || b.ready || !slices.Contains(b.waitedFor, false)
+	b.ready = b.heard && mono-b.lastHeard < unheard && settled
+}
+
+// address splits a beat among the nodes. All replicas get it, so that a new
+// leader has it already. But holds go only to a node known to lead, and to the
+// others the beat does not vouch for a partition that has any.
+func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSet, partitions int, placement Placement) map[peer.ID]*message {
+	var held partitionSet
+	var everywhere []watermark.Hold
+	for _, h := range holds {
+		for _, p := range h.partitions {
+			held.add(p)
+		}
+		if h.partitions == nil {
+			everywhere = append(everywhere, h.Hold)
+		}
+	}
+	messages := map[peer.ID]*message{}
+	leaders := make([][]*message, partitions)
+	for p := range series.Partition(partitions) {
+		for _, id := range placement.Replicas(p) {
+			m := messages[id]
+			if m == nil {
+				m = &message{Beat: beat}
+				if leads[id] != nil {
+					m.Holds, m.targets = slices.Clone(everywhere), make([][]series.Partition, len(everywhere))
+				}
+				messages[id] = m
+			}
+			if leads[id].has(p) {
+				leaders[p] = append(leaders[p], m)
+			}
+			if leads[id].has(p) || !held.has(p) && everywhere == nil {
+				m.vouches.add(p)
+			}
+		}
+	}
+	var touched []*message
+	for _, h := range holds {
+		touched = touched[:0]
+		for _, p := range h.partitions {
+			for _, m := range leaders[p] {
+				if !slices.Contains(touched, m) {
+					touched, m.Holds, m.targets = append(touched, m), append(m.Holds, h.Hold), append(m.targets, nil)
+				}
+				m.targets[len(m.targets)-1] = append(m.targets[len(m.targets)-1], p)
+			}
+		}
+	}
+	return messages
+}
+
+func (b *Beacon) send(ctx context.Context, to peer.ID, m *message) {
+	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
+	defer cancel()
+	body := m.encode()
+	b.sentBytes.Add(float64(len(body)))
+	answer, err := b.cfg.Network.Call(ctx, to, peer.Control, methodBeat, body)
+	var rc *receipt
+	if err == nil {
+		rc, err = decodeReceipt(answer, m.At)
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l := b.listeners[to]
+	switch {
+	case m.Run != b.run, l != nil && l.answered > m.At:
+	case err != nil:
+		delete(b.listeners, to)
+	default:
+		b.listeners[to] = b.acknowledge(rc, m.At)
+		b.checkSkew()
+		b.announce()
+	}
+}
+
+func (b *Beacon) acknowledge(rc *receipt, beatAt int64) *listener {
+	l := &listener{answered: beatAt, skew: rc.skew}
+	mono, progress := b.mono(), false
+	for _, s := range rc.led {
+		if int(s.partition) >= len(b.waitedFor) {
+			continue
+		}
+		l.leads.add(s.partition)
+		// A deposed leader that has not noticed knows only of older beats.
+		if committed := &b.book.committed[s.partition]; s.at != 0 && s.at >= *committed {
+			progress = progress || s.at > *committed
+			*committed, b.waitedFor[s.partition] = s.at, s.awaited
+		}
+	}
+	if progress {
+		if !b.heard {
+			b.heard, b.firstHeard = true, mono
+		}
+		b.lastHeard = mono
+		b.checkReady(mono)
+	}
+	b.book.release(rc.released)
+	return l
+}
+
+func (b *Beacon) checkSkew() {
+	var skew int64
+	voters, against := 0, 0
+	for id, l := range b.listeners {
+		if l.answered < b.last-unheard {
+			delete(b.listeners, id)
+			continue
+		}
+		if voters++; l.skew != 0 {
+			against, skew = against+1, l.skew
+		}
+	}
+	if 2*against <= voters {
+		skew = 0
+	}
+	if skew != 0 && b.skew == 0 {
+		b.cfg.Logger.Error("this intake's clock disagrees with the cluster's; it takes no writes until the clock is set right", "ahead", time.Duration(skew)*time.Millisecond)
+	}
+	b.skew = skew
+}

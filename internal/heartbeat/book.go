@@ -1,0 +1,249 @@
+package heartbeat
+
+import (
+	"math/bits"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// drain is the longest that a late request holds after it was accepted.
+	drain = 10 * second
+	// stuck is how long a request is in flight before all its timestamps count, however old.
+	stuck = 5 * second
+	// A refusal's hold is rounded up to one of so many steps of the retry horizon.
+	// A tenant that is refused without pause then costs one hold a step, and all
+	// intakes send the same one.
+	refusalSteps = 12
+	// redescribe is how often a lasting refusal sends its detail again.
+	redescribe = minute
+	// keepExpired covers the distance between this clock and a partition's.
+	keepExpired = 2 * tolerance
+
+	maxStrangers = 256 // refused tenants whose partitions are unknown
+	maxText      = 300
+)
+
+// A flight is a request that has no answer yet.
+type flight struct {
+	terms      watermark.Terms
+	partitions []series.Partition
+	sender     string
+	began      int64
+
+	covered        bool // its timestamps are known
+	oldest, newest int64
+}
+
+// A posting is a hold on its way to a tenant's partitions.
+type posting struct {
+	watermark.Hold
+	partitions []series.Partition // none means all
+	// first is the time of the first beat to carry it, or zero. A partition has it
+	// once it has committed a beat at least as late.
+	first int64
+}
+
+type refusal struct {
+	posting
+	last, described int64
+	delivered       bool
+}
+
+// Holds on points of like age are merged. Those of unlike age stay apart, or
+// a sender with a slow clock, which holds nothing, would hide a real backlog.
+type spanKey struct {
+	tenant string
+	age    int
+}
+
+type spans map[spanKey]*posting
+
+func (s spans) add(f *flight, h watermark.Hold, now int64) {
+	key := spanKey{f.terms.Tenant, bits.Len64(uint64(max(now-h.To, 0) / second))}
+	p := s[key]
+	if p == nil {
+		h.Terms, h.Sender = f.terms, clip(f.sender)
+		s[key] = &posting{Hold: h, partitions: f.partitions}
+		return
+	}
+	if h.From < p.From {
+		p.From, p.Sender = h.From, clip(f.sender)
+	}
+	p.To, p.Seen, p.Until = max(p.To, h.To), max(p.Seen, h.Seen), max(p.Until, h.Until)
+}
+
+// A book turns what happens to an intake's requests into holds, and keeps each
+// until its partitions have committed it. It is pure, and not safe for concurrent use.
+type book struct {
+	flights   map[*flight]struct{}
+	refusals  map[string]*refusal
+	strangers int
+	late      spans      // since the last beat
+	backlog   []*posting // from earlier beats
+	committed []int64    // by partition, the time of the last beat
+	released  int64
+}
+
+func newBook(partitions int) *book {
+	return &book{flights: map[*flight]struct{}{}, refusals: map[string]*refusal{}, late: spans{}, committed: make([]int64, partitions)}
+}
+
+// accept holds the watermark for as long again as the request was late, up to
+// drain. A request less than half its tenant's lateness old therefore holds nothing.
+//
+// The oldest point of a request has a hold of its own, since a relay mixes one
+// sender's backlog with the fresh points of others.
+func (b *book) accept(f *flight, now int64) {
+	if !f.covered {
+		return
+	}
+	hold := func(t int64) {
+		if until := now + min(now-t, drain); t <= until-f.terms.Lateness && until > now {
+			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Seen: now, Until: until}, now)
+		}
+	}
+	hold(f.newest)
+	if f.oldest <= now-f.terms.Lateness {
+		hold(f.oldest)
+	}
+}
+
+func (b *book) refuse(f *flight, reason, detail string, now int64) {
+	r := b.refusals[f.terms.Tenant]
+	if r == nil {
+		if f.partitions == nil && b.strangers >= maxStrangers {
+			return
+		}
+		r = &refusal{}
+		b.refusals[f.terms.Tenant] = r
+	}
+	if f.partitions == nil && r.last == 0 {
+		b.strangers++
+	}
+	r.last = now
+	step := max(f.terms.Horizon/refusalSteps, 1)
+	phase := int64(xxh3.HashString(f.terms.Tenant) % uint64(step))
+	until := (now+f.terms.Horizon-phase+step-1)/step*step + phase
+	if until <= r.Until && r.Seen > b.released {
+		return
+	}
+	if reason != r.Reason || now-r.described >= redescribe || r.Seen <= b.released {
+		r.Detail, r.described = clip(detail), now
+	}
+	r.Terms, r.Sender, r.Reason, r.partitions = f.terms, clip(f.sender), reason, f.partitions
+	r.Seen, r.Until, r.first, r.delivered = now, max(until, r.Until), 0, false
+}
+
+// release sends again the refusals that came after a release, but were taken
+// to be covered by a hold that it may have voided.
+func (b *book) release(at int64) {
+	if at <= b.released {
+		return
+	}
+	b.released = at
+	for _, r := range b.refusals {
+		if r.Seen <= at && r.last > at {
+			r.Seen, r.described, r.first, r.delivered = r.last, 0, 0, false
+		}
+	}
+}
+
+// holds returns what a beat at this time must carry, each hold with the partitions that still lack it.
+func (b *book) holds(now int64) []posting {
+	var due []posting
+	post := func(p *posting) (delivered bool) {
+		if p.first == 0 {
+			p.first = now
+		}
+		lacking, delivered := b.lacking(p)
+		if !delivered {
+			due = append(due, posting{Hold: p.Hold, partitions: lacking})
+		}
+		return delivered
+	}
+	b.strangers = 0
+	for id, r := range b.refusals {
+		if r.Until < now-keepExpired {
+			delete(b.refusals, id)
+			continue
+		}
+		if r.partitions == nil {
+			b.strangers++
+		}
+		if !r.delivered && post(&r.posting) {
+			r.delivered, r.Detail = true, ""
+		}
+	}
+	for _, p := range b.late {
+		if !b.standsStill(p) {
+			b.backlog = append(b.backlog, p)
+		}
+	}
+	clear(b.late)
+	b.backlog = slices.DeleteFunc(b.backlog, func(p *posting) bool { return p.Until < now-keepExpired || post(p) })
+	for _, p := range b.inFlight(now) {
+		if !b.standsStill(p) {
+			due = append(due, *p)
+		}
+	}
+	return due
+}
+
+// standsStill reports whether a refusal holds the tenant for longer than p would.
+func (b *book) standsStill(p *posting) bool {
+	r := b.refusals[p.Tenant]
+	return r != nil && r.Until >= p.Until && r.Seen > b.released
+}
+
+func (b *book) lacking(p *posting) (partitions []series.Partition, none bool) {
+	if p.partitions == nil {
+		return nil, slices.Min(b.committed) >= p.first
+	}
+	for _, id := range p.partitions {
+		if b.committed[id] < p.first {
+			partitions = append(partitions, id)
+		}
+	}
+	return partitions, partitions == nil
+}
+
+// inFlight returns holds that last until this intake's next beat. Only a stuck
+// request holds for all the time between its oldest and newest point: a busy
+// relay with one ancient series would otherwise stop the watermark for good.
+func (b *book) inFlight(now int64) spans {
+	s := spans{}
+	for f := range b.flights {
+		hold := func(from, to int64) {
+			if from <= now-f.terms.Lateness {
+				s.add(f, watermark.Hold{Kind: watermark.InFlight, From: from, To: to, Seen: f.began, Until: now + 1}, now)
+			}
+		}
+		oldest, newest := int64(0), now
+		if f.covered {
+			oldest, newest = f.oldest, f.newest
+		}
+		if now-f.began >= stuck {
+			hold(oldest, newest)
+			continue
+		}
+		timely := min(max(f.began-f.terms.Lateness+1, oldest), newest)
+		hold(timely, newest)
+		if f.covered && oldest < timely {
+			hold(oldest, oldest)
+		}
+	}
+	return s
+}
+
+func clip(s string) string {
+	if len(s) <= maxText {
+		return s
+	}
+	return strings.ToValidUTF8(s[:maxText], "") + "…"
+}

@@ -1,0 +1,167 @@
+package heartbeat
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// An intake is lost at lostAt strikes. A tick without its beat gives it two,
+	// or one if it is beating but has yet to learn who leads.
+	lostAt = 8
+	// muster is how many rounds a leader waits for intakes that the roster does not make it wait for.
+	muster = 5
+	// absence is how long a partition must have been down for an intake to have
+	// come and refused senders without any replica hearing of it.
+	absence = 10 * second
+)
+
+// An arrival is the latest beat that a node has from one intake.
+type arrival struct {
+	beat       watermark.Beat // without its holds
+	vouches    partitionSet
+	holds      map[series.Partition][]watermark.Hold
+	everywhere []watermark.Hold
+	received   int64 // monotonic
+}
+
+func newArrival(m *message, mono int64) *arrival {
+	a := &arrival{beat: m.Beat, vouches: m.vouches, holds: map[series.Partition][]watermark.Hold{}, received: mono}
+	a.beat.Holds = nil
+	for i, h := range m.Holds {
+		if m.targets[i] == nil {
+			a.everywhere = append(a.everywhere, h)
+		}
+		for _, p := range m.targets[i] {
+			a.holds[p] = append(a.holds[p], h)
+		}
+	}
+	return a
+}
+
+// A round is what a node knows when it writes its partitions' ticks.
+type round struct {
+	now      int64
+	arrivals map[peer.ID]*arrival // recent, and from intakes whose clocks are right
+	senders  []peer.ID            // the keys of arrivals, sorted
+	// absent are the cluster's intakes from which the node has heard nothing lately.
+	absent []peer.ID
+}
+
+// A docket is a leader's memory, for one term of one partition. It is pure.
+type docket struct {
+	partition series.Partition
+	term      uint64
+	busy      bool // a tick has been proposed, and its outcome is not known
+	waited    int  // rounds in a row without a tick
+	attended  map[peer.ID]attendance
+}
+
+type attendance struct {
+	at      int64 // of the last beat written
+	strikes int
+}
+
+// plan returns the partition's next tick, or nil if it is too early for one,
+// and the attendance that will hold once the tick is committed.
+func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[peer.ID]attendance) {
+	roster, version := state.Roster(nil)
+	line := func(id peer.ID) (watermark.Intake, bool) {
+		i := slices.IndexFunc(roster, func(in watermark.Intake) bool { return in.ID == id })
+		if i < 0 {
+			return watermark.Intake{Away: true}, false
+		}
+		return roster[i], true
+	}
+	returning := r.now-state.LastTick() > absence
+	unawaited := slices.ContainsFunc(r.senders, func(id peer.ID) bool {
+		in, _ := line(id)
+		return in.Away && !r.arrivals[id].vouches.has(d.partition)
+	})
+	if d.waited < muster && (unawaited || returning && len(r.absent) > 0) {
+		d.waited++
+		return nil, nil
+	}
+	if !unawaited {
+		d.waited = 0
+	}
+
+	tick := &watermark.Tick{Now: r.now, Roster: version}
+	attended := d.callRoster(r, roster, tick)
+	for _, id := range r.absent {
+		if _, known := line(id); returning && !known && state.Clock() != 0 {
+			tick.Lost = append(tick.Lost, id)
+		}
+	}
+	refusedUntil := map[string]int64{}
+	for _, id := range r.senders {
+		a := r.arrivals[id]
+		if !a.vouches.has(d.partition) || slices.Contains(tick.Lost, id) {
+			continue
+		}
+		beat := a.beat
+		beat.Holds = needed(state, refusedUntil, a.holds[d.partition], a.everywhere)
+		in, _ := line(id)
+		if in.Name == beat.Name {
+			beat.Name = ""
+		}
+		if tick.All == 0 || in.Away || in.Run != beat.Run || beat.Goodbye || len(beat.Holds) > 0 {
+			tick.Beats = append(tick.Beats, beat)
+		}
+	}
+	return tick, attended
+}
+
+// callRoster sets the tick's All and Lost.
+func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark.Tick) map[peer.ID]attendance {
+	attended := make(map[peer.ID]attendance, len(roster))
+	everyone := true
+	for _, in := range roster {
+		if in.Away {
+			continue
+		}
+		a, record := r.arrivals[in.ID], d.attended[in.ID]
+		vouches := a != nil && a.vouches.has(d.partition)
+		switch {
+		case vouches && a.beat.At != record.at:
+			record = attendance{at: a.beat.At}
+		case a != nil && !vouches:
+			record.strikes++
+		default:
+			record.strikes += 2
+		}
+		attended[in.ID] = record
+		if record.strikes >= lostAt {
+			tick.Lost = append(tick.Lost, in.ID)
+		}
+		switch {
+		case !vouches || a.beat.Run != in.Run:
+			everyone = false
+		case tick.All == 0 || a.beat.At < tick.All:
+			tick.All = a.beat.At
+		}
+	}
+	if !everyone {
+		tick.All = 0
+	}
+	return attended
+}
+
+// needed leaves out the holds that would change nothing, such as a refusal that another intake has reported.
+func needed(state *watermark.State, refusedUntil map[string]int64, lists ...[]watermark.Hold) (holds []watermark.Hold) {
+	for _, list := range lists {
+		for _, h := range list {
+			if h.Kind == watermark.Refused && refusedUntil[h.Tenant] >= h.Until || !state.Needs(h) {
+				continue
+			}
+			if h.Kind == watermark.Refused {
+				refusedUntil[h.Tenant] = h.Until
+			}
+			holds = append(holds, h)
+		}
+	}
+	return holds
+}

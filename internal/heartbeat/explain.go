@@ -1,0 +1,269 @@
+package heartbeat
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// stalled is how old a partition's last tick is before the partition is named as a cause.
+	stalled = 3 * second
+
+	releaseTimeout = 10 * time.Second
+	releaseRetry   = 200 * time.Millisecond
+)
+
+// Cause is a reason for delay, and the partition in which it weighs most.
+type Cause struct {
+	watermark.Cause
+	Partition series.Partition
+}
+
+// An account is one replica's watermark for a tenant, with its causes.
+type account struct {
+	Partition series.Partition
+	Reading   reading
+	Leader    peer.ID
+	Causes    []watermark.Cause
+}
+
+func accountOf(replica Replica, terms watermark.Terms) account {
+	state := replica.Watermark()
+	return account{replica.ID(), reading{Tick: state.LastTick(), Mark: state.MarkOn(terms)}, replica.Status().Leader, state.ExplainOn(terms)}
+}
+
+// causes adds what a replica cannot know of itself: that its log has stopped.
+func (a account) causes(now int64) []watermark.Cause {
+	if now-a.Reading.Tick <= stalled {
+		return a.Causes
+	}
+	c := watermark.Cause{Reason: watermark.ReasonPartition, Since: a.Reading.Tick, Ceiling: a.Reading.Mark}
+	idle := (time.Duration(now-a.Reading.Tick) * time.Millisecond).Round(time.Second)
+	switch {
+	case a.Reading.Tick == 0:
+		c.Since, c.Detail = now, fmt.Sprintf("no replica of partition %d answers with a heartbeat", a.Partition)
+	case a.Leader == 0:
+		c.Detail = fmt.Sprintf("partition %d has recorded no heartbeat for %s, and has no leader", a.Partition, idle)
+	default:
+		c.Detail = fmt.Sprintf("partition %d has recorded no heartbeat for %s; its last known leader is node %s", a.Partition, idle, a.Leader)
+	}
+	return append([]watermark.Cause{c}, a.Causes...)
+}
+
+// Explain returns a tenant's watermark and what keeps it behind, the strictest
+// cause first. It asks every replica, so that all nodes give the same answer.
+func (m *Marks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
+	mark, causes := m.Preview(ctx, t)
+	return m.raise(t.ID, mark), causes
+}
+
+// Preview is Explain for a tenant that does not exist yet. Its answer binds no later one.
+func (m *Marks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
+	best := m.accounts(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
+	mark, now := int64(math.MaxInt64), m.cfg.Clock.Now().UnixMilli()
+	var causes []Cause
+	for _, p := range t.Layout.Partitions() {
+		a := best[p]
+		a.Partition, mark = p, min(mark, a.Reading.Mark)
+		for _, c := range a.causes(now) {
+			causes = append(causes, Cause{c, p})
+		}
+	}
+	return mark, distinct(causes)
+}
+
+// distinct sorts causes, and keeps one of those that many partitions repeat.
+func distinct(causes []Cause) []Cause {
+	type identity struct {
+		reason    string
+		intake    peer.ID
+		partition series.Partition
+	}
+	rank := func(c Cause) int {
+		if c.Reason == watermark.ReasonPartition {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(causes, func(a, b Cause) int {
+		return cmp.Or(cmp.Compare(a.Ceiling, b.Ceiling), cmp.Compare(rank(a), rank(b)))
+	})
+	seen := map[identity]bool{}
+	return slices.DeleteFunc(causes, func(c Cause) bool {
+		id := identity{reason: c.Reason, intake: c.Intake}
+		if c.Reason == watermark.ReasonPartition {
+			id.partition = c.Partition
+		}
+		repeated := seen[id]
+		seen[id] = true
+		return repeated
+	})
+}
+
+// accounts returns the most advanced replica's account of each partition.
+func (m *Marks) accounts(ctx context.Context, q question) map[series.Partition]account {
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+	defer cancel()
+	best := map[series.Partition]account{}
+	answers, pending := broadcast[account](ctx, m.cfg, methodExplain, q)
+	for settle := time.After(settleAfter); pending > 0 && (settle != nil || len(best) < len(q.Partitions)); {
+		select {
+		case accounts := <-answers:
+			pending--
+			for _, a := range accounts {
+				if b := best[a.Partition].Reading; cmp.Or(cmp.Compare(a.Reading.Mark, b.Mark), cmp.Compare(a.Reading.Tick, b.Tick)) > 0 {
+					best[a.Partition] = a
+				}
+			}
+		case <-settle:
+			settle = nil
+		}
+	}
+	return best
+}
+
+// broadcast puts a question to every replica of its partitions. Each node gives
+// one answer, which is empty if the call failed.
+func broadcast[T any](ctx context.Context, cfg MarksConfig, method peer.Method, q question) (answers <-chan []T, nodes int) {
+	byNode := map[peer.ID][]series.Partition{}
+	for _, p := range q.Partitions {
+		for _, id := range cfg.Placement.Replicas(p) {
+			byNode[id] = append(byNode[id], p)
+		}
+	}
+	out := make(chan []T, len(byNode))
+	for id, partitions := range byNode {
+		go func() {
+			var answer []T
+			body, err := cfg.Network.Call(ctx, id, peer.Control, method, encodeQuestions([]question{{q.Terms, partitions}}))
+			if err != nil || json.Unmarshal(body, &answer) != nil {
+				answer = nil
+			}
+			out <- answer
+		}()
+	}
+	return out, len(byNode)
+}
+
+// each calls f for every replica here that a broadcast names.
+func (m *Marks) each(body []byte, f func(Replica, watermark.Terms)) error {
+	questions, err := decodeQuestions(body)
+	if err != nil {
+		return err
+	}
+	for _, q := range questions {
+		for _, p := range q.Partitions {
+			if replica, ok := m.cfg.Replicas.Get(p); ok {
+				f(replica, q.Terms)
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Marks) serveExplain(_ context.Context, _ peer.ID, body []byte) ([]byte, error) {
+	var accounts []account
+	if err := m.each(body, func(r Replica, terms watermark.Terms) { accounts = append(accounts, accountOf(r, terms)) }); err != nil {
+		return nil, err
+	}
+	return json.Marshal(accounts)
+}
+
+// Release lets go of the holds, freezes and roll calls that now keep a tenant's
+// watermark behind. What happens afterwards holds it again.
+func (m *Marks) Release(ctx context.Context, t *tenant.Tenant) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	left := map[series.Partition]bool{}
+	for _, p := range t.Layout.Partitions() {
+		left[p] = true
+	}
+	for {
+		attempt, cancel := context.WithTimeout(ctx, giveUpAfter)
+		answers, pending := broadcast[series.Partition](attempt, m.cfg, methodRelease, question{watermark.TermsOf(t), slices.Sorted(maps.Keys(left))})
+		for ; pending > 0 && len(left) > 0; pending-- {
+			for _, p := range <-answers {
+				delete(left, p)
+			}
+		}
+		cancel()
+		if len(left) == 0 {
+			return nil
+		}
+		select {
+		case <-time.After(releaseRetry):
+		case <-ctx.Done():
+			return fmt.Errorf("partitions %v did not record the release; their watermarks cannot move until they have a leader again", slices.Sorted(maps.Keys(left)))
+		}
+	}
+}
+
+// serveRelease answers with the partitions that have committed the release.
+func (m *Marks) serveRelease(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
+	outcomes := map[series.Partition]chan error{}
+	err := m.each(body, func(r Replica, terms watermark.Terms) {
+		if r.Status().Leading {
+			outcome := make(chan error, 1)
+			outcomes[r.ID()] = outcome
+			r.ProposeWatermark(watermark.Release(terms.Tenant, m.cfg.Clock.Now().UnixMilli()), func(_ any, err error) { outcome <- err })
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter*3/4)
+	defer cancel()
+	var released []series.Partition
+	for p, outcome := range outcomes {
+		var err error
+		select {
+		case err = <-outcome:
+		case <-ctx.Done():
+			if err = ctx.Err(); len(outcome) > 0 {
+				err = <-outcome
+			}
+		}
+		if err == nil {
+			released = append(released, p)
+		}
+	}
+	return json.Marshal(released)
+}
+
+// Delay returns how far a tenant's watermark is behind its lateness, and the
+// strictest cause, in those of its partitions that this node leads or sees
+// without a leader. It makes no call. The cause has no Reason if nothing holds it.
+func (m *Marks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) {
+	terms, now := watermark.TermsOf(t), m.cfg.Clock.Now().UnixMilli()
+	var worst Replica
+	lowest := now - terms.Lateness
+	for _, p := range t.Layout.Partitions() {
+		replica, ok := m.cfg.Replicas.Get(p)
+		if !ok {
+			continue
+		}
+		if mark := replica.Watermark().MarkOn(terms); mark != 0 && mark < lowest {
+			if leader := replica.Status().Leader; leader == 0 || leader == m.cfg.Network.Self() {
+				worst, lowest = replica, mark
+			}
+		}
+	}
+	if worst == nil {
+		return 0, Cause{}
+	}
+	if causes := accountOf(worst, terms).causes(now); len(causes) > 0 {
+		cause = Cause{causes[0], worst.ID()}
+	}
+	return time.Duration(now-terms.Lateness-lowest) * time.Millisecond, cause
+}

@@ -1,0 +1,226 @@
+package heartbeat
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// tickPhase is how long after the intakes beat all leaders write their ticks.
+	tickPhase = 100
+	// fresh is how long a beat is used after it has arrived.
+	fresh = 2500
+	// commitWait is how long receipts wait for a round's ticks to be committed.
+	commitWait = 600 * time.Millisecond
+)
+
+// RecorderConfig is what a Recorder needs.
+type RecorderConfig struct {
+	Replicas Replicas
+	// Intakes lists the members that have the intake role and have not been removed.
+	Intakes func() []peer.ID
+	Network Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Recorder writes the intakes' beats into the logs of the partitions that its node leads.
+type Recorder struct {
+	cfg         RecorderConfig
+	loggedBytes prometheus.Counter
+
+	mu       sync.Mutex
+	arrivals map[peer.ID]*arrival
+	skews    map[peer.ID]int64 // of the intakes whose beats are ignored
+	dockets  map[series.Partition]*docket
+	next     *outcome
+}
+
+// An outcome is what a round left behind, for the receipts of the beats that it used.
+type outcome struct {
+	done     chan struct{}
+	led      []Replica
+	released int64
+}
+
+// NewRecorder returns a Recorder that takes beats at once, and writes them during Run.
+func NewRecorder(cfg RecorderConfig) *Recorder {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	r := &Recorder{cfg: cfg, arrivals: map[peer.ID]*arrival{}, next: &outcome{done: make(chan struct{})}}
+	r.loggedBytes = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
+	})
+	cfg.Network.Handle(methodBeat, r.receive)
+	return r
+}
+
+func (r *Recorder) mono() int64 { return r.cfg.Clock.Mono().Milliseconds() }
+
+// receive answers after the next round, when it can say that the beat is committed.
+func (r *Recorder) receive(ctx context.Context, from peer.ID, body []byte) ([]byte, error) {
+	m, err := decodeMessage(body)
+	if err != nil {
+		return nil, err
+	}
+	m.Intake = from
+	a := newArrival(m, r.mono())
+	r.mu.Lock()
+	if last := r.arrivals[from]; last == nil || last.beat.Run != m.Run || last.beat.At < m.At {
+		r.arrivals[from] = a
+	}
+	next := r.next
+	r.mu.Unlock()
+
+	select {
+	case <-next.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	r.mu.Lock()
+	rc := receipt{skew: r.skews[from], released: next.released}
+	r.mu.Unlock()
+	for _, replica := range next.led {
+		s := standing{partition: replica.ID()}
+		if in, _ := replica.Watermark().Intake(from); in.Run == m.Run {
+			s.at, s.awaited = in.At, !in.Away
+		}
+		rc.led = append(rc.led, s)
+	}
+	return rc.encode(m.At), nil
+}
+
+// Run writes one tick a second to every partition that this node leads, until
+// ctx ends. All nodes do so at the same moment, so that the ticks share an fsync.
+func (r *Recorder) Run(ctx context.Context) error {
+	now := r.cfg.Clock.Now().UnixMilli()
+	for {
+		select {
+		case <-time.After(untilPhase(now, tickPhase)):
+		case <-ctx.Done():
+			return nil
+		}
+		began := r.mono()
+		now = r.record(ctx)
+		now += r.mono() - began
+	}
+}
+
+// record runs one round, and returns the cluster's time at its start.
+func (r *Recorder) record(ctx context.Context) int64 {
+	members := r.cfg.Intakes()
+	r.mu.Lock()
+	round, result := r.survey(members), r.next
+	r.next = &outcome{done: make(chan struct{})}
+	r.mu.Unlock()
+	defer close(result.done)
+
+	dockets := map[series.Partition]*docket{}
+	for _, replica := range r.cfg.Replicas.All() {
+		if status := replica.Status(); status.Leading {
+			d := r.dockets[replica.ID()]
+			if d == nil || d.term != status.Term {
+				d = &docket{partition: replica.ID(), term: status.Term}
+			}
+			dockets[d.partition], result.led = d, append(result.led, replica)
+			result.released = max(result.released, replica.Watermark().LastRelease())
+		}
+	}
+	r.dockets = dockets
+
+	finished := make(chan struct{}, len(dockets))
+	proposed, lost := 0, map[peer.ID]int{}
+	for _, replica := range result.led {
+		if tick := r.propose(replica, dockets[replica.ID()], round, finished); tick != nil {
+			proposed++
+			for _, id := range tick.Lost {
+				lost[id]++
+			}
+		}
+	}
+	for id, partitions := range lost {
+		r.cfg.Logger.Warn("an intake has fallen silent, so watermarks freeze", "intake", id, "partitions", partitions)
+	}
+	wait, cancel := context.WithTimeout(ctx, commitWait)
+	defer cancel()
+	for ; proposed > 0 && wait.Err() == nil; proposed-- {
+		select {
+		case <-finished:
+		case <-wait.Done():
+		}
+	}
+	return round.now
+}
+
+// propose keeps one tick at most under way, so a stalled log strikes no intake.
+func (r *Recorder) propose(replica Replica, d *docket, round *round, finished chan<- struct{}) *watermark.Tick {
+	r.mu.Lock()
+	busy := d.busy
+	r.mu.Unlock()
+	if busy {
+		return nil
+	}
+	tick, attended := d.plan(round, replica.Watermark())
+	if tick == nil {
+		return nil
+	}
+	entry := tick.Encode()
+	r.loggedBytes.Add(float64(len(entry)))
+	d.busy = true
+	replica.ProposeWatermark(entry, func(_ any, err error) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if d.busy = false; err == nil {
+			d.attended = attended
+		}
+		finished <- struct{}{}
+	})
+	return tick
+}
+
+// survey finds the cluster's time, which is the median of the clocks that this
+// node hears, and sets aside the intakes that a majority of them contradict.
+func (r *Recorder) survey(members []peer.ID) *round {
+	mono := r.mono()
+	maps.DeleteFunc(r.arrivals, func(_ peer.ID, a *arrival) bool { return mono-a.received > fresh })
+	reads := func(a *arrival) int64 { return a.beat.At + mono - a.received }
+	var clocks []int64
+	for _, a := range r.arrivals {
+		clocks = append(clocks, reads(a))
+	}
+	if r.arrivals[r.cfg.Network.Self()] == nil {
+		clocks = append(clocks, r.cfg.Clock.Now().UnixMilli())
+	}
+	slices.Sort(clocks)
+	round := &round{now: clocks[(len(clocks)-1)/2], arrivals: maps.Clone(r.arrivals)}
+	voices := len(clocks)
+	agreeing := len(slices.DeleteFunc(clocks, func(t int64) bool { return abs(t-round.now) > tolerance }))
+
+	r.skews = map[peer.ID]int64{}
+	for id, a := range r.arrivals {
+		if skew := reads(a) - round.now; abs(skew) > tolerance && 2*agreeing > voices {
+			r.skews[id] = skew
+			delete(round.arrivals, id)
+		}
+	}
+	round.senders = slices.Sorted(maps.Keys(round.arrivals))
+	for _, id := range members {
+		if r.arrivals[id] == nil {
+			round.absent = append(round.absent, id)
+		}
+	}
+	return round
+}

@@ -1,0 +1,117 @@
+package heartbeat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+var errLeaving = errors.New("this intake is shutting down; send to another")
+
+// A Request is one write, from its headers to its answer. It must end with
+// Accepted, Refused or Rejected; only the first such call counts. The zero
+// Request does nothing, as befits a backfill.
+type Request struct {
+	beacon *Beacon
+	flight *flight
+}
+
+// Begin reports a write as soon as its headers have been read. From then until
+// it ends, no watermark passes its points.
+func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
+	f := &flight{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	f.began = b.now()
+	b.book.flights[f] = struct{}{}
+	return Request{b, f}
+}
+
+// TurnedAway reports a 503 for a tenant whose settings and partitions could not be found out.
+func (b *Beacon) TurnedAway(tenantID, sender, reason, detail string) {
+	terms := watermark.Terms{Tenant: tenantID, Horizon: tenant.Defaults().RetryHorizon().Milliseconds()}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.book.refuse(&flight{terms: terms, sender: sender}, reason, detail, b.now())
+}
+
+// Covers gives the range of the request's valid timestamps.
+func (r Request) Covers(oldest, newest int64) {
+	if r.beacon == nil || oldest > newest {
+		return
+	}
+	b := r.beacon
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r.flight.covered, r.flight.oldest, r.flight.newest = true, oldest, newest
+	b.time.witness(newest, b.mono())
+}
+
+// Await returns nil once all the tenant's partitions wait for this intake's
+// heartbeats. Until then its holds protect nothing, so no point may be written.
+func (r Request) Await(ctx context.Context) error {
+	if r.beacon == nil {
+		return nil
+	}
+	for {
+		changed, missing, err := r.beacon.awaited(r.flight.partitions)
+		if changed == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("partition %d has not recorded this intake's heartbeats: %w", missing, context.Cause(ctx))
+		}
+	}
+}
+
+// awaited returns a channel if the answer is "not yet".
+func (b *Beacon) awaited(partitions []series.Partition) (changed <-chan struct{}, missing series.Partition, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.goodbye != 0 {
+		return nil, 0, errLeaving
+	}
+	i := slices.IndexFunc(partitions, func(p series.Partition) bool { return !b.waitedFor[p] })
+	switch {
+	case i < 0:
+		return nil, 0, nil
+	case b.skew != 0:
+		return nil, 0, fmt.Errorf("this intake is out of service: its clock is off by %s; set it right", (time.Duration(b.skew) * time.Millisecond).Round(time.Second))
+	}
+	return b.changed, partitions[i], nil
+}
+
+// Accepted reports that every point was acknowledged, and the sender is being told so.
+func (r Request) Accepted() {
+	r.end(func(b *book, now int64) { b.accept(r.flight, now) })
+}
+
+// Refused reports that the request will be sent again: it got a 503, or its sender gave up waiting.
+func (r Request) Refused(reason, detail string) {
+	r.end(func(b *book, now int64) { b.refuse(r.flight, reason, detail, now) })
+}
+
+// Rejected reports a 4xx. The request will not come again, but if it had valid
+// points, more of their backlog may.
+func (r Request) Rejected() { r.Accepted() }
+
+func (r Request) end(outcome func(b *book, now int64)) {
+	b := r.beacon
+	if b == nil {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, ok := b.book.flights[r.flight]; ok {
+		delete(b.book.flights, r.flight)
+		outcome(b.book, b.now())
+	}
+}

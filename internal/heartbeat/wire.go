@@ -1,0 +1,167 @@
+package heartbeat
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	methodBeat    peer.Method = "heartbeat.beat"
+	methodMarks   peer.Method = "heartbeat.marks"
+	methodExplain peer.Method = "heartbeat.explain"
+	methodRelease peer.Method = "heartbeat.release"
+
+	wireVersion = 1
+)
+
+// partitionSet is a bitmap.
+type partitionSet []byte
+
+func (s partitionSet) has(p series.Partition) bool {
+	return int(p/8) < len(s) && s[p/8]&(1<<(p%8)) != 0
+}
+
+func (s *partitionSet) add(p series.Partition) {
+	for int(p/8) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[p/8] |= 1 << (p % 8)
+}
+
+// A message is one beat, as sent to one node.
+type message struct {
+	watermark.Beat
+	// vouches are the partitions for which no hold has been left out.
+	vouches partitionSet
+	// targets are the partitions of each hold. None means all.
+	targets [][]series.Partition
+}
+
+func (m *message) encode() []byte {
+	b := codec.AppendBytes(m.Append([]byte{wireVersion}), m.vouches)
+	for _, partitions := range m.targets {
+		b = appendPartitions(b, partitions)
+	}
+	return b
+}
+
+func decodeMessage(body []byte) (*message, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	m := &message{Beat: watermark.ReadBeat(r), vouches: r.Bytes()}
+	for range m.Holds {
+		m.targets = append(m.targets, readPartitions(r))
+	}
+	return m, r.Finish()
+}
+
+// A receipt answers a message.
+type receipt struct {
+	// skew, unless it is zero, is how far the intake's clock is ahead of the
+	// cluster's. Its beats are being ignored.
+	skew int64
+	// released is the time of the latest release in the partitions that the node leads.
+	released int64
+	led      []standing
+}
+
+// standing is what a partition has committed of an intake's present run.
+type standing struct {
+	partition series.Partition
+	at        int64 // of the last beat, or zero
+	awaited   bool
+}
+
+func (rc *receipt) encode(beatAt int64) []byte {
+	b := binary.AppendVarint(binary.AppendVarint([]byte{wireVersion}, rc.skew), rc.released)
+	b = codec.AppendCount(b, len(rc.led))
+	for _, s := range rc.led {
+		b = codec.AppendBool(binary.AppendVarint(binary.AppendUvarint(b, uint64(s.partition)), beatAt-s.at), s.awaited)
+	}
+	return b
+}
+
+func decodeReceipt(body []byte, beatAt int64) (*receipt, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	rc := &receipt{skew: r.Varint(), released: r.Varint()}
+	for range r.Count(3) {
+		rc.led = append(rc.led, standing{readPartition(r), beatAt - r.Varint(), r.Bool()})
+	}
+	return rc, r.Finish()
+}
+
+// A question asks a node about one tenant in some of its partitions.
+type question struct {
+	watermark.Terms
+	Partitions []series.Partition
+}
+
+func encodeQuestions(questions []question) []byte {
+	b := codec.AppendCount([]byte{wireVersion}, len(questions))
+	for _, q := range questions {
+		b = appendPartitions(q.Append(b), q.Partitions)
+	}
+	return b
+}
+
+func decodeQuestions(body []byte) ([]question, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	var questions []question
+	for range r.Count(4) {
+		questions = append(questions, question{watermark.ReadTerms(r), readPartitions(r)})
+	}
+	return questions, r.Finish()
+}
+
+// A reading is one replica's watermark for one tenant, and the time of its last
+// tick. Both are zero if the node has no such replica.
+type reading struct{ Mark, Tick int64 }
+
+func encodeReadings(readings []reading) []byte {
+	b := codec.AppendCount([]byte{wireVersion}, len(readings))
+	for _, r := range readings {
+		b = binary.AppendVarint(binary.AppendVarint(b, r.Tick), r.Tick-r.Mark)
+	}
+	return b
+}
+
+func decodeReadings(body []byte) ([]reading, error) {
+	r := codec.NewReader(body)
+	r.Version(wireVersion)
+	readings := make([]reading, r.Count(2))
+	for i := range readings {
+		tick := r.Varint()
+		readings[i] = reading{tick - r.Varint(), tick}
+	}
+	return readings, r.Finish()
+}
+
+func appendPartitions(b []byte, partitions []series.Partition) []byte {
+	b = codec.AppendCount(b, len(partitions))
+	for _, p := range partitions {
+		b = binary.AppendUvarint(b, uint64(p))
+	}
+	return b
+}
+
+func readPartitions(r *codec.Reader) (partitions []series.Partition) {
+	for range r.Count(1) {
+		partitions = append(partitions, readPartition(r))
+	}
+	return partitions
+}
+
+func readPartition(r *codec.Reader) series.Partition {
+	p := r.Uvarint()
+	if p > math.MaxUint32 {
+		r.Fail("partition %d", p)
+	}
+	return series.Partition(p)
+}
