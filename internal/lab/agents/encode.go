@@ -16,7 +16,7 @@ import (
 const (
 	tagSeries, tagLabel, tagSample = 1<<3 | 2, 1<<3 | 2, 2<<3 | 2
 	tagName, tagValue              = 1<<3 | 2, 2<<3 | 2
-	tagFloat, tagTime              = 1<<3 | 1, 2<<3 | 0
+	tagFloat, tagTime              = 1<<3 | 1, 2 << 3
 )
 
 // An Encoder writes remote write 1.0 requests. It is written by hand because the senders

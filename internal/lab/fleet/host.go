@@ -136,6 +136,9 @@ func (h *Host) Scrapes(from, to int64) iter.Seq[Scrape] {
 	}
 }
 
+// Life changes when the host restarts or is replaced. Counters fall only then.
+func (s Scrape) Life() int64 { return s.life }
+
 // Generation tells a container from its successors. Two scrapes of a host belong to the
 // same series if, and only if, their generations are equal.
 func (s Scrape) Generation() int64 {
