@@ -62,7 +62,7 @@ func Expand(url string, t *fleet.Tenant) string {
 	if !strings.Contains(url, "{") {
 		return url
 	}
-	return strings.ReplaceAll(strings.ReplaceAll(url, "{tenant}", t.ID), "{n}", strconv.Itoa(t.Index))
+	return strings.ReplaceAll(strings.ReplaceAll(url, "{tenant}", t.ID), "{n}", strconv.Itoa(t.Number))
 }
 
 // Pick returns the next node that is up, or just the next if none is.

@@ -31,8 +31,9 @@ type Config struct {
 	// which resets its counters. The default is 4 h.
 	Lifetime time.Duration
 
-	// Prefix starts every tenant's ID. The default is "team".
-	Prefix string
+	// A tenant's ID is Prefix ("team" by default) and its number. Numbers start at FirstNumber.
+	Prefix      string
+	FirstNumber int
 	// TenantLabel repeats the tenant's ID in a label "team", for systems without tenants.
 	TenantLabel bool
 }
@@ -57,6 +58,7 @@ type Fleet struct {
 // A Tenant is one customer team.
 type Tenant struct {
 	Index    int // in Fleet.Tenants
+	Number   int
 	ID       string
 	Hosts    []*Host
 	Services []*Service
@@ -81,7 +83,8 @@ func New(cfg Config) *Fleet {
 	f := &Fleet{Config: cfg, Hosts: make([]*Host, 0, cfg.Hosts)}
 	rng := rand.New(rand.NewPCG(cfg.Seed, 0))
 	for i, size := range tenantSizes(cfg.Tenants, cfg.Hosts) {
-		t := &Tenant{Index: i, ID: fmt.Sprintf("%s-%04d", cfg.Prefix, i), labelled: cfg.TenantLabel}
+		t := &Tenant{Index: i, Number: cfg.FirstNumber + i, labelled: cfg.TenantLabel}
+		t.ID = fmt.Sprintf("%s-%04d", cfg.Prefix, t.Number)
 		for len(t.Hosts) < size {
 			f.addService(t, min(serviceSize(rng), size-len(t.Hosts)), rng)
 		}

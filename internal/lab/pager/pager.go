@@ -200,7 +200,7 @@ func bounds(heard map[int64]time.Time) (first, last int64) {
 }
 
 // EvaluationDelays returns, for the canaries' windows that ended in [from, to), how long
-// after its end each was heard of. A window still awaited counts with its wait so far, so
+// after its end each was heard of. A window that is overdue counts with its wait so far, so
 // that an evaluator that has stopped does not look fast.
 func (p *Pager) EvaluationDelays(from, to time.Time) (delays []time.Duration) {
 	p.mu.Lock()
@@ -219,7 +219,7 @@ func (p *Pager) EvaluationDelays(from, to time.Time) (delays []time.Duration) {
 		if _, last := bounds(heard); len(heard) > 0 {
 			next = time.UnixMilli(last).Add(Interval)
 		}
-		for ; next.Before(now); next = next.Add(Interval) {
+		for ; now.Sub(next) > Interval; next = next.Add(Interval) {
 			add(next, now)
 		}
 	}

@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+type outcome uint8
+
+const (
+	good    outcome = iota
+	refused         // a write that got a status other than 2xx; an answer marked incomplete
+	failed          // no answer, or an error
+	wrong
+)
+
+// An event is one write attempt or query. It has no pointers: there are millions.
+type event struct {
+	at      int64 // when it began or was due, in Unix nanoseconds
+	took    time.Duration
+	tenant  int32
+	points  int32
+	node    int16
+	class   uint8
+	outcome outcome
+}
+
+// A record is the events of one kind, with examples of what went wrong.
+type record struct {
+	mu       sync.Mutex
+	events   []event
+	examples [wrong + 1][]string
+}
+
+// add takes an event, and for one that is not good, what was wrong with it.
+func (r *record) add(e event, problem string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.events = append(r.events, e)
+	if e.outcome != good && len(r.examples[e.outcome]) < 3 {
+		when := time.Unix(0, e.at).Format("15:04:05.000 ")
+		r.examples[e.outcome] = append(r.examples[e.outcome], when+problem[:min(len(problem), 600)])
+	}
+}
+
+func (r *record) problems() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Concat(r.examples[wrong], r.examples[refused], r.examples[failed])
+}
+
+// during returns the events that began in [from, to).
+func (r *record) during(from, to time.Time) []event {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return filter(r.events, func(e event) bool { return from.UnixNano() <= e.at && e.at < to.UnixNano() })
+}
+
+func filter(events []event, keep func(event) bool) (kept []event) {
+	for _, e := range events {
+		if keep(e) {
+			kept = append(kept, e)
+		}
+	}
+	return kept
+}
+
+// A latency sums up durations, in milliseconds.
+type latency struct {
+	Count   int     `json:"count"`
+	P50     float64 `json:"p50_ms"`
+	P99     float64 `json:"p99_ms"`
+	Max     float64 `json:"max_ms"`
+	Refused int     `json:"refused,omitempty"` // or marked incomplete
+	Failed  int     `json:"failed,omitempty"`
+	Wrong   int     `json:"wrong,omitempty"`
+}
+
+// spread takes percentiles by nearest rank, so that with under 100 durations p99 is the worst.
+func spread(durations []time.Duration) latency {
+	if len(durations) == 0 {
+		return latency{}
+	}
+	slices.Sort(durations)
+	rank := func(percent int) float64 {
+		return round(durations[(len(durations)*percent+99)/100-1].Seconds() * 1000)
+	}
+	return latency{Count: len(durations), P50: rank(50), P99: rank(99), Max: rank(100)}
+}
+
+func summarize(events []event) latency {
+	durations := make([]time.Duration, len(events))
+	var counts [wrong + 1]int
+	for i, e := range events {
+		durations[i] = e.took
+		counts[e.outcome]++
+	}
+	l := spread(durations)
+	l.Refused, l.Failed, l.Wrong = counts[refused], counts[failed], counts[wrong]
+	return l
+}
+
+func round(v float64) float64 { return math.Round(v*100) / 100 }

@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/lab/agents"
+)
+
+// A scenario upsets the system for one phase, and puts things right in the next.
+type scenario struct {
+	name, help string
+	needs      need
+	// act does its harm until a.during ends. It may then take its time to undo it.
+	act func(a *act) error
+}
+
+type need uint8
+
+const (
+	fault    need = 1 << iota // it befalls the victim
+	restarts                  // the benchmark must have started the nodes
+	noisy                     // it is the noisy tenant's doing
+	history                   // of the noisy tenant
+	rulesAPI
+	rate // it takes one, after "="
+)
+
+func scenarios() []scenario {
+	return []scenario{
+		{"kill", "a node is killed, and started again afterwards", fault | restarts, func(a *act) error { return a.crash(a.upset, false) }},
+		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *act) error { return a.crash(10*time.Second, false) }},
+		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *act) error { return a.crash(10*time.Second, true) }},
+		{"pause", "a node is frozen", fault, func(a *act) error { return a.freeze(a.upset, time.Second) }},
+		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *act) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
+		{"slow", "a node runs for only 5 ms of every 50", fault, func(a *act) error { return a.freeze(45*time.Millisecond, 5*time.Millisecond) }},
+		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *act) error { return a.burst(ingestLimits(nil)) }},
+		{"burst-unlimited", "the same with no limits", noisy, func(a *act) error { return a.burst(ingestLimits(0)) }},
+		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*act).floodPoints},
+		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*act).floodQueries},
+		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | rulesAPI, (*act).floodRules},
+		{"ingest", "50 more tenants without limits offer RATE points a second", rate, (*act).surge},
+		{"queries", "readers ask RATE queries a second in all", rate, func(a *act) error {
+			a.read(a.during, a.rate-a.qps)
+			return nil
+		}},
+	}
+}
+
+func describeScenarios() string {
+	var b strings.Builder
+	for _, s := range scenarios() {
+		if s.needs&rate != 0 {
+			s.name += "=RATE"
+		}
+		fmt.Fprintf(&b, "  %-16s %s\n", s.name, s.help)
+	}
+	return strings.TrimRight(b.String(), "\n")
+}
+
+// A step is a scenario as --scenario names it.
+type step struct {
+	scenario
+	rate float64
+}
+
+func planScenarios(o options) (plan []step, err error) {
+	all := scenarios()
+	for _, word := range o.scenarios {
+		name, arg, _ := strings.Cut(word, "=")
+		i := slices.IndexFunc(all, func(s scenario) bool { return s.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no scenario %q; these are:\n%s", name, describeScenarios())
+		}
+		s := step{scenario: all[i]}
+		s.name = word
+		s.rate, _ = strconv.ParseFloat(arg, 64)
+		running, victims := len(o.urls)+len(o.writeURLs) > 0, o.nodes
+		if running {
+			victims = len(o.pids)
+		}
+		switch {
+		case s.needs&rate != 0 && !(s.rate > 0):
+			return nil, fmt.Errorf("the scenario %s takes a rate, as in %[1]s=1000", name)
+		case s.needs&restarts != 0 && running:
+			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
+		case s.needs&fault != 0 && (o.victim < 0 || o.victim >= victims):
+			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
+		case s.needs&rulesAPI != 0 && len(o.writeURLs) > 0:
+			return nil, fmt.Errorf("the scenario %s needs Tidemark's rules API", name)
+		}
+		plan = append(plan, s)
+	}
+	return plan, nil
+}
+
+// An act is a scenario being played.
+type act struct {
+	*run
+	ctx    context.Context // of the whole run
+	during context.Context // of the scenario's phase
+	rate   float64
+	phase  *phase
+}
+
+func (r *run) play(ctx context.Context, s step) (err error) {
+	p := &phase{Name: s.name, fault: s.needs&fault != 0, Figures: map[string]float64{}}
+	if s.needs&noisy != 0 {
+		if p.sharing, err = r.neighbours(ctx); err != nil {
+			return err
+		}
+	}
+	if p.fault && r.system.tidemark {
+		// No system can answer through a frozen node. The question is what the others do.
+		r.system.avoided.Store(int64(r.victim) + 1)
+		defer r.system.avoided.Store(0)
+		agents.Sleep(ctx, time.Second)
+	}
+	during, cancel := context.WithTimeout(ctx, r.upset)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() { done <- s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, phase: p}) }()
+
+	r.pass(ctx, p, r.upset)
+	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing}, r.recovery)
+	err = <-done
+	after.to = time.Now()
+	r.phases = append(r.phases, p, after)
+	return err
+}
+
+func (a *act) crash(down time.Duration, wipe bool) error {
+	if err := a.servers.kill(a.victim, wipe); err != nil {
+		return err
+	}
+	agents.Sleep(a.during, down)
+	ctx, cancel := context.WithTimeout(a.ctx, 5*time.Minute)
+	defer cancel()
+	began := time.Now()
+	if err := a.servers.restart(ctx, a.victim); err != nil {
+		return err
+	}
+	a.phase.Figures["restart_seconds"] = round(time.Since(began).Seconds())
+	return nil
+}
+
+func (a *act) freeze(frozen, running time.Duration) error {
+	for a.during.Err() == nil {
+		if err := a.servers.signal(a.victim, syscall.SIGSTOP); err != nil {
+			return err
+		}
+		agents.Sleep(a.during, frozen)
+		if err := a.servers.signal(a.victim, syscall.SIGCONT); err != nil {
+			return err
+		}
+		agents.Sleep(a.during, running)
+	}
+	return nil
+}

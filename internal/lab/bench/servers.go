@@ -1,0 +1,133 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+)
+
+// servers are the processes of the system: a cluster of the benchmark's own, or the ones named by flags.
+type servers struct {
+	options
+	cluster *rig.Cluster // nil for a system that was running
+	dir     string
+}
+
+func startServers(ctx context.Context, o options) (s *servers, err error) {
+	s = &servers{options: o}
+	if len(o.urls)+len(o.writeURLs) > 0 {
+		s.options.pids = slices.Concat(o.pids, pidsNamed(o.processes))
+		return s, nil
+	}
+	if s.dir, err = os.MkdirTemp(o.data, "tidemark-bench-"); err != nil {
+		return nil, err
+	}
+	s.cluster, err = rig.Start(ctx, rig.Config{
+		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
+		Args: func(int) []string { return o.serveArgs },
+	})
+	return s, err
+}
+
+// stop ends a cluster of the benchmark's own. Its data goes, and its logs too if all was well.
+func (s *servers) stop(log io.Writer, clean bool) {
+	if s.cluster == nil {
+		return
+	}
+	s.cluster.Kill()
+	doomed := []string{s.dir}
+	if !clean {
+		doomed = s.dirs()
+		fmt.Fprintln(log, "the nodes' logs are in", s.dir)
+	}
+	for _, dir := range doomed {
+		if err := os.RemoveAll(dir); err != nil {
+			fmt.Fprintln(log, err)
+		}
+	}
+}
+
+// each collects something of every node of the benchmark's own, or else returns what the flags gave.
+func each[T any](s *servers, given []T, of func(*rig.Node) T) []T {
+	if s.cluster == nil {
+		return given
+	}
+	all := make([]T, len(s.cluster.Nodes))
+	for i, n := range s.cluster.Nodes {
+		all[i] = of(n)
+	}
+	return all
+}
+
+func (s *servers) urls() []string {
+	return each(s, s.options.urls, func(n *rig.Node) string { return n.URL })
+}
+
+func (s *servers) pids() []int { return each(s, s.options.pids, (*rig.Node).PID) }
+
+func (s *servers) dirs() []string {
+	return each(s, s.dataDirs, func(n *rig.Node) string { return n.Data })
+}
+
+// crashed returns the logs of the nodes that ended without being told to.
+func (s *servers) crashed() (logs []string) {
+	for _, n := range each(s, nil, func(n *rig.Node) *rig.Node { return n }) {
+		if n.Crashed() {
+			logs = append(logs, n.Log())
+		}
+	}
+	return logs
+}
+
+func (s *servers) readyURLs() (ready []string) {
+	for _, url := range s.urls() {
+		ready = append(ready, strings.TrimSuffix(url, "/")+"/-/ready")
+	}
+	return ready
+}
+
+func (s *servers) copies() int { return max(1, min(s.replicas, s.nodes)) }
+
+// confine binds every thread of every server to --cpus. Later threads inherit that.
+func (s *servers) confine() error {
+	if s.cpus == "" {
+		return nil
+	}
+	for _, pid := range s.pids() {
+		if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", s.cpus, strconv.Itoa(pid)).CombinedOutput(); err != nil {
+			return fmt.Errorf("taskset: %w: %s", err, out)
+		}
+	}
+	return nil
+}
+
+func (s *servers) signal(node int, sig syscall.Signal) error {
+	return syscall.Kill(s.pids()[node], sig)
+}
+
+func (s *servers) kill(node int, wipe bool) error {
+	n := s.cluster.Nodes[node]
+	if n.Kill(); wipe {
+		return n.Wipe()
+	}
+	return nil
+}
+
+func (s *servers) restart(ctx context.Context, node int) error {
+	n := s.cluster.Nodes[node]
+	if err := n.Start(); err != nil {
+		return err
+	}
+	if err := s.confine(); err != nil {
+		return err
+	}
+	return n.WaitReady(ctx)
+}
