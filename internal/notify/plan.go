@@ -95,3 +95,18 @@ func spent(pages []*rulestate.Page, destinations []string, now int64) (ids []uin
 	}
 	return ids, lost
 }
+
+// Waiting counts the pages of a ledger that have a destination, and of which none has heard.
+func (c *Client) Waiting(ledger *rulestate.Ledger) (n int) {
+	for _, tenant := range ledger.Paging() {
+		if len(c.Destinations(tenant)) == 0 {
+			continue
+		}
+		for _, page := range ledger.Pages(tenant) {
+			if len(page.Receipts) == 0 {
+				n++
+			}
+		}
+	}
+	return n
+}

@@ -1,0 +1,99 @@
+package alert
+
+import (
+	"context"
+	"sync"
+
+	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/rulestate"
+)
+
+// entryBytes is the size at which an entry takes no more operations.
+const entryBytes = 256 << 10
+
+// A home is a partition during one term of this node's leadership.
+type home struct {
+	Replica
+	term    uint64
+	ctx     context.Context
+	resign  context.CancelFunc
+	courier *notify.Courier
+
+	// Only the scheduler's loop uses these.
+	jobs         map[uint64]*job
+	rulesVersion uint64
+	listed       bool
+
+	mu sync.Mutex
+	// queue holds the entries to propose, one at a time. It is bounded, as each
+	// job and each of the courier's errands waits for its one operation.
+	queue     []*proposal
+	proposing bool
+	news      uint64
+}
+
+type proposal struct {
+	entry []byte
+	done  chan struct{}
+	err   error
+}
+
+// Commit returns nil once the operations have been through the log. Whether they
+// took effect is for the ledger to say. All that arrive while an entry is under
+// way share the next.
+func (h *home) Commit(ctx context.Context, ops ...rulestate.Op) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	if len(h.queue) == 0 || len(h.queue[len(h.queue)-1].entry) >= entryBytes {
+		h.queue = append(h.queue, &proposal{entry: rulestate.Entry(), done: make(chan struct{})})
+	}
+	p := h.queue[len(h.queue)-1]
+	p.entry = rulestate.Append(p.entry, ops...)
+	if !h.proposing {
+		h.proposing = true
+		go h.propose()
+	}
+	h.mu.Unlock()
+
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *home) propose() {
+	for p := h.nextProposal(); p != nil; p = h.nextProposal() {
+		h.ProposeRules(p.entry, func(result any, err error) {
+			if p.err = err; err == nil {
+				p.err, _ = result.(error)
+			}
+			close(p.done)
+		})
+		select {
+		case <-p.done:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *home) nextProposal() *proposal {
+	news := h.Rules().News()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if news != h.news {
+		h.news = news
+		h.courier.Wake()
+	}
+	if len(h.queue) == 0 {
+		h.queue, h.proposing = nil, false
+		return nil
+	}
+	p := h.queue[0]
+	h.queue = h.queue[1:]
+	return p
+}

@@ -1,0 +1,155 @@
+package alert
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	progressMethod peer.Method = "alert.progress"
+	// leaderGrace is how long followers' answers wait for the leader's.
+	leaderGrace     = 250 * time.Millisecond
+	progressTimeout = 2 * time.Second
+)
+
+// progress is one replica's word on a group. It is committed, but a follower's may be old.
+type progress struct {
+	ID       uint64 `json:"id"`
+	Revision uint64 `json:"revision,omitempty"`
+	First    int64  `json:"first,omitempty"`
+	Last     int64  `json:"last,omitempty"`
+	Next     int64  `json:"next,omitempty"`
+	Delay    int64  `json:"delay,omitempty"`
+	Leading  bool   `json:"leading,omitempty"`
+	Note     note   `json:"note,omitzero"`
+	// Rules are sent only on request, and only those with alerts or an error.
+	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
+}
+
+type ruleProgress struct {
+	Error  string      `json:"error,omitempty"`
+	Alerts []wireAlert `json:"alerts,omitempty"`
+}
+
+// A wireAlert carries the bits of its value, since JSON has no NaN.
+type wireAlert struct {
+	Alert rulestate.Alert `json:"alert"`
+	Value uint64          `json:"value"`
+}
+
+func (p progress) after(other progress) bool {
+	if p.Revision != other.Revision {
+		return p.Revision > other.Revision
+	}
+	return p.Next > other.Next || p.Next == other.Next && p.Leading
+}
+
+type progressRequest struct {
+	Groups map[series.Partition][]uint64 `json:"groups"`
+	Rules  bool                          `json:"rules,omitempty"`
+}
+
+func (s *Scheduler) localProgress(home series.Partition, id uint64) (progress, bool) {
+	r := (*s.held.Load())[home]
+	if r == nil {
+		return progress{}, false
+	}
+	return progressOf(id, r.Rules().Group(id), false), true
+}
+
+func progressOf(id uint64, g *rulestate.Group, withRules bool) progress {
+	if g == nil {
+		return progress{ID: id}
+	}
+	p := progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay}
+	if !withRules {
+		return p
+	}
+	p.Rules = map[rulestate.RuleKey]ruleProgress{}
+	for _, r := range g.Rules {
+		if r.Error == "" && len(r.Alerts) == 0 {
+			continue
+		}
+		rp := ruleProgress{Error: r.Error}
+		for _, key := range slices.Sorted(maps.Keys(r.Alerts)) {
+			a := wireAlert{Alert: r.Alerts[key], Value: math.Float64bits(r.Alerts[key].Value)}
+			a.Alert.Value = 0
+			rp.Alerts = append(rp.Alerts, a)
+		}
+		p.Rules[r.Key] = rp
+	}
+	return p
+}
+
+func (s *Scheduler) serveProgress(_ context.Context, _ peer.ID, request progressRequest) (answer []progress, _ error) {
+	held := *s.held.Load()
+	for home, ids := range request.Groups {
+		r := held[home]
+		if r == nil {
+			continue
+		}
+		leading := r.Status().Leading
+		for _, id := range ids {
+			p := progressOf(id, r.Rules().Group(id), request.Rules)
+			if p.Leading = leading; leading {
+				p.Note = s.noteOf(id)
+			}
+			answer = append(answer, p)
+		}
+	}
+	return answer, nil
+}
+
+// gather asks every replica of the groups' homes, with one call to each node, and
+// keeps the furthest answer for each group. A group that none answers for is left out.
+func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	requests := map[peer.ID]map[series.Partition][]uint64{}
+	wanted := make(map[uint64]bool, len(sources))
+	for _, source := range sources {
+		wanted[source.Created] = true
+		for _, node := range s.cfg.Catalog.Replicas(source.Home) {
+			if requests[node] == nil {
+				requests[node] = map[series.Partition][]uint64{}
+			}
+			requests[node][source.Home] = append(requests[node][source.Home], source.Created)
+		}
+	}
+	answers := make(chan []progress, len(requests))
+	for node, groups := range requests {
+		go func() {
+			// A node that fails is one that knows nothing; the others may.
+			answer, _ := peer.CallJSON[[]progress](ctx, s.cfg.Network, node, peer.Read, progressMethod, progressRequest{groups, withRules})
+			answers <- answer
+		}()
+	}
+
+	best, led := make(map[uint64]progress, len(sources)), map[uint64]bool{}
+	grace, patient := time.After(leaderGrace), true
+	for open := len(requests); open > 0 && len(led) < len(wanted) && (patient || len(best) < len(wanted)); {
+		select {
+		case <-grace:
+			patient = false
+		case answer := <-answers:
+			open--
+			for _, p := range answer {
+				if known, ok := best[p.ID]; wanted[p.ID] && (!ok || p.after(known)) {
+					best[p.ID] = p
+				}
+				if wanted[p.ID] && p.Leading {
+					led[p.ID] = true
+				}
+			}
+		}
+	}
+	return best
+}

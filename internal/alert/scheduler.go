@@ -1,0 +1,324 @@
+package alert
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	tick = 200 * time.Millisecond
+	// Groups under way, on a node and for one tenant there. They spend most of that
+	// time waiting for the log; the query engine decides how much CPU they get.
+	maxRunning          = 512
+	maxRunningPerTenant = 32
+
+	firstRetry  = 100 * time.Millisecond
+	lastRetry   = 2 * time.Second
+	markTimeout = 2 * time.Second
+)
+
+// A Scheduler evaluates rule groups, and reports on them.
+type Scheduler struct {
+	cfg     Config
+	metrics *metrics
+	tasks   sync.WaitGroup
+	// events run on the loop, which alone uses the fields after it.
+	events  chan func()
+	homes   map[series.Partition]*home
+	lanes   map[string]*lane
+	turns   []*lane
+	running int
+	groups  int
+
+	held  atomic.Pointer[map[series.Partition]Replica]
+	time  clusterTime
+	notes sync.Map // group ID → *note
+}
+
+// NewScheduler returns a Scheduler that already answers other nodes' questions.
+func NewScheduler(cfg Config) *Scheduler {
+	s := &Scheduler{
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), events: make(chan func(), maxRunning),
+		homes: map[series.Partition]*home{}, lanes: map[string]*lane{}, time: clusterTime{clock: cfg.Clock},
+	}
+	s.held.Store(&map[series.Partition]Replica{})
+	peer.HandleJSON(cfg.Network, progressMethod, s.serveProgress)
+	return s
+}
+
+// Run works until ctx ends.
+func (s *Scheduler) Run(ctx context.Context) error {
+	defer s.tasks.Wait()
+	s.tasks.Go(func() { (&watchdog{Scheduler: s, raised: map[string]*raised{}}).run(ctx) })
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case event := <-s.events:
+			event()
+		case <-ticker.C:
+			s.followLeadership(ctx)
+			s.followCatalog()
+			s.followWatermarks(ctx)
+		}
+		s.dispatch(ctx)
+	}
+}
+
+// background runs work on a goroutine of its own, and then what it returns on the loop.
+func (s *Scheduler) background(ctx context.Context, work func() (then func())) {
+	s.tasks.Go(func() {
+		then := work()
+		select {
+		case s.events <- then:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (s *Scheduler) followLeadership(ctx context.Context) {
+	held := map[series.Partition]Replica{}
+	for _, r := range s.cfg.Replicas() {
+		held[r.ID()] = r
+		s.time.observe(r.Clock())
+		status, h := r.Status(), s.homes[r.ID()]
+		if h != nil && (!status.Leading || status.Term != h.term || r.Rules() != h.Rules()) {
+			s.resign(h)
+		}
+		if status.Leading && s.homes[r.ID()] == nil {
+			s.lead(ctx, r, status.Term)
+		}
+	}
+	for p, h := range s.homes {
+		if held[p] == nil {
+			s.resign(h)
+		}
+	}
+	s.held.Store(&held)
+}
+
+func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
+	h := &home{Replica: r, term: term, jobs: map[uint64]*job{}}
+	h.ctx, h.resign = context.WithCancel(ctx)
+	h.courier = notify.NewCourier(notify.CourierConfig{
+		Client: s.cfg.Notifier, Ledger: r.Rules(), Log: h, Clock: s.cfg.Clock, Logger: s.cfg.Logger,
+	})
+	s.tasks.Go(func() { h.courier.Run(h.ctx) })
+	s.homes[r.ID()] = h
+}
+
+func (s *Scheduler) resign(h *home) {
+	h.resign()
+	for _, j := range h.jobs {
+		s.dismiss(j)
+	}
+	delete(s.homes, h.ID())
+}
+
+// followCatalog gives every home a job for each group that the catalog or its ledger knows.
+func (s *Scheduler) followCatalog() {
+	version := s.cfg.Catalog.RulesVersion()
+	for p, h := range s.homes {
+		if h.listed && h.rulesVersion == version {
+			continue
+		}
+		sources := s.cfg.Catalog.RuleGroupsAt(p)
+		// The ledger trusts that the list and the version belong together.
+		for v := s.cfg.Catalog.RulesVersion(); v != version; v = s.cfg.Catalog.RulesVersion() {
+			version, sources = v, s.cfg.Catalog.RuleGroupsAt(p)
+		}
+		h.listed, h.rulesVersion = true, version
+		for _, source := range sources {
+			s.assign(h, source.Created, source.Tenant, source)
+		}
+		for id, j := range h.jobs {
+			if j.listedAt != version {
+				s.assign(h, id, j.lane.tenant, nil)
+			}
+		}
+		for _, g := range h.Rules().Groups() {
+			if h.jobs[g.ID] == nil && g.Revision < version {
+				s.assign(h, g.ID, g.Tenant, nil)
+			}
+		}
+	}
+	s.metrics.groups.Set(float64(s.groups))
+}
+
+// assign gives a group's job its definition, which is nil once the group is deleted.
+func (s *Scheduler) assign(h *home, id uint64, tenant string, source *catalog.RuleGroup) {
+	j := h.jobs[id]
+	if j == nil {
+		if s.lanes[tenant] == nil {
+			s.lanes[tenant] = &lane{tenant: tenant}
+		}
+		j = &job{id: id, home: h, lane: s.lanes[tenant], source: source}
+		h.jobs[id] = j
+		j.lane.jobs++
+		s.groups++
+		j.lane.enqueue(j, atOnce)
+	}
+	j.listedAt = h.rulesVersion
+	if j.source != source {
+		if j.source = source; j.lane.withdraw(j) {
+			j.lane.enqueue(j, atOnce)
+		}
+	}
+}
+
+func (s *Scheduler) dismiss(j *job) {
+	j.dismissed = true
+	j.lane.withdraw(j)
+	j.lane.jobs--
+	s.groups--
+	delete(j.home.jobs, j.id)
+	s.notes.Delete(j.id)
+}
+
+// followWatermarks looks at the earliest window of each tenant, and asks the
+// cluster about those that the home partition's own watermark has passed.
+func (s *Scheduler) followWatermarks(ctx context.Context) {
+	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
+	var healthy, troubled []*lane
+	now := s.cfg.Clock.Mono()
+	for id, l := range s.lanes {
+		if l.jobs == 0 && l.running == 0 {
+			delete(s.lanes, id)
+			continue
+		}
+		l.rouse(now)
+		s.offer(l)
+		j := l.earliest()
+		if j == nil || l.asking || j.due < l.watermark {
+			continue
+		}
+		t, ok := s.cfg.Catalog.Tenant(id)
+		if !ok || j.home.Mark(t) <= j.due {
+			continue
+		}
+		if l.asking, l.known = true, t; l.troubled {
+			troubled = append(troubled, l)
+		} else {
+			healthy = append(healthy, l)
+		}
+	}
+	s.ask(ctx, healthy)
+	s.ask(ctx, troubled)
+}
+
+func (s *Scheduler) ask(ctx context.Context, lanes []*lane) {
+	if len(lanes) == 0 {
+		return
+	}
+	tenants := make([]*tenant.Tenant, len(lanes))
+	for i, l := range lanes {
+		tenants[i] = l.known
+	}
+	s.background(ctx, func() func() {
+		ctx, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		marks := s.cfg.Marks.Of(ctx, tenants)
+		return func() {
+			for i, l := range lanes {
+				l.asking, l.troubled, l.watermark = false, marks[i] == 0, max(l.watermark, marks[i])
+				s.offer(l)
+			}
+		}
+	})
+}
+
+// offer gives a tenant that has work a place in the round.
+func (s *Scheduler) offer(l *lane) {
+	if !l.inTurn && l.ready() {
+		l.inTurn = true
+		s.turns = append(s.turns, l)
+	}
+}
+
+// dispatch starts one group of each tenant in turn, so that one tenant's backlog
+// doesn't stand before another's fresh window.
+func (s *Scheduler) dispatch(ctx context.Context) {
+	for s.running < maxRunning && len(s.turns) > 0 {
+		l := s.turns[0]
+		s.turns, l.inTurn = s.turns[1:], false
+		if l.ready() {
+			s.start(ctx, l.earliest())
+			s.offer(l)
+		}
+	}
+}
+
+func (s *Scheduler) start(ctx context.Context, j *job) {
+	l := j.lane
+	l.withdraw(j)
+	l.running++
+	s.running++
+	st := &step{
+		Scheduler: s, id: j.id, home: j.home, work: &j.work, source: j.source, tenantID: l.tenant,
+		rulesVersion: j.home.rulesVersion, watermark: l.watermark, book: l.bookAt(s.cfg.Catalog),
+	}
+	s.background(ctx, func() func() {
+		due, err := st.take(j.home.ctx)
+		return func() { s.finish(j, st, due, err) }
+	})
+}
+
+func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
+	l := j.lane
+	l.running--
+	s.running--
+	switch {
+	case j.dismissed:
+	case j.source != st.source:
+		l.enqueue(j, atOnce)
+	case err != nil:
+		s.noteWait(j.id, err)
+		j.backoff = min(max(2*j.backoff, firstRetry), lastRetry)
+		l.rest(j, s.cfg.Clock.Mono()+j.backoff)
+	case j.source == nil:
+		s.dismiss(j)
+	default:
+		s.notes.Store(j.id, &note{Took: j.work.took})
+		j.backoff = 0
+		l.enqueue(j, due)
+	}
+	s.offer(l)
+}
+
+// clusterTime tells the time by the partitions' clocks, which no single node's
+// wall clock can move. While they stand still it runs on by itself.
+type clusterTime struct {
+	clock interface{ Mono() time.Duration }
+
+	mu     sync.Mutex
+	newest int64
+	seenAt time.Duration
+}
+
+func (c *clusterTime) observe(t int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t > c.newest {
+		c.newest, c.seenAt = t, c.clock.Mono()
+	}
+}
+
+// now is 0 until a partition's clock has started.
+func (c *clusterTime) now() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest == 0 {
+		return 0
+	}
+	return c.newest + (c.clock.Mono() - c.seenAt).Milliseconds()
+}

@@ -1,0 +1,256 @@
+package rulesapi
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/alert"
+	"github.com/harborlight/tidemark/internal/alert/rule"
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+type groupJSON struct {
+	Name           string       `json:"name"`
+	File           string       `json:"file"`
+	Rules          []ruleJSON   `json:"rules"`
+	Interval       float64      `json:"interval"`
+	Limit          int          `json:"limit"`
+	EvaluationTime float64      `json:"evaluationTime"`
+	LastEvaluation time.Time    `json:"lastEvaluation"`
+	Tidemark       progressJSON `json:"tidemark"`
+}
+
+// progressJSON has its times in Unix seconds, 0 meaning none.
+type progressJSON struct {
+	Partition        series.Partition `json:"partition"`
+	EvaluatedThrough float64          `json:"evaluated_through"`
+	NextWindow       float64          `json:"next_window"`
+	BehindSeconds    float64          `json:"behind_seconds"`
+	WaitingFor       *alert.Wait      `json:"waiting_for"`
+}
+
+type ruleJSON struct {
+	Type           string        `json:"type"`
+	Name           string        `json:"name"`
+	Query          string        `json:"query"`
+	Labels         labels.Labels `json:"labels"`
+	Health         string        `json:"health"`
+	LastError      string        `json:"lastError,omitempty"`
+	EvaluationTime float64       `json:"evaluationTime"`
+	LastEvaluation time.Time     `json:"lastEvaluation"`
+	*alertingJSON
+}
+
+type alertingJSON struct {
+	State         string        `json:"state"`
+	Duration      float64       `json:"duration"`
+	KeepFiringFor float64       `json:"keepFiringFor"`
+	Annotations   labels.Labels `json:"annotations"`
+	Alerts        []alertJSON   `json:"alerts"`
+}
+
+type alertJSON struct {
+	Labels          labels.Labels `json:"labels"`
+	Annotations     labels.Labels `json:"annotations"`
+	State           string        `json:"state"`
+	ActiveAt        time.Time     `json:"activeAt"`
+	KeepFiringSince time.Time     `json:"keepFiringSince,omitzero"`
+	Value           string        `json:"value"`
+}
+
+func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
+	groups, _ := a.groups(r, tenant)
+	statuses := a.reporter.Status(r.Context(), groups)
+	alerts := []alertJSON{}
+	for _, g := range statuses {
+		for _, status := range g.Rules {
+			alerts = append(alerts, alertsJSON(status.Alerts)...)
+		}
+	}
+	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
+	answer(w, map[string]any{"alerts": alerts}, statuses)
+}
+
+func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
+	f, err := parseFilter(r.URL.Query())
+	if err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	all, _ := a.groups(r, tenant)
+	data := map[string]any{}
+	var sources []*catalog.RuleGroup
+	parsed := map[*catalog.RuleGroup]*rule.Group{}
+	for _, source := range slices.DeleteFunc(all, f.skipsGroup) {
+		g, err := rule.Parse(source.YAML)
+		if err != nil {
+			// Its status says what is wrong with it.
+			g = &rule.Group{}
+		} else if g.Rules = slices.DeleteFunc(g.Rules, f.skipsRule); len(g.Rules) == 0 {
+			continue
+		}
+		if len(sources) == f.limit {
+			data["groupNextToken"] = base64.RawURLEncoding.EncodeToString([]byte(position(source)))
+			break
+		}
+		sources, parsed[source] = append(sources, source), g
+	}
+	statuses := a.reporter.Status(r.Context(), sources)
+	groups := make([]groupJSON, len(statuses))
+	for i, status := range statuses {
+		groups[i] = describe(parsed[status.Source], status, f.excludeAlerts)
+	}
+	data["groups"] = groups
+	answer(w, data, statuses)
+}
+
+// answer marks the data as incomplete if the state of some group is unknown.
+func answer(w http.ResponseWriter, data any, statuses []alert.GroupStatus) {
+	missing := []series.Partition{}
+	for _, g := range statuses {
+		if !g.Known {
+			missing = append(missing, g.Source.Home)
+		}
+	}
+	slices.Sort(missing)
+	missing = slices.Compact(missing)
+	body := map[string]any{
+		"status": "success", "data": data,
+		"tidemark": map[string]any{"complete": len(missing) == 0, "missing_partitions": missing},
+	}
+	if len(missing) > 0 {
+		body["warnings"] = []string{fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing)}
+	}
+	rest.JSON(w, http.StatusOK, body)
+}
+
+func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) groupJSON {
+	out := groupJSON{
+		Name: status.Source.Name, File: status.Source.Namespace, Interval: g.Interval.Seconds(), Limit: g.Limit,
+		Rules: make([]ruleJSON, len(g.Rules)), EvaluationTime: status.Took.Seconds(), LastEvaluation: moment(status.Last),
+		Tidemark: progressJSON{
+			Partition: status.Source.Home, EvaluatedThrough: float64(status.Last) / 1000, NextWindow: float64(status.Next) / 1000,
+			BehindSeconds: status.Behind.Seconds(), WaitingFor: status.Wait,
+		},
+	}
+	for i, r := range g.Rules {
+		state := status.Rules[r.Key]
+		j := ruleJSON{
+			Type: "recording", Name: r.Name, Query: r.Expr.String(), Labels: r.Labels, Health: "ok", LastError: state.Error,
+			EvaluationTime: out.EvaluationTime / float64(len(g.Rules)), LastEvaluation: out.LastEvaluation,
+		}
+		if state.Error != "" {
+			j.Health = "err"
+		} else if status.Last == 0 {
+			j.Health = "unknown"
+		}
+		if !r.Recording {
+			j.Type, j.alertingJSON = "alerting", &alertingJSON{
+				State: ruleState(state.Alerts, status.Known), Duration: r.For.Seconds(), KeepFiringFor: r.KeepFiringFor.Seconds(), Annotations: r.Annotations,
+			}
+			if !excludeAlerts {
+				j.Alerts = alertsJSON(state.Alerts)
+			}
+		}
+		out.Rules[i] = j
+	}
+	return out
+}
+
+func ruleState(alerts []rulestate.Alert, known bool) string {
+	switch {
+	case !known:
+		return "unknown"
+	case slices.ContainsFunc(alerts, rulestate.Alert.Firing):
+		return "firing"
+	case len(alerts) > 0:
+		return "pending"
+	default:
+		return "inactive"
+	}
+}
+
+func alertsJSON(alerts []rulestate.Alert) []alertJSON {
+	out := make([]alertJSON, len(alerts))
+	for i, a := range alerts {
+		out[i] = alertJSON{
+			Labels: a.Labels.Prometheus(), Annotations: a.Annotations.Prometheus(), State: rule.State(a),
+			ActiveAt: moment(a.ActiveAt), KeepFiringSince: moment(a.KeptSince), Value: strconv.FormatFloat(a.Value, 'e', -1, 64),
+		}
+	}
+	return out
+}
+
+func moment(t int64) time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(t).UTC()
+}
+
+// A filter is the parameters of Prometheus's /api/v1/rules.
+type filter struct {
+	kind                 string
+	files, groups, rules []string
+	matchers             [][]*labels.Matcher
+	excludeAlerts        bool
+	// limit is -1 for none, and from is the position of the first group wanted.
+	limit int
+	from  string
+}
+
+func parseFilter(q url.Values) (f filter, err error) {
+	f = filter{kind: strings.ToLower(q.Get("type")), files: q["file[]"], groups: q["rule_group[]"], rules: q["rule_name[]"], limit: -1}
+	if f.kind != "" && f.kind != "alert" && f.kind != "record" {
+		return f, fmt.Errorf("type must be alert or record, not %q", f.kind)
+	}
+	if f.matchers, err = query.Parser().ParseMetricSelectors(q["match[]"]); err != nil {
+		return f, fmt.Errorf("match[]: %w", err)
+	}
+	if f.excludeAlerts, err = strconv.ParseBool(cmp.Or(q.Get("exclude_alerts"), "false")); err != nil {
+		return f, errors.New("exclude_alerts must be true or false")
+	}
+	if text := q.Get("group_limit"); text != "" {
+		if f.limit, err = strconv.Atoi(text); err != nil || f.limit <= 0 {
+			return f, errors.New("group_limit must be a whole number above 0")
+		}
+	}
+	from, err := base64.RawURLEncoding.DecodeString(q.Get("group_next_token"))
+	if err != nil {
+		return f, errors.New("group_next_token must be the groupNextToken of an earlier answer")
+	}
+	f.from = string(from)
+	return f, nil
+}
+
+// position sorts as the catalog sorts groups.
+func position(g *catalog.RuleGroup) string { return g.Namespace + "\x00" + g.Name }
+
+func excludes(wanted []string, name string) bool { return len(wanted) > 0 && !slices.Contains(wanted, name) }
+
+func (f filter) skipsGroup(g *catalog.RuleGroup) bool {
+	return excludes(f.files, g.Namespace) || excludes(f.groups, g.Name) || position(g) < f.from
+}
+
+func (f filter) skipsRule(r *rule.Rule) bool {
+	if excludes(f.rules, r.Name) || f.kind != "" && (f.kind == "record") != r.Recording {
+		return true
+	}
+	return len(f.matchers) > 0 && !slices.ContainsFunc(f.matchers, func(set []*labels.Matcher) bool {
+		return !slices.ContainsFunc(set, func(m *labels.Matcher) bool { return !m.Matches(r.Labels.Get(m.Name)) })
+	})
+}
