@@ -24,7 +24,7 @@ type GroupStatus struct {
 	// Last is the latest window evaluated, and Next the one to come. Either may be 0.
 	Last, Next int64
 	// Took is the time of the latest evaluation by the present leader, if any.
-	Took        time.Duration
+	Took time.Duration
 	// Behind is the age of the next window, less the time that the group itself asks to wait.
 	Behind time.Duration
 	// Wait is nil while the group is on time.

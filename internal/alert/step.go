@@ -25,7 +25,7 @@ type work struct {
 	revision uint64
 	window   *rule.Window
 
-	took        time.Duration
+	took time.Duration
 }
 
 // A step brings one group's ledger one operation closer to the catalog and the watermark.

@@ -34,9 +34,9 @@ type watchdog struct {
 
 type raised struct {
 	// alert is zero while the tenant is only a suspect.
-	alert    notify.Alert
+	alert            notify.Alert
 	lookedAt, sentAt time.Duration
-	over     bool
+	over             bool
 }
 
 func (w *watchdog) run(ctx context.Context) {

@@ -240,7 +240,9 @@ func parseFilter(q url.Values) (f filter, err error) {
 // position sorts as the catalog sorts groups.
 func position(g *catalog.RuleGroup) string { return g.Namespace + "\x00" + g.Name }
 
-func excludes(wanted []string, name string) bool { return len(wanted) > 0 && !slices.Contains(wanted, name) }
+func excludes(wanted []string, name string) bool {
+	return len(wanted) > 0 && !slices.Contains(wanted, name)
+}
 
 func (f filter) skipsGroup(g *catalog.RuleGroup) bool {
 	return excludes(f.files, g.Namespace) || excludes(f.groups, g.Name) || position(g) < f.from
