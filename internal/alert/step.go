@@ -148,7 +148,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 
 	if !s.work.window.Follows(state) {
-		s.work.window = rule.NewWindow(g, state, &s.cfg.ExternalURL)
+		s.work.window = rule.NewWindow(g, state, s.book.graph(), &s.cfg.ExternalURL)
 	}
 	began := s.cfg.Clock.Mono()
 	op, err := s.work.window.Run(ctx, s)

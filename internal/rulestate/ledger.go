@@ -59,7 +59,7 @@ type RuleKey uint64
 // A Rule is the state of one rule. Its maps are keyed by encoded labels.
 type Rule struct {
 	Key RuleKey
-	// Since is when the rule was added or, if it is retired, taken away.
+	// Since is when the rule was added.
 	Since int64
 	// Retired marks a rule that is no longer defined, but whose outputs have
 	// still to be marked stale.

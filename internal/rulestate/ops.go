@@ -44,8 +44,6 @@ func (d Define) apply(l *Ledger) bool {
 	for _, key := range keys {
 		r := g.Rule(key)
 		if r.Since == 0 {
-			r.Since = d.At
-		} else if r.Retired {
 			r.Retired, r.Since = false, d.At
 		}
 		rules = append(rules, r)
@@ -55,11 +53,8 @@ func (d Define) apply(l *Ledger) bool {
 			continue
 		}
 		l.resolveAll(&g, r)
-		if !r.Retired {
-			r = Rule{Key: r.Key, Since: d.At, Retired: true, Outputs: r.Outputs}
-		}
 		if len(r.Outputs) > 0 {
-			rules = append(rules, r)
+			rules = append(rules, Rule{Key: r.Key, Retired: true, Outputs: r.Outputs})
 		}
 	}
 	slices.SortFunc(rules, byKey)

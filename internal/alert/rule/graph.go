@@ -123,9 +123,6 @@ func NewGraph(flows map[uint64]Flow) *Graph {
 	return g
 }
 
-// Records reports whether some group has a recording rule of that name.
-func (g *Graph) Records(name string) bool { return len(g.records[name]) > 0 }
-
 // Feeders returns the other groups whose output a group may read, in order of ID.
 func (g *Graph) Feeders(id uint64) []Feeder {
 	g.mu.Lock()

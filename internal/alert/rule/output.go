@@ -119,17 +119,24 @@ func EndAlerts(ctx context.Context, store Store, state *rulestate.Group, keep []
 	return out.flush(ctx, store)
 }
 
-// EndOutputs marks stale what a deleted group recorded. It spares the metrics
-// that another group records too: when a rule moves between groups, a marker
-// would leave a gap until the new group's first window.
-func EndOutputs(ctx context.Context, store Store, state *rulestate.Group, others *Graph, at int64) error {
+// EndOutputs marks stale what a deleted group recorded.
+func EndOutputs(ctx context.Context, store Store, state *rulestate.Group, graph *Graph, at int64) error {
 	out := output{at: max(at, state.Last+1)}
 	for _, r := range state.Rules {
-		for key := range r.Outputs {
-			if ls := series.Labels(key); !others.Records(string(ls.Get(model.MetricNameLabel))) {
-				out.stale(ls)
-			}
-		}
+		out.retire(state.ID, r, graph)
 	}
 	return out.flush(ctx, store)
+}
+
+// retire marks stale the outputs of a rule that is gone. It spares a metric that
+// another group records too: when a rule moves between groups, a marker would
+// leave a gap until the new group's first window.
+func (o *output) retire(group uint64, r rulestate.Rule, graph *Graph) {
+	for key := range r.Outputs {
+		ls := series.Labels(key)
+		recorders := graph.records[string(ls.Get(model.MetricNameLabel))]
+		if !slices.ContainsFunc(recorders, func(id uint64) bool { return id != group }) {
+			o.stale(ls)
+		}
+	}
 }

@@ -72,11 +72,12 @@ type Window struct {
 }
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
-func NewWindow(g *Group, state *rulestate.Group, external *url.URL) *Window {
+func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external *url.URL) *Window {
 	w := &Window{group: g, state: state, external: external, out: output{at: state.Next}}
 	for _, r := range state.Rules {
-		if r.Retired && r.Since <= state.Next {
-			w.keep(recorded(r, nil, &w.out))
+		if r.Retired {
+			w.out.retire(state.ID, r, graph)
+			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
 		}
 	}
 	return w
@@ -90,7 +91,9 @@ func (w *Window) Follows(state *rulestate.Group) bool { return w != nil && w.sta
 func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error) {
 	for ; w.done < len(w.group.Rules); w.done++ {
 		r := w.group.Rules[w.done]
-		if before := w.state.Rule(r.Key); before.Since <= w.state.Next {
+		// An alerting rule judges no time before it was added. A recording rule
+		// starts at once, so that one that replaces another leaves no gap.
+		if before := w.state.Rule(r.Key); r.Recording || before.Since <= w.state.Next {
 			if err := w.evaluate(ctx, store, r, before); err != nil {
 				return rulestate.Advance{}, err
 			}
@@ -214,16 +217,11 @@ func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) 
 		outputs[string(ls)] = struct{}{}
 		out.sample(ls, s)
 	}
-	return recorded(before, outputs, out), nil
-}
-
-// recorded returns how a rule's outputs have changed, and marks the vanished ones stale.
-func recorded(before rulestate.Rule, outputs map[string]struct{}, out *output) rulestate.Change {
-	c := rulestate.Change{Rule: before.Key, Appeared: missing(outputs, before.Outputs), Vanished: missing(before.Outputs, outputs)}
+	c := rulestate.Change{Rule: r.Key, Appeared: missing(outputs, before.Outputs), Vanished: missing(before.Outputs, outputs)}
 	for _, ls := range c.Vanished {
 		out.stale(ls)
 	}
-	return c
+	return c, nil
 }
 
 // missing returns, in order, the label sets that are keys of a and not of b.
