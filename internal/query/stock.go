@@ -44,7 +44,7 @@ func newStock(cfg Config, memory *budget.Memory, cores int) *stock {
 		Logger: cfg.Logger, Parser: promQL, MaxSamples: int(s.maxSamples),
 		Timeout:                  365 * 24 * time.Hour, // The tenant's limit comes with the context.
 		NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
-		EnableAtModifier:         true, EnableNegativeOffset: true, EnableDelayedNameRemoval: true,
+		EnableAtModifier:         true, EnableNegativeOffset: true,
 	})
 	return s
 }
