@@ -1,0 +1,255 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/lab/verify/record"
+	"github.com/harborlight/tidemark/internal/lab/verify/world"
+)
+
+// Notifications are read as Alertmanager reads them: an alert fires until its
+// endsAt, and one that fires after it was resolved pages again. Repeats of an
+// alert that is still firing page nobody.
+
+// silentWait is the longest that a window may wait without TidemarkAlertsDelayed:
+// five minutes, and time to send it.
+const silentWait = 6*time.Minute + 30*time.Second
+
+type alerts struct {
+	racks []rack
+	pages map[world.Episode]*page
+	false map[falsePage]bool
+	open  map[world.Alert]world.Episode // the newest that is firing
+
+	calm, lastRefusal time.Duration
+}
+
+// rack is the progress of one group of rules.
+type rack struct {
+	first, last int64 // windows that the Metronome has announced
+	caughtUp    bool
+	control     []world.Alert // what the fixed-delay evaluator has firing
+}
+
+type page struct {
+	startsAt, endsAt int64
+	fired, resolved  bool
+}
+
+type falsePage struct {
+	world.Alert
+	startsAt int64
+}
+
+func (c *Checker) notice(n *record.Notice) {
+	c.report.Notices++
+	switch {
+	case n.Garbled != "":
+		c.broke(FalsePage, "an alert is garbled: %s", n.Garbled)
+		return
+	case n.Rule == record.Delayed:
+		if t := &c.tenants[n.Tenant]; !t.warned {
+			t.warned = true
+			c.report.TenantsWarned++
+		}
+		return
+	}
+	e, real := c.w.EpisodeAt(n.Alert, n.Window)
+	if !real {
+		if key := (falsePage{n.Alert, n.StartsAt}); !c.alerts.false[key] {
+			c.alerts.false[key] = true
+			c.alertBroke(FalsePage, n.Alert, n.Window, "is not true at window %s", c.stamp(n.Window))
+		}
+		return
+	}
+	p := c.alerts.pages[e]
+	if p == nil {
+		p = &page{startsAt: n.StartsAt}
+		c.alerts.pages[e] = p
+		c.firstNotice(n, e)
+	}
+	if n.EndsAt > c.w.Clock(c.now) {
+		c.firing(n, e, p)
+	} else {
+		c.resolved(n, e, p)
+	}
+}
+
+func (c *Checker) firstNotice(n *record.Notice, e world.Episode) {
+	if n.Rule == world.Metronome {
+		c.window(n)
+		return
+	}
+	c.report.Pages++
+	if began := min(n.StartsAt, n.Window); began > e.Fires {
+		c.alertBroke(LostState, n.Alert, began, "began at %s, not at %s", c.stamp(began), c.stamp(e.Fires))
+	}
+}
+
+func (c *Checker) firing(n *record.Notice, e world.Episode, p *page) {
+	switch {
+	case p.resolved:
+		c.alertBroke(DoublePage, n.Alert, n.Window, "of %s fired again after it was resolved", c.stamp(e.Fires))
+	case p.fired && n.StartsAt != p.startsAt:
+		c.alertBroke(DoublePage, n.Alert, n.Window, "of %s started at %s and again at %s", c.stamp(e.Fires), c.stamp(p.startsAt), c.stamp(n.StartsAt))
+	default:
+		c.lapsed(e, p)
+	}
+	*p = page{startsAt: n.StartsAt, endsAt: n.EndsAt, fired: true}
+	if n.Rule != world.Metronome && e.Fires > c.alerts.open[n.Alert].Fires {
+		c.alerts.open[n.Alert] = e
+	}
+}
+
+func (c *Checker) resolved(n *record.Notice, e world.Episode, p *page) {
+	if !p.resolved && n.EndsAt < e.Resolves {
+		c.alertBroke(FalseResolution, n.Alert, n.EndsAt, "was resolved as of %s, but holds until %s", c.stamp(n.EndsAt), c.stamp(e.Resolves))
+	}
+	switch open := c.alerts.open[n.Alert]; {
+	case open == e:
+		delete(c.alerts.open, n.Alert)
+	case open.Fires > e.Fires:
+		c.broke(FalseResolution, "%s of %s was overwritten by the end of that of %s", c.name(n.Alert), c.stamp(open.Fires), c.stamp(e.Fires))
+	}
+	c.lapsed(e, p)
+	p.resolved = true
+}
+
+func (c *Checker) lapsed(e world.Episode, p *page) {
+	if p.fired && !p.resolved && p.endsAt < min(c.w.Clock(c.now), e.Resolves) {
+		c.broke(FalseResolution, "%s ran out at its endsAt, %s, but holds until %s", c.name(e.Alert), c.stamp(p.endsAt), c.stamp(e.Resolves))
+	}
+}
+
+// window takes note that a group has evaluated a window.
+func (c *Checker) window(n *record.Notice) {
+	r, delay := &c.alerts.racks[n.Rack], c.now-c.w.Offset(n.Window)
+	if r.first == 0 {
+		r.first = c.w.Armed + (n.Window-c.w.Armed)%c.w.Interval.Milliseconds()
+	}
+	if (n.Window-r.first)%c.w.Interval.Milliseconds() != 0 {
+		c.broke(WrongWindow, "%s evaluated %s, which is off the beat of %s", c.name(n.Alert), c.stamp(n.Window), c.stamp(r.first))
+	}
+	if want := c.w.WindowPoints(n.Rack, n.Window); n.Points != want {
+		c.alertBroke(WrongWindow, n.Alert, n.Window, "saw %d of the %d points in the window ending at %s", n.Points, want, c.stamp(n.Window))
+	}
+	r.last = max(r.last, n.Window)
+	c.report.Windows++
+	c.report.LongestDelay = max(c.report.LongestDelay, delay)
+	c.tenants[n.Tenant].longest = max(c.tenants[n.Tenant].longest, delay)
+	if !c.faults.allTouched && !c.faults.touched[n.Tenant] {
+		c.report.UntouchedDelay = max(c.report.UntouchedDelay, delay)
+	}
+	afterFaults := c.phase == record.Calm && c.w.Offset(n.Window) > c.faults.changed
+	if afterFaults && !r.caughtUp && delay <= c.w.Lateness+c.w.Interval {
+		r.caughtUp = true
+		// Had the fault delayed nothing, this window would have come just as late.
+		if delayed := c.w.Offset(n.Window) - c.w.Interval; delayed > c.faults.changed {
+			c.report.CatchUp = max(c.report.CatchUp, c.now-max(c.faults.changed, c.alerts.lastRefusal))
+		}
+	}
+}
+
+// countPending counts the alerts that are in the middle of their `for`.
+func (c *Checker) countPending() {
+	for i, r := range c.alerts.racks {
+		for host := c.w.Racks[i].From; host < c.w.Racks[i].To && r.last != 0; host++ {
+			a := world.Alert{Rule: world.Sustained, Rack: i, Host: host}
+			if _, firing := c.w.EpisodeAt(a, r.last); !firing && c.w.Holds(a, r.last) {
+				c.report.PendingAtFault++
+			}
+		}
+	}
+}
+
+// CaughtUp reports whether every group, since the faults ended, has evaluated
+// a window on time, and has got far enough for the faults' windows to be judged.
+func (c *Checker) CaughtUp() bool {
+	for i, r := range c.alerts.racks {
+		if c.w.Racks[i].Ruled && !c.settled(r) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Checker) settled(r rack) bool {
+	return r.caughtUp && c.w.Offset(r.last) > c.alerts.calm+c.w.Interval
+}
+
+// judgeAlerts looks for what should have come and didn't. Each group's newest
+// window is left out, since its notifications may be on their way.
+func (c *Checker) judgeAlerts() {
+	step := c.w.Interval.Milliseconds()
+	for i, r := range c.alerts.racks {
+		if !c.w.Racks[i].Ruled {
+			continue
+		}
+		metronome := world.Alert{Rule: world.Metronome, Rack: i, Host: world.Any}
+		if !c.settled(r) {
+			c.broke(AlertsStalled, "%s has not caught up %s after the faults; its last window was %s",
+				c.name(metronome), seconds(c.now-c.alerts.calm), c.stamp(max(r.last, c.w.Start)))
+		}
+		for _, a := range append(c.w.Alerts(i), metronome) {
+			for window := r.first; window < r.last; window += step {
+				if e, real := c.w.EpisodeAt(a, window); real && e.Fires == window {
+					c.judgeEpisode(e, r.last)
+				}
+			}
+		}
+	}
+	for i, t := range c.tenants {
+		if t.longest > silentWait && !t.warned {
+			c.broke(SilentDelay, "a window of tenant %s waited %s, and no %s came", c.w.Tenants[i].Name, seconds(t.longest), record.Delayed)
+		}
+	}
+}
+
+func (c *Checker) judgeEpisode(e world.Episode, last int64) {
+	switch p := c.alerts.pages[e]; {
+	case p == nil && e.Rule == world.Metronome:
+		c.broke(MissedPage, "%s skipped the window ending at %s", c.name(e.Alert), c.stamp(e.Fires))
+	case p == nil:
+		c.alertBroke(MissedPage, e.Alert, e.Fires, "was due at %s and never came", c.stamp(e.Fires))
+	case !p.fired:
+		c.broke(MissedPage, "%s, due at %s, only ever came as resolved, which pages nobody", c.name(e.Alert), c.stamp(e.Fires))
+	case !p.resolved && e.Resolves < last:
+		c.alertBroke(StuckAlert, e.Alert, e.Resolves, "was never resolved; it ended at %s", c.stamp(e.Resolves))
+	default:
+		c.lapsed(e, p)
+	}
+}
+
+// alertBroke reports a wrong verdict on a window, unless the test's own agents
+// were later than their tenant's lateness allows for data that it depends on.
+func (c *Checker) alertBroke(check Check, a world.Alert, window int64, format string, args ...any) {
+	if slices.ContainsFunc(c.tenants[c.w.Racks[a.Rack].Tenant].tardy, func(t int64) bool { return t <= window && window <= t+c.w.Reach() }) {
+		c.report.Excused++
+		return
+	}
+	c.broke(check, "%s %s", c.name(a), fmt.Sprintf(format, args...))
+}
+
+func (c *Checker) name(a world.Alert) string {
+	name := fmt.Sprintf("tenant %s, %s on rack %d", c.w.Tenants[c.w.Racks[a.Rack].Tenant].Name, a.Rule, a.Rack)
+	if a.Host != world.Any {
+		name += fmt.Sprintf(" host %d", a.Host)
+	}
+	return name
+}
+
+// control counts the pages that a fixed delay would have raised for nothing.
+func (c *Checker) control(v *record.Control) {
+	r := &c.alerts.racks[v.Rack]
+	for _, a := range v.Firing {
+		if !slices.Contains(r.control, a) && !c.w.Holds(a, v.Window) {
+			c.report.ControlFalsePages++
+			if v.Complete {
+				c.report.ControlFalsePagesComplete++
+			}
+		}
+	}
+	r.control = v.Firing
+}

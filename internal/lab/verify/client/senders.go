@@ -1,0 +1,184 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/lab/agents"
+	"github.com/harborlight/tidemark/internal/lab/fleet"
+	"github.com/harborlight/tidemark/internal/lab/verify/record"
+	"github.com/harborlight/tidemark/internal/lab/verify/world"
+)
+
+// One acknowledged batch in so many is sent again with other values.
+const rewriteEvery = 100
+
+// Senders are the world's agents. They batch and back off as real ones do,
+// but never drop a point, so that all that was measured arrives in the end.
+type Senders struct {
+	w     *world.World
+	nodes *Nodes
+	rec   Recorder
+	acked func(record.Batch)
+
+	styles   []agents.Style
+	encoders sync.Pool
+	sent     []int // for each host, the scrapes before this one have been sent
+	failing  atomic.Int64
+}
+
+// NewSenders returns agents that call acked, from many goroutines, after each acknowledgement.
+func NewSenders(w *world.World, nodes *Nodes, rec Recorder, acked func(record.Batch)) *Senders {
+	s := &Senders{w: w, nodes: nodes, rec: rec, acked: acked, styles: agents.Styles(), sent: make([]int, len(w.Hosts))}
+	s.encoders.New = func() any { return agents.NewEncoder() }
+	speed := time.Duration(w.Speed)
+	for i := range s.styles {
+		style := &s.styles[i]
+		style.Timeout = max(style.Timeout/speed, 2*time.Second)
+		style.MinBackoff = max(style.MinBackoff/speed, 30*time.Millisecond)
+		style.MaxBackoff /= speed
+	}
+	return s
+}
+
+// Failing is how many batches have failed and are still being tried.
+func (s *Senders) Failing() int { return int(s.failing.Load()) }
+
+// Run scrapes until stop is closed, and then returns once every batch under way is acknowledged or ctx ends.
+func (s *Senders) Run(ctx context.Context, stop <-chan struct{}) {
+	scraping, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var wg sync.WaitGroup
+	for host := range s.w.Hosts {
+		wg.Go(func() { s.runHost(ctx, scraping, host) })
+	}
+	select {
+	case <-stop:
+	case <-ctx.Done():
+	}
+	cancel()
+	wg.Wait()
+}
+
+func (s *Senders) runHost(ctx, scraping context.Context, host int) {
+	h, style := &s.w.Hosts[host], s.styles[host%len(s.styles)]
+	if h.Until != 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.w.Offset(h.Until)-s.rec.Now())
+		defer cancel()
+	}
+	most := max(style.Batch/s.w.SeriesPerHost, 1)
+	if h.Role != world.Flood && h.Skew == 0 && (!style.Merges || s.w.SlowReplay) {
+		most = 1
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	slots := make(chan struct{}, style.Parallel)
+	for next := 0; ctx.Err() == nil; {
+		if !s.w.Alive(host, next) {
+			next++
+			continue
+		}
+		due := s.w.Offset(s.w.Due(host, next))
+		if h.Until != 0 && due >= s.w.Offset(h.Until) {
+			return
+		}
+		wait := due - s.rec.Now()
+		if !agents.Sleep(scraping, wait) {
+			return
+		}
+		awake := s.rec.Now()
+		slots <- struct{}{}
+		b := s.batch(host, next, most)
+		if awake-due > s.w.Lateness/2 && (wait > 0 || next == 0) {
+			tardy := s.batch(host, next, int((awake-due)/s.w.Scrape)+1)
+			s.rec.Note(record.Event{Tardy: &tardy})
+		}
+		next, s.sent[host] = b.To, b.To
+		s.rec.Note(record.Event{Sent: &b})
+		wg.Go(func() {
+			s.deliver(ctx, style, b)
+			<-slots
+		})
+		if s.w.SlowReplay {
+			agents.Sleep(scraping, s.w.Scrape/2)
+		}
+	}
+}
+
+// batch takes the scrape from, and those after it that are due, up to a gap.
+func (s *Senders) batch(host, from, most int) record.Batch {
+	b, now := record.Batch{Host: host, From: from, To: from + 1}, s.w.Clock(s.rec.Now())
+	for b.To-from < most && s.w.Alive(host, b.To) && s.w.Due(host, b.To) <= now {
+		b.To++
+	}
+	return b
+}
+
+func (s *Senders) deliver(ctx context.Context, style agents.Style, b record.Batch) {
+	write, body := record.Write{Batch: b, Attempt: record.Attempt{Since: s.rec.Now()}}, s.encode(b, 0)
+	for failures := 1; ; failures++ {
+		reply := s.attempt(ctx, style, write, body)
+		if reply.Acknowledged() {
+			break
+		}
+		if failures == 1 {
+			s.failing.Add(1)
+			defer s.failing.Add(-1)
+		}
+		if !agents.Sleep(ctx, style.Wait(failures, reply.RetryAfter/time.Duration(s.w.Speed))) {
+			return
+		}
+	}
+	s.acked(b)
+	if rand.IntN(rewriteEvery) == 0 {
+		write.Rewrite, write.Since = true, s.rec.Now()
+		style.Timeout = time.Second // the host's next scrape must not wait long for this
+		s.attempt(ctx, style, write, s.encode(b, 1000))
+	}
+}
+
+func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.Write, body []byte) agents.Reply {
+	tenant := &s.w.Tenants[s.w.Hosts[write.Host].Tenant]
+	write.Node, write.Start = s.nodes.Pick(), s.rec.Now()
+	if tenant.Pinned {
+		write.Node = s.nodes.home(write.Host)
+	}
+	reply := agents.Reply{Message: "the load balancer has no ready node"}
+	if write.Node != record.NoNode {
+		reply = s.nodes.all()[write.Node].writer.Post(ctx, 0, agents.Request{
+			Tenant: &fleet.Tenant{ID: tenant.Name}, Body: body, Agent: style.Name, Backfill: write.Rewrite, Timeout: style.Timeout,
+		})
+	}
+	if reply.Status == 0 && ctx.Err() != nil {
+		return reply
+	}
+	write.Status, write.Error, write.RetryAfter = reply.Status, clip(reply.Message), int(reply.RetryAfter/time.Second)
+	if reply.Status == http.StatusServiceUnavailable && reply.RetryAfter == 0 {
+		write.RetryAfter = -1
+	}
+	s.rec.Note(record.Event{Write: &write})
+	return reply
+}
+
+// encode makes a batch's request, with off added to every value.
+func (s *Senders) encode(b record.Batch, off float64) []byte {
+	e := s.encoders.Get().(*agents.Encoder)
+	defer s.encoders.Put(e)
+	var ls [5]labels.Label
+	for slot := range s.w.SeriesPerHost {
+		for i, l := range s.w.Labels(b.Host, slot) {
+			ls[i] = labels.Label(l)
+		}
+		for scrape := b.From; scrape < b.To; scrape++ {
+			e.AddPoint(ls[:], s.w.Timestamp(b.Host, scrape), s.w.Value(b.Host, slot, scrape)+off)
+		}
+	}
+	return e.Finish()
+}

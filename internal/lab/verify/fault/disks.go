@@ -1,0 +1,80 @@
+package fault
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/lab/verify/record"
+)
+
+// onDisk brings a node back with less on its disk than it had promised to keep.
+func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
+	m, node := in.Machines, victims[0]
+	f, disk := record.Fault{Nodes: victims[:1]}, m.Disk(node)
+	if err := in.whole(ctx, "")(); err != nil {
+		return err
+	}
+	ids, err := in.nodeIDs(ctx, f.Nodes)
+	if err != nil {
+		return err
+	}
+	kill, start, ready := each(m.Kill, node), each(m.Start, node), in.ready(ctx, node)
+	wipe := func() error { return os.RemoveAll(disk) }
+	switch s.Kind {
+	case Wipe:
+		return in.during(ctx, s, f, kill, wipe, wait(ctx, s.For/4), start, ready, in.whole(ctx, ids[0]))
+	case BitRot:
+		rot := func() error { return in.flipBit(disk, s.Pick) }
+		return in.during(ctx, s, f, kill, rot, start, ready, in.whole(ctx, ""))
+	case OldDisk:
+		old := disk + ".old"
+		save := func() error { return os.CopyFS(old, os.DirFS(disk)) }
+		restore := func() error { return os.Rename(old, disk) }
+		return in.during(ctx, s, f, kill, save, start, ready, wait(ctx, s.For), kill, wipe, restore, start, ready, in.whole(ctx, ""))
+	}
+	// Amnesia. While one node lags, two others commit without it. Then one of those
+	// forgets and the other pauses. The forgetful node and the lagging one must not
+	// make a majority, or what was committed is gone.
+	lagging, witness := victims[1], victims[2]
+	lag := max(s.For/2, 6*time.Second).Round(time.Second)
+	f.Nodes = victims[:3]
+	return in.during(ctx, s, f,
+		in.ask(ctx, order{"isolate_seconds": lag.Seconds()}, lagging), wait(ctx, lag-time.Second/2),
+		each(m.Pause, witness), kill, wipe, start, wait(ctx, lag), each(m.Resume, witness),
+		in.ready(ctx, f.Nodes...), in.whole(ctx, ids[0]))
+}
+
+// flipBit damages one file under dir, larger files being likelier.
+func (in *Injector) flipBit(dir string, pick uint64) error {
+	rnd := rand.New(rand.NewPCG(pick, 6))
+	var victim string
+	var total int64
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil && info.Size() > 0 {
+			if total += info.Size(); rnd.Int64N(total) < info.Size() {
+				victim = path
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(victim)
+	if err != nil {
+		return err
+	}
+	at := rnd.IntN(max(len(bytes.TrimRight(content, "\x00")), 1)) // not in space that is merely reserved
+	content[at] ^= 1 << rnd.IntN(8)
+	in.Log.Info("flipped a bit", "file", victim, "offset", at)
+	return os.WriteFile(victim, content, 0o600)
+}
