@@ -18,10 +18,10 @@ import (
 const silentWait = 6*time.Minute + 30*time.Second
 
 type alerts struct {
-	racks []rack
-	pages map[world.Episode]*page
-	false map[falsePage]bool
-	open  map[world.Alert]world.Episode // the newest that is firing
+	racks      []rack
+	pages      map[world.Episode]*page
+	falsePages map[falsePage]bool
+	open       map[world.Alert]world.Episode // the newest that is firing
 
 	calm, lastRefusal time.Duration
 }
@@ -56,10 +56,10 @@ func (c *Checker) notice(n *record.Notice) {
 		}
 		return
 	}
-	e, real := c.w.EpisodeAt(n.Alert, n.Window)
-	if !real {
-		if key := (falsePage{n.Alert, n.StartsAt}); !c.alerts.false[key] {
-			c.alerts.false[key] = true
+	e, due := c.w.EpisodeAt(n.Alert, n.Window)
+	if !due {
+		if key := (falsePage{n.Alert, n.StartsAt}); !c.alerts.falsePages[key] {
+			c.alerts.falsePages[key] = true
 			c.alertBroke(FalsePage, n.Alert, n.Window, "is not true at window %s", c.stamp(n.Window))
 		}
 		return
@@ -194,7 +194,7 @@ func (c *Checker) judgeAlerts() {
 		}
 		for _, a := range append(c.w.Alerts(i), metronome) {
 			for window := r.first; window < r.last; window += step {
-				if e, real := c.w.EpisodeAt(a, window); real && e.Fires == window {
+				if e, due := c.w.EpisodeAt(a, window); due && e.Fires == window {
 					c.judgeEpisode(e, r.last)
 				}
 			}

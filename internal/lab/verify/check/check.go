@@ -47,7 +47,7 @@ func New(b record.Begin) *Checker {
 		tenants: make([]tenant, len(w.Tenants)),
 		alerts: alerts{
 			racks: make([]rack, len(w.Racks)), pages: map[world.Episode]*page{},
-			false: map[falsePage]bool{}, open: map[world.Alert]world.Episode{},
+			falsePages: map[falsePage]bool{}, open: map[world.Alert]world.Episode{},
 		},
 		tardy: map[record.Batch]bool{},
 	}

@@ -14,8 +14,8 @@ import (
 
 // onDisk brings a node back with less on its disk than it had promised to keep.
 func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
-	m, node := in.Machines, victims[0]
-	f, disk := record.Fault{Nodes: victims[:1]}, m.Disk(node)
+	node := victims[0]
+	f, disk := record.Fault{Nodes: victims[:1]}, in.Machines.Node(node).Data
 	if err := in.whole(ctx, "")(); err != nil {
 		return err
 	}
@@ -23,8 +23,8 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 	if err != nil {
 		return err
 	}
-	kill, start, ready := each(m.Kill, node), each(m.Start, node), in.ready(ctx, node)
-	wipe := func() error { return os.RemoveAll(disk) }
+	kill, start, ready := in.kill(node), in.start(node), in.ready(ctx, node)
+	wipe := in.Machines.Node(node).Wipe
 	switch s.Kind {
 	case Wipe:
 		return in.during(ctx, s, f, kill, wipe, wait(ctx, s.For/4), start, ready, in.whole(ctx, ids[0]))
@@ -33,7 +33,7 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 		return in.during(ctx, s, f, kill, rot, start, ready, in.whole(ctx, ""))
 	case OldDisk:
 		old := disk + ".old"
-		save := func() error { return os.CopyFS(old, os.DirFS(disk)) }
+		save := func() error { return in.Machines.Node(node).SaveDisk(old) }
 		restore := func() error { return os.Rename(old, disk) }
 		return in.during(ctx, s, f, kill, save, start, ready, wait(ctx, s.For), kill, wipe, restore, start, ready, in.whole(ctx, ""))
 	}
@@ -45,7 +45,7 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 	f.Nodes = victims[:3]
 	return in.during(ctx, s, f,
 		in.ask(ctx, order{"isolate_seconds": lag.Seconds()}, lagging), wait(ctx, lag-time.Second/2),
-		each(m.Pause, witness), kill, wipe, start, wait(ctx, lag), each(m.Resume, witness),
+		in.pause(witness), kill, wipe, start, wait(ctx, lag), in.resume(witness),
 		in.ready(ctx, f.Nodes...), in.whole(ctx, ids[0]))
 }
 

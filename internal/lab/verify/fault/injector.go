@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/lab/agents"
+	"github.com/harborlight/tidemark/internal/lab/rig"
 	"github.com/harborlight/tidemark/internal/lab/verify/client"
 	"github.com/harborlight/tidemark/internal/lab/verify/record"
 	"github.com/harborlight/tidemark/internal/lab/verify/world"
@@ -26,13 +27,8 @@ const recovery = 3 * time.Minute
 
 // Machines is control over the nodes' processes and disks.
 type Machines interface {
-	Start(node int) error
-	Kill(node int) error
-	Stop(node int) error // cleanly
-	Pause(node int) error
-	Resume(node int) error
-	Add() (url string, err error)
-	Disk(node int) string // its data directory
+	Node(i int) *rig.Node
+	Add() *rig.Node
 }
 
 // Config is what an Injector works with.
@@ -160,6 +156,22 @@ func each(do func(node int) error, nodes ...int) func() error {
 		}
 		return g.Wait()
 	}
+}
+
+func (in *Injector) signal(send func(*rig.Node), nodes []int) func() error {
+	return each(func(node int) error {
+		send(in.Machines.Node(node))
+		return nil
+	}, nodes...)
+}
+
+func (in *Injector) kill(nodes ...int) func() error   { return in.signal((*rig.Node).Kill, nodes) }
+func (in *Injector) stop(nodes ...int) func() error   { return in.signal((*rig.Node).Stop, nodes) }
+func (in *Injector) pause(nodes ...int) func() error  { return in.signal((*rig.Node).Pause, nodes) }
+func (in *Injector) resume(nodes ...int) func() error { return in.signal((*rig.Node).Resume, nodes) }
+
+func (in *Injector) start(nodes ...int) func() error {
+	return each(func(node int) error { return in.Machines.Node(node).Start() }, nodes...)
 }
 
 // await polls until nothing is wanting. Larger worlds get longer.

@@ -85,7 +85,7 @@ func (in *Injector) withoutQuorum(ctx context.Context, until time.Duration) func
 }
 
 func (in *Injector) onProcesses(ctx context.Context, s Step, victims []int) error {
-	m, nodes := in.Machines, victims[:1]
+	nodes := victims[:1]
 	switch s.Kind {
 	case KillMajority:
 		nodes = victims[:len(victims)/2+1]
@@ -95,18 +95,18 @@ func (in *Injector) onProcesses(ctx context.Context, s Step, victims []int) erro
 	f := record.Fault{Nodes: nodes}
 	switch s.Kind {
 	case Pause:
-		return in.during(ctx, s, f, each(m.Pause, nodes...), wait(ctx, s.For), each(m.Resume, nodes...))
+		return in.during(ctx, s, f, in.pause(nodes...), wait(ctx, s.For), in.resume(nodes...))
 	case Restart, RestartAll:
-		return in.during(ctx, s, f, each(m.Stop, nodes...), wait(ctx, s.For), each(m.Start, nodes...))
+		return in.during(ctx, s, f, in.stop(nodes...), wait(ctx, s.For), in.start(nodes...))
 	case Stutter:
 		var actions []func() error
 		rnd := rand.New(rand.NewPCG(s.Pick, 5))
 		for left := s.For; left > 0; {
 			stopped, running := time.Duration(50+rnd.IntN(2500))*time.Millisecond, time.Duration(20+rnd.IntN(600))*time.Millisecond
-			actions = append(actions, each(m.Pause, nodes...), wait(ctx, stopped), each(m.Resume, nodes...), wait(ctx, running))
+			actions = append(actions, in.pause(nodes...), wait(ctx, stopped), in.resume(nodes...), wait(ctx, running))
 			left -= stopped + running
 		}
 		return in.during(ctx, s, f, actions...)
 	}
-	return in.during(ctx, s, f, each(m.Kill, nodes...), wait(ctx, s.For), each(m.Start, nodes...))
+	return in.during(ctx, s, f, in.kill(nodes...), wait(ctx, s.For), in.start(nodes...))
 }

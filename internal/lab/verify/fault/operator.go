@@ -77,11 +77,8 @@ func (in *Injector) join(ctx context.Context, s Step) error {
 	}
 	node := in.Nodes.Len()
 	return in.during(ctx, s, record.Fault{Nodes: []int{node}}, func() error {
-		url, err := in.Machines.Add()
-		if err == nil {
-			in.Nodes.Add(url)
-		}
-		return err
+		in.Nodes.Add(in.Machines.Add().URL)
+		return nil
 	})
 }
 
@@ -119,9 +116,7 @@ func (in *Injector) remove(ctx context.Context, node int, id string) (bool, erro
 	in.Nodes.Retire(node)
 	f := record.Fault{ID: int(in.ids.Add(1)), Kind: "remove", Nodes: []int{node}, Retired: true}
 	in.Recorder.Note(record.Event{Fault: &f})
-	if err := in.Machines.Stop(node); err != nil {
-		return false, err
-	}
+	in.Machines.Node(node).Stop()
 	return true, in.admin(ctx, http.MethodDelete, "/admin/nodes/"+id, nil, nil)
 }
 
@@ -190,7 +185,7 @@ func (in *Injector) stallPartition(ctx context.Context, s Step) error {
 		return err
 	}
 	f.Nodes = []int{leader}
-	return in.during(ctx, s, f, stall, each(in.Machines.Kill, leader), wait(ctx, s.For), each(in.Machines.Start, leader))
+	return in.during(ctx, s, f, stall, in.kill(leader), wait(ctx, s.For), in.start(leader))
 }
 
 func (in *Injector) leader(ctx context.Context, of int) (leader int, err error) {

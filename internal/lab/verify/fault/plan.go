@@ -143,7 +143,7 @@ func Mixed(seed uint64, kinds []Kind, length time.Duration, speed int) Plan {
 	return Plan{
 		deal(rnd, onNodes, length, minute, longest),
 		deal(rnd, changes, length, min(5*minute, length/time.Duration(len(changes)+1)), minute),
-		deal(rnd, surges, length, length/2, minute),
+		deal(rnd, surges, length, length*2/5, minute),
 	}
 }
 

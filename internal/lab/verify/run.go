@@ -1,0 +1,276 @@
+// Package verify is Tidemark's fault test. It runs a real cluster under load,
+// injects faults from a seed, records all that clients send and get back, and
+// checks the record against each promise of docs/guarantees.md.
+//
+// It was written from the documents, without reading the server, and is a
+// client like any other. Package world knows the right answers, client asks
+// for them, fault does the harm, record writes it all down, and check judges.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/lab/agents"
+	"github.com/harborlight/tidemark/internal/lab/verify/check"
+	"github.com/harborlight/tidemark/internal/lab/verify/client"
+	"github.com/harborlight/tidemark/internal/lab/verify/fault"
+	"github.com/harborlight/tidemark/internal/lab/verify/record"
+	"github.com/harborlight/tidemark/internal/lab/verify/world"
+)
+
+// Config describes a run. Zero values take the defaults that the command's help gives.
+type Config struct {
+	Seed uint64
+	// Scenario names one of Scenarios. Without it, faults are drawn from Faults, or from all kinds, for Duration.
+	Scenario string
+	Faults   []fault.Kind
+	Duration time.Duration
+	Speed    int
+	Load     Load
+
+	// Binary, Nodes and Partitions describe a cluster to start on this machine.
+	Binary                      string
+	Nodes, Partitions, Replicas int
+	// URLs are instead the nodes of a running cluster, which must send its alerts to Listen.
+	URLs   []string
+	Listen string
+
+	// Dir gets the record, the report, and the nodes' logs and disks.
+	Dir      string
+	Progress io.Writer `json:"-"`
+}
+
+// Load is how much the clients ask of the cluster.
+type Load struct {
+	Tenants, Hosts, SeriesPerHost int
+	Groups                        int // of nine rules each
+	QueriesPerSecond              int // of dashboards; as many again look for points just acknowledged
+}
+
+// Small is a load that a laptop carries.
+func Small() Load {
+	return Load{Tenants: 12, Hosts: 200, SeriesPerHost: 10, Groups: 12, QueriesPerSecond: 20}
+}
+
+// StandIn is a fraction of 5 million series, 1,000 tenants and 15,000 rules.
+func StandIn(fraction float64) Load {
+	part := func(n float64) int { return int(n*fraction + 0.5) }
+	return Load{Tenants: max(part(1000), 2), Hosts: part(83_334), SeriesPerHost: 60, Groups: part(1667), QueriesPerSecond: max(part(50), 20)}
+}
+
+func (c Config) withDefaults() Config {
+	c.Speed, c.Duration, c.Load = cmp.Or(c.Speed, 5), cmp.Or(c.Duration, time.Minute), cmp.Or(c.Load, Small())
+	c.Nodes, c.Partitions, c.Replicas = cmp.Or(len(c.URLs), c.Nodes, 3), cmp.Or(c.Partitions, 16), cmp.Or(c.Replicas, 3)
+	c.Listen = cmp.Or(c.Listen, "127.0.0.1:0")
+	if c.Progress == nil {
+		c.Progress = io.Discard
+	}
+	return c
+}
+
+// run is the state of one Run.
+type run struct {
+	Config
+	scenario Scenario
+	log      *slog.Logger
+	receiver client.Receiver
+	nodes    *client.Nodes
+	machines fault.Machines // nil for a cluster elsewhere
+	crashed  func() error
+	plan     fault.Plan
+	world    *world.World
+	tape     *tape
+}
+
+// Run carries out a fault test. An error means that the test itself could not
+// be carried out; what the cluster did wrong is in the report.
+func Run(ctx context.Context, cfg Config) (check.Report, error) {
+	scenario, err := findScenario(cfg.Scenario)
+	if err != nil {
+		return check.Report{}, err
+	}
+	cfg.Partitions = cmp.Or(cfg.Partitions, scenario.partitions)
+	r := &run{Config: cfg.withDefaults(), scenario: scenario, crashed: func() error { return nil }}
+	if err := r.validate(); err != nil {
+		return check.Report{}, err
+	}
+	if err := os.MkdirAll(r.Dir, 0o755); err != nil {
+		return check.Report{}, err
+	}
+	logFile, err := os.OpenFile(filepath.Join(r.Dir, "verify.log"), os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
+	if err != nil {
+		return check.Report{}, fmt.Errorf("each run needs a directory of its own: %w", err)
+	}
+	defer logFile.Close()
+	r.log = slog.New(slog.NewTextHandler(io.MultiWriter(logFile, r.Progress), nil))
+
+	listener, err := net.Listen("tcp", r.Listen)
+	if err != nil {
+		return check.Report{}, err
+	}
+	server := &http.Server{Handler: &r.receiver, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }() // it ends with Close
+	defer server.Close()
+
+	urls := r.URLs
+	if len(urls) == 0 {
+		local, err := startLocal(ctx, r.Config, "http://"+listener.Addr().String())
+		if err != nil {
+			return check.Report{}, err
+		}
+		defer local.cluster.Kill()
+		urls, r.machines, r.crashed = local.cluster.URLs(), local, local.crashed
+	}
+	r.nodes = client.NewNodes(urls)
+	defer r.nodes.Close()
+	if err := r.prepare(ctx); err != nil {
+		return check.Report{}, err
+	}
+	return r.record(ctx)
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Speed < 1 || c.Speed > 10:
+		return errors.New("the speed must be from 1 to 10")
+	case c.Nodes < 3 || c.Replicas < 3 || c.Replicas > c.Nodes:
+		return errors.New("a fault test needs at least 3 replicas, and as many nodes")
+	case c.Load.Tenants < 2 || c.Load.SeriesPerHost < 2 || c.Load.QueriesPerSecond < 1:
+		return errors.New("the load needs at least 2 tenants, 2 series a host and 1 query a second")
+	}
+	return nil
+}
+
+// record runs the test proper, and leaves its evidence in Dir.
+func (r *run) record(ctx context.Context) (check.Report, error) {
+	file, err := os.Create(filepath.Join(r.Dir, "record.jsonl.zst"))
+	if err != nil {
+		return check.Report{}, err
+	}
+	defer file.Close()
+	r.tape, err = newTape(file, record.Begin{Version: record.Version, World: r.world.Spec, Replicas: r.Replicas}, r.log)
+	if err != nil {
+		return check.Report{}, err
+	}
+	r.receiver.Record(r.world, r.tape)
+	err = errors.Join(r.writeJSON("run.json", map[string]any{"Config": r.Config, "Plan": r.plan}), r.perform(ctx))
+	report, closeErr := r.tape.close()
+	return report, errors.Join(err, closeErr, r.writeJSON("report.json", report))
+}
+
+func (r *run) writeJSON(name string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(r.Dir, name), append(text, '\n'), 0o644)
+}
+
+// perform takes the run through its phases.
+func (r *run) perform(ctx context.Context) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, abort := context.WithCancel(ctx)
+	defer abort()
+	background.Go(func() { r.watchNodes(ctx) })
+	background.Go(func() { r.supervise(ctx, abort) })
+
+	readers := client.NewReaders(r.world, r.nodes, r.tape)
+	senders := client.NewSenders(r.world, r.nodes, r.tape, readers.Acked)
+	var clients errgroup.Group
+	sending, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	clients.Go(func() error { senders.Run(sending, reading.Done()); return nil })
+	clients.Go(func() error { readers.Run(reading, r.Load.QueriesPerSecond); return nil })
+	clients.Go(func() error { client.RunControl(reading, r.world, r.nodes, r.tape); return nil })
+
+	err := r.injectFaults(ctx)
+	if err != nil {
+		abort()
+	}
+	r.enter(ctx, record.Calm)
+	r.settle(ctx, senders)
+	r.enter(ctx, record.Drain)
+	stop()
+	defer time.AfterFunc(r.world.Horizon+time.Minute, giveUp).Stop()
+	_ = clients.Wait() // no client returns an error
+	r.enter(ctx, record.Audit)
+	readers.Audit(ctx, senders)
+	r.enter(ctx, record.Done)
+	return err
+}
+
+func (r *run) enter(ctx context.Context, p record.Phase) {
+	if ctx.Err() == nil {
+		r.log.Info("phase", "at", r.tape.Now().Round(time.Second/10), "phase", p)
+		r.tape.Note(record.Event{Phase: p})
+	}
+}
+
+func (r *run) injectFaults(ctx context.Context) error {
+	if err := r.loadRules(ctx); err != nil {
+		return err
+	}
+	agents.Sleep(ctx, r.world.Warmup-r.tape.Now())
+	end := r.world.Warmup + r.world.Duration
+	startBy := end
+	if r.Scenario != "" {
+		startBy += time.Hour // none of its steps may be left out
+	}
+	err := fault.NewInjector(fault.Config{
+		World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.tape, Log: r.log, Replicas: r.Replicas, Machines: r.machines,
+	}).Run(ctx, r.plan, startBy)
+	if err == nil {
+		agents.Sleep(ctx, end-r.tape.Now())
+	}
+	return err
+}
+
+// settle waits until agents and alerts have caught up. The limit allows for a
+// backlog that drains at twice real time, and for the holds that follow it.
+func (r *run) settle(ctx context.Context, senders *client.Senders) {
+	deadline := r.tape.Now() + min(r.world.Duration, 10*time.Minute) + 4*r.world.Horizon + 2*time.Minute
+	for r.tape.Now() < deadline && (senders.Failing() > 0 || !r.tape.caughtUp()) && agents.Sleep(ctx, 250*time.Millisecond) {
+	}
+}
+
+// watchNodes runs the load balancer's health check. Faults from outside are known only by it.
+func (r *run) watchNodes(ctx context.Context) {
+	r.nodes.Watch(ctx, max(time.Second/time.Duration(r.Speed), 200*time.Millisecond), func(node int, ready bool) {
+		r.log.Info("node", "at", r.tape.Now().Round(time.Second/10), "node", node, "ready", ready)
+		if r.machines == nil {
+			r.tape.Note(record.Event{Fault: &record.Fault{ID: -1 - node, Kind: "not-ready", Nodes: []int{node}, Over: ready}})
+		}
+	})
+}
+
+// supervise ends the run if a node dies unbidden, and says now and then how it is going.
+func (r *run) supervise(ctx context.Context, abort func()) {
+	for tick := 1; agents.Sleep(ctx, time.Second); tick++ {
+		if err := r.crashed(); err != nil {
+			r.tape.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
+			abort()
+		}
+		if tick%60 == 0 {
+			so := r.tape.report()
+			r.log.Info("so far", "at", r.tape.Now().Round(time.Second), "points", so.Points, "refused", so.Refused, "queries", so.Reads,
+				"windows", so.Windows, "longest_delay", so.LongestDelay.Round(time.Second), "tardy", so.Tardy, "broken", so.Broken)
+		}
+	}
+}

@@ -1,0 +1,96 @@
+//go:build faults
+
+// Package faults runs a fixed set of seeds and scenarios of "tidemark verify"
+// against real processes, as many at a time as there are cores:
+//
+//	go test -tags faults -timeout 60m ./test/faults
+//
+// When one fails, fix the system: its seed, load and timing are not to be changed to make it pass.
+package faults
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/verify"
+	"github.com/harborlight/tidemark/internal/lab/verify/check"
+	"github.com/harborlight/tidemark/internal/lab/verify/fault"
+)
+
+// Between them the mixes have every kind of fault that no scenario has.
+func mixes() []verify.Config {
+	kinds := func(k ...fault.Kind) []fault.Kind { return k }
+	return []verify.Config{
+		{Seed: 1, Faults: kinds(fault.Kill, fault.KillMajority, fault.KillAll, fault.Restart, fault.RestartAll)},
+		{Seed: 2, Faults: kinds(fault.Pause, fault.Stutter, fault.Lossy, fault.ClockAhead, fault.ClockBehind, fault.Widen, fault.ReceiverDown)},
+		{Seed: 3, Faults: kinds(fault.Isolate, fault.Deaf, fault.Mute, fault.CutLink, fault.Shatter, fault.Refuse)},
+		{Seed: 4, Faults: kinds(fault.SlowDisk, fault.StalledDisk, fault.FullDisk, fault.StalledDisks, fault.FullDisks)},
+		{Seed: 5, Faults: kinds(fault.Wipe, fault.Amnesia, fault.OldDisk, fault.BitRot)},
+		{Seed: 6, Faults: kinds(fault.Kill, fault.Pause, fault.Isolate, fault.Join, fault.Drain), Nodes: 4},
+		{Seed: 7, Nodes: 5},
+	}
+}
+
+func TestPromises(t *testing.T) {
+	binary := filepath.Join(t.TempDir(), "tidemark")
+	out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "../../cmd/tidemark").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+
+	for _, cfg := range mixes() {
+		t.Run(fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
+			t.Parallel()
+			cfg.Binary, cfg.Duration, cfg.Speed = binary, 2*time.Minute, 5
+			report := run(t, cfg)
+			for _, kind := range cfg.Faults {
+				require.Positive(t, report.Faults[string(kind)], "the run never got to %s", kind)
+			}
+		})
+	}
+	for _, s := range verify.Scenarios() {
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			report := run(t, verify.Config{Binary: binary, Seed: 1, Scenario: s.Name, Speed: 5})
+			if s.Trap {
+				require.Positive(t, report.ControlFalsePages, "the fault would not have fooled a fixed delay, so it proves nothing")
+			}
+			switch s.Name {
+			case "evaluator-killed":
+				require.Positive(t, report.PendingAtFault)
+			case "partition-down":
+				require.Less(t, report.UntouchedDelay, report.LongestDelay, "tenants waited for a partition that they don't use")
+			}
+		})
+	}
+}
+
+// run keeps the evidence of a failure.
+func run(t *testing.T, cfg verify.Config) check.Report {
+	var err error
+	cfg.Dir, err = os.MkdirTemp("", "tidemark-"+filepath.Base(t.Name())+"-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("the evidence is in", cfg.Dir)
+		} else {
+			require.NoError(t, os.RemoveAll(cfg.Dir))
+		}
+	})
+	report, err := verify.Run(t.Context(), cfg)
+	var text strings.Builder
+	require.NoError(t, report.Print(&text))
+	for _, v := range report.Violations {
+		fmt.Fprintln(&text, v)
+	}
+	t.Log("\n" + text.String())
+	require.NoError(t, err)
+	require.True(t, report.Passed())
+	require.Positive(t, report.Pages)
+	return report
+}
