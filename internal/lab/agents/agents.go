@@ -78,7 +78,7 @@ func New(cfg Config) *Agents {
 			n := max(1, min(relayed, cmp.Or(cfg.RelayHosts, 500), len(hosts)))
 			s := newSender(cfg, hosts[:n], now, rng)
 			a.byTenant[t.Index] = append(a.byTenant[t.Index], s)
-			a.queue = append(a.queue, wake{at: s.nextWake(s.cursor), sender: s})
+			a.queue = append(a.queue, wake{at: s.nextWake(s.released), sender: s})
 			hosts, relayed = hosts[n:], relayed-n
 		}
 	}

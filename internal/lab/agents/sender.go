@@ -61,6 +61,9 @@ func newSender(cfg Config, hosts []*fleet.Host, now int64, rng *rand.Rand) *Send
 	}
 	s.cursor = cmp.Or(cfg.From, now+s.skew)
 	s.released = s.cursor
+	if s.flush == 0 {
+		s.cursor = first.Next(s.cursor)
+	}
 	s.settled.Store(s.cursor)
 	return s
 }

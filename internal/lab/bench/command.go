@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,7 @@ type options struct {
 	recovery   time.Duration
 	victim     int
 	cpus       string
-	tolerance  float64
+	dialect    bool
 	visibleLag time.Duration
 
 	// A cluster of its own.
@@ -82,6 +83,8 @@ Scenarios, for --scenario:
 			if err := o.complete(cmd.Flags()); err != nil {
 				return err
 			}
+			// The benchmark's own collector would otherwise show in the latencies.
+			defer debug.SetGCPercent(debug.SetGCPercent(400))
 			report, err := benchmark(cmd.Context(), o, cmd.ErrOrStderr())
 			if err != nil {
 				return err
@@ -140,7 +143,7 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.rulesDir, "rules-dir", "", "write the rules to files in this folder, for a system without the rules API")
 	f.StringVar(&o.rulesCommand, "rules-command", "", "a shell command that makes it load them")
 	f.BoolVar(&o.fleet.TenantLabel, "tenant-label", false, "tell tenants apart by a label, for a system without them")
-	f.Float64Var(&o.tolerance, "tolerance", 0, "relative error to allow, for a system whose functions differ from PromQL's")
+	f.BoolVar(&o.dialect, "dialect", false, "check only counts of points, for a system whose rate and lookback differ from PromQL's")
 	f.DurationVar(&o.visibleLag, "visible-after", 0, "how long an acknowledged point may stay invisible, for a system that buffers")
 }
 

@@ -72,7 +72,10 @@ func (r *run) read(ctx context.Context, qps float64) {
 func (r *run) dashboard(ctx context.Context, p panel.Panel, e event) (event, string) {
 	step := r.span.Milliseconds() / 240
 	end := time.Now().UnixMilli() / step * step
-	steps, known := panel.Range{Start: end - 240*step, End: end, Step: step}, r.knowledge(r.agents, p.Tenant)
+	steps, known := panel.Range{Start: end - 240*step, End: end, Step: step}, r.knowledge(p.Tenant)
+	if r.dialect {
+		known.Settled = 0
+	}
 
 	answer, arrived, err := r.system.query(ctx, p.Tenant, p.Query(), steps, queryTimeout)
 	if e.outcome, err = judge(answer, err, func() error { return p.Check(answer, steps, known) }); err != nil {
@@ -96,8 +99,8 @@ func judge(answer panel.Answer, err error, check func() error) (outcome, error) 
 	return good, nil
 }
 
-func (r *run) knowledge(a *agents.Agents, t *fleet.Tenant) panel.Knowledge {
-	return panel.Knowledge{Origin: r.origin, Settled: a.Settled(t) - r.visibleLag.Milliseconds(), Tolerance: r.tolerance}
+func (r *run) knowledge(t *fleet.Tenant) panel.Knowledge {
+	return panel.Knowledge{Origin: r.origin, Settled: r.agents.Settled(t) - r.visibleLag.Milliseconds()}
 }
 
 // audit counts one metric's points in a tenant from k.Origin up to the settled time.
@@ -109,7 +112,6 @@ func (r *run) audit(ctx context.Context, t *fleet.Tenant, k panel.Knowledge) {
 	p := panel.Census(t, "node_cpu_seconds_total", at-k.Origin+1)
 	steps, began := panel.Range{Start: at, End: at, Step: 1000}, time.Now()
 	answer, _, err := r.system.query(ctx, t, p.Query(), steps, time.Minute)
-	k.Tolerance = 0
 	result, err := judge(answer, err, func() error { return p.Check(answer, steps, k) })
 	r.audits.add(event{at: began.UnixNano(), took: time.Since(began), outcome: result}, fmt.Sprintf("audit of %s: %s: %v", t.ID, p.Query(), err))
 }

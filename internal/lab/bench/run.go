@@ -210,6 +210,7 @@ func (r *run) loadRules(ctx context.Context) error {
 			return fmt.Errorf("the system does not hold this load: the agents are %.0f s behind: %v", r.backlog().Seconds(), r.writes.problems())
 		}
 	}
+	agents.Sleep(ctx, r.visibleLag)
 	if r.rulesDir != "" {
 		loaded.Store(int64(len(r.pager.Groups)))
 		return writeRuleFiles(ctx, r.rulesDir, r.rulesCommand, r.pager.Groups)
@@ -291,6 +292,6 @@ func (r *run) conclude(ctx context.Context) {
 	for r.pager.Verdict().Missed > 0 && time.Since(began) < patience && agents.Sleep(ctx, time.Second) {
 	}
 	for i := 0; i < len(r.fleet.Tenants); i += 1 + i/8 {
-		r.audit(ctx, r.fleet.Tenants[i], r.knowledge(r.agents, r.fleet.Tenants[i]))
+		r.audit(ctx, r.fleet.Tenants[i], r.knowledge(r.fleet.Tenants[i]))
 	}
 }

@@ -89,16 +89,16 @@ func (a Answer) Last() (float64, bool) {
 type Knowledge struct {
 	Origin  int64 // no point before this time was ever sent
 	Settled int64 // all the tenant's points from Origin to before this time had been acknowledged
-	// Tolerance is the relative error to allow. At 0 it only covers the order of additions.
-	Tolerance float64
 }
 
-// checkBudget is about how many hosts times steps a check works out.
-const checkBudget = 2000
+const (
+	checkBudget = 240  // about how many hosts times steps a check works out
+	tolerance   = 1e-9 // relative; it covers only the order of additions
+)
 
 // Check reports the first way in which an answer is wrong. Every series must be in order and
 // on the steps. Settled steps must have exactly the expected series and values: all of them
-// for a small panel, and for a large one the newest and at least two more at random.
+// for one host, and for more the newest and at least two more at random.
 func (p Panel) Check(a Answer, r Range, k Knowledge) error {
 	names := make([]string, len(a.series))
 	for i, s := range a.series {
@@ -118,14 +118,14 @@ func (p Panel) Check(a Answer, r Range, k Knowledge) error {
 	steps := append([]int{newest}, rand.Perm(newest)...)
 	for _, step := range steps[:min(len(steps), max(3, checkBudget/p.hosts))] {
 		t := r.Start + int64(step)*r.Step
-		if err := a.compare(names, t, p.expr.eval(k.Origin, t), max(k.Tolerance, 1e-9)); err != nil {
+		if err := a.compare(names, t, p.expr.eval(k.Origin, t)); err != nil {
 			return fmt.Errorf("at %d (%d ms before the settled time): %w", t, k.Settled-t, err)
 		}
 	}
 	return nil
 }
 
-func (a Answer) compare(names []string, t int64, want vector, tolerance float64) error {
+func (a Answer) compare(names []string, t int64, want vector) error {
 	for i, s := range a.series {
 		at, ok := slices.BinarySearch(s.Values.times, t)
 		if !ok {

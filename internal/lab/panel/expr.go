@@ -39,10 +39,17 @@ type source struct {
 	slots  []fleet.Slot
 	fn     string // "", "rate", "max_over_time" or "count_over_time"
 	window int64
+	names  map[seriesID]string // remembered between steps
+}
+
+type seriesID struct {
+	host       *fleet.Host
+	generation int64
+	slot       fleet.Slot
 }
 
 func (sc scope) latest(metric string) source {
-	s := source{scope: sc, metric: metric, slots: fleet.Slots(metric), window: fiveMinutes}
+	s := source{scope: sc, metric: metric, slots: fleet.Slots(metric), window: fiveMinutes, names: map[seriesID]string{}}
 	if metric == "" {
 		for slot := range fleet.Slot(fleet.SeriesPerHost) {
 			s.slots = append(s.slots, slot)
@@ -147,11 +154,15 @@ func rate(run []fleet.Scrape, slot fleet.Slot, from, to int64) float64 {
 func (s source) eval(origin, t int64) vector {
 	v := vector{}
 	s.each(origin, t, func(scrape fleet.Scrape, slot fleet.Slot, value float64) {
-		own := slot.Labels()
-		if s.fn != "" {
-			own = own[1:]
+		id := seriesID{scrape.Host, scrape.Generation(), slot}
+		if s.names[id] == "" {
+			own := slot.Labels()
+			if s.fn != "" {
+				own = own[1:]
+			}
+			s.names[id] = labels.New(append(scrape.Labels(), own...)...).String()
 		}
-		v[labels.New(append(scrape.Labels(), own...)...).String()] = value
+		v[s.names[id]] = value
 	})
 	return v
 }

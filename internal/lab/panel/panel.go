@@ -27,7 +27,7 @@ const (
 // Classes returns all of them, smallest first.
 func Classes() []Class { return []Class{Host, Service, Tenant, Largest, Million} }
 
-// A Panel is one query of one tenant.
+// A Panel is one query of one tenant. It must not be checked concurrently.
 type Panel struct {
 	Tenant *fleet.Tenant
 	hosts  int

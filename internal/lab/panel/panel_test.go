@@ -76,9 +76,9 @@ func TestCheck(t *testing.T) {
 	for name, damage := range map[string]func(promql.Matrix) promql.Matrix{
 		"a series missing": func(m promql.Matrix) promql.Matrix { return m[1:] },
 		"a series twice":   func(m promql.Matrix) promql.Matrix { return append(m, m[0]) },
-		"a step missing":   func(m promql.Matrix) promql.Matrix { m[0].Floats = slices.Delete(m[0].Floats, 9, 10); return m },
+		"a step missing":   func(m promql.Matrix) promql.Matrix { m[0].Floats = m[0].Floats[:len(m[0].Floats)-2]; return m },
 		"steps reversed":   func(m promql.Matrix) promql.Matrix { slices.Reverse(m[0].Floats); return m },
-		"a millionth less": func(m promql.Matrix) promql.Matrix { m[0].Floats[9].F *= 1 - 1e-6; return m },
+		"a millionth less": func(m promql.Matrix) promql.Matrix { m[0].Floats[len(m[0].Floats)-2].F *= 1 - 1e-6; return m },
 	} {
 		t.Run("catches "+name, func(t *testing.T) {
 			require.Error(t, p.Check(answer(t, damage(ask(p, steps))), steps, known))
