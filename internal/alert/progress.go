@@ -108,16 +108,36 @@ func (s *Scheduler) serveProgress(_ context.Context, _ peer.ID, request progress
 	return answer, nil
 }
 
+// A poll is the replicas' answers about one group.
+type poll struct {
+	best           progress
+	asked, answers int
+	led            bool
+}
+
+// add returns the furthest answer so far.
+func (p *poll) add(answer progress) progress {
+	if p.answers++; p.answers == 1 || answer.after(p.best) {
+		p.best = answer
+	}
+	p.led = p.led || answer.Leading
+	return p.best
+}
+
+// settled needs a majority beside the leader, who may be deposed without knowing it.
+func (p *poll) settled() bool { return p.led && p.answers > p.asked/2 }
+
 // gather asks every replica of the groups' homes, with one call to each node, and
 // keeps the furthest answer for each group. A group that none answers for is left out.
 func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	requests := map[peer.ID]map[series.Partition][]uint64{}
-	wanted := make(map[uint64]bool, len(sources))
+	polls := make(map[uint64]*poll, len(sources))
 	for _, source := range sources {
-		wanted[source.Created] = true
-		for _, node := range s.cfg.Catalog.Replicas(source.Home) {
+		nodes := s.cfg.Catalog.Replicas(source.Home)
+		polls[source.Created] = &poll{asked: len(nodes)}
+		for _, node := range nodes {
 			if requests[node] == nil {
 				requests[node] = map[series.Partition][]uint64{}
 			}
@@ -133,20 +153,19 @@ func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, wi
 		}()
 	}
 
-	best, led := make(map[uint64]progress, len(sources)), map[uint64]bool{}
+	best := make(map[uint64]progress, len(sources))
 	grace, patient := time.After(leaderGrace), true
-	for open := len(requests); open > 0 && len(led) < len(wanted) && (patient || len(best) < len(wanted)); {
+	for open := len(requests); open > 0 && len(polls) > 0 && (patient || len(best) < len(sources)); {
 		select {
 		case <-grace:
 			patient = false
 		case answer := <-answers:
 			open--
 			for _, p := range answer {
-				if known, ok := best[p.ID]; wanted[p.ID] && (!ok || p.after(known)) {
-					best[p.ID] = p
-				}
-				if wanted[p.ID] && p.Leading {
-					led[p.ID] = true
+				if poll := polls[p.ID]; poll != nil {
+					if best[p.ID] = poll.add(p); poll.settled() {
+						delete(polls, p.ID)
+					}
 				}
 			}
 		}

@@ -169,7 +169,7 @@ func TestFaultsChangeOnlyWhenThingsHappen(t *testing.T) {
 			w.load(`{name: pages, interval: 4s, rules: [
 				{alert: High, expr: load > 5, for: 8s, keep_firing_for: 4s}, {alert: Gap, expr: "absent_over_time(total[4s])"},
 				{alert: Sum, expr: both > 10}, {alert: Gone, expr: count(load) < 2}]}`, 1)
-			w.load("{name: meta, interval: 2s, rules: [{alert: Many, expr: 'count(ALERTS{alertstate=\"firing\"}) > 2'}]}", 0)
+			w.load("{name: meta, interval: 2s, rules: [{alert: Many, expr: 'count(ALERTS{alertstate=\"firing\"}) > 1'}]}", 0)
 			time.Sleep(time.Second)
 			troubles := []string{"agents", "queries", "answers", "writes", "log", "acks", "a", "b"}
 			for faults != nil && time.Now().UnixMilli() < w.epoch+200_000 {

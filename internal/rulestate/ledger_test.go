@@ -1,0 +1,119 @@
+package rulestate
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+var (
+	hostA = series.FromStrings("alertname", "Down", "host", "a")
+	total = series.FromStrings("__name__", "total")
+
+	define = Define{Group: 5, Tenant: "acme", Catalog: 5, Revision: 5, At: 90, Next: 100, Rules: []RuleKey{2, 1}}
+	fire   = Advance{Group: 5, Revision: 5, Window: 100, Next: 130, Changes: []Change{
+		{Rule: 1, Put: []Alert{{Labels: hostA, Annotations: series.FromStrings("summary", "down"), Value: 1, ActiveAt: 100, FiredAt: 100}}},
+		{Rule: 2, Error: "once", Appeared: []series.Labels{total}},
+	}}
+	resolve = Advance{Group: 5, Revision: 5, Window: 130, Next: 160, Changes: []Change{{Rule: 1, Drop: []series.Labels{hostA}}}}
+	deliver = Deliver{Tenant: "acme", To: 7, At: 120, Firing: []uint64{1}}
+)
+
+func ledgerAfter(t testing.TB, ops ...Op) *Ledger {
+	l := New()
+	require.NotContains(t, l.Apply(Entry(ops...)), false)
+	return l
+}
+
+func TestAChangeFromAnotherStateIsRefused(t *testing.T) {
+	revised := Define{Group: 5, Catalog: 8, Revision: 8, At: 140, Expect: 130, Next: 130, Rules: []RuleKey{1}}
+	for name, c := range map[string]struct {
+		before []Op
+		op     Op
+	}{
+		"a window twice":                 {[]Op{define, fire}, fire},
+		"a window skipped":               {[]Op{define}, resolve},
+		"a window of an unknown group":   {nil, fire},
+		"a window of an old revision":    {[]Op{define, fire, revised}, resolve},
+		"a definition twice":             {[]Op{define}, define},
+		"a definition that missed one":   {[]Op{define, fire, resolve}, revised},
+		"a definition that goes back":    {[]Op{define, fire}, Define{Group: 5, Revision: 8, Expect: 130, Next: 100}},
+		"a removed group brought back":   {[]Op{define, Remove{Group: 5, Catalog: 6, Expect: 100}}, define},
+		"a removal that missed a window": {[]Op{define, fire}, Remove{Group: 5, Catalog: 6, Expect: 100}},
+		"a removal by an old catalog":    {[]Op{define}, Remove{Group: 5, Catalog: 4, Expect: 100}},
+	} {
+		l := ledgerAfter(t, c.before...)
+		before := l.Snapshot()
+		require.Equal(t, []bool{false}, l.Apply(Entry(c.op)), name)
+		require.Equal(t, before, l.Snapshot(), name)
+	}
+}
+
+func TestAPageOutlivesItsGroupUntilDiscarded(t *testing.T) {
+	l := ledgerAfter(t, define, fire, deliver, Discard{Tenant: "acme", Pages: []uint64{1}})
+	firing := l.Pages("acme")
+	require.Len(t, firing, 1, "a page that fires can't be discarded")
+
+	l.Apply(Entry(Remove{Group: 5, Catalog: 6, Expect: 130}, Deliver{Tenant: "acme", To: 7, At: 150, Firing: []uint64{1}, Resolved: []uint64{1}}))
+	require.Nil(t, l.Group(5))
+	page := l.Pages("acme")[0]
+	require.Equal(t, int64(101), page.EndsAt)
+	require.Equal(t, []Receipt{{To: 7, At: 120, Resolved: true}}, page.Receipts)
+	require.Zero(t, firing[0].EndsAt, "what was handed out has changed")
+	require.False(t, firing[0].Receipts[0].Resolved, "what was handed out has changed")
+
+	l.Apply(Entry(Discard{Tenant: "acme", Pages: []uint64{1}}))
+	require.Empty(t, l.Paging())
+}
+
+func TestARestoredLedgerCarriesOnAlike(t *testing.T) {
+	l := ledgerAfter(t, define, fire, deliver)
+	restored, err := Restore(l.Snapshot())
+	require.NoError(t, err)
+	require.Equal(t, l.Group(5), restored.Group(5))
+
+	again := fire
+	again.Window, again.Next = 160, 190
+	for _, ledger := range []*Ledger{l, restored} {
+		ledger.Apply(Entry(resolve, again))
+	}
+	require.Len(t, restored.Pages("acme"), 2)
+	require.Equal(t, l.Pages("acme"), restored.Pages("acme"))
+}
+
+func TestAMalformedEntryChangesNothing(t *testing.T) {
+	l, entry := New(), Entry(define, fire)
+	require.Error(t, l.Apply(entry[:len(entry)-1]).(error))
+	require.Empty(t, l.Groups())
+}
+
+func TestAQuietWindowIsSmall(t *testing.T) {
+	const now = 1_800_000_000_000
+	quiet := Advance{Group: 400_000, Revision: 400_000, Window: now, Next: now + 30_000}
+	require.Len(t, Append(nil, quiet), 16)
+}
+
+func FuzzApply(f *testing.F) {
+	f.Add(Entry(resolve, deliver, Discard{Tenant: "acme", Pages: []uint64{1}}, Remove{Group: 5, Catalog: 9, Expect: 160}))
+	f.Add(Entry(Define{Group: 5, Revision: 6, Expect: 130, Next: 130, Rules: []RuleKey{3}}, fire))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		l := ledgerAfter(t, define, fire)
+		l.Apply(entry)
+		restored, err := Restore(l.Snapshot())
+		require.NoError(t, err)
+		require.Equal(t, l.Snapshot(), restored.Snapshot())
+	})
+}
+
+func FuzzRestore(f *testing.F) {
+	f.Add(ledgerAfter(f, define, fire, deliver).Snapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		if l, err := Restore(snapshot); err == nil {
+			l.Apply(Entry(resolve, deliver))
+			_, err = Restore(l.Snapshot())
+			require.NoError(t, err)
+		}
+	})
+}
