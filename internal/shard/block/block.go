@@ -1,0 +1,71 @@
+// Package block keeps points on disk. A block is a table with a row for each
+// chunk, under the key of its tenant and series.
+//
+// Within a block a series' chunks are in order of time and do not overlap.
+// Between blocks anything goes; a shard keeps its blocks in the order of the log,
+// so where two disagree about a timestamp the earlier block is right.
+package block
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// Format has small pages, since a query may want one series from each.
+func Format() table.Format { return table.Format{PageBytes: 4 << 10} }
+
+// A Key is a series' place in any block of its shard.
+type Key [12]byte
+
+// KeyOf returns the place of a series.
+func KeyOf(tenant uint32, series roster.Key) (k Key) {
+	binary.BigEndian.AppendUint64(table.AppendTenant(k[:0], tenant), uint64(series))
+	return k
+}
+
+// A Writer fills a table with chunks.
+type Writer struct {
+	table   *table.Writer
+	encoder chunk.Encoder
+	buf     []byte
+	epoch   int64
+	begun   bool
+}
+
+// NewWriter writes to an empty table.
+func NewWriter(t *table.Writer) *Writer { return &Writer{table: t} }
+
+// Add appends settled points. They follow, by key and then by time, all that were added before.
+func (w *Writer) Add(key []byte, p *chunk.Points) {
+	for from, to := 0, 0; from < p.Len(); from = to {
+		if !w.begun {
+			w.epoch, w.begun = p.T[0], true
+			w.table.SetEpoch(w.epoch)
+		}
+		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.epoch)
+		w.table.Add(key, w.buf)
+		w.table.Cover(uint64(to-from), p.T[from], p.T[to-1])
+	}
+}
+
+// Read appends to p those chunks of a series that have points in [minT, maxT].
+// It turns c to the block, and is fastest when c last read the series before.
+func Read(p *chunk.Points, c *table.Cursor, block *table.Table, key []byte, minT, maxT int64) error {
+	c.Use(block)
+	for ok := c.Seek(key); ok && bytes.Equal(c.Key(), key); ok = c.Next() {
+		first, last := chunk.Bounds(c.Value(), block.Epoch())
+		if first <= maxT && last >= minT {
+			if err := chunk.Decode(p, c.Value(), block.Epoch()); err != nil {
+				c.Fail(err)
+			}
+		}
+		if last >= maxT {
+			break
+		}
+	}
+	return c.Err()
+}

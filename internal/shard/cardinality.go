@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+)
+
+// Count is one row of a Cardinality table.
+type Count struct {
+	Name  string
+	Count int
+}
+
+// Cardinality describes a tenant's active series. Each table holds its largest rows, largest first.
+type Cardinality struct {
+	Series            int
+	Pairs             int     // distinct name=value pairs
+	SeriesByMetric    []Count // adds up across nodes
+	SeriesByPair      []Count // named "name=value"; adds up across nodes
+	ValuesByLabel     []Count // distinct values; across nodes the largest is a lower bound
+	BytesByLabel      []Count // bytes of the distinct values
+	NewSeriesByMetric []Count // series first seen in the last five to ten minutes
+	NewValuesByLabel  []Count // values that only such series have
+}
+
+const (
+	cardinalityRows = 1000
+	growthPeriod    = 5 * time.Minute
+)
+
+// growth remembers a shard's serial number at the start of the last two periods.
+type growth struct {
+	period       int64
+	older, newer uint64
+}
+
+func (g *growth) advance(now int64, serial uint64) {
+	switch period := now / growthPeriod.Milliseconds(); period - g.period {
+	case 0:
+	case 1:
+		*g = growth{period, g.newer, serial}
+	default:
+		*g = growth{period, serial, serial}
+	}
+}
+
+// Cardinality describes a tenant's known series in the given partitions.
+func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []series.Partition) (Cardinality, error) {
+	f, err := s.match(ctx, Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64})
+	if err != nil {
+		return Cardinality{}, err
+	}
+	defer s.release(f)
+	all, recent, total := f.view.Tally(), f.view.Tally(), 0
+	var docs, newDocs []index.Doc
+	for i, p := range f.parts {
+		docs, newDocs = docs[:0], newDocs[:0]
+		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *roster.Record) bool {
+			if !rec.Forgotten {
+				if docs = append(docs, doc); rec.Key.Serial() > p.growth.older {
+					newDocs = append(newDocs, doc)
+				}
+			}
+			return true
+		})
+		if err != nil {
+			return Cardinality{}, err
+		}
+		if p.open.Err() != nil {
+			return Cardinality{}, notOpen(p.partition)
+		}
+		all.Add(docs)
+		recent.Add(newDocs)
+		total += len(docs)
+	}
+	return summarize(total, all, recent), nil
+}
+
+func summarize(total int, all, recent *index.Tally) Cardinality {
+	type label struct{ values, bytes, newValues int }
+	byName := map[string]*label{}
+	var metrics, newMetrics, pairs, values, bytes, newValues ranking
+	var text []byte
+	c := Cardinality{Series: total}
+	all.Each(recent, func(name, value []byte, count, newCount int) {
+		l := byName[string(name)]
+		if l == nil {
+			l = &label{}
+			byName[string(name)] = l
+		}
+		c.Pairs++
+		l.values++
+		l.bytes += len(value)
+		if newCount == count {
+			l.newValues++
+		}
+		text = append(append(append(text[:0], name...), '='), value...)
+		pairs.offer(text, count)
+		if string(name) == series.MetricName {
+			metrics.offer(value, count)
+			newMetrics.offer(value, newCount)
+		}
+	})
+	for name, l := range byName {
+		values.offer([]byte(name), l.values)
+		bytes.offer([]byte(name), l.bytes)
+		newValues.offer([]byte(name), l.newValues)
+	}
+	c.SeriesByMetric, c.SeriesByPair, c.NewSeriesByMetric = metrics.top(), pairs.top(), newMetrics.top()
+	c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel = values.top(), bytes.top(), newValues.top()
+	return c
+}
+
+// A ranking keeps the largest of any number of rows.
+type ranking struct {
+	rows  []Count
+	floor int
+}
+
+func (r *ranking) offer(name []byte, count int) {
+	if count <= r.floor {
+		return
+	}
+	if r.rows = append(r.rows, Count{string(name), count}); len(r.rows) == 2*cardinalityRows {
+		r.floor = r.top()[cardinalityRows-1].Count
+	}
+}
+
+func (r *ranking) top() []Count {
+	slices.SortFunc(r.rows, func(a, b Count) int { return cmp.Or(cmp.Compare(b.Count, a.Count), cmp.Compare(a.Name, b.Name)) })
+	r.rows = r.rows[:min(len(r.rows), cardinalityRows)]
+	return r.rows
+}

@@ -1,0 +1,309 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/shard/archive"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/head"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A checkpoint is a shard as it was at one place in the log, on its way to disk.
+// It changes the shard only at its very end, so one that fails leaves no trace,
+// and the next takes over its heads.
+type checkpoint struct {
+	sh      *Shard
+	clock   int64
+	serial  uint64
+	tenants []tenant
+	members []member
+	heads   []*generation
+
+	next    files
+	created []*table.Table
+}
+
+type member struct {
+	roster.Record
+	slot uint32
+}
+
+// Capture begins a checkpoint: it starts a new head and copies the roster. The
+// function that it returns does the rest, beside further appends, and gives the
+// state to Open with and the files that go with it. That may fail and be called again.
+func (sh *Shard) Capture() (write func() (state []byte, files []string, err error)) {
+	c := &checkpoint{sh: sh, clock: sh.clock.Load()}
+	sh.mu.Lock()
+	if !sh.closed {
+		c.heads = slices.Clone(sh.heads)
+		sh.newGeneration()
+	}
+	sh.mu.Unlock()
+
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	c.serial = sh.serial
+	c.tenants = make([]tenant, len(sh.numbered))
+	for i, t := range sh.numbered {
+		c.tenants[i] = *t
+	}
+	c.members = make([]member, 0, sh.roster.Len())
+	for slot, rec := range sh.roster.All() {
+		c.members = append(c.members, member{*rec, slot})
+	}
+	return c.write
+}
+
+func (c *checkpoint) write() (state []byte, names []string, err error) {
+	sh := c.sh
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	began := sh.store.cfg.Clock.Mono()
+	if !c.begin() {
+		return nil, nil, notOpen(sh.partition)
+	}
+	err = c.writeFiles()
+	if err == nil && len(c.created) > 0 {
+		err = sh.dir.SyncDir(".")
+	}
+	if err != nil {
+		c.discard(&files{})
+		return nil, nil, fmt.Errorf("checkpoint of partition %d: %w", sh.partition, err)
+	}
+	state = c.appendState(nil)
+	for _, f := range c.next.all() {
+		names = append(names, f.Name())
+	}
+	c.publish()
+	_ = sh.report(sh.scrub.step(&c.next))
+	sh.store.metrics.checkpointSeconds.Observe((sh.store.cfg.Clock.Mono() - began).Seconds())
+	return state, names, nil
+}
+
+// begin leaves out whatever another write has dealt with since the capture.
+func (c *checkpoint) begin() bool {
+	sh := c.sh
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	c.heads = slices.DeleteFunc(c.heads, func(g *generation) bool { return !slices.Contains(sh.heads, g) })
+	c.members = slices.DeleteFunc(c.members, func(m member) bool { return m.Forgotten && !sh.roster.Holds(m.slot, m.Key) })
+	for kind, list := range sh.files {
+		c.next[kind] = slices.Clone(list)
+	}
+	c.created = nil
+	return !sh.closed
+}
+
+func (c *checkpoint) writeFiles() error {
+	slices.SortFunc(c.members, func(a, b member) int {
+		if a.Tenant != b.Tenant {
+			return cmp.Compare(a.Tenant, b.Tenant)
+		}
+		return cmp.Compare(a.Key.Serial(), b.Key.Serial())
+	})
+	if err := c.writeLabels(); err != nil {
+		return err
+	}
+	byKey := c.byKey()
+	if err := c.writeArchives(byKey); err != nil {
+		return err
+	}
+	before := len(c.next[blocks])
+	if err := c.writeBlock(byKey); err != nil {
+		return err
+	}
+	c.compact(len(c.next[blocks]) == before)
+	return c.sh.open.Err()
+}
+
+// byKey returns the members in the order of blocks and archives.
+func (c *checkpoint) byKey() []*member {
+	// Sorting words is several times faster than sorting through pointers.
+	const positionBits = 48
+	sorted := make([]*member, 0, len(c.members))
+	var words []uint64
+	for rest := c.members; len(rest) > 0; rest = rest[len(words):] {
+		words = words[:0]
+		for i := 0; i < len(rest) && rest[i].Tenant == rest[0].Tenant; i++ {
+			words = append(words, uint64(rest[i].Key)-rest[i].Key.Serial()+uint64(i))
+		}
+		slices.Sort(words)
+		for _, w := range words {
+			sorted = append(sorted, &rest[w&(1<<positionBits-1)])
+		}
+	}
+	return sorted
+}
+
+// create writes one file. It returns none if fill adds no rows.
+func (c *checkpoint) create(kind fileKind, v vintage, fill func(*table.Writer) error) ([]file, error) {
+	// Files travel between replicas, so a name must never stand for two contents.
+	w, err := table.Create(c.sh.dir, fmt.Sprintf("%016x.%s", rand.Uint64(), kind), kind.format())
+	if err != nil {
+		return nil, err
+	}
+	if err := fill(w); err != nil {
+		w.Abort()
+		return nil, err
+	}
+	t, err := w.Finish()
+	if t == nil {
+		return nil, err
+	}
+	c.created = append(c.created, t)
+	c.sh.store.metrics.writtenBytes.WithLabelValues(kind.String()).Add(float64(t.Size()))
+	return []file{newFile(t, v)}, nil
+}
+
+// add writes a file of what is new in this checkpoint.
+func (c *checkpoint) add(kind fileKind, fill func(*table.Writer) error) error {
+	created, err := c.create(kind, vintage{c.clock, c.clock, c.serial}, fill)
+	c.next[kind] = append(c.next[kind], created...)
+	return err
+}
+
+func (c *checkpoint) writeBlock(members []*member) error {
+	if !slices.ContainsFunc(c.heads, func(g *generation) bool { return g.Bytes() > 0 }) {
+		return nil
+	}
+	return c.add(blocks, func(t *table.Writer) error {
+		w := block.NewWriter(t)
+		var points chunk.Points
+		var stream []byte
+		for _, m := range members {
+			points.Reset()
+			for _, g := range c.heads {
+				stream = g.Stream(stream[:0], m.slot)
+				head.Decode(&points, stream)
+			}
+			points.Settle()
+			key := block.KeyOf(m.Tenant, m.Key)
+			w.Add(key[:], &points)
+		}
+		return nil
+	})
+}
+
+// seriesPerArchive bounds the postings that are held in memory while a file is written.
+const seriesPerArchive = 64 << 10
+
+func (c *checkpoint) writeArchives(members []*member) error {
+	var leaving []*member
+	for _, m := range members {
+		if m.Forgotten && m.Life != roster.Unborn() {
+			leaving = append(leaving, m)
+		}
+	}
+	source := labelSource{checkpoint: c}
+	defer source.close()
+	for some := range slices.Chunk(leaving, seriesPerArchive) {
+		err := c.add(archives, func(t *table.Writer) error {
+			w := archive.NewWriter(t)
+			for _, m := range some {
+				w.Add(m.Tenant, archive.Series{Key: m.Key, ID: m.ID, Life: m.Life, Labels: source.labels(m)})
+			}
+			w.Flush()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discard removes the files that this checkpoint created and that are not kept.
+func (c *checkpoint) discard(kept *files) {
+	for _, t := range c.created {
+		if !kept.holds(t) {
+			t.Close()
+			_ = c.sh.dir.Remove(t.Name())
+		}
+	}
+}
+
+// publish swaps the captured heads for the new files, and then lets the forgotten
+// series go. In that order, a reader that misses a series in memory finds it on disk.
+func (c *checkpoint) publish() {
+	sh, next := c.sh, c.next
+	sh.mu.Lock()
+	old := sh.files
+	sh.files = &next
+	sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
+	sh.mu.Unlock()
+	for _, g := range c.heads {
+		g.Free()
+	}
+	for _, f := range old.all() {
+		if !next.holds(f.Table) {
+			f.Close()
+		}
+	}
+	c.discard(&next)
+	c.evict()
+}
+
+func (c *checkpoint) evict() {
+	sh := c.sh
+	var slots []uint32
+	serials := map[uint32][]uint64{}
+	for i := range c.members {
+		if m := &c.members[i]; m.Forgotten {
+			slots, serials[m.Tenant] = append(slots, m.slot), append(serials[m.Tenant], m.Key.Serial())
+		}
+	}
+	for some := range slices.Chunk(slots, stride) {
+		sh.mu.Lock()
+		for _, slot := range some {
+			sh.roster.Remove(slot)
+		}
+		sh.mu.Unlock()
+	}
+	if len(slots) > 0 {
+		sh.mu.Lock()
+		sh.roster.Shrink()
+		sh.mu.Unlock()
+	}
+	for number, gone := range serials {
+		c.tenants[number].index.Remove(sh.partition, func(key roster.Key) bool {
+			_, found := slices.BinarySearch(gone, key.Serial())
+			return found
+		})
+	}
+}
+
+// A scrubber reads a shard's files round and round, a little at each checkpoint, so
+// that damage is found while the other replicas can still repair it.
+type scrubber struct {
+	position int
+	name     string
+	key      []byte
+}
+
+const scrubBytes = 2 << 20
+
+func (s *scrubber) step(fs *files) error {
+	list := slices.Concat(fs[:]...)
+	budget := int64(scrubBytes)
+	for range list {
+		s.position %= len(list)
+		f := list[s.position]
+		if f.Name() != s.name {
+			s.name, s.key = f.Name(), nil
+		}
+		next, read, err := f.Verify(s.key, budget)
+		if s.key = next; next == nil {
+			s.position++
+		}
+		if budget -= read; budget <= 0 || err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,227 @@
+// Package chunk compresses a run of one series' points, without loss.
+//
+// Timestamps and values are columns of bit-packed integers. Floats become
+// integers as decimals where they can, and as their own bits where they can't.
+// A chunk holds floats or histograms, never both, in strict order of time.
+// The layout is in docs/formats/chunk.md.
+package chunk
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/shard/decimal"
+)
+
+const (
+	// MaxPoints is the most that one chunk holds.
+	MaxPoints = 480
+	// A chunk of histograms is closed once it holds this many bytes.
+	histogramBytes = 32 << 10
+	// Histograms that compress further are stored plain, which bounds what a decoder allocates.
+	maxRatio = 256
+)
+
+type kind uint8
+
+const (
+	decimals          kind = iota
+	correctedDecimals      // a further column holds how far each float's bits are from its decimal's
+	floatBits
+	histograms
+)
+
+// An Encoder holds buffers. The zero Encoder is ready.
+type Encoder struct {
+	column            columnEncoder
+	ints, corrections []int64
+	plain, packed     []byte
+}
+
+// Append encodes some of the settled points p[from:], at least one, and returns
+// where the next chunk should begin. Times are stored relative to epoch.
+func (e *Encoder) Append(dst []byte, p *Points, from int, epoch int64) (out []byte, next int) {
+	to := cut(p, from)
+	ts, vs := p.T[from:to], p.V[from:to]
+	k, scale := histograms, decimal.Scale(0)
+	if len(p.H) == 0 || p.H[from] == nil {
+		k, scale = e.toIntegers(vs)
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(ts)-1)<<2|uint64(k))
+	dst = binary.AppendVarint(dst, ts[0]-epoch)
+	dst = binary.AppendUvarint(dst, uint64(ts[len(ts)-1]-ts[0]))
+	dst = e.column.append(dst, ts)
+	if k == histograms {
+		return e.appendHistograms(dst, p.H[from:to]), to
+	}
+	if k != floatBits {
+		dst = append(dst, byte(scale))
+	}
+	dst = e.column.append(binary.AppendVarint(dst, e.ints[0]), e.ints)
+	if k == correctedDecimals {
+		dst = e.column.append(binary.AppendVarint(dst, e.corrections[0]), e.corrections)
+	}
+	return dst, to
+}
+
+// cut splits p[from:] into chunks of even length, and returns the end of the first.
+func cut(p *Points, from int) int {
+	left := p.Len() - from
+	to := from + left/((left+MaxPoints-1)/MaxPoints)
+	if len(p.H) > 0 {
+		for i, bytes := from, 0; i < to; i++ {
+			if (p.H[i] == nil) != (p.H[from] == nil) || bytes >= histogramBytes {
+				return i
+			}
+			bytes += len(p.H[i])
+		}
+	}
+	return to
+}
+
+// toIntegers fills e.ints, and e.corrections if it needs them.
+func (e *Encoder) toIntegers(vs []float64) (kind, decimal.Scale) {
+	e.ints = slices.Grow(e.ints[:0], len(vs))[:len(vs)]
+	var scale decimal.Scale
+	misses := 0
+	k := decimals
+	for i := 0; i < len(vs); i++ {
+		var exact bool
+		if e.ints[i], exact = scale.Round(vs[i]); exact {
+			continue
+		}
+		fit, ok := decimal.Fit(vs[i])
+		if ok && fit > scale {
+			scale, i, k = fit, -1, decimals
+			continue
+		}
+		k = correctedDecimals
+		if !ok {
+			misses++
+		}
+		if misses > 2+i/4 {
+			for i, v := range vs {
+				e.ints[i] = int64(math.Float64bits(v))
+			}
+			return floatBits, 0
+		}
+	}
+	if k == correctedDecimals {
+		e.corrections = e.corrections[:0]
+		for i, v := range vs {
+			e.corrections = append(e.corrections, int64(math.Float64bits(v)-math.Float64bits(scale.Value(e.ints[i]))))
+		}
+	}
+	return k, scale
+}
+
+// appendHistograms stores each histogram XORed with the one before, which leaves mostly zeros.
+func (e *Encoder) appendHistograms(dst []byte, hs [][]byte) []byte {
+	e.plain = e.plain[:0]
+	var previous []byte
+	for _, h := range hs {
+		e.plain = codec.AppendBytes(e.plain, h)
+		added := e.plain[len(e.plain)-len(h):]
+		subtle.XORBytes(added, added, previous)
+		previous = h
+	}
+	e.packed = s2.EncodeBetter(e.packed[:cap(e.packed)], e.plain)
+	if len(e.packed) >= len(e.plain) || len(e.packed)*maxRatio < len(e.plain) {
+		return append(codec.AppendBool(dst, false), e.plain...)
+	}
+	return append(codec.AppendBool(dst, true), e.packed...)
+}
+
+// Bounds returns a chunk's first and last timestamps without decoding it.
+func Bounds(data []byte, epoch int64) (minT, maxT int64) {
+	r := codec.NewReader(data)
+	r.Uvarint()
+	minT = epoch + r.Varint()
+	return minT, minT + int64(r.Uvarint())
+}
+
+// Decode appends a chunk's points to p. After an error p must be Reset.
+func Decode(p *Points, data []byte, epoch int64) error {
+	r := codec.NewReader(data)
+	header, first := r.Uvarint(), epoch+r.Varint()
+	r.Uvarint()
+	if header>>2 >= MaxPoints {
+		r.Fail("chunk of %d points", header>>2+1)
+		return r.Err()
+	}
+	n, k, at := int(header>>2)+1, kind(header&3), p.Len()
+	if k == histograms {
+		p.pad()
+	}
+	// The room past the timestamps serves for the values while they are integers.
+	p.T, p.V = slices.Grow(p.T, 2*n)[:at+n], slices.Grow(p.V, n)[:at+n]
+	readColumn(r, p.T[at:], first)
+	if k == histograms {
+		readHistograms(r, p, n)
+	} else {
+		readFloats(r, k, p.V[at:], p.T[at+n:at+2*n])
+	}
+	if len(p.H) > 0 {
+		p.pad()
+	}
+	return r.Finish()
+}
+
+func readFloats(r *codec.Reader, k kind, vs []float64, ints []int64) {
+	var scale decimal.Scale
+	if k != floatBits {
+		if scale = decimal.Scale(r.Byte()); scale > decimal.MaxScale {
+			r.Fail("scale %d", scale)
+			return
+		}
+	}
+	readColumn(r, ints, r.Varint())
+	vs = vs[:len(ints)]
+	switch unit := scale.Unit(); {
+	case k == floatBits:
+		for i, m := range ints {
+			vs[i] = math.Float64frombits(uint64(m))
+		}
+	case scale == 0:
+		for i, m := range ints {
+			vs[i] = float64(m)
+		}
+	default:
+		for i, m := range ints {
+			vs[i] = float64(m) / unit
+		}
+	}
+	if k == correctedDecimals {
+		readColumn(r, ints, r.Varint())
+		for i, c := range ints {
+			vs[i] = math.Float64frombits(math.Float64bits(vs[i]) + uint64(c))
+		}
+	}
+}
+
+func readHistograms(r *codec.Reader, p *Points, n int) {
+	compressed, stored := r.Bool(), r.Rest()
+	var plain []byte
+	if !compressed {
+		plain = slices.Clone(stored)
+	} else if size, err := s2.DecodedLen(stored); err != nil || size > len(stored)*maxRatio {
+		r.Fail("bad length of histograms")
+	} else if plain, err = s2.Decode(nil, stored); err != nil {
+		r.Fail("histograms: %v", err)
+	}
+	inner := codec.NewReader(plain)
+	var previous []byte
+	for range n {
+		h := inner.Bytes()
+		subtle.XORBytes(h, h, previous)
+		p.H, previous = append(p.H, h), h
+	}
+	if err := inner.Finish(); err != nil {
+		r.Fail("histograms: %v", err)
+	}
+}

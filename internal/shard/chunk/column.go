@@ -1,0 +1,268 @@
+package chunk
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// A column is a run of integers whose first is stored elsewhere. The others are
+// predicted, and what the predictions miss by, the residuals, is bit-packed at one
+// width, with the few that don't fit patched in afterwards. All arithmetic wraps,
+// so any integers survive.
+
+// A predictor is a way to guess a column's next integer.
+type predictor uint8
+
+const (
+	fromPrevious predictor = iota // counters and random walks
+	fromLine                      // jittered timestamps and noise around a level
+	fromTrend                     // smooth curves: the previous integer plus the previous step
+	predictors
+)
+
+// A packing is a way to store residuals: those in [base, base+2^width) are packed.
+type packing struct {
+	base    int64
+	width   int
+	patches int
+	bits    int
+}
+
+func (p packing) fits(r int64) bool { return bits.Len64(uint64(r-p.base)) <= p.width }
+
+// columnEncoder holds the buffers for encoding columns.
+type columnEncoder struct{ steps, other, best []int64 }
+
+func (e *columnEncoder) append(dst []byte, xs []int64) []byte {
+	if len(xs) < 2 {
+		return dst
+	}
+	e.steps = differences(e.steps, xs[1:], xs[0])
+	factor := divideByCommonFactor(e.steps)
+	residuals, how, slope := e.steps, fromPrevious, int64(0)
+	pack := choosePacking(residuals)
+	for p := fromLine; p < predictors && pack.bits > len(xs); p++ {
+		var s int64
+		if p == fromLine {
+			e.other, s = offLine(e.other, e.steps)
+		} else if how == fromLine {
+			break
+		} else {
+			s = e.steps[0]
+			e.other = differences(e.other, e.steps, s)
+		}
+		if candidate := choosePacking(e.other); candidate.bits+16 < pack.bits {
+			e.best, e.other = e.other, e.best
+			residuals, how, slope, pack = e.best, p, s, candidate
+		}
+	}
+
+	dst = append(dst, byte(pack.width))
+	if factor == 1 {
+		dst = binary.AppendUvarint(dst, uint64(pack.patches)<<3|uint64(how))
+	} else {
+		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(pack.patches)<<3|4|uint64(how)), factor)
+	}
+	if how != fromPrevious {
+		dst = binary.AppendVarint(dst, slope)
+	}
+	return appendResiduals(binary.AppendVarint(dst, pack.base), residuals, pack)
+}
+
+func differences(dst, xs []int64, previous int64) []int64 {
+	dst = slices.Grow(dst[:0], len(xs))[:len(xs)]
+	for i, x := range xs {
+		dst[i], previous = x-previous, x
+	}
+	return dst
+}
+
+func divideByCommonFactor(xs []int64) int64 {
+	var factor uint64
+	for _, x := range xs {
+		for n := uint64(max(x, -x)); n != 0 && n != factor; {
+			factor, n = n, factor%n
+		}
+		if factor == 1 {
+			return 1
+		}
+	}
+	if int64(factor) <= 0 {
+		return 1
+	}
+	for i := range xs {
+		xs[i] /= int64(factor)
+	}
+	return int64(factor)
+}
+
+// offLine returns how far the running sum of steps strays from a straight line.
+func offLine(dst, steps []int64) (residuals []int64, slope int64) {
+	var total, longest int64
+	for _, s := range steps {
+		total, longest = total+s, max(longest, s, -s)
+	}
+	// A rise that two steps could have made is noise, not a slope.
+	if n := int64(len(steps)); total/2 > longest {
+		slope = (total + n/2) / n
+	} else if -total/2 > longest {
+		slope = (total - n/2) / n
+	}
+	dst = slices.Grow(dst[:0], len(steps))[:len(steps)]
+	var off int64
+	for i, s := range steps {
+		off += s - slope
+		dst[i] = off
+	}
+	return dst, slope
+}
+
+// choosePacking returns the cheaper of a width that holds every residual, and the
+// best window around their middle.
+func choosePacking(rs []int64) packing {
+	n := len(rs)
+	sample := [...]int64{rs[0], rs[n/4], rs[n/2], rs[n*3/4], rs[n-1]}
+	slices.Sort(sample[:])
+	middle := sample[2]
+	lo, hi := middle, middle
+	var needs [65]uint16
+	for _, r := range rs {
+		lo, hi = min(lo, r), max(hi, r)
+		d := r - middle
+		needs[bits.Len64(uint64(d<<1^d>>63))]++
+	}
+	best := packing{base: lo, width: bits.Len64(uint64(hi - lo))}
+	widest := min(best.width+1, 64)
+	if best.width > maxShiftedWidth {
+		best.width = 64
+	}
+	best.bits = n * best.width
+	var patches, patchBits int
+	for width := widest - 1; width >= 0; width-- {
+		count := int(needs[width+1])
+		patches += count
+		patchBits += count * 8 * (1 + (width+7)/7)
+		if total := n*width + patchBits; total < best.bits && width <= maxShiftedWidth {
+			best = packing{base: middle - int64(1)<<width>>1, width: width, patches: patches, bits: total}
+		}
+	}
+	return best
+}
+
+// maxShiftedWidth is the widest integer that one eight-byte load yields from any bit offset.
+const maxShiftedWidth = 56
+
+func appendResiduals(dst []byte, rs []int64, p packing) []byte {
+	var word uint64
+	var used uint
+	width := uint(p.width)
+	for _, r := range rs {
+		var u uint64
+		if p.fits(r) {
+			u = uint64(r - p.base)
+		}
+		word |= u << (used & 63)
+		if used += width; used >= 64 {
+			dst = binary.LittleEndian.AppendUint64(dst, word)
+			used -= 64
+			word = u >> (width - used)
+		}
+	}
+	end := len(dst) + int(used+7)/8
+	dst = binary.LittleEndian.AppendUint64(dst, word)[:end]
+	for i, previous, left := 0, 0, p.patches; left > 0; i++ {
+		if !p.fits(rs[i]) {
+			dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(i-previous)), rs[i]-p.base)
+			previous = i
+			left--
+		}
+	}
+	return dst
+}
+
+// readColumn fills xs, which begins with first.
+func readColumn(r *codec.Reader, xs []int64, first int64) {
+	xs[0] = first
+	if xs = xs[1:]; len(xs) == 0 {
+		return
+	}
+	width, flags := int(r.Byte()), r.Uvarint()
+	how, factor, slope := predictor(flags&3), int64(1), int64(0)
+	if flags&4 != 0 {
+		factor = r.Varint()
+	}
+	if how != fromPrevious {
+		slope = r.Varint()
+	}
+	base := r.Varint()
+	if width > maxShiftedWidth && width != 64 || how >= predictors || flags>>3 > uint64(len(xs)) {
+		r.Fail("bad column header")
+	}
+	packed := r.Take((len(xs)*width + 7) / 8)
+	if r.Err() != nil {
+		return
+	}
+	unpack(xs, packed, uint(width))
+	var at uint64
+	for range flags >> 3 {
+		if at += r.Uvarint(); at >= uint64(len(xs)) {
+			r.Fail("patch outside its column")
+			return
+		}
+		xs[at] = r.Varint()
+	}
+	predict(xs, how, first, base*factor, slope*factor, factor)
+}
+
+func unpack(xs []int64, packed []byte, width uint) {
+	if width == 0 {
+		clear(xs)
+		return
+	}
+	mask := ^uint64(0) >> (64 - width)
+	var i int
+	var bit uint
+	if width <= maxShiftedWidth/4 {
+		for ; i+4 <= len(xs) && int(bit/8)+8 <= len(packed); i, bit = i+4, bit+4*width {
+			word, four := binary.LittleEndian.Uint64(packed[bit/8:])>>(bit%8), xs[i:i+4:i+4]
+			four[0], word = int64(word&mask), word>>(width&63)
+			four[1], word = int64(word&mask), word>>(width&63)
+			four[2], word = int64(word&mask), word>>(width&63)
+			four[3] = int64(word & mask)
+		}
+	}
+	for ; i < len(xs) && int(bit/8)+8 <= len(packed); i, bit = i+1, bit+width {
+		xs[i] = int64(binary.LittleEndian.Uint64(packed[bit/8:]) >> (bit % 8) & mask)
+	}
+	var last [8]byte
+	copy(last[:], packed[bit/8:])
+	for word := binary.LittleEndian.Uint64(last[:]) >> (bit % 8); i < len(xs); i, word = i+1, word>>width {
+		xs[i] = int64(word & mask)
+	}
+}
+
+// predict turns unpacked residuals into the integers that follow x.
+func predict(xs []int64, how predictor, x, base, slope, factor int64) {
+	switch how {
+	case fromPrevious:
+		for i, u := range xs {
+			x += base + u*factor
+			xs[i] = x
+		}
+	case fromLine:
+		x += base
+		for i, u := range xs {
+			x += slope
+			xs[i] = x + u*factor
+		}
+	case fromTrend:
+		for i, u := range xs {
+			slope += base + u*factor
+			x += slope
+			xs[i] = x
+		}
+	}
+}

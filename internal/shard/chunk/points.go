@@ -1,0 +1,121 @@
+package chunk
+
+import (
+	"slices"
+	"sort"
+)
+
+// Points are points of one series, as columns.
+type Points struct {
+	T []int64
+	V []float64
+	// H is empty while there are only floats. Otherwise it is as long as T, and is
+	// not nil where the point is a histogram. The bytes are never changed or reused.
+	H [][]byte
+}
+
+// Len counts the points.
+func (p *Points) Len() int { return len(p.T) }
+
+// Reset empties p and keeps its buffers.
+func (p *Points) Reset() { p.Keep(0, 0) }
+
+// AddFloat appends a float.
+func (p *Points) AddFloat(t int64, v float64) {
+	p.T, p.V = append(p.T, t), append(p.V, v)
+	if len(p.H) > 0 {
+		p.H = append(p.H, nil)
+	}
+}
+
+// AddHistogram appends a histogram, and keeps data, which is not nil.
+func (p *Points) AddHistogram(t int64, data []byte) {
+	p.pad()
+	p.T, p.V, p.H = append(p.T, t), append(p.V, 0), append(p.H, data)
+}
+
+// pad makes H as long as T.
+func (p *Points) pad() { p.H = append(p.H, make([][]byte, len(p.T)-len(p.H))...) }
+
+// Add appends the points of q from one position up to another.
+func (p *Points) Add(q *Points, from, to int) {
+	if len(q.H) > 0 {
+		p.pad()
+		p.H = append(p.H, q.H[from:to]...)
+	}
+	p.T, p.V = append(p.T, q.T[from:to]...), append(p.V, q.V[from:to]...)
+	if len(p.H) > 0 {
+		p.pad()
+	}
+}
+
+// Keep drops all points but those from one position up to another.
+func (p *Points) Keep(from, to int) {
+	p.T, p.V = keep(p.T, from, to), keep(p.V, from, to)
+	if all := p.H; len(all) > 0 {
+		p.H = keep(all, from, to)
+		clear(all[len(p.H):])
+	}
+}
+
+func keep[T any](s []T, from, to int) []T {
+	if from > 0 {
+		copy(s, s[from:to])
+	}
+	return s[:to-from]
+}
+
+// Until counts the points at or before t. They must be in order.
+func (p *Points) Until(t int64) int {
+	if n := len(p.T); n == 0 || p.T[n-1] <= t {
+		return n
+	}
+	i, _ := slices.BinarySearch(p.T, t+1)
+	return i
+}
+
+// Clip drops the points outside [minT, maxT]. They must be in order.
+func (p *Points) Clip(minT, maxT int64) {
+	from, _ := slices.BinarySearch(p.T, minT)
+	p.Keep(from, max(from, p.Until(maxT)))
+}
+
+// Settle puts the points in order of time. Of those with one timestamp it keeps
+// the one that was added first.
+func (p *Points) Settle() {
+	sorted := 1
+	for sorted < len(p.T) && p.T[sorted-1] < p.T[sorted] {
+		sorted++
+	}
+	if sorted >= len(p.T) {
+		return
+	}
+	// Disorder is nearly always a few late or repeated points, so most of p stays where it is.
+	from, _ := slices.BinarySearch(p.T[:sorted], slices.Min(p.T[sorted:]))
+	sort.Stable(tail{p, from})
+	n := from + 1
+	for i := n; i < len(p.T); i++ {
+		if p.T[i] != p.T[n-1] {
+			p.swap(n, i)
+			n++
+		}
+	}
+	p.Keep(0, n)
+}
+
+func (p *Points) swap(i, j int) {
+	p.T[i], p.T[j] = p.T[j], p.T[i]
+	p.V[i], p.V[j] = p.V[j], p.V[i]
+	if len(p.H) > 0 {
+		p.H[i], p.H[j] = p.H[j], p.H[i]
+	}
+}
+
+type tail struct {
+	p    *Points
+	from int
+}
+
+func (t tail) Len() int           { return len(t.p.T) - t.from }
+func (t tail) Less(i, j int) bool { return t.p.T[t.from+i] < t.p.T[t.from+j] }
+func (t tail) Swap(i, j int)      { t.p.swap(t.from+i, t.from+j) }

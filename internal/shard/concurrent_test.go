@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Hosts take turns, so at any time some are being forgotten, archived and met again.
+// Their files are real, since only those fail when a merge closes them under a reader.
+func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
+	const partitions, hosts, rounds = 2, 600, 120
+	writes := func(host, round int) bool { return (round/4+host)%3 == 0 }
+	store := New(Config{Damaged: func(_ series.Partition, err error) { t.Error(err) }})
+	var done [partitions]atomic.Int64
+	var writers, readers sync.WaitGroup
+	for p := range partitions {
+		sh := openShard(t, store, series.Partition(p), unsynced{disk.OS(t.TempDir())}, nil)
+		writers.Go(func() {
+			var checkpoints sync.WaitGroup
+			defer checkpoints.Wait()
+			for round := range rounds {
+				now := start + int64(round)*1000
+				var batch []series.Series
+				for host := range hosts {
+					if writes(host, round) {
+						batch = append(batch, point("a", now, float64(round), "__name__", "up", "part", fmt.Sprint(p), "rack", fmt.Sprint(host%20), "host", fmt.Sprint(host)))
+					}
+				}
+				sh.Append("a", Origin{At: now}, batch)
+				done[p].Add(1)
+				sh.Forget(now)
+				if round%2 == 1 {
+					checkpoints.Wait()
+					write := sh.Capture()
+					checkpoints.Go(func() {
+						_, names, err := write()
+						assert.NoError(t, err)
+						removeAllBut(t, sh.dir, names)
+					})
+				}
+			}
+		})
+	}
+	var stop atomic.Bool
+	for range 3 {
+		readers.Go(func() {
+			for !stop.Load() && !t.Failed() {
+				p, rack := rand.IntN(partitions), rand.IntN(20)
+				sel, appended := everything("a", "rack", fmt.Sprint(rack)), int(done[p].Load())
+				sel.Partitions[0] = series.Partition(p)
+				got, err := query(t, store, sel)
+				assert.NoError(t, err)
+				for host := rack; host < hosts; host += 20 {
+					points := got[series.FromStrings("__name__", "up", "part", fmt.Sprint(p), "rack", fmt.Sprint(rack), "host", fmt.Sprint(host)).String()]
+					for round := range appended {
+						if v, ok := points[start+int64(round)*1000]; ok != writes(host, round) || ok && v != floatText(float64(round)) {
+							t.Errorf("host %d, round %d: got %q", host, round, v)
+						}
+					}
+				}
+				_, err = store.Cardinality(t.Context(), "a", sel.Partitions)
+				assert.NoError(t, err)
+			}
+		})
+	}
+	writers.Wait()
+	stop.Store(true)
+	readers.Wait()
+}
+
+func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	sh.Append("a", Origin{}, []series.Series{point("a", start, 1, "__name__", "up")})
+	set, err := store.Select(t.Context(), everything("a"))
+	require.NoError(t, err)
+	defer set.Close()
+	write := sh.Capture()
+
+	sh.Close()
+	_, err = store.Select(t.Context(), everything("nobody"))
+	require.ErrorIs(t, err, ErrNotOpen)
+	_, _, err = write()
+	require.ErrorIs(t, err, ErrNotOpen)
+
+	openShard(t, store, 0, disk.NewMemory(), nil).Append("a", Origin{}, []series.Series{point("a", start, 2, "__name__", "up", "other", "series")})
+	require.ErrorIs(t, set.Read(0, &Samples{}), ErrNotOpen)
+	require.Equal(t, `{__name__="up"}`, set.Labels(0, nil).String())
+}
+
+// unsynced spares a test the wait for a real disk.
+type unsynced struct{ disk.FS }
+
+type unsyncedFile struct{ disk.File }
+
+func (unsynced) SyncDir(string) error { return nil }
+func (unsyncedFile) Sync() error      { return nil }
+
+func (u unsynced) Create(name string) (disk.File, error) {
+	f, err := u.FS.Create(name)
+	return unsyncedFile{f}, err
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"iter"
+	"math"
+
+	"github.com/harborlight/tidemark/internal/shard/archive"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+type fileKind int
+
+const (
+	blocks     fileKind = iota // points
+	archives                   // the index of forgotten series
+	labelFiles                 // the labels of known series, read only by Open
+	fileKinds
+)
+
+func (k fileKind) String() string { return [...]string{"block", "archive", "labels"}[k] }
+
+func (k fileKind) format() table.Format {
+	return [...]table.Format{block.Format(), archive.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
+}
+
+// files lists a shard's files of each kind, oldest first. Once a shard has it, it
+// never changes. A checkpoint closes the files that it replaces without waiting for
+// readers, which then start again with the new list.
+type files [fileKinds][]file
+
+func (fs *files) all() iter.Seq2[fileKind, file] {
+	return func(yield func(fileKind, file) bool) {
+		for kind, list := range fs {
+			for _, f := range list {
+				if !yield(fileKind(kind), f) {
+					return
+				}
+			}
+		}
+	}
+}
+
+type file struct {
+	*table.Table
+	vintage
+	items      uint64
+	minT, maxT int64
+	// stuck keeps merges from reaching back to this file, after one met damage.
+	stuck bool
+}
+
+// A vintage says which checkpoints a file's contents come from.
+type vintage struct {
+	since, until int64  // the shard's clock at the first and the last
+	serial       uint64 // the shard's newest series at the last
+}
+
+func newFile(t *table.Table, v vintage) file {
+	f := file{Table: t, vintage: v, minT: math.MaxInt64, maxT: math.MinInt64}
+	for _, e := range t.Extents() {
+		f.items, f.minT, f.maxT = f.items+e.Items, min(f.minT, e.MinT), max(f.maxT, e.MaxT)
+	}
+	return f
+}
+
+func (f *file) overlaps(tenant uint32, minT, maxT int64) bool {
+	return f.maxT >= minT && f.minT <= maxT && f.Overlaps(tenant, minT, maxT)
+}
+
+func (fs *files) holds(t *table.Table) bool {
+	for _, f := range fs.all() {
+		if f.Table == t {
+			return true
+		}
+	}
+	return false
+}

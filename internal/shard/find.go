@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/archive"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+)
+
+// Selection names series and a span of time.
+type Selection struct {
+	Tenant     string
+	Partitions []series.Partition // distinct
+	Matchers   []*labels.Matcher  // none selects every series
+	MinT, MaxT int64              // inclusive
+	MaxSeries  int                // for Select; 0 is no limit
+	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
+	Latest bool
+}
+
+// A finder finds the series of one Selection, in memory and in archives. Its buffers
+// are reused from query to query.
+type finder struct {
+	sel     Selection
+	parts   []part
+	viewed  bool
+	view    index.View
+	search  index.Search
+	archive archive.Search
+	refs    []index.Ref
+	found
+}
+
+// A part is one partition of a Selection.
+type part struct {
+	*Shard
+	tenant uint32 // the tenant's number there, once searchArchives has run
+	minT   int64  // the Selection's, or the horizon
+}
+
+// match looks a Selection up in the index. The finder must be released.
+func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
+	f := s.finders.Get().(*finder)
+	f.sel, f.parts = sel, f.parts[:0]
+	retention, wall := s.cfg.Retention(sel.Tenant), s.cfg.Clock.Now().UnixMilli()
+	s.mu.RLock()
+	ix := s.indexes[sel.Tenant]
+	for _, p := range sel.Partitions {
+		sh := s.shards[p]
+		if sh == nil {
+			s.mu.RUnlock()
+			s.release(f)
+			return nil, notOpen(p)
+		}
+		f.parts = append(f.parts, part{Shard: sh, minT: max(sel.MinT, horizon(retention, sh.clock.Load(), wall))})
+	}
+	s.mu.RUnlock()
+	if ix == nil {
+		f.parts = f.parts[:0]
+		return f, nil
+	}
+	f.view, f.viewed = ix.View(), true
+	if err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers); err != nil {
+		s.release(f)
+		return nil, err
+	}
+	return f, nil
+}
+
+func (s *Store) release(f *finder) {
+	if f.viewed {
+		f.view.Close()
+	}
+	clear(f.parts)
+	f.sel, f.view, f.viewed = Selection{}, index.View{}, false
+	s.finders.Put(f)
+}
+
+// searchMemory calls visit, under the shard's lock, for each matching series of the
+// ith part that is in memory and has lived in the span, until it returns false.
+func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *roster.Record) bool) error {
+	p := &f.parts[i]
+	during := roster.Between(p.minT, f.sel.MaxT)
+	for docs := range slices.Chunk(f.search.Of(i), stride) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		f.refs = f.view.Refs(f.refs[:0], docs)
+		more := true
+		p.mu.RLock()
+		for j, ref := range f.refs {
+			if more && p.roster.Holds(ref.Slot, ref.Key) {
+				if rec := p.roster.Get(ref.Slot); rec.Life.Overlaps(during) {
+					more = visit(docs[j], ref.Slot, rec)
+				}
+			}
+		}
+		p.mu.RUnlock()
+		if !more {
+			return ErrTooManySeries
+		}
+	}
+	return nil
+}
+
+// searchArchives must follow searchMemory, so that it has whatever left memory in
+// the meantime. It may therefore visit a series again.
+func (f *finder) searchArchives(ctx context.Context, i int, visit func(archive.Series) error) error {
+	p := &f.parts[i]
+	for {
+		p.mu.RLock()
+		closed, t, list := p.closed, p.tenants[f.sel.Tenant], p.files[archives]
+		p.mu.RUnlock()
+		if closed {
+			return notOpen(p.partition)
+		}
+		if t == nil {
+			return nil
+		}
+		p.tenant = t.number
+		q := archive.Query{Tenant: t.number, During: roster.Between(p.minT, f.sel.MaxT), Matchers: f.sel.Matchers}
+		var err error
+		for j := 0; j < len(list) && err == nil; j++ {
+			if list[j].overlaps(t.number, p.minT, f.sel.MaxT) {
+				err = f.archive.Find(ctx, list[j].Table, q, visit)
+			}
+		}
+		if !errors.Is(err, fs.ErrClosed) {
+			return p.report(err)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+// Package head holds the points that a shard took since its last checkpoint.
+//
+// Each series has a stream: its points in the order of the log, as varint
+// differences, three or four bytes each. Late and repeated points are appended
+// like any other, and a reader settles them. Nothing is ever changed or freed
+// but a whole Head, so there is no fragmentation and nothing to collect.
+package head
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/decimal"
+	"github.com/harborlight/tidemark/internal/shard/rope"
+	"github.com/harborlight/tidemark/internal/shard/slab"
+)
+
+// A record of a stream begins with a varint. Its low two bits are one of these,
+// and for a float the others say how far its time is from the expected one.
+const (
+	sameDecimal = iota
+	nextDecimal // then the change of the integer
+	rawFloat    // then eight bytes
+	escape
+)
+
+// The whole varint of an escape is one of these.
+const (
+	setTime   = iota<<2 | escape // then the time that the next float is expected at
+	setScale                     // then a scale; the integer starts again from 0
+	histogram                    // then its time and its bytes
+)
+
+// A Head is not safe for concurrent use while it is written.
+type Head struct {
+	pool    *slab.Pool
+	streams []stream // by the series' slot
+	arena   rope.Arena
+	buf     []byte
+}
+
+type stream struct {
+	t, integer int64
+	stepScale  int32 // the last step of time in the high 24 bits, then the scale
+	bytes      rope.Rope
+}
+
+// expectedStep is the step to remember: one too long for 24 bits is no habit.
+func expectedStep(step int64) int64 {
+	if uint64(step) >= 1<<23 {
+		return 0
+	}
+	return step
+}
+
+// New returns an empty Head.
+func New(pool *slab.Pool) *Head { return &Head{pool: pool} }
+
+// Append adds points to the series in a slot.
+func (h *Head) Append(slot uint32, floats []series.Point, histograms []series.Histogram) {
+	h.streams = slab.Grow(h.pool, h.streams, int(slot)+1)
+	s := &h.streams[slot]
+	for len(floats) > 0 {
+		n := min(len(floats), 256)
+		h.buf = s.encode(h.buf[:0], floats[:n])
+		h.arena.Append(h.pool, &s.bytes, h.buf)
+		floats = floats[n:]
+	}
+	for _, p := range histograms {
+		h.buf = codec.AppendCount(binary.AppendVarint(append(h.buf[:0], histogram), p.T), len(p.Data))
+		h.arena.Append(h.pool, &s.bytes, h.buf)
+		h.arena.Append(h.pool, &s.bytes, p.Data)
+	}
+}
+
+func (s *stream) encode(dst []byte, points []series.Point) []byte {
+	t, integer, step, scale := s.t, s.integer, int64(s.stepScale>>8), decimal.Scale(s.stepScale)
+	for _, p := range points {
+		if p.T == t && t != 0 {
+			continue // a retry, which would lose to the float before it
+		}
+		m, exact := scale.Round(p.V)
+		if !exact {
+			if fit, ok := decimal.Fit(p.V); ok {
+				if m, exact = fit.Round(p.V); exact {
+					dst = append(dst, setScale, byte(fit))
+					scale, integer = fit, 0
+				}
+			}
+		}
+		off := p.T - t - step
+		tag := uint64(off<<1 ^ off>>63)
+		if tag >= 1<<62 {
+			dst = binary.AppendVarint(append(dst, setTime), p.T)
+			t, tag = p.T, 0
+		}
+		t, step = p.T, expectedStep(p.T-t)
+		switch {
+		case !exact:
+			dst = codec.AppendFloat(binary.AppendUvarint(dst, tag<<2|rawFloat), p.V)
+		case m == integer:
+			dst = binary.AppendUvarint(dst, tag<<2|sameDecimal)
+		default:
+			dst = binary.AppendVarint(binary.AppendUvarint(dst, tag<<2|nextDecimal), m-integer)
+			integer = m
+		}
+	}
+	s.t, s.integer, s.stepScale = t, integer, int32(step)<<8|int32(scale)
+	return dst
+}
+
+// Stream appends a copy of a slot's stream to dst, for Decode.
+func (h *Head) Stream(dst []byte, slot uint32) []byte {
+	if int(slot) >= len(h.streams) {
+		return dst
+	}
+	return h.arena.Read(dst, h.streams[slot].bytes)
+}
+
+// Decode appends the points of one stream to p, in the order that they came.
+func Decode(p *chunk.Points, stream []byte) {
+	var t, step, integer int64
+	var tag, u uint64
+	unit := 1.0
+	for i := 0; i < len(stream); {
+		tag, i = uvarint(stream, i)
+		var v float64
+		switch tag & 3 {
+		case nextDecimal:
+			u, i = uvarint(stream, i)
+			integer += signed(u)
+			v = float64(integer) / unit
+		case sameDecimal:
+			v = float64(integer) / unit
+		case rawFloat:
+			v = math.Float64frombits(binary.LittleEndian.Uint64(stream[i:]))
+			i += 8
+		case escape:
+			switch u, i = uvarint(stream, i); tag {
+			case setTime:
+				t, step = signed(u), 0
+			case setScale:
+				unit, integer = decimal.Scale(u).Unit(), 0
+			case histogram:
+				size, at := uvarint(stream, i)
+				i = at + int(size)
+				p.AddHistogram(signed(u), slices.Clone(stream[at:i]))
+			}
+			continue
+		}
+		step += signed(tag >> 2)
+		t, step = t+step, expectedStep(step)
+		p.AddFloat(t, v)
+	}
+}
+
+// uvarint trusts its input, which never left memory, and is small enough to be inlined.
+func uvarint(b []byte, i int) (u uint64, next int) {
+	for shift := uint(0); ; shift += 7 {
+		c := b[i]
+		i++
+		u |= uint64(c&0x7f) << (shift & 63)
+		if c < 0x80 {
+			return u, i
+		}
+	}
+}
+
+func signed(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
+// Full reports whether it is time for a new Head, long before this one's offsets run out.
+func (h *Head) Full() bool { return h.arena.Bytes() > 1<<30 }
+
+// Bytes is the Head's memory.
+func (h *Head) Bytes() int64 { return slab.Bytes(h.streams) + h.arena.Bytes() }
+
+// Free drops every point.
+func (h *Head) Free() {
+	slab.Free(h.pool, h.streams)
+	h.streams = nil
+	h.arena.Free(h.pool)
+}

@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const start = int64(1_800_000_000_000)
+
+// An answer holds, by labels and then by time, the points of the series that have any.
+type answer map[string]map[int64]string
+
+func floatText(v float64) string { return strconv.FormatUint(math.Float64bits(v), 16) }
+
+func idOf(tenant string, l series.Labels) series.ID { return series.NewHasher(1, tenant).ID(l) }
+
+func query(t testing.TB, s *Store, sel Selection) (answer, error) {
+	set, err := s.Select(t.Context(), sel)
+	if err != nil {
+		return nil, err
+	}
+	defer set.Close()
+	got, seen := answer{}, map[series.ID]bool{}
+	var samples Samples
+	for i := range set.Len() {
+		l := set.Labels(i, nil)
+		assert.True(t, idOf(sel.Tenant, l) == set.ID(i) && !seen[set.ID(i)], "%s has the wrong ID, or comes twice", l)
+		seen[set.ID(i)] = true
+		if err := set.Read(i, &samples); err != nil {
+			return nil, err
+		}
+		points := map[int64]string{}
+		for j, at := range samples.T {
+			points[at] = floatText(samples.V[j])
+		}
+		var times []int64
+		for _, h := range samples.Histograms {
+			points[h.T], times = "h"+string(h.Data), append(times, h.T)
+		}
+		assert.True(t, slices.IsSorted(samples.T) && slices.IsSorted(times), "points out of order")
+		assert.True(t, len(points) == len(samples.T)+len(times), "a timestamp comes twice")
+		if len(points) > 0 {
+			got[l.String()] = points
+		}
+	}
+	return got, nil
+}
+
+func removeAllBut(t testing.TB, dir disk.FS, keep []string) {
+	names, err := dir.List(".")
+	require.NoError(t, err)
+	for _, name := range names {
+		if !slices.Contains(keep, name) {
+			require.NoError(t, dir.Remove(name))
+		}
+	}
+}
+
+// checkpointNow does what the log's host does.
+func checkpointNow(t testing.TB, sh *Shard) (state []byte, names []string) {
+	state, names, err := sh.Capture()()
+	require.NoError(t, err)
+	removeAllBut(t, sh.dir, names)
+	return state, names
+}
+
+func openShard(t testing.TB, s *Store, p series.Partition, dir disk.FS, state []byte) *Shard {
+	sh, err := s.Open(p, dir, state)
+	require.NoError(t, err)
+	t.Cleanup(sh.Close)
+	return sh
+}
+
+// point is one point of the series with the given labels.
+func point(tenant string, at int64, v float64, pairs ...string) series.Series {
+	l := series.FromStrings(pairs...)
+	return series.Series{ID: idOf(tenant, l), Labels: l, Points: []series.Point{{T: at, V: v}}}
+}
+
+// everything selects all of time in partition 0, with equality matchers.
+func everything(tenant string, pairs ...string) Selection {
+	sel := Selection{Tenant: tenant, Partitions: []series.Partition{0}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	for pair := range slices.Chunk(pairs, 2) {
+		sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchEqual, pair[0], pair[1]))
+	}
+	return sel
+}

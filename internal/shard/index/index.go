@@ -1,0 +1,257 @@
+// Package index finds a tenant's series in memory by their labels. One Index
+// serves all of a node's partitions, so each label is stored, and each matcher
+// looked up, once.
+//
+// Series are only ever appended. Removal marks them, and once enough are marked
+// the index is copied without them, beside the running one. No operation holds
+// the lock for more than a few hundred series, so a query over millions does not
+// hold up the log that adds the next.
+package index
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/hashtab"
+	"github.com/harborlight/tidemark/internal/shard/rope"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/slab"
+)
+
+// stride is how many series are handled in one hold of the lock.
+const stride = 256
+
+// A Ref leads to a series in its partition's shard.
+type Ref struct {
+	Key  roster.Key
+	Slot uint32
+}
+
+// An Entry is a series to be indexed. Its labels must be valid.
+type Entry struct {
+	Ref
+	Labels series.Labels
+}
+
+// A Doc numbers a series within one View.
+type Doc = uint32
+
+// An Index is safe for concurrent use.
+type Index struct {
+	pool     *slab.Pool
+	seed     uint64
+	removing sync.Mutex // one removal, with the copy that it may cause, at a time
+	mu       sync.RWMutex
+	current  *edition
+}
+
+// An edition is an index's contents between two copies.
+type edition struct {
+	users   atomic.Int32 // the Index while it is current, and each View
+	docs    []doc
+	owners  []uint32 // by Doc: its partition plus one, or zero once removed
+	forward []byte   // for each doc in turn, the numbers of its pairs as varints
+	pairs   []pair
+	text    []byte // the pairs, as they appear in series.Labels
+	byText  hashtab.Table
+	lists   rope.Arena
+	removed int
+}
+
+type doc struct {
+	key     roster.Key
+	slot    uint32
+	forward uint32
+}
+
+// A pair is a label with a list of the docs that have it. A name is kept as a
+// pair with an empty value, whose list is of the pairs that have that name.
+type pair struct {
+	text        uint64
+	size, name  uint32
+	count, last uint32
+	list        rope.Rope // ascending, as varint differences
+}
+
+// New returns an empty Index. The seed keeps senders from choosing labels that collide.
+func New(pool *slab.Pool, seed uint64) *Index {
+	return &Index{pool: pool, seed: seed, current: newEdition()}
+}
+
+func newEdition() *edition {
+	e := &edition{}
+	e.users.Store(1)
+	return e
+}
+
+// Add indexes series of one partition.
+func (ix *Index) Add(p series.Partition, entries []Entry) {
+	for some := range slices.Chunk(entries, stride) {
+		ix.mu.Lock()
+		for _, entry := range some {
+			ix.add(ix.current, uint32(p)+1, entry)
+		}
+		ix.mu.Unlock()
+	}
+}
+
+func (ix *Index) add(e *edition, owner uint32, entry Entry) {
+	d := Doc(len(e.docs))
+	e.docs = slab.Append(ix.pool, e.docs, doc{entry.Key, entry.Slot, uint32(len(e.forward))})
+	e.owners = slab.Append(ix.pool, e.owners, owner)
+	var buf [128]byte
+	numbers := buf[:0]
+	for l := entry.Labels; len(l) > 0; {
+		name, _, rest, _ := l.Next()
+		id, isNew := ix.intern(e, l[:len(l)-len(rest)])
+		if isNew {
+			var buf [64]byte
+			nameID, _ := ix.intern(e, series.AppendLabel(buf[:0], name, nil))
+			e.pairs[id].name = nameID
+			ix.list(e, nameID, id)
+		}
+		ix.list(e, id, d)
+		numbers, l = binary.AppendUvarint(numbers, uint64(id)), rest
+	}
+	e.forward = slab.Append(ix.pool, e.forward, numbers...)
+}
+
+func (ix *Index) hash(text []byte) uint32 { return uint32(xxh3.HashSeed(text, ix.seed)) }
+
+func (e *edition) find(hash uint32, text []byte) (uint32, bool) {
+	return e.byText.Find(hash, func(id uint32) bool { return string(e.textOf(id)) == string(text) })
+}
+
+func (ix *Index) intern(e *edition, text []byte) (id uint32, isNew bool) {
+	hash := ix.hash(text)
+	if id, ok := e.find(hash, text); ok {
+		return id, false
+	}
+	id = uint32(len(e.pairs))
+	e.pairs = slab.Append(ix.pool, e.pairs, pair{text: uint64(len(e.text)), size: uint32(len(text))})
+	e.text = slab.Append(ix.pool, e.text, text...)
+	e.byText.Insert(ix.pool, hash, id)
+	return id, true
+}
+
+// list appends n to a pair's list.
+func (ix *Index) list(e *edition, id, n uint32) {
+	p := &e.pairs[id]
+	var buf [binary.MaxVarintLen32]byte
+	e.lists.Append(ix.pool, &p.list, binary.AppendUvarint(buf[:0], uint64(n-p.last)))
+	p.last = n
+	p.count++
+}
+
+func (e *edition) textOf(id uint32) series.Labels {
+	p := &e.pairs[id]
+	return e.text[p.text:][:p.size]
+}
+
+// pairsOf appends the numbers of a doc's pairs to dst.
+func (e *edition) pairsOf(dst []uint32, d Doc) []uint32 {
+	end := len(e.forward)
+	if int(d)+1 < len(e.docs) {
+		end = int(e.docs[d+1].forward)
+	}
+	return appendVarints(dst, e.forward[e.docs[d].forward:end])
+}
+
+func appendVarints(dst []uint32, data []byte) []uint32 {
+	var n, shift uint32
+	for _, b := range data {
+		n |= uint32(b&0x7f) << (shift & 31)
+		if shift += 7; b < 0x80 {
+			dst, n, shift = append(dst, n), 0, 0
+		}
+	}
+	return dst
+}
+
+func (e *edition) labels(dst []byte, d Doc) series.Labels {
+	var buf [32]uint32
+	for _, id := range e.pairsOf(buf[:0], d) {
+		dst = append(dst, e.textOf(id)...)
+	}
+	return dst
+}
+
+// Remove drops those series of a partition that are gone.
+func (ix *Index) Remove(p series.Partition, gone func(roster.Key) bool) {
+	ix.removing.Lock()
+	defer ix.removing.Unlock()
+	v := ix.View()
+	defer v.Close()
+	e := v.edition
+	docs := v.Owned(nil, p)
+	for some := range slices.Chunk(docs, stride) {
+		ix.mu.Lock()
+		for _, d := range some {
+			if gone(e.docs[d].key) {
+				e.owners[d] = 0
+				e.removed++
+			}
+		}
+		ix.mu.Unlock()
+	}
+	ix.mu.RLock()
+	wasteful := e.removed > len(e.docs)/4
+	ix.mu.RUnlock()
+	if wasteful {
+		ix.renew(e)
+	}
+}
+
+// renew replaces an edition with a copy of its live series, while more are added to it.
+func (ix *Index) renew(old *edition) {
+	fresh := newEdition()
+	var next Doc
+	var buf series.Labels
+	copySome := func(n int) (left int) {
+		for ; n > 0 && int(next) < len(old.docs); n, next = n-1, next+1 {
+			if owner, d := old.owners[next], old.docs[next]; owner != 0 {
+				buf = old.labels(buf[:0], next)
+				ix.add(fresh, owner, Entry{Ref{d.key, d.slot}, buf})
+			}
+		}
+		return len(old.docs) - int(next)
+	}
+	// Writers get one turn for each of these, and add at most a stride in it.
+	for left := 1; left > 0; {
+		ix.mu.RLock()
+		left = copySome(2 * stride)
+		ix.mu.RUnlock()
+	}
+	ix.mu.Lock()
+	copySome(len(old.docs))
+	ix.current = fresh
+	ix.mu.Unlock()
+	old.release(ix.pool)
+}
+
+func (e *edition) release(pool *slab.Pool) {
+	if e.users.Add(-1) > 0 {
+		return
+	}
+	slab.Free(pool, e.docs)
+	slab.Free(pool, e.owners)
+	slab.Free(pool, e.forward)
+	slab.Free(pool, e.pairs)
+	slab.Free(pool, e.text)
+	e.byText.Free(pool)
+	e.lists.Free(pool)
+}
+
+// Bytes is the index's memory.
+func (ix *Index) Bytes() int64 {
+	ix.mu.RLock()
+	defer ix.mu.RUnlock()
+	e := ix.current
+	return slab.Bytes(e.docs) + slab.Bytes(e.owners) + slab.Bytes(e.forward) + slab.Bytes(e.pairs) +
+		slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes()
+}

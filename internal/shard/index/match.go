@@ -1,0 +1,311 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Matches reports whether m accepts a value, without copying it.
+func Matches(m *labels.Matcher, value []byte) bool {
+	return m.Matches(unsafe.String(unsafe.SliceData(value), len(value)))
+}
+
+// Literals appends the values that m accepts, if they can be listed.
+func Literals(dst []string, m *labels.Matcher) []string {
+	switch m.Type {
+	case labels.MatchEqual:
+		return append(dst, m.Value)
+	case labels.MatchRegexp:
+		return append(dst, m.SetMatches()...)
+	}
+	return dst
+}
+
+// A Search holds the result of Match, and buffers for the next. The zero Search is ready.
+type Search struct {
+	view    View
+	terms   []term
+	ranks   []uint32 // by owner: its place among the partitions asked for, from 1
+	ends    []int    // by rank: where its docs end
+	docs    []Doc
+	spare   []uint32
+	pairs   []uint32
+	bitmap  []uint64
+	text    []byte
+	strings []string
+}
+
+// A term is a matcher, as far as the index has resolved it.
+type term struct {
+	matcher  *labels.Matcher
+	name     uint32
+	values   int  // how many values the name has
+	required bool // only series with the label match
+	// Once listed, a required term is the pairs that it accepts, ascending, which cost docs have.
+	pairs []uint32
+	cost  int
+	// verdicts remembers, for recently seen pairs, twice their number plus 1 if they match, plus 2.
+	verdicts [64]uint32
+}
+
+const unlisted = math.MaxInt
+
+// Of returns the series found in the ith partition asked for, oldest first.
+func (s *Search) Of(i int) []Doc { return s.docs[s.ends[i]:s.ends[i+1]] }
+
+// Match finds the series of some distinct partitions that satisfy every matcher.
+//
+// It takes the docs of the most selective term, and narrows them by each other
+// term: by its lists where those are short, and otherwise by the docs' own labels.
+func (s *Search) Match(ctx context.Context, v View, partitions []series.Partition, matchers []*labels.Matcher) error {
+	s.view, s.docs = v, s.docs[:0]
+	defer func() { s.view = View{}; clear(s.terms) }()
+	s.rank(partitions)
+	if s.resolve(matchers) {
+		if err := s.narrow(ctx); err != nil {
+			return err
+		}
+	}
+	s.group(len(partitions))
+	return nil
+}
+
+func (s *Search) rank(partitions []series.Partition) {
+	s.ranks = s.ranks[:0]
+	for i, p := range partitions {
+		if missing := int(p) + 2 - len(s.ranks); missing > 0 {
+			s.ranks = append(s.ranks, make([]uint32, missing)...)
+		}
+		s.ranks[p+1] = uint32(i + 1)
+	}
+}
+
+func (s *Search) rankOf(owner uint32) uint32 {
+	if int(owner) < len(s.ranks) {
+		return s.ranks[owner]
+	}
+	return 0
+}
+
+// resolve makes the terms, and reports whether any series can match.
+func (s *Search) resolve(matchers []*labels.Matcher) bool {
+	s.terms, s.pairs = s.terms[:0], s.pairs[:0]
+	for _, m := range matchers {
+		t := term{matcher: m, required: !m.Matches(""), cost: unlisted}
+		var ok bool
+		if t.name, t.values, ok = s.lookUp(m.Name, ""); !ok && t.required {
+			return false
+		} else if !ok {
+			continue
+		}
+		if s.strings = Literals(s.strings[:0], m); t.required && len(s.strings) > 0 {
+			start := len(s.pairs)
+			t.cost = 0
+			for _, value := range s.strings {
+				if id, count, ok := s.lookUp(m.Name, value); ok {
+					s.pairs, t.cost = append(s.pairs, id), t.cost+count
+				}
+			}
+			slices.Sort(s.pairs[start:])
+			t.pairs = slices.Compact(s.pairs[start:])
+		}
+		s.terms = append(s.terms, t)
+	}
+	return true
+}
+
+func (s *Search) lookUp(name, value string) (id uint32, count int, ok bool) {
+	s.text = series.AppendLabel(s.text[:0], name, value)
+	v := s.view
+	v.ix.mu.RLock()
+	defer v.ix.mu.RUnlock()
+	if id, ok = v.find(v.ix.hash(s.text), s.text); ok {
+		count = int(v.pairs[id].count)
+	}
+	return id, count, ok
+}
+
+func (s *Search) narrow(ctx context.Context) error {
+	cheapest := unlisted
+	for i := range s.terms {
+		cheapest = min(cheapest, s.terms[i].cost)
+	}
+	for i := range s.terms {
+		if t := &s.terms[i]; t.required && t.cost == unlisted && t.values < cheapest {
+			if err := s.listValues(ctx, t); err != nil {
+				return err
+			}
+			cheapest = min(cheapest, t.cost)
+		}
+	}
+	slices.SortFunc(s.terms, func(a, b term) int { return cmp.Compare(a.cost, b.cost) })
+	rest := s.terms
+	if cheapest == unlisted {
+		s.docs = s.view.scan(s.docs, func(owner uint32) bool { return s.rankOf(owner) > 0 })
+	} else {
+		s.docs, rest = s.union(s.docs, rest[0].pairs), rest[1:]
+		s.keep(s.docs, func(d Doc) bool { return s.rankOf(s.view.owners[d]) > 0 })
+	}
+	// Reading a list costs about a twentieth as much, for each doc, as reading labels.
+	for ; len(rest) > 0 && rest[0].cost < 20*len(s.docs); rest = rest[1:] {
+		s.spare = s.union(s.spare[:0], rest[0].pairs)
+		s.docs = intersect(s.docs, s.spare)
+	}
+	if len(rest) == 0 {
+		return nil
+	}
+	return s.filter(ctx, rest)
+}
+
+// keep makes s.docs those of docs that pass.
+func (s *Search) keep(docs []Doc, pass func(Doc) bool) {
+	s.docs = s.docs[:0]
+	s.view.each(docs, func(d Doc) {
+		if pass(d) {
+			s.docs = append(s.docs, d)
+		}
+	})
+}
+
+// listValues tries a term on every value of its name.
+func (s *Search) listValues(ctx context.Context, t *term) error {
+	s.spare = s.readList(s.spare[:0], t.name)
+	start := len(s.pairs)
+	t.cost = 0
+	for some := range slices.Chunk(s.spare, 16*stride) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		s.view.each(some, func(id uint32) {
+			if _, value, _, _ := s.view.textOf(id).Next(); Matches(t.matcher, value) {
+				s.pairs, t.cost = append(s.pairs, id), t.cost+int(s.view.pairs[id].count)
+			}
+		})
+	}
+	t.pairs = s.pairs[start:]
+	return nil
+}
+
+func (s *Search) readList(dst []uint32, id uint32) []uint32 {
+	v := s.view
+	v.ix.mu.RLock()
+	s.text = v.lists.Read(s.text[:0], v.pairs[id].list)
+	v.ix.mu.RUnlock()
+	start := len(dst)
+	dst = appendVarints(dst, s.text)
+	var sum uint32
+	for i, step := range dst[start:] {
+		sum += step
+		dst[start+i] = sum
+	}
+	return dst
+}
+
+// union fills the empty dst with the docs that have any of some pairs of one name, ascending.
+func (s *Search) union(dst []Doc, pairs []uint32) []Doc {
+	for _, id := range pairs {
+		dst = s.readList(dst, id)
+	}
+	if len(pairs) < 2 {
+		return dst
+	}
+	words := int(slices.Max(dst))/64 + 1
+	if words > 16*len(dst) {
+		slices.Sort(dst)
+		return dst
+	}
+	s.bitmap = append(s.bitmap[:0], make([]uint64, words)...)
+	for _, d := range dst {
+		s.bitmap[d/64] |= 1 << (d % 64)
+	}
+	dst = dst[:0]
+	for i, word := range s.bitmap {
+		for ; word != 0; word &= word - 1 {
+			dst = append(dst, Doc(64*i+bits.TrailingZeros64(word)))
+		}
+	}
+	return dst
+}
+
+// intersect overwrites a.
+func intersect(a, b []Doc) []Doc {
+	both, j := a[:0], 0
+	for _, d := range a {
+		for j < len(b) && b[j] < d {
+			j++
+		}
+		if j < len(b) && b[j] == d {
+			both = append(both, d)
+		}
+	}
+	return both
+}
+
+// filter keeps the docs whose labels satisfy the terms.
+func (s *Search) filter(ctx context.Context, terms []term) error {
+	all := s.docs
+	s.docs = s.docs[:0]
+	for some := range slices.Chunk(all, 16*stride) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		s.view.each(some, func(d Doc) {
+			s.spare = s.view.pairsOf(s.spare[:0], d)
+			for i := range terms {
+				if !terms[i].accepts(s.view.edition, s.spare) {
+					return
+				}
+			}
+			s.docs = append(s.docs, d)
+		})
+	}
+	return nil
+}
+
+func (t *term) accepts(e *edition, pairs []uint32) bool {
+	if len(t.pairs) == 1 {
+		return slices.Contains(pairs, t.pairs[0])
+	}
+	for _, id := range pairs {
+		if e.pairs[id].name != t.name {
+			continue
+		}
+		verdict := &t.verdicts[id%uint32(len(t.verdicts))]
+		if *verdict>>1 != id+1 {
+			*verdict = (id + 1) << 1
+			if _, value, _, _ := e.textOf(id).Next(); Matches(t.matcher, value) {
+				*verdict |= 1
+			}
+		}
+		return *verdict&1 != 0
+	}
+	return !t.required
+}
+
+// group orders the docs by partition, and drops any that were removed meanwhile.
+func (s *Search) group(partitions int) {
+	s.ends = append(s.ends[:0], make([]int, partitions+2)...)
+	ranks := s.pairs[:0]
+	s.view.each(s.docs, func(d Doc) {
+		rank := s.rankOf(s.view.owners[d])
+		ranks = append(ranks, rank)
+		s.ends[rank+1]++
+	})
+	for rank := range partitions {
+		s.ends[rank+1] += s.ends[rank]
+	}
+	grouped := slices.Grow(s.spare[:0], len(s.docs))[:len(s.docs)]
+	for i, d := range s.docs {
+		grouped[s.ends[ranks[i]]] = d
+		s.ends[ranks[i]]++
+	}
+	s.docs, s.spare, s.pairs = grouped, s.docs, ranks
+}

@@ -1,0 +1,111 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// A View holds at least the series that were in the index when it was taken,
+// unless they are removed, and keeps their Docs valid. It is safe for concurrent use.
+type View struct {
+	*edition
+	ix *Index
+}
+
+// View returns a view, which must be closed once.
+func (ix *Index) View() View {
+	ix.mu.RLock()
+	defer ix.mu.RUnlock()
+	ix.current.users.Add(1)
+	return View{ix.current, ix}
+}
+
+// Close ends the view.
+func (v View) Close() { v.release(v.ix.pool) }
+
+// each calls f for every number in turn, holding the lock a stride at a time.
+func (v View) each(numbers []uint32, f func(uint32)) {
+	for some := range slices.Chunk(numbers, stride) {
+		v.ix.mu.RLock()
+		for _, n := range some {
+			f(n)
+		}
+		v.ix.mu.RUnlock()
+	}
+}
+
+// scan appends the docs whose owner is wanted.
+func (v View) scan(dst []Doc, wanted func(owner uint32) bool) []Doc {
+	for d, more := 0, true; more; {
+		v.ix.mu.RLock()
+		for end := min(d+32*stride, len(v.owners)); d < end; d++ {
+			if wanted(v.owners[d]) {
+				dst = append(dst, Doc(d))
+			}
+		}
+		more = d < len(v.owners)
+		v.ix.mu.RUnlock()
+	}
+	return dst
+}
+
+// Owned appends the series of one partition to dst, oldest first.
+func (v View) Owned(dst []Doc, p series.Partition) []Doc {
+	return v.scan(dst, func(owner uint32) bool { return owner == uint32(p)+1 })
+}
+
+// Refs appends the Ref of each doc to dst.
+func (v View) Refs(dst []Ref, docs []Doc) []Ref {
+	v.each(docs, func(d Doc) { dst = append(dst, Ref{v.docs[d].key, v.docs[d].slot}) })
+	return dst
+}
+
+// Labels appends a series' labels to dst.
+func (v View) Labels(dst []byte, d Doc) series.Labels {
+	v.ix.mu.RLock()
+	defer v.ix.mu.RUnlock()
+	return v.labels(dst, d)
+}
+
+// A Tally counts the labels of many series without spelling each one out.
+type Tally struct {
+	view   View
+	counts []uint32 // by pair
+}
+
+// Tally returns an empty Tally, for use until the view is closed.
+func (v View) Tally() *Tally { return &Tally{view: v} }
+
+// Add counts one series for each doc.
+func (t *Tally) Add(docs []Doc) {
+	var ids []uint32
+	t.view.each(docs, func(d Doc) {
+		if missing := len(t.view.pairs) - len(t.counts); missing > 0 {
+			t.counts = append(t.counts, make([]uint32, missing)...)
+		}
+		ids = t.view.pairsOf(ids[:0], d)
+		for _, id := range ids {
+			t.counts[id]++
+		}
+	})
+}
+
+// Each calls f, which must not keep the bytes, for every label that was counted.
+// It also gives that label's count in other, a Tally of the same view, if there is one.
+func (t *Tally) Each(other *Tally, f func(name, value []byte, count, inOther int)) {
+	var ids []uint32
+	for id, count := range t.counts {
+		if count > 0 {
+			ids = append(ids, uint32(id))
+		}
+	}
+	t.view.each(ids, func(id uint32) {
+		name, value, _, _ := t.view.textOf(id).Next()
+		inOther := 0
+		if other != nil && int(id) < len(other.counts) {
+			inOther = int(other.counts[id])
+		}
+		f(name, value, int(t.counts[id]), inOther)
+	})
+}

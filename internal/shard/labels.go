@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/shard/archive"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+)
+
+// LabelNames lists, sorted, the label names of the selected series.
+func (s *Store) LabelNames(ctx context.Context, sel Selection) ([]string, error) {
+	return s.distinct(ctx, sel, func(name, _ []byte) []byte { return name })
+}
+
+// LabelValues lists, sorted, the values that the selected series have for a label.
+func (s *Store) LabelValues(ctx context.Context, sel Selection, name string) ([]string, error) {
+	sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: name})
+	return s.distinct(ctx, sel, func(n, value []byte) []byte {
+		if string(n) != name {
+			return nil
+		}
+		return value
+	})
+}
+
+// distinct gathers what pick makes of each label of the selected series.
+func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, value []byte) []byte) ([]string, error) {
+	f, err := s.match(ctx, sel)
+	if err != nil {
+		return nil, err
+	}
+	defer s.release(f)
+	seen := map[string]struct{}{}
+	note := func(name, value []byte) {
+		picked := pick(name, value)
+		if _, ok := seen[string(picked)]; !ok && picked != nil {
+			seen[string(picked)] = struct{}{}
+		}
+	}
+	tally := f.view.Tally()
+	var docs []index.Doc
+	for i := range f.parts {
+		docs = docs[:0]
+		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, _ *roster.Record) bool {
+			docs = append(docs, doc)
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+		tally.Add(docs)
+		err = f.searchArchives(ctx, i, func(s archive.Series) error {
+			for name, value := range s.Labels.All() {
+				note(name, value)
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	tally.Each(nil, func(name, value []byte, _, _ int) { note(name, value) })
+	return slices.Sorted(maps.Keys(seen)), nil
+}

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	checkpointSeconds prometheus.Histogram
+	writtenBytes      *prometheus.CounterVec
+	damage            prometheus.Counter
+}
+
+func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
+	if reg != nil {
+		reg.MustRegister(statsCollector{
+			store:  s,
+			series: prometheus.NewDesc("tidemark_shard_series", "Series in memory.", nil, nil),
+			memory: prometheus.NewDesc("tidemark_shard_memory_bytes", "Memory that the shards use outside the Go heap.", []string{"part"}, nil),
+			files:  prometheus.NewDesc("tidemark_shard_files", "Open files.", nil, nil),
+			disk:   prometheus.NewDesc("tidemark_shard_disk_bytes", "Size of the shards' files.", []string{"part"}, nil),
+			points: prometheus.NewDesc("tidemark_shard_disk_points", "Points in the shards' files.", nil, nil),
+		})
+	}
+	auto := promauto.With(reg)
+	return &metrics{
+		checkpointSeconds: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_shard_checkpoint_seconds", Help: "Time to write one shard's checkpoint, merges included.",
+			Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
+		}),
+		writtenBytes: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_shard_written_bytes_total", Help: "Bytes of files written, by kind of file.",
+		}, []string{"kind"}),
+		damage: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_shard_damage_total", Help: "Reads that met a damaged file.",
+		}),
+	}
+}
+
+// statsCollector takes one Stats for each scrape.
+type statsCollector struct {
+	store                               *Store
+	series, memory, files, disk, points *prometheus.Desc
+}
+
+func (c statsCollector) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, ch) }
+
+func (c statsCollector) Collect(ch chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, v int64, part ...string) {
+		ch <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(v), part...)
+	}
+	st := c.store.Stats()
+	gauge(c.series, int64(st.Series))
+	gauge(c.memory, st.RosterBytes, "roster")
+	gauge(c.memory, st.HeadBytes, "head")
+	gauge(c.memory, st.IndexBytes, "index")
+	gauge(c.files, int64(st.Files))
+	gauge(c.disk, st.BlockBytes, "points")
+	gauge(c.disk, st.LabelBytes, "labels")
+	gauge(c.points, int64(st.BlockPoints))
+}

@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/head"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// Samples is one series' points, in order of time. No timestamp is in both T and
+// Histograms. The histograms' Data may be kept.
+type Samples struct {
+	T          []int64
+	V          []float64
+	Histograms []series.Histogram
+}
+
+// A reader holds the buffers for one Read. A goroutine that reads series after series
+// gets the same one back from the pool, with the pages of the last series still in it.
+type reader struct {
+	points, recent chunk.Points
+	streams        []byte
+	ends           []int
+	cursors        []table.Cursor
+	key            block.Key
+}
+
+// Read replaces the contents of into with the points that series i has in the span.
+func (set *Set) Read(i int, into *Samples) error {
+	r := set.store.readers.Get().(*reader)
+	defer set.store.readers.Put(r)
+	f, l, p := set.f, set.life(i), &r.points
+	p.T, p.V, p.H = into.T[:0], into.V[:0], nil
+	err := r.readLives(f, l)
+	if err != nil {
+		p.T, p.V, p.H = p.T[:0], p.V[:0], nil
+	}
+	p.Settle()
+	p.Clip(f.parts[l.part].minT, f.sel.MaxT)
+	if f.sel.Latest && p.Len() > 1 {
+		p.Keep(p.Len()-1, p.Len())
+	}
+	into.take(p)
+	*p = chunk.Points{}
+	return err
+}
+
+func (s *Samples) take(p *chunk.Points) {
+	s.T, s.V, s.Histograms = p.T, p.V, s.Histograms[:0]
+	if len(p.H) == 0 {
+		return
+	}
+	s.T, s.V = s.T[:0], s.V[:0]
+	for i, data := range p.H {
+		if data != nil {
+			s.Histograms = append(s.Histograms, series.Histogram{T: p.T[i], Data: data})
+		} else {
+			s.T, s.V = append(s.T, p.T[i]), append(s.V, p.V[i])
+		}
+	}
+}
+
+// readLives appends the points of a life and those before it, in the order of the log.
+func (r *reader) readLives(f *finder, l *life) error {
+	if l.earlier >= 0 {
+		if err := r.readLives(f, &f.lives[l.earlier]); err != nil {
+			return err
+		}
+	}
+	p := &f.parts[l.part]
+	for start := r.points.Len(); ; r.points.Keep(0, start) {
+		list, err := r.readHeads(p.Shard, l)
+		if err != nil {
+			return err
+		}
+		minT, maxT := p.minT, f.sel.MaxT
+		if f.sel.Latest {
+			for _, t := range r.recent.T {
+				if t <= maxT {
+					minT = max(minT, t)
+				}
+			}
+		}
+		if err = r.readBlocks(list, p.tenant, l, minT, maxT); err == nil {
+			r.points.Add(&r.recent, 0, r.recent.Len())
+			return nil
+		} else if !errors.Is(err, fs.ErrClosed) {
+			return p.report(err)
+		}
+	}
+}
+
+// readHeads fills r.recent, and returns the blocks that had all else at that moment.
+func (r *reader) readHeads(sh *Shard, l *life) ([]file, error) {
+	r.streams, r.ends = r.streams[:0], r.ends[:0]
+	sh.mu.RLock()
+	closed, list := sh.closed, sh.files[blocks]
+	if sh.roster.Holds(l.slot, l.key) {
+		for _, g := range sh.heads {
+			r.streams = g.Stream(r.streams, l.slot)
+			r.ends = append(r.ends, len(r.streams))
+		}
+	}
+	sh.mu.RUnlock()
+	if closed {
+		return nil, notOpen(sh.partition)
+	}
+	r.recent.Reset()
+	start := 0
+	for _, end := range r.ends {
+		head.Decode(&r.recent, r.streams[start:end])
+		start = end
+	}
+	return list, nil
+}
+
+func (r *reader) readBlocks(list []file, tenant uint32, l *life, minT, maxT int64) error {
+	r.key = block.KeyOf(tenant, l.key)
+	used := 0
+	for i := range list {
+		f := &list[i]
+		if !f.overlaps(tenant, minT, maxT) {
+			continue
+		}
+		if used++; used > len(r.cursors) {
+			r.cursors = append(r.cursors, table.Cursor{})
+		}
+		if f.serial < l.key.Serial() {
+			continue
+		}
+		if err := block.Read(&r.points, &r.cursors[used-1], f.Table, r.key[:], minT, maxT); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// Package roster lists the series that a shard has in memory.
+//
+// A series keeps one slot from Add to Remove, and other structures refer to it by
+// that number. Slots are reused, lowest first, so whoever keeps one while the
+// roster may change must keep the series' Key too, and check it with Holds.
+package roster
+
+import (
+	"hash/maphash"
+	"iter"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/hashtab"
+	"github.com/harborlight/tidemark/internal/shard/slab"
+)
+
+// A Record is all that is kept about a series but its labels and points.
+type Record struct {
+	ID     series.ID
+	Key    Key // zero in a free slot
+	Life   Life
+	Tenant uint32
+	Via    uint32 // the intake that last wrote it
+	At     uint32 // when, in Unix seconds
+	// A forgotten series can't be found by its ID. It is read until a checkpoint archives it.
+	Forgotten bool
+}
+
+// A Roster is not safe for concurrent use while it is written.
+type Roster struct {
+	pool      *slab.Pool
+	seed      maphash.Seed
+	records   []Record
+	byID      hashtab.Table
+	count     int
+	firstFree int // no slot before it is free
+}
+
+// New returns an empty Roster.
+func New(pool *slab.Pool) *Roster { return &Roster{pool: pool, seed: maphash.MakeSeed()} }
+
+// hash leaves out of an ID what the series of one partition have in common.
+func (r *Roster) hash(id series.ID) uint32 {
+	return uint32(maphash.Comparable(r.seed, id.Lo^id.Hi*0x9e3779b97f4a7c15))
+}
+
+// Find returns the slot of a known series. It tries guess first: senders repeat
+// their series in one order, so the slot after the last one found is usually right.
+func (r *Roster) Find(tenant uint32, id series.ID, guess uint32) (slot uint32, ok bool) {
+	is := func(slot uint32) bool {
+		rec := &r.records[slot]
+		return rec.ID == id && rec.Tenant == tenant && rec.Key != 0 && !rec.Forgotten
+	}
+	if int(guess) < len(r.records) && is(guess) {
+		return guess, true
+	}
+	return r.byID.Find(r.hash(id), is)
+}
+
+// Add gives a record a slot.
+func (r *Roster) Add(rec Record) uint32 {
+	slot := r.firstFree
+	for slot < len(r.records) && r.records[slot].Key != 0 {
+		slot++
+	}
+	r.records = slab.Grow(r.pool, r.records, slot+1)
+	r.records[slot] = rec
+	r.byID.Insert(r.pool, r.hash(rec.ID), uint32(slot))
+	r.firstFree = slot + 1
+	r.count++
+	return uint32(slot)
+}
+
+// Get returns the record in a slot, which may be changed until the next Add.
+func (r *Roster) Get(slot uint32) *Record { return &r.records[slot] }
+
+// Holds reports whether a slot still belongs to the series with this key.
+func (r *Roster) Holds(slot uint32, key Key) bool {
+	return int(slot) < len(r.records) && r.records[slot].Key == key
+}
+
+// All yields the slots in use.
+func (r *Roster) All() iter.Seq2[uint32, *Record] {
+	return func(yield func(uint32, *Record) bool) {
+		for slot := range r.records {
+			if rec := &r.records[slot]; rec.Key != 0 && !yield(uint32(slot), rec) {
+				return
+			}
+		}
+	}
+}
+
+// Len counts the slots in use.
+func (r *Roster) Len() int { return r.count }
+
+// Remove frees a slot.
+func (r *Roster) Remove(slot uint32) {
+	r.byID.Delete(r.hash(r.records[slot].ID), slot)
+	r.records[slot] = Record{}
+	r.firstFree = min(r.firstFree, int(slot))
+	r.count--
+}
+
+// Shrink gives back the memory of removed records.
+func (r *Roster) Shrink() {
+	end := 0
+	for slot := range r.All() {
+		slab.Release(r.records, end, int(slot))
+		end = int(slot) + 1
+	}
+	slab.Release(r.records, end, len(r.records))
+	r.records = r.records[:end]
+	r.firstFree = min(r.firstFree, end)
+	r.byID.Shrink(r.pool)
+}
+
+// Bytes is the roster's memory.
+func (r *Roster) Bytes() int64 { return slab.Bytes(r.records[:r.count]) + r.byID.Bytes() }
+
+// Free empties the roster.
+func (r *Roster) Free() {
+	slab.Free(r.pool, r.records)
+	r.byID.Free(r.pool)
+	r.records, r.count, r.firstFree = nil, 0, 0
+}

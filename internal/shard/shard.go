@@ -1,0 +1,328 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/head"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+)
+
+// Shard is one partition's series and points. Append, Forget, Capture and Close follow the
+// log, and must be called one at a time. Everything else may run beside them.
+type Shard struct {
+	store     *Store
+	partition series.Partition
+	dir       disk.FS
+	open      context.Context // done once Close has begun
+	shut      context.CancelFunc
+	closing   sync.Once
+	clock     atomic.Int64 // the latest time that the log has told of
+	warned    atomic.Bool
+	births    []index.Entry // Append's buffer
+
+	writing sync.Mutex // held by a checkpoint's write
+	scrub   scrubber
+
+	mu       sync.RWMutex
+	closed   bool
+	tenants  map[string]*tenant
+	numbered []*tenant
+	roster   *roster.Roster
+	serial   uint64        // of the newest series
+	heads    []*generation // oldest first; only the last is written
+	files    *files
+	growth   growth
+}
+
+type tenant struct {
+	name   string
+	number uint32 // within this shard and its files
+	index  *index.Index
+	known  int
+	newest int64
+}
+
+// A generation is the points between two captures.
+type generation struct {
+	*head.Head
+	points []uint64 // by tenant's number
+}
+
+func newShard(s *Store, p series.Partition, dir disk.FS) *Shard {
+	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, roster: roster.New(&s.pool), files: &files{}}
+	sh.open, sh.shut = context.WithCancel(context.Background())
+	sh.newGeneration()
+	return sh
+}
+
+func (sh *Shard) newGeneration() {
+	sh.heads = append(sh.heads, &generation{Head: head.New(&sh.store.pool)})
+}
+
+func (sh *Shard) addTenant(name string, newest int64) *tenant {
+	name = strings.Clone(name)
+	t := &tenant{name: name, number: uint32(len(sh.numbered)), index: sh.store.indexOf(name), newest: newest}
+	sh.tenants[name], sh.numbered = t, append(sh.numbered, t)
+	return t
+}
+
+// Origin says how and when a batch arrived.
+type Origin struct {
+	Via uint32 // low bits of the intake's id; 0 is none
+	At  int64  // the partition's clock, in milliseconds
+}
+
+func seconds(t int64) uint32 { return uint32(min(max(t/1000, 0), math.MaxUint32)) }
+
+// Append stores a copy of a batch. It skips the series that it does not know and
+// that came without valid labels, and returns their positions.
+func (sh *Shard) Append(tenant string, from Origin, batch []series.Series) (unknown []int) {
+	for next := 0; next < len(batch); {
+		sh.mu.Lock()
+		if sh.closed {
+			sh.mu.Unlock()
+			return nil
+		}
+		t := sh.tenants[tenant]
+		if t == nil {
+			t = sh.addTenant(tenant, math.MinInt64)
+		}
+		sh.advance(from.At)
+		next, unknown = sh.appendSome(t, from, batch, next, unknown)
+		sh.mu.Unlock()
+		if len(sh.births) > 0 {
+			t.index.Add(sh.partition, sh.births)
+			clear(sh.births)
+			sh.births = sh.births[:0]
+		}
+	}
+	return unknown
+}
+
+// appendSome does about a tenth of a millisecond's work, and returns where to go on.
+func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next int, unknown []int) (int, []int) {
+	const budget, seriesCost = 8192, 32
+	if sh.heads[len(sh.heads)-1].Full() {
+		sh.newGeneration()
+	}
+	g := sh.heads[len(sh.heads)-1]
+	if missing := int(t.number) + 1 - len(g.points); missing > 0 {
+		g.points = append(g.points, make([]uint64, missing)...)
+	}
+	at, guess := seconds(from.At), uint32(math.MaxUint32)
+	for spent := 0; spent < budget && next < len(batch); next++ {
+		s := &batch[next]
+		points := len(s.Points) + len(s.Histograms)
+		spent += seriesCost + points
+		slot, ok := sh.roster.Find(t.number, s.ID, guess)
+		if !ok {
+			if len(s.Labels) == 0 || !s.Labels.Valid() {
+				unknown = append(unknown, next)
+				continue
+			}
+			slot = sh.addSeries(t, s)
+		}
+		rec := sh.roster.Get(slot)
+		rec.Via, rec.At, guess = from.Via, at, slot+1
+		if points > 0 {
+			minT, maxT := bounds(s)
+			rec.Life = rec.Life.Join(roster.Between(minT, maxT))
+			t.newest = max(t.newest, maxT)
+			g.Append(slot, s.Points, s.Histograms)
+			g.points[t.number] += uint64(points)
+		}
+	}
+	return next, unknown
+}
+
+func (sh *Shard) addSeries(t *tenant, s *series.Series) (slot uint32) {
+	sh.serial++
+	t.known++
+	key := roster.NewKey(s.Labels.Get(series.MetricName), sh.serial)
+	slot = sh.roster.Add(roster.Record{ID: s.ID, Key: key, Life: roster.Unborn(), Tenant: t.number})
+	sh.births = append(sh.births, index.Entry{Ref: index.Ref{Key: key, Slot: slot}, Labels: s.Labels})
+	return slot
+}
+
+func bounds(s *series.Series) (minT, maxT int64) {
+	minT, maxT = math.MaxInt64, math.MinInt64
+	for _, p := range s.Points {
+		minT, maxT = min(minT, p.T), max(maxT, p.T)
+	}
+	for _, h := range s.Histograms {
+		minT, maxT = min(minT, h.T), max(maxT, h.T)
+	}
+	return minT, maxT
+}
+
+func (sh *Shard) advance(now int64) {
+	if now > sh.clock.Load() {
+		sh.clock.Store(now)
+		sh.growth.advance(now, sh.serial)
+	}
+}
+
+// Unknown appends to dst the positions of the series in batch that are not known, with labels or without.
+func (sh *Shard) Unknown(tenant string, batch []series.Series, dst []int) []int {
+	guess := uint32(math.MaxUint32)
+	for i := 0; i < len(batch); {
+		sh.mu.RLock()
+		number := uint32(math.MaxUint32)
+		if t := sh.tenants[tenant]; t != nil {
+			number = t.number
+		}
+		for end := min(i+stride, len(batch)); i < end; i++ {
+			if slot, ok := sh.roster.Find(number, batch[i].ID, guess); ok {
+				guess = slot + 1
+			} else {
+				dst = append(dst, i)
+			}
+		}
+		sh.mu.RUnlock()
+	}
+	return dst
+}
+
+// stride is how many series are handled in one hold of a shard's lock.
+const stride = 512
+
+// Forget stops knowing the series that were last written in a second before that of
+// the given time. They can still be read. The next checkpoint frees their memory.
+func (sh *Shard) Forget(before int64) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	sh.advance(before)
+	limit := seconds(before)
+	for _, rec := range sh.roster.All() {
+		if rec.At < limit && !rec.Forgotten {
+			rec.Forgotten = true
+			sh.numbered[rec.Tenant].known--
+		}
+	}
+}
+
+// Census counts, by tenant, the known series last written through via in the second of since or later.
+func (sh *Shard) Census(via uint32, since int64) map[string]int {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	counts, limit := make([]int, len(sh.numbered)), seconds(since)
+	for _, rec := range sh.roster.All() {
+		if rec.Via == via && rec.At >= limit && !rec.Forgotten {
+			counts[rec.Tenant]++
+		}
+	}
+	census := map[string]int{}
+	for number, n := range counts {
+		if n > 0 {
+			census[sh.numbered[number].name] = n
+		}
+	}
+	return census
+}
+
+// Active counts a tenant's known series.
+func (sh *Shard) Active(tenant string) int {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if t := sh.tenants[tenant]; t != nil {
+		return t.known
+	}
+	return 0
+}
+
+// Newest is the highest timestamp that the tenant ever wrote, or math.MinInt64.
+func (sh *Shard) Newest(tenant string) int64 {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if t := sh.tenants[tenant]; t != nil {
+		return t.newest
+	}
+	return math.MinInt64
+}
+
+// Usage is what a tenant holds in a shard.
+type Usage struct {
+	Series int    // known
+	Points uint64 // a retried point may count twice until it is merged
+	Bytes  int64  // on disk
+}
+
+// Usage reports on every tenant that holds anything.
+func (sh *Shard) Usage() map[string]Usage {
+	sh.mu.RLock()
+	tenants, files := sh.numbered, sh.files
+	byNumber := make([]Usage, len(tenants))
+	for number, t := range tenants {
+		byNumber[number].Series = t.known
+	}
+	for _, g := range sh.heads {
+		for number, points := range g.points {
+			byNumber[number].Points += points
+		}
+	}
+	sh.mu.RUnlock()
+	for kind, f := range files.all() {
+		for _, e := range f.Extents() {
+			byNumber[e.Tenant].Bytes += int64(e.Bytes)
+			if kind == blocks {
+				byNumber[e.Tenant].Points += e.Items
+			}
+		}
+	}
+	usage := make(map[string]Usage, len(tenants))
+	for number, u := range byNumber {
+		if u != (Usage{}) {
+			usage[tenants[number].name] = u
+		}
+	}
+	return usage
+}
+
+// Close drops the shard's memory and closes its files. It stops a checkpoint that
+// is being written, and reads under way fail.
+func (sh *Shard) Close() {
+	sh.closing.Do(func() {
+		sh.shut()
+		sh.writing.Lock()
+		defer sh.writing.Unlock()
+		sh.mu.Lock()
+		tenants, open := sh.numbered, sh.files
+		for _, g := range sh.heads {
+			g.Free()
+		}
+		sh.roster.Free()
+		sh.closed, sh.tenants, sh.numbered, sh.heads, sh.files = true, nil, nil, nil, &files{}
+		sh.mu.Unlock()
+		for _, f := range open.all() {
+			f.Close()
+		}
+		for _, t := range tenants {
+			t.index.Remove(sh.partition, func(roster.Key) bool { return true })
+		}
+		sh.store.unregister(sh)
+	})
+}
+
+func notOpen(p series.Partition) error { return fmt.Errorf("partition %d: %w", p, ErrNotOpen) }
+
+// report passes on an error, having told the Store's owner of it if it is damage.
+func (sh *Shard) report(err error) error {
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	sh.store.metrics.damage.Inc()
+	if !sh.warned.Swap(true) {
+		sh.store.cfg.Logger.Error("a shard's file is damaged; reads that need it fail until the replica is repaired", "partition", sh.partition, "err", err)
+	}
+	sh.store.cfg.Damaged(sh.partition, err)
+	return fmt.Errorf("partition %d: %w", sh.partition, err)
+}

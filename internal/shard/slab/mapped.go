@@ -1,0 +1,33 @@
+//go:build linux && !race
+
+package slab
+
+import (
+	"fmt"
+	"syscall"
+)
+
+const (
+	offHeap = true
+	poison  = false
+)
+
+func pageSize() int { return syscall.Getpagesize() }
+
+// reserve panics when address space runs out, as the runtime would.
+func reserve(size int) []byte {
+	b, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_NORESERVE)
+	if err != nil {
+		panic(fmt.Sprintf("cannot reserve %d bytes of address space (is ulimit -v or vm.overcommit_memory=2 set?): %v", size, err))
+	}
+	// A huge page would make the untouched end of a slice cost memory. Kernels without them refuse the advice.
+	_ = syscall.Madvise(b, syscall.MADV_NOHUGEPAGE)
+	return b
+}
+
+// discard leaves b zero.
+func discard(b []byte) {
+	if syscall.Madvise(b, syscall.MADV_DONTNEED) != nil {
+		clear(b)
+	}
+}

@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A checkpoint's state names its files, and holds what changes about a series with
+// every write, in about five bytes. The layout is in docs/formats/shard.md.
+const stateVersion = 1
+
+// appendState needs the members in order of tenant and serial number.
+func (c *checkpoint) appendState(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendVarint(append(b, stateVersion), c.clock), c.serial)
+	for _, list := range c.next {
+		b = codec.AppendCount(b, len(list))
+		for _, f := range list {
+			b = binary.LittleEndian.AppendUint32(codec.AppendString(b, f.Name()), f.Sum())
+			b = binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint(b, f.since), f.until), f.serial)
+		}
+	}
+	b = codec.AppendCount(b, len(c.tenants))
+	members, vias := c.members, map[uint32]int{}
+	var last roster.Record
+	for _, t := range c.tenants {
+		b = codec.AppendCount(binary.AppendVarint(codec.AppendString(b, t.name), t.newest), t.known)
+		for last.Key = 0; len(members) > 0 && members[0].Tenant == t.number; members = members[1:] {
+			m := members[0].Record
+			if m.Forgotten {
+				continue
+			}
+			b = binary.AppendUvarint(b, m.Key.Serial()-last.Key.Serial())
+			if i, ok := vias[m.Via]; ok {
+				b = codec.AppendCount(b, i)
+			} else {
+				b = binary.LittleEndian.AppendUint32(codec.AppendCount(b, len(vias)), m.Via)
+				vias[m.Via] = len(vias)
+			}
+			b = binary.AppendVarint(b, int64(int32(m.At-last.At)))
+			b = binary.AppendVarint(binary.AppendVarint(b, int64(m.Life.First-last.Life.First)), int64(m.Life.Last-last.Life.Last))
+			last = m
+		}
+	}
+	return binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+// A restorer fills a new shard, which nobody else can see yet.
+type restorer struct {
+	*Shard
+	state   *codec.Reader
+	cursors []table.Cursor // by label file
+	vias    []uint32
+	last    roster.Record
+	labels  []byte
+}
+
+func (sh *Shard) restore(state []byte) error {
+	n := len(state) - 4
+	if n < 0 || crc32.ChecksumIEEE(state[:n]) != binary.LittleEndian.Uint32(state[n:]) {
+		return fmt.Errorf("%w: the checkpoint's state fails its checksum", ErrDamaged)
+	}
+	r := restorer{Shard: sh, state: codec.NewReader(state[:n])}
+	r.state.Version(stateVersion)
+	clock := r.state.Varint()
+	sh.serial = r.state.Uvarint()
+	sh.growth = growth{older: sh.serial, newer: sh.serial}
+	sh.advance(clock)
+	if err := r.openFiles(); err != nil {
+		return err
+	}
+	for range r.state.Count(3) {
+		if err := r.readTenant(); err != nil {
+			return err
+		}
+	}
+	for _, f := range sh.files.all() {
+		if slices.ContainsFunc(f.Extents(), func(e table.Extent) bool { return int(e.Tenant) >= len(sh.numbered) }) {
+			return f.Damaged(errors.New("it has rows of an unknown tenant"))
+		}
+	}
+	return r.state.Finish()
+}
+
+func (r *restorer) openFiles() error {
+	for kind := range r.files {
+		for range r.state.Count(8) {
+			name, sum := r.state.Text(), r.state.Uint32()
+			v := vintage{r.state.Varint(), r.state.Varint(), r.state.Uvarint()}
+			if !fs.ValidPath(name) {
+				r.state.Fail("file name %q", name)
+			}
+			if r.state.Err() != nil {
+				return r.state.Err()
+			}
+			t, err := table.Open(r.dir, name, sum)
+			if err != nil {
+				return err
+			}
+			r.files[kind] = append(r.files[kind], newFile(t, v))
+		}
+	}
+	r.cursors = make([]table.Cursor, len(r.files[labelFiles]))
+	for i, f := range r.files[labelFiles] {
+		r.cursors[i].Use(f.Table)
+	}
+	return nil
+}
+
+func (r *restorer) readTenant() error {
+	name, newest, known := r.state.Text(), r.state.Varint(), r.state.Count(5)
+	if r.tenants[name] != nil {
+		r.state.Fail("tenant %q twice", name)
+		return r.state.Err()
+	}
+	t := r.addTenant(name, newest)
+	var serial uint64
+	var buf [12]byte
+	for t.known < known {
+		step := r.state.Uvarint()
+		serial += step
+		rec, file := r.readRecord(), fileOf(r.files[labelFiles], serial)
+		if step == 0 || step > r.serial || serial > r.serial || file == len(r.cursors) {
+			r.state.Fail("series %d is in no file", serial)
+		}
+		if r.state.Err() != nil {
+			return r.state.Err()
+		}
+		id, labels, err := readLabels(&r.cursors[file], appendLabelKey(buf[:0], t.number, serial))
+		if err != nil {
+			return err
+		}
+		rec.ID, rec.Key, rec.Tenant = id, roster.NewKey(labels.Get(series.MetricName), serial), t.number
+		r.labels = append(r.labels, labels...)
+		ref := index.Ref{Key: rec.Key, Slot: r.roster.Add(rec)}
+		r.births = append(r.births, index.Entry{Ref: ref, Labels: r.labels[len(r.labels)-len(labels):]})
+		if t.known++; len(r.births) == stride/2 || t.known == known {
+			t.index.Add(r.partition, r.births)
+			clear(r.births)
+			r.births, r.labels = r.births[:0], r.labels[:0]
+		}
+	}
+	return nil
+}
+
+func (r *restorer) readRecord() roster.Record {
+	via := r.state.Uvarint()
+	if via >= uint64(len(r.vias)) {
+		via, r.vias = uint64(len(r.vias)), append(r.vias, r.state.Uint32())
+	}
+	r.last.Via = r.vias[via]
+	r.last.At += uint32(r.state.Varint())
+	r.last.Life.First += int32(r.state.Varint())
+	r.last.Life.Last += int32(r.state.Varint())
+	return r.last
+}

@@ -1,0 +1,188 @@
+// Package shard stores the points of a node's partitions and finds them again.
+//
+// A [Shard] is one partition's share: a roster of its series, a head with the
+// points since the last checkpoint, and immutable files with all the rest. The
+// [Store] holds a node's shards, and one index for each tenant across them.
+//
+//	log ─▶ Append ─▶ roster, index ──checkpoint─▶ label files (known series), archive (forgotten ones)
+//	             └─▶ head ───────────checkpoint─▶ blocks ─▶ merged ─▶ expired
+//
+// What callers may rely on:
+//   - Which series a shard knows, and so Append's result, Census and Newest, depend
+//     only on the calls to Append and Forget, never on when checkpoints were taken.
+//   - Of two points of a series with one timestamp, reads give the one appended first.
+//     Append does not look for the other: heads and blocks keep the order of the log,
+//     and the later point is dropped when the two meet, in a read or a merge.
+//   - A read sees every point appended before it began, or fails. It never returns
+//     bytes that did not pass a checksum.
+//   - Append touches no file. Files are made only by a checkpoint's write.
+//
+// Locks are held for a few hundred series at most, and never across the disk.
+// A shard's lock and an index's are never held together.
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/slab"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+var (
+	// ErrNotOpen says that a read named a partition that this node does not hold, or no longer does.
+	ErrNotOpen = errors.New("partition is not open on this node")
+	// ErrDamaged says that a file is missing, unreadable or fails its checksum.
+	ErrDamaged = table.ErrDamaged
+	// ErrTooManySeries says that a selection matched more than its MaxSeries.
+	ErrTooManySeries = errors.New("too many series")
+)
+
+// Config configures a Store. Every field is optional.
+type Config struct {
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	Clock   clock.Clock
+	// Retention says how long a tenant's points are kept. It must return 0, which
+	// keeps them, whenever it is in doubt.
+	Retention func(tenant string) time.Duration
+	// Damaged is told each time that a partition meets a damaged file. It must not block.
+	Damaged func(series.Partition, error)
+}
+
+// Store holds the shards of one node. It is safe for concurrent use.
+type Store struct {
+	cfg     Config
+	metrics *metrics
+	pool    slab.Pool
+	finders sync.Pool
+	readers sync.Pool
+
+	mu      sync.RWMutex
+	shards  map[series.Partition]*Shard
+	indexes map[string]*index.Index
+}
+
+// New returns an empty Store.
+func New(cfg Config) *Store {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System()
+	}
+	if cfg.Retention == nil {
+		cfg.Retention = func(string) time.Duration { return 0 }
+	}
+	if cfg.Damaged == nil {
+		cfg.Damaged = func(series.Partition, error) {}
+	}
+	s := &Store{cfg: cfg, shards: map[series.Partition]*Shard{}, indexes: map[string]*index.Index{}}
+	s.finders.New = func() any { return new(finder) }
+	s.readers.New = func() any { return new(reader) }
+	s.metrics = newMetrics(cfg.Metrics, s)
+	return s
+}
+
+// Open loads partition p from a checkpoint's state and the files in dir, or starts it
+// empty if there is no state. It closes any shard that p had. Different partitions
+// may be opened in parallel.
+func (s *Store) Open(p series.Partition, dir disk.FS, state []byte) (*Shard, error) {
+	s.mu.RLock()
+	old := s.shards[p]
+	s.mu.RUnlock()
+	if old != nil {
+		old.Close()
+	}
+	sh := newShard(s, p, dir)
+	if len(state) > 0 {
+		if err := sh.restore(state); err != nil {
+			sh.Close()
+			return nil, fmt.Errorf("partition %d: %w", p, err)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shards[p] = sh
+	return sh, nil
+}
+
+func (s *Store) unregister(sh *Shard) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shards[sh.partition] == sh {
+		delete(s.shards, sh.partition)
+	}
+}
+
+func (s *Store) indexOf(tenant string) *index.Index {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	ix := s.indexes[tenant]
+	if ix == nil {
+		ix = index.New(&s.pool, rand.Uint64())
+		s.indexes[tenant] = ix
+	}
+	return ix
+}
+
+// horizon is the time before which points have expired. Both the partition's clock
+// and the machine's must have got there, so neither can destroy data by jumping.
+func horizon(retention time.Duration, partitionClock, wall int64) int64 {
+	if retention <= 0 || partitionClock <= 0 {
+		return math.MinInt64
+	}
+	return min(partitionClock, wall) - retention.Milliseconds()
+}
+
+// Stats is what a Store holds.
+type Stats struct {
+	Series                             int // in memory, known or lately forgotten
+	RosterBytes, HeadBytes, IndexBytes int64
+	Files                              int
+	BlockBytes, LabelBytes             int64 // on disk; labels are those of known and archived series
+	BlockPoints                        uint64
+}
+
+// Stats adds up all shards and indexes.
+func (s *Store) Stats() (st Stats) {
+	s.mu.RLock()
+	shards, indexes := slices.Collect(maps.Values(s.shards)), slices.Collect(maps.Values(s.indexes))
+	s.mu.RUnlock()
+	for _, ix := range indexes {
+		st.IndexBytes += ix.Bytes()
+	}
+	for _, sh := range shards {
+		sh.mu.RLock()
+		st.Series += sh.roster.Len()
+		st.RosterBytes += sh.roster.Bytes()
+		for _, g := range sh.heads {
+			st.HeadBytes += g.Bytes()
+		}
+		files := sh.files
+		sh.mu.RUnlock()
+		for kind, f := range files.all() {
+			st.Files++
+			if kind == blocks {
+				st.BlockBytes += f.Size()
+				st.BlockPoints += f.items
+			} else {
+				st.LabelBytes += f.Size()
+			}
+		}
+	}
+	return st
+}

@@ -1,0 +1,136 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// A Cursor walks one table's rows. It keeps the last page that it read, so seeks
+// in ascending order read no page twice. The zero Cursor is ready for Use.
+type Cursor struct {
+	table   *Table
+	top     int  // the entry of the root that the cursor is under
+	middle  page // of a deep table's directory
+	leaf    page
+	lastKey []byte // in leaf
+	valid   bool
+	err     error
+}
+
+// Use turns the cursor to a table. If it is there already it stays in its place.
+func (c *Cursor) Use(t *Table) {
+	if c.table != t || c.err != nil {
+		c.table, c.valid, c.err = t, false, nil
+	}
+}
+
+// Valid reports whether the cursor is on a row.
+func (c *Cursor) Valid() bool { return c.valid }
+
+// Key and Value are the row's, until the cursor moves.
+func (c *Cursor) Key() []byte   { return c.leaf.key }
+func (c *Cursor) Value() []byte { return c.leaf.value }
+
+// Tenant is the number that begins the row's key.
+func (c *Cursor) Tenant() uint32 { return binary.BigEndian.Uint32(c.leaf.key) }
+
+// Err tells a failure from the end of the table.
+func (c *Cursor) Err() error { return c.err }
+
+// Fail stops the cursor at a row that its user cannot make sense of.
+func (c *Cursor) Fail(err error) { c.arrive(err) }
+
+func (c *Cursor) arrive(err error) bool {
+	if err == nil && len(c.leaf.key) < 4 {
+		err = errors.New("a key without a tenant")
+	}
+	if c.valid = err == nil; !c.valid {
+		c.err = c.table.Damaged(err)
+	}
+	return c.valid
+}
+
+// Seek moves to the first row whose key is at or after key, and reports whether there is one.
+func (c *Cursor) Seek(key []byte) bool {
+	if c.err != nil {
+		return false
+	}
+	if c.valid {
+		order := bytes.Compare(c.leaf.key, key)
+		if order == 0 && !c.leaf.repeat {
+			return true
+		}
+		if order < 0 && bytes.Compare(key, c.lastKey) <= 0 {
+			return c.arrive(c.leaf.seek(key))
+		}
+	}
+	if c.top = c.table.root.search(key); c.top == len(c.table.root.entries) {
+		c.valid = false
+		return false
+	}
+	return c.arrive(c.descend(key))
+}
+
+// descend goes from the root's entry to the first row at or after key.
+func (c *Cursor) descend(key []byte) error {
+	lastKey, at := c.table.root.at(c.top)
+	if !c.table.deep {
+		return c.enter(lastKey, at, key)
+	}
+	if err := c.middle.load(c.table, at); err != nil {
+		return err
+	}
+	if err := c.middle.seek(key); err != nil {
+		return err
+	}
+	return c.enter(c.middle.key, readPlace(codec.NewReader(c.middle.value)), key)
+}
+
+func (c *Cursor) enter(lastKey []byte, at place, key []byte) error {
+	c.lastKey = append(c.lastKey[:0], lastKey...)
+	if err := c.leaf.load(c.table, at); err != nil {
+		return err
+	}
+	return c.leaf.seek(key)
+}
+
+// Next moves to the next row, and reports whether there is one.
+func (c *Cursor) Next() bool {
+	if !c.valid {
+		return false
+	}
+	if len(c.leaf.rest) > 0 {
+		return c.arrive(c.leaf.next())
+	}
+	var err error
+	if c.table.deep && len(c.middle.rest) > 0 {
+		if err = c.middle.next(); err == nil {
+			err = c.enter(c.middle.key, readPlace(codec.NewReader(c.middle.value)), nil)
+		}
+	} else if c.top++; c.top < len(c.table.root.entries) {
+		err = c.descend(nil)
+	} else {
+		c.valid = false
+		return false
+	}
+	c.leaf.repeat = true // for all that is known, the last page ended on this key
+	return c.arrive(err)
+}
+
+// Verify reads about limit bytes of pages, from the key from on. It returns the key
+// to go on from, or nil at the end of the table.
+func (t *Table) Verify(from []byte, limit int64) (next []byte, read int64, err error) {
+	var c Cursor
+	c.Use(t)
+	for ok := c.Seek(from); ok; ok = c.Next() {
+		if read >= limit && bytes.Compare(c.Key(), from) > 0 {
+			return c.Key(), read, nil
+		}
+		read += int64(c.leaf.at.size)
+		c.leaf.rest = nil
+	}
+	return nil, read, c.err
+}

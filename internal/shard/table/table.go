@@ -1,0 +1,211 @@
+// Package table reads and writes a shard's files: immutable rows, sorted by key,
+// in checksummed pages.
+//
+// Every key begins with a tenant's number, and a table knows each tenant's share
+// and span of time without reading a row. Rows may share a key. Pages are read
+// with ordinary reads, not mapped: a table takes none of the process's memory
+// beyond its directory, and every page is checked each time that it comes in.
+// The layout is in docs/formats/table.md.
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/disk"
+)
+
+// ErrDamaged says that a file is missing, unreadable, or not what was written.
+var ErrDamaged = errors.New("damaged file")
+
+const (
+	magic        = "TMTB"
+	version      = 1
+	trailerBytes = 4 + 4 + 4 // the footer's length and checksum, then the magic
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum depends on the offset too, so that good bytes in the wrong place fail it.
+func checksum(data []byte, offset int64) uint32 {
+	return crc32.Checksum(data, castagnoli) ^ uint32(offset)
+}
+
+// AppendTenant begins a key.
+func AppendTenant(dst []byte, tenant uint32) []byte {
+	return binary.BigEndian.AppendUint32(dst, tenant)
+}
+
+// An Extent is one tenant's part of a table.
+type Extent struct {
+	Tenant     uint32
+	Bytes      uint32 // its share of the file
+	Items      uint64 // points or series
+	MinT, MaxT int64
+}
+
+// A place is where a page is in the file.
+type place struct {
+	offset int64
+	size   uint32
+}
+
+// A directory lists pages in order, each with the last key in it.
+type directory struct {
+	keys    []byte
+	entries []directoryEntry
+}
+
+type directoryEntry struct {
+	offset       int64
+	size, keyEnd uint32
+}
+
+func (d *directory) add(lastKey []byte, at place) {
+	d.keys = append(d.keys, lastKey...)
+	d.entries = append(d.entries, directoryEntry{at.offset, at.size, uint32(len(d.keys))})
+}
+
+func (d *directory) at(i int) (lastKey []byte, at place) {
+	var start uint32
+	if i > 0 {
+		start = d.entries[i-1].keyEnd
+	}
+	e := d.entries[i]
+	return d.keys[start:e.keyEnd], place{e.offset, e.size}
+}
+
+// search returns the first page that can hold key.
+func (d *directory) search(key []byte) int {
+	return sort.Search(len(d.entries), func(i int) bool {
+		last, _ := d.at(i)
+		return bytes.Compare(last, key) >= 0
+	})
+}
+
+// A Table is an open file. It is safe for concurrent use, also with Close, after
+// which reads may fail with fs.ErrClosed.
+type Table struct {
+	name    string
+	file    disk.File
+	size    int64
+	sum     uint32
+	epoch   int64
+	extents []Extent
+	root    directory
+	deep    bool // the root lists pages of the directory, not of rows
+}
+
+// Open opens a file that must have the given Sum.
+func Open(dir disk.FS, name string, sum uint32) (*Table, error) {
+	t := &Table{name: name, sum: sum}
+	var err error
+	if t.file, err = dir.Open(name); errors.Is(err, fs.ErrNotExist) {
+		return nil, t.Damaged(err)
+	} else if err != nil {
+		return nil, err
+	}
+	if t.size, err = t.file.Size(); err == nil {
+		err = t.Damaged(t.readFooter())
+	}
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// Damaged turns a failure to read or decode the table into an ErrDamaged that names it.
+func (t *Table) Damaged(err error) error {
+	if err == nil || errors.Is(err, fs.ErrClosed) {
+		return err
+	}
+	return fmt.Errorf("%w %s: %v", ErrDamaged, t.name, err)
+}
+
+func (t *Table) read(buf []byte, at place) ([]byte, error) {
+	if at.offset < 0 || at.offset > t.size-int64(at.size) {
+		return buf, io.ErrUnexpectedEOF
+	}
+	buf = slices.Grow(buf[:0], int(at.size))[:at.size]
+	if n, err := t.file.ReadAt(buf, at.offset); n < len(buf) {
+		return buf, err
+	}
+	return buf, nil
+}
+
+func (t *Table) readFooter() error {
+	trailer, err := t.read(nil, place{t.size - trailerBytes, trailerBytes})
+	if err != nil {
+		return err
+	}
+	size, sum := binary.LittleEndian.Uint32(trailer), binary.LittleEndian.Uint32(trailer[4:])
+	if string(trailer[8:]) != magic || sum != t.sum {
+		return errors.New("it is not the file that the checkpoint names")
+	}
+	at := place{t.size - trailerBytes - int64(size), size}
+	footer, err := t.read(nil, at)
+	if err != nil {
+		return err
+	}
+	if checksum(footer, at.offset) != sum {
+		return errors.New("its footer fails its checksum")
+	}
+	return t.decodeFooter(footer)
+}
+
+func (t *Table) decodeFooter(footer []byte) error {
+	r := codec.NewReader(footer)
+	r.Version(version)
+	t.epoch, t.deep = r.Varint(), r.Bool()
+	t.extents = make([]Extent, r.Count(5))
+	for i := range t.extents {
+		t.extents[i] = Extent{Tenant: uint32(r.Uvarint()), Bytes: uint32(r.Uvarint()), Items: r.Uvarint(), MinT: t.epoch + r.Varint(), MaxT: t.epoch + r.Varint()}
+	}
+	n := r.Count(3)
+	t.root.entries = make([]directoryEntry, 0, n)
+	for range n {
+		t.root.add(r.Bytes(), readPlace(r))
+	}
+	t.root.keys = slices.Clone(t.root.keys)
+	return r.Finish()
+}
+
+func appendPlace(dst []byte, at place) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(at.offset)), uint64(at.size))
+}
+
+func readPlace(r *codec.Reader) place { return place{int64(r.Uvarint()), uint32(r.Uvarint())} }
+
+// Name is the file's name.
+func (t *Table) Name() string { return t.name }
+
+// Size is the file's length.
+func (t *Table) Size() int64 { return t.size }
+
+// Sum tells this file from any other.
+func (t *Table) Sum() uint32 { return t.sum }
+
+// Epoch is the time that the rows' times are relative to.
+func (t *Table) Epoch() int64 { return t.epoch }
+
+// Extents lists the tenants that have rows, in order. The caller must not change it.
+func (t *Table) Extents() []Extent { return t.extents }
+
+// Overlaps reports whether a tenant has rows about any time in [minT, maxT].
+func (t *Table) Overlaps(tenant uint32, minT, maxT int64) bool {
+	i, ok := slices.BinarySearchFunc(t.extents, tenant, func(e Extent, tenant uint32) int { return cmp.Compare(e.Tenant, tenant) })
+	return ok && t.extents[i].MinT <= maxT && t.extents[i].MaxT >= minT
+}
+
+// Close closes the file.
+func (t *Table) Close() { _ = t.file.Close() }
