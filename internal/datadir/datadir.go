@@ -98,6 +98,9 @@ func (d Dir) Catalog() (*catalog.Snapshot, error) {
 // SaveCatalog durably replaces the saved copy.
 func (d Dir) SaveCatalog(s catalog.Snapshot) error { return d.save(catalogFile, s) }
 
+// ForgetCatalog deletes a damaged copy.
+func (d Dir) ForgetCatalog() error { return d.FS.RemoveAll(catalogFile) }
+
 // Disown puts the identity and the logs aside in one step. They stay on the disk until Purge.
 func (d Dir) Disown() error {
 	if err := d.FS.MkdirAll(discardedDir); err != nil {

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/node"
+)
+
+const minMemory = 128 << 20
+
+func serveCommand() *cobra.Command {
+	cfg := node.Config{Release: release()}
+	var roles []string
+	var memory, level string
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: `Run one node. With no flags it is a whole Tidemark on its own.
+
+Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LISTEN.`,
+		Example: `  tidemark serve
+  tidemark serve --listen :9400 --peer-listen :9500 --join a:9500,b:9500,c:9500 --expect 3 --insecure`,
+		Args:    cobra.NoArgs,
+		PreRunE: readEnvironment,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			for _, role := range roles {
+				cfg.Roles = append(cfg.Roles, catalog.Role(role))
+			}
+			if cfg.MemoryBytes, err = memoryLimit(memory); err != nil {
+				return err
+			}
+			var threshold slog.Level
+			if threshold.UnmarshalText([]byte(level)) != nil {
+				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", level)
+			}
+			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: threshold}))
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Data, "data", "./data", "the `folder` for this node's data")
+	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:9400", "the `address` for HTTP clients")
+	f.StringVar(&cfg.PeerListen, "peer-listen", "", "the `address` for other nodes (default: the HTTP port plus 100)")
+	f.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which other nodes reach --peer-listen")
+	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some other nodes")
+	f.IntVar(&cfg.Expect, "expect", 0, "found a cluster once this many nodes have met (default: 1 without --join, else only join)")
+	f.IntVar(&cfg.Partitions, "partitions", 512, "partitions of a new cluster")
+	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition of a new cluster, once it has that many nodes")
+	f.StringVar(&cfg.Zone, "zone", "", "this node's failure zone; a partition's replicas are kept in different ones")
+	f.StringSliceVar(&roles, "roles", []string{"intake", "storage", "query"}, "the work that this node does")
+	f.StringVar(&memory, "memory", "", "the most memory to use, a `size` such as 8GiB (default: 80% of what there is)")
+	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
+	f.DurationVar(&cfg.DeadAfter, "dead-after", 10*time.Minute, "how long a node may be silent before its replicas are rebuilt elsewhere")
+	f.StringVar(&cfg.ClusterSecret, "cluster-secret", "", "a `secret` shared by all nodes, with which they authenticate each other and encrypt")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without credentials")
+	f.StringVar(&level, "log-level", "info", "debug, info, warn or error")
+	return cmd
+}
+
+func memoryLimit(flag string) (int64, error) {
+	if flag == "" {
+		all, err := memlimit.FromSystem()
+		if err != nil {
+			return 0, fmt.Errorf("cannot tell how much memory there is; give --memory: %w", err)
+		}
+		if allowed, err := memlimit.FromCgroup(); err == nil {
+			all = min(all, allowed)
+		}
+		return int64(all / 5 * 4), nil
+	}
+	bytes, err := humanize.ParseBytes(flag)
+	if err != nil || bytes < minMemory || bytes > math.MaxInt64 {
+		return 0, fmt.Errorf("--memory must be a size of at least 128MiB, such as 8GiB, not %q", flag)
+	}
+	return int64(bytes), nil
+}

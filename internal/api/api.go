@@ -1,0 +1,73 @@
+// Package api is the front door of a node: it works out who is calling, for
+// which tenant, and hands the request to one of the routes in the packages below.
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Handler serves the routes. Those under /api/v1 are also served under /prometheus.
+func Handler(routes []rest.Route) http.Handler {
+	mux := http.NewServeMux()
+	// Below this size, compression costs more time than it saves.
+	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
+	for _, route := range routes {
+		handler := admit(route)
+		if route.Scope != rest.Write {
+			handler = compress(handler)
+		}
+		mux.Handle(route.Pattern, handler)
+		if method, path, _ := strings.Cut(route.Pattern, " "); strings.HasPrefix(path, "/api/v1/") {
+			mux.Handle(method+" /prometheus"+path, handler)
+		}
+	}
+	return mux
+}
+
+func admit(route rest.Route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		id := cmp.Or(r.Header.Get("X-Scope-OrgID"), tenant.Default)
+		if err := tenant.CheckID(id); err != nil {
+			rest.Fail(w, http.StatusBadRequest, "X-Scope-OrgID: %v", err)
+			return
+		}
+		route.Serve(w, r, id)
+	}
+}
+
+// Diagnostics returns the routes for a node's own metrics and profiles.
+func Diagnostics(metrics prometheus.Gatherer) []rest.Route {
+	route := func(pattern string, h http.HandlerFunc) rest.Route {
+		return rest.Route{Pattern: pattern, Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) { h(w, r) }}
+	}
+	return []rest.Route{
+		route("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP),
+		route("GET /debug/pprof/", pprof.Index),
+		route("GET /debug/pprof/profile", pprof.Profile),
+		route("GET /debug/pprof/trace", pprof.Trace),
+	}
+}
+
+// Elsewhere returns routes that refuse what the given ones would do, because this node lacks a role.
+func Elsewhere(routes []rest.Route, role string) []rest.Route {
+	message := fmt.Sprintf("this node does not have the %s role; send the request to one that does", role)
+	refusals := make([]rest.Route, len(routes))
+	for i, route := range routes {
+		route.Serve = func(w http.ResponseWriter, _ *http.Request, _ string) {
+			rest.Fail(w, http.StatusServiceUnavailable, "%s", message)
+		}
+		refusals[i] = route
+	}
+	return refusals
+}

@@ -1,0 +1,185 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/harborlight/tidemark/internal/alert"
+	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/markapi"
+	"github.com/harborlight/tidemark/internal/api/promapi"
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/rulesapi"
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/footprint"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/steward"
+	"github.com/harborlight/tidemark/internal/survey"
+)
+
+// assemble makes the parts, from the disk up.
+func (l *life) assemble() error {
+	l.metrics = prometheus.NewRegistry()
+	l.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	store, err := l.assembleStorage()
+	if err != nil {
+		return err
+	}
+	marks := l.assembleWatermarks()
+	writer := l.assembleWrites()
+	l.assembleAlerts(marks, l.assembleQueries(store), writer)
+	l.assembleUpkeep()
+	return nil
+}
+
+func (l *life) assembleStorage() (*shard.Store, error) {
+	store := shard.New(shard.Config{
+		Logger: l.cfg.Logger, Metrics: l.metrics, Clock: l.machine.clock,
+		Retention: func(id string) time.Duration {
+			if t, ok := l.catalog.Tenant(id); ok {
+				return t.Settings.Retention()
+			}
+			return 0
+		},
+		Damaged: func(p series.Partition, _ error) { l.host.Repair(replog.Group(p)) },
+	})
+	l.replicas = partition.NewSet(partition.Config{Store: store, Logger: l.cfg.Logger})
+	catalogReplica := catalog.NewReplica(l.catalog.Charter())
+	logs, err := l.dir.Logs()
+	if err != nil {
+		return nil, err
+	}
+	l.host, err = replog.Open(replog.Config{
+		Self: l.self.ID, FS: logs, Clock: l.machine.clock, Network: l.network, Logger: l.cfg.Logger, Metrics: l.metrics,
+		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
+			if g == catalog.Group {
+				return catalogReplica.Open(g, dir, from)
+			}
+			return l.replicas.Open(g, dir, from)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.replicas.Attach(l.host)
+	catalogReplica.Serve(l.network, l.host)
+	l.tasks = append(l.tasks, l.host.Run, l.catalog.Run, l.announce)
+	return store, nil
+}
+
+func (l *life) assembleWatermarks() *heartbeat.Marks {
+	local := heartbeat.Local(l.replicas)
+	recorder := heartbeat.NewRecorder(heartbeat.RecorderConfig{
+		Replicas: local, Intakes: l.intakes, Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+	})
+	marks := heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l.catalog, Network: l.network, Clock: l.machine.clock})
+	l.tasks = append(l.tasks, recorder.Run)
+	l.routes = append(l.routes, markapi.Routes(markapi.Config{Marks: marks, Tenants: l.catalog})...)
+	return marks
+}
+
+func (l *life) intakes() (ids []peer.ID) {
+	for _, m := range l.catalog.Members() {
+		if m.Has(catalog.Intake) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+func (l *life) assembleWrites() *intake.Writer {
+	cluster := l.catalog.Cluster()
+	service := intake.New(intake.Config{
+		Seed: cluster.Seed, Catalog: l.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, l.catalog.Replicas),
+		Network: l.network, Replicas: l.replicas, Memory: l.cfg.MemoryBytes, MemoryUsed: footprint.Within(l.cfg.MemoryBytes),
+		Clock: l.machine.clock, Metrics: l.metrics,
+	})
+	l.tasks = append(l.tasks, service.Run)
+	var accept writeapi.Intake
+	if l.self.Has(catalog.Intake) {
+		l.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
+			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog,
+			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+		})
+		l.tasks = append(l.tasks, l.beacon.Run)
+		accept = service.NewIntake(l.beacon)
+	}
+	l.serveAs(catalog.Intake, writeapi.Routes(accept))
+	return service.Writer()
+}
+
+func (l *life) assembleQueries(store *shard.Store) *query.Engine {
+	engine := query.New(query.Config{
+		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics, Network: l.network,
+		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4,
+		Replica: func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
+	})
+	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{Engine: engine, Clock: l.machine.clock, Version: l.cfg.Release}))
+	return engine
+}
+
+func (l *life) assembleAlerts(marks *heartbeat.Marks, engine *query.Engine, writer *intake.Writer) {
+	notifier := notify.NewClient(notify.Config{
+		URLs: l.cfg.Alertmanagers, Link: l.self.URL, Metrics: l.metrics,
+		TenantURLs: func(id string) []string {
+			if t, ok := l.catalog.Tenant(id); ok {
+				return t.Settings.AlertmanagerURLs
+			}
+			return nil
+		},
+	})
+	external, _ := url.Parse(l.self.URL) // Made from a listener's address.
+	scheduler := alert.NewScheduler(alert.Config{
+		Catalog: l.catalog, Replicas: alert.ReplicasOf(l.replicas), Marks: marks, Engine: engine, Writer: writer,
+		Network: l.network, Notifier: notifier, ExternalURL: *external,
+		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+	})
+	l.tasks = append(l.tasks, scheduler.Run)
+	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler)...)
+}
+
+func (l *life) assembleUpkeep() {
+	survey.Serve(l.network, l.report)
+	upkeep := steward.New(steward.Config{
+		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, Clock: l.machine.clock, Logger: l.cfg.Logger,
+		Leading: func() bool {
+			status, _ := l.host.Status(catalog.Group)
+			return status.Leading
+		},
+		Fence: func(ctx context.Context, p series.Partition, tenant string, width int, notBefore int64) (int64, error) {
+			r, ok := l.replicas.Get(p)
+			if !ok {
+				return 0, fmt.Errorf("partition %d: %w", p, replog.ErrNoReplica)
+			}
+			return r.Fence(ctx, tenant, width, notBefore)
+		},
+	})
+	l.tasks = append(l.tasks, upkeep.Run)
+	l.routes = append(l.routes, adminapi.Routes(l.catalog, l.network)...)
+	l.routes = append(l.routes, api.Diagnostics(l.metrics)...)
+	l.routes = append(l.routes, l.machine.routes(l)...)
+}
+
+// serveAs serves routes that need a role, or says where to go instead.
+func (l *life) serveAs(role catalog.Role, routes []rest.Route) {
+	if !l.self.Has(role) {
+		routes = api.Elsewhere(routes, string(role))
+	}
+	l.routes = append(l.routes, routes...)
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+)
+
+const (
+	// A node whose catalog keeps changing rests restFactor times as long as each save took, within bounds.
+	restFactor       = 20
+	minRest, maxRest = 200 * time.Millisecond, 10 * time.Second
+)
+
+// followCatalog keeps the catalog on the disk, and the host's replicas where the catalog says.
+//
+// A placement is on the disk before the host hears of it. Otherwise a node could
+// start from an older one, and drop a replica that it has since been given.
+func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error {
+	for g, voters := range saved.Charter.Voters {
+		if slices.Contains(voters, l.self.ID) {
+			if err := l.host.Found(g, voters); err != nil {
+				return err
+			}
+		}
+	}
+	l.steer(saved)
+	l.placed.Store(true)
+	for ctx.Err() == nil {
+		if changed := l.catalog.Changed(); l.catalog.Version() == saved.Version {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		began, now := time.Now(), l.catalog.Snapshot()
+		if err := l.dir.SaveCatalog(now); err != nil {
+			l.cfg.Logger.Warn("cannot save the catalog, so no replica moves to or from this node", "error", err)
+			sleep(ctx, maxRest/2)
+			continue
+		}
+		saved = now
+		l.steer(saved)
+		sleep(ctx, min(max(restFactor*time.Since(began), minRest), maxRest))
+	}
+	if l.catalog.Version() != saved.Version {
+		_ = l.dir.SaveCatalog(l.catalog.Snapshot()) // Only saves the next start some catching up.
+	}
+	return nil
+}
+
+func (l *life) steer(s catalog.Snapshot) {
+	settled := true
+	for g, p := range s.Placements {
+		if settled = settled && !p.Moving; slices.Contains(p.Holders(), l.self.ID) {
+			l.host.Steer(g, p.Voters)
+		}
+	}
+	for _, g := range l.host.Groups() {
+		if !slices.Contains(s.Placements[g].Holders(), l.self.ID) {
+			l.host.Drop(g)
+		}
+	}
+	l.steered.Store(s.Version)
+	if settled && !s.Members[l.self.ID].State.Gone() {
+		if err := l.dir.Purge(); err != nil {
+			l.cfg.Logger.Warn("cannot delete the discarded logs", "error", err)
+		}
+	}
+}
+
+// announce tells the catalog if the node has restarted with other addresses, another zone or other roles.
+func (l *life) announce(ctx context.Context) error {
+	for {
+		listed, _ := l.catalog.Member(l.self.ID)
+		self := l.self
+		if self.State = listed.State; reflect.DeepEqual(self, listed) || listed.State.Gone() {
+			return nil
+		}
+		if l.catalog.Apply(ctx, catalog.Change{Join: &self}) == nil || !sleep(ctx, time.Second) {
+			return nil
+		}
+	}
+}

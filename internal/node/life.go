@@ -1,0 +1,207 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/survey"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// noticePeriod is how long a stopping node goes on serving, for load balancers to see that it is not ready.
+	noticePeriod  = 3 * time.Second
+	drainWithin   = 12 * time.Second
+	goodbyeWithin = 3 * time.Second
+	catchUpWithin = 10 * time.Second
+)
+
+// A life is the node under one ID.
+type life struct {
+	*process
+	self    catalog.Member
+	network *peer.Network
+	catalog *catalog.Catalog
+	born    time.Duration
+
+	metrics  *prometheus.Registry
+	host     *replog.Host
+	replicas *partition.Set
+	beacon   *heartbeat.Beacon // nil without the intake role
+	// tasks run side by side. An error from any ends the life.
+	tasks  []func(context.Context) error
+	routes []rest.Route
+
+	// steered is the version of the catalog whose placement the host has been given.
+	steered                   atomic.Uint64
+	placed, started, stopping atomic.Bool
+}
+
+func (l *life) run(ctx context.Context) error {
+	working, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	tasks, working := errgroup.WithContext(working)
+	for _, task := range l.tasks {
+		tasks.Go(func() error { return task(working) })
+	}
+	l.door.Open(&api.Service{Node: l.self.ID.String(), Handler: api.Handler(l.routes), Ready: l.ready})
+	defer l.door.Open(nil)
+
+	tasks.Go(func() error {
+		for l.ready() != nil && sleep(working, 20*time.Millisecond) {
+		}
+		if working.Err() == nil {
+			l.cfg.Logger.Info("ready", "url", l.self.URL, "peer", l.self.Peer, "node", l.self.ID, "members", len(l.catalog.Members()))
+		}
+		return nil
+	})
+	tasks.Go(func() error {
+		err := l.awaitEnd(ctx, working)
+		if !errors.Is(err, errReplaced) && working.Err() == nil {
+			l.leave(working)
+		}
+		return err
+	})
+	if err := tasks.Wait(); !errors.Is(err, errLeft) {
+		return err
+	}
+	return nil
+}
+
+// errLeft ends the tasks of a node that was removed while it ran, which is no failure.
+var errLeft = errors.New("this node has left its cluster")
+
+// awaitEnd returns the reason for which the life must end.
+func (l *life) awaitEnd(ctx, working context.Context) error {
+	for {
+		changed := l.catalog.Changed()
+		switch m, _ := l.catalog.Member(l.self.ID); {
+		case m.State == catalog.Replaced:
+			return errReplaced
+		case m.State == catalog.Removed && l.started.Load():
+			l.cfg.Logger.Info("this node has been removed from its cluster, and stops")
+			return errLeft
+		case m.State == catalog.Removed:
+			return errRemoved
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-working.Done():
+			return nil
+		}
+	}
+}
+
+// leave stops the node so that nobody notices: no write is refused, no election
+// is waited for, and no watermark freezes.
+func (l *life) leave(ctx context.Context) {
+	within := func(d time.Duration, do func(context.Context)) {
+		ctx, cancel := context.WithTimeout(ctx, d)
+		defer cancel()
+		do(ctx)
+	}
+	l.stopping.Store(true)
+	l.server.SetKeepAlivesEnabled(false)
+	if len(l.catalog.Members()) > 1 {
+		within(noticePeriod, func(ctx context.Context) {
+			_ = l.host.Resign(ctx) // What is not handed over is taken over, a little later.
+			<-ctx.Done()
+		})
+	}
+	within(drainWithin, func(ctx context.Context) { _ = l.server.Shutdown(ctx) })
+	if l.beacon != nil {
+		within(goodbyeWithin, l.beacon.Goodbye)
+	}
+}
+
+func (l *life) ready() error {
+	switch {
+	case l.stopping.Load():
+		return errors.New("stopping")
+	case l.beacon != nil && !l.beacon.Ready():
+		return errors.New("the partitions do not hear this intake, or its clock is off")
+	case l.started.Load():
+		return nil
+	}
+	if !l.caughtUp() {
+		return errors.New("replicas are still catching up")
+	}
+	l.started.Store(true)
+	return nil
+}
+
+// caughtUp reports whether this node's replicas count again, so that a rolling
+// restart may go on to the next node. A partition that is down is not waited for long.
+func (l *life) caughtUp() bool {
+	if !l.placed.Load() {
+		return false
+	}
+	groups := l.host.Groups()
+	voting := 0
+	for _, g := range groups {
+		if s, ok := l.host.Status(g); !ok || slices.Contains(s.Voters, l.self.ID) {
+			voting++
+		}
+	}
+	counting := len(l.host.Positions(groups))
+	return counting >= voting || 2*counting > voting && l.machine.clock.Mono()-l.born > catchUpWithin
+}
+
+func (l *life) report(q survey.Question) survey.Report {
+	report := survey.Report{Ready: l.ready() == nil, Release: l.cfg.Release, Steered: l.steered.Load()}
+	report.DiskFreeBytes, _ = l.machine.disk.Free()
+	typical := &tenant.Tenant{ID: tenant.Template, Settings: l.catalog.Template()}
+	for _, g := range l.host.Groups() {
+		s, ok := l.host.Status(g)
+		if !ok {
+			continue
+		}
+		r := survey.Replica{
+			Group: g, Leading: s.Leading, Term: s.Term, Applied: s.Applied,
+			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes,
+		}
+		if replica, ok := l.replicas.Get(series.Partition(g)); ok {
+			if r.Watermark = replica.Mark(typical); s.Leading && q != (survey.Question{}) {
+				r.Usage = usage(replica, q)
+			}
+		}
+		report.Replicas = append(report.Replicas, r)
+	}
+	return report
+}
+
+func usage(r *partition.Replica, q survey.Question) map[string]survey.Usage {
+	asked := map[string]survey.Usage{}
+	for id, u := range r.Shard().Usage() {
+		if q.AllTenants || id == q.Tenant {
+			asked[id] = survey.Usage{Series: u.Series, Points: u.Points, Bytes: u.Bytes}
+		}
+	}
+	return asked
+}
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

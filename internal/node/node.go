@@ -1,0 +1,185 @@
+// Package node assembles one Tidemark node from its parts, and runs it from its
+// first socket to its last goodbye. It holds no logic of the database itself.
+//
+// A process has one or more lives, each under one peer.ID. A life ends early only
+// if the disk turns out to be old or damaged; the next begins empty, and is
+// filled from the other replicas.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/datadir"
+	"github.com/harborlight/tidemark/internal/muster"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/steward"
+)
+
+var (
+	errReplaced = errors.New("another disk has since taken this node's place")
+	errRemoved  = errors.New("this node has been removed from its cluster; to join again, start it with an empty --data")
+)
+
+// A process is what outlasts a life.
+type process struct {
+	cfg     Config
+	machine machine
+	dir     datadir.Dir
+	door    api.Door
+	server  *http.Server
+	address net.Addr
+}
+
+// Run runs a node until ctx ends, when it stops cleanly, or until it fails.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	unlock, err := datadir.Lock(cfg.Data)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	p := &process{cfg: cfg, machine: newMachine(cfg.Data), address: listener.Addr()}
+	p.dir = datadir.Dir{FS: p.machine.disk}
+	p.server = &http.Server{
+		Handler:           &p.door,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      10 * time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    256 << 10,
+		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
+	}
+	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
+	defer p.server.Close()
+
+	for {
+		err := p.live(ctx)
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			return nil
+		}
+		if !untrusted(err) {
+			return err
+		}
+		if err := p.disown(err); err != nil {
+			return err
+		}
+	}
+}
+
+func untrusted(err error) bool {
+	return slices.ContainsFunc([]error{replog.ErrStaleDisk, replog.ErrDamaged, datadir.ErrDamaged, errReplaced}, func(e error) bool { return errors.Is(err, e) })
+}
+
+// disown gives up the node's identity and logs, unless they may be the only copy.
+func (p *process) disown(why error) error {
+	saved, _ := p.dir.Catalog()
+	if saved == nil && len(p.cfg.Join) == 0 || saved != nil && min(len(saved.Members), saved.Charter.Cluster.Replicas) < 2 {
+		return fmt.Errorf("%s cannot be trusted, and no other node is known to have its data; restore a backup: %w", p.cfg.Data, why)
+	}
+	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)
+	if saved == nil {
+		p.cfg.Expect = 0
+		if err := p.dir.ForgetCatalog(); err != nil {
+			return err
+		}
+	}
+	return p.dir.Disown()
+}
+
+// live finds the cluster under the disk's identity, and serves it.
+func (p *process) live(ctx context.Context) error {
+	id, err := p.dir.Identity()
+	if err != nil {
+		return err
+	}
+	listener, err := p.cfg.listenForPeers(p.address)
+	if err != nil {
+		return err
+	}
+	self := p.cfg.member(p.address, listener.Addr())
+	self.ID = id
+
+	var known atomic.Pointer[catalog.Catalog]
+	resolve := func(id peer.ID) (string, bool) {
+		c := known.Load()
+		if c == nil {
+			return "", false
+		}
+		m, ok := c.Member(id)
+		return m.Peer, ok
+	}
+	network, err := peer.Start(peer.Config{
+		Self: id, Address: self.Peer, Listener: listener, Resolve: resolve,
+		Secret: p.cfg.ClusterSecret, Wrap: p.machine.wrap, Logger: p.cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+
+	m, snapshot, err := p.gather(ctx, network, self)
+	if err != nil {
+		return err
+	}
+	cat, err := catalog.New(catalog.Config{Network: network, Clock: p.machine.clock, Logger: p.cfg.Logger}, snapshot)
+	if err != nil {
+		return err
+	}
+	known.Store(cat)
+	network.Join(cat.Cluster().ID)
+	m.Serve(cat)
+
+	l := &life{process: p, self: self, network: network, catalog: cat, born: p.machine.clock.Mono()}
+	if err := l.assemble(); err != nil {
+		return err
+	}
+	l.tasks = append(l.tasks, m.CheckSeeds, func(ctx context.Context) error { return l.followCatalog(ctx, snapshot) })
+	return l.run(ctx)
+}
+
+// gather returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
+func (p *process) gather(ctx context.Context, network *peer.Network, self catalog.Member) (*muster.Muster, catalog.Snapshot, error) {
+	cfg := muster.Config{
+		Network: network, Self: self, Seeds: p.cfg.Join, Logger: p.cfg.Logger,
+		Expect: p.cfg.founders(), Partitions: p.cfg.Partitions, Replicas: p.cfg.Replicas,
+		Charter: func(founders []catalog.Member) (catalog.Charter, error) {
+			return steward.Charter(founders, p.cfg.Partitions, p.cfg.Replicas)
+		},
+	}
+	saved, err := p.dir.Catalog()
+	if err != nil {
+		return nil, catalog.Snapshot{}, err
+	}
+	if saved != nil {
+		cfg.Expect = 0
+		if _, member := saved.Members[self.ID]; member {
+			return muster.New(cfg), *saved, nil
+		}
+		for _, id := range saved.Placements[catalog.Group].Holders() {
+			cfg.Seeds = append(slices.Clip(cfg.Seeds), saved.Members[id].Peer)
+		}
+	}
+	m := muster.New(cfg)
+	snapshot, err := m.Gather(ctx)
+	if err == nil {
+		err = p.dir.SaveCatalog(snapshot)
+	}
+	return m, snapshot, err
+}
