@@ -17,6 +17,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborlight/tidemark/internal/lab/agents"
+	"github.com/harborlight/tidemark/internal/lab/bench"
+	"github.com/harborlight/tidemark/internal/lab/verify"
 )
 
 func main() {
@@ -38,7 +40,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(serveCommand(), clusterCommand())
-	root.AddCommand(agents.Command())
+	root.AddCommand(agents.Command(), bench.Command(), verify.Command())
 	return root
 }
 
