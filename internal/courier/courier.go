@@ -19,6 +19,7 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -34,7 +35,7 @@ import (
 
 const (
 	beat = 40 * time.Millisecond
-	// Patience is how long a shipment may stay open: enough for a failover or two.
+	// Patience is how long a shipment should be waited for: enough for a failover or two.
 	Patience = 10 * time.Second
 
 	maxMessageBytes = 2 << 20
@@ -113,11 +114,10 @@ type Item struct {
 // A Shipment follows the parcels of one request. It is used by one goroutine,
 // and may be opened again if Close says so.
 type Shipment struct {
-	courier  *Courier
-	class    Class
-	deadline *time.Timer
-	wake     chan struct{}
-	handed   []*Item
+	courier *Courier
+	class   Class
+	wake    chan struct{}
+	handed  []*Item
 
 	// Guarded by the Courier's lock.
 	out       int
@@ -142,12 +142,10 @@ func New(cfg Config) *Courier {
 	return c
 }
 
-// Open begins a shipment, which has Patience from now.
+// Open begins a shipment.
 func (c *Courier) Open(s *Shipment, class Class) {
 	if s.wake == nil {
-		s.wake, s.deadline = make(chan struct{}, 1), time.NewTimer(Patience)
-	} else {
-		s.deadline.Reset(Patience)
+		s.wake = make(chan struct{}, 1)
 	}
 	s.courier, s.class, s.sent, s.failing = c, class, false, nil
 	c.mu.Lock()
@@ -182,38 +180,34 @@ func (s *Shipment) Wait(ctx context.Context) ([]*Item, error) {
 		}
 		select {
 		case <-s.wake:
-		case <-s.deadline.C:
-			return nil, s.overdue()
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, s.overdue()
 		}
 	}
 }
 
-// Pause waits a beat, before throttled items are sent again. It is false if the shipment is over.
-func (s *Shipment) Pause(ctx context.Context) bool {
+// Pause waits a beat, before throttled items are sent again. It is false if ctx ends first.
+func Pause(ctx context.Context) bool {
 	select {
 	case <-time.After(beat):
 		return true
-	case <-s.deadline.C:
 	case <-ctx.Done():
+		return false
 	}
-	return false
 }
 
 func (s *Shipment) overdue() error {
 	s.courier.mu.Lock()
 	defer s.courier.mu.Unlock()
 	if q := s.failing; q != nil {
-		return fmt.Errorf("partition %d has not stored the write within %v: %s", q.partition, Patience, q.cause)
+		return fmt.Errorf("partition %d has not stored the write in time: %s", q.partition, q.cause)
 	}
-	return fmt.Errorf("no majority of replicas has confirmed the write within %v", Patience)
+	return errors.New("no majority of replicas has confirmed the write in time")
 }
 
 // Close ends the shipment. Unless reusable, the Courier may still be reading
 // it, its items and their parcels, and they must be left to the garbage collector.
 func (s *Shipment) Close() (reusable bool) {
-	s.deadline.Stop()
 	c := s.courier
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -182,6 +182,8 @@ func (in *Intake) run(ctx context.Context, j *job, t *tenant.Tenant, r *Request)
 
 // store writes the decoded batch, and follows the tenant if it is widened meanwhile.
 func (in *Intake) store(ctx context.Context, j *job, t *tenant.Tenant, r *Request) error {
+	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
+	defer cancel()
 	class := courier.Live
 	if r.Backfill {
 		class = courier.Backfill
@@ -218,7 +220,7 @@ func (in *Intake) decode(j *job, t *tenant.Tenant, r *Request) error {
 		return err
 	}
 	j.bodyBytes = body.Len()
-	now, s := in.clock.Now(), &t.Settings
+	now, s := in.beacon.Now(), &t.Settings
 	err = j.batch.Decode(r.Decoder, plain, wire.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: now.Add(maxAhead).UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Room: j.batchRoom,

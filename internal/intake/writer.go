@@ -41,12 +41,14 @@ type Writer struct {
 // nil once every point is acknowledged. After an error some may be stored, and
 // it is safe to write them all again.
 func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series) error {
+	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
+	defer cancel()
 	job, _ := w.writes.Get().(*write)
 	if job == nil {
 		job = new(write)
 	}
 	err := w.write(ctx, job, t, courier.Derived, batch, nil)
-	for errors.Is(err, errStale) && job.reusable {
+	for errors.Is(err, errStale) {
 		if t, err = w.widened(ctx, t); err == nil {
 			err = w.write(ctx, job, t, courier.Derived, batch, nil)
 		}
@@ -59,19 +61,15 @@ func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Ser
 
 // widened waits for the catalog to have the layout for which a partition turned t's back.
 func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
-	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
-	defer cancel()
-	for w.catalog.Sync(ctx) == nil {
+	for {
+		err := w.catalog.Sync(ctx)
 		if now, ok := w.catalog.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
 			return now, nil
 		}
-		select {
-		case <-time.After(100 * time.Millisecond):
-		case <-ctx.Done():
-			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and that has not finished", errStale)
+		if !courier.Pause(ctx) {
+			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and the catalog does not say so yet: %v", errStale, cmp.Or(err, ctx.Err()))
 		}
 	}
-	return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and the catalog cannot be reached", errStale)
 }
 
 // A write is one batch on its way, and the memory for the next.
@@ -138,7 +136,7 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 			}
 		}
 		job.introduce(ctx, returned, limiter)
-		if throttled != "" && !job.shipment.Pause(ctx) {
+		if throttled != "" && !courier.Pause(ctx) {
 			return admit.Refuse(admit.Overload, 5*time.Second, "%s", throttled)
 		}
 	}

@@ -1,0 +1,145 @@
+package admit
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+// grab takes passes of 10 bytes for as long as the gate gives them.
+func grab(g *Gate, tenant string, backfill bool) (passes []Pass) {
+	for {
+		pass, ok := g.Try(tenant, backfill, 10)
+		if !ok {
+			return passes
+		}
+		passes = append(passes, pass)
+	}
+}
+
+func TestGreedyTenantsLeaveRoom(t *testing.T) {
+	g := NewGate(1600)
+	require.Len(t, grab(g, "first", false), 80)
+	require.Len(t, grab(g, "second", false), 40)
+	_, ok := g.Try("modest", false, 100)
+	require.True(t, ok)
+}
+
+func TestBackfillLeavesHalfToLiveData(t *testing.T) {
+	g := NewGate(1600)
+	require.Len(t, grab(g, "a", true), 80)
+	require.Empty(t, grab(g, "b", true))
+	require.Len(t, grab(g, "a", false), 40)
+}
+
+func TestWaitersTakeTurnsByTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(40)
+		var holders []Pass
+		for _, tenant := range []string{"w", "x", "y", "z"} {
+			pass, _ := g.Try(tenant, false, 10)
+			holders = append(holders, pass)
+		}
+		entered := make(chan string, 10)
+		for _, tenant := range []string{"flood", "flood", "flood", "quiet"} {
+			go func() {
+				pass, refusal := g.Enter(t.Context(), tenant, false, 10)
+				if refusal == nil {
+					entered <- tenant
+					time.Sleep(time.Millisecond)
+					pass.Leave()
+				}
+			}()
+			synctest.Wait()
+		}
+		require.Empty(t, entered)
+		holders[0].Leave()
+		require.Equal(t, []string{"flood", "quiet", "flood", "flood"}, []string{<-entered, <-entered, <-entered, <-entered})
+		time.Sleep(time.Second)
+	})
+}
+
+func TestWaitingIsBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(100)
+		grab(g, "flood", false)
+		refusals := make(chan *Refusal, maxWaitersPerTenant+1)
+		for range cap(refusals) {
+			go func() {
+				_, refusal := g.Enter(t.Context(), "flood", false, 10)
+				refusals <- refusal
+			}()
+		}
+		synctest.Wait()
+		require.Len(t, refusals, 1)
+		require.Equal(t, Overload, (<-refusals).Reason)
+		time.Sleep(maxWait + time.Millisecond)
+		require.Len(t, refusals, maxWaitersPerTenant)
+		_, waiting := g.Load()
+		require.Zero(t, waiting)
+	})
+}
+
+func TestGrowthIsBounded(t *testing.T) {
+	g := NewGate(1600)
+	passes := grab(g, "bombs", false)
+	require.Nil(t, passes[0].Resize(1<<30))
+	require.NotNil(t, passes[1].Resize(1<<30))
+	_, ok := g.Try("modest", false, 100)
+	require.True(t, ok)
+}
+
+func TestAllRoomComesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(1000)
+		var senders sync.WaitGroup
+		for i := range 60 {
+			senders.Go(func() {
+				rng := rand.New(rand.NewPCG(1, uint64(i)))
+				for range 100 {
+					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(rng.IntN(50))*time.Millisecond)
+					if pass, refusal := g.Enter(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(300)); refusal == nil {
+						_ = pass.Resize(rng.IntN(300))
+						if held, _ := g.Load(); held > 1500 {
+							t.Errorf("%d bytes held", held)
+						}
+						time.Sleep(time.Duration(rng.IntN(10)) * time.Millisecond)
+						pass.Leave()
+					}
+					cancel()
+				}
+			})
+		}
+		senders.Wait()
+		held, waiting := g.Load()
+		require.Equal(t, []int{0, 0}, []int{held, waiting})
+	})
+}
+
+func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
+	const limit = 1 << 30
+	g := NewGuard(limit, clock.System())
+	g.Observe(limit / 2)
+	require.Nil(t, g.MayCreate("burst", 500_000))
+
+	g.Observe(limit / 10 * 8)
+	require.ErrorContains(t, g.MayCreate("burst", 1), "tenant burst is creating the most series")
+	require.Nil(t, g.MayCreate("neighbour", 20_000))
+	require.Nil(t, g.MayBackfill())
+
+	g.Observe(limit / 100 * 95)
+	require.Equal(t, Memory, g.MayCreate("neighbour", 1).Reason)
+	require.Equal(t, Memory, g.MayBackfill().Reason)
+	_, ok := g.Proposals.Try("neighbour", false, 1000)
+	require.True(t, ok, "existing series still have a way in")
+
+	g.Observe(limit / 2)
+	require.Nil(t, g.MayCreate("burst", 1))
+}

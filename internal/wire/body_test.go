@@ -1,0 +1,103 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"testing"
+	"testing/iotest"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+)
+
+func roomFor(most int, full error) Room {
+	return func(bytes int) error {
+		if bytes > most {
+			return full
+		}
+		return nil
+	}
+}
+
+func anyRoom(int) error { return nil }
+
+func compress(t testing.TB, e Encoding, plain []byte) []byte {
+	var out bytes.Buffer
+	var w io.WriteCloser
+	switch e {
+	case Identity:
+		return plain
+	case Snappy:
+		return snappy.Encode(nil, plain)
+	case Gzip:
+		w, _ = gzip.NewWriterLevel(&out, gzip.BestSpeed)
+	case Zstd:
+		w, _ = zstd.NewWriter(&out, zstd.WithEncoderLevel(zstd.SpeedFastest))
+	}
+	_, err := w.Write(plain)
+	require.NoError(t, errors.Join(err, w.Close()))
+	return out.Bytes()
+}
+
+func TestEncodings(t *testing.T) {
+	var b Body
+	text := bytes.Repeat([]byte("cpu.load host=a "), 5000)
+	for _, name := range []string{"identity", "snappy", "GZIP", "zstd"} {
+		e, err := ParseEncoding(name, Snappy)
+		require.NoError(t, err)
+		packed := compress(t, e, text)
+		plain, err := b.Read(iotest.HalfReader(bytes.NewReader(packed)), e, anyRoom)
+		require.NoError(t, err, name)
+		require.Equal(t, text, plain, name)
+
+		_, err = b.Read(io.MultiReader(bytes.NewReader(packed[:9]), iotest.ErrReader(io.ErrUnexpectedEOF)), e, anyRoom)
+		require.ErrorIs(t, err, ErrInterrupted, name)
+
+		full := errors.New("full")
+		_, err = b.Read(bytes.NewReader(packed), e, roomFor(len(text)/2, full))
+		require.Equal(t, full, err, name)
+
+		if e != Identity {
+			_, err = b.Read(bytes.NewReader(packed[:len(packed)-3]), e, anyRoom)
+			require.ErrorContains(t, err, "the body is not valid", name)
+			require.NotErrorIs(t, err, ErrInterrupted, name)
+		}
+	}
+	_, err := ParseEncoding("br", Snappy)
+	require.ErrorIs(t, err, ErrUnsupported)
+}
+
+func TestBodiesAreBounded(t *testing.T) {
+	var b Body
+	zeros := make([]byte, MaxBodyBytes+1)
+	for _, e := range []Encoding{Identity, Snappy, Gzip, Zstd} {
+		_, err := b.Read(bytes.NewReader(compress(t, e, zeros)), e, anyRoom)
+		require.ErrorIs(t, err, ErrTooLarge, e)
+		plain, err := b.Read(bytes.NewReader(compress(t, e, zeros[1:])), e, anyRoom)
+		require.NoError(t, err, e)
+		require.Equal(t, MaxBodyBytes, len(plain))
+	}
+}
+
+func TestAnAnnouncedSizeAllocatesNothing(t *testing.T) {
+	var b Body
+	_, err := b.Read(bytes.NewReader(binary.AppendUvarint(nil, MaxBodyBytes)), Snappy, anyRoom)
+	require.ErrorContains(t, err, "not valid snappy")
+	require.Less(t, b.Size(), 64<<10)
+}
+
+func FuzzBody(f *testing.F) {
+	for _, e := range []Encoding{Snappy, Gzip, Zstd} {
+		f.Add(byte(e), compress(f, e, []byte("some text, some text, some text")))
+	}
+	f.Fuzz(func(t *testing.T, e byte, packed []byte) {
+		const most = 1 << 20
+		var b Body
+		plain, _ := b.Read(bytes.NewReader(packed), Encoding(e%4), roomFor(most, ErrTooLarge))
+		require.LessOrEqual(t, len(plain), most)
+	})
+}
