@@ -50,10 +50,12 @@ type Config struct {
 type Muster struct {
 	cfg Config
 
-	mu        sync.Mutex
-	catalog   *catalog.Catalog
-	gathered  bool
-	convener  string
+	mu       sync.Mutex
+	catalog  *catalog.Catalog
+	gathered bool
+	convener string
+	// rumours are the conveners that callers have named since the last round.
+	rumours   []string
 	reports   map[string]report
 	pledgedTo string
 	pledgedAt time.Time
@@ -68,9 +70,10 @@ type report struct {
 type terms struct{ Expect, Partitions, Replicas int }
 
 type greeting struct {
-	From   catalog.Member `json:"from"`
-	Terms  terms          `json:"terms"`
-	Pledge bool           `json:"pledge,omitempty"`
+	From     catalog.Member `json:"from"`
+	Terms    terms          `json:"terms"`
+	Convener string         `json:"convener"`
+	Pledge   bool           `json:"pledge,omitempty"`
 }
 
 type meeting struct {
@@ -141,10 +144,13 @@ func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]m
 	defer cancel()
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	met, errs := make([]meeting, len(addresses)), make([]error, len(addresses))
+	m.mu.Lock()
+	g := greeting{From: m.cfg.Self, Terms: m.terms(), Convener: m.convener, Pledge: pledge}
+	m.mu.Unlock()
 	var all sync.WaitGroup
 	for i, address := range addresses {
 		all.Go(func() {
-			met[i], errs[i] = peer.AskJSON[meeting](ctx, m.cfg.Network, address, meetMethod, greeting{m.cfg.Self, m.terms(), pledge})
+			met[i], errs[i] = peer.AskJSON[meeting](ctx, m.cfg.Network, address, meetMethod, g)
 			if met[i].Formed && met[i].Member.ID != m.cfg.Self.ID {
 				cancel()
 			}
@@ -181,7 +187,8 @@ func (m *Muster) converge(met []meeting) (present []catalog.Member) {
 func (m *Muster) hints(met []meeting) []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	hints := []string{m.convener}
+	hints := append(m.rumours, m.convener)
+	m.rumours = nil
 	for _, x := range met {
 		hints = append(hints, cmp.Or(x.Convener, m.convener))
 	}
@@ -250,6 +257,9 @@ func (m *Muster) note(g greeting) (meeting, error) {
 		return meeting{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v", g.From.Peer, g.Terms, m.cfg.Self.Peer, mine)
 	}
 	m.reports[g.From.Peer] = report{g.From, time.Now()}
+	if g.Convener < m.convener && !m.gathered && !slices.Contains(m.rumours, g.Convener) {
+		m.rumours = append(m.rumours, g.Convener)
+	}
 	return meeting{Member: m.cfg.Self, Convener: m.convener}, nil
 }
 

@@ -1,0 +1,229 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/peertest"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func testCharter() Charter {
+	c := Charter{Cluster: Cluster{ID: 1, Seed: 2, Partitions: 16, Replicas: 2}, Voters: map[replog.Group][]peer.ID{Group: {1, 2}}}
+	for id := range peer.ID(3) {
+		c.Members = append(c.Members, Member{ID: id + 1, Peer: fmt.Sprintf("peer%d", uint64(id+1))})
+	}
+	for g := range replog.Group(16) {
+		c.Voters[g] = []peer.ID{peer.ID(g%3 + 1), peer.ID((g+1)%3 + 1)}
+	}
+	return c
+}
+
+func testState(t *testing.T, changes ...Change) *state {
+	s, err := newState(Genesis(testCharter()))
+	require.NoError(t, err)
+	for _, c := range changes {
+		require.NoError(t, s.apply(c))
+	}
+	return s
+}
+
+func configure(id, text string) Change {
+	c := &Configure{Tenant: id}
+	if err := json.Unmarshal([]byte(text), &c.Overrides); err != nil {
+		panic(err)
+	}
+	return Change{Configure: c}
+}
+
+func put(namespace, name, yaml string, rules int) Change {
+	return Change{PutGroup: &RuleGroup{Tenant: "a", Namespace: namespace, Name: name, YAML: []byte(yaml), Rules: rules}}
+}
+
+func requireRefused(t *testing.T, s *state, c Change, message string) {
+	before, _ := json.Marshal(s.Snapshot)
+	err := s.apply(c)
+	require.ErrorAs(t, err, new(*Invalid))
+	require.ErrorContains(t, err, message)
+	after, _ := json.Marshal(s.Snapshot)
+	require.JSONEq(t, string(before), string(after))
+}
+
+func TestTheTemplateFillsInWhatATenantHasNotSet(t *testing.T) {
+	s := testState(t, configure("a", `{"max_series": 1}`),
+		configure(tenant.Template, `{"max_series": 2, "lateness_seconds": 3, "partitions": 99}`), configure("b", `{}`))
+	a, b := s.tenants["a"], s.tenants["b"]
+	require.Equal(t, []any{1, 3.0, 8}, []any{a.Settings.MaxSeries, a.Settings.LatenessSeconds, a.Settings.Partitions})
+	require.Equal(t, []any{2, 16}, []any{b.Settings.MaxSeries, b.Layout.Width()})
+	requireRefused(t, s, configure(tenant.Template, `{"max_series": -1}`), "negative")
+}
+
+func TestATenantWidensInTwoStepsAndNeverNarrows(t *testing.T) {
+	s := testState(t, configure("a", `{"partitions": 2}`), configure("a", `{"partitions": 4}`))
+	require.Equal(t, 2, s.tenants["a"].Layout.Width(), "not before its partitions are fenced")
+	requireRefused(t, s, configure("a", `{"partitions": 3}`), "never narrowed")
+
+	for _, from := range []int64{100, 200} {
+		require.NoError(t, s.apply(Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: from, Width: 4}}}))
+	}
+	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, Width: 4}}, s.tenants["a"].Layout.Spans)
+}
+
+func TestANewDiskAtAnOldAddressInheritsItsReplicas(t *testing.T) {
+	s := testState(t, Change{Join: &Member{ID: 9, Peer: "peer1"}}, Change{Join: &Member{ID: 9, Peer: "peer1"}})
+	require.Equal(t, Placement{Voters: []peer.ID{9, 2}, Leaving: []peer.ID{1}, Moving: true, Version: 1}, s.Placements[0])
+	require.Equal(t, Placement{Voters: []peer.ID{2, 3}}, s.Placements[1])
+	require.Len(t, s.members, 3)
+	requireRefused(t, s, Change{Join: &Member{ID: 1, Peer: "elsewhere"}}, "was replaced")
+}
+
+func TestAMoveCountsOnlyForThePlacementItWasDecidedOn(t *testing.T) {
+	move := func(version uint64, voters ...peer.ID) Change {
+		return Change{Moves: []Move{{Group: 0, Version: version, Voters: voters}}}
+	}
+	s := testState(t, move(0, 1, 3), move(1, 1, 2), move(1), move(0, 3, 2))
+	require.Equal(t, Placement{Voters: []peer.ID{1, 2}, Leaving: []peer.ID{3}, Moving: true, Version: 2}, s.Placements[0])
+	require.NoError(t, s.apply(move(2)))
+	require.Equal(t, []peer.ID{1, 2}, s.Placements[0].Holders())
+}
+
+func TestARuleGroupKeepsItsHome(t *testing.T) {
+	s := testState(t, configure("a", `{"partitions": 1, "max_rules": 5}`), put("n", "g", "old", 2), put("m", "g", "other", 1),
+		Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: 1, Width: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))
+	home, g := s.tenants["a"].Layout.Partitions()[0], s.RuleGroups["a"][1]
+	require.Equal(t, []any{"new", home, uint64(2), uint64(5)}, []any{string(g.YAML), g.Home, g.Created, g.Revision})
+	require.Len(t, s.homes[home], 2)
+	requireRefused(t, s, put("n", "h", "more", 1), "max_rules of 5")
+
+	require.NoError(t, s.apply(Change{DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "m"}}))
+	require.Equal(t, []*RuleGroup{g}, s.RuleGroups["a"])
+	require.Equal(t, []*RuleGroup{g}, s.homes[home])
+}
+
+// soleLog stands for the catalog's log, of which node 2 is the leader.
+type soleLog struct {
+	mu      sync.Mutex
+	replica *Replica
+	down    atomic.Bool
+}
+
+func (l *soleLog) Propose(_ replog.Group, entry []byte, done func(any, error)) {
+	if l.replica == nil || l.down.Load() {
+		done(nil, &replog.NotLeader{Leader: 2})
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	done(l.replica.Apply(0, entry), nil)
+}
+
+func (l *soleLog) Barrier(context.Context, replog.Group) (uint64, error) {
+	if l.replica == nil || l.down.Load() {
+		return 0, &replog.NotLeader{}
+	}
+	return 0, nil
+}
+
+func copies(t *testing.T) ([]*Catalog, *soleLog) {
+	networks, log := peertest.New(t, 3), &soleLog{replica: NewReplica(testCharter())}
+	_, err := log.replica.Open(Group, nil, replog.Checkpoint{})
+	require.NoError(t, err)
+	NewReplica(testCharter()).Serve(networks[0], &soleLog{})
+	log.replica.Serve(networks[1], log)
+	var all []*Catalog
+	for _, network := range networks {
+		c, err := New(Config{Network: network, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}, Genesis(testCharter()))
+		require.NoError(t, err)
+		all = append(all, c)
+	}
+	return all, log
+}
+
+func TestCopiesCatchUpAndOutliveTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes, log := copies(t)
+		go func() { _ = nodes[1].Run(t.Context()) }()
+		created, err := nodes[0].EnsureTenant(t.Context(), "a")
+		require.NoError(t, err)
+		require.ErrorAs(t, nodes[0].Apply(t.Context(), configure("a", `{"nothing": 1}`)), new(*Invalid))
+
+		require.NoError(t, nodes[2].Sync(t.Context()))
+		time.Sleep(5 * time.Second)
+		log.down.Store(true)
+		for _, c := range nodes {
+			found, err := c.EnsureTenant(t.Context(), "a")
+			require.NoError(t, err)
+			require.Equal(t, created, found)
+		}
+		_, err = nodes[0].EnsureTenant(t.Context(), "b")
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorIs(t, nodes[2].Sync(t.Context()), ErrUnavailable)
+	})
+}
+
+func TestACopyFarBehindTakesASnapshot(t *testing.T) {
+	nodes, log := copies(t)
+	require.NoError(t, nodes[0].PutRuleGroup(t.Context(), *put("n", "g", "text", 1).PutGroup))
+	checkpoint, err := log.replica.Capture()()
+	require.NoError(t, err)
+	_, err = log.replica.Open(Group, nil, checkpoint)
+	require.NoError(t, err)
+
+	require.NoError(t, nodes[2].Sync(t.Context()))
+	require.Equal(t, nodes[0].Version(), nodes[2].Version())
+	g := nodes[0].RuleGroups("a")[0]
+	require.Equal(t, []*RuleGroup{g}, nodes[2].RuleGroupsAt(g.Home))
+}
+
+func TestASyncNeverJoinsOneThatHasBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r rounds
+		var begun atomic.Int64
+		var callers sync.WaitGroup
+		for range 9 {
+			callers.Go(func() {
+				before := begun.Load()
+				_ = r.join(t.Context(), func() error { begun.Add(1); time.Sleep(time.Second); return nil })
+				require.Greater(t, begun.Load(), before)
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		callers.Wait()
+		require.EqualValues(t, 2, begun.Load())
+	})
+}
+
+func TestLeadersFollowHintsAndElseTakeTurns(t *testing.T) {
+	l := NewLeaders(1, func(series.Partition) []peer.ID { return []peer.ID{1, 2, 3} })
+	for _, step := range []struct{ asked, hint, next peer.ID }{{1, 0, 2}, {1, 3, 2}, {2, 7, 7}, {7, 0, 1}, {1, 1, 2}} {
+		l.Missed(0, step.asked, step.hint)
+		require.Equal(t, step.next, l.Leader(0))
+	}
+}
+
+func FuzzChangesAndSnapshots(f *testing.F) {
+	for _, seed := range []any{configure("a", `{"partitions": 3}`), put("n", "g", "y", 1), Change{Join: &Member{ID: 9}}, Genesis(testCharter())} {
+		b, _ := json.Marshal(seed)
+		f.Add(b)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		_, _ = decodeState(b)
+		s := testState(t, configure("a", `{}`))
+		_ = s.applyEntry(b)
+		_, err := newState(s.Snapshot)
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,76 @@
+package datadir
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
+)
+
+func TestAnIdentityOutlivesACrash(t *testing.T) {
+	memory := disk.NewMemory()
+	first, err := Dir{memory}.Identity()
+	require.NoError(t, err)
+	again, err := Dir{memory.Crash(nil)}.Identity()
+	require.NoError(t, err)
+	require.Equal(t, first, again)
+}
+
+func TestAnIdentityGoesWithItsLogs(t *testing.T) {
+	d := Dir{disk.OS(t.TempDir())}
+	first, err := d.Identity()
+	require.NoError(t, err)
+	_, err = d.Logs()
+	require.NoError(t, err)
+
+	require.NoError(t, d.Disown())
+	require.False(t, d.HasLogs())
+	next, err := d.Identity()
+	require.NoError(t, err)
+	require.NotEqual(t, first, next)
+}
+
+func TestDamageIsNotMistakenForAnEmptyDisk(t *testing.T) {
+	for name, damage := range map[string]func(*disk.Memory, string) error{
+		"a flipped byte": func(m *disk.Memory, file string) error { return m.Corrupt(file, 3) },
+		"a lost file":    (*disk.Memory).Remove,
+	} {
+		memory := disk.NewMemory()
+		d := Dir{memory}
+		_, err := d.Identity()
+		require.NoError(t, err)
+		require.NoError(t, d.SaveCatalog(catalog.Genesis(catalog.Charter{})))
+		_, err = d.Logs()
+		require.NoError(t, err)
+
+		require.NoError(t, damage(memory, identityFile))
+		require.NoError(t, damage(memory, catalogFile))
+		_, err = d.Identity()
+		require.ErrorIs(t, err, ErrDamaged, name)
+		_, err = d.Catalog()
+		require.ErrorIs(t, err, ErrDamaged, name)
+	}
+}
+
+func TestAFolderServesOneProcess(t *testing.T) {
+	path := t.TempDir() + "/new"
+	unlock, err := Lock(path)
+	require.NoError(t, err)
+	_, err = Lock(path)
+	require.ErrorContains(t, err, "in use by another process")
+	unlock()
+	unlock, err = Lock(path)
+	require.NoError(t, err)
+	unlock()
+}
+
+func FuzzCatalogFile(f *testing.F) {
+	f.Add([]byte("\x01{}1234"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		d := Dir{disk.NewMemory()}
+		require.NoError(t, disk.WriteFile(d.FS, catalogFile, b))
+		_, _ = d.Catalog()
+	})
+}

@@ -1,0 +1,78 @@
+package tenant
+
+import (
+	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+func TestTheShuffleNeverChanges(t *testing.T) {
+	require.Equal(t, []series.Partition{391, 493, 424, 400}, NewLayout("a", 1, 512, FirstSpan(4)).Partitions(), "stored data depends on this order")
+}
+
+func TestAWideTenantUsesEachPartitionOnceAndEvenly(t *testing.T) {
+	l := NewLayout("a", 1, 16, FirstSpan(512))
+	hits := map[series.Partition]int{}
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 160_000 {
+		hits[l.Route(series.ID{Hi: random.Uint64()}, 0)]++
+	}
+	require.Len(t, l.Partitions(), 16)
+	for p := range series.Partition(16) {
+		require.InEpsilon(t, 10_000, hits[p], 0.05)
+	}
+}
+
+func TestWideningMovesNoEarlierPoint(t *testing.T) {
+	narrow, wide := NewLayout("a", 1, 512, FirstSpan(8)), NewLayout("a", 1, 512, FirstSpan(8), Span{From: 1000, Width: 64})
+	require.Equal(t, narrow.Partitions(), wide.Partitions()[:8])
+	id := series.ID{Hi: math.MaxUint64}
+	for _, at := range []int64{math.MinInt64, 999} {
+		require.Equal(t, narrow.Route(id, at), wide.Route(id, at))
+	}
+	require.False(t, slices.Contains(narrow.Partitions(), wide.Route(id, 1000)))
+	require.Equal(t, []bool{false, true, false}, []bool{wide.Straddles(0, 999), wide.Straddles(999, 1000), wide.Straddles(1000, 2000)})
+}
+
+func overrides(t *testing.T, text string) (o Overrides) {
+	require.NoError(t, json.Unmarshal([]byte(text), &o))
+	return o
+}
+
+func TestOverridesChangeOnlyWhatTheyName(t *testing.T) {
+	o := overrides(t, `{"max_series": 5, "retention_days": 1}`).Merge(overrides(t, `{"lateness_seconds": 0.5, "retention_days": null}`))
+	got, err := Defaults().With(o)
+	require.NoError(t, err)
+	want := Defaults()
+	want.MaxSeries, want.LatenessSeconds = 5, 0.5
+	require.Equal(t, want, got)
+}
+
+func TestABadSettingIsNamed(t *testing.T) {
+	for text, message := range map[string]string{
+		`{"max_serie": 1}`:                   `no setting "max_serie"; the settings are partitions, max_series`,
+		`{"max_series": "many"}`:             `max_series must be a whole number, not "many"`,
+		`{"lateness_seconds": -1}`:           "lateness_seconds must not be negative",
+		`{"partitions": 0}`:                  "at least 1",
+		`{"retention_days": 1e30}`:           "at most",
+		`{"over_series_limit": "drop"}`:      `"retry" or "reject"`,
+		`{"alertmanager_urls": ["am:9093"]}`: "is not like http://",
+	} {
+		_, err := Defaults().With(overrides(t, text))
+		require.ErrorContains(t, err, message)
+	}
+}
+
+func TestTenantNames(t *testing.T) {
+	require.NoError(t, CheckID("team-7.prod_eu"))
+	for _, id := range []string{"", "..", Template, "a/b", "a|b", "a b", strings.Repeat("a", 151)} {
+		require.Error(t, CheckID(id), id)
+	}
+}
