@@ -3,7 +3,6 @@
 package api
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -13,19 +12,24 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Handler serves the routes. Those under /api/v1 are also served under /prometheus.
-func Handler(routes []rest.Route) http.Handler {
+// Handler serves the routes to those whom the guard lets in. Routes under /api/v1 are also served under /prometheus.
+func Handler(routes []rest.Route, guard *access.Guard) http.Handler {
 	mux := http.NewServeMux()
 	// Below this size, compression costs more time than it saves.
 	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
+	// Without this, any web page could make a browser change a cluster that has no credentials.
+	sameSite := http.NewCrossOriginProtection()
 	for _, route := range routes {
-		handler := admit(route)
+		var handler http.Handler = admit(route, guard)
 		if route.Scope != rest.Write {
 			handler = compress(handler)
+		}
+		if route.Scope != rest.Read {
+			handler = sameSite.Handler(handler)
 		}
 		mux.Handle(route.Pattern, handler)
 		if method, path, _ := strings.Cut(route.Pattern, " "); strings.HasPrefix(path, "/api/v1/") {
@@ -35,14 +39,17 @@ func Handler(routes []rest.Route) http.Handler {
 	return mux
 }
 
-func admit(route rest.Route) http.HandlerFunc {
+func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		id := cmp.Or(r.Header.Get("X-Scope-OrgID"), tenant.Default)
-		if err := tenant.CheckID(id); err != nil {
-			rest.Fail(w, http.StatusBadRequest, "X-Scope-OrgID: %v", err)
+		tenant, denial := guard.Admit(r, route.Scope)
+		if denial == nil {
+			route.Serve(w, r, tenant)
 			return
 		}
-		route.Serve(w, r, id)
+		if denial.Status == http.StatusUnauthorized {
+			w.Header().Set("WWW-Authenticate", `Bearer realm="tidemark"`)
+		}
+		rest.Fail(w, denial.Status, "%s", denial.Reason)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package catalog keeps what a cluster must agree on: its members, where the
-// replicas are, its tenants and their rules.
+// replicas are, its tenants, their rules and their tokens.
 //
 // The catalog is a sequence of Changes in one replicated log, held by up to five
 // nodes (Replica). Every node applies the same changes to a copy of its own
@@ -117,6 +117,18 @@ type RuleGroup struct {
 	Revision  uint64 `json:"revision"`
 	CreatedAt int64  `json:"created_at"`
 	UpdatedAt int64  `json:"updated_at"`
+}
+
+// Token is what the cluster keeps of a credential.
+type Token struct {
+	ID string `json:"id"`
+	// Hash is the SHA-256 of the whole credential.
+	Hash []byte `json:"hash,omitempty"`
+	Name string `json:"name"`
+	// Tenant is empty for an administrator's.
+	Tenant    string   `json:"tenant"`
+	Scopes    []string `json:"scopes"`
+	CreatedAt int64    `json:"created_at"`
 }
 
 // Invalid refuses a change that can never be made as it is.

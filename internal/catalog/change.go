@@ -24,6 +24,9 @@ type Change struct {
 	Widen        *Widen        `json:"widen,omitempty"`
 	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
 	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
+	Grant        *Token        `json:"grant,omitempty"`
+	// Revoke is the ID of a token.
+	Revoke string `json:"revoke,omitempty"`
 }
 
 // SetState moves a member to another State, provided that it is in From, if that is set.
@@ -80,6 +83,10 @@ func (s *state) apply(c Change) (err error) {
 		err = s.putGroup(*c.PutGroup)
 	case c.DeleteGroups != nil:
 		s.deleteGroups(*c.DeleteGroups)
+	case c.Grant != nil:
+		s.Tokens[c.Grant.ID] = *c.Grant
+	case c.Revoke != "":
+		delete(s.Tokens, c.Revoke)
 	default:
 		err = invalid("the change is empty, or of a kind that this build does not know")
 	}

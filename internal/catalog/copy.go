@@ -131,3 +131,16 @@ func (c *Catalog) RuleGroupsAt(p series.Partition) []*RuleGroup {
 func (c *Catalog) RulesVersion() uint64 {
 	return read(c, func(s *state) uint64 { return s.RulesVersion })
 }
+
+// Token finds a token by its ID.
+func (c *Catalog) Token(id string) (Token, bool) {
+	t := read(c, func(s *state) Token { return s.Tokens[id] })
+	return t, t.ID != ""
+}
+
+// Tokens returns all tokens, oldest first.
+func (c *Catalog) Tokens() []Token {
+	all := read(c, func(s *state) []Token { return slices.Collect(maps.Values(s.Tokens)) })
+	slices.SortFunc(all, func(a, b Token) int { return cmp.Or(cmp.Compare(a.CreatedAt, b.CreatedAt), cmp.Compare(a.ID, b.ID)) })
+	return all
+}

@@ -28,6 +28,7 @@ type Snapshot struct {
 	// RuleGroups holds each tenant's groups, sorted by namespace and name.
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
+	Tokens       map[string]Token        `json:"tokens"`
 }
 
 // TenantRecord is what has been decided about a tenant.
@@ -47,6 +48,7 @@ func Genesis(c Charter) Snapshot {
 		Placements: map[replog.Group]Placement{},
 		Tenants:    map[string]TenantRecord{},
 		RuleGroups: map[string][]*RuleGroup{},
+		Tokens:     map[string]Token{},
 	}
 	for _, m := range c.Members {
 		m.State = Active
@@ -60,7 +62,7 @@ func Genesis(c Charter) Snapshot {
 
 func (s Snapshot) clone() Snapshot {
 	s.Members, s.Placements = maps.Clone(s.Members), maps.Clone(s.Placements)
-	s.Tenants, s.RuleGroups = maps.Clone(s.Tenants), maps.Clone(s.RuleGroups)
+	s.Tenants, s.RuleGroups, s.Tokens = maps.Clone(s.Tenants), maps.Clone(s.RuleGroups), maps.Clone(s.Tokens)
 	return s
 }
 
@@ -101,7 +103,7 @@ func (s Snapshot) check() error {
 	if s.Format != formatVersion {
 		return fmt.Errorf("it has format %d, but this build reads %d", s.Format, formatVersion)
 	}
-	if n := s.Charter.Cluster.Partitions; n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil {
+	if n := s.Charter.Cluster.Partitions; n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil || s.Tokens == nil {
 		return errors.New("a part is missing")
 	}
 	for id, t := range s.Tenants {

@@ -100,7 +100,8 @@ func (m *Muster) Serve(c *catalog.Catalog) {
 
 // Gather returns once the node is a member of a cluster, with that cluster's catalog.
 func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
-	complaint := time.Now().Add(complainEvery)
+	began := time.Now()
+	complaint := began.Add(complainEvery)
 	for hints := []string(nil); ; {
 		met, err := m.meet(ctx, append(hints, m.cfg.Seeds...), false)
 		var s catalog.Snapshot
@@ -124,7 +125,7 @@ func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
 		select {
 		case <-ctx.Done():
 			return catalog.Snapshot{}, ctx.Err()
-		case <-time.After(time.Duration(100+m.cfg.Expect) * time.Millisecond):
+		case <-time.After(time.Duration(100+m.cfg.Expect)*time.Millisecond + min(time.Since(began)/10, time.Second)):
 		}
 	}
 }

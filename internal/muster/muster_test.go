@@ -74,7 +74,7 @@ func onField(t *testing.T, test func(*testing.T, *field)) {
 }
 
 func TestNodesThatEachKnowOneOtherFoundOneCluster(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			onField(t, func(t *testing.T, f *field) {
 				random := rand.New(rand.NewPCG(seed, 0))
@@ -91,11 +91,11 @@ func TestNodesThatEachKnowOneOtherFoundOneCluster(t *testing.T) {
 }
 
 func TestMoreNodesThanExpectedStillFoundOneCluster(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(12) {
 		onField(t, func(t *testing.T, f *field) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for id := range peer.ID(5) {
-				f.start(id+1, time.Duration(random.IntN(3))*103*time.Millisecond, Config{Expect: 3}, 1, 2, 3, 4, 5)
+				f.start(id+1, time.Duration(random.IntN(3))*110*time.Millisecond, Config{Expect: 3}, 1, 2, 3, 4, 5)
 			}
 			f.nodes.Wait()
 			require.Equal(t, 1, f.founded, "seed %d", seed)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/alert"
 	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/markapi"
 	"github.com/harborlight/tidemark/internal/api/promapi"
@@ -45,6 +46,8 @@ func (l *life) assemble() error {
 	writer := l.assembleWrites()
 	l.assembleAlerts(marks, l.assembleQueries(store), writer)
 	l.assembleUpkeep()
+	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
+	l.routes = append(l.routes, l.guard.Routes()...)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 const (
 	maxPartitions = 4096
 	maxReplicas   = 7
+	minSecret     = 16
 	// peerPortOffset gives a node's peer port from its HTTP port, unless one is named.
 	peerPortOffset = 100
 )
@@ -33,7 +35,8 @@ type Config struct {
 	MemoryBytes                         int64
 	Alertmanagers                       []string
 	DeadAfter                           time.Duration
-	ClusterSecret                       string
+	AdminToken, ClusterSecret           string
+	TLSCert, TLSKey                     string
 	Insecure                            bool
 
 	Release string
@@ -75,9 +78,13 @@ func (c Config) check() error {
 
 func (c Config) checkExposure() error {
 	switch {
+	case c.AdminToken != "" && len(c.AdminToken) < minSecret || c.ClusterSecret != "" && len(c.ClusterSecret) < minSecret:
+		return fmt.Errorf("--admin-token and --cluster-secret need at least %d characters; openssl rand -hex 32 makes a good one", minSecret)
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("give both --tls-cert and --tls-key, or neither")
 	case c.Insecure:
-	case !loopback(c.Listen):
-		return fmt.Errorf("--listen %s is open to other machines; give --insecure to allow anyone who reaches it to do anything", c.Listen)
+	case !loopback(c.Listen) && c.AdminToken == "":
+		return fmt.Errorf("--listen %s is open to other machines; give --admin-token to require credentials, or --insecure to let anyone do anything", c.Listen)
 	case c.PeerListen != "" && !loopback(c.PeerListen) && c.ClusterSecret == "":
 		return fmt.Errorf("--peer-listen %s is open to other machines; give all nodes the same --cluster-secret, or --insecure", c.PeerListen)
 	}
@@ -95,6 +102,25 @@ func (c Config) founders() int {
 		return 1
 	}
 	return c.Expect
+}
+
+func (c Config) listenForClients() (net.Listener, error) {
+	var secure *tls.Config
+	if c.TLSCert != "" {
+		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key must be a matching pair of PEM files: %w", err)
+		}
+		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+	}
+	l, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	if secure != nil {
+		l = tls.NewListener(l, secure)
+	}
+	return l, nil
 }
 
 // listenForPeers opens the peer port. A node that was given none and looks for
@@ -123,7 +149,9 @@ func (c Config) member(http, peers net.Addr) catalog.Member {
 	if loopback(m.Peer) {
 		host = hostname
 	}
-	m.URL = "http://" + reachable(http, host)
+	if m.URL = "http://" + reachable(http, host); c.TLSCert != "" {
+		m.URL = "https://" + reachable(http, host)
+	}
 	return m
 }
 

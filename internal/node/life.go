@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -45,6 +46,7 @@ type life struct {
 	// tasks run side by side. An error from any ends the life.
 	tasks  []func(context.Context) error
 	routes []rest.Route
+	guard  *access.Guard
 
 	// steered is the version of the catalog whose placement the host has been given.
 	steered                   atomic.Uint64
@@ -58,7 +60,7 @@ func (l *life) run(ctx context.Context) error {
 	for _, task := range l.tasks {
 		tasks.Go(func() error { return task(working) })
 	}
-	l.door.Open(&api.Service{Node: l.self.ID.String(), Handler: api.Handler(l.routes), Ready: l.ready})
+	l.door.Open(&api.Service{Node: l.self.ID.String(), Handler: api.Handler(l.routes, l.guard), Ready: l.ready})
 	defer l.door.Open(nil)
 
 	tasks.Go(func() error {

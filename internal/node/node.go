@@ -51,9 +51,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	listener, err := net.Listen("tcp", cfg.Listen)
+	listener, err := cfg.listenForClients()
 	if err != nil {
-		return fmt.Errorf("%w; choose another address with --listen", err)
+		return err
 	}
 	p := &process{cfg: cfg, machine: newMachine(cfg.Data), address: listener.Addr()}
 	p.dir = datadir.Dir{FS: p.machine.disk}
@@ -64,7 +64,7 @@ func Run(ctx context.Context, cfg Config) error {
 		WriteTimeout:      10 * time.Minute,
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    256 << 10,
-		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
 	defer p.server.Close()

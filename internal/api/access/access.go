@@ -1,0 +1,141 @@
+// Package access decides who may call what, and for which tenant.
+//
+// A node without an administrator's token lets everyone in, and takes the tenant
+// from X-Scope-OrgID. With one, every route but the public ones needs a token.
+//
+// Invariants:
+//   - A tenant's token acts for that tenant alone, whatever the headers say.
+//   - Only the hash of a token is stored. It is random, so a fast hash is enough.
+//   - A token is called wrong only by a node whose catalog is current, because
+//     senders drop their data on a 401.
+package access
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// A token is prefix, its ID, an underscore and a secret.
+	prefix     = "tm_"
+	syncWithin = time.Second
+)
+
+// Catalog keeps the tokens.
+type Catalog interface {
+	Token(id string) (catalog.Token, bool)
+	Tokens() []catalog.Token
+	Sync(ctx context.Context) error
+	Apply(ctx context.Context, change catalog.Change) error
+}
+
+// Guard checks requests.
+type Guard struct {
+	adminHash []byte
+	catalog   Catalog
+	clock     clock.Clock
+}
+
+// NewGuard returns a Guard that requires credentials, unless adminToken is empty.
+func NewGuard(adminToken string, c Catalog, clk clock.Clock) *Guard {
+	g := &Guard{catalog: c, clock: clk}
+	if adminToken != "" {
+		g.adminHash = hash(adminToken)
+	}
+	return g
+}
+
+// Denial is the answer to a request that may not go on.
+type Denial struct {
+	Status int
+	Reason string
+}
+
+func deny(status int, format string, args ...any) *Denial {
+	return &Denial{status, fmt.Sprintf(format, args...)}
+}
+
+// Admit returns the tenant that a request acts for, or a Denial.
+func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
+	if need == rest.Public {
+		return "", nil
+	}
+	token, denial := g.identify(r)
+	if denial != nil {
+		return "", denial
+	}
+	named := r.Header.Get("X-Scope-OrgID")
+	switch admin := slices.Contains(token.Scopes, string(rest.Admin)); {
+	case !admin && !slices.Contains(token.Scopes, string(need)):
+		return "", deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s", need, strings.Join(token.Scopes, ", "))
+	case !admin && named != "" && named != token.Tenant:
+		return "", deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out", token.Tenant)
+	}
+	id := cmp.Or(token.Tenant, named, tenant.Default)
+	if err := tenant.CheckID(id); err != nil {
+		return "", deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
+	}
+	return id, nil
+}
+
+func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
+	administrator := catalog.Token{Scopes: []string{string(rest.Admin)}}
+	if g.adminHash == nil {
+		return administrator, nil
+	}
+	offered := credential(r)
+	if offered == "" {
+		return catalog.Token{}, deny(http.StatusUnauthorized, "send a token, as a bearer token or as the password of basic authentication")
+	}
+	sum := hash(offered)
+	if subtle.ConstantTimeCompare(sum, g.adminHash) == 1 {
+		return administrator, nil
+	}
+	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
+	token, known := g.catalog.Token(id)
+	if !known && strings.HasPrefix(offered, prefix) {
+		if err := g.sync(r.Context()); err != nil {
+			return catalog.Token{}, deny(http.StatusServiceUnavailable, "this node does not know the token, and %v", err)
+		}
+		token, _ = g.catalog.Token(id)
+	}
+	if subtle.ConstantTimeCompare(sum, token.Hash) != 1 {
+		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
+	}
+	return token, nil
+}
+
+func (g *Guard) sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, syncWithin)
+	defer cancel()
+	return g.catalog.Sync(ctx)
+}
+
+func credential(r *http.Request) string {
+	if _, password, ok := r.BasicAuth(); ok {
+		return password
+	}
+	// InfluxDB's clients say Token for Bearer.
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Token") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+func hash(token string) []byte {
+	sum := sha256.Sum256([]byte(token))
+	return sum[:]
+}

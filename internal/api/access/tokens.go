@@ -1,0 +1,104 @@
+package access
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const idLength = 12
+
+// Grant is the body of POST /admin/tokens.
+type Grant struct {
+	Name   string   `json:"name"`
+	Tenant string   `json:"tenant"`
+	Scopes []string `json:"scopes"`
+}
+
+// Issued is its answer, and the only place where the token itself ever appears.
+type Issued struct {
+	catalog.Token
+	Secret string `json:"token"`
+}
+
+// Routes returns the endpoints under /admin/tokens.
+func (g *Guard) Routes() []rest.Route {
+	return []rest.Route{
+		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: g.list},
+		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: g.issue},
+		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: g.revoke},
+	}
+}
+
+func (g *Guard) list(w http.ResponseWriter, r *http.Request, _ string) {
+	_ = g.sync(r.Context()) // This node's copy will do.
+	tokens := []catalog.Token{}
+	for _, t := range g.catalog.Tokens() {
+		t.Hash = nil
+		tokens = append(tokens, t)
+	}
+	rest.JSON(w, http.StatusOK, tokens)
+}
+
+func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
+	var grant Grant
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10))
+	body.DisallowUnknownFields()
+	if err := body.Decode(&grant); err != nil {
+		rest.Fail(w, http.StatusBadRequest, `the body must be like {"name": "agents", "tenant": "team-a", "scopes": ["write"]}: %v`, err)
+		return
+	}
+	if err := grant.check(); err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	id := strings.ToLower(rand.Text()[:idLength])
+	secret := prefix + id + "_" + rand.Text()
+	token := catalog.Token{ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes, CreatedAt: g.clock.Now().UnixMilli()}
+	if err := g.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	token.Hash = nil
+	rest.JSON(w, http.StatusCreated, Issued{token, secret})
+}
+
+func (g Grant) check() error {
+	if slices.Contains(g.Scopes, string(rest.Admin)) {
+		if len(g.Scopes) > 1 || g.Tenant != "" {
+			return errors.New("the admin scope covers all tenants and all other scopes; give it alone, with no tenant")
+		}
+		return nil
+	}
+	if len(g.Scopes) == 0 {
+		return errors.New("give at least one scope: write, read, rules or admin")
+	}
+	for _, scope := range g.Scopes {
+		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules}, rest.Scope(scope)) {
+			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules and admin", scope)
+		}
+	}
+	return tenant.CheckID(g.Tenant)
+}
+
+func (g *Guard) revoke(w http.ResponseWriter, r *http.Request, _ string) {
+	id := r.PathValue("id")
+	err := g.sync(r.Context())
+	if _, known := g.catalog.Token(id); err == nil && !known {
+		rest.Fail(w, http.StatusNotFound, "there is no token %q; GET /admin/tokens lists them", id)
+		return
+	}
+	if err := g.catalog.Apply(r.Context(), catalog.Change{Revoke: id}); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
