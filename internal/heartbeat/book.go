@@ -97,8 +97,8 @@ func newBook(partitions int) *book {
 // accept holds the watermark for as long again as the request was late, up to
 // drain. A request less than half its tenant's lateness old therefore holds nothing.
 //
-// The oldest point of a request has a hold of its own, since a relay mixes one
-// sender's backlog with the fresh points of others.
+// An oldest point far from the newest has a hold of its own, since a relay mixes
+// one sender's backlog with the fresh points of others.
 func (b *book) accept(f *flight, now int64) {
 	if !f.covered {
 		return
@@ -109,7 +109,7 @@ func (b *book) accept(f *flight, now int64) {
 		}
 	}
 	hold(f.newest)
-	if f.oldest <= now-f.terms.Lateness {
+	if f.oldest < f.newest-f.terms.Lateness {
 		hold(f.oldest)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	// absence is how long a partition must have been down for an intake to have
 	// come and refused senders without any replica hearing of it.
 	absence = 10 * second
+	// abreast is how far the oldest beat may trail before each is written out, so that the log shows whose it is.
+	abreast = 2500
 )
 
 // An arrival is the latest beat that a node has from one intake.
@@ -144,7 +146,7 @@ func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark
 			tick.All = a.beat.At
 		}
 	}
-	if !everyone {
+	if !everyone || r.now-tick.All > abreast {
 		tick.All = 0
 	}
 	return attended

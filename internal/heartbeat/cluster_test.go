@@ -1,0 +1,330 @@
+package heartbeat_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	step     = 250 * time.Millisecond
+	election = 2 * time.Second
+)
+
+// A cluster is the production Beacon, Recorder, Marks and State on an ideal log
+// and a network that can be cut. It lives in a synctest bubble, and the test's
+// goroutine holds its lock except in yield.
+type cluster struct {
+	began      time.Time
+	nodes      []*node
+	partitions []*partition
+
+	mu                  sync.Mutex
+	cuts                map[[2]*node]bool
+	lose                func() bool // a call
+	sent, logged, ticks int         // bytes, bytes, entries
+}
+
+type node struct {
+	*cluster
+	index    int
+	id       peer.ID
+	intake   bool
+	down     bool
+	paused   bool
+	draining bool
+	skew     atomic.Int64 // of the wall clock
+
+	handlers map[peer.Method]peer.Handler
+	beacon   *heartbeat.Beacon
+	recorder *heartbeat.Recorder
+	marks    *heartbeat.Marks
+	halt     context.CancelFunc
+}
+
+type partition struct {
+	id       series.Partition
+	replicas []*node
+	leader   *node
+	term     uint64
+	vacant   time.Duration
+	stalled  bool
+	waiting  []func()
+
+	state   *watermark.State
+	unaware *watermark.State // the same without a census, and so without a roll call
+	series  []*stored
+}
+
+type stored struct {
+	tenant string
+	via    uint32
+	at     int64
+}
+
+// newCluster starts its nodes, after letting each function change them.
+func newCluster(t *testing.T, nodes, partitions int, prepare ...func(*cluster)) *cluster {
+	c := &cluster{began: time.Now(), cuts: map[[2]*node]bool{}}
+	c.mu.Lock()
+	for i := range nodes {
+		c.nodes = append(c.nodes, &node{cluster: c, index: i, id: peer.ID(i + 1), intake: true})
+	}
+	for i := range partitions {
+		p := &partition{id: series.Partition(i), state: watermark.New(), unaware: watermark.New(), vacant: election}
+		for r := range min(3, nodes) {
+			p.replicas = append(p.replicas, c.nodes[(i+r)%nodes])
+		}
+		c.partitions = append(c.partitions, p)
+	}
+	for _, f := range prepare {
+		f(c)
+	}
+	for _, n := range c.nodes {
+		if !n.down {
+			n.start()
+		}
+	}
+	t.Cleanup(func() {
+		for _, n := range c.nodes {
+			n.kill()
+		}
+		c.mu.Unlock()
+	})
+	return c
+}
+
+// yield runs f, and everything else until it sleeps.
+func (c *cluster) yield(f func()) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	f()
+	synctest.Wait()
+}
+
+func (c *cluster) tenant(id string, change func(*tenant.Settings)) *tenant.Tenant {
+	s := tenant.Defaults()
+	s.Partitions = 4
+	if change != nil {
+		change(&s)
+	}
+	return tenant.New(id, s, 1, len(c.partitions))
+}
+
+// run lets time pass, and holds elections.
+func (c *cluster) run(d time.Duration) {
+	for ; d > 0; d -= step {
+		for _, p := range c.partitions {
+			p.elect()
+		}
+		c.yield(func() { time.Sleep(step) })
+	}
+}
+
+func (c *cluster) Replicas(p series.Partition) (ids []peer.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.partitions[p].replicas {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+func (c *cluster) intakes() (ids []peer.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range c.nodes {
+		if n.intake {
+			ids = append(ids, n.id)
+		}
+	}
+	return ids
+}
+
+func (c *cluster) cut(a, b *node, cut bool) {
+	c.cuts[[2]*node{a, b}], c.cuts[[2]*node{b, a}] = cut, cut
+}
+
+func (n *node) isolate(cut bool) {
+	for _, other := range n.nodes {
+		n.cut(n, other, cut && other != n)
+	}
+}
+
+func (n *node) running() bool { return !n.down && !n.paused }
+
+func (n *node) reaches(other *node) bool {
+	return other != nil && n.running() && other.running() && !n.cuts[[2]*node{n, other}]
+}
+
+func (n *node) start() {
+	n.handlers, n.down, n.draining = map[peer.Method]peer.Handler{}, false, false
+	n.recorder = heartbeat.NewRecorder(heartbeat.RecorderConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n})
+	n.marks = heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n})
+	n.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
+		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
+	})
+	n.resume()
+}
+
+func (n *node) resume() {
+	n.paused = false
+	ctx, cancel := context.WithCancel(context.Background())
+	n.halt = cancel
+	go n.recorder.Run(ctx)
+	if n.intake {
+		go n.beacon.Run(ctx)
+	}
+	n.yield(func() {})
+}
+
+func (n *node) pause() {
+	n.paused = true
+	if n.halt != nil {
+		n.yield(n.halt)
+	}
+}
+
+func (n *node) kill() {
+	n.pause()
+	n.down, n.paused = true, false
+}
+
+// leave says goodbye. The node is to be killed a few seconds later.
+func (n *node) leave() {
+	n.draining = true
+	n.yield(func() { go n.beacon.Goodbye(context.Background()) })
+}
+
+func (n *node) Now() time.Time      { return time.Now().Add(time.Duration(n.skew.Load())) }
+func (n *node) Mono() time.Duration { return time.Since(n.began) }
+func (n *node) Self() peer.ID       { return n.id }
+
+func (n *node) Handle(m peer.Method, h peer.Handler) { n.handlers[m] = h }
+
+func (n *node) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+	n.mu.Lock()
+	n.sent += len(body)
+	to := n.nodes[slices.IndexFunc(n.nodes, func(n *node) bool { return n.id == id })]
+	handler, dead, reached := to.handlers[m], to.down, n.reaches(to)
+	requestLost, answerLost := n.lose != nil && n.lose(), n.lose != nil && n.lose()
+	n.mu.Unlock()
+	switch {
+	case dead, handler == nil, requestLost:
+		return nil, peer.ErrUnreachable
+	case !reached:
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	answer, err := handler(ctx, n.id, body)
+	if answerLost {
+		return nil, peer.ErrUnreachable
+	}
+	return answer, err
+}
+
+func (n *node) Get(p series.Partition) (heartbeat.Replica, bool) {
+	return replica{n.partitions[p], n}, slices.Contains(n.partitions[p].replicas, n)
+}
+
+func (n *node) All() (all []heartbeat.Replica) {
+	for _, p := range n.partitions {
+		if r, ok := n.Get(p.id); ok {
+			all = append(all, r)
+		}
+	}
+	return all
+}
+
+type replica struct {
+	*partition
+	on *node
+}
+
+func (r replica) ID() series.Partition        { return r.id }
+func (r replica) Watermark() *watermark.State { return r.state }
+
+func (r replica) Status() replog.Status {
+	r.on.mu.Lock()
+	defer r.on.mu.Unlock()
+	if r.leader == nil {
+		return replog.Status{}
+	}
+	return replog.Status{Leader: r.leader.id, Leading: r.leader == r.on, Term: r.term}
+}
+
+func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
+	r.on.mu.Lock()
+	defer r.on.mu.Unlock()
+	commit := func() {
+		if r.leader != r.on || !r.available() {
+			done(nil, replog.ErrUnknownOutcome)
+			return
+		}
+		r.on.logged, r.on.ticks = r.on.logged+len(entry), r.on.ticks+1
+		r.unaware.Apply(entry, func(uint32, int64) map[string]int { return nil })
+		done(r.state.Apply(entry, r.census), nil)
+	}
+	if r.available() {
+		commit()
+		return
+	}
+	r.waiting = append(r.waiting, commit)
+}
+
+func (p *partition) census(via uint32, since int64) map[string]int {
+	count := map[string]int{}
+	for _, s := range p.series {
+		if s.via == via && s.at >= since {
+			count[s.tenant]++
+		}
+	}
+	return count
+}
+
+func (p *partition) hasMajority(n *node) bool {
+	votes := 0
+	for _, other := range p.replicas {
+		if n.reaches(other) {
+			votes++
+		}
+	}
+	return 2*votes > len(p.replicas)
+}
+
+func (p *partition) available() bool { return !p.stalled && p.leader != nil && p.hasMajority(p.leader) }
+
+// elect leaves a leader without a majority in office for an election timeout,
+// and lets its proposals through if the majority returns in time.
+func (p *partition) elect() {
+	if p.leader != nil && p.leader.draining {
+		p.leader, p.vacant = nil, election
+	}
+	if !p.available() {
+		if p.vacant += step; p.vacant < election {
+			return
+		}
+		p.leader = nil
+		if i := slices.IndexFunc(p.replicas, func(n *node) bool { return p.hasMajority(n) && !n.draining }); i >= 0 && !p.stalled {
+			p.leader, p.term = p.replicas[i], p.term+1
+		}
+	}
+	if p.available() {
+		p.vacant = 0
+	}
+	for _, commit := range p.waiting {
+		commit()
+	}
+	p.waiting = nil
+}

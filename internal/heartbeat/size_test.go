@@ -1,0 +1,118 @@
+package heartbeat_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func manyTenants(c *cluster, n int) []*tenant.Tenant {
+	tenants := make([]*tenant.Tenant, n)
+	for i := range tenants {
+		tenants[i] = c.tenant(fmt.Sprint("team-", i), func(s *tenant.Settings) { s.Partitions = 8 })
+	}
+	return tenants
+}
+
+// traffic returns the mean size of a beat to one node, and of a log entry, while f runs each second.
+func (c *cluster) traffic(seconds int, f func(second int)) (beat, entry int) {
+	c.sent, c.logged, c.ticks = 0, 0, 0
+	for s := range seconds {
+		f(s)
+		c.run(sec)
+	}
+	return c.sent / seconds / len(c.nodes) / len(c.nodes), c.logged / max(c.ticks, 1)
+}
+
+func TestHealthyBeatsAreNearlyEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 24, 512)
+		tenants := manyTenants(c, 100)
+		c.run(5 * sec)
+		beat, entry := c.traffic(2, func(int) {
+			for i, t := range tenants {
+				r := c.nodes[i%len(c.nodes)].beacon.Begin(t, "10.0.0.7")
+				r.Covers(time.Now().UnixMilli()-5000, time.Now().UnixMilli()-2000)
+				r.Accepted()
+			}
+		})
+		t.Logf("beat %d B, entry %d B", beat, entry)
+		require.Equal(t, 2*512, c.ticks, "one entry a second for each partition")
+		require.Less(t, beat, 100)
+		require.Less(t, entry, 20)
+	})
+}
+
+// refuseAll has every intake refuse every tenant every five seconds.
+func refuseAll(c *cluster, tenants []*tenant.Tenant) func(second int) {
+	return func(second int) {
+		for i := second % 5; i < len(tenants); i += 5 {
+			for _, n := range c.nodes {
+				n.beacon.Begin(tenants[i], "10.0.0.7").Refused("max_series", "tenant "+tenants[i].ID+" has 2000000 of 2000000 active series; http_requests_total grows fastest")
+			}
+		}
+	}
+}
+
+func TestLastingRefusalsStaySmall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 512)
+		tenants := manyTenants(c, *refused)
+		c.run(5 * sec)
+		c.traffic(5, refuseAll(c, tenants))
+		beat, entry := c.traffic(15, refuseAll(c, tenants))
+		t.Logf("%d tenants: beat %d B, entry %d B", len(tenants), beat, entry)
+		require.Less(t, beat, 5*len(tenants))
+		require.Less(t, entry, 50+len(tenants)/12)
+		for _, each := range tenants {
+			require.Less(t, rollCall.mark(c, each), time.Now().Add(-29*sec).UnixMilli())
+		}
+
+		for _, p := range c.partitions {
+			p.stalled = true
+		}
+		c.traffic(5, refuseAll(c, tenants))
+		beat, _ = c.traffic(5, refuseAll(c, tenants))
+		require.Less(t, beat, 100, "holds wait at the intake while there is no leader")
+	})
+}
+
+func TestMarksOfManyTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 9, 32)
+		tenants := manyTenants(c, 20)
+		of := func() (marks []int64, took time.Duration) {
+			began := time.Now()
+			c.yield(func() { marks = c.nodes[0].marks.Of(context.Background(), tenants) })
+			return marks, time.Since(began)
+		}
+		truth := func() (marks []int64) {
+			for _, t := range tenants {
+				marks = append(marks, rollCall.mark(c, t))
+			}
+			return marks
+		}
+		marks, _ := of()
+		require.Zero(t, slices.Max(marks), "unknown before the first heartbeat")
+
+		c.run(4*sec + 2*step)
+		c.nodes[3].beacon.Begin(tenants[7], "10.0.0.7").Refused("overload", "")
+		c.run(5 * sec)
+		marks, took := of()
+		require.Equal(t, truth(), marks)
+		require.Less(t, marks[7], marks[8])
+		require.Zero(t, took)
+
+		c.nodes[4].pause()
+		marks, took = of()
+		require.Equal(t, truth(), marks)
+		require.Equal(t, 100*time.Millisecond, took, "a paused node costs one hedge")
+	})
+}

@@ -1,0 +1,51 @@
+package heartbeat
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// fuzzCodec checks that the sample survives a round trip, and so does whatever else decodes.
+func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func([]byte) (T, error)) {
+	got, err := decode(encode(sample))
+	require.NoError(f, err)
+	require.Equal(f, sample, got)
+	f.Add(encode(sample))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if v, err := decode(body); err == nil {
+			again, err := decode(encode(v))
+			require.NoError(t, err)
+			require.Equal(t, v, again)
+		}
+	})
+}
+
+func FuzzMessage(f *testing.F) {
+	terms := watermark.Terms{Tenant: "acme", Lateness: 15_000, Horizon: 90_000}
+	fuzzCodec(f, &message{
+		Beat: watermark.Beat{Intake: 7, Run: 1000, At: 50_000, Name: "http://node", Goodbye: true, Holds: []watermark.Hold{
+			{Terms: terms, Kind: watermark.Refused, Seen: 49_500, Until: 140_000, Sender: "10.0.0.7", Reason: "overload", Detail: "memory"},
+			{Terms: terms, Kind: watermark.Backlog, From: 20_000, To: 30_000, Seen: 49_900, Until: 59_900, Sender: "10.0.0.7"},
+		}},
+		vouches: partitionSet{0xff, 1},
+		targets: [][]series.Partition{nil, {3, 8}},
+	}, (*message).encode, decodeMessage)
+}
+
+func FuzzReceipt(f *testing.F) {
+	fuzzCodec(f, &receipt{skew: -6000, released: 40_000, led: []standing{{3, 49_000, true}, {500, 0, false}}},
+		func(r *receipt) []byte { return r.encode(50_000) },
+		func(body []byte) (*receipt, error) { return decodeReceipt(body, 50_000) })
+}
+
+func FuzzQuestions(f *testing.F) {
+	fuzzCodec(f, []question{{watermark.Terms{Tenant: "acme", Lateness: 1, Horizon: 2}, []series.Partition{1, 400}}}, encodeQuestions, decodeQuestions)
+}
+
+func FuzzReadings(f *testing.F) {
+	fuzzCodec(f, []reading{{35_000, 50_000}, {}}, encodeReadings, decodeReadings)
+}

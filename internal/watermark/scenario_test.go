@@ -1,0 +1,175 @@
+package watermark
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+// zero is when each scenario begins.
+const zero = 1_800_000_000 * second
+
+// TestScenarios runs testdata/. Each block starts a partition with intakes 1, 2
+// and 3, and a tenant with 15 s of lateness and a horizon of 90 s, and plays one
+// line after another. Times are seconds from the start.
+//
+//	wait S              one tick a second, with a beat from each running intake
+//	gap S               time passes without a tick
+//	start I [NAME]      also restarts; lose I, goodbye I, return I
+//	write I FROM TO     series FROM to TO come through intake I
+//	refuse I            a refusal goes into I's next beat
+//	late I FROM TO      so does a hold of 10 s on points between two times
+//	horizon S, release
+//	mark                print the watermark and its causes
+//
+// A second replica is restored from a snapshot before every entry, and must agree.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			s := newScenario(t)
+			for line := range strings.Lines(d.Input) {
+				s.play(strings.Fields(line))
+			}
+			return s.out.String()
+		})
+	})
+}
+
+type scenario struct {
+	t       testing.TB
+	state   *State
+	terms   Terms
+	now     int64
+	intakes map[peer.ID]*Beat // running
+	idle    map[peer.ID]*Beat
+	lost    []peer.ID
+	series  map[int64]origin
+	log     [][]byte
+	out     strings.Builder
+}
+
+type origin struct {
+	via uint32
+	at  int64
+}
+
+func newScenario(t testing.TB) *scenario {
+	s := &scenario{
+		t: t, state: New(), terms: Terms{"acme", 15 * second, 90 * second}, now: zero - 2*second,
+		intakes: map[peer.ID]*Beat{}, idle: map[peer.ID]*Beat{}, series: map[int64]origin{},
+	}
+	s.playAll("start 1", "start 2", "start 3", "wait 2")
+	return s
+}
+
+func (s *scenario) playAll(lines ...string) {
+	for _, line := range lines {
+		s.play(strings.Fields(line))
+	}
+}
+
+func (s *scenario) play(words []string) {
+	var n [3]int64
+	for i, word := range words[1:] {
+		n[i], _ = strconv.ParseInt(word, 10, 64)
+	}
+	switch id := peer.ID(n[0]); words[0] {
+	case "wait":
+		for range n[0] {
+			s.tick()
+		}
+	case "gap":
+		s.now += n[0] * second
+	case "start":
+		s.intakes[id] = &Beat{Intake: id, Run: s.now, Name: strings.Join(words[2:], "")}
+	case "lose":
+		s.lost, s.idle[id] = append(s.lost, id), s.intakes[id]
+		delete(s.intakes, id)
+	case "return":
+		s.intakes[id] = s.idle[id]
+	case "goodbye":
+		s.intakes[id].Goodbye = true
+	case "write":
+		for series := n[1]; series <= n[2]; series++ {
+			s.series[series] = origin{uint32(id), s.state.Clock()}
+		}
+	case "refuse":
+		s.hold(id, Hold{Kind: Refused, Until: s.now + s.terms.Horizon, Reason: "overload"})
+	case "late":
+		s.hold(id, Hold{Kind: Backlog, From: zero + n[1]*second, To: zero + n[2]*second, Until: s.now + 10*second})
+	case "horizon":
+		s.terms.Horizon = n[0] * second
+	case "release":
+		s.apply(Release(s.terms.Tenant, s.now))
+	case "mark":
+		s.mark()
+	default:
+		s.t.Fatalf("unknown verb %q", words[0])
+	}
+}
+
+func (s *scenario) hold(id peer.ID, h Hold) {
+	h.Terms, h.Seen, h.Sender = s.terms, s.now+1, "10.0.0.7"
+	s.intakes[id].Holds = append(s.intakes[id].Holds, h)
+}
+
+func (s *scenario) tick() {
+	s.now += second
+	tick := Tick{Now: s.now, Lost: s.lost}
+	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
+		b := s.intakes[id]
+		b.At = s.now
+		tick.Beats, b.Holds = append(tick.Beats, *b), nil
+		if b.Goodbye {
+			delete(s.intakes, id)
+		}
+	}
+	s.lost = nil
+	s.apply(tick.Encode())
+}
+
+func (s *scenario) apply(entry []byte) {
+	twin, err := Restore(s.state.Snapshot())
+	require.NoError(s.t, err)
+	before := s.state.MarkOn(s.terms)
+	require.Nil(s.t, s.state.Apply(entry, s.census))
+	require.Nil(s.t, twin.Apply(entry, s.census))
+	require.Equal(s.t, s.state.Snapshot(), twin.Snapshot())
+	require.Equal(s.t, s.state.ExplainOn(s.terms), twin.ExplainOn(s.terms))
+
+	mark := s.state.MarkOn(s.terms)
+	require.GreaterOrEqual(s.t, mark, before, "the watermark went back")
+	if mark < s.now-s.terms.Lateness-noticeable {
+		causes := s.state.ExplainOn(s.terms)
+		require.NotEmpty(s.t, causes, "a delay without a cause")
+		require.Equal(s.t, mark, causes[0].Ceiling)
+	}
+	s.log = append(s.log, entry)
+}
+
+func (s *scenario) census(via uint32, since int64) map[string]int {
+	count := map[string]int{}
+	for _, o := range s.series {
+		if o.via == via && o.at >= since {
+			count[s.terms.Tenant]++
+		}
+	}
+	return count
+}
+
+func (s *scenario) mark() {
+	relative := func(t int64) float64 { return (time.Duration(t-zero) * time.Millisecond).Seconds() }
+	fmt.Fprintf(&s.out, "%4.0f watermark %.0f\n", relative(s.now), relative(s.state.MarkOn(s.terms)))
+	for _, c := range s.state.ExplainOn(s.terms) {
+		fmt.Fprintf(&s.out, "       %s: %s\n", c.Reason, strings.ReplaceAll(c.Detail, "000000000000000", ""))
+	}
+}
