@@ -17,10 +17,7 @@ func AppendPositions(dst []byte, positions []Position) []byte {
 		dst = binary.AppendUvarint(dst, p.Commit)
 		dst = binary.AppendVarint(dst, int64(p.Commit-p.Applied))
 		dst = binary.AppendUvarint(dst, p.Config)
-		dst = codec.AppendCount(dst, len(p.Voters))
-		for _, v := range p.Voters {
-			dst = binary.LittleEndian.AppendUint64(dst, uint64(v))
-		}
+		dst = appendIDs(dst, p.Voters)
 	}
 	return dst
 }
@@ -38,9 +35,7 @@ func DecodePositions(data []byte) ([]Position, error) {
 		p.Applied = p.Commit - uint64(r.Varint())
 		p.Config = r.Uvarint()
 		first := len(voters)
-		for range r.Count(8) {
-			voters = append(voters, peer.ID(r.Uint64()))
-		}
+		voters = readIDs(voters, r)
 		p.Voters = voters[first:len(voters):len(voters)]
 	}
 	if err := r.Finish(); err != nil {

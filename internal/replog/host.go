@@ -1,63 +1,228 @@
-// Package replog hosts a node's replicated logs.
+// Package replog hosts a node's replicated logs: hundreds of Raft groups that
+// share one write-ahead log, one sync a round and one message to each peer.
+//
+// A proposal succeeds once a majority of its group's voters have it on disk and
+// know that it is committed, so package quorum can find it with no leader's help.
+//
+// All decisions are made by package core, which is deterministic. This package
+// gives it a goroutine, a clock, a network and workers. A Host is safe for
+// concurrent use, and no method waits for the disk unless it says so.
 package replog
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog/core"
+)
+
+const (
+	methodEnvelope peer.Method = "log"
+	methodShipment peer.Method = "log.ship"
 )
 
 // Host runs all of a node's replicas.
-type Host struct{}
-
-// Open reads the disk and registers with the network. Machines are opened by Run.
-func Open(cfg Config) (*Host, error) { return &Host{}, nil }
-
-// Run works until ctx ends (nil) or the disk fails.
-func (h *Host) Run(ctx context.Context) error { <-ctx.Done(); return nil }
-
-// Found makes a founding member's replica, unless it has ever existed.
-func (h *Host) Found(g Group, voters []peer.ID) error { return nil }
-
-// FoundFrom is Found from a checkpoint whose files are in src.
-func (h *Host) FoundFrom(g Group, voters []peer.ID, from Checkpoint, src disk.FS) error { return nil }
-
-// Export takes a checkpoint now and keeps its files in dir until read returns.
-func (h *Host) Export(ctx context.Context, g Group, read func(cp Checkpoint, dir disk.FS) error) error {
-	return ErrNoReplica
+type Host struct {
+	cfg     Config
+	node    *core.Node // belongs to Run
+	views   *core.Views
+	inbox   *inbox
+	pools   [core.Queues]*pool
+	metrics *metrics
 }
 
-// Steer names the wanted members, the preferred leader first.
-func (h *Host) Steer(g Group, voters []peer.ID) {}
+// Open reads the write-ahead log and registers with the network. Calls made
+// before Run, which opens the machines, wait for it in order.
+func Open(cfg Config) (*Host, error) {
+	cfg = cfg.withDefaults()
+	h := &Host{cfg: cfg, inbox: newInbox(cfg.Limits.PendingBytes), metrics: newMetrics()}
+	for q := range h.pools {
+		h.pools[q] = newPool(workersFor(core.Queue(q)), h.inbox)
+	}
+	var err error
+	if h.node, err = core.Open(cfg.core(environment{h}, h.metrics.observe)); err != nil {
+		return nil, err
+	}
+	h.views = h.node.Views()
+	if cfg.Metrics != nil {
+		cfg.Metrics.MustRegister(h.metrics)
+	}
+	cfg.Network.Receive(methodEnvelope, func(from peer.ID, body []byte) {
+		h.inbox.offer(input{from: from, data: body})
+	})
+	cfg.Network.Receive(methodShipment, func(from peer.ID, body []byte) {
+		h.inbox.offer(input{data: body, run: func() { h.node.ReceiveBulk(from, body) }})
+	})
+	return h, nil
+}
 
-// Drop deletes this node's replica.
-func (h *Host) Drop(g Group) {}
+func (c Config) core(env core.Env, observe func(core.Event)) core.Config {
+	return core.Config{
+		Self: c.Self, FS: c.FS, Env: env, Logger: c.Logger, Limits: c.Limits, Open: c.Open, Vital: c.Vital, Observe: observe,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+}
 
-// Propose takes over entry, and calls done exactly once, perhaps before it returns.
-func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) { done(nil, ErrBusy) }
+// Found makes a founding member's replica, unless the group has ever been on
+// this disk. voters[0] stands for election at once.
+func (h *Host) Found(g Group, voters []peer.ID) error {
+	if err := h.checkFounders(g, voters); err != nil {
+		return err
+	}
+	voters = slices.Clone(voters)
+	h.inbox.post(func() { h.node.Found(g, voters) })
+	return nil
+}
 
-// Status describes this node's replica.
-func (h *Host) Status(g Group) (Status, bool) { return Status{}, false }
+// FoundFrom is Found with a checkpoint, such as Export gave, whose files are in
+// src. Every founder must be given the same. It waits for Run to copy them.
+func (h *Host) FoundFrom(g Group, voters []peer.ID, from Checkpoint, src disk.FS) error {
+	if err := h.checkFounders(g, voters); err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	if !h.inbox.post(func() { h.node.FoundFrom(g, slices.Clone(voters), from, src, func(err error) { done <- err }) }) {
+		return ErrNoReplica
+	}
+	return <-done
+}
 
-// Groups lists this node's replicas.
-func (h *Host) Groups() []Group { return nil }
+func (h *Host) checkFounders(g Group, voters []peer.ID) error {
+	if !slices.Contains(voters, h.cfg.Self) || slices.Contains(voters, 0) || len(slices.Compact(slices.Sorted(slices.Values(voters)))) < len(voters) {
+		return fmt.Errorf("the founders of group %d must be distinct nodes, this one among them, and %v are not", g, voters)
+	}
+	return nil
+}
 
-// Positions answers a probe.
-func (h *Host) Positions(groups []Group) []quorum.Position { return nil }
+// Steer names the wanted voters, the preferred leader first. It is for every
+// node of the old or the new membership, at each change and each start. The
+// leader moves there safely; a node that is named fetches a replica, and one
+// that is retired deletes its own.
+func (h *Host) Steer(g Group, voters []peer.ID) {
+	voters = slices.Clone(voters)
+	h.inbox.post(func() { h.node.Steer(g, voters) })
+}
 
-// WaitApplied returns once this node's replica can serve the read.
-func (h *Host) WaitApplied(ctx context.Context, g Group, need quorum.Need) error { return ErrNoReplica }
+// Drop says that the group has moved on without this node. A replica that takes
+// itself for a voter stays until another confirms it, so outdated news does no harm.
+func (h *Host) Drop(g Group) { h.inbox.post(func() { h.node.Drop(g) }) }
 
-// Barrier returns once all that was committed before the call is applied here.
-func (h *Host) Barrier(ctx context.Context, g Group) (uint64, error) { return 0, ErrNoReplica }
+// Repair stops serving from a group's machine, and fetches another replica's.
+func (h *Host) Repair(g Group) { h.inbox.post(func() { h.node.Repair(g) }) }
 
-// Repair fetches the replica's state afresh.
-func (h *Host) Repair(g Group) {}
+// Suspend makes a replica do nothing and answer nothing, or lets it go on.
+func (h *Host) Suspend(g Group, suspended bool) {
+	h.inbox.post(func() { h.node.Suspend(g, suspended) })
+}
 
-// Suspend stops or resumes a replica.
-func (h *Host) Suspend(g Group, suspended bool) {}
+// Propose appends entry, which it takes over, to a log that this node leads.
+// done must not block. It is called exactly once, perhaps before Propose
+// returns: with Apply's result once every later read will see the entry, or
+// with an error.
+func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) {
+	if err := h.inbox.offer(input{group: g, data: entry, done: done}); err != nil {
+		done(nil, err)
+	}
+}
 
-// Resign hands over all leaderships.
-func (h *Host) Resign(ctx context.Context) error { return nil }
+// Status describes this node's replica of a group, if it has one.
+func (h *Host) Status(g Group) (Status, bool) { return h.views.Status(g) }
+
+// Groups lists the groups of which this node has a replica, in order.
+func (h *Host) Groups() []Group { return h.views.Groups() }
+
+// Positions answers a probe. It leaves out replicas whose position doesn't count yet.
+func (h *Host) Positions(groups []Group) []quorum.Position { return h.views.Positions(groups) }
+
+// WaitApplied returns once this node's machine can serve the read.
+func (h *Host) WaitApplied(ctx context.Context, g Group, need quorum.Need) error {
+	for {
+		changed, err := h.views.Applied(g, need.Index)
+		if changed == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Barrier asks the leader how far the log is committed, and returns that index
+// once it is applied here.
+func (h *Host) Barrier(ctx context.Context, g Group) (uint64, error) {
+	for {
+		index, err := await(ctx, h, func(done func(uint64, error)) { h.node.Barrier(g, done) })
+		if err == nil {
+			return index, h.WaitApplied(ctx, g, quorum.Need{Index: index})
+		} else if !errors.Is(err, core.ErrNoLeader) {
+			return 0, err
+		}
+	}
+}
+
+// await starts something on the node and waits for its outcome.
+func await[T any](ctx context.Context, h *Host, start func(done func(T, error))) (none T, _ error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	done := make(chan outcome, 1)
+	if !h.inbox.post(func() { start(func(value T, err error) { done <- outcome{value, err} }) }) {
+		return none, ErrNoReplica
+	}
+	select {
+	case o := <-done:
+		return o.value, o.err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// Export takes a checkpoint of all that is applied here, and keeps its files in
+// dir until read returns. After a Barrier, that is all that was acknowledged before.
+func (h *Host) Export(ctx context.Context, g Group, read func(cp Checkpoint, dir disk.FS) error) error {
+	type export struct {
+		Checkpoint
+		dir disk.FS
+	}
+	defer h.inbox.post(func() { h.node.Release(g) })
+	e, err := await(ctx, h, func(done func(export, error)) {
+		h.node.Export(g, func(cp Checkpoint, dir disk.FS, err error) { done(export{cp, dir}, err) })
+	})
+	if err != nil {
+		return err
+	}
+	return read(e.Checkpoint, e.dir)
+}
+
+// Resign hands over every leadership that another voter can take, for good. It
+// gives up after a few seconds, as there may be none that can.
+func (h *Host) Resign(ctx context.Context) error {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	h.inbox.post(func() { h.node.Resign() })
+	for {
+		left := slices.DeleteFunc(h.Groups(), func(g Group) bool {
+			s, _ := h.Status(g)
+			return s.Leader != h.cfg.Self || len(s.Voters) == 1
+		})
+		if len(left) == 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no other node took over %d logs: %w", len(left), ctx.Err())
+		case <-time.After(core.TickInterval / 5):
+		}
+	}
+}

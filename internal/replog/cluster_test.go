@@ -1,0 +1,249 @@
+package replog_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog"
+)
+
+// list is a machine that keeps its entries, each checkpoint's new ones in a file.
+type list struct {
+	dir     disk.FS
+	mu      sync.Mutex
+	entries []string
+	files   []string
+	filed   int
+}
+
+func openList(dir disk.FS, from replog.Checkpoint) (*list, error) {
+	l := &list{dir: dir, files: from.Files}
+	for _, name := range from.Files {
+		data, err := disk.ReadFile(dir, name)
+		if err != nil {
+			return nil, err
+		}
+		l.entries = append(l.entries, strings.Fields(string(data))...)
+	}
+	if l.filed = len(l.entries); strings.Contains(strings.Join(l.entries, ""), "\x9e") {
+		return nil, errors.New("a flipped byte")
+	}
+	return l, nil
+}
+
+func (l *list) Apply(_ uint64, entry []byte) any {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.entries = append(l.entries, string(entry))
+	return len(l.entries)
+}
+
+func (l *list) Capture() func() (replog.Checkpoint, error) {
+	entries := l.all()
+	return func() (replog.Checkpoint, error) {
+		if len(entries) > l.filed {
+			name := fmt.Sprintf("%d-%d", l.filed, len(entries))
+			if err := disk.WriteFile(l.dir, name, []byte(strings.Join(entries[l.filed:], " "))); err != nil {
+				return replog.Checkpoint{}, err
+			}
+			l.files, l.filed = append(slices.Clip(l.files), name), len(entries)
+		}
+		return replog.Checkpoint{Files: l.files}, nil
+	}
+}
+
+func (l *list) Close() {}
+
+func (l *list) all() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.entries)
+}
+
+// cluster is hosts on disks in memory, for use in a synctest bubble.
+type cluster struct {
+	t      *testing.T
+	limits replog.Limits
+	mu     sync.Mutex
+	nodes  map[peer.ID]*node
+	cut    map[[2]peer.ID]bool
+}
+
+type node struct {
+	c        *cluster
+	id       peer.ID
+	memory   *disk.Memory
+	disk     *disk.Faulty
+	stop     context.CancelFunc
+	done     chan struct{}
+	err      error
+	handlers sync.Map
+	lists    sync.Map
+	*replog.Host
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{t: t, limits: replog.DefaultLimits(), nodes: map[peer.ID]*node{}, cut: map[[2]peer.ID]bool{}}
+	t.Cleanup(func() {
+		for id := range c.nodes {
+			c.crash(id)
+		}
+	})
+	return c
+}
+
+// founded starts the voters on empty disks, and waits until they serve the groups.
+func (c *cluster) founded(groups int, voters ...peer.ID) *cluster {
+	for _, id := range voters {
+		n := c.start(id, disk.NewMemory())
+		for g := range replog.Group(groups) {
+			require.NoError(c.t, n.Found(g, voters))
+		}
+	}
+	for _, id := range voters {
+		for g := range replog.Group(groups) {
+			c.eventually("the replica serves", func() bool { return c.status(id, g).Serving })
+		}
+	}
+	return c
+}
+
+func (c *cluster) start(id peer.ID, memory *disk.Memory) *node {
+	n := &node{c: c, id: id, memory: memory, disk: disk.NewFaulty(memory), done: make(chan struct{})}
+	var err error
+	n.Host, err = replog.Open(replog.Config{Self: id, FS: n.disk, Network: n, Limits: c.limits,
+		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
+			l, err := openList(dir, from)
+			n.lists.Store(g, l)
+			return l, err
+		}})
+	require.NoError(c.t, err)
+	ctx, stop := context.WithCancel(context.Background())
+	c.mu.Lock()
+	n.stop, c.nodes[id] = stop, n
+	c.mu.Unlock()
+	go func() {
+		defer close(n.done)
+		n.err = n.Run(ctx)
+	}()
+	return n
+}
+
+// crash cuts a node's power, and returns its disk.
+func (c *cluster) crash(id peer.ID) *disk.Memory {
+	c.mu.Lock()
+	n := c.nodes[id]
+	delete(c.nodes, id)
+	c.mu.Unlock()
+	left := n.memory.Crash(nil)
+	n.disk.Stall(0)
+	n.stop()
+	<-n.done
+	return left
+}
+
+func (c *cluster) sever(from, to peer.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cut[[2]peer.ID{from, to}] = true
+}
+
+func (n *node) Send(to peer.ID, _ peer.Lane, m peer.Method, body []byte) bool {
+	n.c.mu.Lock()
+	target, reachable := n.c.nodes[to], n.c.nodes[n.id] == n && !n.c.cut[[2]peer.ID{n.id, to}]
+	n.c.mu.Unlock()
+	if target == nil || !reachable {
+		return false
+	}
+	receive, _ := target.handlers.Load(m)
+	receive.(func(peer.ID, []byte))(n.id, body)
+	return true
+}
+
+func (n *node) Receive(m peer.Method, f func(peer.ID, []byte)) { n.handlers.Store(m, f) }
+
+func (n *node) propose(g replog.Group, entry string) (result any, err error) {
+	done := make(chan struct{})
+	n.Propose(g, []byte(entry), func(r any, e error) { result, err = r, e; close(done) })
+	<-done
+	return result, err
+}
+
+func (c *cluster) status(id peer.ID, g replog.Group) replog.Status {
+	s, _ := c.nodes[id].Status(g)
+	return s
+}
+
+// eventually waits on the bubble's clock, and returns how long that took.
+func (c *cluster) eventually(what string, holds func() bool) time.Duration {
+	c.t.Helper()
+	began := time.Now()
+	for !holds() {
+		require.Less(c.t, time.Since(began), time.Minute, "waited in vain until %s", what)
+		time.Sleep(20 * time.Millisecond)
+	}
+	return time.Since(began)
+}
+
+func (c *cluster) leader(g replog.Group) (leader *node) {
+	c.t.Helper()
+	c.eventually("a node leads", func() bool {
+		for id, n := range c.nodes {
+			if s := c.status(id, g); s.Leading && (leader == nil || s.Term > c.status(leader.id, g).Term) {
+				leader = n
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+// write proposes entries one by one, each of which must succeed at once.
+func (c *cluster) write(g replog.Group, entries ...string) {
+	c.t.Helper()
+	for _, entry := range entries {
+		_, err := c.leader(g).propose(g, entry)
+		require.NoError(c.t, err)
+	}
+}
+
+// read probes every node, and then reads from one.
+func (c *cluster) read(g replog.Group, from peer.ID) []string {
+	c.t.Helper()
+	c.eventually("the read is served", func() bool {
+		tally := quorum.NewTally([]uint32{uint32(g)})
+		for id, n := range c.nodes {
+			tally.Add(id, n.Positions([]replog.Group{g})...)
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		need, ok := tally.Need(uint32(g))
+		return ok && c.nodes[from].WaitApplied(ctx, g, need) == nil
+	})
+	l, _ := c.nodes[from].lists.Load(g)
+	return l.(*list).all()
+}
+
+func (c *cluster) steer(g replog.Group, voters ...peer.ID) {
+	for _, n := range c.nodes {
+		n.Steer(g, voters)
+	}
+}
+
+func words(prefix string, count int) (entries []string) {
+	for i := range count {
+		entries = append(entries, fmt.Sprint(prefix, i))
+	}
+	return entries
+}

@@ -1,0 +1,105 @@
+package core
+
+import (
+	"encoding/binary"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// An envelope is a header and then the messages of any number of groups; see
+// docs/formats/log-messages.md.
+const (
+	envelopeVersion = 1
+	headerBytes     = 3 + 4*8
+)
+
+type header struct {
+	condition condition
+	life      uint64 // tells this start of the sender from every other
+	// How far the sender's disk had got when this life began, and has now.
+	startProgress, progress uint64
+	// The life of the receiver that the sender last heard from, and whether that
+	// began on a disk older than the sender remembers.
+	yourLife uint64
+	youStale bool
+}
+
+func (h header) append(b []byte) []byte {
+	b = codec.AppendBool(append(b, envelopeVersion, byte(h.condition)), h.youStale)
+	for _, word := range [...]uint64{h.life, h.startProgress, h.progress, h.yourLife} {
+		b = binary.LittleEndian.AppendUint64(b, word)
+	}
+	return b
+}
+
+func readHeader(r *codec.Reader) header {
+	r.Version(envelopeVersion)
+	return header{
+		condition: condition(r.Byte()), youStale: r.Bool(),
+		life: r.Uint64(), startProgress: r.Uint64(), progress: r.Uint64(), yourLife: r.Uint64(),
+	}
+}
+
+// A message's kind is the number of its raft message type, or one of these.
+const (
+	// kindKnows tells the leader the commit index that the sender has published,
+	// and whether it could take over.
+	kindKnows = 64 + iota
+	// kindRemoved tells a would-be candidate the index of a membership without it.
+	kindRemoved
+)
+
+func appendNote(b []byte, g Group, kind byte, index uint64, flag bool) []byte {
+	return codec.AppendBool(appendUvarints(append(b, kind), uint64(g), index), flag)
+}
+
+func appendMessage(b []byte, g Group, m *pb.Message) []byte {
+	b = appendNote(b, g, byte(m.GetType()), m.GetIndex(), m.GetReject())
+	b = appendUvarints(b, m.GetTerm(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint())
+	return appendEntries(codec.AppendBytes(b, m.Context), m.Entries)
+}
+
+// note is the part that all messages share, and the whole of some.
+type note struct {
+	kind  byte
+	group Group
+	index uint64
+	flag  bool
+}
+
+// readMessage returns the next message, and its raft form if it has one.
+func readMessage(r *codec.Reader, from, to *uint64) (note, *pb.Message) {
+	n := note{kind: r.Byte(), group: Group(r.Uvarint()), index: r.Uvarint(), flag: r.Bool()}
+	if n.kind == kindKnows || n.kind == kindRemoved {
+		return n, nil
+	}
+	// One allocation holds the message and all that it points to.
+	m := &struct {
+		pb.Message
+		kind                               pb.MessageType
+		reject                             bool
+		index, term, logTerm, commit, hint uint64
+	}{kind: pb.MessageType(n.kind), reject: n.flag, index: n.index, term: r.Uvarint(), logTerm: r.Uvarint(), commit: r.Uvarint(), hint: r.Uvarint()}
+	m.Type, m.From, m.To, m.Reject = &m.kind, from, to, &m.reject
+	m.Index, m.Term, m.LogTerm, m.Commit, m.RejectHint = &m.index, &m.term, &m.logTerm, &m.commit, &m.hint
+	m.Context, m.Entries = r.Bytes(), readEntries(r, n.index+1)
+	if !wellFormed(&m.Message) {
+		r.Fail("a bad message of kind %d", n.kind)
+	}
+	return n, &m.Message
+}
+
+// wellFormed turns away what raft would index out of range, or take for a local message.
+func wellFormed(m *pb.Message) bool {
+	switch m.GetType() {
+	case pb.MsgHeartbeat, pb.MsgHeartbeatResp:
+		return m.GetTerm() > 0 && (len(m.Context) == 0 || len(m.Context) == 8)
+	case pb.MsgReadIndex, pb.MsgReadIndexResp:
+		return len(m.Entries) == 1
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgSnap, pb.MsgTimeoutNow, pb.MsgVote, pb.MsgVoteResp, pb.MsgPreVote, pb.MsgPreVoteResp:
+		return m.GetTerm() > 0
+	}
+	return false
+}

@@ -1,0 +1,92 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	// handoverTicks is how long proposals are held for a handover, and
+	// handoverPauseTicks how long a leader stays after one has failed.
+	handoverTicks      ticks = 10
+	handoverPauseTicks ticks = 30
+	// wellTicks is how long a preferred leader must have been well to get its groups back.
+	wellTicks        ticks = 50
+	handBacksPerTick       = 3
+)
+
+// handover passes leadership on without failing a proposal: new ones are held,
+// those under way are finished, and only then is the successor told to stand.
+type handover struct {
+	to    peer.ID
+	since ticks
+	told  bool
+}
+
+// tickHandover gives up a handover that is stuck, or begins one that is due.
+func (l *leadership) tickHandover() {
+	r, n := l.r, l.r.n
+	if h := l.handover; h != nil {
+		if n.now-h.since >= handoverTicks {
+			n.note(HandoverAbandoned)
+			r.raft.TransferLeader(n.raftID)
+			l.handover, l.stayUntil = nil, n.now+handoverPauseTicks
+			if r.advance(); r.lead == l {
+				l.flush()
+			}
+		}
+		return
+	}
+	if n.now < l.stayUntil {
+		return
+	}
+	if n.condition&unfit != 0 || !r.machine.replayed || r.machine.state != machineOpen {
+		l.abdicate()
+	} else if len(r.wanted) > 0 && r.wanted[0] != n.cfg.Self && n.handBacks > 0 {
+		if f := l.follower(r.wanted[0]); f != nil && l.couldLead(f) && n.now-f.node.wellSince >= wellTicks {
+			n.note(HandedBack)
+			n.handBacks--
+			l.handOver(f)
+		}
+	}
+}
+
+func (l *leadership) couldLead(f *follower) bool {
+	return f.votes && f.node.condition == 0 && l.keepsUp(f)
+}
+
+// keepsUp reports whether a follower's log and machine are both close behind.
+func (l *leadership) keepsUp(f *follower) bool {
+	return f.ready && l.r.n.now-f.heard <= heartbeatTicks+1 && f.knows >= l.r.machine.earlierCommit
+}
+
+// abdicate hands over to any voter that could lead, a wanted one if possible.
+func (l *leadership) abdicate() {
+	var best *follower
+	rank := func(f *follower) uint { return uint(slices.Index(l.r.wanted, f.node.id)) }
+	for _, f := range l.followers {
+		if l.couldLead(f) && (best == nil || rank(f) < rank(best)) {
+			best = f
+		}
+	}
+	if best != nil {
+		l.r.n.note(Abdicated)
+		l.handOver(best)
+	}
+}
+
+func (l *leadership) handOver(to *follower) {
+	l.handover = &handover{to: to.node.id, since: l.r.n.now}
+	l.r.touch()
+}
+
+func (l *leadership) continueHandover() {
+	h := l.handover
+	// A machine that isn't applying will finish no proposal.
+	if h != nil && !h.told && (len(l.waiting) == 0 || !l.r.ready()) {
+		h.told = true
+		l.r.raft.TransferLeader(uint64(h.to))
+		l.r.touch()
+	}
+}

@@ -1,0 +1,199 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	// pulseTicks is the longest that a node is silent towards one it shares a group with.
+	pulseTicks ticks = 5
+	// silentTicks is how long a neighbour goes unheard before it counts as gone.
+	silentTicks ticks = 15
+	// vouchTicks is how long a starting node waits for all its neighbours, before
+	// it makes do with a majority of each group.
+	vouchTicks ticks = 15
+	// envelopeBytes is the size past which an envelope is sent without waiting for more.
+	envelopeBytes = 4 << 20
+)
+
+// condition is what ails a node. Every envelope carries it.
+type condition byte
+
+const (
+	stalled  condition = 1 << iota // its disk is not finishing a write
+	full                           // its disk has no room beyond the headroom
+	crowded                        // its write-ahead log is at its limit
+	flooded                        // too much waits for its disk
+	resigned                       // it is about to stop
+
+	burdened = full | crowded | flooded  // is better not sent entries
+	unfit    = stalled | full | resigned // should not lead
+)
+
+// neighbour is another node, as this one knows it.
+//
+// A node's progress counts the rounds of promises on its disk. It goes out with
+// every envelope, and neighbours keep it on their own disks. A node that starts
+// with less than a neighbour remembers has forgotten promises: the neighbour
+// ignores it, and says why.
+type neighbour struct {
+	id     peer.ID
+	raftID uint64
+
+	life, progress, savedProgress uint64
+	vouches                       bool // has seen this life begin, and has no objection
+
+	condition condition
+	heard     ticks
+	wellSince ticks
+	related   bool // shares a group
+
+	out    []byte
+	sent   ticks
+	answer bool // is owed an envelope, even an empty one
+}
+
+func (n *Node) neighbour(id peer.ID) *neighbour {
+	nb := n.byID[id]
+	if nb == nil {
+		nb = &neighbour{id: id, raftID: uint64(id), heard: n.now - silentTicks, sent: n.now - pulseTicks}
+		n.byID[id], n.neighbours = nb, append(n.neighbours, nb)
+	}
+	return nb
+}
+
+func (n *Node) hears(nb *neighbour) bool { return n.now-nb.heard < silentTicks }
+
+// Receive takes an envelope from the Log lane. The node keeps parts of it.
+func (n *Node) Receive(from peer.ID, body []byte) {
+	if n.stopped || from == n.cfg.Self {
+		return
+	}
+	r, nb := codec.NewReader(body), n.neighbour(from)
+	if h := readHeader(r); r.Err() == nil && !n.admit(nb, h) {
+		return
+	}
+	for r.Len() > 0 {
+		note, m := readMessage(r, &nb.raftID, &n.raftID)
+		if replica := n.replicas[note.group]; replica != nil && r.Err() == nil {
+			replica.receive(nb, note, m)
+		}
+	}
+	if err := r.Err(); err != nil {
+		n.cfg.Logger.Warn("ignoring a message that makes no sense", "from", from, "err", err)
+	}
+}
+
+// admit takes in an envelope's header, and says whether to read on.
+func (n *Node) admit(nb *neighbour, h header) bool {
+	if h.yourLife == n.life && h.youStale {
+		n.fail(fmt.Errorf("%w: node %v has seen it further on", ErrStaleDisk, nb.id))
+		return false
+	}
+	if h.life != nb.life && h.startProgress < nb.progress {
+		n.note(StalePeerIgnored)
+		n.seal(nb, header{yourLife: h.life, youStale: true}, nil)
+		return false
+	}
+	if h.life != nb.life || h.condition != 0 || !n.hears(nb) {
+		nb.wellSince = n.now
+	}
+	nb.life, nb.progress, nb.condition, nb.heard = h.life, max(nb.progress, h.progress), h.condition, n.now
+	if h.yourLife != n.life {
+		nb.answer = true
+	} else if !nb.vouches {
+		nb.vouches, nb.answer = true, true
+	}
+	return true
+}
+
+// vouchedFor reports whether the replica may take part, given who vouches for this node.
+func (r *replica) vouchedFor() bool {
+	if r.vouched {
+		return true
+	}
+	n, vouching := r.n, 0
+	if n.now < vouchTicks && slices.ContainsFunc(n.neighbours, func(nb *neighbour) bool { return nb.related && !nb.vouches }) {
+		return false
+	}
+	for _, id := range r.members.Voters {
+		if id == n.cfg.Self || n.neighbour(id).vouches {
+			vouching++
+		}
+	}
+	r.vouched = vouching >= r.members.Majority()
+	return r.vouched
+}
+
+func (n *Node) relate(r *replica) {
+	for _, ids := range [...][]peer.ID{r.members.Voters, r.members.Learners} {
+		for _, id := range ids {
+			if id != n.cfg.Self && r.raft != nil {
+				n.neighbour(id).related = true
+			}
+		}
+	}
+}
+
+func (n *Node) tickNeighbours() {
+	if n.now%(10*pulseTicks) == 0 {
+		for _, nb := range n.neighbours {
+			nb.related = false
+		}
+		for _, r := range n.order {
+			n.relate(r)
+		}
+	}
+	for _, nb := range n.neighbours {
+		nb.answer = nb.answer || nb.related && (n.now-nb.sent >= pulseTicks || !nb.vouches && n.now < vouchTicks)
+	}
+}
+
+// assess works out what ails this node.
+func (n *Node) assess() {
+	j, limits, c := &n.journal, n.cfg.Limits, n.condition&resigned
+	if j.writing != nil && n.now-j.writeBegan >= stallTicks {
+		c |= stalled
+	}
+	// The headroom grows with the log, as the checkpoints that replace it do.
+	if j.outOfRoom || j.free >= 0 && j.free < limits.Headroom+min(j.bytes(), limits.LogBytes/2)/4 {
+		c |= full
+	}
+	if j.bytes() >= limits.LogBytes {
+		c |= crowded
+	}
+	if j.unsynced() >= limits.PendingBytes/2 {
+		c |= flooded
+	}
+	if c&^n.condition&(stalled|full) != 0 {
+		n.cfg.Logger.Warn("the disk is in trouble; other nodes will lead where they can", "stalled", c&stalled != 0, "full", c&full != 0)
+	}
+	n.condition = c
+}
+
+// sendEnvelopes sends each neighbour all that has gathered for it.
+func (n *Node) sendEnvelopes() {
+	for _, nb := range n.neighbours {
+		if len(nb.out) > 0 || nb.answer {
+			n.sendEnvelope(nb)
+		}
+	}
+}
+
+func (n *Node) sendEnvelope(nb *neighbour) {
+	n.seal(nb, header{yourLife: nb.life}, nb.out)
+	if nb.out, nb.answer, nb.sent = nb.out[:0], false, n.now; cap(nb.out) > envelopeBytes {
+		nb.out = nil
+	}
+}
+
+func (n *Node) seal(nb *neighbour, h header, messages []byte) {
+	if n.err == nil {
+		h.condition, h.life, h.startProgress, h.progress = n.condition, n.life, n.startProgress, n.syncedProgress
+		n.cfg.Env.Send(nb.id, peer.Log, append(h.append(make([]byte, 0, headerBytes)), messages...))
+	}
+}

@@ -1,0 +1,359 @@
+package core
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog/checkpoint"
+	"github.com/harborlight/tidemark/internal/wal"
+)
+
+// saveCommitTicks is how often a commit index that no entry has carried to disk is saved.
+const saveCommitTicks ticks = 10
+
+// replica is this node's part in one group. A hollow replica has no raft and no
+// log: it is yet to be fetched, or has been deleted.
+type replica struct {
+	n       *Node
+	group   Group
+	view    *view
+	folder  checkpoint.Folder
+	touched bool
+
+	existed bool // the write-ahead log knows of it
+	term    uint64
+	vote    peer.ID
+	commit  uint64
+	members quorum.Members // as of commit
+	log     entryLog
+
+	savedCommit uint64
+	promised    wal.Offset
+
+	raft      *raft.RawNode
+	role      raft.StateType
+	leader    peer.ID
+	lead      *leadership // if this node is the leader
+	vouched   bool
+	suspended bool
+	report    bool // the leader is owed a kindKnows
+	election
+	reads
+	steering
+
+	machine    machine
+	fetch      *fetch
+	behind     bool // the leader no longer has the entries that come next
+	fetchAfter ticks
+
+	responses []*pb.Message
+}
+
+func (r *replica) active() bool { return r.raft != nil && !r.suspended && !r.n.stopped }
+
+// touch has the replica settled.
+func (r *replica) touch() {
+	if !r.touched {
+		r.touched, r.n.touched = true, append(r.n.touched, r)
+	}
+}
+
+// quietLogger drops raft's narration, and keeps its panics.
+type quietLogger struct{ *raft.DefaultLogger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// start makes the replica a follower with its present state.
+func (r *replica) start() {
+	r.endLeadership()
+	message := uint64(r.n.cfg.Limits.MessageBytes)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: r.n.raftID, Storage: storage{r}, Applied: r.commit,
+		ElectionTick: 2, HeartbeatTick: 1, // unused, but checked
+		AsyncStorageWrites: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: message, MaxInflightMsgs: 256, MaxInflightBytes: 4 * message,
+		MaxCommittedSizePerReady: math.MaxUint64,
+		Logger:                   quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+	})
+	if err != nil {
+		r.n.fail(fmt.Errorf("starting group %d: %w", r.group, err))
+		return
+	}
+	if r.raft == nil {
+		r.reads = reads{born: r.n.readRequests + 1}
+	}
+	r.raft, r.role, r.leader, r.election = node, raft.StateFollower, 0, election{}
+	r.n.relate(r)
+	r.touch()
+}
+
+// step gives raft a message. Its errors are about messages that don't matter.
+func (r *replica) step(m *pb.Message) {
+	_ = r.raft.Step(m)
+	r.touch()
+}
+
+// stepLocal gives raft one of the messages that its own timers would.
+func (r *replica) stepLocal(t pb.MessageType) {
+	r.step(&pb.Message{Type: t.Enum(), From: new(raft.LocalAppendThread)})
+}
+
+func (r *replica) receive(from *neighbour, n note, m *pb.Message) {
+	switch {
+	case r.suspended:
+	case n.kind == kindKnows:
+		if r.lead != nil {
+			r.lead.hear(from, n.index, n.flag)
+		}
+	case n.kind == kindRemoved:
+		r.removedAt = max(r.removedAt, n.index)
+	default:
+		if m.GetType() == pb.MsgPreVote && r.existed && !r.members.Has(from.id) {
+			from.out = appendNote(from.out, r.group, kindRemoved, r.members.Index, false)
+		}
+		if r.admit(from, m) {
+			r.step(m)
+		}
+	}
+}
+
+// admit says whether raft should see a message, and notes what it tells of the leader.
+func (r *replica) admit(from *neighbour, m *pb.Message) bool {
+	t := m.GetType()
+	if (t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap) && (m.GetTerm() >= r.term || r.raft == nil) {
+		if r.quiet, r.failures = 0, 0; r.raft == nil {
+			r.leader = from.id
+		}
+		// A leader speaks for its majority, which an outdated membership may not name.
+		r.vouched = r.vouched || from.vouches && r.n.now >= vouchTicks
+	}
+	if r.raft == nil || !r.vouchedFor() {
+		return false
+	}
+	switch t {
+	case pb.MsgApp:
+		return len(m.Entries) == 0 || r.n.journal.unsynced() < r.n.cfg.Limits.PendingBytes
+	case pb.MsgHeartbeat:
+		r.report = true
+		return r.canCommit(m)
+	case pb.MsgSnap:
+		// It names the entry before the leader's first, and carries nothing.
+		m.Type = pb.MsgApp.Enum()
+		r.behind = m.GetIndex() > r.commit && !r.log.has(m.GetIndex(), m.GetLogTerm())
+		return !r.behind
+	case pb.MsgPreVote:
+		return !r.hasLiveLeader()
+	case pb.MsgTimeoutNow:
+		return r.n.condition&unfit == 0
+	case pb.MsgReadIndex:
+		return r.answersReads()
+	}
+	return true
+}
+
+// canCommit catches a replica that has lost entries which its leader knows it had.
+func (r *replica) canCommit(heartbeat *pb.Message) bool {
+	if heartbeat.GetCommit() <= r.log.last || heartbeat.GetTerm() < r.term {
+		return true
+	}
+	r.n.fail(fmt.Errorf("%w: group %d ends at entry %d, but once had entry %d", ErrStaleDisk, r.group, r.log.last, heartbeat.GetCommit()))
+	return false
+}
+
+// settle acts on all that has happened to the replica.
+func (r *replica) settle() {
+	if r.n.stopped {
+		r.wrapUp()
+	} else {
+		r.requestRead()
+		r.advance()
+	}
+	m := &r.machine
+	m.replayed = m.replayed || m.state == machineOpen && m.applied >= r.commit && r.counts()
+	r.publish()
+	if r.lead != nil {
+		r.lead.settle()
+	} else if r.report && r.leader != 0 && r.active() {
+		nb := r.n.neighbour(r.leader)
+		nb.out = appendNote(nb.out, r.group, kindKnows, r.commit, r.ready())
+	}
+	r.report = false
+	r.evict()
+	r.drive()
+}
+
+// ready says that the replica could lead without a pause.
+func (r *replica) ready() bool { return r.machine.current && r.machine.replayed }
+
+func (r *replica) wrapUp() {
+	r.endLeadership()
+	r.failReads(ErrNoReplica)
+	r.abandonFetch()
+	if r.raft != nil && r.savedCommit != r.commit {
+		r.saveState()
+	}
+}
+
+// changes is what a run of raft's output has to be logged for.
+type changes struct {
+	first         uint64 // of the new entries, if there are any
+	vote, members bool
+}
+
+// advance takes all of raft's output. Entries count as stored at once, so that a
+// leader need not wait for its own disk; only the responses that vouch for them do.
+func (r *replica) advance() {
+	if r.raft == nil || !r.raft.HasReady() {
+		return
+	}
+	var c changes
+	for again := true; again; again = r.raft.HasReady() {
+		r.take(r.raft.Ready(), &c)
+	}
+	if c.first != 0 {
+		r.saveEntries(c.first)
+	}
+	if c.vote || c.members {
+		r.saveState()
+	}
+	if c.first != 0 || c.vote {
+		r.promise()
+	}
+	for _, m := range r.responses {
+		r.hold(m)
+	}
+	clear(r.responses)
+	r.responses = r.responses[:0]
+}
+
+func (r *replica) take(rd raft.Ready, c *changes) {
+	if hs := rd.HardState; hs != nil && (hs.GetTerm() != r.term || peer.ID(hs.GetVote()) != r.vote) {
+		r.term, r.vote, c.vote = hs.GetTerm(), peer.ID(hs.GetVote()), true
+		r.electionBegan()
+	}
+	if len(rd.Entries) > 0 {
+		first := rd.Entries[0].GetIndex()
+		if first <= r.log.last {
+			r.n.note(EntriesOverwritten)
+			r.log.cut(first - 1)
+		}
+		if r.log.append(rd.Entries); c.first == 0 || first < c.first {
+			c.first = first
+		}
+	}
+	if s := rd.SoftState; s != nil {
+		r.role, r.leader = s.RaftState, peer.ID(s.Lead)
+		if r.endLeadership(); r.role == raft.StateLeader {
+			r.beginLeadership()
+		}
+	}
+	for _, m := range rd.Messages {
+		r.route(m, c)
+	}
+	for _, state := range rd.ReadStates {
+		r.readAnswered(state)
+	}
+}
+
+func (r *replica) route(m *pb.Message, c *changes) {
+	switch m.GetType() {
+	case pb.MsgStorageAppend:
+		for _, response := range m.Responses {
+			if response.GetType() == pb.MsgStorageAppendResp {
+				_ = r.raft.Step(response)
+			} else {
+				r.responses = append(r.responses, response)
+			}
+		}
+	case pb.MsgStorageApply:
+		for _, e := range m.Entries {
+			if e.GetType() == pb.EntryConfChange {
+				r.changeMembers(e)
+				c.members = true
+			}
+			r.commit, r.report = e.GetIndex(), true
+		}
+		_ = r.raft.Step(m.Responses[0])
+	case pb.MsgVote:
+		// Or a candidate could win a term, crash, and stand in it again.
+		r.responses = append(r.responses, m)
+	default:
+		r.deliver(m)
+	}
+}
+
+func (r *replica) changeMembers(e *pb.Entry) {
+	var change pb.ConfChange
+	if err := proto.Unmarshal(e.Data, &change); err != nil {
+		r.n.fail(fmt.Errorf("entry %d of group %d: %w", e.GetIndex(), r.group, err))
+		return
+	}
+	state := r.raft.ApplyConfChange(&change)
+	r.members = quorum.Members{Index: e.GetIndex(), Voters: convert[peer.ID](state.Voters), Learners: convert[peer.ID](state.Learners)}
+	r.n.relate(r)
+	if r.lead != nil {
+		r.lead.enrol()
+	}
+}
+
+// deliver puts a message in its envelope, or steps it if it is to this replica.
+func (r *replica) deliver(m *pb.Message) {
+	switch to := peer.ID(m.GetTo()); {
+	case !r.active():
+	case to == r.n.cfg.Self:
+		r.step(m)
+	case m.GetType() == pb.MsgApp && r.lead != nil && r.lead.spares(to):
+		r.n.note(EntriesWithheld)
+	default:
+		nb := r.n.neighbour(to)
+		if nb.out = appendMessage(nb.out, r.group, m); len(nb.out) >= envelopeBytes {
+			r.n.sendEnvelope(nb)
+		}
+	}
+}
+
+// evict frees the entries that nobody is about to need, and all that it can if
+// they are many.
+func (r *replica) evict() {
+	l := &r.log
+	if len(l.tail) == 0 {
+		return
+	}
+	if r.kept() && l.newest.At < r.n.journal.synced {
+		l.durable = mark{r.commit + 1, l.newest}
+	}
+	through := r.machine.applied
+	if r.lead != nil {
+		through = min(through, r.lead.slowest())
+	}
+	if l.evict(through); l.tailBytes > 4*applyMessages*r.n.cfg.Limits.MessageBytes {
+		l.evict(r.commit)
+	}
+}
+
+func (r *replica) tick() {
+	r.quiet++
+	r.retire()
+	if !r.active() {
+		return
+	}
+	r.tickMachine()
+	r.tickReads()
+	if r.lead != nil {
+		r.lead.tick()
+	} else {
+		r.tickElection()
+	}
+	if r.n.now%saveCommitTicks == 0 && r.savedCommit != r.commit {
+		r.saveState()
+	}
+	r.evict()
+}

@@ -1,0 +1,166 @@
+package core
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/quorum"
+)
+
+// orphanTicks is how long a dropped voter is kept if nobody confirms that it is out.
+const orphanTicks ticks = 6000
+
+// steering is where a group's membership is meant to go. It is not kept on disk.
+type steering struct {
+	wanted    []peer.ID
+	dropped   bool
+	removedAt uint64 // the index of a membership without this node, on a peer's word
+}
+
+// Steer names the wanted voters, the preferred leader first. The node keeps the slice.
+func (n *Node) Steer(g Group, voters []peer.ID) {
+	named := slices.Contains(voters, n.cfg.Self)
+	if len(voters) > 0 && (named || n.replicas[g] != nil) {
+		r := n.replica(g)
+		r.wanted, r.dropped = voters, r.dropped && !named
+	}
+}
+
+// Drop says that the group has moved on without this node. As that may be
+// outdated news, a voter goes only once the group itself confirms it.
+func (n *Node) Drop(g Group) {
+	if r := n.replicas[g]; r != nil {
+		if r.dropped = true; slices.Contains(r.wanted, n.cfg.Self) {
+			r.wanted = nil
+		}
+	}
+}
+
+// retire deletes the replica if it is neither wanted nor needed.
+func (r *replica) retire() {
+	self := r.n.cfg.Self
+	if r.wanted == nil && !r.dropped || slices.Contains(r.wanted, self) {
+		return
+	}
+	if r.raft == nil {
+		r.machine.erase = r.machine.erase || r.fetch != nil
+		r.abandonFetch()
+		return
+	}
+	out := !r.members.Has(self) || r.removedAt > r.members.Index
+	if out || r.dropped && (!r.members.Votes(self) || r.lead == nil && r.quiet >= orphanTicks) {
+		r.delete()
+	}
+}
+
+// delete makes the replica hollow. Its term and vote stay, as it may come back.
+func (r *replica) delete() {
+	r.n.note(ReplicaDeleted)
+	r.advance()
+	r.endLeadership()
+	r.failReads(ErrNoReplica)
+	r.abandonFetch()
+	r.raft, r.leader, r.commit, r.behind, r.removedAt = nil, 0, 0, false, 0
+	r.log.reset(0, 0)
+	r.saveState()
+	r.machine.state, r.machine.erase = machineAbsent, true
+	r.touch()
+}
+
+// steer takes one step towards the wanted membership: a new node is a learner
+// until it keeps up, and an old voter is a learner before it goes.
+func (l *leadership) steer() {
+	r := l.r
+	if r.wanted == nil || l.arrived() {
+		return
+	}
+	// Reads rely on a majority knowing of each change before the next.
+	if r.commit < max(l.from, l.changing) || l.known() < r.members.Index {
+		return
+	}
+	for _, f := range l.followers {
+		if !f.votes && !slices.Contains(r.wanted, f.node.id) {
+			l.change(pb.ConfChangeRemoveNode, f.node.id, LearnerRemoved)
+			return
+		}
+	}
+	if len(r.members.Voters) > len(r.wanted) && l.shrink() {
+		return
+	}
+	for _, id := range r.wanted {
+		switch f := l.follower(id); {
+		case r.members.Votes(id):
+		case f == nil:
+			l.change(pb.ConfChangeAddLearnerNode, id, LearnerAdded)
+			return
+		case l.keepsUp(f) && f.knows >= r.members.Index:
+			l.change(pb.ConfChangeAddNode, id, LearnerPromoted)
+			return
+		}
+	}
+}
+
+func (l *leadership) arrived() bool {
+	r := l.r
+	return len(r.members.Learners) == 0 && len(r.members.Voters) == len(r.wanted) &&
+		!slices.ContainsFunc(r.wanted, func(id peer.ID) bool { return !r.members.Votes(id) })
+}
+
+// shrink demotes an unwanted voter, a silent one first, if a live majority
+// remains. The leader itself goes last, by handing over.
+func (l *leadership) shrink() bool {
+	r := l.r
+	var leaving *follower
+	live := 1
+	for _, f := range l.followers {
+		if f.votes && l.keepsUp(f) {
+			live++
+		}
+		if f.votes && !slices.Contains(r.wanted, f.node.id) && (leaving == nil || !l.keepsUp(f)) {
+			leaving = f
+		}
+	}
+	if leaving == nil {
+		if r.n.now >= l.stayUntil {
+			l.abdicate()
+		}
+		return l.handover != nil
+	}
+	if l.keepsUp(leaving) {
+		live--
+	}
+	if live < (len(r.members.Voters)-1)/2+1 {
+		return false
+	}
+	l.change(pb.ConfChangeAddLearnerNode, leaving.node.id, VoterDemoted)
+	return true
+}
+
+func (l *leadership) change(kind pb.ConfChangeType, id peer.ID, event Event) {
+	r := l.r
+	if r.advance(); r.lead == l && r.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))}) == nil {
+		r.n.note(event)
+		l.changing = r.log.last + 1
+		r.touch()
+	}
+}
+
+// Force makes this node the only voter of a group, and commits all of its log.
+// It is for a group whose majority is lost for good, and must come before the
+// node has been given any other input.
+func (n *Node) Force(g Group) {
+	// The leap in term outranks any election that the lost replicas may have held.
+	const leap = 1 << 20
+	r := n.replicas[g]
+	if r == nil || r.raft == nil {
+		return
+	}
+	r.term, r.vote, r.commit = r.term+leap, 0, r.log.last+1
+	r.members = quorum.Members{Index: r.commit, Voters: []peer.ID{n.cfg.Self}}
+	r.log.append([]*pb.Entry{{Term: new(r.term), Index: new(r.commit)}})
+	r.saveEntries(r.commit)
+	r.saveState()
+	r.start()
+}

@@ -1,0 +1,197 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/wal"
+)
+
+// Group names one replicated log.
+type Group uint32
+
+// Checkpoint is a machine's state as of some entry.
+type Checkpoint struct {
+	State []byte
+	// Files are immutable, synced files directly in the machine's folder.
+	Files []string
+}
+
+// Machine is what a group's log feeds.
+type Machine interface {
+	// Apply takes the entries in order, on one goroutine at a time. It must
+	// neither keep nor change entry. Its result goes to the proposer.
+	Apply(index uint64, entry []byte) any
+	// Capture runs between Applies and must be quick. The write that it returns
+	// runs in the background, one at a time, and is the only place where the
+	// machine may create files. If it fails, a later Capture tries again. Files
+	// that the latest checkpoint does not name are deleted.
+	Capture() (write func() (Checkpoint, error))
+	// Close is the last call, and comes when no write is running: the replica is
+	// going, or is about to be opened afresh.
+	Close()
+}
+
+// Env is the world around a Node.
+type Env interface {
+	// Send may lose, delay or reorder body, and takes it over.
+	Send(to peer.ID, lane peer.Lane, body []byte)
+	// Go runs work away from the Node, and afterwards calls then as one of its inputs.
+	Go(q Queue, work, then func())
+}
+
+// Queue is a kind of job. Jobs must not wait behind those of another kind.
+type Queue int
+
+// The kinds of job.
+const (
+	QueueLog    Queue = iota // writes the write-ahead log; one at a time
+	QueueApply               // applies fresh entries; short
+	QueueReplay              // opens machines and reads old entries
+	QueueFiles               // writes checkpoints
+	QueueShip                // moves checkpoints in transit, and deletes segments
+	Queues
+)
+
+// Config is what a Node is made from.
+type Config struct {
+	Self   peer.ID
+	FS     disk.FS
+	Env    Env
+	Rand   *rand.Rand // must differ from one start to the next
+	Logger *slog.Logger
+	Limits Limits
+	Open   func(g Group, dir disk.FS, from Checkpoint) (Machine, error)
+	// Vital names the small groups that go on when the disk is nearly full.
+	Vital func(Group) bool
+	// Observe is told of every Event.
+	Observe func(Event)
+}
+
+// TickInterval is how often Tick should be called. A late tick is not made up
+// for: a node that gets no CPU must not blame its peers for the silence.
+const TickInterval = 100 * time.Millisecond
+
+type ticks int64
+
+func ticksIn(d time.Duration) ticks { return ticks(d / TickInterval) }
+
+// Limits bound a node's disk and memory.
+type Limits struct {
+	// CheckpointAge is how often a replica that changes takes a checkpoint.
+	CheckpointAge time.Duration
+	// Retention is the least time that entries are kept for absent replicas,
+	// unless the space is needed.
+	Retention time.Duration
+	// LogBytes is the size of the write-ahead log at which proposals are refused.
+	// Checkpoints are paced to keep it at half of that.
+	LogBytes     int64
+	SegmentBytes int64
+	// Headroom is the least free space that proposals leave for checkpoints.
+	Headroom int64
+	// PendingBytes bounds the proposals in progress, and the records not yet durable.
+	PendingBytes int64
+	// MessageBytes is the size to which catching up is cut, by entries or by files.
+	MessageBytes int64
+	// FetchBytesPerSecond throttles the checkpoints that a node fetches.
+	FetchBytesPerSecond int64
+}
+
+// DefaultLimits suit a node that takes up to a few hundred megabytes a second.
+func DefaultLimits() Limits {
+	return Limits{
+		CheckpointAge:       5 * time.Minute,
+		Retention:           2 * time.Minute,
+		LogBytes:            4 << 30,
+		SegmentBytes:        64 << 20,
+		Headroom:            16 << 20,
+		PendingBytes:        256 << 20,
+		MessageBytes:        512 << 10,
+		FetchBytesPerSecond: 128 << 20,
+	}
+}
+
+// MaxEntry is the size of the largest entry that can be proposed.
+const MaxEntry = 32 << 20
+
+// NotLeader refuses a proposal, which has not been logged.
+type NotLeader struct {
+	Leader peer.ID // the node to try; 0 if unknown
+}
+
+func (e *NotLeader) Error() string {
+	if e.Leader == 0 {
+		return "this node does not lead the log, and knows of no leader"
+	}
+	return fmt.Sprintf("this node does not lead the log; node %v does", e.Leader)
+}
+
+// Why a proposal fails. Only after ErrUnknownOutcome may it still be applied.
+var (
+	ErrBusy           = errors.New("the log is taking more than it can store; try again shortly")
+	ErrDiskFull       = errors.New("the disk is full; free some space or add a node")
+	ErrEntrySize      = errors.New("a log entry must be neither empty nor over 32 MiB")
+	ErrUnknownOutcome = errors.New("no majority confirmed the entry, which may or may not be stored; try again")
+)
+
+// Why a read fails.
+var (
+	ErrNoReplica = errors.New("this node has no working replica of the log")
+	ErrNoLeader  = errors.New("no leader of the log has answered")
+)
+
+// Why a disk can't be trusted. The node must rejoin empty, under a new ID.
+var (
+	ErrStaleDisk = errors.New("this disk is older than the node's peers remember it")
+	ErrDamaged   = wal.ErrDamaged
+)
+
+// Event names something uncommon that a node did or met.
+type Event string
+
+// The events.
+const (
+	Campaigned          Event = "campaigned"
+	Elected             Event = "elected"
+	LostQuorum          Event = "lost_quorum"
+	HandedBack          Event = "handed_back"
+	Abdicated           Event = "abdicated"
+	HandoverAbandoned   Event = "handover_abandoned"
+	EntriesOverwritten  Event = "entries_overwritten"
+	EntriesReread       Event = "entries_reread"
+	EntriesWithheld     Event = "entries_withheld"
+	TailRewritten       Event = "tail_rewritten"
+	TailTorn            Event = "tail_torn"
+	LogTrimmed          Event = "log_trimmed"
+	LogOutOfRoom        Event = "log_out_of_room"
+	CheckpointTaken     Event = "checkpoint_taken"
+	CheckpointFailed    Event = "checkpoint_failed"
+	CheckpointAhead     Event = "checkpoint_ahead_of_log"
+	CheckpointLent      Event = "checkpoint_lent"
+	CheckpointInstalled Event = "checkpoint_installed"
+	FetchAbandoned      Event = "fetch_abandoned"
+	FilesReused         Event = "files_reused"
+	MachineDamaged      Event = "machine_damaged"
+	MachineRebuilt      Event = "machine_rebuilt_from_log"
+	LearnerAdded        Event = "learner_added"
+	LearnerPromoted     Event = "learner_promoted"
+	VoterDemoted        Event = "voter_demoted"
+	LearnerRemoved      Event = "learner_removed"
+	ReplicaDeleted      Event = "replica_deleted"
+	StalePeerIgnored    Event = "stale_peer_ignored"
+)
+
+// Events lists every Event.
+func Events() []Event {
+	return []Event{
+		Campaigned, Elected, LostQuorum, HandedBack, Abdicated, HandoverAbandoned,
+		EntriesOverwritten, EntriesReread, EntriesWithheld, TailRewritten, TailTorn, LogTrimmed, LogOutOfRoom,
+		CheckpointTaken, CheckpointFailed, CheckpointAhead, CheckpointLent, CheckpointInstalled, FetchAbandoned, FilesReused,
+		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted, VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,
+	}
+}
