@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -36,10 +37,12 @@ type BeaconConfig struct {
 	Name       string
 	Partitions int
 	Placement  Placement
-	Network    Network
-	Clock      clock.Clock
-	Logger     *slog.Logger
-	Metrics    prometheus.Registerer
+	// Template gives the settings to assume for a tenant that cannot be looked up. Nil means the defaults.
+	Template func() tenant.Settings
+	Network  Network
+	Clock    clock.Clock
+	Logger   *slog.Logger
+	Metrics  prometheus.Registerer
 }
 
 // A Beacon is an intake's source of heartbeats. It is safe for concurrent use.
@@ -73,6 +76,9 @@ type listener struct {
 // NewBeacon returns a Beacon that is silent until Run.
 func NewBeacon(cfg BeaconConfig) *Beacon {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Template == nil {
+		cfg.Template = tenant.Defaults
+	}
 	b := &Beacon{
 		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
 		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, waitedFor: make([]bool, cfg.Partitions),

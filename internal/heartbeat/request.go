@@ -35,7 +35,7 @@ func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
 
 // TurnedAway reports a 503 for a tenant whose settings and partitions could not be found out.
 func (b *Beacon) TurnedAway(tenantID, sender, reason, detail string) {
-	terms := watermark.Terms{Tenant: tenantID, Horizon: tenant.Defaults().RetryHorizon().Milliseconds()}
+	terms := watermark.Terms{Tenant: tenantID, Horizon: b.cfg.Template().RetryHorizon().Milliseconds()}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.book.refuse(&flight{terms: terms, sender: sender}, reason, detail, b.now())

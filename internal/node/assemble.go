@@ -93,7 +93,7 @@ func (l *life) assembleWatermarks() *heartbeat.Marks {
 	})
 	marks := heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l.catalog, Network: l.network, Clock: l.machine.clock})
 	l.tasks = append(l.tasks, recorder.Run)
-	l.routes = append(l.routes, markapi.Routes(markapi.Config{Marks: marks, Tenants: l.catalog})...)
+	l.routes = append(l.routes, markapi.Routes(markapi.Config{Marks: marks, Tenants: l.catalog, Metrics: l.metrics})...)
 	return marks
 }
 
@@ -117,7 +117,7 @@ func (l *life) assembleWrites() *intake.Writer {
 	var accept writeapi.Intake
 	if l.self.Has(catalog.Intake) {
 		l.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
-			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog,
+			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog, Template: l.catalog.Template,
 			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		})
 		l.tasks = append(l.tasks, l.beacon.Run)
