@@ -1,0 +1,342 @@
+package shard
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/lab/fleet"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+var (
+	benchScale   = flag.Float64("scale", 1.0/16, "the part of the stand-in that BenchmarkNode's cluster takes; at 1 the node has 2.5 million series")
+	benchTenants = flag.Int("tenants", 0, "how many tenants share it, if not the stand-in's number")
+	benchHistory = flag.Duration("history", 70*time.Minute, "how long the node has run")
+)
+
+const (
+	scrapeInterval      = 15_000
+	roundsPerCheckpoint = 20
+	idleTime            = 10 * 60_000
+)
+
+// A node holds the even half of a cluster's partitions, and takes a fleet's scrapes in simulated time.
+type node struct {
+	tb      testing.TB
+	cfg     Config
+	store   *Store
+	fleet   *fleet.Fleet
+	shards  []*nodeShard // by partition
+	layouts [][]series.Partition
+	hosts   []nodeHost
+	round   int
+	now     atomic.Int64
+
+	checkpointing atomic.Int64 // nanoseconds
+}
+
+type nodeShard struct {
+	sync.Mutex
+	*Shard
+	state []byte
+}
+
+type nodeHost struct {
+	*fleet.Host
+	generation int64
+	ids        [fleet.SeriesPerHost]series.ID
+	slots      []uint8 // those of this node, by partition
+}
+
+func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir disk.FS) *node {
+	n := &node{tb: tb, fleet: f, shards: make([]*nodeShard, partitions)}
+	n.now.Store(start)
+	cfg.Clock = n
+	n.cfg, n.store = cfg, New(cfg)
+	for p := 0; p < partitions; p += 2 {
+		require.NoError(tb, dir.MkdirAll(fmt.Sprint(p)))
+		sh, err := n.store.Open(series.Partition(p), disk.Sub(dir, fmt.Sprint(p)), nil)
+		require.NoError(tb, err)
+		n.shards[p] = &nodeShard{Shard: sh}
+	}
+	tb.Cleanup(func() { n.eachShard(func(_ int, sh *nodeShard) { sh.Close() }) })
+	rng := rand.New(rand.NewPCG(1, 2))
+	for _, t := range f.Tenants {
+		width := 8
+		for width*2*len(f.Tenants[0].Hosts) <= partitions*len(t.Hosts) {
+			width *= 2
+		}
+		var layout []series.Partition
+		for _, p := range rng.Perm(partitions)[:min(width, partitions)] {
+			layout = append(layout, series.Partition(p))
+		}
+		n.layouts = append(n.layouts, layout)
+	}
+	n.hosts = make([]nodeHost, len(f.Hosts))
+	for i, h := range rng.Perm(len(f.Hosts)) {
+		n.hosts[i] = nodeHost{Host: f.Hosts[h], generation: -1, slots: make([]uint8, fleet.SeriesPerHost)}
+	}
+	return n
+}
+
+func (n *node) Now() time.Time      { return time.UnixMilli(n.now.Load()) }
+func (n *node) Mono() time.Duration { return time.Duration(n.now.Load()) * time.Millisecond }
+
+func inParallel(count int, f func(i int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := int(next.Add(1)) - 1; i < count; i = int(next.Add(1)) - 1 {
+				f(i)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func (n *node) eachShard(f func(p int, sh *nodeShard)) {
+	inParallel((len(n.shards)+1)/2, func(i int) { f(2*i, n.shards[2*i]) })
+}
+
+func (n *node) route(h *nodeHost, slot uint8) series.Partition {
+	layout := n.layouts[h.Tenant.Index]
+	return layout[h.ids[slot].Hi%uint64(len(layout))]
+}
+
+// A request is the part of one scrape that goes to one partition.
+type request struct {
+	to     *nodeShard
+	tenant string
+	batch  []series.Series
+}
+
+// scrape gives send the requests of some hosts in the next round. They are reused afterwards.
+func (n *node) scrape(hosts []nodeHost, send func(request)) {
+	var values [fleet.SeriesPerHost]float64
+	var points [fleet.SeriesPerHost]series.Point
+	var batch []series.Series
+	for i := range hosts {
+		h := &hosts[i]
+		for s := range h.Scrapes(n.now.Load(), n.now.Load()+scrapeInterval) {
+			var all [fleet.SeriesPerHost]series.Labels
+			if s.Generation() != h.generation {
+				h.generation, h.slots = s.Generation(), h.slots[:0]
+				for slot := range uint8(fleet.SeriesPerHost) {
+					all[slot] = series.FromPrometheus(s.Series(fleet.Slot(slot)))
+					if h.ids[slot] = idOf(h.Tenant.ID, all[slot]); n.route(h, slot)%2 == 0 {
+						h.slots = append(h.slots, slot)
+					}
+				}
+				slices.SortStableFunc(h.slots, func(a, b uint8) int { return int(n.route(h, a)) - int(n.route(h, b)) })
+			}
+			s.Values(&values)
+			for j, slot := range h.slots {
+				points[j] = series.Point{T: s.T, V: values[slot]}
+				batch = append(batch, series.Series{ID: h.ids[slot], Labels: all[slot], Points: points[j : j+1]})
+				if p := n.route(h, slot); j+1 == len(h.slots) || n.route(h, h.slots[j+1]) != p {
+					send(request{n.shards[p], h.Tenant.ID, batch})
+					batch = batch[:0]
+				}
+			}
+		}
+	}
+}
+
+func (n *node) append(r request) {
+	if unknown := r.to.Append(r.tenant, Origin{Via: 1, At: n.now.Load()}, r.batch); unknown != nil {
+		n.tb.Error("a shard forgot an active series")
+	}
+}
+
+// endRound checkpoints the partitions whose turn it is.
+func (n *node) endRound() {
+	n.round++
+	now := n.now.Add(scrapeInterval)
+	n.eachShard(func(p int, sh *nodeShard) {
+		if (p/2+n.round)%roundsPerCheckpoint == 0 {
+			began := time.Now()
+			sh.Forget(now - idleTime)
+			sh.state, _ = checkpointNow(n.tb, sh.Shard)
+			n.checkpointing.Add(int64(time.Since(began)))
+		}
+	})
+}
+
+func (n *node) run(d time.Duration) {
+	groups := slices.Collect(slices.Chunk(n.hosts, 64))
+	for range d.Milliseconds() / scrapeInterval {
+		inParallel(len(groups), func(i int) {
+			n.scrape(groups[i], func(r request) {
+				r.to.Lock()
+				defer r.to.Unlock()
+				n.append(r)
+			})
+		})
+		n.endRound()
+	}
+}
+
+func (n *node) selection(t *fleet.Tenant, span time.Duration, pairs ...string) Selection {
+	sel := everything(t.ID, pairs...)
+	sel.MaxT = n.now.Load() - scrapeInterval
+	sel.MinT = sel.MaxT - span.Milliseconds()
+	sel.Partitions = slices.DeleteFunc(slices.Clone(n.layouts[t.Index]), func(p series.Partition) bool { return p%2 == 1 })
+	return sel
+}
+
+func residentBytes() float64 {
+	debug.FreeOSMemory()
+	statm, _ := os.ReadFile("/proc/self/statm")
+	var size, resident int
+	_, _ = fmt.Sscan(string(statm), &size, &resident)
+	return float64(resident * os.Getpagesize())
+}
+
+// BenchmarkNode measures one of six nodes after an hour of the stand-in's traffic.
+func BenchmarkNode(b *testing.B) {
+	world := fleet.StandIn(*benchScale)
+	world.Tenants = max(world.Tenants, *benchTenants)
+	n := newNode(b, Config{}, fleet.New(world), int(512**benchScale), unsynced{disk.OS(b.TempDir())})
+	empty := residentBytes()
+	n.run(*benchHistory)
+	b.Run("queries", n.benchmarkQueries)
+	b.Run("size", func(b *testing.B) {
+		st := n.store.Stats()
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(float64(st.Series), "series")
+		b.ReportMetric((residentBytes()-empty)/float64(st.Series), "resident-B/series")
+		for name, bytes := range map[string]int64{"head": st.HeadBytes, "index": st.IndexBytes, "roster": st.RosterBytes, "label-file": st.LabelBytes} {
+			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
+		}
+		b.ReportMetric(float64(st.BlockBytes+st.LabelBytes)/float64(st.BlockPoints), "disk-B/point")
+	})
+	b.Run("append", n.benchmarkAppend)
+	b.Run("checkpoint", n.benchmarkCheckpoint)
+	b.Run("restart", n.benchmarkRestart)
+}
+
+func (n *node) benchmarkAppend(b *testing.B) {
+	points := 0
+	for b.Loop() {
+		b.StopTimer()
+		var requests []request
+		n.scrape(n.hosts, func(r request) {
+			r.batch = slices.Clone(r.batch)
+			for i := range r.batch {
+				r.batch[i].Points = slices.Clone(r.batch[i].Points)
+			}
+			requests, points = append(requests, r), points+len(r.batch)
+		})
+		runtime.GC()
+		b.StartTimer()
+		for _, r := range requests {
+			n.append(r)
+		}
+		b.StopTimer()
+		n.endRound()
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(points), "ns/point")
+}
+
+// benchmarkCheckpoint runs the node for five minutes at a time, and counts the time in checkpoints, merges included.
+func (n *node) benchmarkCheckpoint(b *testing.B) {
+	before := n.store.Stats().BlockPoints
+	n.checkpointing.Store(0)
+	for b.Loop() {
+		n.run(5 * time.Minute)
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(n.checkpointing.Load())/float64(n.store.Stats().BlockPoints-before), "ns/point")
+}
+
+func (n *node) benchmarkRestart(b *testing.B) {
+	for b.Loop() {
+		b.StopTimer()
+		n.eachShard(func(_ int, sh *nodeShard) { sh.Close() })
+		b.StartTimer()
+		n.eachShard(func(p int, sh *nodeShard) {
+			var err error
+			sh.Shard, err = n.store.Open(series.Partition(p), sh.dir, sh.state)
+			require.NoError(b, err)
+		})
+	}
+}
+
+func (n *node) benchmarkQueries(b *testing.B) {
+	largest := n.fleet.Tenants[0]
+	anyHost := func() *fleet.Host { return n.fleet.Hosts[rand.IntN(len(n.fleet.Hosts))] }
+	ofService := func(span time.Duration, metric string) Selection {
+		h := anyHost()
+		return n.selection(h.Tenant, span, "__name__", metric, "service", h.Service.Name)
+	}
+	queries := []struct {
+		name string
+		make func() Selection
+	}{
+		{"rule instant", func() Selection {
+			sel := ofService(5*time.Minute, "up")
+			sel.Latest = true
+			return sel
+		}},
+		{"rule 5m", func() Selection { return ofService(5*time.Minute, "node_context_switches_total") }},
+		{"host 1h", func() Selection {
+			h := anyHost()
+			return n.selection(h.Tenant, time.Hour, "__name__", "node_cpu_seconds_total", "host", h.Name)
+		}},
+		{"service 1h", func() Selection { return ofService(time.Hour, "http_requests_total") }},
+		{"regexp 1h", func() Selection {
+			sel := n.selection(largest, time.Hour, "__name__", "http_requests_total")
+			sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "service", "api-.*"))
+			return sel
+		}},
+		{"fleet 1h", func() Selection { return n.selection(largest, time.Hour, "__name__", "http_requests_total") }},
+	}
+	for _, q := range queries {
+		selections := make([]Selection, 5000)
+		for i := range selections {
+			selections[i] = q.make()
+		}
+		b.Run(strings.ReplaceAll(q.name, " ", "-"), func(b *testing.B) { n.benchmarkQuery(b, selections) })
+	}
+}
+
+func (n *node) benchmarkQuery(b *testing.B, selections []Selection) {
+	var samples Samples
+	var buf series.Labels
+	var found, points int
+	var selecting time.Duration
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		began := time.Now()
+		set, err := n.store.Select(b.Context(), selections[i%len(selections)])
+		selecting += time.Since(began)
+		for j := 0; err == nil && j < set.Len(); j++ {
+			buf, err = set.Labels(j, buf), set.Read(j, &samples)
+			found, points = found+1, points+len(samples.T)
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+		set.Close()
+	}
+	b.ReportMetric(float64(selecting)/float64(b.N), "select-ns/op")
+	b.ReportMetric(float64(found)/float64(b.N), "series/op")
+	b.ReportMetric(float64(b.Elapsed())/float64(found), "ns/series")
+	b.ReportMetric(float64(points)/float64(found), "points/series")
+}
