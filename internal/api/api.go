@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -23,7 +24,7 @@ func Handler(routes []rest.Route, guard *access.Guard) http.Handler {
 	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
 	// Without this, any web page could make a browser change a cluster that has no credentials.
 	sameSite := http.NewCrossOriginProtection()
-	for _, route := range routes {
+	for _, route := range withIndex(routes) {
 		var handler http.Handler = admit(route, guard)
 		if route.Scope != rest.Write {
 			handler = compress(handler)
@@ -37,6 +38,18 @@ func Handler(routes []rest.Route, guard *access.Guard) http.Handler {
 		}
 	}
 	return mux
+}
+
+// withIndex adds GET /admin/routes, which gives the scope of each route.
+func withIndex(routes []rest.Route) []rest.Route {
+	scopes := map[string]rest.Scope{}
+	routes = append(slices.Clip(routes), rest.Route{Pattern: "GET /admin/routes", Scope: rest.Admin, Serve: func(w http.ResponseWriter, _ *http.Request, _ string) {
+		rest.JSON(w, http.StatusOK, scopes)
+	}})
+	for _, route := range routes {
+		scopes[route.Pattern] = route.Scope
+	}
+	return routes
 }
 
 func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {

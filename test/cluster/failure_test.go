@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+)
+
+func TestOneThenTwoThenAllNodesAreKilled(t *testing.T) {
+	t.Parallel()
+	c, f := rigtest.Start(t, rig.Config{Nodes: 3}), &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	f.send(c.Nodes[1].URL, f.acked[0])
+	require.Equal(t, 2, f.send(c.Nodes[2].URL, f.acked[0]-60_000).status/100)
+	f.check(t, c.Nodes...)
+
+	c.Nodes[0].Kill()
+	f.write(t, c.Nodes[1].URL)
+	f.check(t, c.Nodes[1:]...)
+
+	c.Nodes[1].Kill()
+	last := c.Nodes[2].URL
+	refused := f.send(last, time.Now().UnixMilli())
+	require.Equal(t, http.StatusServiceUnavailable, refused.status)
+	require.NotEmpty(t, refused.header.Get("Retry-After"))
+	marked := decode[reading](t, f.ask(last, ""))
+	require.False(t, marked.Tidemark.Complete)
+	require.Len(t, marked.Tidemark.Missing, 8)
+	require.True(t, strings.HasPrefix(marked.Warnings[0], "incomplete:"))
+	require.Equal(t, http.StatusServiceUnavailable, f.ask(last, "&partial_response=false").status)
+
+	c.Kill()
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, c.WaitReady(t.Context()))
+	f.check(t, c.Nodes...)
+}
+
+func TestBadInputIsRefusedAndCostsNothing(t *testing.T) {
+	t.Parallel()
+	c, f := start(t, 1), &feed{tenant: "a"}
+	base := c.Nodes[0].URL
+	f.write(t, base)
+	now := []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}
+	twice := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "m"}, {Name: "x", Value: "1"}, {Name: "x", Value: "2"}}, Samples: now}
+	for says, a := range map[string]answer{
+		"snappy":         post(base, "\x10not compressed"),
+		"protobuf":       post(base, "\x03\x08\x0a\xff\xff"),
+		`"x"`:            post(base, remoteWrite(twice)),
+		"MiB":            post(base, "\xff\xff\xff\xff\x07"),
+		"X-Scope-OrgID":  post(base, remoteWrite(), "X-Scope-OrgID", "a/b"),
+		"parse error":    call("GET", base+"/api/v1/query?query=sum(", ""),
+		"line ":          call("POST", base+"/prometheus/config/v1/rules/n", "name: g\nrules: [\n"),
+		"max_series":     call("PUT", base+"/admin/tenants/a", `{"max_series": -1}`),
+		"never narrowed": call("PUT", base+"/admin/tenants/a", `{"partitions": 1}`),
+	} {
+		assert.Equal(t, 4, a.status/100, a.body)
+		assert.Contains(t, strings.ReplaceAll(a.body, `\"`, `"`), says)
+	}
+	f.write(t, base)
+	f.check(t, c.Nodes...)
+}
+
+func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(n *rig.Node, old string) error{
+		"empty": func(n *rig.Node, _ string) error { return n.Wipe() },
+		"old":   (*rig.Node).RestoreDisk,
+		"damaged": func(n *rig.Node, _ string) error {
+			return os.WriteFile(filepath.Join(n.Data, "catalog"), []byte("rubbish"), 0o644)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, f := start(t, 3), &feed{tenant: "a"}
+			n, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
+			n.Kill()
+			require.NoError(t, n.SaveDisk(old))
+			require.NoError(t, n.Restart(t.Context()))
+			c.Nodes[2].Kill()
+			f.write(t, n.URL)
+			require.NoError(t, c.Nodes[2].Restart(t.Context()))
+
+			before := n.ID()
+			n.Kill()
+			require.NoError(t, spoil(n, old))
+			require.NoError(t, n.Restart(t.Context()))
+			f.check(t, n)
+			require.NotEqual(t, before, n.ID())
+			settle(t, 3, c.Nodes...)
+			c.Nodes[1].Kill()
+			f.write(t, n.URL)
+			f.check(t, n)
+		})
+	}
+}
+
+func TestExistingTenantsDoWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	c, f := rigtest.Start(t, rig.Config{Nodes: 7, Partitions: 1, Replicas: 1}), &feed{tenant: "a"}
+	holder := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Leader
+	var survivor *rig.Node
+	for _, n := range c.Nodes {
+		if n.ID() == holder {
+			survivor = n
+		}
+	}
+	f.write(t, survivor.URL)
+	for _, n := range c.Nodes {
+		if n != survivor {
+			n.Kill()
+		}
+	}
+	survivor.Stop()
+	require.NoError(t, survivor.Restart(t.Context()))
+	f.write(t, survivor.URL)
+	f.check(t, survivor)
+
+	newcomer := &feed{tenant: "b"}
+	require.Equal(t, http.StatusServiceUnavailable, newcomer.send(survivor.URL, time.Now().UnixMilli()).status)
+	require.False(t, newcomer.read(t, survivor.URL))
+}
+
+func TestANodeOfAnotherClusterSaysSoAndStops(t *testing.T) {
+	t.Parallel()
+	ours, theirs := start(t, 2), start(t, 1)
+	theirs.Kill()
+	n := ours.Nodes[1]
+	n.Kill()
+	require.NoError(t, n.RestoreDisk(theirs.Nodes[0].Data))
+	require.NoError(t, n.Start())
+	<-n.Exited()
+	n.Kill()
+	log, err := os.ReadFile(n.Log())
+	require.NoError(t, err)
+	require.Contains(t, string(log), "check --join")
+}

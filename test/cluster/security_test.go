@@ -1,0 +1,152 @@
+package cluster
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+)
+
+const adminToken = "a-token-for-the-administrator"
+
+func bearer(token string, more ...string) []string {
+	return append([]string{"Authorization", "Bearer " + token}, more...)
+}
+
+type issued struct{ ID, Token string }
+
+func issue(t *testing.T, base, tenant string, scopes ...string) issued {
+	body := fmt.Sprintf(`{"tenant": %q, "scopes": ["%s"]}`, tenant, strings.Join(scopes, `", "`))
+	return decode[issued](t, call("POST", base+"/admin/tokens", body, bearer(adminToken)...))
+}
+
+func startGuarded(t *testing.T, nodes int) *rig.Cluster {
+	return start(t, nodes, "--admin-token", adminToken, "--cluster-secret", "a-secret-shared-by-the-nodes")
+}
+
+func TestEveryRouteIsGuarded(t *testing.T) {
+	t.Parallel()
+	base := startGuarded(t, 1).Nodes[0].URL
+	only := map[string]string{"write": "", "read": "", "rules": ""}
+	for scope := range only {
+		only[scope] = issue(t, base, "a", scope).Token
+	}
+	routes := decode[map[string]string](t, call("GET", base+"/admin/routes", "", bearer(adminToken)...))
+	require.Contains(t, routes, "POST /api/v1/write")
+	for pattern, need := range routes {
+		method, path, _ := strings.Cut(pattern, " ")
+		if need == "public" {
+			require.Equal(t, "GET", method, pattern)
+			require.NotRegexp(t, "^/(api|admin|prometheus|debug|metrics)", path)
+			continue
+		}
+		if regexp.MustCompile("^/(admin|debug)/").MatchString(path) {
+			require.Equal(t, "admin", need, pattern)
+		}
+		paths := []string{regexp.MustCompile(`\{.*?\}`).ReplaceAllString(path, "x")}
+		if strings.HasPrefix(path, "/api/v1/") {
+			paths = append(paths, "/prometheus"+paths[0])
+		}
+		for _, path := range paths {
+			status := func(headers ...string) int { return call(method, base+path, "", headers...).status }
+			assert.Equal(t, http.StatusUnauthorized, status(), pattern)
+			assert.Equal(t, http.StatusUnauthorized, status(bearer(only["read"]+"x")...), pattern)
+			for scope, token := range only {
+				assert.Equal(t, scope != need, status(bearer(token)...) == http.StatusForbidden, "%s with %s", pattern, scope)
+				assert.Equal(t, http.StatusForbidden, status(bearer(token, "X-Scope-OrgID", "b")...), pattern)
+			}
+		}
+	}
+}
+
+func TestATokenWorksAtAnyNodeUntilItIsRevoked(t *testing.T) {
+	t.Parallel()
+	c := startGuarded(t, 3)
+	a, b := issue(t, c.Nodes[0].URL, "a", "write", "read"), issue(t, c.Nodes[0].URL, "b", "read")
+	as := func(token string, n *rig.Node) string {
+		return strings.Replace(n.URL, "//", "//anyone:"+token+"@", 1)
+	}
+	f := &feed{}
+	require.Equal(t, 2, f.send(as(a.Token, c.Nodes[1]), time.Now().UnixMilli()).status/100)
+	require.True(t, f.read(t, as(a.Token, c.Nodes[2])))
+	require.Empty(t, decode[reading](t, f.ask(as(b.Token, c.Nodes[2]), "")).Data.Result)
+
+	require.Equal(t, http.StatusNoContent, call("DELETE", c.Nodes[0].URL+"/admin/tokens/"+a.ID, "", bearer(adminToken)...).status)
+	for _, n := range c.Nodes {
+		eventually(t, func(t *assert.CollectT) {
+			require.Equal(t, http.StatusUnauthorized, f.ask(as(a.Token, n), "").status)
+		})
+	}
+	c.Stop()
+	require.NoError(t, filepath.WalkDir(filepath.Dir(c.Nodes[0].Data), func(path string, _ fs.DirEntry, err error) error {
+		data, _ := os.ReadFile(path)
+		require.False(t, strings.Contains(string(data), b.Token), "%s holds a token", path)
+		return err
+	}))
+}
+
+func TestAnotherSiteCannotChangeAnOpenCluster(t *testing.T) {
+	t.Parallel()
+	base := start(t, 1).Nodes[0].URL
+	require.Equal(t, http.StatusForbidden, call("POST", base+"/admin/tenants/a/release", "", "Sec-Fetch-Site", "cross-site").status)
+}
+
+func TestMistakesInFlagsAreNamed(t *testing.T) {
+	t.Parallel()
+	binary := rigtest.Binary(t)
+	for flags, says := range map[string]string{
+		"--listen 0.0.0.0:0":      "--admin-token",
+		"--peer-listen 0.0.0.0:0": "--cluster-secret",
+		"--admin-token short":     "at least 16 characters",
+		"--roles ingest":          "the roles are intake, storage and query",
+		"--memory lots":           "such as 8GiB",
+		"--join node1":            `--join: "node1" is not HOST:PORT`,
+		"--alertmanager am:9093":  "is not like http://",
+		"--tls-cert a.pem":        "--tls-key",
+	} {
+		cmd := exec.CommandContext(t.Context(), binary, append([]string{"serve"}, strings.Fields(flags)...)...)
+		cmd.Dir = t.TempDir()
+		out, err := cmd.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(out), says)
+	}
+}
+
+func TestANodeSetUpByItsEnvironmentServesHTTPS(t *testing.T) {
+	t.Parallel()
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	dir, address := t.TempDir(), rig.FreeAddress()
+	for name, block := range map[string]*pem.Block{"cert": {Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}, "key": {Type: "PRIVATE KEY", Bytes: key}} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(block), 0o600))
+	}
+	cmd := exec.CommandContext(t.Context(), rigtest.Binary(t), "serve")
+	cmd.Dir, cmd.Env = dir, []string{"TIDEMARK_LISTEN=" + address, "TIDEMARK_TLS_CERT=cert", "TIDEMARK_TLS_KEY=key", "TIDEMARK_PARTITIONS=4"}
+	require.NoError(t, cmd.Start())
+	t.Cleanup(func() { _ = cmd.Wait() })
+
+	eventually(t, func(t *assert.CollectT) {
+		resp, err := donor.Client().Get("https://" + address + "/-/ready")
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		require.Equal(t, http.StatusOK, resp.StatusCode)
+	})
+	require.DirExists(t, filepath.Join(dir, "data"))
+}
