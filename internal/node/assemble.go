@@ -70,6 +70,7 @@ func (l *life) assembleStorage() (*shard.Store, error) {
 	}
 	l.host, err = replog.Open(replog.Config{
 		Self: l.self.ID, FS: logs, Clock: l.machine.clock, Network: l.network, Logger: l.cfg.Logger, Metrics: l.metrics,
+		Vital: func(g replog.Group) bool { return g == catalog.Group },
 		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
 			if g == catalog.Group {
 				return catalogReplica.Open(g, dir, from)

@@ -27,8 +27,7 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 			}
 		}
 	}
-	l.steer(saved)
-	l.placed.Store(true)
+	l.steer(catalog.Snapshot{}, saved)
 	for ctx.Err() == nil {
 		if changed := l.catalog.Changed(); l.catalog.Version() == saved.Version {
 			select {
@@ -43,8 +42,8 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 			sleep(ctx, maxRest/2)
 			continue
 		}
+		l.steer(saved, now)
 		saved = now
-		l.steer(saved)
 		sleep(ctx, min(max(restFactor*time.Since(began), minRest), maxRest))
 	}
 	if l.catalog.Version() != saved.Version {
@@ -53,15 +52,15 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 	return nil
 }
 
-func (l *life) steer(s catalog.Snapshot) {
+// steer tells the host what has changed between two versions of the catalog.
+func (l *life) steer(before, s catalog.Snapshot) {
 	settled := true
 	for g, p := range s.Placements {
-		if settled = settled && !p.Moving; slices.Contains(p.Holders(), l.self.ID) {
+		switch settled = settled && !p.Moving; {
+		case reflect.DeepEqual(p, before.Placements[g]):
+		case slices.Contains(p.Holders(), l.self.ID):
 			l.host.Steer(g, p.Voters)
-		}
-	}
-	for _, g := range l.host.Groups() {
-		if !slices.Contains(s.Placements[g].Holders(), l.self.ID) {
+		default:
 			l.host.Drop(g)
 		}
 	}

@@ -49,8 +49,8 @@ type life struct {
 	guard  *access.Guard
 
 	// steered is the version of the catalog whose placement the host has been given.
-	steered                   atomic.Uint64
-	placed, started, stopping atomic.Bool
+	steered           atomic.Uint64
+	started, stopping atomic.Bool
 }
 
 func (l *life) run(ctx context.Context) error {
@@ -151,18 +151,17 @@ func (l *life) ready() error {
 // caughtUp reports whether this node's replicas count again, so that a rolling
 // restart may go on to the next node. A partition that is down is not waited for long.
 func (l *life) caughtUp() bool {
-	if !l.placed.Load() {
-		return false
-	}
-	groups := l.host.Groups()
-	voting := 0
-	for _, g := range groups {
-		if s, ok := l.host.Status(g); !ok || slices.Contains(s.Voters, l.self.ID) {
-			voting++
+	voting, serving := 0, 0
+	for g, p := range l.catalog.Placements() {
+		if p.Moving || !slices.Contains(p.Voters, l.self.ID) {
+			continue
+		}
+		voting++
+		if s, _ := l.host.Status(g); s.Serving {
+			serving++
 		}
 	}
-	counting := len(l.host.Positions(groups))
-	return counting >= voting || 2*counting > voting && l.machine.clock.Mono()-l.born > catchUpWithin
+	return serving == voting || 2*serving >= voting && l.machine.clock.Mono()-l.born > catchUpWithin
 }
 
 func (l *life) report(q survey.Question) survey.Report {
