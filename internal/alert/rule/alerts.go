@@ -39,7 +39,7 @@ func (r *Rule) breaches(ctx context.Context, vector promql.Vector, e *expander) 
 				a.Annotations = series.AppendLabel(a.Annotations, f.name, text)
 			}
 		}
-		total += len(a.Labels) + len(a.Annotations)
+		total += itemBytes + len(a.Labels) + len(a.Annotations)
 		switch _, twice := alerts[string(a.Labels)]; {
 		case e.wait != nil:
 			return nil, e.wait

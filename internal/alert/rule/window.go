@@ -23,7 +23,9 @@ const (
 	// maxChangeBytes what a window adds to the log. A rule beyond either fails.
 	maxResultBytes = 8 << 20
 	maxChangeBytes = 16 << 20
-	maxErrorBytes  = 512
+	// itemBytes is charged for each alert or series beside its labels.
+	itemBytes     = 48
+	maxErrorBytes = 512
 	// limitStrikes is how often a healthy rule must hit a query limit in one window
 	// before it is blamed: a node that was paused runs out of time too.
 	limitStrikes = 3
@@ -75,7 +77,7 @@ type Window struct {
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external *url.URL) *Window {
 	w := &Window{group: g, state: state, external: external, out: output{at: state.Next}}
 	for _, r := range state.Rules {
-		if r.Retired {
+		if r.Retired && w.logged <= maxChangeBytes-maxResultBytes {
 			w.out.retire(state.ID, r, graph)
 			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
 		}
@@ -149,11 +151,11 @@ func (w *Window) keep(c rulestate.Change) {
 // size is roughly what the alerts and series of a change take in the log.
 func size(c rulestate.Change) (n int) {
 	for _, a := range c.Put {
-		n += len(a.Labels) + len(a.Annotations)
+		n += itemBytes + len(a.Labels) + len(a.Annotations)
 	}
 	for _, list := range [][]series.Labels{c.Drop, c.Appeared, c.Vanished} {
 		for _, ls := range list {
-			n += len(ls)
+			n += itemBytes + len(ls)
 		}
 	}
 	return n
@@ -211,7 +213,7 @@ func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) 
 		if _, twice := outputs[string(ls)]; twice {
 			return rulestate.Change{}, faultf("vector contains metrics with the same labelset after applying rule labels")
 		}
-		if total += len(ls); total > maxResultBytes {
+		if total += itemBytes + len(ls); total > maxResultBytes {
 			return rulestate.Change{}, tooLarge()
 		}
 		outputs[string(ls)] = struct{}{}
