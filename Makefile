@@ -1,28 +1,43 @@
-# Go, Node.js and make are all that these targets need.
+# Go, Node.js and make are all that build, run and test need.
+# test-e2e also needs Alertmanager, HAProxy and Chromium, which .ci/run installs.
 
 TAGS ?=
 
-.PHONY: build run test lint tools clean
+.PHONY: build run test test-e2e test-faults lint tools raced clean
 
 ## build: bin/tidemark. TAGS=faults adds the fault endpoint.
 build:
 	go build -tags '$(TAGS)' -o bin/tidemark ./cmd/tidemark
 
-## test: every package under the race detector.
-test: build
-	go test -race ./...
+## run: three nodes, simulated agents and a few rules, until Ctrl-C.
+run: build
+	@bin/tidemark demo
+
+## test: every package, and clusters of real processes, under the race detector.
+test: build raced
+	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -race -timeout 30m ./...
+
+## test-e2e: with the real programs that Tidemark works with.
+test-e2e: tools raced
+	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -timeout 30m ./test/e2e
+
+## test-faults: a fixed set of runs of tidemark verify.
+test-faults:
+	go test -tags faults -timeout 60m ./test/faults
 
 ## lint: formatting, go vet and staticcheck.
 lint: tools
-	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./...
 	go vet -tags faults,e2e ./...
 	bin/staticcheck ./...
 	bin/staticcheck -tags faults,e2e ./...
 
-## tools: Prometheus, promtool and staticcheck, for the tests.
 tools:
 	cd tools && go build -o ../bin/ tool
+
+raced:
+	go build -race -tags faults -o bin/tidemark-raced ./cmd/tidemark
 
 clean:
 	rm -rf bin

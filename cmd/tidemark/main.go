@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/lab/agents"
 	"github.com/harborlight/tidemark/internal/lab/bench"
+	"github.com/harborlight/tidemark/internal/lab/demo"
 	"github.com/harborlight/tidemark/internal/lab/verify"
 )
 
@@ -40,7 +41,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(serveCommand(), clusterCommand())
-	root.AddCommand(agents.Command(), bench.Command(), verify.Command())
+	root.AddCommand(demo.Command(), agents.Command(), bench.Command(), verify.Command())
 	return root
 }
 
