@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -17,6 +19,9 @@ import (
 // five minutes, and time to send it.
 const silentWait = 6*time.Minute + 30*time.Second
 
+// groupInterval is the longest that Alertmanager waits, by default, before it pages.
+const groupInterval = 5 * time.Minute
+
 type alerts struct {
 	racks      []rack
 	pages      map[world.Episode]*page
@@ -28,13 +33,15 @@ type alerts struct {
 
 // rack is the progress of one group of rules.
 type rack struct {
-	first, last int64 // windows that the Metronome has announced
-	caughtUp    bool
+	first, last int64         // windows that the Metronome has announced
+	settled     int64         // the first that was on time after the faults
+	delivered   bool          // all pages before it have come
 	control     []world.Alert // what the fixed-delay evaluator has firing
 }
 
 type page struct {
 	startsAt, endsAt int64
+	since            time.Duration // when it first came
 	fired, resolved  bool
 }
 
@@ -66,7 +73,7 @@ func (c *Checker) notice(n *record.Notice) {
 	}
 	p := c.alerts.pages[e]
 	if p == nil {
-		p = &page{startsAt: n.StartsAt}
+		p = &page{since: c.now}
 		c.alerts.pages[e] = p
 		c.firstNotice(n, e)
 	}
@@ -97,7 +104,7 @@ func (c *Checker) firing(n *record.Notice, e world.Episode, p *page) {
 	default:
 		c.lapsed(e, p)
 	}
-	*p = page{startsAt: n.StartsAt, endsAt: n.EndsAt, fired: true}
+	p.startsAt, p.endsAt, p.fired, p.resolved = n.StartsAt, n.EndsAt, true, false
 	if n.Rule != world.Metronome && e.Fires > c.alerts.open[n.Alert].Fires {
 		c.alerts.open[n.Alert] = e
 	}
@@ -106,6 +113,11 @@ func (c *Checker) firing(n *record.Notice, e world.Episode, p *page) {
 func (c *Checker) resolved(n *record.Notice, e world.Episode, p *page) {
 	if !p.resolved && n.EndsAt < e.Resolves {
 		c.alertBroke(FalseResolution, n.Alert, n.EndsAt, "was resolved as of %s, but holds until %s", c.stamp(n.EndsAt), c.stamp(e.Resolves))
+	}
+	lasted := min(time.Duration(e.Resolves-e.Fires)*time.Millisecond, groupInterval)
+	if shown := c.now - p.since; p.fired && !p.resolved && n.EndsAt >= e.Resolves && shown < lasted/2-c.w.Interval/2 {
+		c.broke(MissedPage, "%s of %s lasted %s, but was taken back after %s, too soon for Alertmanager to page",
+			c.name(n.Alert), c.stamp(e.Fires), lasted, seconds(shown))
 	}
 	switch open := c.alerts.open[n.Alert]; {
 	case open == e:
@@ -142,13 +154,11 @@ func (c *Checker) window(n *record.Notice) {
 	if !c.faults.allTouched && !c.faults.touched[n.Tenant] {
 		c.report.UntouchedDelay = max(c.report.UntouchedDelay, delay)
 	}
-	afterFaults := c.phase == record.Calm && c.w.Offset(n.Window) > c.faults.changed
-	if afterFaults && !r.caughtUp && delay <= c.w.Lateness+c.w.Interval {
-		r.caughtUp = true
-		// Had the fault delayed nothing, this window would have come just as late.
-		if delayed := c.w.Offset(n.Window) - c.w.Interval; delayed > c.faults.changed {
-			c.report.CatchUp = max(c.report.CatchUp, c.now-max(c.faults.changed, c.alerts.lastRefusal))
-		}
+	switch late := delay > c.w.Lateness+c.w.Interval; {
+	case late && len(c.faults.active) == 0:
+		c.report.CatchUp = max(c.report.CatchUp, c.now-max(c.faults.changed, c.alerts.lastRefusal))
+	case !late && r.settled == 0 && c.phase == record.Calm && c.w.Offset(n.Window) > c.alerts.calm+c.w.Interval:
+		r.settled = n.Window
 	}
 }
 
@@ -164,40 +174,58 @@ func (c *Checker) countPending() {
 	}
 }
 
-// CaughtUp reports whether every group, since the faults ended, has evaluated
-// a window on time, and has got far enough for the faults' windows to be judged.
+// CaughtUp reports whether every group has been on time since the faults ended,
+// and all that was due before then has come. Resolutions come last, since a
+// page that was late is left firing for as long as it really lasted.
 func (c *Checker) CaughtUp() bool {
-	for i, r := range c.alerts.racks {
-		if c.w.Racks[i].Ruled && !c.settled(r) {
+	for i := range c.alerts.racks {
+		r := &c.alerts.racks[i]
+		if r.delivered || !c.w.Racks[i].Ruled {
+			continue
+		}
+		if r.settled == 0 {
 			return false
 		}
+		for e := range c.episodes(i, r.settled) {
+			if p := c.alerts.pages[e]; p == nil || !p.resolved && e.Resolves <= r.settled {
+				return false
+			}
+		}
+		r.delivered = true
 	}
 	return true
 }
 
-func (c *Checker) settled(r rack) bool {
-	return r.caughtUp && c.w.Offset(r.last) > c.alerts.calm+c.w.Interval
+// episodes yields the pages that a rack's rules owe for the windows before the given one.
+func (c *Checker) episodes(rack int, before int64) iter.Seq[world.Episode] {
+	return func(yield func(world.Episode) bool) {
+		for _, a := range append(c.w.Alerts(rack), metronome(rack)) {
+			for window := c.alerts.racks[rack].first; window < before; window += c.w.Interval.Milliseconds() {
+				if e, due := c.w.EpisodeAt(a, window); due && e.Fires == window && !yield(e) {
+					return
+				}
+			}
+		}
+	}
 }
 
-// judgeAlerts looks for what should have come and didn't. Each group's newest
-// window is left out, since its notifications may be on their way.
+func metronome(rack int) world.Alert {
+	return world.Alert{Rule: world.Metronome, Rack: rack, Host: world.Any}
+}
+
+// judgeAlerts looks for what should have come and didn't.
 func (c *Checker) judgeAlerts() {
-	step := c.w.Interval.Milliseconds()
 	for i, r := range c.alerts.racks {
 		if !c.w.Racks[i].Ruled {
 			continue
 		}
-		metronome := world.Alert{Rule: world.Metronome, Rack: i, Host: world.Any}
-		if !c.settled(r) {
+		if r.settled == 0 {
 			c.broke(AlertsStalled, "%s has not caught up %s after the faults; its last window was %s",
-				c.name(metronome), seconds(c.now-c.alerts.calm), c.stamp(max(r.last, c.w.Start)))
+				c.name(metronome(i)), seconds(c.now-c.alerts.calm), c.stamp(max(r.last, c.w.Start)))
 		}
-		for _, a := range append(c.w.Alerts(i), metronome) {
-			for window := r.first; window < r.last; window += step {
-				if e, due := c.w.EpisodeAt(a, window); due && e.Fires == window {
-					c.judgeEpisode(e, r.last)
-				}
-			}
+		until := cmp.Or(r.settled, r.last-c.w.Interval.Milliseconds())
+		for e := range c.episodes(i, until) {
+			c.judgeEpisode(e, until)
 		}
 	}
 	for i, t := range c.tenants {
@@ -207,7 +235,7 @@ func (c *Checker) judgeAlerts() {
 	}
 }
 
-func (c *Checker) judgeEpisode(e world.Episode, last int64) {
+func (c *Checker) judgeEpisode(e world.Episode, until int64) {
 	switch p := c.alerts.pages[e]; {
 	case p == nil && e.Rule == world.Metronome:
 		c.broke(MissedPage, "%s skipped the window ending at %s", c.name(e.Alert), c.stamp(e.Fires))
@@ -215,7 +243,7 @@ func (c *Checker) judgeEpisode(e world.Episode, last int64) {
 		c.alertBroke(MissedPage, e.Alert, e.Fires, "was due at %s and never came", c.stamp(e.Fires))
 	case !p.fired:
 		c.broke(MissedPage, "%s, due at %s, only ever came as resolved, which pages nobody", c.name(e.Alert), c.stamp(e.Fires))
-	case !p.resolved && e.Resolves < last:
+	case !p.resolved && e.Resolves <= until:
 		c.alertBroke(StuckAlert, e.Alert, e.Resolves, "was never resolved; it ended at %s", c.stamp(e.Resolves))
 	default:
 		c.lapsed(e, p)

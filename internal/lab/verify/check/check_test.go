@@ -145,6 +145,12 @@ func wrongAlerts() []forgery {
 		{"a page never comes", func(s *story) { drop(s.episode(world.NoData)...) }, breaks(check.MissedPage)},
 		{"only its end comes", func(s *story) { e := s.episode(world.Breach); drop(e[:len(e)-1]...) }, breaks(check.MissedPage)},
 		{"its end never comes", func(s *story) { e := s.episode(world.Breach); drop(e[len(e)-1]) }, breaks(check.StuckAlert)},
+		{"it comes just before its end", func(s *story) {
+			e := s.episode(world.Breach)
+			for _, firing := range e[:len(e)-1] {
+				firing.At = e[len(e)-1].At - time.Second
+			}
+		}, breaks(check.MissedPage)},
 		{"it ends early", func(s *story) { e := s.episode(world.Breach); e[len(e)-1].Notice.EndsAt-- }, breaks(check.FalseResolution)},
 		{"it runs out between sends", func(s *story) {
 			e := s.episode(world.Breach)[0]
@@ -180,11 +186,11 @@ func wrongAlerts() []forgery {
 	}
 }
 
-// hold keeps all notifications back for eight minutes.
+// hold makes the first two minutes' windows wait for seven.
 func (s *story) hold() {
 	for i, e := range s.events {
-		if e.Notice != nil && e.At < 8*time.Minute {
-			s.events[i].At = 8*time.Minute - time.Second + e.At/1000
+		if e.Notice != nil && e.Notice.Rule == world.Metronome && e.Notice.Window < s.w.Clock(2*time.Minute) {
+			s.events[i].At += 7 * time.Minute
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (s *Senders) deliver(ctx context.Context, style agents.Style, b record.Batc
 			s.failing.Add(1)
 			defer s.failing.Add(-1)
 		}
-		if !agents.Sleep(ctx, style.Wait(failures, reply.RetryAfter/time.Duration(s.w.Speed))) {
+		if !agents.Sleep(ctx, style.Wait(failures, min(reply.RetryAfter, s.w.Horizon/3))) {
 			return
 		}
 	}
