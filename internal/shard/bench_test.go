@@ -31,7 +31,7 @@ var (
 const (
 	scrapeInterval      = 15_000
 	roundsPerCheckpoint = 20
-	idleTime            = 10 * 60_000
+	idleTime            = 20 * 60_000
 )
 
 // A node holds the even half of a cluster's partitions, and takes a fleet's scrapes in simulated time.

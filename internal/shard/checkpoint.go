@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/shard/archive"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/head"
@@ -31,7 +30,8 @@ type checkpoint struct {
 
 type member struct {
 	roster.Record
-	slot uint32
+	slot    uint32
+	leaving bool // it goes to the archive in this checkpoint
 }
 
 // Capture begins a checkpoint: it starts a new head and copies the roster. The
@@ -55,7 +55,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	}
 	c.members = make([]member, 0, sh.roster.Len())
 	for slot, rec := range sh.roster.All() {
-		c.members = append(c.members, member{*rec, slot})
+		c.members = append(c.members, member{Record: *rec, slot: slot})
 	}
 	return c.write
 }
@@ -107,6 +107,7 @@ func (c *checkpoint) writeFiles() error {
 		}
 		return cmp.Compare(a.Key.Serial(), b.Key.Serial())
 	})
+	c.chooseLeaving()
 	if err := c.writeLabels(); err != nil {
 		return err
 	}
@@ -190,34 +191,6 @@ func (c *checkpoint) writeBlock(members []*member) error {
 	})
 }
 
-// seriesPerArchive bounds the postings that are held in memory while a file is written.
-const seriesPerArchive = 64 << 10
-
-func (c *checkpoint) writeArchives(members []*member) error {
-	var leaving []*member
-	for _, m := range members {
-		if m.Forgotten && m.Life != roster.Unborn() {
-			leaving = append(leaving, m)
-		}
-	}
-	source := labelSource{checkpoint: c}
-	defer source.close()
-	for some := range slices.Chunk(leaving, seriesPerArchive) {
-		err := c.add(archives, func(t *table.Writer) error {
-			w := archive.NewWriter(t)
-			for _, m := range some {
-				w.Add(m.Tenant, archive.Series{Key: m.Key, ID: m.ID, Life: m.Life, Labels: source.labels(m)})
-			}
-			w.Flush()
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // discard removes the files that this checkpoint created and that are not kept.
 func (c *checkpoint) discard(kept *files) {
 	for _, t := range c.created {
@@ -228,13 +201,13 @@ func (c *checkpoint) discard(kept *files) {
 	}
 }
 
-// publish swaps the captured heads for the new files, and then lets the forgotten
+// publish swaps the captured heads for the new files, and then lets the archived
 // series go. In that order, a reader that misses a series in memory finds it on disk.
 func (c *checkpoint) publish() {
 	sh, next := c.sh, c.next
 	sh.mu.Lock()
 	old := sh.files
-	sh.files = &next
+	sh.setFiles(&next)
 	sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
 	sh.mu.Unlock()
 	for _, g := range c.heads {
@@ -247,63 +220,4 @@ func (c *checkpoint) publish() {
 	}
 	c.discard(&next)
 	c.evict()
-}
-
-func (c *checkpoint) evict() {
-	sh := c.sh
-	var slots []uint32
-	serials := map[uint32][]uint64{}
-	for i := range c.members {
-		if m := &c.members[i]; m.Forgotten {
-			slots, serials[m.Tenant] = append(slots, m.slot), append(serials[m.Tenant], m.Key.Serial())
-		}
-	}
-	for some := range slices.Chunk(slots, stride) {
-		sh.mu.Lock()
-		for _, slot := range some {
-			sh.roster.Remove(slot)
-		}
-		sh.mu.Unlock()
-	}
-	if len(slots) > 0 {
-		sh.mu.Lock()
-		sh.roster.Shrink()
-		sh.mu.Unlock()
-	}
-	for number, gone := range serials {
-		c.tenants[number].index.Remove(sh.partition, func(key roster.Key) bool {
-			_, found := slices.BinarySearch(gone, key.Serial())
-			return found
-		})
-	}
-}
-
-// A scrubber reads a shard's files round and round, a little at each checkpoint, so
-// that damage is found while the other replicas can still repair it.
-type scrubber struct {
-	position int
-	name     string
-	key      []byte
-}
-
-const scrubBytes = 2 << 20
-
-func (s *scrubber) step(fs *files) error {
-	list := slices.Concat(fs[:]...)
-	budget := int64(scrubBytes)
-	for range list {
-		s.position %= len(list)
-		f := list[s.position]
-		if f.Name() != s.name {
-			s.name, s.key = f.Name(), nil
-		}
-		next, read, err := f.Verify(s.key, budget)
-		if s.key = next; next == nil {
-			s.position++
-		}
-		if budget -= read; budget <= 0 || err != nil {
-			return err
-		}
-	}
-	return nil
 }

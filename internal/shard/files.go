@@ -14,7 +14,7 @@ type fileKind int
 const (
 	blocks     fileKind = iota // points
 	archives                   // the index of forgotten series
-	labelFiles                 // the labels of known series, read only by Open
+	labelFiles                 // the labels of the series in memory, read only by Open
 	fileKinds
 )
 

@@ -41,7 +41,7 @@ type finder struct {
 // A part is one partition of a Selection.
 type part struct {
 	*Shard
-	tenant uint32 // the tenant's number there, once searchArchives has run
+	tenant uint32 // the tenant's number there, once a series has been found
 	minT   int64  // the Selection's, or the horizon
 }
 
@@ -53,7 +53,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	s.mu.RLock()
 	ix := s.indexes[sel.Tenant]
 	for _, p := range sel.Partitions {
-		sh := s.shards[p]
+		sh := s.shard(p)
 		if sh == nil {
 			s.mu.RUnlock()
 			s.release(f)
@@ -98,7 +98,7 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 		for j, ref := range f.refs {
 			if more && p.roster.Holds(ref.Slot, ref.Key) {
 				if rec := p.roster.Get(ref.Slot); rec.Life.Overlaps(during) {
-					more = visit(docs[j], ref.Slot, rec)
+					p.tenant, more = rec.Tenant, visit(docs[j], ref.Slot, rec)
 				}
 			}
 		}
@@ -111,10 +111,10 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 }
 
 // searchArchives must follow searchMemory, so that it has whatever left memory in
-// the meantime. It may therefore visit a series again.
+// the meantime. It may therefore visit a series again. It fails if the shard is closed.
 func (f *finder) searchArchives(ctx context.Context, i int, visit func(archive.Series) error) error {
 	p := &f.parts[i]
-	for {
+	for p.archived.Load() >= p.minT {
 		p.mu.RLock()
 		closed, t, list := p.closed, p.tenants[f.sel.Tenant], p.files[archives]
 		p.mu.RUnlock()
@@ -136,4 +136,5 @@ func (f *finder) searchArchives(ctx context.Context, i int, visit func(archive.S
 			return p.report(err)
 		}
 	}
+	return nil
 }

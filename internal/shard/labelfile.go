@@ -13,10 +13,10 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// Label files keep the IDs and labels of the known series, for Open. They divide the
+// Label files keep the IDs and labels of the series in memory, for Open. They divide the
 // serial numbers among them: each has the series that came after the file before it.
 // A checkpoint writes one for the series that are new, and takes in the latest files
-// when they are small or mostly forgotten. It writes from the index, and reads nothing.
+// when they are small or mostly archived. It writes from the index, and reads nothing.
 
 func appendLabelKey(dst []byte, tenant uint32, serial uint64) []byte {
 	return binary.BigEndian.AppendUint64(table.AppendTenant(dst, tenant), serial)
@@ -33,22 +33,22 @@ func fileOf(list []file, serial uint64) int {
 
 func (c *checkpoint) writeLabels() error {
 	list := c.next[labelFiles]
-	known := make([]uint64, len(list)+1)
+	kept := make([]uint64, len(list)+1)
 	for i := range c.members {
-		if m := &c.members[i]; !m.Forgotten {
-			known[fileOf(list, m.Key.Serial())]++
+		if m := &c.members[i]; !m.leaving {
+			kept[fileOf(list, m.Key.Serial())]++
 		}
 	}
-	from, total := len(list), known[len(list)]
+	from, total := len(list), kept[len(list)]
 	for i, later := len(list)-1, total; i >= 0; i-- {
-		later += known[i]
-		if known[i] > 0 && known[i] < list[i].items/2 || from == i+1 && known[i] <= 2*total {
+		later += kept[i]
+		if kept[i] > 0 && kept[i] < list[i].items/2 || from == i+1 && kept[i] <= 2*total {
 			from, total = i, later
 		}
 	}
 	c.next[labelFiles] = nil
 	for i, f := range list[:from] {
-		if known[i] > 0 {
+		if kept[i] > 0 {
 			c.next[labelFiles] = append(c.next[labelFiles], f)
 		}
 	}
@@ -60,7 +60,7 @@ func (c *checkpoint) writeLabels() error {
 	return c.add(labelFiles, func(w *table.Writer) error {
 		var key, value []byte
 		for i := range c.members {
-			if m := &c.members[i]; !m.Forgotten && fileOf(list, m.Key.Serial()) >= from {
+			if m := &c.members[i]; !m.leaving && fileOf(list, m.Key.Serial()) >= from {
 				key = appendLabelKey(key[:0], m.Tenant, m.Key.Serial())
 				value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(value[:0], m.ID.Hi), m.ID.Lo)
 				value = append(value, source.labels(m)...)
@@ -76,7 +76,7 @@ func (c *checkpoint) writeLabels() error {
 func readLabels(c *table.Cursor, key []byte) (series.ID, series.Labels, error) {
 	if !c.Seek(key) || !bytes.Equal(c.Key(), key) {
 		if c.Err() == nil {
-			c.Fail(errors.New("a known series is missing"))
+			c.Fail(errors.New("a series is missing"))
 		}
 		return series.ID{}, nil, c.Err()
 	}

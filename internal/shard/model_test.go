@@ -313,7 +313,9 @@ func (s *simulation) checkLabels(sel Selection) {
 }
 
 func (s *simulation) step() {
-	s.now += s.rng.Int64N(8000)
+	if s.now += s.rng.Int64N(8000); s.rng.IntN(150) == 0 {
+		s.now += lingerTime.Milliseconds()
+	}
 	p := s.rng.IntN(len(s.replicas))
 	r := s.replicas[p]
 	switch n := s.rng.IntN(100); {

@@ -49,7 +49,10 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 		return nil, err
 	}
 	f.lives, f.series, f.labels = f.lives[:0], f.series[:0], f.labels[:0]
-	for i := range f.parts {
+	for i, p := range f.parts {
+		if len(f.search.Of(i)) == 0 && p.archived.Load() < p.minT {
+			continue
+		}
 		if err := f.collect(ctx, i); err != nil {
 			s.release(f)
 			if errors.Is(err, ErrTooManySeries) {

@@ -19,13 +19,16 @@ import (
 // Shard is one partition's series and points. Append, Forget, Capture and Close follow the
 // log, and must be called one at a time. Everything else may run beside them.
 type Shard struct {
+	// A query passes by most shards having read only these two.
+	clock    atomic.Int64 // the latest time that the log has told of
+	archived atomic.Int64 // no archived series lived after this; the end of time once closed
+
 	store     *Store
 	partition series.Partition
 	dir       disk.FS
 	open      context.Context // done once Close has begun
 	shut      context.CancelFunc
 	closing   sync.Once
-	clock     atomic.Int64 // the latest time that the log has told of
 	warned    atomic.Bool
 	births    []index.Entry // Append's buffer
 
@@ -60,8 +63,19 @@ type generation struct {
 func newShard(s *Store, p series.Partition, dir disk.FS) *Shard {
 	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, roster: roster.New(&s.pool), files: &files{}}
 	sh.open, sh.shut = context.WithCancel(context.Background())
+	sh.archived.Store(math.MinInt64)
 	sh.newGeneration()
 	return sh
+}
+
+// setFiles needs the lock.
+func (sh *Shard) setFiles(fs *files) {
+	archived := int64(math.MinInt64)
+	for _, f := range fs[archives] {
+		archived = max(archived, f.maxT)
+	}
+	sh.files = fs
+	sh.archived.Store(archived)
 }
 
 func (sh *Shard) newGeneration() {
@@ -196,7 +210,8 @@ func (sh *Shard) Unknown(tenant string, batch []series.Series, dst []int) []int 
 const stride = 512
 
 // Forget stops knowing the series that were last written in a second before that of
-// the given time. They can still be read. The next checkpoint frees their memory.
+// the given time. They can still be read. Checkpoints free their memory: the next one if
+// they are many.
 func (sh *Shard) Forget(before int64) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
@@ -295,6 +310,7 @@ func (sh *Shard) Close() {
 		sh.writing.Lock()
 		defer sh.writing.Unlock()
 		sh.mu.Lock()
+		sh.archived.Store(math.MaxInt64)
 		tenants, open := sh.numbered, sh.files
 		for _, g := range sh.heads {
 			g.Free()

@@ -29,17 +29,27 @@ func (c *checkpoint) appendState(b []byte) []byte {
 			b = binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint(b, f.since), f.until), f.serial)
 		}
 	}
+	counts := make([]int, len(c.tenants))
+	for i := range c.members {
+		if m := &c.members[i]; !m.leaving {
+			counts[m.Tenant]++
+		}
+	}
 	b = codec.AppendCount(b, len(c.tenants))
 	members, vias := c.members, map[uint32]int{}
 	var last roster.Record
 	for _, t := range c.tenants {
-		b = codec.AppendCount(binary.AppendVarint(codec.AppendString(b, t.name), t.newest), t.known)
+		b = codec.AppendCount(binary.AppendVarint(codec.AppendString(b, t.name), t.newest), counts[t.number])
 		for last.Key = 0; len(members) > 0 && members[0].Tenant == t.number; members = members[1:] {
-			m := members[0].Record
-			if m.Forgotten {
+			if members[0].leaving {
 				continue
 			}
-			b = binary.AppendUvarint(b, m.Key.Serial()-last.Key.Serial())
+			m := members[0].Record
+			step := (m.Key.Serial() - last.Key.Serial()) << 1
+			if m.Forgotten {
+				step |= 1
+			}
+			b = binary.AppendUvarint(b, step)
 			if i, ok := vias[m.Via]; ok {
 				b = codec.AppendCount(b, i)
 			} else {
@@ -109,6 +119,7 @@ func (r *restorer) openFiles() error {
 			r.files[kind] = append(r.files[kind], newFile(t, v))
 		}
 	}
+	r.setFiles(r.files)
 	r.cursors = make([]table.Cursor, len(r.files[labelFiles]))
 	for i, f := range r.files[labelFiles] {
 		r.cursors[i].Use(f.Table)
@@ -117,7 +128,7 @@ func (r *restorer) openFiles() error {
 }
 
 func (r *restorer) readTenant() error {
-	name, newest, known := r.state.Text(), r.state.Varint(), r.state.Count(5)
+	name, newest, count := r.state.Text(), r.state.Varint(), r.state.Count(5)
 	if r.tenants[name] != nil {
 		r.state.Fail("tenant %q twice", name)
 		return r.state.Err()
@@ -125,8 +136,9 @@ func (r *restorer) readTenant() error {
 	t := r.addTenant(name, newest)
 	var serial uint64
 	var buf [12]byte
-	for t.known < known {
-		step := r.state.Uvarint()
+	for i := range count {
+		flagged := r.state.Uvarint()
+		step, forgotten := flagged>>1, flagged&1 != 0
 		serial += step
 		rec, file := r.readRecord(), fileOf(r.files[labelFiles], serial)
 		if step == 0 || step > r.serial || serial > r.serial || file == len(r.cursors) {
@@ -140,10 +152,13 @@ func (r *restorer) readTenant() error {
 			return err
 		}
 		rec.ID, rec.Key, rec.Tenant = id, roster.NewKey(labels.Get(series.MetricName), serial), t.number
+		if rec.Forgotten = forgotten; !forgotten {
+			t.known++
+		}
 		r.labels = append(r.labels, labels...)
 		ref := index.Ref{Key: rec.Key, Slot: r.roster.Add(rec)}
 		r.births = append(r.births, index.Entry{Ref: ref, Labels: r.labels[len(r.labels)-len(labels):]})
-		if t.known++; len(r.births) == stride/2 || t.known == known {
+		if len(r.births) == stride/2 || i == count-1 {
 			t.index.Add(r.partition, r.births)
 			clear(r.births)
 			r.births, r.labels = r.births[:0], r.labels[:0]

@@ -72,7 +72,7 @@ type Store struct {
 	readers sync.Pool
 
 	mu      sync.RWMutex
-	shards  map[series.Partition]*Shard
+	shards  []*Shard // by partition
 	indexes map[string]*index.Index
 }
 
@@ -90,7 +90,7 @@ func New(cfg Config) *Store {
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(series.Partition, error) {}
 	}
-	s := &Store{cfg: cfg, shards: map[series.Partition]*Shard{}, indexes: map[string]*index.Index{}}
+	s := &Store{cfg: cfg, indexes: map[string]*index.Index{}}
 	s.finders.New = func() any { return new(finder) }
 	s.readers.New = func() any { return new(reader) }
 	s.metrics = newMetrics(cfg.Metrics, s)
@@ -102,7 +102,7 @@ func New(cfg Config) *Store {
 // may be opened in parallel.
 func (s *Store) Open(p series.Partition, dir disk.FS, state []byte) (*Shard, error) {
 	s.mu.RLock()
-	old := s.shards[p]
+	old := s.shard(p)
 	s.mu.RUnlock()
 	if old != nil {
 		old.Close()
@@ -116,15 +116,26 @@ func (s *Store) Open(p series.Partition, dir disk.FS, state []byte) (*Shard, err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if missing := int(p) + 1 - len(s.shards); missing > 0 {
+		s.shards = append(s.shards, make([]*Shard, missing)...)
+	}
 	s.shards[p] = sh
 	return sh, nil
+}
+
+// shard needs the lock.
+func (s *Store) shard(p series.Partition) *Shard {
+	if int(p) >= len(s.shards) {
+		return nil
+	}
+	return s.shards[p]
 }
 
 func (s *Store) unregister(sh *Shard) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shards[sh.partition] == sh {
-		delete(s.shards, sh.partition)
+	if s.shard(sh.partition) == sh {
+		s.shards[sh.partition] = nil
 	}
 }
 
@@ -160,7 +171,7 @@ type Stats struct {
 // Stats adds up all shards and indexes.
 func (s *Store) Stats() (st Stats) {
 	s.mu.RLock()
-	shards, indexes := slices.Collect(maps.Values(s.shards)), slices.Collect(maps.Values(s.indexes))
+	shards, indexes := slices.DeleteFunc(slices.Clone(s.shards), func(sh *Shard) bool { return sh == nil }), slices.Collect(maps.Values(s.indexes))
 	s.mu.RUnlock()
 	for _, ix := range indexes {
 		st.IndexBytes += ix.Bytes()

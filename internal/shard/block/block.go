@@ -42,14 +42,27 @@ func NewWriter(t *table.Writer) *Writer { return &Writer{table: t} }
 // Add appends settled points. They follow, by key and then by time, all that were added before.
 func (w *Writer) Add(key []byte, p *chunk.Points) {
 	for from, to := 0, 0; from < p.Len(); from = to {
-		if !w.begun {
-			w.epoch, w.begun = p.T[0], true
-			w.table.SetEpoch(w.epoch)
-		}
-		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.epoch)
+		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.epochFor(p.T[from]))
 		w.table.Add(key, w.buf)
 		w.table.Cover(uint64(to-from), p.T[from], p.T[to-1])
 	}
+}
+
+// addChunk is Add for a chunk of another block.
+func (w *Writer) addChunk(key, data []byte, epoch int64) {
+	s := chunk.Summarize(data, epoch)
+	w.buf = chunk.Rebase(w.buf[:0], data, epoch, w.epochFor(s.MinT))
+	w.table.Add(key, w.buf)
+	w.table.Cover(uint64(s.Points), s.MinT, s.MaxT)
+}
+
+// epochFor makes the block's first timestamp its epoch.
+func (w *Writer) epochFor(t int64) int64 {
+	if !w.begun {
+		w.epoch, w.begun = t, true
+		w.table.SetEpoch(t)
+	}
+	return w.epoch
 }
 
 // Read appends to p those chunks of a series that have points in [minT, maxT].
@@ -57,13 +70,13 @@ func (w *Writer) Add(key []byte, p *chunk.Points) {
 func Read(p *chunk.Points, c *table.Cursor, block *table.Table, key []byte, minT, maxT int64) error {
 	c.Use(block)
 	for ok := c.Seek(key); ok && bytes.Equal(c.Key(), key); ok = c.Next() {
-		first, last := chunk.Bounds(c.Value(), block.Epoch())
-		if first <= maxT && last >= minT {
+		s := chunk.Summarize(c.Value(), block.Epoch())
+		if s.MinT <= maxT && s.MaxT >= minT {
 			if err := chunk.Decode(p, c.Value(), block.Epoch()); err != nil {
 				c.Fail(err)
 			}
 		}
-		if last >= maxT {
+		if s.MaxT >= maxT {
 			break
 		}
 	}

@@ -50,53 +50,91 @@ type merger struct {
 type source struct {
 	table.Cursor
 	epoch  int64
-	points chunk.Points // what is left of the last chunk read
+	points chunk.Points // what is left of the last chunk decoded
 }
 
-// refill reads the series' next chunk that reaches the horizon, if the last is used up.
-func (s *source) refill(key []byte, horizon int64) {
-	for ; s.points.Len() == 0 && s.Valid() && bytes.Equal(s.Key(), key); s.Next() {
-		if _, last := chunk.Bounds(s.Value(), s.epoch); last < horizon {
-			continue
-		}
-		if err := chunk.Decode(&s.points, s.Value(), s.epoch); err != nil {
-			s.points.Reset()
-			s.Fail(err)
-		}
+// peek summarizes the source's next chunk of a series.
+func (s *source) peek(key []byte) (chunk.Summary, bool) {
+	if !s.Valid() || !bytes.Equal(s.Key(), key) {
+		return chunk.Summary{}, false
 	}
+	return chunk.Summarize(s.Value(), s.epoch), true
 }
 
-// series merges the chunks under m.key. Each step takes from every source all points
-// up to the earliest end of a chunk in hand, since no source has more before that.
+// series merges the chunks under m.key.
 func (m *merger) series(horizon int64) {
-	for {
-		until, more := int64(math.MaxInt64), false
-		for i := range m.sources {
-			s := &m.sources[i]
-			if s.refill(m.key, horizon); s.points.Len() > 0 {
-				until, more = min(until, s.points.T[s.points.Len()-1]), true
-			}
-		}
-		if !more {
-			break
-		}
-		m.step.Reset()
-		for i := range m.sources {
-			p := &m.sources[i].points
-			n := p.Until(until)
-			m.step.Add(p, 0, n)
-			p.Keep(n, p.Len())
-		}
-		m.step.Settle()
-		m.step.Clip(horizon, math.MaxInt64)
-		m.pending.Add(&m.step, 0, m.step.Len())
-		if m.pending.Len() >= 2*chunk.MaxPoints {
-			m.step.Reset()
-			m.step.Add(&m.pending, 0, chunk.MaxPoints)
-			m.out.Add(m.key, &m.step)
-			m.pending.Keep(chunk.MaxPoints, m.pending.Len())
-		}
+	for more := true; more; {
+		more = m.copyChunk(horizon) || m.mergeSome(horizon)
 	}
 	m.out.Add(m.key, &m.pending)
 	m.pending.Reset()
+}
+
+// copyChunk passes on the earliest chunk as it is, if it is long and overlaps no other.
+func (m *merger) copyChunk(horizon int64) bool {
+	var earliest *source
+	var own chunk.Summary
+	others := int64(math.MaxInt64) // the earliest time in any other source
+	for i := range m.sources {
+		s := &m.sources[i]
+		if s.points.Len() > 0 {
+			others = min(others, s.points.T[0])
+		} else if next, ok := s.peek(m.key); ok && earliest == nil {
+			earliest, own = s, next
+		} else if ok && next.MinT < own.MinT {
+			earliest, own, others = s, next, min(others, own.MinT)
+		} else if ok {
+			others = min(others, next.MinT)
+		}
+	}
+	const long = chunk.MaxPoints / 2
+	if own.Points < long || own.MinT < horizon || own.MaxT >= others || m.pending.Len() > 0 && m.pending.Len() < long {
+		return false
+	}
+	m.out.Add(m.key, &m.pending)
+	m.pending.Reset()
+	m.out.addChunk(m.key, earliest.Value(), earliest.epoch)
+	earliest.Next()
+	return true
+}
+
+// mergeSome moves points to m.pending, and reports whether there were any. It takes them
+// up to the earliest end of any source's next chunk, since no source has more before that.
+func (m *merger) mergeSome(horizon int64) bool {
+	until, more := int64(math.MaxInt64), false
+	for i := range m.sources {
+		s := &m.sources[i]
+		if n := s.points.Len(); n > 0 {
+			until, more = min(until, s.points.T[n-1]), true
+		} else if next, ok := s.peek(m.key); ok {
+			until, more = min(until, next.MaxT), true
+		}
+	}
+	if !more {
+		return false
+	}
+	m.step.Reset()
+	for i := range m.sources {
+		s := &m.sources[i]
+		if next, ok := s.peek(m.key); ok && s.points.Len() == 0 && min(next.MinT, next.MaxT) <= until {
+			if err := chunk.Decode(&s.points, s.Value(), s.epoch); err != nil {
+				s.points.Reset()
+				s.Fail(err)
+			}
+			s.Next()
+		}
+		n := s.points.Until(until)
+		m.step.Add(&s.points, 0, n)
+		s.points.Keep(n, s.points.Len())
+	}
+	m.step.Settle()
+	m.step.Clip(horizon, math.MaxInt64)
+	m.pending.Add(&m.step, 0, m.step.Len())
+	if m.pending.Len() >= 2*chunk.MaxPoints {
+		m.step.Reset()
+		m.step.Add(&m.pending, 0, chunk.MaxPoints)
+		m.out.Add(m.key, &m.step)
+		m.pending.Keep(chunk.MaxPoints, m.pending.Len())
+	}
+	return true
 }

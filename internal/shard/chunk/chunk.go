@@ -137,19 +137,30 @@ func (e *Encoder) appendHistograms(dst []byte, hs [][]byte) []byte {
 	return append(codec.AppendBool(dst, true), e.packed...)
 }
 
-// Bounds returns a chunk's first and last timestamps without decoding it.
-func Bounds(data []byte, epoch int64) (minT, maxT int64) {
+// A Summary is what a chunk tells without being decoded.
+type Summary struct {
+	Points     int
+	MinT, MaxT int64
+}
+
+// Summarize reads a chunk's header.
+func Summarize(data []byte, epoch int64) Summary {
 	r := codec.NewReader(data)
-	r.Uvarint()
-	minT = epoch + r.Varint()
-	return minT, minT + int64(r.Uvarint())
+	header, minT := r.Uvarint(), epoch+r.Varint()
+	return Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(r.Uvarint())}
+}
+
+// Rebase appends a copy of a chunk whose times are relative to another epoch.
+func Rebase(dst, data []byte, from, to int64) []byte {
+	r := codec.NewReader(data)
+	dst = binary.AppendVarint(binary.AppendUvarint(dst, r.Uvarint()), r.Varint()+from-to)
+	return append(dst, r.Rest()...)
 }
 
 // Decode appends a chunk's points to p. After an error p must be Reset.
 func Decode(p *Points, data []byte, epoch int64) error {
 	r := codec.NewReader(data)
-	header, first := r.Uvarint(), epoch+r.Varint()
-	r.Uvarint()
+	header, first, span := r.Uvarint(), epoch+r.Varint(), int64(r.Uvarint())
 	if header>>2 >= MaxPoints {
 		r.Fail("chunk of %d points", header>>2+1)
 		return r.Err()
@@ -161,6 +172,9 @@ func Decode(p *Points, data []byte, epoch int64) error {
 	// The room past the timestamps serves for the values while they are integers.
 	p.T, p.V = slices.Grow(p.T, 2*n)[:at+n], slices.Grow(p.V, n)[:at+n]
 	readColumn(r, p.T[at:], first)
+	if last := p.T[at+n-1]; last != first+span || last < first {
+		r.Fail("timestamps disagree with the header")
+	}
 	if k == histograms {
 		readHistograms(r, p, n)
 	} else {

@@ -23,6 +23,8 @@ const (
 	predictors
 )
 
+const shortChunk = 32
+
 // A packing is a way to store residuals: those in [base, base+2^width) are packed.
 type packing struct {
 	base    int64
@@ -44,7 +46,8 @@ func (e *columnEncoder) append(dst []byte, xs []int64) []byte {
 	factor := divideByCommonFactor(e.steps)
 	residuals, how, slope := e.steps, fromPrevious, int64(0)
 	pack := choosePacking(residuals)
-	for p := fromLine; p < predictors && pack.bits > len(xs); p++ {
+	// A short chunk will soon be merged, so it is not worth a search.
+	for p := fromLine; p < predictors && len(xs) > shortChunk && pack.bits > len(xs); p++ {
 		var s int64
 		if p == fromLine {
 			e.other, s = offLine(e.other, e.steps)
@@ -124,15 +127,11 @@ func offLine(dst, steps []int64) (residuals []int64, slope int64) {
 // best window around their middle.
 func choosePacking(rs []int64) packing {
 	n := len(rs)
-	sample := [...]int64{rs[0], rs[n/4], rs[n/2], rs[n*3/4], rs[n-1]}
-	slices.Sort(sample[:])
-	middle := sample[2]
-	lo, hi := middle, middle
-	var needs [65]uint16
+	middle := median(rs[n/8], rs[n/2], rs[n*7/8])
+	lo, hi, needed := middle, middle, 0
 	for _, r := range rs {
 		lo, hi = min(lo, r), max(hi, r)
-		d := r - middle
-		needs[bits.Len64(uint64(d<<1^d>>63))]++
+		needed += zigzagWidth(r - middle)
 	}
 	best := packing{base: lo, width: bits.Len64(uint64(hi - lo))}
 	widest := min(best.width+1, 64)
@@ -140,8 +139,16 @@ func choosePacking(rs []int64) packing {
 		best.width = 64
 	}
 	best.bits = n * best.width
+	if needed+min(n*3/2, best.bits/2) >= best.bits {
+		return best // most residuals need most of the width
+	}
+
+	var needs [65]int32
+	for _, r := range rs {
+		needs[zigzagWidth(r-middle)]++
+	}
 	var patches, patchBits int
-	for width := widest - 1; width >= 0; width-- {
+	for width := widest - 1; width >= 0 && patchBits < best.bits; width-- {
 		count := int(needs[width+1])
 		patches += count
 		patchBits += count * 8 * (1 + (width+7)/7)
@@ -151,6 +158,10 @@ func choosePacking(rs []int64) packing {
 	}
 	return best
 }
+
+func median(a, b, c int64) int64 { return max(min(a, b), min(max(a, b), c)) }
+
+func zigzagWidth(d int64) int { return bits.Len64(uint64(d<<1 ^ d>>63)) }
 
 // maxShiftedWidth is the widest integer that one eight-byte load yields from any bit offset.
 const maxShiftedWidth = 56

@@ -22,7 +22,7 @@ type Record struct {
 	Tenant uint32
 	Via    uint32 // the intake that last wrote it
 	At     uint32 // when, in Unix seconds
-	// A forgotten series can't be found by its ID. It is read until a checkpoint archives it.
+	// A forgotten series can't be found by its ID. It can be read until it is archived.
 	Forgotten bool
 }
 
