@@ -103,6 +103,9 @@ func (r *Roster) Remove(slot uint32) {
 
 // Shrink gives back the memory of removed records.
 func (r *Roster) Shrink() {
+	if r.count == 0 {
+		r.Free()
+	}
 	end := 0
 	for slot := range r.All() {
 		slab.Release(r.records, end, int(slot))

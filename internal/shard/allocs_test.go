@@ -1,0 +1,48 @@
+//go:build !race
+
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Under the race detector slabs are on the heap and pools drop things at random.
+func TestTheHotPathsDoNotAllocate(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, unsynced{disk.OS(t.TempDir())}, nil)
+	var batch []series.Series
+	for i := range 1000 {
+		batch = append(batch, point("a", start, 1, "__name__", "up", "id", fmt.Sprint(i), "rack", fmt.Sprint(i%50)))
+	}
+	scrape := func() {
+		for i := range batch {
+			batch[i].Points[0].T += 15_000
+			batch[i].Points[0].V += 0.25
+		}
+		sh.Unknown("a", batch, nil)
+		sh.Append("a", Origin{At: start}, batch)
+	}
+	sh.Append("a", Origin{At: start}, batch)
+	checkpointNow(t, sh)
+	require.Zero(t, testing.AllocsPerRun(50, scrape))
+
+	sel := everything("a", "__name__", "up", "rack", "7")
+	var samples Samples
+	var buf series.Labels
+	require.LessOrEqual(t, testing.AllocsPerRun(50, func() {
+		set, err := store.Select(t.Context(), sel)
+		for i := 0; err == nil && i < set.Len(); i++ {
+			buf, err = set.Labels(i, buf), set.Read(i, &samples)
+		}
+		if err != nil || set.Len() != 20 || len(samples.T) != 52 {
+			t.Fatal(err, len(samples.T))
+		}
+		set.Close()
+	}), 1.0, "only the Set itself")
+}

@@ -1,0 +1,120 @@
+package index
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/slab"
+)
+
+func labelsOf(n int) series.Labels {
+	pairs := []string{"id", fmt.Sprint(n), "ten", fmt.Sprint(n % 10), "many", fmt.Sprint(n % 701), "all", "yes"}
+	if n%97 == 0 {
+		pairs = append(pairs, "rare", fmt.Sprint(n%2))
+	}
+	return series.FromStrings(pairs...)
+}
+
+func add(ix *Index, p series.Partition, from, to int) {
+	var entries []Entry
+	for n := from; n < to; n++ {
+		entries = append(entries, Entry{Ref{Key: roster.Key(n)}, labelsOf(n)})
+	}
+	ix.Add(p, entries)
+}
+
+func keys(v View, docs []Doc) (found []int) {
+	for _, ref := range v.Refs(nil, docs) {
+		found = append(found, int(ref.Key))
+	}
+	return found
+}
+
+func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
+	const each = 3000
+	ix := New(&slab.Pool{}, 1)
+	var all []series.Labels
+	for p := range 3 {
+		add(ix, series.Partition(p), p*each, (p+1)*each)
+	}
+	for n := range 3 * each {
+		all = append(all, labelsOf(n))
+	}
+	removed := func(key roster.Key) bool { return key%5 == 0 }
+	ix.Remove(2, removed)
+	v := ix.View()
+	defer v.Close()
+
+	rng := rand.New(rand.NewPCG(1, 1))
+	names := []string{"id", "ten", "many", "all", "rare", "none"}
+	values := []string{"", "1", "7", "yes", "1|7|8000", "1|", ".*", ".+", "1.*", ".*99", "[0-3]"}
+	var s Search
+	for range 400 {
+		var matchers []*labels.Matcher
+		for range rng.IntN(4) {
+			matchers = append(matchers, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))]))
+		}
+		partitions := []series.Partition{2, 0}
+		require.NoError(t, s.Match(t.Context(), v, partitions, matchers))
+		for i, p := range partitions {
+			var want []int
+			for n := int(p) * each; n < int(p+1)*each; n++ {
+				fails := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !Matches(m, all[n].Get(m.Name)) })
+				if !fails && (p != 2 || !removed(roster.Key(n))) {
+					want = append(want, n)
+				}
+			}
+			require.True(t, slices.Equal(want, keys(v, s.Of(i))), "%v", matchers)
+		}
+	}
+}
+
+func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
+	var pool slab.Pool
+	ix := New(&pool, 1)
+	add(ix, 0, 0, 40_000)
+	add(ix, 1, 40_000, 45_000)
+	old, before := ix.View(), ix.Bytes()
+
+	var adding sync.WaitGroup
+	adding.Go(func() {
+		for n := 45_000; n < 50_000; n += 10 {
+			add(ix, 1, n, n+10)
+		}
+	})
+	ix.Remove(0, func(roster.Key) bool { return true })
+	adding.Wait()
+	require.Less(t, ix.Bytes(), before/3)
+	require.Equal(t, labelsOf(123), old.Labels(nil, 123))
+	old.Close()
+
+	v := ix.View()
+	docs := v.Owned(nil, 1)
+	require.Len(t, docs, 10_000)
+	for i, n := range keys(v, docs) {
+		require.Equal(t, labelsOf(40_000+i), v.Labels(nil, docs[i]), n)
+	}
+	v.Close()
+	ix.Remove(1, func(roster.Key) bool { return true })
+	require.Zero(t, pool.Lent())
+}
+
+func TestMatchStopsWhenItsCallerHasGone(t *testing.T) {
+	ix := New(&slab.Pool{}, 1)
+	add(ix, 0, 0, 100)
+	v := ix.View()
+	defer v.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	err := new(Search).Match(ctx, v, []series.Partition{0}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "id", ".*1")})
+	require.ErrorIs(t, err, context.Canceled)
+}

@@ -1,0 +1,233 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const (
+	minute = int64(60_000)
+	hour   = 60 * minute
+	day    = 24 * hour
+)
+
+type fixedClock struct{ now int64 }
+
+func (c *fixedClock) Now() time.Time      { return time.UnixMilli(c.now) }
+func (c *fixedClock) Mono() time.Duration { return 0 }
+
+// write appends one point to each of a metric's series from one number up to another.
+func write(sh *Shard, tenant, metric string, from, to int, at int64) {
+	var batch []series.Series
+	for i := from; i < to; i++ {
+		batch = append(batch, point(tenant, at, float64(i), "__name__", metric, "id", fmt.Sprint(i)))
+	}
+	sh.Append(tenant, Origin{At: at}, batch)
+}
+
+func countPoints(t *testing.T, s *Store, sel Selection) (n int) {
+	got, err := query(t, s, sel)
+	require.NoError(t, err)
+	for _, points := range got {
+		n += len(points)
+	}
+	return n
+}
+
+func ofKind(names []string, kind fileKind) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, kind.String()) })
+}
+
+func TestABurstGivesItsMemoryBackAndStaysReadable(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	write(sh, "noisy", "steady", 0, 500, start)
+	write(sh, "quiet", "steady", 0, 500, start)
+	before := store.Stats()
+	write(sh, "noisy", "burst", 0, seriesPerArchive+100, start)
+	write(sh, "noisy", "steady", 0, 500, start+20*minute)
+	write(sh, "quiet", "steady", 0, 490, start+20*minute)
+	sh.Forget(start + minute)
+	checkpointNow(t, sh)
+
+	after := store.Stats()
+	require.Equal(t, 1000, after.Series, "the quiet tenant's few idle series may linger")
+	require.Less(t, after.IndexBytes+after.RosterBytes+after.HeadBytes, before.IndexBytes+before.RosterBytes+before.HeadBytes)
+	require.Equal(t, 1, countPoints(t, store, everything("noisy", "id", "65000")))
+
+	sh.Forget(start + 2*hour)
+	checkpointNow(t, sh)
+	require.Zero(t, store.Stats().Series)
+	require.Zero(t, store.pool.Lent())
+	require.Equal(t, 990, countPoints(t, store, everything("quiet")))
+}
+
+func TestACheckpointWritesOnlyWhatIsNew(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, disk.NewMemory(), nil)
+	write(sh, "a", "up", 0, 2000, start)
+	_, first := checkpointNow(t, sh)
+	write(sh, "a", "up", 1990, 2010, start+minute)
+	state, second := checkpointNow(t, sh)
+	require.Subset(t, second, first)
+	require.Len(t, second, 4)
+	require.Less(t, len(state), 6*2010)
+
+	_, idle := checkpointNow(t, sh)
+	require.Equal(t, second, idle)
+}
+
+func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
+	clock := &fixedClock{}
+	retention := map[string]time.Duration{"short": 24 * time.Hour, "long": 10 * 24 * time.Hour}
+	store := New(Config{Clock: clock, Retention: func(tenant string) time.Duration { return retention[tenant] }})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	for clock.now = start; clock.now < start+20*day; clock.now += hour {
+		write(sh, "short", "up", 0, 1, clock.now)
+		write(sh, "long", "up", 0, 20, clock.now)
+		write(sh, "unknown", "up", 0, 1, clock.now)
+		checkpointNow(t, sh)
+	}
+	require.Equal(t, 25, countPoints(t, store, everything("short")))
+	require.Equal(t, 20*241, countPoints(t, store, everything("long")))
+	require.Equal(t, 480, countPoints(t, store, everything("unknown")))
+	usage := sh.Usage()
+	require.Less(t, usage["short"].Points, uint64(24*5))
+	require.Less(t, usage["long"].Points, uint64(20*24*14))
+
+	clock.now += 1000 * day
+	checkpointNow(t, sh)
+	require.Equal(t, 20*241, countPoints(t, store, everything("long")), "a jump of the wall clock expired points")
+}
+
+func TestDamageIsReportedAndNeverServed(t *testing.T) {
+	for kind := range fileKinds {
+		t.Run(kind.String(), func(t *testing.T) {
+			reports := 0
+			dir, cfg := disk.NewMemory(), Config{Damaged: func(series.Partition, error) { reports++ }}
+			store := New(cfg)
+			sh := openShard(t, store, 0, dir, nil)
+			write(sh, "a", "old", 0, 10, start)
+			write(sh, "a", "new", 0, 10, start+day)
+			sh.Forget(start + hour)
+			state, names := checkpointNow(t, sh)
+			require.NoError(t, dir.Corrupt(ofKind(names, kind)[0], 20))
+
+			checkpointNow(t, sh)
+			require.Equal(t, 1, reports, "the scrubber should have found it")
+			store = New(cfg)
+			sh, err := store.Open(0, dir, state)
+			if kind != labelFiles {
+				require.NoError(t, err)
+				defer sh.Close()
+				_, err = query(t, store, everything("a"))
+				require.Equal(t, 2, reports)
+			}
+			require.ErrorIs(t, err, ErrDamaged)
+		})
+	}
+}
+
+func TestMergesGoOnPastADamagedBlock(t *testing.T) {
+	dir, store := disk.NewMemory(), New(Config{})
+	sh := openShard(t, store, 0, dir, nil)
+	write(sh, "a", "up", 0, 100, start)
+	_, names := checkpointNow(t, sh)
+	require.NoError(t, dir.Corrupt(ofKind(names, blocks)[0], 20))
+	for i := range int64(40) {
+		write(sh, "a", "up", 0, 100, start+hour+i)
+		_, names = checkpointNow(t, sh)
+	}
+	require.Less(t, len(names), 12)
+	recent := everything("a")
+	recent.MinT = start + hour
+	require.Equal(t, 4000, countPoints(t, store, recent))
+	_, err := query(t, store, everything("a"))
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func TestMaxSeriesCountsASeriesOnceHoweverOftenItReturned(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	for i := range int64(5) {
+		sh.Forget(start + i*day)
+		checkpointNow(t, sh)
+		write(sh, "a", "cron", int(i%2), 9+int(i%2), start+i*day)
+	}
+	sel := everything("a")
+	sel.MaxSeries = 10
+	require.Equal(t, 45, countPoints(t, store, sel))
+	for _, sel.MaxSeries = range []int{1, 9} {
+		_, err := store.Select(t.Context(), sel)
+		require.ErrorIs(t, err, ErrTooManySeries)
+	}
+}
+
+func TestSeriesWithMalformedLabelsAreSkipped(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	bad := point("a", start, 1, "__name__", "bad")
+	bad.Labels = bad.Labels[:5]
+	require.Equal(t, []int{0}, sh.Append("a", Origin{}, []series.Series{bad, point("a", start, 1, "__name__", "good")}))
+	require.Equal(t, 1, countPoints(t, store, everything("a")))
+}
+
+func TestCardinalityPointsAtWhatIsGrowing(t *testing.T) {
+	reg := prometheus.NewPedanticRegistry()
+	store := New(Config{Metrics: reg})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	write(sh, "a", "gone", 0, 7, start-hour)
+	write(sh, "a", "large", 0, 3000, start)
+	sh.Forget(start)
+	write(sh, "a", "growing", 2990, 3100, start+hour)
+	c, err := store.Cardinality(t.Context(), "a", []series.Partition{0})
+	require.NoError(t, err)
+	require.Equal(t, []int{3110, 3102}, []int{c.Series, c.Pairs})
+	require.Equal(t, []Count{{"large", 3000}, {"growing", 110}}, c.SeriesByMetric)
+	require.Equal(t, []Count{{"growing", 110}}, c.NewSeriesByMetric)
+	require.Equal(t, []Count{{"id", 3100}, {"__name__", 2}}, c.ValuesByLabel)
+	require.Equal(t, []Count{{"id", 100}, {"__name__", 1}}, c.NewValuesByLabel)
+	require.Equal(t, []Count{{"__name__=large", 3000}, {"__name__=growing", 110}, {"id=2990", 2}}, c.SeriesByPair[:3])
+	require.Len(t, c.SeriesByPair, cardinalityRows)
+
+	require.NoError(t, testutil.GatherAndCompare(reg, strings.NewReader(`
+# HELP tidemark_shard_series Series in memory.
+# TYPE tidemark_shard_series gauge
+tidemark_shard_series 3117
+`), "tidemark_shard_series"))
+}
+
+// The state is given its checksum here, so that the fuzzer gets past it.
+func FuzzOpen(f *testing.F) {
+	dir := disk.NewMemory()
+	sh := openShard(f, New(Config{}), 0, dir, nil)
+	write(sh, "a", "old", 0, 3, start)
+	write(sh, "b", "new", 0, 3, start+day)
+	sh.Forget(start + hour)
+	state, _ := checkpointNow(f, sh)
+	f.Add(state[:len(state)-4])
+	f.Fuzz(func(t *testing.T, state []byte) {
+		store := New(Config{})
+		sh, err := store.Open(0, dir.Crash(nil), binary.LittleEndian.AppendUint32(slices.Clone(state), crc32.ChecksumIEEE(state)))
+		if err != nil {
+			return
+		}
+		defer sh.Close()
+		sh.Usage()
+		_, _ = store.LabelNames(t.Context(), everything("a"))
+		write(sh, "b", "new", 2, 5, start+2*day)
+		sh.Forget(start + 2*day)
+		_, _, _ = sh.Capture()()
+	})
+}
