@@ -54,10 +54,12 @@ type agent struct {
 	name   string
 	tenant *tenant.Tenant
 	home   *node
+	pinned bool
 	skew   time.Duration
 	series map[series.Partition]*stored
 
 	nextScrape, restUntil time.Time
+	dead                  bool
 	unsent                []int64
 	requests              []*request
 	scraped               []int64
@@ -116,7 +118,7 @@ func (f *fleet) step() {
 }
 
 func (f *fleet) runAgent(a *agent, now time.Time) {
-	if !now.Before(a.nextScrape) {
+	if !now.Before(a.nextScrape) && !a.dead {
 		t := now.Add(a.skew).UnixMilli()
 		a.scraped, a.unsent, a.nextScrape = append(a.scraped, t), append(a.unsent, t), a.nextScrape.Add(scrapeInterval)
 	}
@@ -133,7 +135,7 @@ func (f *fleet) runAgent(a *agent, now time.Time) {
 }
 
 func (f *fleet) pick(a *agent) *node {
-	if f.pinned {
+	if f.pinned || a.pinned {
 		return a.home
 	}
 	if healthy := f.healthy[0]; len(healthy) > 0 {

@@ -150,6 +150,14 @@ func (w *trial) each(f func(*node)) {
 	}
 }
 
+func (w *trial) oneAgentIn(n int, f func(*agent)) {
+	for _, agents := range w.agents {
+		for i := 0; i < len(agents); i += n {
+			f(agents[i])
+		}
+	}
+}
+
 // stall stops a partition of the first tenant, and the only one of the third.
 func (w *trial) stall(stalled bool) {
 	w.partitions[w.tenants[0].Layout.Partitions()[0]].stalled = stalled
@@ -275,6 +283,20 @@ func intakeFaults() []fault {
 				w.pass(10 * sec)
 			})
 		}},
+		{name: "same, quick, as hosts die", within: 112 * sec, script: func(w *trial) {
+			w.oneAgentIn(4, func(a *agent) { a.dead = true })
+			w.each(func(n *node) {
+				w.stop(n, sec)
+				w.pass(5 * sec)
+			})
+			w.pass(100 * sec)
+			for i, agents := range w.agents {
+				// Among fewer, a dead host may be all that a partition saw at a node, just as if it knew no other.
+				if len(agents) >= 10 {
+					require.LessOrEqual(w.t, w.delays[i], oneRuleRun, w.tenants[i].ID)
+				}
+			}
+		}},
 		{name: "whole cluster down 120 s", needs: freeze, script: func(w *trial) { w.blackout(120 * sec) }},
 		{name: "same, twice in a row", needs: freeze, script: func(w *trial) {
 			w.blackout(120 * sec)
@@ -312,6 +334,13 @@ func pinnedFaults() []fault {
 		{name: "no balancer, cut off 300 s", pinned: true, needs: rollCall, script: isolate(300 * sec)},
 		{name: "no balancer, clean stop 8 s", pinned: true, within: 65 * sec, script: func(w *trial) { w.stop(w.nodes[0], 6*sec) }},
 		{name: "no balancer, clean stop 35 s", pinned: true, script: func(w *trial) { w.stop(w.nodes[0], 33*sec) }},
+		{name: "half pinned, clean stops", script: func(w *trial) {
+			w.oneAgentIn(2, func(a *agent) { a.pinned = true })
+			for i, d := range []time.Duration{6 * sec, 15 * sec, 31 * sec, 62 * sec} {
+				w.pass(100 * sec)
+				w.stop(w.nodes[i], d)
+			}
+		}},
 		{name: "no balancer, clean stop 120 s", pinned: true, needs: rollCall, script: func(w *trial) { w.stop(w.nodes[0], 120*sec) }},
 		{name: "no balancer, wiped for 150 s", pinned: true, needs: rollCall, script: func(w *trial) {
 			w.nodes[0].kill()
@@ -354,11 +383,7 @@ func clockFaults() []fault {
 			w.blackout(120 * sec)
 		}, settle: 10 * sec},
 		{name: "a tenth of agents 3 min ahead", needs: holds, script: func(w *trial) {
-			for _, agents := range w.agents {
-				for i := 0; i < len(agents); i += 10 {
-					agents[i].skew = 3 * time.Minute
-				}
-			}
+			w.oneAgentIn(10, func(a *agent) { a.skew = 3 * time.Minute })
 			w.stallFor(90 * sec)
 		}},
 	}

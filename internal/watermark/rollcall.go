@@ -24,6 +24,8 @@ type rollCall struct {
 	rolls              map[string]*roll
 	unanswered         int // rolls that are still being called
 	nextCall, deadline int64
+	// moved says that some tenant's series have changed intakes, as they do behind a load balancer.
+	moved bool
 }
 
 // A roll is one tenant's part of a roll call.
@@ -32,8 +34,6 @@ type roll struct {
 	// stale says that the tenant was being refused, and had written nothing
 	// recently. All its series that last came through the intake are on the roll.
 	stale bool
-	// moved says that series turned up while the intake was away, as they do behind a load balancer.
-	moved bool
 	done  bool
 	// The roll holds for one retry horizon from tail, but not beyond early.
 	tail, early int64
@@ -75,6 +75,9 @@ func (l *loss) call(now int64, census Census) {
 		anew = census(via, (l.clock/second+1)*second)
 	}
 	for tenant, r := range l.rolls {
+		l.moved = l.moved || !r.stale && lately[tenant] != r.series
+	}
+	for tenant, r := range l.rolls {
 		if r.done {
 			continue
 		}
@@ -98,14 +101,11 @@ func (l *loss) call(now int64, census Census) {
 	l.nextCall = now + min(max((now-l.at)/10, 3*second/2), 10*second)
 }
 
-func (r *roll) mostlyPresent() bool { return r.missing*10 <= r.series }
-
 // After a goodbye nobody was cut off in mid-request, and a sender's backoff
 // grows with the time for which it has been failing. So the wait for those still
 // unheard is in proportion to how long the others took, not a whole horizon.
 func (l *loss) judgeAway(r *roll, now int64) {
-	r.moved = r.moved || r.missing < r.series
-	r.done = r.mostlyPresent()
+	r.done = r.missing*10 <= r.series
 	switch took := now - l.at; {
 	case !r.done || l.manner != saidGoodbye:
 	case r.missing == 0 && took <= stragglers:
@@ -116,9 +116,10 @@ func (l *loss) judgeAway(r *roll, now int64) {
 }
 
 // A sender that knows only this address and doubles its backoff may stay away
-// once more as long as the intake did.
+// once more as long as the intake did. Behind a load balancer, series that are
+// silent for longer than that have most likely ended.
 func (l *loss) judgeBack(r *roll, now int64) {
-	if r.done = r.missing <= 0 || r.moved && r.mostlyPresent(); r.done {
+	if r.done = r.missing <= 0 || l.moved; r.done {
 		r.early = l.at + max(stragglers, (now-l.at)*3/2, (l.back-l.at)*5/2)
 	}
 }

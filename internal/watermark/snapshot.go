@@ -75,7 +75,7 @@ func readPin(r *codec.Reader) pin {
 func appendLoss(b []byte, l *loss) []byte {
 	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(l.intake)), l.name)
 	b = codec.AppendBool(append(b, byte(l.manner)), l.total)
-	b = appendInts(b, l.clock, l.at, l.back, l.last, l.nextCall, l.deadline)
+	b = codec.AppendBool(appendInts(b, l.clock, l.at, l.back, l.last, l.nextCall, l.deadline), l.moved)
 	return appendByTenant(appendByTenant(b, l.held, appendCeiling), l.rolls, appendRoll)
 }
 
@@ -87,7 +87,7 @@ func readLoss(r *codec.Reader) *loss {
 	if l.manner > nobodyServed {
 		r.Fail("loss of unknown manner %d", l.manner)
 	}
-	l.nextCall, l.deadline = r.Varint(), r.Varint()
+	l.nextCall, l.deadline, l.moved = r.Varint(), r.Varint(), r.Bool()
 	l.held, l.rolls = readByTenant(r, readCeiling), readByTenant(r, readRoll)
 	for _, roll := range l.rolls {
 		if !roll.done {
@@ -99,11 +99,11 @@ func readLoss(r *codec.Reader) *loss {
 
 func appendRoll(b []byte, r *roll) []byte {
 	b = appendInts(b, int64(r.series), int64(r.missing), r.tail, r.early)
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, r.stale), r.moved), r.done)
+	return codec.AppendBool(codec.AppendBool(b, r.stale), r.done)
 }
 
 func readRoll(r *codec.Reader) *roll {
-	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), stale: r.Bool(), moved: r.Bool(), done: r.Bool()}
+	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), stale: r.Bool(), done: r.Bool()}
 }
 
 func appendInts(b []byte, values ...int64) []byte {
