@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -160,15 +162,22 @@ func (c *Cluster) freeAddress() string {
 
 // FreeAddress returns a loopback address that nothing listens on. Its port is
 // below those that the kernel gives to outgoing connections, so that it stays
-// free while its node is down.
+// free while its node is down. So that no other caller picks it meanwhile, in
+// any process, the UDP port of the same number stays bound until this one ends.
 func FreeAddress() string {
 	const lowest, highest = 20000, 32700
 	for {
 		address := loopback(lowest + rand.IntN(highest-lowest))
+		claim, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
 		if l, err := net.Listen("tcp", address); err == nil {
 			_ = l.Close()
+			time.AfterFunc(math.MaxInt64, func() { _ = claim.Close() }) // Keeps it from the garbage collector.
 			return address
 		}
+		_ = claim.Close()
 	}
 }
 
