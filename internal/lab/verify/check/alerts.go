@@ -22,11 +22,15 @@ const silentWait = 6*time.Minute + 30*time.Second
 // groupInterval is the longest that Alertmanager waits, by default, before it pages.
 const groupInterval = 5 * time.Minute
 
+// blink is a gap between two episodes of an alert that Alertmanager is unlikely to see.
+const blink = 2 * time.Second
+
 type alerts struct {
 	racks      []rack
 	pages      map[world.Episode]*page
 	falsePages map[falsePage]bool
 	open       map[world.Alert]world.Episode // the newest that is firing
+	cut        map[world.Alert]*page         // the newest, if it was cut short
 
 	calm, lastRefusal time.Duration
 }
@@ -42,6 +46,7 @@ type rack struct {
 type page struct {
 	startsAt, endsAt int64
 	since            time.Duration // when it first came
+	cutShort         time.Duration // when it was resolved, if that was too soon
 	fired, resolved  bool
 }
 
@@ -105,6 +110,10 @@ func (c *Checker) firing(n *record.Notice, e world.Episode, p *page) {
 		c.lapsed(e, p)
 	}
 	p.startsAt, p.endsAt, p.fired, p.resolved = n.StartsAt, n.EndsAt, true, false
+	if cut := c.alerts.cut[n.Alert]; cut != nil && c.now-cut.cutShort < blink {
+		cut.cutShort = 0 // to Alertmanager it goes on firing
+	}
+	delete(c.alerts.cut, n.Alert)
 	if n.Rule != world.Metronome && e.Fires > c.alerts.open[n.Alert].Fires {
 		c.alerts.open[n.Alert] = e
 	}
@@ -115,9 +124,9 @@ func (c *Checker) resolved(n *record.Notice, e world.Episode, p *page) {
 		c.alertBroke(FalseResolution, n.Alert, n.EndsAt, "was resolved as of %s, but holds until %s", c.stamp(n.EndsAt), c.stamp(e.Resolves))
 	}
 	lasted := min(time.Duration(e.Resolves-e.Fires)*time.Millisecond, groupInterval)
-	if shown := c.now - p.since; p.fired && !p.resolved && n.EndsAt >= e.Resolves && shown < lasted/2-c.w.Interval/2 {
-		c.broke(MissedPage, "%s of %s lasted %s, but was taken back after %s, too soon for Alertmanager to page",
-			c.name(n.Alert), c.stamp(e.Fires), lasted, seconds(shown))
+	if p.fired && !p.resolved && n.EndsAt >= e.Resolves && c.now-p.since < (lasted-c.w.Interval)/2 {
+		p.cutShort = c.now
+		c.alerts.cut[n.Alert] = p
 	}
 	switch open := c.alerts.open[n.Alert]; {
 	case open == e:
@@ -243,6 +252,9 @@ func (c *Checker) judgeEpisode(e world.Episode, until int64) {
 		c.alertBroke(MissedPage, e.Alert, e.Fires, "was due at %s and never came", c.stamp(e.Fires))
 	case !p.fired:
 		c.broke(MissedPage, "%s, due at %s, only ever came as resolved, which pages nobody", c.name(e.Alert), c.stamp(e.Fires))
+	case p.cutShort != 0:
+		c.broke(MissedPage, "%s, true from %s to %s, was taken back after %s, too soon for Alertmanager to page",
+			c.name(e.Alert), c.stamp(e.Fires), c.stamp(e.Resolves), seconds(p.cutShort-p.since))
 	case !p.resolved && e.Resolves <= until:
 		c.alertBroke(StuckAlert, e.Alert, e.Resolves, "was never resolved; it ended at %s", c.stamp(e.Resolves))
 	default:

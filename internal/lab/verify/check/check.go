@@ -47,7 +47,7 @@ func New(b record.Begin) *Checker {
 		tenants: make([]tenant, len(w.Tenants)),
 		alerts: alerts{
 			racks: make([]rack, len(w.Racks)), pages: map[world.Episode]*page{},
-			falsePages: map[falsePage]bool{}, open: map[world.Alert]world.Episode{},
+			falsePages: map[falsePage]bool{}, open: map[world.Alert]world.Episode{}, cut: map[world.Alert]*page{},
 		},
 		tardy: map[record.Batch]bool{},
 	}

@@ -151,6 +151,14 @@ func wrongAlerts() []forgery {
 				firing.At = e[len(e)-1].At - time.Second
 			}
 		}, breaks(check.MissedPage)},
+		{"it comes just before its end, and the next at once", func(s *story) {
+			e := s.episode(world.LowSum)
+			end := e[len(e)-1]
+			next := s.after(end)
+			for i, late := range e {
+				late.At = next.At - time.Second + time.Duration(i)
+			}
+		}, nil},
 		{"it ends early", func(s *story) { e := s.episode(world.Breach); e[len(e)-1].Notice.EndsAt-- }, breaks(check.FalseResolution)},
 		{"it runs out between sends", func(s *story) {
 			e := s.episode(world.Breach)[0]
@@ -166,10 +174,7 @@ func wrongAlerts() []forgery {
 		{"an old end overwrites a new page", func(s *story) {
 			e := s.episode(world.LowSum)
 			end := e[len(e)-1]
-			next := slices.IndexFunc(s.events, func(o record.Event) bool {
-				return o.Notice != nil && o.Notice.Alert == end.Notice.Alert && o.At > end.At
-			})
-			again(s, s.events[next].At+time.Second, end)
+			again(s, s.after(end).At+time.Second, end)
 		}, breaks(check.FalseResolution)},
 		{"a window is skipped", func(s *story) { drop(s.episode(world.Metronome)...) }, breaks(check.MissedPage)},
 		{"a window lacks a point", func(s *story) { s.episode(world.Metronome)[0].Notice.Points-- }, breaks(check.WrongWindow)},

@@ -151,6 +151,11 @@ func (s *story) episode(rule world.Rule) []*record.Event {
 	return found
 }
 
+// after returns the next event of the same alert.
+func (s *story) after(e *record.Event) record.Event {
+	return s.events[slices.IndexFunc(s.events, func(o record.Event) bool { return o.Notice != nil && o.Notice.Alert == e.Notice.Alert && o.At > e.At })]
+}
+
 func drop(events ...*record.Event) {
 	for _, e := range events {
 		*e = record.Event{At: e.At}
