@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -243,11 +244,41 @@ func (r *run) injectFaults(ctx context.Context) error {
 }
 
 // settle waits until agents and alerts have caught up. The limit allows for a
-// backlog that drains at twice real time, and for the holds that follow it.
+// roll call, for a backlog that drains at twice real time, and for the holds that follow.
 func (r *run) settle(ctx context.Context, senders *client.Senders) {
-	deadline := r.tape.Now() + min(r.world.Duration, 10*time.Minute) + 4*r.world.Horizon + 2*time.Minute
-	for r.tape.Now() < deadline && (senders.Failing() > 0 || !r.tape.caughtUp()) && agents.Sleep(ctx, 250*time.Millisecond) {
+	const rollCall = 10 * time.Minute
+	calm := r.tape.Now()
+	for r.tape.Now() < calm+rollCall+4*r.world.Horizon+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
+		switch {
+		case senders.Failing() > 0:
+		case r.tape.caughtUp():
+			return
+		case r.tape.Now() > calm+r.world.Horizon:
+			r.releaseSurges(ctx)
+		}
 	}
+}
+
+// releaseSurges does what an operator would after rolling a bad deploy back. Its series
+// will never turn up, so if their intake has gone for good, a roll call waits for them in vain.
+func (r *run) releaseSurges(ctx context.Context) {
+	tenant := r.world.Tenants[len(r.world.Tenants)-1]
+	if !tenant.Noisy {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	type hold struct{ Reason string }
+	var mark struct {
+		HeldBy []hold `json:"held_by"`
+	}
+	body, err := r.nodes.Insist(ctx, http.MethodGet, "/api/v1/watermark", tenant.Name, nil)
+	if err != nil || json.Unmarshal(body, &mark) != nil || len(mark.HeldBy) == 0 ||
+		slices.ContainsFunc(mark.HeldBy, func(h hold) bool { return h.Reason != "roll_call" }) {
+		return
+	}
+	_, err = r.nodes.Insist(ctx, http.MethodPost, "/admin/tenants/"+tenant.Name+"/release", "", nil)
+	r.log.Info("released a roll call", "tenant", tenant.Name, "err", err)
 }
 
 // watchNodes runs the load balancer's health check. Faults from outside are known only by it.
