@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -36,7 +35,7 @@ type List[T any] struct {
 
 // Series lists series.
 func (e *Engine) Series(ctx context.Context, tenant string, s Search, o Options) (*List[series.Labels], error) {
-	return list[series.Labels](ctx, e, tenant, s, o, scan.Task{Kind: scan.Series}, func(a, b []byte) int { return raw.Compare(a, b) })
+	return list[series.Labels](ctx, e, tenant, s, o, scan.Task{Kind: scan.Series}, func(a, b []byte) int { return series.Labels(a).Compare(b) })
 }
 
 // LabelNames lists the names of the series' labels.

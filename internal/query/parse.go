@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/plan"
 )
 
 // Limits on the text of a query. They are far beyond what dashboards send, and
@@ -135,14 +136,18 @@ func labelGain(n parser.Node) float64 {
 }
 
 // Prepared is an expression that is known to parse. It is immutable.
-type Prepared struct{ text string }
+type Prepared struct {
+	text string
+	plan *plan.Plan // nil if the expression needs the engine
+}
 
 // Prepare does once the work that all evaluations of expr share.
 func Prepare(expr string) (*Prepared, error) {
-	if _, err := Parse(expr); err != nil {
+	parsed, err := Parse(expr)
+	if err != nil {
 		return nil, err
 	}
-	return &Prepared{text: expr}, nil
+	return &Prepared{text: expr, plan: plan.New(parsed)}, nil
 }
 
 // String returns the expression as it was given.

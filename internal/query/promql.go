@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
 const (
@@ -20,6 +22,12 @@ const (
 type span struct {
 	start, end     time.Time
 	step, lookback time.Duration
+}
+
+func (s span) grid() kernel.Grid {
+	g := kernel.Grid{Start: s.start.UnixMilli(), Step: max(1, s.step.Milliseconds())}
+	g.Count = int((s.end.UnixMilli()-g.Start)/g.Step) + 1
+	return g
 }
 
 // Instant evaluates expr at one time.
@@ -57,11 +65,20 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	if s.start.Unix() < -maxSeconds || s.end.Unix() > maxSeconds {
 		return nil, failure{ErrBadQuery, fmt.Errorf("times must be within %.0f seconds of 1970; are these milliseconds?", maxSeconds)}
 	}
+	s.start, s.end = time.UnixMilli(s.start.UnixMilli()), time.UnixMilli(s.end.UnixMilli())
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
 	a := &Answer{}
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
-		a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s)
+		if r.stats.Path = Fused; p.plan != nil {
+			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p.plan, s)
+		} else {
+			a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s, true)
+		}
+		if errors.Is(err, kernel.ErrIrregular) {
+			r.stats.Series, r.stats.Points = 0, 0
+			a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s, false)
+		}
 		return err
 	})
 	if err != nil {

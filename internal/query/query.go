@@ -84,8 +84,19 @@ type Answer struct {
 	Stats    Stats
 }
 
+// Path is how a query was evaluated.
+type Path string
+
+// The paths, fastest first.
+const (
+	Fused Path = "fused" // by kernels alone, as far as possible on the nodes
+	Mixed Path = "mixed" // in part so, and the rest by Prometheus's engine
+	Raw   Path = "raw"   // by Prometheus's engine, from all the points
+)
+
 // Stats say where a query's time went.
 type Stats struct {
+	Path Path
 	// Probe, Queue and Fetch are the waits for majorities, for one of the
 	// tenant's seats and for the nodes. The rest of Total is evaluation here.
 	Probe, Queue, Fetch, Total time.Duration

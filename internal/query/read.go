@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/series"
@@ -135,6 +136,12 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	if r.tenant == nil {
 		return results, nil
 	}
+	for _, t := range tasks {
+		// A node can do nothing by itself with half of a series.
+		if t.Kind == scan.Pipeline && r.tenant.Layout.Straddles(t.MinT, t.MaxT) {
+			return nil, kernel.ErrIrregular
+		}
+	}
 	replies, err := r.gather(ctx, tasks)
 	if err != nil {
 		return nil, err
@@ -255,7 +262,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	if err == nil {
 		reply, err = scan.DecodeReply(body)
 	}
-	if err == nil && reply.Excess == nil && len(reply.Refused) < len(q.Sources) && len(reply.Results) != len(q.Tasks) {
+	if err == nil && reply.Err == nil && len(reply.Refused) < len(q.Sources) && len(reply.Results) != len(q.Tasks) {
 		err = fmt.Errorf("%d results for %d tasks", len(reply.Results), len(q.Tasks))
 	}
 	if err != nil {
@@ -268,8 +275,9 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	if len(reply.Refused) > 0 {
 		stats.Outcome = fmt.Sprintf("refused %d partitions", len(reply.Refused))
 	}
-	if reply.Excess != nil {
-		return nil, nil, reply.Excess
+	if reply.Err != nil {
+		stats.Outcome = reply.Err.Error()
+		return nil, nil, reply.Err
 	}
 	return reply, reply.Refused, r.lease.Grow(int64(len(body)))
 }

@@ -74,6 +74,24 @@ func (l Labels) Get(name string) []byte {
 	return nil
 }
 
+// Compare orders label sets as Prometheus does.
+func (l Labels) Compare(other Labels) int {
+	for {
+		name, value, rest, ok := l.Next()
+		otherName, otherValue, otherRest, otherOK := other.Next()
+		if !ok || !otherOK {
+			return len(l) - len(other)
+		}
+		if c := bytes.Compare(name, otherName); c != 0 {
+			return c
+		}
+		if c := bytes.Compare(value, otherValue); c != 0 {
+			return c
+		}
+		l, other = rest, otherRest
+	}
+}
+
 // Valid reports whether l is in the canonical encoding.
 func (l Labels) Valid() bool {
 	var last []byte

@@ -89,6 +89,7 @@ func describe(s query.Stats) object {
 			"innerEvalTime": evaluation.Seconds(), "probeTime": s.Probe.Seconds(), "fetchTime": s.Fetch.Seconds(),
 		},
 		"samples": object{"totalQueryableSamples": s.Points, "totalSeries": s.Series},
+		"path":    s.Path,
 		"calls":   calls,
 	}
 }

@@ -25,8 +25,16 @@ type point struct {
 	histogram int // 1 + its index in histograms; 0 for a float
 }
 
-func (it *iterator) reset(parts []part) {
+func emptied(reuse chunkenc.Iterator) *iterator {
+	it, ok := reuse.(*iterator)
+	if !ok {
+		it = &iterator{}
+	}
 	*it = iterator{points: it.points[:0], histograms: it.histograms[:0], at: -1}
+	return it
+}
+
+func (it *iterator) decode(parts []part) {
 	for _, p := range parts {
 		r := codec.NewReader(p.points)
 		var t int64

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -43,8 +44,8 @@ func Append(batch []byte, l series.Labels, s *shard.Samples) []byte {
 	return batch
 }
 
-// Series is one series. Its points stay encoded until they are iterated over.
-type Series struct {
+// stored is one series. Its points stay encoded until they are iterated over.
+type stored struct {
 	labels labels.Labels
 	parts  []part
 }
@@ -55,7 +56,7 @@ type part struct {
 }
 
 // Join returns the series of some batches, which it keeps, sorted by their labels.
-func Join(batches [][]byte) ([]Series, error) {
+func Join(batches [][]byte) ([]storage.Series, error) {
 	var parts []part
 	for _, batch := range batches {
 		r := codec.NewReader(batch)
@@ -66,48 +67,49 @@ func Join(batches [][]byte) ([]Series, error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(parts, func(a, b part) int { return Compare(a.labels, b.labels) })
-	joined := make([]Series, 0, len(parts))
+	slices.SortFunc(parts, func(a, b part) int { return a.labels.Compare(b.labels) })
+	joined := make([]storage.Series, 0, len(parts))
 	for len(parts) > 0 {
 		n := 1
 		for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {
 			n++
 		}
-		joined = append(joined, Series{labels: parts[0].labels.Prometheus(), parts: parts[:n]})
+		joined = append(joined, &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n]})
 		parts = parts[n:]
 	}
 	return joined, nil
 }
 
-// Compare orders label sets as Prometheus does.
-func Compare(a, b series.Labels) int {
-	for {
-		aName, aValue, aRest, aOK := a.Next()
-		bName, bValue, bRest, bOK := b.Next()
-		if !aOK || !bOK {
-			return len(a) - len(b)
-		}
-		if c := bytes.Compare(aName, bName); c != 0 {
-			return c
-		}
-		if c := bytes.Compare(aValue, bValue); c != 0 {
-			return c
-		}
-		a, b = aRest, bRest
-	}
+func (s *stored) Labels() labels.Labels { return s.labels }
+
+func (s *stored) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it := emptied(reuse)
+	it.decode(s.parts)
+	return it
 }
 
-var _ storage.Series = (*Series)(nil)
-
-// Labels implements storage.Series.
-func (s *Series) Labels() labels.Labels { return s.labels }
-
-// Iterator implements storage.Series.
-func (s *Series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	it, ok := reuse.(*iterator)
-	if !ok {
-		it = &iterator{}
+// FromRows returns series that have a point at every step. Where a row has no
+// value the point is a staleness marker, so a selector gives back the rows exactly.
+func FromRows(rows []kernel.Row, g kernel.Grid) []storage.Series {
+	all := make([]storage.Series, len(rows))
+	for i, r := range rows {
+		all[i] = &computed{r.Labels.Prometheus(), g, r.Values}
 	}
-	it.reset(s.parts)
+	return all
+}
+
+type computed struct {
+	labels labels.Labels
+	grid   kernel.Grid
+	values []float64
+}
+
+func (s *computed) Labels() labels.Labels { return s.labels }
+
+func (s *computed) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it := emptied(reuse)
+	for i, v := range s.values {
+		it.points = append(it.points, point{t: s.grid.At(i), v: v})
+	}
 	return it
 }

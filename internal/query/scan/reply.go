@@ -2,10 +2,12 @@ package scan
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -16,12 +18,20 @@ type Reply struct {
 	Watermark int64
 	// Widened says that the tenant may have more partitions than the request assumed.
 	Widened bool
-	// Excess, if set, is the limit that ended the work. There are no results then.
-	Excess *budget.Excess
-	Work   Work
+	// Err is what ended the work, and would at any node: a *budget.Excess, or
+	// kernel.ErrIrregular. There are no results then.
+	Err  error
+	Work Work
 	// Results has one for each task.
 	Results [][]byte
 }
+
+// How the work ended.
+const (
+	succeeded byte = iota
+	overLimit
+	irregular
+)
 
 // Work is what a request cost.
 type Work struct {
@@ -43,8 +53,13 @@ func (p *Reply) encode(results []pieces) []byte {
 		b = binary.AppendUvarint(b, uint64(partition))
 	}
 	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Widened)
-	if b = codec.AppendBool(b, p.Excess != nil); p.Excess != nil {
-		b = codec.AppendString(codec.AppendString(b, p.Excess.Limit), p.Excess.Detail)
+	switch excess, ok := errors.AsType[*budget.Excess](p.Err); {
+	case ok:
+		b = codec.AppendString(codec.AppendString(append(b, overLimit), excess.Limit), excess.Detail)
+	case p.Err != nil:
+		b = append(b, irregular)
+	default:
+		b = append(b, succeeded)
 	}
 	w := p.Work
 	for _, n := range [...]int64{w.Series, w.Points, int64(w.Behind), int64(w.Queued), int64(w.Busy)} {
@@ -69,8 +84,14 @@ func DecodeReply(body []byte) (*Reply, error) {
 		p.Refused[i] = series.Partition(r.Uvarint())
 	}
 	p.Watermark, p.Widened = r.Varint(), r.Bool()
-	if r.Bool() {
-		p.Excess = &budget.Excess{Limit: r.Text(), Detail: r.Text()}
+	switch outcome := r.Byte(); outcome {
+	case succeeded:
+	case overLimit:
+		p.Err = &budget.Excess{Limit: r.Text(), Detail: r.Text()}
+	case irregular:
+		p.Err = kernel.ErrIrregular
+	default:
+		r.Fail("outcome %d", outcome)
 	}
 	p.Work = Work{natural(r), natural(r), time.Duration(natural(r)), time.Duration(natural(r)), time.Duration(natural(r))}
 	p.Results = make([][]byte, r.Count(1))

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/series"
 )
@@ -58,6 +59,7 @@ const (
 	LabelNames              // a list of names
 	LabelValues             // a list of values
 	Cardinality             // a shard.Cardinality in JSON
+	Pipeline                // a kernel.Metrics and a kernel.Table
 	kinds
 )
 
@@ -65,9 +67,10 @@ const (
 type Task struct {
 	Kind       Kind
 	Matchers   []*labels.Matcher
-	MinT, MaxT int64  // inclusive
-	Label      string // for LabelValues
-	Limit      int    // of a list's length; 0 is none
+	MinT, MaxT int64            // inclusive
+	Label      string           // for LabelValues
+	Pipeline   *kernel.Pipeline // for that kind
+	Limit      int              // of a list's length; 0 is none
 }
 
 // Encode returns the body of a call.
@@ -88,6 +91,9 @@ func (q *Request) Encode() []byte {
 		b = codec.AppendCount(b, len(t.Matchers))
 		for _, m := range t.Matchers {
 			b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
+		}
+		if t.Kind == Pipeline {
+			b = kernel.AppendPipeline(b, t.Pipeline)
 		}
 	}
 	return b
@@ -128,6 +134,9 @@ func readTask(r *codec.Reader) Task {
 		} else if t.Matchers[i], err = labels.NewMatcher(kind, name, value); err != nil {
 			r.Fail("%v", err)
 		}
+	}
+	if t.Kind == Pipeline {
+		t.Pipeline = kernel.ReadPipeline(r)
 	}
 	return t
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -69,7 +70,7 @@ func (s *Server) Serve(ctx context.Context, _ peer.ID, body []byte) ([]byte, err
 	results, err := x.run(ctx)
 	reply.Work = x.end()
 	reply.Work.Behind = behind
-	if err != nil && !errors.As(err, &reply.Excess) {
+	if reply.Err = err; err != nil && !errors.Is(err, budget.ErrExceeded) && !errors.Is(err, kernel.ErrIrregular) {
 		return nil, err
 	}
 

@@ -17,6 +17,8 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 		switch t := &x.Tasks[i]; t.Kind {
 		case Points:
 			results[i], err = x.collect(ctx, t, appendPoints)
+		case Pipeline:
+			results[i], err = x.fuse(ctx, t)
 		case Series:
 			results[i], err = x.collect(ctx, t, seriesLister(t))
 		default:
@@ -29,31 +31,48 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 	return results, nil
 }
 
+// sink gathers a result in pieces, so that a large one is not copied as it grows.
+type sink struct {
+	full  pieces
+	piece []byte
+}
+
+// next returns what to append to, and add takes it back and says by how much it grew.
+func (s *sink) next() []byte {
+	const pieceSize = 128 << 10
+	if len(s.piece) > pieceSize {
+		s.full, s.piece = append(s.full, s.piece), make([]byte, 0, pieceSize+pieceSize/8)
+	}
+	return s.piece
+}
+
+func (s *sink) add(piece []byte) (n int) {
+	n, s.piece = len(piece)-len(s.piece), piece
+	return n
+}
+
+func (s *sink) appendTo(result pieces) pieces { return append(append(result, s.full...), s.piece) }
+
 // collector is a visitor whose result is some bytes for each series.
 type collector struct {
+	sink
 	x      *execution
 	append func(dst []byte, c *cursor) ([]byte, error)
-	full   pieces
-	piece  []byte
 }
 
 func (v *collector) visit(c *cursor) (effort int, err error) {
-	const pieceSize = 256 << 10
-	if len(v.piece) > pieceSize {
-		v.full, v.piece = append(v.full, v.piece), make([]byte, 0, pieceSize+pieceSize/8)
-	}
-	before := len(v.piece)
-	if v.piece, err = v.append(v.piece, c); err != nil {
+	piece, err := v.append(v.next(), c)
+	if err != nil {
 		return 0, err
 	}
-	n := len(v.piece) - before
-	return n / 16, v.x.keep(n)
+	n := v.add(piece)
+	return n / raw.BytesPerPoint, v.x.keep(n)
 }
 
 func (x *execution) collect(ctx context.Context, t *Task, f func([]byte, *cursor) ([]byte, error)) (result pieces, err error) {
 	collectors, err := each(ctx, x, t, func() *collector { return &collector{x: x, append: f} })
 	for _, v := range collectors {
-		result = append(append(result, v.full...), v.piece)
+		result = v.appendTo(result)
 	}
 	return result, err
 }

@@ -1,0 +1,118 @@
+package kernel
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/schema"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Grouping picks some of a series' labels.
+type Grouping struct {
+	// Without picks all but Labels and those that describe the metric, such as its name.
+	Without bool
+	Labels  []string
+}
+
+// Append appends the picked labels of l.
+func (g Grouping) Append(dst, l series.Labels) series.Labels {
+	if !g.Without && len(g.Labels) == 0 {
+		return dst
+	}
+	for name, _, rest, ok := l.Next(); ok; name, _, rest, ok = l.Next() {
+		if g.names(name) != g.Without {
+			dst = append(dst, l[:len(l)-len(rest)]...)
+		}
+		l = rest
+	}
+	return dst
+}
+
+func (g Grouping) names(name []byte) bool {
+	for _, n := range g.Labels {
+		if n == string(name) {
+			return true
+		}
+	}
+	return g.Without && schema.IsMetadataLabel(string(name))
+}
+
+// Fold is an aggregation. With no Op it keeps every row as it is.
+type Fold struct {
+	Op string // as PromQL writes it
+	Grouping
+	K int // of topk and bottomk
+}
+
+// Valid reports whether a Table can do the fold.
+func (f Fold) Valid() bool {
+	return f.Op == "" || f.ranks() && f.K > 0 || reducerFor(f.Op) != nil
+}
+
+func (f Fold) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
+
+// A Table folds rows. Tables that took different rows can be merged, in any
+// order, into one that might have taken them all. It is not safe for concurrent use.
+type Table interface {
+	// Add takes a row that is not empty. It keeps neither argument.
+	Add(l series.Labels, row []float64) error
+	// AppendTo appends the table's encoding. Encodings appended to each other are an encoding.
+	AppendTo(dst []byte) []byte
+	// Merge takes the next entry of another table's encoding.
+	Merge(r *codec.Reader) error
+	// Rows ends the fold. They are in order of labels, or for a ranking at one step, of rank.
+	Rows() []Row
+	// Size is about the bytes held.
+	Size() int64
+}
+
+// NewTable returns an empty table for a valid fold.
+func NewTable(f Fold, steps int) Table {
+	switch {
+	case f.Op == "":
+		return &list{steps: steps}
+	case f.ranks():
+		return newRanking(f, steps)
+	}
+	return newGroups(f, steps)
+}
+
+// entryOverhead is about what a row or group takes beside its labels and values.
+const entryOverhead = 96
+
+// list is the Table that folds nothing.
+type list struct {
+	steps int
+	rows  []Row
+	size  int64
+}
+
+func (t *list) Add(l series.Labels, row []float64) error {
+	t.keep(Row{slices.Clone(l), slices.Clone(row)})
+	return nil
+}
+
+func (t *list) keep(r Row) {
+	t.rows = append(t.rows, r)
+	t.size += int64(entryOverhead + len(r.Labels) + 8*t.steps)
+}
+
+func (t *list) AppendTo(dst []byte) []byte { return appendRows(dst, t.rows) }
+
+func (t *list) Merge(r *codec.Reader) error {
+	row := Row{Labels: r.Bytes(), Values: make([]float64, t.steps)}
+	readColumn(r, row.Values)
+	t.keep(row)
+	return r.Err()
+}
+
+func (t *list) Rows() []Row { return Sorted(t.rows) }
+func (t *list) Size() int64 { return t.size }
+
+// Sorted sorts rows by their labels.
+func Sorted(rows []Row) []Row {
+	slices.SortFunc(rows, func(a, b Row) int { return a.Labels.Compare(b.Labels) })
+	return rows
+}

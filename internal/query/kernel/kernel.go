@@ -1,0 +1,73 @@
+// Package kernel is PromQL's arithmetic on floats, as tight loops over rows.
+//
+// A row is one series' value at every step of a query. A Window turns points
+// into a row, Ops change it in place, and a Table folds rows into groups. A node
+// runs all three on one series before it reads the next, in buffers that stay in
+// the processor's cache, and sends only the table.
+//
+// The results are those of Prometheus's engine: bit for bit from windows and ops
+// (but see avg_over_time), and up to the order of addition from folds. Where
+// that would take more than a tight loop, a kernel returns ErrIrregular, and the
+// engine itself must answer.
+package kernel
+
+import (
+	"errors"
+	"math"
+
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// ErrIrregular says that the data is of a kind that only Prometheus's engine handles.
+var ErrIrregular = errors.New("the data needs the general engine")
+
+// MaxSteps bounds the length of a row.
+const MaxSteps = 100_000
+
+// Grid is the times of a row's values.
+type Grid struct {
+	Start, Step int64
+	Count       int
+}
+
+// At is the time of step i.
+func (g Grid) At(i int) int64 { return g.Start + int64(i)*g.Step }
+
+// Absent stands in a row where a series has no value. It is Prometheus's
+// staleness marker, which means the same, and which no arithmetic produces.
+func Absent() float64 { return math.Float64frombits(value.StaleNaN) }
+
+// Present reports whether v is a value, which may be NaN.
+func Present(v float64) bool { return math.Float64bits(v) != value.StaleNaN }
+
+// Row is a labelled row.
+type Row struct {
+	Labels series.Labels
+	Values []float64
+}
+
+// Empty reports whether a row has no value at any step.
+func Empty(row []float64) bool {
+	for _, v := range row {
+		if Present(v) {
+			return false
+		}
+	}
+	return true
+}
+
+// Fill sets every value of a row.
+func Fill(row []float64, v float64) {
+	for i := range row {
+		row[i] = v
+	}
+}
+
+// twoSum returns a+b as rounded, and exactly what the rounding lost.
+func twoSum(a, b float64) (sum, lost float64) {
+	sum = a + b
+	fromB := sum - a
+	return sum, (a - (sum - fromB)) + (b - fromB)
+}

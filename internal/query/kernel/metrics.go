@@ -1,0 +1,58 @@
+package kernel
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/prometheus/prometheus/schema"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// SplitMetric appends to metric the labels of l that describe it (its name, type
+// and unit), and the others to rest.
+func SplitMetric(l, metric, rest series.Labels) (_, _ series.Labels) {
+	for {
+		name, _, after, ok := l.Next()
+		if !ok || string(name) > "__z" {
+			return metric, append(rest, l...)
+		}
+		if pair := l[:len(l)-len(after)]; schema.IsMetadataLabel(string(name)) {
+			metric = append(metric, pair...)
+		} else {
+			rest = append(rest, pair...)
+		}
+		l = after
+	}
+}
+
+// maxMetrics is more than an answer has room to name in its annotations.
+const maxMetrics = 32
+
+// Metrics is the first few different metrics to which a window gave values. It
+// leads a node's result, and tells what dropping their names may have hidden.
+type Metrics []series.Labels
+
+// Add copies a metric, if it is new and there is room.
+func (m *Metrics) Add(metric series.Labels) {
+	if len(*m) < maxMetrics && !slices.ContainsFunc(*m, func(l series.Labels) bool { return bytes.Equal(l, metric) }) {
+		*m = append(*m, slices.Clone(metric))
+	}
+}
+
+// AppendTo appends what Read reads.
+func (m Metrics) AppendTo(dst []byte) []byte {
+	dst = codec.AppendCount(dst, len(m))
+	for _, metric := range m {
+		dst = codec.AppendBytes(dst, metric)
+	}
+	return dst
+}
+
+// Read adds another list's metrics.
+func (m *Metrics) Read(r *codec.Reader) {
+	for range r.Count(1) {
+		m.Add(r.Bytes())
+	}
+}

@@ -1,0 +1,126 @@
+package kernel
+
+import "math"
+
+// Op combines each value of a row with a scalar.
+type Op struct {
+	// Func is one of PromQL's operators or functions, as it is written there.
+	Func string
+	Arg  float64
+	// Time makes the scalar the step's time, in place of Arg.
+	Time bool
+	// Swap puts the scalar on the left.
+	Swap bool
+	// Bool makes a comparison give 0 or 1, instead of dropping values.
+	Bool bool
+}
+
+// Negate is the Func of the unary minus.
+const Negate = "negate"
+
+// Valid reports whether the op can be applied.
+func (o Op) Valid() bool { return arithmetic(o.Func) != nil || comparison(o.Func) != nil }
+
+// KeepsName reports whether the op only filters.
+func (o Op) KeepsName() bool { return !o.Bool && comparison(o.Func) != nil }
+
+// Apply changes a row in place.
+func (o Op) Apply(g Grid, row []float64) {
+	compute, test := arithmetic(o.Func), comparison(o.Func)
+	for i, v := range row {
+		if !Present(v) {
+			continue
+		}
+		a, b := v, o.Arg
+		if o.Time {
+			b = seconds(g.At(i))
+		}
+		if o.Swap {
+			a, b = b, a
+		}
+		row[i] = o.result(compute, test, a, b, v)
+	}
+}
+
+// Pair is Apply with another row in the scalar's place.
+func (o Op) Pair(row, right []float64) {
+	compute, test := arithmetic(o.Func), comparison(o.Func)
+	for i, v := range row {
+		if row[i] = Absent(); Present(v) && Present(right[i]) {
+			row[i] = o.result(compute, test, v, right[i], v)
+		}
+	}
+}
+
+func (o Op) result(compute func(a, b float64) float64, test func(a, b float64) bool, a, b, kept float64) float64 {
+	if compute != nil {
+		// A change of sign could make Absent of some other NaN.
+		if v := compute(a, b); Present(v) {
+			return v
+		}
+		return math.NaN()
+	}
+	switch holds := test(a, b); {
+	case o.Bool && holds:
+		return 1
+	case o.Bool:
+		return 0
+	case holds:
+		return kept
+	}
+	return Absent()
+}
+
+func arithmetic(name string) func(a, b float64) float64 {
+	switch name {
+	case "+":
+		return func(a, b float64) float64 { return a + b }
+	case "-":
+		return func(a, b float64) float64 { return a - b }
+	case "*":
+		return func(a, b float64) float64 { return a * b }
+	case "/":
+		return func(a, b float64) float64 { return a / b }
+	case "%":
+		return math.Mod
+	case "^":
+		return math.Pow
+	case "atan2":
+		return math.Atan2
+	case "clamp_min":
+		return math.Max
+	case "clamp_max":
+		return math.Min
+	case "round":
+		return func(a, nearest float64) float64 { return math.Floor(a*(1/nearest)+0.5) / (1 / nearest) }
+	case Negate:
+		return func(a, _ float64) float64 { return -a }
+	case "abs":
+		return func(a, _ float64) float64 { return math.Abs(a) }
+	case "ceil":
+		return func(a, _ float64) float64 { return math.Ceil(a) }
+	case "floor":
+		return func(a, _ float64) float64 { return math.Floor(a) }
+	case "sqrt":
+		return func(a, _ float64) float64 { return math.Sqrt(a) }
+	}
+	return nil
+}
+
+func comparison(name string) func(a, b float64) bool {
+	switch name {
+	case "==":
+		return func(a, b float64) bool { return a == b }
+	case "!=":
+		return func(a, b float64) bool { return a != b }
+	case "<":
+		return func(a, b float64) bool { return a < b }
+	case "<=":
+		return func(a, b float64) bool { return a <= b }
+	case ">":
+		return func(a, b float64) bool { return a > b }
+	case ">=":
+		return func(a, b float64) bool { return a >= b }
+	}
+	return nil
+}

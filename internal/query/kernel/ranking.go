@@ -1,0 +1,168 @@
+package kernel
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// ranking is the Table of topk and bottomk. The best k of all are among the best
+// k of each node, so its encoding is just the rows of those, at the steps where
+// they are. Ties go to the lesser labels, wherever the series are stored.
+type ranking struct {
+	Grouping
+	k, steps int
+	sign     float64
+
+	heaps  map[string][][]place // by group and step; the worst comes first
+	labels []series.Labels      // of every series that ever had a place
+	size   int64
+	key    series.Labels
+	row    []float64
+}
+
+type place struct {
+	score  float64 // the value times the sign
+	series int
+}
+
+func newRanking(f Fold, steps int) *ranking {
+	t := &ranking{Grouping: f.Grouping, k: f.K, steps: steps, sign: 1, heaps: map[string][][]place{}}
+	if f.Op == "bottomk" {
+		t.sign = -1
+	}
+	return t
+}
+
+// compare is negative if a is the worse. NaN is worst of all.
+func (t *ranking) compare(a, b place) int {
+	if c := cmp.Compare(a.score, b.score); c != 0 {
+		return c
+	}
+	return t.labels[b.series].Compare(t.labels[a.series])
+}
+
+func (t *ranking) Add(l series.Labels, row []float64) error {
+	t.key = t.Append(t.key[:0], l)
+	heaps, ok := t.heaps[string(t.key)]
+	if !ok {
+		heaps = make([][]place, t.steps)
+		t.heaps[string(t.key)] = heaps
+		t.size += int64(entryOverhead + len(t.key) + 24*t.steps)
+	}
+	number, placed := len(t.labels), false
+	t.labels = append(t.labels, l)
+	rival, losesTie := -1, false // spares comparing the same labels at every step
+	for i, v := range row {
+		if !Present(v) {
+			continue
+		}
+		p, heap := place{t.sign * v, number}, heaps[i]
+		if len(heap) < t.k {
+			heaps[i], placed = t.push(heap, p), true
+			t.size += 32
+			continue
+		}
+		c := cmp.Compare(p.score, heap[0].score)
+		if c == 0 && heap[0].series != rival {
+			rival, losesTie = heap[0].series, t.compare(p, heap[0]) < 0
+		}
+		if c > 0 || c == 0 && !losesTie {
+			t.replaceWorst(heap, p)
+			placed = true
+		}
+	}
+	if placed {
+		t.labels[number] = slices.Clone(l)
+		t.size += int64(24 + len(l))
+	} else {
+		t.labels = t.labels[:number]
+	}
+	return nil
+}
+
+func (t *ranking) push(heap []place, p place) []place {
+	heap = append(heap, p)
+	for i := len(heap) - 1; i > 0 && t.compare(heap[i], heap[(i-1)/2]) < 0; i = (i - 1) / 2 {
+		heap[i], heap[(i-1)/2] = heap[(i-1)/2], heap[i]
+	}
+	return heap
+}
+
+func (t *ranking) replaceWorst(heap []place, p place) {
+	i := 0
+	for child := 1; child < len(heap); child = 2*i + 1 {
+		if child+1 < len(heap) && t.compare(heap[child+1], heap[child]) < 0 {
+			child++
+		}
+		if t.compare(heap[child], p) > 0 {
+			break
+		}
+		heap[i], i = heap[child], child
+	}
+	heap[i] = p
+}
+
+// stand is a series' value at a step at which it has a place.
+type stand struct {
+	step  int
+	value float64
+}
+
+// winners yields each series that has a place, in a row that it reuses.
+func (t *ranking) winners(yield func(series.Labels, []float64)) {
+	stands := make([][]stand, len(t.labels))
+	var order []int
+	for _, key := range slices.SortedFunc(maps.Keys(t.heaps), func(a, b string) int { return series.Labels(a).Compare(series.Labels(b)) }) {
+		for step, heap := range t.heaps[key] {
+			if t.steps == 1 {
+				heap = slices.SortedFunc(slices.Values(heap), func(a, b place) int { return t.compare(b, a) })
+			}
+			for _, p := range heap {
+				if stands[p.series] == nil {
+					order = append(order, p.series)
+				}
+				stands[p.series] = append(stands[p.series], stand{step, t.sign * p.score})
+			}
+		}
+	}
+	if t.steps > 1 {
+		slices.SortFunc(order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
+	}
+	row := make([]float64, t.steps)
+	for _, number := range order {
+		Fill(row, Absent())
+		for _, s := range stands[number] {
+			row[s.step] = s.value
+		}
+		yield(t.labels[number], row)
+	}
+}
+
+func (t *ranking) AppendTo(dst []byte) []byte {
+	t.winners(func(l series.Labels, row []float64) { dst = AppendRow(dst, l, row) })
+	return dst
+}
+
+func (t *ranking) Merge(r *codec.Reader) error {
+	if t.row == nil {
+		t.row = make([]float64, t.steps)
+	}
+	l := r.Bytes()
+	if readColumn(r, t.row); r.Err() != nil {
+		return r.Err()
+	}
+	// Any series merged may end up with a row of its own.
+	t.size += int64(8 * t.steps)
+	return t.Add(l, t.row)
+}
+
+func (t *ranking) Rows() (rows []Row) {
+	t.winners(func(l series.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
+	return rows
+}
+
+func (t *ranking) Size() int64 { return t.size }

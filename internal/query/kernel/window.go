@@ -1,0 +1,412 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// Latest is the Func of a plain selector, whose Range is the lookback.
+const Latest = ""
+
+// maxEffort bounds the work on one series, during which a core is not given up.
+const maxEffort = 2_000_000
+
+// Window is a function of the points in (t-Offset-Range, t-Offset] at each step t.
+type Window struct {
+	Func          string
+	Range, Offset int64
+	// Args are the function's scalar arguments.
+	Args []float64
+}
+
+// Span is the range of times, both included, that the window reads over a grid.
+func (w Window) Span(g Grid) (minT, maxT int64) {
+	return g.Start - w.Offset - w.Range + 1, g.At(g.Count-1) - w.Offset
+}
+
+// KeepsName reports whether the results are still points of the metric.
+func (w Window) KeepsName() bool {
+	return w.Func == Latest || w.Func == "last_over_time" || w.Func == "first_over_time"
+}
+
+// Valid reports whether a Slider can run the window.
+func (w Window) Valid() bool {
+	if w.Func == Latest {
+		return true
+	}
+	return w.loop() != nil && len(w.Args) == len(parser.Functions[w.Func].ArgTypes)-1
+}
+
+func (w Window) loop() func(*Slider, []float64) error {
+	switch w.Func {
+	case Latest, "last_over_time":
+		return (*Slider).last
+	case "rate", "increase", "delta":
+		return (*Slider).extrapolate
+	case "irate":
+		return (*Slider).irate
+	case "count_over_time", "present_over_time":
+		return (*Slider).count
+	case "sum_over_time", "avg_over_time":
+		return (*Slider).sum
+	case "min_over_time", "max_over_time":
+		return (*Slider).extreme
+	case "changes", "deriv", "first_over_time", "idelta", "mad_over_time", "predict_linear",
+		"quantile_over_time", "resets", "stddev_over_time", "stdvar_over_time":
+		return (*Slider).borrow
+	}
+	return nil
+}
+
+// Slider runs a Window over one series after another. It is not safe for concurrent use.
+type Slider struct {
+	window Window
+	grid   Grid
+	loop   func(*Slider, []float64) error
+
+	t      []int64
+	v      []float64
+	bounds []bounds // for each step
+	effort int
+
+	indexes  []int32
+	prefixes [][2]float64
+	borrowed *borrowed
+}
+
+// bounds are the points of one step's window, as a slice's are.
+type bounds struct{ lo, hi int32 }
+
+// NewSlider returns a Slider for a valid window.
+func NewSlider(w Window, g Grid) *Slider {
+	return &Slider{window: w, grid: g, loop: w.loop(), bounds: make([]bounds, g.Count)}
+}
+
+// Slide fills row from a series' points, which it may change. It returns the
+// effort taken, in units of about one point read.
+func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err error) {
+	if s.window.Func != Latest {
+		t, v = withoutMarkers(t, v)
+	}
+	s.t, s.v, s.effort = t, v, len(row)
+	lo, hi, end := 0, 0, s.grid.Start-s.window.Offset
+	for i, width, step := 0, s.window.Range, s.grid.Step; i < len(s.bounds); i++ {
+		for hi < len(t) && t[hi] <= end {
+			hi++
+		}
+		for lo < hi && t[lo] <= end-width {
+			lo++
+		}
+		s.bounds[i] = bounds{int32(lo), int32(hi)}
+		end += step
+	}
+	err = s.loop(s, row)
+	return s.effort, err
+}
+
+// withoutMarkers drops staleness markers, which no range function sees.
+func withoutMarkers(t []int64, v []float64) ([]int64, []float64) {
+	n := 0
+	for n < len(v) && Present(v[n]) {
+		n++
+	}
+	for i := n; i < len(v); i++ {
+		if Present(v[i]) {
+			t[n], v[n] = t[i], v[i]
+			n++
+		}
+	}
+	return t[:n], v[:n]
+}
+
+// spend accounts for a loop that goes through every window in full.
+func (s *Slider) spend(effortPerPoint int) error {
+	for _, b := range s.bounds {
+		s.effort += int(b.hi-b.lo) * effortPerPoint
+	}
+	if s.effort > maxEffort {
+		return ErrIrregular
+	}
+	return nil
+}
+
+// last also serves Latest: where the newest point is a staleness marker, it copies Absent.
+func (s *Slider) last(row []float64) error {
+	for i, b := range s.bounds {
+		if row[i] = Absent(); b.lo < b.hi {
+			row[i] = s.v[b.hi-1]
+		}
+	}
+	return nil
+}
+
+func (s *Slider) count(row []float64) error {
+	most := int32(math.MaxInt32)
+	if s.window.Func == "present_over_time" {
+		most = 1
+	}
+	for i, b := range s.bounds {
+		if row[i] = Absent(); b.lo < b.hi {
+			row[i] = float64(min(b.hi-b.lo, most))
+		}
+	}
+	return nil
+}
+
+func (s *Slider) irate(row []float64) error {
+	for i, b := range s.bounds {
+		if row[i] = Absent(); b.hi-b.lo >= 2 {
+			rise, before := s.v[b.hi-1], s.v[b.hi-2]
+			if !(rise < before) {
+				rise -= before
+			}
+			row[i] = rise / seconds(s.t[b.hi-1]-s.t[b.hi-2])
+		}
+	}
+	return nil
+}
+
+func seconds(millis int64) float64 { return float64(millis) / 1000 }
+
+// extrapolate is rate, increase and delta: the rise between a window's first and
+// last points, stretched towards the window's ends.
+func (s *Slider) extrapolate(row []float64) error {
+	t, v, width := s.t, s.v, s.window.Range
+	counter, per := s.window.Func != "delta", 1.0
+	if s.window.Func == "rate" {
+		per = (time.Duration(width) * time.Millisecond).Seconds()
+	}
+	// Resets are found once for the series, not once for each window that has them.
+	resets := s.indexes[:0]
+	for i := 1; counter && i < len(v); i++ {
+		if v[i] < v[i-1] {
+			resets = append(resets, int32(i))
+		}
+	}
+	if s.indexes = resets; len(resets) > maxEffort/len(row) {
+		if err := s.spend(1); err != nil {
+			return err
+		}
+	}
+
+	// Points that come at a steady pace lie alike in window after window, and share a factor.
+	var last shape
+	var factor float64
+	end := s.grid.Start - s.window.Offset - s.grid.Step
+	for i, b := range s.bounds {
+		if end += s.grid.Step; b.hi-b.lo < 2 {
+			row[i] = Absent()
+			continue
+		}
+		first := v[b.lo]
+		rise := v[b.hi-1] - first
+		for len(resets) > 0 && resets[0] <= b.lo {
+			resets = resets[1:]
+		}
+		for _, r := range resets {
+			if r >= b.hi {
+				break
+			}
+			rise += v[r-1]
+		}
+		now := shape{before: t[b.lo] - (end - width), after: end - t[b.hi-1], gaps: int64(b.hi - b.lo - 1)}
+		switch {
+		case counter && first < 2*rise && first >= 0 && rise > 0:
+			row[i] = rise * (now.stretch(width, first/rise) / per)
+			continue
+		case now != last:
+			last, factor = now, now.stretch(width, math.Inf(1))/per
+		}
+		row[i] = rise * factor
+	}
+	return nil
+}
+
+// shape is how points lie in a window: the times before the first and after the
+// last, and the number of gaps between.
+type shape struct{ before, after, gaps int64 }
+
+// stretch is the factor that carries a rise out to the window's ends. A series
+// that seems to start or stop inside is carried half a gap. A counter is not
+// carried back below zero, which it would reach after toZero times the points' span.
+func (s shape) stretch(width int64, toZero float64) float64 {
+	before, after, span := seconds(s.before), seconds(s.after), seconds(width-s.before-s.after)
+	gap := span / float64(s.gaps)
+	if before >= gap*1.1 {
+		before = gap / 2
+	}
+	if limit := span * toZero; limit < before {
+		before = limit
+	}
+	if after >= gap*1.1 {
+		after = gap / 2
+	}
+	return (span + before + after) / span
+}
+
+// sum is sum_over_time and avg_over_time.
+func (s *Slider) sum(row []float64) error {
+	mean := s.window.Func == "avg_over_time"
+	exact, err := s.accumulate()
+	if err == nil && !exact {
+		err = s.spend(1)
+	}
+	if err != nil {
+		return err
+	}
+	for i, b := range s.bounds {
+		if b.lo == b.hi {
+			row[i] = Absent()
+			continue
+		}
+		var total, lost, more float64
+		if exact {
+			from, to := s.prefixes[b.lo], s.prefixes[b.hi]
+			total, lost = twoSum(to[0], -from[0])
+			lost += to[1] - from[1]
+		} else {
+			for _, v := range s.v[b.lo:b.hi] {
+				total, more = twoSum(total, v)
+				lost += more
+			}
+		}
+		switch n := float64(b.hi - b.lo); {
+		case math.IsInf(total, 0):
+			row[i] = total
+		case !mean:
+			row[i] = total + lost
+		case exact:
+			// The engine splits the same exact sum otherwise, so the last bit may differ.
+			total, lost = twoSum(total, lost)
+			fallthrough
+		default:
+			row[i] = total/n + lost/n
+		}
+	}
+	return nil
+}
+
+// accumulate makes running sums in twice a float's precision, if there are many
+// windows and the values are so alike in size that the sums are exact.
+func (s *Slider) accumulate() (exact bool, err error) {
+	const maxSpread, maxPoints, fewSteps = 1 << 20, 1 << 15, 4
+	least, most, finite := math.MaxFloat64, 0.0, true
+	for _, v := range s.v {
+		switch size := math.Abs(v); {
+		case !(size <= math.MaxFloat64):
+			finite = false
+		case size > huge:
+			return false, ErrIrregular
+		case size > 0:
+			if size < least {
+				least = size
+			}
+			if size > most {
+				most = size
+			}
+		}
+	}
+	if !finite || most/maxSpread > least || len(s.v) > maxPoints || len(s.bounds) <= fewSteps {
+		return false, nil
+	}
+	s.prefixes = append(slices.Grow(s.prefixes[:0], len(s.v)+1), [2]float64{})
+	var total, lost, more float64
+	for _, v := range s.v {
+		total, more = twoSum(total, v)
+		lost += more
+		s.prefixes = append(s.prefixes, [2]float64{total, lost})
+	}
+	return true, nil
+}
+
+// extreme is max_over_time and min_over_time. It keeps, in order, the points
+// that no later one beats; the first of those in a window is its answer.
+func (s *Slider) extreme(row []float64) error {
+	sign, v := 1.0, s.v
+	if s.window.Func == "min_over_time" {
+		sign = -1
+	}
+	s.indexes = slices.Grow(s.indexes[:0], len(v))
+	queue, head, next := s.indexes, 0, int32(0)
+	for i, b := range s.bounds {
+		for next = max(next, b.lo); next < b.hi; next++ {
+			if math.IsNaN(v[next]) {
+				continue
+			}
+			for len(queue) > head && sign*v[queue[len(queue)-1]] < sign*v[next] {
+				queue = queue[:len(queue)-1]
+			}
+			queue = append(queue, next)
+		}
+		for head < len(queue) && queue[head] < b.lo {
+			head++
+		}
+		switch {
+		case head < len(queue):
+			row[i] = v[queue[head]]
+		case b.lo < b.hi:
+			row[i] = math.NaN()
+		default:
+			row[i] = Absent()
+		}
+	}
+	return nil
+}
+
+// borrowed is what it takes to call one of Prometheus's functions.
+type borrowed struct {
+	call    promql.FunctionCall
+	scalars []promql.Vector
+	args    parser.Expressions
+	points  []promql.FPoint
+	matrix  promql.Matrix
+	helper  promql.EvalNodeHelper
+}
+
+func borrow(w Window) *borrowed {
+	b := &borrowed{call: promql.FunctionCalls[w.Func], matrix: make(promql.Matrix, 1)}
+	for _, kind := range parser.Functions[w.Func].ArgTypes {
+		if kind == parser.ValueTypeMatrix {
+			selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
+			b.args = append(b.args, &parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(w.Range) * time.Millisecond})
+		} else {
+			arg := w.Args[len(b.scalars)]
+			b.args, b.scalars = append(b.args, &parser.NumberLiteral{Val: arg}), append(b.scalars, promql.Vector{{F: arg}})
+		}
+	}
+	return b
+}
+
+// borrow has Prometheus's own function work out each step. The rarer functions
+// thus gain from running where the data is, without being written twice.
+func (s *Slider) borrow(row []float64) error {
+	if err := s.spend(2); err != nil {
+		return err
+	}
+	if s.borrowed == nil {
+		s.borrowed = borrow(s.window)
+	}
+	f := s.borrowed
+	f.points = f.points[:0]
+	for i, t := range s.t {
+		f.points = append(f.points, promql.FPoint{T: t, F: s.v[i]})
+	}
+	for i, b := range s.bounds {
+		if row[i] = Absent(); b.lo == b.hi {
+			continue
+		}
+		f.matrix[0].Floats, f.helper.Ts = f.points[b.lo:b.hi], s.grid.At(i)
+		out, annotations := f.call(f.scalars, f.matrix, f.args, &f.helper)
+		if len(annotations) > 0 {
+			return ErrIrregular
+		}
+		if f.helper.Out = out[:0]; len(out) > 0 {
+			row[i] = out[0].F
+		}
+	}
+	return nil
+}

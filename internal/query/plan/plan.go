@@ -1,0 +1,253 @@
+// Package plan splits a PromQL expression between the nodes that hold the
+// series and the node that was asked.
+//
+// Each selector becomes a leaf: a kernel.Pipeline that takes with it as much of
+// the expression above it as can be done one series, or one node, at a time. What
+// is left, such as a ratio of two sums or a quantile of buckets, is evaluated here
+// on the merged rows.
+//
+// An expression that has no plan is left to Prometheus's engine, and Carve finds
+// the parts of it that have. A plan assumes that each series lies in one
+// partition over the range that it reads.
+package plan
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// Plan evaluates one expression whose value is a vector. It is immutable.
+type Plan struct {
+	root   node
+	leaves []*leaf
+}
+
+// New returns the plan of an expression, or nil if it has none.
+func New(expr parser.Expr) *Plan {
+	p := &Plan{}
+	if p.root = p.compile(expr); p.root == nil {
+		return nil
+	}
+	return p
+}
+
+// Scan is what the nodes are to do for one leaf.
+type Scan struct {
+	Matchers []*labels.Matcher
+	Pipeline kernel.Pipeline
+}
+
+// Scans lists the leaves' work for an evaluation.
+func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
+	scans := make([]Scan, len(p.leaves))
+	for i, l := range p.leaves {
+		scans[i] = l.Scan
+		scans[i].Pipeline.Grid = g
+		if w := &scans[i].Pipeline.Window; w.Func == kernel.Latest {
+			w.Range = lookback.Milliseconds()
+		}
+	}
+	return scans
+}
+
+func (p *Plan) compile(expr parser.Expr) node {
+	switch e := bare(expr).(type) {
+	case *parser.VectorSelector:
+		return p.selector(e, kernel.Window{Func: kernel.Latest}, e)
+	case *parser.UnaryExpr:
+		if e.Op == parser.ADD {
+			return p.compile(e.Expr)
+		}
+		return apply(p.compile(e.Expr), kernel.Op{Func: kernel.Negate})
+	case *parser.BinaryExpr:
+		return p.binary(e)
+	case *parser.AggregateExpr:
+		return p.aggregation(e)
+	case *parser.Call:
+		return p.call(e)
+	}
+	return nil
+}
+
+func bare(expr parser.Expr) parser.Expr {
+	if paren, ok := expr.(*parser.ParenExpr); ok {
+		return bare(paren.Expr)
+	}
+	return expr
+}
+
+func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Expr) node {
+	if s.Timestamp != nil || s.StartOrEnd != 0 || s.OriginalOffsetExpr != nil || s.Anchored || s.Smoothed || !w.Valid() {
+		return nil
+	}
+	w.Offset = s.OriginalOffset.Milliseconds()
+	if s.OriginalOffset%time.Millisecond != 0 {
+		return nil
+	}
+	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), at: at.PositionRange()}
+	for _, m := range s.LabelMatchers {
+		l.named = l.named || m.Name == series.MetricName && m.Type == labels.MatchEqual
+	}
+	p.leaves = append(p.leaves, l)
+	return l
+}
+
+func (p *Plan) window(name string, args parser.Expressions) node {
+	w := kernel.Window{Func: name}
+	var matrix *parser.MatrixSelector
+	for _, arg := range args {
+		if m, ok := bare(arg).(*parser.MatrixSelector); ok {
+			matrix = m
+		} else if v, ok := constant(arg); ok {
+			w.Args = append(w.Args, v)
+		} else {
+			return nil
+		}
+	}
+	if matrix == nil || matrix.RangeExpr != nil || matrix.Range%time.Millisecond != 0 {
+		return nil
+	}
+	w.Range = matrix.Range.Milliseconds()
+	return p.selector(matrix.VectorSelector.(*parser.VectorSelector), w, matrix)
+}
+
+func (p *Plan) call(e *parser.Call) node {
+	switch name := e.Func.Name; name {
+	case "absent":
+		return absence(p.compile(e.Args[0]), bare(e.Args[0]))
+	case "absent_over_time":
+		return absence(p.window("last_over_time", e.Args), bare(e.Args[0]))
+	case "histogram_quantile":
+		if q, ok := constant(e.Args[0]); ok && q >= 0 && q <= 1 {
+			if buckets := p.compile(e.Args[1]); buckets != nil {
+				return &quantile{q: q, buckets: buckets, at: bare(e.Args[1]).PositionRange()}
+			}
+		}
+		return nil
+	default:
+		op, ok := kernel.Op{Func: name, Arg: 1}, true // 1 is what round takes by default
+		if !op.Valid() {
+			return p.window(name, e.Args)
+		}
+		if len(e.Args) > 1 {
+			if op.Arg, ok = constant(e.Args[1]); !ok || math.IsNaN(op.Arg) {
+				return nil
+			}
+		}
+		return apply(p.compile(e.Args[0]), op)
+	}
+}
+
+func (p *Plan) binary(e *parser.BinaryExpr) node {
+	op := kernel.Op{Func: e.Op.String(), Bool: e.ReturnBool}
+	vector, scalar := e.LHS, e.RHS
+	if op.Swap = vector.Type() == parser.ValueTypeScalar; op.Swap {
+		vector, scalar = scalar, vector
+	}
+	switch m := e.VectorMatching; {
+	case !op.Valid():
+		return nil
+	case scalar.Type() == parser.ValueTypeScalar:
+		call, _ := bare(scalar).(*parser.Call)
+		op.Time = call != nil && call.Func.Name == "time"
+		var ok bool
+		if op.Arg, ok = constant(scalar); !ok && !op.Time {
+			return nil
+		}
+		return apply(p.compile(vector), op)
+	case m.Card == parser.CardOneToOne && m.FillValues.LHS == nil && m.FillValues.RHS == nil:
+		if left, right := p.compile(e.LHS), p.compile(e.RHS); left != nil && right != nil {
+			return &pair{op: op, left: left, right: right, on: kernel.Grouping{Without: !m.On, Labels: m.MatchingLabels}}
+		}
+	}
+	return nil
+}
+
+func (p *Plan) aggregation(e *parser.AggregateExpr) node {
+	f := kernel.Fold{Op: e.Op.String(), Grouping: kernel.Grouping{Without: e.Without, Labels: e.Grouping}}
+	if e.Param != nil {
+		if k, ok := constant(e.Param); ok && k >= 1 && k <= math.MaxInt32 {
+			f.K = int(k)
+		}
+	}
+	if !f.Valid() {
+		return nil
+	}
+	return fold(p.compile(e.Expr), f)
+}
+
+// apply and fold give the work to the nodes if they can.
+func apply(n node, op kernel.Op) node {
+	if l, ok := n.(*leaf); ok && l.open() {
+		l.Pipeline.Ops = append(l.Pipeline.Ops, op)
+		return l
+	}
+	if n == nil {
+		return nil
+	}
+	return &applied{op, n}
+}
+
+func fold(n node, f kernel.Fold) node {
+	if l, ok := n.(*leaf); ok && l.open() {
+		l.Pipeline.Fold = f
+		return l
+	}
+	if n == nil {
+		return nil
+	}
+	return &folded{f, n}
+}
+
+// absence labels its result with what the argument's matchers, if any, say for certain.
+func absence(n node, arg parser.Expr) node {
+	if n == nil {
+		return nil
+	}
+	if m, ok := arg.(*parser.MatrixSelector); ok {
+		arg = m.VectorSelector
+	}
+	certain := labels.NewBuilder(labels.EmptyLabels())
+	if s, ok := arg.(*parser.VectorSelector); ok {
+		set := map[string]bool{}
+		for _, m := range s.LabelMatchers {
+			if certain.Del(m.Name); m.Type == labels.MatchEqual && !set[m.Name] {
+				certain.Set(m.Name, m.Value)
+				set[m.Name] = true
+			}
+		}
+	}
+	_, rest := kernel.SplitMetric(series.FromPrometheus(certain.Labels()), nil, nil)
+	return &absent{rest, fold(n, kernel.Fold{Op: "group"})}
+}
+
+// constant works out an expression of numbers alone.
+func constant(expr parser.Expr) (v float64, ok bool) {
+	switch e := bare(expr).(type) {
+	case *parser.NumberLiteral:
+		return e.Val, true
+	case *parser.StepInvariantExpr:
+		return constant(e.Expr)
+	case *parser.UnaryExpr:
+		if v, ok = constant(e.Expr); e.Op == parser.SUB {
+			v = -v
+		}
+		return v, ok
+	case *parser.BinaryExpr:
+		op := kernel.Op{Func: e.Op.String(), Bool: true}
+		if op.Arg, ok = constant(e.RHS); !ok || !op.Valid() {
+			return 0, false
+		}
+		v, ok = constant(e.LHS)
+		row := []float64{v}
+		op.Apply(kernel.Grid{}, row)
+		return row[0], ok
+	}
+	return 0, false
+}
