@@ -68,6 +68,7 @@ type Engine struct {
 	prober  *probe.Prober
 	fanout  *fanout.Fanout
 	stock   *stock
+	costs   costs
 	seats   budget.Seats
 	memory  *budget.Memory
 	metrics *metrics
@@ -87,7 +88,7 @@ func New(cfg Config) *Engine {
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory, cores)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
-	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Silence: e.prober.Silence})
+	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
 	server := scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Store: cfg.Store, Cores: budget.NewCores(cfg.Clock, cores), Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {

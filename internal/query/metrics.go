@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	queries  *prometheus.CounterVec
 	duration *prometheus.HistogramVec
+	calls    *prometheus.CounterVec
 	points   prometheus.Counter
 }
 
@@ -28,6 +29,9 @@ func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
 			Name: "tidemark_query_duration_seconds", Help: "Time to answer a query, by class.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .2, .5, 1, 2.5, 10},
 		}, []string{"class"}),
+		calls: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_query_calls_total", Help: "Calls made to nodes for their part in a query, by why they were made.",
+		}, []string{"why"}),
 		points: with.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
 		}),

@@ -22,6 +22,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/series"
 )
@@ -108,6 +109,7 @@ type Stats struct {
 type CallStats struct {
 	Node       peer.ID
 	Partitions int
+	Why        fanout.Why
 	// Start is counted from the start of the query.
 	Start, Took time.Duration
 	Outcome     string

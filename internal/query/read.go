@@ -146,16 +146,17 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	widened := false
+	widened, cost := false, time.Duration(0)
 	for _, reply := range replies {
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 		r.stats.Series += reply.Work.Series
 		r.stats.Points += reply.Work.Points
-		widened = widened || reply.Widened
+		widened, cost = widened || reply.Widened, cost+reply.Work.Busy
 		for i, result := range reply.Results {
 			results[i] = append(results[i], result)
 		}
 	}
+	r.costs.learn(shapeOf(r.id, tasks), cost)
 	switch s := r.tenant.Settings; {
 	case s.MaxQuerySeries > 0 && r.stats.Series > int64(s.MaxQuerySeries):
 		return nil, scan.TooManySeries(int64(s.MaxQuerySeries))
@@ -229,7 +230,7 @@ func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duratio
 		MaxSeries: int64(t.Settings.MaxQuerySeries), MaxPoints: t.Settings.MaxQueryPoints,
 	}
 	return fanout.Job[*scan.Reply]{
-		Survey: alive,
+		Survey: alive, Cost: r.costs.expect(shapeOf(t.ID, tasks), r.options.Background), Patient: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []series.Partition, error) {
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))
@@ -245,7 +246,7 @@ func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duratio
 }
 
 func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.Reply, []series.Partition, error) {
-	stats := CallStats{Node: c.Node, Partitions: len(c.Partitions), Start: r.elapsed(), Outcome: "cancelled"}
+	stats := CallStats{Node: c.Node, Partitions: len(c.Partitions), Why: c.Why, Start: r.elapsed(), Outcome: "cancelled"}
 	r.mu.Lock()
 	number := len(r.stats.Calls)
 	r.stats.Calls = append(r.stats.Calls, stats)
@@ -257,6 +258,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 		r.stats.Calls[number] = stats
 	}()
 
+	r.metrics.calls.WithLabelValues(string(c.Why)).Inc()
 	var reply *scan.Reply
 	body, err := r.cfg.Network.Call(ctx, c.Node, peer.Read, scan.Method, q.Encode())
 	if err == nil {

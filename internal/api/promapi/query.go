@@ -75,7 +75,7 @@ func describe(s query.Stats) object {
 	calls := make([]object, len(s.Calls))
 	for i, c := range s.Calls {
 		calls[i] = object{
-			"node": c.Node, "partitions": c.Partitions, "outcome": c.Outcome,
+			"node": c.Node, "partitions": c.Partitions, "why": c.Why, "outcome": c.Outcome,
 			"start": c.Start.Seconds(), "took": c.Took.Seconds(),
 			"behind": c.Behind.Seconds(), "queued": c.Queued.Seconds(), "busy": c.Busy.Seconds(),
 			"series": c.Series, "points": c.Points, "bytes": c.Bytes,

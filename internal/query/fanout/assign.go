@@ -13,9 +13,9 @@ type choice struct {
 	nodes     []peer.ID
 }
 
-// assign gives each partition to one node that has not been tried.
-func assign(s Survey, partitions []series.Partition, tried []peer.ID, self peer.ID) (calls []Call, unserved []series.Partition) {
-	choices := make([]choice, 0, len(partitions))
+// choose finds each partition's best nodes among those that have not been tried.
+func choose(s Survey, partitions []series.Partition, tried []peer.ID) (choices []choice, unserved []series.Partition) {
+	choices = make([]choice, 0, len(partitions))
 	all := make([]peer.ID, 0, 3*len(partitions))
 	for _, p := range partitions {
 		first, prime := len(all), 0
@@ -32,7 +32,29 @@ func assign(s Survey, partitions []series.Partition, tried []peer.ID, self peer.
 		}
 		choices = append(choices, choice{p, nodes})
 	}
-	return fewest(choices, self), unserved
+	return choices, unserved
+}
+
+// evenly gives each partition to the node that has fewest so far, beginning with
+// the partitions that have least choice.
+func evenly(choices []choice) (calls []Call) {
+	slices.SortStableFunc(choices, func(a, b choice) int { return len(a.nodes) - len(b.nodes) })
+	number := map[peer.ID]int{}
+	load := func(node peer.ID) int {
+		if i, ok := number[node]; ok {
+			return len(calls[i].Partitions)
+		}
+		return 0
+	}
+	for _, c := range choices {
+		node := slices.MinFunc(c.nodes, func(a, b peer.ID) int { return load(a) - load(b) })
+		i, ok := number[node]
+		if !ok {
+			i, number[node], calls = len(calls), len(calls), append(calls, Call{Node: node})
+		}
+		calls[i].Partitions = append(calls[i].Partitions, c.partition)
+	}
+	return calls
 }
 
 // fewest covers the partitions greedily with few nodes. This node comes first,

@@ -1,9 +1,10 @@
 // Package fanout reads each of a set of partitions from exactly one node.
 //
 // A node answers for several partitions at once, perhaps with their sum, so a
-// reply can only be used whole or not at all. When a call fails, its partitions
-// are covered again without that node, and either the call's reply is kept or
-// that cover's replies are. Nothing is ever counted twice.
+// reply can only be used whole or not at all. When a call fails or is hedged, its
+// partitions are covered again without that node, and either the call's reply is
+// kept or that cover's replies are. The loser is cancelled. Nothing is ever
+// counted twice.
 package fanout
 
 import (
@@ -11,26 +12,30 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
-const (
-	// watchInterval is how often a node with a call outstanding is checked on.
-	watchInterval = 50 * time.Millisecond
-	// lostAfter is the silence after which a call is given up.
-	lostAfter = 500 * time.Millisecond
-)
+// spreadAbove is the cost from which more nodes' cores gain more than their calls cost.
+const spreadAbove = 3 * time.Millisecond
 
 // Config configures a Fanout.
 type Config struct {
-	Self peer.ID
+	Self  peer.ID
+	Clock clock.Clock
 	// Silence says for how long a node has given no sign of life, and asks for one.
 	Silence func(peer.ID) time.Duration
+	// Outrun is told of a node whose call lost to a hedge.
+	Outrun func(peer.ID)
 }
 
 // Fanout holds what all the reads of one node share.
-type Fanout struct{ cfg Config }
+type Fanout struct {
+	cfg Config
+	// Apart, so that a tenant whose own flood makes it late can't use up the hedges for stalls.
+	stalls, delays allowance
+}
 
 // New returns a Fanout.
 func New(cfg Config) *Fanout { return &Fanout{cfg: cfg} }
@@ -45,11 +50,16 @@ type Survey interface {
 type Call struct {
 	Node       peer.ID
 	Partitions []series.Partition
+	Why        Why
 }
 
 // Job is one read.
 type Job[R any] struct {
 	Survey Survey
+	// Cost is the processor time that all of it is expected to take.
+	Cost time.Duration
+	// Patient says that nobody is watching, so that a hedge is seldom worth its cost.
+	Patient bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
 	// partitions except those refused; a node that fails has refused them all.
 	// An error is one that no other node would avoid, and ends the job.
@@ -71,25 +81,49 @@ func (r *Result[R]) add(other Result[R]) {
 	}
 }
 
+func (r *Result[R]) whole() bool { return r.Err == nil && len(r.Unserved) == 0 }
+
 // Run reads the partitions, trying each of a partition's candidates at most once.
 func Run[R any](ctx context.Context, f *Fanout, job Job[R], partitions []series.Partition) Result[R] {
-	return (&run[R]{f, job}).cover(ctx, partitions, nil)
+	r := &run[R]{f, job, len(partitions)}
+	calls, unserved := r.assign(partitions, nil, First)
+	f.stalls.earn(len(calls))
+	f.delays.earn(len(calls))
+	return r.cover(ctx, calls, unserved, nil)
 }
 
 type run[R any] struct {
 	*Fanout
-	job Job[R]
+	job        Job[R]
+	partitions int
 }
 
-func (r *run[R]) cover(ctx context.Context, partitions []series.Partition, tried []peer.ID) Result[R] {
-	calls, unserved := assign(r.job.Survey, partitions, tried, r.cfg.Self)
+func (r *run[R]) assign(partitions []series.Partition, tried []peer.ID, why Why) (calls []Call, unserved []series.Partition) {
+	choices, unserved := choose(r.job.Survey, partitions, tried)
+	if r.job.Cost > spreadAbove {
+		calls = evenly(choices)
+	} else {
+		calls = fewest(choices, r.cfg.Self)
+	}
+	for i := range calls {
+		calls[i].Why = why
+	}
+	return calls, unserved
+}
+
+// cover pursues some calls side by side.
+func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []series.Partition, tried []peer.ID) Result[R] {
+	all := Result[R]{Unserved: unserved}
+	if len(calls) == 1 {
+		all.add(r.pursue(ctx, calls[0], tried))
+		return all
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan Result[R], len(calls))
 	for _, c := range calls {
 		go func() { results <- r.pursue(ctx, c, tried) }()
 	}
-	all := Result[R]{Unserved: unserved}
 	for range calls {
 		if all.add(<-results); all.Err != nil {
 			break
@@ -98,32 +132,58 @@ func (r *run[R]) cover(ctx context.Context, partitions []series.Partition, tried
 	return all
 }
 
-// pursue makes a call, and covers elsewhere whatever it leaves unserved.
+// pursue makes a call, hedges it if need be, and covers elsewhere what it leaves unserved.
 func (r *run[R]) pursue(ctx context.Context, c Call, tried []peer.ID) Result[R] {
-	first := r.watch(ctx, c)
-	if first.Err != nil || len(first.Unserved) == 0 {
-		return first
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tried = append(slices.Clip(tried), c.Node)
+	own, hedge := r.race(ctx, c, tried)
+	switch {
+	case own.Err != nil || len(own.Unserved) == 0:
+		return own
+	case hedge != nil:
+		return hedge()
 	}
-	rest := r.cover(ctx, first.Unserved, append(slices.Clip(tried), c.Node))
-	rest.Replies = append(rest.Replies, first.Replies...)
+	calls, unserved := r.assign(own.Unserved, tried, Failover)
+	rest := r.cover(ctx, calls, unserved, tried)
+	rest.Replies = append(rest.Replies, own.Replies...)
 	return rest
 }
 
-// watch waits for a call for as long as its node shows signs of life.
-func (r *run[R]) watch(ctx context.Context, c Call) Result[R] {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	done := make(chan Result[R], 1)
-	go func() { done <- r.do(ctx, c) }()
-	ticker := time.NewTicker(watchInterval)
-	defer ticker.Stop()
+// race returns the call's result, or a whole one of its hedge if that comes first.
+// If there is a hedge that has not won, the function waits for its result.
+func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R], hedge func() Result[R]) {
+	began, cost := r.cfg.Clock.Mono(), r.job.Cost*time.Duration(len(c.Partitions))/time.Duration(r.partitions)
+	own := make(chan Result[R], 1)
+	go func() { own <- r.do(ctx, c) }()
+	var rival chan Result[R]
+	look := time.NewTimer(nextLook(0, r.job.Patient))
+	defer look.Stop()
 	for {
 		select {
-		case result := <-done:
-			return result
-		case <-ticker.C:
-			if r.cfg.Silence(c.Node) > lostAfter {
-				return Result[R]{Unserved: c.Partitions}
+		case result := <-own:
+			return result, hedge
+		case result := <-rival:
+			if result.whole() {
+				r.cfg.Outrun(c.Node)
+				return result, nil
+			}
+			hedge = func() Result[R] { return result }
+		case <-look.C:
+			elapsed, silence := r.cfg.Clock.Mono()-began, r.cfg.Silence(c.Node)
+			if silence > lostAfter {
+				return Result[R]{Unserved: c.Partitions}, hedge
+			}
+			look.Reset(nextLook(elapsed, r.job.Patient))
+			if rival != nil {
+				continue
+			}
+			if why, due := r.reasonToHedge(cost, elapsed, silence, r.job.Patient); due {
+				rival = make(chan Result[R], 1)
+				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 {
+					go func() { rival <- r.cover(ctx, calls, nil, tried) }()
+					hedge = func() Result[R] { return <-rival }
+				}
 			}
 		}
 	}

@@ -28,6 +28,11 @@ const (
 
 	// callTimeout bounds how long askers pile up behind a probe that is lost.
 	callTimeout = time.Second
+
+	// A node that takes over sluggish to answer a probe is read from only when
+	// no other is as fit, until it has behaved for the time of its probation.
+	sluggish  = 40 * time.Millisecond
+	probation = 3 * time.Second
 )
 
 // Network carries probes.
@@ -51,8 +56,9 @@ type Config struct {
 type Prober struct {
 	cfg Config
 
-	mu    sync.Mutex
-	lines map[peer.ID]*line // only those with a probe on its way, or unanswered
+	mu       sync.Mutex
+	lines    map[peer.ID]*line         // only those with a probe on its way, or unanswered
+	suspects map[peer.ID]time.Duration // and until when
 }
 
 // line is the traffic with one node.
@@ -71,7 +77,7 @@ type ask struct {
 
 // New returns a Prober that answers probes from now on.
 func New(cfg Config) *Prober {
-	p := &Prober{cfg: cfg, lines: map[peer.ID]*line{}}
+	p := &Prober{cfg: cfg, lines: map[peer.ID]*line{}, suspects: map[peer.ID]time.Duration{}}
 	cfg.Network.Handle(method, p.serve)
 	return p
 }
@@ -96,6 +102,26 @@ func (p *Prober) Silence(node peer.ID) time.Duration {
 	l := p.line(node)
 	p.start(node, l)
 	return p.cfg.Clock.Mono() - l.since
+}
+
+// Suspect puts a node on probation.
+func (p *Prober) Suspect(node peer.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.suspects[node] = p.cfg.Clock.Mono() + probation
+}
+
+func (p *Prober) onProbation() (nodes []peer.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for node, until := range p.suspects {
+		if p.cfg.Clock.Mono() < until {
+			nodes = append(nodes, node)
+		} else {
+			delete(p.suspects, node)
+		}
+	}
+	return nodes
 }
 
 func (p *Prober) line(node peer.ID) *line {
@@ -148,7 +174,11 @@ func (p *Prober) send(node peer.ID, l *line) {
 		more = len(l.next) > 0
 		l.sending = more
 		if err == nil {
-			l.since = p.cfg.Clock.Mono()
+			now := p.cfg.Clock.Mono()
+			if now-l.since > sluggish {
+				p.suspects[node] = now + probation
+			}
+			l.since = now
 			if !more {
 				delete(p.lines, node)
 			}

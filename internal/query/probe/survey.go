@@ -24,6 +24,7 @@ const (
 // goes on taking in late answers, and is safe for concurrent use.
 type Survey struct {
 	replicas func(series.Partition) []peer.ID
+	suspects []peer.ID
 	decided  chan struct{} // closed once every partition has a majority
 
 	mu      sync.Mutex
@@ -44,7 +45,7 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 	for i, partition := range partitions {
 		groups[i] = uint32(partition)
 	}
-	s := &Survey{replicas: p.cfg.Replicas, decided: make(chan struct{}), tally: quorum.NewTally(groups)}
+	s := &Survey{replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}), tally: quorum.NewTally(groups)}
 	if len(groups) == 0 {
 		return s, nil
 	}
@@ -136,12 +137,19 @@ func (s *Survey) Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID,
 		return s.survivors(dst, p), 1
 	}
 	nodes, prime = s.tally.Servers(dst, uint32(p))
+	ready, trusted := nodes[len(dst):][:prime], 0
+	for i, node := range ready {
+		if !slices.Contains(s.suspects, node) {
+			ready[i], ready[trusted] = ready[trusted], node
+			trusted++
+		}
+	}
 	for _, node := range s.tally.Voters(uint32(p)) {
 		if !slices.Contains(nodes[len(dst):], node) {
 			nodes = append(nodes, node)
 		}
 	}
-	return nodes, max(prime, 1)
+	return nodes, cmp.Or(trusted, prime, 1)
 }
 
 // survivors are the nodes that answered and may hold something of a partition

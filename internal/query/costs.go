@@ -1,0 +1,60 @@
+package query
+
+import (
+	"math"
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// unknownCost is assumed of a dashboard's query of a new shape: enough to spread it.
+const unknownCost = 50 * time.Millisecond
+
+// costs remembers the processor time that queries of each shape took lately. It
+// steers only how widely a query is spread and how soon it is hedged, so shapes
+// may push each other out, and lose each other's updates.
+type costs struct {
+	// Each slot has the top half of a shape, and microseconds.
+	slots [1 << 15]atomic.Uint64
+}
+
+// shapeOf is the same for one panel whichever host or service it is filled in with.
+func shapeOf(tenant string, tasks []scan.Task) uint64 {
+	shape := xxh3.HashString(tenant)
+	for _, t := range tasks {
+		shape += uint64(t.Kind) + uint64(bits.Len64(uint64(t.MaxT-t.MinT)))<<8
+		for _, m := range t.Matchers {
+			if shape = xxh3.HashStringSeed(m.Name, shape+uint64(m.Type)); m.Name == series.MetricName {
+				shape = xxh3.HashStringSeed(m.Value, shape)
+			}
+		}
+	}
+	return shape
+}
+
+func (c *costs) recall(shape uint64) (time.Duration, bool) {
+	slot := c.slots[shape%uint64(len(c.slots))].Load()
+	return time.Duration(uint32(slot)) * time.Microsecond, slot>>32 == shape>>32
+}
+
+func (c *costs) expect(shape uint64, background bool) time.Duration {
+	if cost, ok := c.recall(shape); ok {
+		return cost
+	}
+	if background {
+		return 0
+	}
+	return unknownCost
+}
+
+func (c *costs) learn(shape uint64, cost time.Duration) {
+	if before, ok := c.recall(shape); ok {
+		cost = (before*3 + cost) / 4
+	}
+	c.slots[shape%uint64(len(c.slots))].Store(shape>>32<<32 | uint64(min(cost.Microseconds(), math.MaxUint32)))
+}

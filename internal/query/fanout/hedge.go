@@ -1,0 +1,75 @@
+package fanout
+
+import (
+	"sync"
+	"time"
+)
+
+// When to hedge. A node that has stopped answering probes has stalled, and that
+// shows within milliseconds however large the query. A node that answers them
+// but not the call may only be slow, so that takes a few times as long as the call should.
+const (
+	firstLook    = 4 * time.Millisecond
+	stalledAfter = 8 * time.Millisecond
+	lateAfter    = 25 * time.Millisecond
+	// lostAfter is the silence after which a call is given up, whatever the budget.
+	lostAfter = 400 * time.Millisecond
+	// patientFactor stretches the waits of a job that nobody is watching.
+	patientFactor = 10
+)
+
+// Why says why a call was made.
+type Why string
+
+// The reasons.
+const (
+	First    Why = "first"
+	Failover Why = "failover"       // another node failed, or refused these partitions
+	Stalled  Why = "hedge: stalled" // another node has them, and has fallen silent
+	Late     Why = "hedge: late"    // another node has them, and is taking too long
+)
+
+// nextLook is how long to leave a call alone that has been out for so long.
+func nextLook(elapsed time.Duration, patient bool) time.Duration {
+	if patient {
+		return patientFactor * firstLook
+	}
+	return min(max(firstLook, elapsed/8), lostAfter/8)
+}
+
+// reasonToHedge takes a hedge from the budget, if a call that should cost so much is due one.
+func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, patient bool) (Why, bool) {
+	if patient {
+		elapsed, silence = elapsed/patientFactor, silence/patientFactor
+	}
+	if silence > stalledAfter+cost/8 && f.stalls.take() {
+		return Stalled, true
+	}
+	return Late, elapsed > lateAfter+2*cost && f.delays.take()
+}
+
+// allowance keeps hedges to a tenth of all calls, so that they can't double the
+// load on a cluster that is slow because it is overloaded. What it saves up is
+// enough for the calls that are on their way when a node stalls.
+type allowance struct {
+	mu    sync.Mutex
+	spent int // in calls
+}
+
+const callsPerHedge, savedHedges = 10, 100
+
+func (a *allowance) earn(calls int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.spent = max(0, a.spent-calls)
+}
+
+func (a *allowance) take() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.spent > (savedHedges-1)*callsPerHedge {
+		return false
+	}
+	a.spent += callsPerHedge
+	return true
+}
