@@ -3,6 +3,7 @@ package query
 import (
 	"regexp/syntax"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -16,7 +17,7 @@ import (
 // keep parsing and evaluation from using memory out of proportion to it.
 const (
 	maxQueryBytes = 256 << 10
-	maxDepth      = 500
+	maxTerms      = 5000    // names, numbers and operators; the parser's time grows with their square
 	maxRegexSize  = 200_000 // of all a query's regular expressions, with repetitions written out
 	maxLabelGain  = 1000    // by which label_replace and label_join may multiply a label's length
 )
@@ -36,9 +37,6 @@ func Parse(text string) (parser.Expr, error) {
 	expr, err := promQL.ParseExpr(text)
 	if err != nil {
 		return nil, failure{ErrBadQuery, err}
-	}
-	if deeper(expr, maxDepth) {
-		return nil, budget.Exceeded("query_depth", "it is nested more than %d deep; split it up, or use recording rules", maxDepth)
 	}
 	if labelGain(expr) > maxLabelGain {
 		return nil, budget.Exceeded("label_size", "its label_replace and label_join calls could make a label over %d times as long", maxLabelGain)
@@ -63,7 +61,7 @@ func weigh(text string) error {
 	if len(text) > maxQueryBytes {
 		return budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
 	}
-	regexes := 0
+	terms, regexes := 0, 0
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; c {
 		case '#':
@@ -82,12 +80,24 @@ func weigh(text string) error {
 				pattern, _ := strutil.Unquote(literal)
 				regexes += regexSize(pattern)
 			}
+		case ' ', '\t', '\n', '\r', ')', ']', '}':
+		default:
+			if i == 0 || !inWord(c) || !inWord(text[i-1]) {
+				terms++
+			}
 		}
+	}
+	if terms > maxTerms {
+		return budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
 	}
 	if regexes > maxRegexSize {
 		return budget.Exceeded("regex_size", "its regular expressions have over %d steps once their repetitions are written out; use smaller counts", maxRegexSize)
 	}
 	return nil
+}
+
+func inWord(c byte) bool {
+	return c >= 'a' && c <= 'z' || c >= 'A' && c <= 'Z' || c >= '0' && c <= ':' || c == '_' || c == '.' || c >= utf8.RuneSelf
 }
 
 func regexSize(pattern string) int {
@@ -107,15 +117,6 @@ func regexSize(pattern string) int {
 		return n
 	}
 	return size(re)
-}
-
-func deeper(n parser.Node, than int) bool {
-	for child := range parser.ChildrenIter(n) {
-		if than == 0 || deeper(child, than-1) {
-			return true
-		}
-	}
-	return false
 }
 
 // labelGain bounds the factor by which evaluating n can lengthen a label.

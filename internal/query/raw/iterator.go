@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -22,7 +23,8 @@ type iterator struct {
 type point struct {
 	t         int64
 	v         float64
-	histogram int // 1 + its index in histograms; 0 for a float
+	histogram int32 // 1 + its index in histograms; 0 for a float
+	hint      histogram.CounterResetHint
 }
 
 func emptied(reuse chunkenc.Iterator) *iterator {
@@ -43,13 +45,44 @@ func (it *iterator) decode(parts []part) {
 			it.points = append(it.points, point{t: t, v: r.Float()})
 		}
 		for range r.Count(2) {
-			it.points = append(it.points, point{t: r.Varint(), histogram: len(it.histograms) + 1})
+			it.points = append(it.points, point{t: r.Varint(), histogram: int32(len(it.histograms)) + 1})
 			it.histograms = append(it.histograms, r.Bytes())
 		}
 		it.err = cmp.Or(it.err, r.Finish())
 	}
 	if len(parts) > 1 || len(it.histograms) > 0 {
 		slices.SortFunc(it.points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
+	}
+	if len(it.histograms) > 0 {
+		it.findResets()
+	}
+}
+
+// findResets gives counter histograms the hints that Prometheus's storage would.
+// A sender's own hint is about the point that it sent before, which may be
+// missing here, so the buckets are compared instead.
+func (it *iterator) findResets() {
+	h, before := &histogram.FloatHistogram{}, &histogram.FloatHistogram{}
+	follows := false // a counter histogram
+	for i := range it.points {
+		p := &it.points[i]
+		if p.histogram == 0 {
+			follows = false
+			continue
+		}
+		if err := series.DecodeHistogram(it.histograms[p.histogram-1], h); err != nil {
+			it.err = err
+			return
+		}
+		sent := h.CounterResetHint
+		h.CounterResetHint = histogram.UnknownCounterReset
+		switch {
+		case sent == histogram.GaugeType:
+			p.hint = sent
+		case follows && sent != histogram.CounterReset && !h.DetectReset(before):
+			p.hint = histogram.NotCounterReset
+		}
+		follows, h, before = sent != histogram.GaugeType && !value.IsStaleNaN(h.Sum), before, h
 	}
 }
 
@@ -94,10 +127,6 @@ func (it *iterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histo
 	}
 	p := it.points[it.at]
 	it.err = cmp.Or(it.err, series.DecodeHistogram(it.histograms[p.histogram-1], h))
-	// A sender's word on resets is about the point it sent before, which may be
-	// missing here. Without it the engine compares the buckets.
-	if h.CounterResetHint != histogram.GaugeType {
-		h.CounterResetHint = histogram.UnknownCounterReset
-	}
+	h.CounterResetHint = p.hint
 	return p.t, h
 }

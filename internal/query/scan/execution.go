@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -19,8 +21,6 @@ const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
 	turnEffort   = 100_000
 	seriesEffort = 50
-	// claim is how many series a worker takes at a time.
-	claim = 16
 
 	maxResults = peer.MaxBody - 1<<20
 )
@@ -78,7 +78,10 @@ func TooManyPoints(limit int64) error {
 }
 
 func (x *execution) selection(t *Task) shard.Selection {
-	return shard.Selection{Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT}
+	return shard.Selection{
+		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
+		Latest: t.Kind == Series || t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.Func == kernel.Latest,
+	}
 }
 
 // A visitor takes some of a task's series, on one goroutine.
@@ -113,8 +116,10 @@ func (c *cursor) points() (*shard.Samples, error) {
 // sweep is the visiting of one set.
 type sweep struct {
 	*execution
-	set  *shard.Set
-	next atomic.Int64
+	set *shard.Set
+	// Workers claim a turn's worth of neighbouring series at a time, which lie together on disk.
+	claim int
+	next  atomic.Int64
 }
 
 // each shows every selected series to one of the visitors that it returns.
@@ -127,7 +132,7 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 		}
 	}()
 	visitors := []V{newVisitor()}
-	first := worker{sweep: s, visitor: visitors[0]}
+	first := worker{sweep: s, visitor: visitors[0], end: math.MaxInt}
 	err := x.turn(ctx, func() error {
 		if err := s.open(ctx, t); err != nil {
 			return err
@@ -138,7 +143,9 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 		return visitors, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	turns := s.set.Len() / first.at
+	s.claim, first.end = first.at, first.at
+	s.next.Store(int64(first.at))
+	turns := s.set.Len() / s.claim
 	for range min(x.cfg.Cores.Count(), turns/2) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
@@ -190,8 +197,8 @@ func (w *worker) work() error {
 	}()
 	for effort := 0; effort+c.read < turnEffort; w.at++ {
 		if w.at == w.end {
-			w.end = int(w.next.Add(claim))
-			w.at = w.end - claim
+			w.end = int(w.next.Add(int64(w.claim)))
+			w.at = w.end - w.claim
 		}
 		if w.finished = w.at >= w.set.Len(); w.finished {
 			break

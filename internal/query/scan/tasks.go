@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"sync/atomic"
 
@@ -16,7 +17,7 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 		var err error
 		switch t := &x.Tasks[i]; t.Kind {
 		case Points:
-			results[i], err = x.collect(ctx, t, appendPoints)
+			results[i], err = x.readPoints(ctx, *t)
 		case Pipeline:
 			results[i], err = x.fuse(ctx, t)
 		case Series:
@@ -77,12 +78,29 @@ func (x *execution) collect(ctx context.Context, t *Task, f func([]byte, *cursor
 	return result, err
 }
 
-func appendPoints(dst []byte, c *cursor) ([]byte, error) {
-	samples, err := c.points()
-	if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
-		return dst, err
+var errHistograms = errors.New("met a native histogram")
+
+// readPoints starts again a little earlier if it meets a native histogram, since
+// it takes the one before to tell whether a histogram is a counter's reset.
+func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
+	const leadIn = 5 * 60 * 1000
+	floatsOnly, selected := true, x.series
+	appendPoints := func(dst []byte, c *cursor) ([]byte, error) {
+		samples, err := c.points()
+		if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
+			return dst, err
+		}
+		if floatsOnly && len(samples.Histograms) > 0 {
+			return dst, errHistograms
+		}
+		return raw.Append(dst, c.labels(), samples), nil
 	}
-	return raw.Append(dst, c.labels(), samples), nil
+	result, err := x.collect(ctx, &t, appendPoints)
+	if err != errHistograms {
+		return result, err
+	}
+	floatsOnly, x.series, t.MinT = false, selected, min(t.MinT, t.MinT-leadIn)
+	return x.collect(ctx, &t, appendPoints)
 }
 
 // seriesLister lists the series that have points in the task's range.

@@ -1,0 +1,130 @@
+package promapi_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strconv"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/promapi"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+type server struct {
+	*querytest.Cluster
+	mux *http.ServeMux
+}
+
+func start(t testing.TB) server {
+	s := server{querytest.New(t, querytest.Config{Nodes: 3, Partitions: 2}), http.NewServeMux()}
+	s.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeries = 4 })
+	s.SetWatermark(0, 20_250)
+	s.SetWatermark(1, 21_000)
+	for _, route := range promapi.Routes(promapi.Config{Engine: s.Nodes[0], Clock: clock.System(), Version: "1.2.3"}) {
+		s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, "t") })
+	}
+	return s
+}
+
+func (s server) call(method, path string, form url.Values) *httptest.ResponseRecorder {
+	r := httptest.NewRequest(method, "/api/v1/"+path+"?"+form.Encode(), nil)
+	if method == http.MethodPost {
+		r = httptest.NewRequest(method, "/api/v1/"+path, strings.NewReader(form.Encode()))
+		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	}
+	w := httptest.NewRecorder()
+	s.mux.ServeHTTP(w, r)
+	return w
+}
+
+// TestAPI runs testdata/api. Each command is a path, with a parameter on each line below it.
+func TestAPI(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := start(t)
+		native := series.AppendHistogram(nil, &histogram.FloatHistogram{
+			Count: 6, Sum: 1.5, ZeroThreshold: 0.25, ZeroCount: 1,
+			PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{0, 3},
+			NegativeSpans: []histogram.Span{{Length: 1}}, NegativeBuckets: []float64{2},
+		})
+		s.Write("t",
+			series.Series{Labels: series.FromStrings("__name__", "cpu.load", "host", "a"), Points: []series.Point{{T: 1000, V: 0.5}, {T: 16_000, V: 2}}},
+			series.Series{Labels: series.FromStrings("__name__", "cpu.load", "host", "b", "k8s.pod", `"é"<`), Points: []series.Point{{T: 1000, V: math.NaN()}}},
+			series.Series{Labels: series.FromStrings("__name__", "latency"), Histograms: []series.Histogram{{T: 1000, Data: native}}},
+		)
+		datadriven.RunTest(t, "testdata/api", func(t *testing.T, d *datadriven.TestData) string {
+			if d.Cmd == "lose-majority" {
+				s.Nodes[1].Set(querytest.Killed)
+				s.Nodes[2].Set(querytest.Killed)
+				return ""
+			}
+			form := url.Values{}
+			for line := range strings.Lines(d.Input) {
+				name, value, _ := strings.Cut(strings.TrimSpace(line), "=")
+				form.Add(name, value)
+			}
+			get, post := s.call(http.MethodGet, d.Cmd, form), s.call(http.MethodPost, d.Cmd, form)
+			require.Equal(t, get.Body.String(), post.Body.String())
+			require.True(t, json.Valid(get.Body.Bytes()))
+			return fmt.Sprint(get.Code, " ", get.Body)
+		})
+	})
+}
+
+func TestStatsShowEachCall(t *testing.T) {
+	var answer struct {
+		Data struct {
+			Stats struct {
+				Path    string
+				Timings map[string]float64
+				Calls   []struct {
+					Node, Why  string
+					Partitions int
+				}
+			}
+		}
+	}
+	w := start(t).call(http.MethodGet, "query", url.Values{"query": {"sum(up)"}, "stats": {"all"}})
+	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &answer))
+	stats, covered := answer.Data.Stats, 0
+	require.Equal(t, "fused", stats.Path)
+	require.Positive(t, stats.Timings["execTotalTime"])
+	for _, c := range stats.Calls {
+		if require.NotEmpty(t, c.Node); c.Why == "first" {
+			covered += c.Partitions
+		}
+	}
+	require.Equal(t, 2, covered)
+}
+
+func TestAnOversizedFormIsRefused(t *testing.T) {
+	w := start(t).call(http.MethodPost, "query", url.Values{"query": {strings.Repeat("a", 2<<20)}})
+	require.Equal(t, http.StatusRequestEntityTooLarge, w.Code)
+}
+
+func FuzzNumbersAreWrittenInFull(f *testing.F) {
+	for _, v := range []float64{0, math.Copysign(0, -1), 1, -7, 0.1, 0.07, 123.456, 1 << 53, 1e21, 1e-7, 5e-324, 1.0000000000000002, 99999999.999, math.Inf(-1)} {
+		f.Add(v)
+	}
+	s := start(f)
+	f.Fuzz(func(t *testing.T, v float64) {
+		format := byte('f')
+		if size := math.Abs(v); size >= 1e21 || size > 0 && size < 1e-6 {
+			format = 'e'
+		}
+		w := s.call(http.MethodGet, "query", url.Values{"query": {strconv.FormatFloat(v, 'e', -1, 64)}, "time": {"1"}})
+		require.Contains(t, w.Body.String(), `[1,"`+strconv.FormatFloat(v, format, -1, 64)+`"]`)
+	})
+}

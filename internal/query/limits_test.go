@@ -1,0 +1,110 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func (w world) requireOver(limit, expr string, o query.Options) {
+	w.Helper()
+	_, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(epoch), time.UnixMilli(epoch+10_000), time.Millisecond, o)
+	require.ErrorIs(w, err, query.ErrLimit, "%.80s", expr)
+	require.ErrorContains(w, err, "limit "+limit+":")
+}
+
+func TestLimitsOnReadingHoldForTheSumOfAllNodes(t *testing.T) {
+	for limit, adjust := range map[string]func(*tenant.Settings){
+		"max_query_series": func(s *tenant.Settings) { s.MaxQuerySeries = hosts },
+		"max_query_points": func(s *tenant.Settings) { s.MaxQueryPoints = hosts },
+	} {
+		simulateWith(t, 0, adjust, func(w world) {
+			w.requireSum(hosts)
+			w.Write("t", series.Series{Labels: series.FromStrings("__name__", "up"), Points: []series.Point{{T: epoch}}})
+			w.requireOver(limit, "sum(up)", query.Options{})
+			w.requireOver(limit, "quantile(0.5, up)", query.Options{})
+		})
+	}
+}
+
+func TestLimitsOnTime(t *testing.T) {
+	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxQuerySeconds = 5 }, func(w world) {
+		for _, n := range w.Nodes {
+			n.Set(querytest.SlowToRead)
+		}
+		w.requireOver("max_query_seconds", "sum(up)", query.Options{Timeout: time.Minute})
+		w.requireOver("timeout", "quantile(0.5, up)", query.Options{Timeout: time.Second})
+	})
+}
+
+func TestMemoryIsBoundedAndComesBack(t *testing.T) {
+	simulateWith(t, 8<<20, func(*tenant.Settings) {}, func(w world) {
+		for range 3 {
+			w.requireOver("memory", "up", query.Options{})
+			w.requireOver("memory", "stddev by (host) (up)", query.Options{})
+			w.requireOver("memory", "timestamp(up)", query.Options{})
+			_, err := w.Nodes[0].Range(w.Context(), "t", "up", time.UnixMilli(epoch), time.UnixMilli(epoch+1200), time.Millisecond, query.Options{})
+			require.NoError(w, err)
+		}
+	})
+}
+
+func TestQueriesBeyondTheTenantsSeatsWaitAndThenAreRefused(t *testing.T) {
+	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 2 }, func(w world) {
+		for _, n := range w.Nodes {
+			n.Set(querytest.SlowToRead)
+		}
+		var queries sync.WaitGroup
+		for range 10 {
+			queries.Go(func() { require.EqualValues(w, hosts, sumOf(w.ask("sum(up)"))) })
+		}
+		synctest.Wait()
+		w.requireOver("max_concurrent_queries", "sum(up)", query.Options{})
+		for _, n := range w.Nodes {
+			n.Set(querytest.Healthy)
+		}
+		queries.Wait()
+	})
+}
+
+func TestHostileQueriesAreRefusedBeforeTheyRun(t *testing.T) {
+	relabel := "up"
+	for range 8 {
+		relabel = fmt.Sprintf(`label_replace(%s, "host", "$1$1$1$1$1$1$1$1$1$1", "host", "(.*)")`, relabel)
+	}
+	simulate(t, func(w world) {
+		for expr, limit := range map[string]string{
+			"max_over_time(vector(1)[1y:1ms])":                          "subquery_steps",
+			`up{host=~"` + strings.Repeat("a{1000}", 300) + `"}`:        "regex_size",
+			`up{host=~"` + strings.Repeat(`a\x7b999}`, 300) + `"}`:      "regex_size",
+			`up{host="` + strings.Repeat("a", 300_000) + `"}`:           "query_length",
+			strings.Repeat("(", 9000) + "1" + strings.Repeat(")", 9000): "query_length",
+			strings.Repeat("up+", 80_000) + "up":                        "query_length",
+			strings.Repeat("-", 200_000) + "up":                         "query_length",
+			relabel:                                                     "label_size",
+		} {
+			w.requireOver(limit, expr, query.Options{})
+		}
+	})
+}
+
+func FuzzPrepare(f *testing.F) {
+	for _, expr := range []string{`sum by (a) (rate(cpu.load{b=~"x{2}"}[5m])) > 1 # '`, `label_replace(up, "a", ("$1"), "b", "(.*)")`, `"\`} {
+		f.Add(expr)
+	}
+	f.Fuzz(func(t *testing.T, expr string) {
+		if p, err := query.Prepare(expr); err == nil {
+			require.Equal(t, expr, p.String())
+		}
+	})
+}

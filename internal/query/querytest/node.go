@@ -1,0 +1,144 @@
+package querytest
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Fault is what is wrong with a node.
+type Fault int
+
+// The faults.
+const (
+	Healthy      Fault = iota
+	Killed             // every call to it fails
+	Paused             // every call to it waits
+	PausesOnRead       // it becomes Paused when it is next asked to read
+	SlowToRead         // it answers probes, and reads wait
+	FailsToRead        // it answers probes, and reads fail
+	Unaware            // it hears of no more commits
+	Behind             // it hears of commits, and applies none
+)
+
+// Node is one member of a Cluster.
+type Node struct {
+	*query.Engine
+	// Probes and Reads count the calls that have reached it, and Reading those not yet over.
+	Probes, Reads, Reading atomic.Int64
+
+	cluster  *Cluster
+	network  *peer.Network
+	store    *shard.Store
+	replicas map[series.Partition]*replica
+
+	// Guarded by cluster.mu:
+	fault   Fault
+	tenants map[string]*tenant.Tenant
+}
+
+// ID is the node's identity.
+func (n *Node) ID() peer.ID { return n.network.Self() }
+
+// Set replaces the node's fault.
+func (n *Node) Set(f Fault) {
+	n.cluster.change(func() {
+		n.fault = f
+		for _, r := range n.replicas {
+			n.follow(r)
+		}
+	})
+}
+
+// follow takes a replica as far along its log as the node's fault allows.
+func (n *Node) follow(r *replica) {
+	entries := n.cluster.logs[r.partition]
+	if n.fault != Unaware {
+		r.commit = len(entries)
+	}
+	for ; n.fault != Behind && r.applied < r.commit; r.applied++ {
+		r.shard.Append(entries[r.applied].tenant, shard.Origin{}, entries[r.applied].batch)
+	}
+}
+
+type replica struct {
+	cluster   *Cluster
+	partition series.Partition
+	shard     *shard.Shard
+
+	commit, applied int // guarded by cluster.mu
+}
+
+func (r *replica) Mark(*tenant.Tenant) int64 {
+	r.cluster.mu.Lock()
+	defer r.cluster.mu.Unlock()
+	return r.cluster.marks[r.partition]
+}
+
+func (r *replica) Stale(id string, assumedWidth int, maxT int64) bool {
+	r.cluster.mu.Lock()
+	defer r.cluster.mu.Unlock()
+	fence := r.cluster.fences[id]
+	return assumedWidth < fence.Width && maxT >= fence.From
+}
+
+// log is a node's replicas as the read path sees them.
+type log struct{ *Node }
+
+func (l log) Positions(groups []replog.Group) (positions []quorum.Position) {
+	l.cluster.mu.Lock()
+	defer l.cluster.mu.Unlock()
+	for _, g := range groups {
+		if r, ok := l.replicas[series.Partition(g)]; ok {
+			voters := cache(l).Replicas(r.partition)
+			positions = append(positions, quorum.Position{Group: uint32(g), Commit: uint64(r.commit), Applied: uint64(r.applied), Voters: voters})
+		}
+	}
+	return positions
+}
+
+func (l log) WaitApplied(ctx context.Context, g replog.Group, need quorum.Need) error {
+	return l.cluster.await(ctx, func() bool { return uint64(l.replicas[series.Partition(g)].applied) >= need.Index })
+}
+
+// link is a node's network, with its fault in front of every handler.
+type link struct{ node *Node }
+
+func (l link) Self() peer.ID { return l.node.ID() }
+
+func (l link) Call(ctx context.Context, to peer.ID, lane peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+	return l.node.network.Call(ctx, to, lane, m, body)
+}
+
+func (l link) Handle(m peer.Method, h peer.Handler) {
+	n, isRead := l.node, m == scan.Method
+	n.network.Handle(m, func(ctx context.Context, from peer.ID, body []byte) ([]byte, error) {
+		if isRead {
+			n.Reads.Add(1)
+			n.Reading.Add(1)
+			defer n.Reading.Add(-1)
+		} else {
+			n.Probes.Add(1)
+		}
+		var fault Fault
+		err := n.cluster.await(ctx, func() bool {
+			if isRead && n.fault == PausesOnRead {
+				n.fault = Paused
+			}
+			fault = n.fault
+			return fault != Paused && (fault != SlowToRead || !isRead)
+		})
+		if err != nil || fault == Killed || fault == FailsToRead && isRead {
+			return nil, errFault
+		}
+		return h(ctx, from, body)
+	})
+}

@@ -1,0 +1,207 @@
+// Package querytest runs the read path of a cluster inside one process.
+//
+// The networks, shards and engines are the real ones. The replicated log is a
+// stand-in that a test can make lag, stall or lose its majority exactly when it
+// likes. There are no sockets, so it also works under testing/synctest.
+package querytest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/peertest"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const seed = 1
+
+// Config is the size of a cluster.
+type Config struct {
+	Nodes, Partitions int
+	// Memory is each engine's; 0 is its default.
+	Memory int64
+}
+
+// Cluster is some nodes that hold three replicas of each partition, or as many as there are nodes.
+type Cluster struct {
+	Nodes []*Node
+	t     testing.TB
+	cfg   Config
+
+	mu          sync.Mutex
+	changed     chan struct{}
+	tenants     map[string]*tenant.Tenant
+	fences      map[string]tenant.Span
+	logs        map[series.Partition][]entry
+	marks       map[series.Partition]int64
+	catalogDown bool
+}
+
+type entry struct {
+	tenant string
+	batch  []series.Series
+}
+
+// New starts a cluster that ends with the test.
+func New(t testing.TB, cfg Config) *Cluster {
+	c := &Cluster{
+		t: t, cfg: cfg, changed: make(chan struct{}),
+		tenants: map[string]*tenant.Tenant{}, fences: map[string]tenant.Span{},
+		logs: map[series.Partition][]entry{}, marks: map[series.Partition]int64{},
+	}
+	for _, network := range peertest.New(t, cfg.Nodes) {
+		c.Nodes = append(c.Nodes, &Node{cluster: c, network: network, store: shard.New(shard.Config{}), replicas: map[series.Partition]*replica{}})
+	}
+	for p := range series.Partition(cfg.Partitions) {
+		for _, n := range c.Holders(p) {
+			sh, err := n.store.Open(p, disk.NewMemory(), nil)
+			require.NoError(t, err)
+			t.Cleanup(sh.Close)
+			n.replicas[p] = &replica{cluster: c, partition: p, shard: sh}
+		}
+	}
+	for _, n := range c.Nodes {
+		n.Engine = query.New(query.Config{
+			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory,
+			Replica: func(p series.Partition) (query.Replica, bool) {
+				r, ok := n.replicas[p]
+				return r, ok
+			},
+		})
+	}
+	return c
+}
+
+// Holders returns the nodes that hold a partition.
+func (c *Cluster) Holders(p series.Partition) []*Node {
+	holders := make([]*Node, min(3, len(c.Nodes)))
+	for i := range holders {
+		holders[i] = c.Nodes[(int(p)+i)%len(c.Nodes)]
+	}
+	return holders
+}
+
+// change runs f under the lock, and wakes whoever waits for a change.
+func (c *Cluster) change(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// await returns once ready, which runs under the lock, holds.
+func (c *Cluster) await(ctx context.Context, ready func() bool) error {
+	for {
+		c.mu.Lock()
+		ok, changed := ready(), c.changed
+		c.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// AddTenant creates a tenant with the default settings, as changed by adjust. The
+// nodes learn of it only when they next sync.
+func (c *Cluster) AddTenant(id string, adjust func(*tenant.Settings)) *tenant.Tenant {
+	settings := tenant.Defaults()
+	adjust(&settings)
+	t := tenant.New(id, settings, seed, c.cfg.Partitions)
+	c.change(func() { c.tenants[id] = t })
+	return t
+}
+
+// Fence makes the tenant's partitions turn back reads that know nothing of a wider span.
+func (c *Cluster) Fence(id string, s tenant.Span) { c.change(func() { c.fences[id] = s }) }
+
+// Widen fences a tenant and adds the span to it.
+func (c *Cluster) Widen(id string, s tenant.Span) {
+	c.Fence(id, s)
+	c.change(func() {
+		t := *c.tenants[id]
+		t.Layout = tenant.NewLayout(id, seed, c.cfg.Partitions, append(slices.Clone(t.Layout.Spans), s)...)
+		c.tenants[id] = &t
+	})
+}
+
+// SetWatermark sets a partition's watermark for every tenant.
+func (c *Cluster) SetWatermark(p series.Partition, mark int64) {
+	c.change(func() { c.marks[p] = mark })
+}
+
+// LoseCatalog makes every sync wait in vain.
+func (c *Cluster) LoseCatalog() { c.change(func() { c.catalogDown = true }) }
+
+// Write commits the series, of which it needs the labels and not the IDs.
+func (c *Cluster) Write(id string, batch ...series.Series) {
+	c.change(func() {
+		layout, hasher := c.tenants[id].Layout, series.NewHasher(seed, id)
+		routed := map[series.Partition][]series.Series{}
+		for _, s := range batch {
+			s.ID = hasher.ID(s.Labels)
+			parts := map[series.Partition]series.Series{}
+			for _, point := range s.Points {
+				p := layout.Route(s.ID, point.T)
+				parts[p] = series.Series{ID: s.ID, Labels: s.Labels, Points: append(parts[p].Points, point)}
+			}
+			for _, h := range s.Histograms {
+				p := layout.Route(s.ID, h.T)
+				parts[p] = series.Series{ID: s.ID, Labels: s.Labels, Points: parts[p].Points, Histograms: append(parts[p].Histograms, h)}
+			}
+			for p, part := range parts {
+				routed[p] = append(routed[p], part)
+			}
+		}
+		for p, batch := range routed {
+			c.logs[p] = append(c.logs[p], entry{id, batch})
+			for _, n := range c.Holders(p) {
+				n.follow(n.replicas[p])
+			}
+		}
+	})
+}
+
+// cache is a node's catalog.
+type cache struct{ *Node }
+
+func (c cache) Tenant(id string) (*tenant.Tenant, bool) {
+	c.cluster.mu.Lock()
+	defer c.cluster.mu.Unlock()
+	t, ok := c.tenants[id]
+	return t, ok
+}
+
+func (c cache) Replicas(p series.Partition) (ids []peer.ID) {
+	for _, n := range c.cluster.Holders(p) {
+		ids = append(ids, n.ID())
+	}
+	return ids
+}
+
+func (c cache) Sync(ctx context.Context) error {
+	return c.cluster.await(ctx, func() bool {
+		if !c.cluster.catalogDown {
+			c.tenants = maps.Clone(c.cluster.tenants)
+		}
+		return !c.cluster.catalogDown
+	})
+}
+
+var errFault = errors.New("injected fault")

@@ -1,0 +1,226 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/util/teststorage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	epoch = 1_800_000_000_000
+	hour  = 3_600_000
+)
+
+// TestRandomQueriesMatchPrometheus asks the same of Prometheus's engine on its own
+// storage, and of clusters of many shapes that got the points in any order.
+func TestRandomQueriesMatchPrometheus(t *testing.T) {
+	t.Parallel()
+	for seed, shape := range []struct{ nodes, partitions, widened int }{{1, 1, 0}, {3, 2, 0}, {6, 8, 0}, {7, 64, 0}, {5, 3, 16}} {
+		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
+			t.Parallel()
+			compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.widened, 400)
+		})
+	}
+}
+
+func FuzzQueriesMatchPrometheus(f *testing.F) {
+	f.Add(uint64(100), uint8(4), uint8(9))
+	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions uint8) {
+		compareRandomly(t, seed, 1+int(nodes%6), 1+int(partitions%32), 0, 200)
+	})
+}
+
+func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, queries int) {
+	d := dice{rand.New(rand.NewPCG(seed, 0))}
+	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, widened)})
+	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
+	if widened > 0 {
+		cluster.Widen("t", tenant.Span{From: epoch + hour/2, Width: widened})
+	}
+	reference := teststorage.New(t)
+	appender := reference.Appender(t.Context())
+	for _, s := range d.fleet() {
+		ls := s.Labels.Prometheus()
+		for _, p := range s.Points {
+			_, err := appender.Append(0, ls, p.T, p.V)
+			require.NoError(t, err)
+		}
+		for _, p := range s.Histograms {
+			h := &histogram.FloatHistogram{}
+			require.NoError(t, series.DecodeHistogram(p.Data, h))
+			_, err := appender.AppendHistogram(0, ls, p.T, nil, h)
+			require.NoError(t, err)
+		}
+		d.Shuffle(len(s.Points), func(i, j int) { s.Points[i], s.Points[j] = s.Points[j], s.Points[i] })
+		cluster.Write("t", series.Series{Labels: s.Labels, Points: s.Points[:len(s.Points)/2]}, s)
+	}
+	require.NoError(t, appender.Commit())
+
+	engine, answered := stockEngine(), map[query.Path]int{}
+	for i := range queries {
+		q := d.question()
+		want := q.askPrometheus(t.Context(), engine, reference)
+		got, path := q.askCluster(t, cluster.Nodes[i%nodes], "t")
+		require.Empty(t, difference(want, got), "%v, by the %s path", q, path)
+		if got.Err == nil && len(flatten(got)) > 0 {
+			answered[path]++
+		}
+	}
+	for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
+		require.Positive(t, answered[path], "no answer came by the %s path", path)
+	}
+}
+
+type dice struct{ *rand.Rand }
+
+func (d dice) of(choices ...string) string { return choices[d.IntN(len(choices))] }
+
+func (d dice) fleet() (all []series.Series) {
+	for host := range 6 {
+		of := func(name string, more ...string) series.Labels {
+			return series.FromStrings(append(more, labels.MetricName, name, "host", fmt.Sprint("h", host), "Zone", fmt.Sprint("z", host%3))...)
+		}
+		for _, code := range []string{"200", "500"} {
+			all = append(all, d.floats(of("requests_total", "code", code), true, false))
+		}
+		for _, le := range []string{"0.1", "1", "10", "+Inf", "bad"}[:4+host/5] {
+			all = append(all, d.floats(of("latency_bucket", "le", le), true, false))
+		}
+		all = append(all, d.floats(of("cpu.load"), false, false), d.floats(of("odd"), false, true))
+		if host < 2 {
+			all = append(all, d.histograms(of("native")), d.floats(of("typed", "__unit__", "a"), false, false), d.floats(of("typed", "__unit__", "b"), false, false))
+		}
+	}
+	return all
+}
+
+// times come at a steady or a jittered pace, with gaps, for some part of the hour.
+func (d dice) times() (times []int64) {
+	pace, jitter := int64(15_000*(1+d.IntN(4))), int64(1+d.IntN(2)*900)
+	from, to := int64(0), int64(hour)
+	if d.IntN(3) == 0 {
+		from = d.Int64N(hour)
+		to = from + d.Int64N(hour/2)
+	}
+	for at := from; at < to; at += pace {
+		if d.IntN(60) == 0 {
+			at += pace * d.Int64N(30)
+		}
+		times = append(times, epoch+at+d.Int64N(jitter))
+	}
+	return times
+}
+
+func (d dice) floats(l series.Labels, counter, odd bool) series.Series {
+	s, level := series.Series{Labels: l}, d.Float64()*1000
+	for _, t := range d.times() {
+		switch {
+		case !counter:
+			level = d.NormFloat64()*10 + 5
+		case d.IntN(40) == 0:
+			level = d.Float64()
+		default:
+			level += d.Float64() * 20
+		}
+		v := level
+		if odd && d.IntN(12) == 0 {
+			v = []float64{math.NaN(), math.Inf(1), math.Inf(-1), 0, 1e-12, 5}[d.IntN(6)]
+		}
+		if d.IntN(50) == 0 {
+			v = kernel.Absent()
+		}
+		s.Points = append(s.Points, series.Point{T: t, V: v})
+	}
+	return s
+}
+
+func (d dice) histograms(l series.Labels) series.Series {
+	s := series.Series{Labels: l}
+	h := &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: make([]float64, 3)}
+	for _, t := range d.times() {
+		if d.IntN(30) == 0 {
+			h.Mul(0)
+		}
+		h.PositiveBuckets[d.IntN(3)]++
+		h.Count++
+		h.Sum += d.Float64()
+		s.Histograms = append(s.Histograms, series.Histogram{T: t, Data: series.AppendHistogram(nil, h)})
+	}
+	return s
+}
+
+func (d dice) question() question {
+	q := question{expr: d.vector(1 + d.IntN(3)), start: time.UnixMilli(epoch + d.Int64N(hour/1000)*1000)}
+	if q.end = q.start; d.IntN(3) > 0 {
+		q.step = []time.Duration{15 * time.Second, 61 * time.Second, 7 * time.Minute}[d.IntN(3)]
+		q.end = q.start.Add(time.Duration(d.Int64N(int64(30 * q.step))).Truncate(time.Millisecond))
+	}
+	return q
+}
+
+func (d dice) selector() string {
+	matcher := d.of("", "", "", `Zone="z1"`, `host=~"h[0-2]"`, `code!="200"`, `host="none"`, `host="h1",host="h1"`)
+	if d.IntN(10) == 0 {
+		return `{__name__=~"` + d.of("cpu.load|odd", "requests_total|odd", "cpu.*") + `",` + matcher + "}"
+	}
+	return d.of("requests_total", "requests_total", "requests_total", "cpu.load", "cpu.load", "odd", "odd", "odd", "latency_bucket", "native", "typed") + "{" + matcher + "}"
+}
+
+func (d dice) leaf() string {
+	offset := d.of("", "", "", " offset 90s", " offset -1m")
+	window := d.selector() + d.of("[30s]", "[2m]", "[5m]", "[17m]") + offset
+	switch d.IntN(8) {
+	case 0, 1:
+		return d.selector() + offset
+	case 2:
+		return fmt.Sprintf(d.of("quantile_over_time(0.9, %s)", "quantile_over_time(2, %s)", "predict_linear(%s, 600)", "absent_over_time(%s)"), window)
+	case 3, 4:
+		return d.of("rate", "rate", "increase", "delta", "irate", "idelta", "changes", "resets", "deriv") + "(" + window + ")"
+	}
+	return d.of("sum", "avg", "min", "max", "count", "last", "first", "present", "stddev", "mad") + "_over_time(" + window + ")"
+}
+
+// vector keeps what is sensitive to rounding, such as a comparison, away from
+// sums, and rankings away from ties.
+func (d dice) vector(depth int) string {
+	if depth == 0 {
+		return d.leaf()
+	}
+	inner, grouping := d.vector(depth-1), d.of("", "by (Zone)", "by (host, code)", "without (host)", "by (__name__)", "without ()")
+	exact := d.of(d.selector(), "rate(requests_total[5m])", "max_over_time("+d.selector()+"[3m])", "sum_over_time(cpu.load[4m])")
+	switch d.IntN(12) {
+	case 0, 1, 2, 3:
+		return fmt.Sprintf("%s %s (%s)", d.of("sum", "sum", "avg", "min", "max", "count", "group", "stdvar"), grouping, inner)
+	case 4:
+		return fmt.Sprintf("%s %s (%d, %s)", d.of("topk", "bottomk"), grouping, d.IntN(4), d.of("cpu.load", "rate(requests_total[5m])", "max by (Zone) (cpu.load)"))
+	case 5:
+		return fmt.Sprintf(d.of("(%s) * 100", "1 - (%s)", "-(%s)", "abs(%s)", "clamp_min(%s, 2 * 3)", "clamp_max(%s, 5)", "time() + (%s)", "absent(%s)", "+(%s)"), inner)
+	case 6:
+		return fmt.Sprintf(d.of("%s > 5", "5 >= %s", "%s == bool 5", "%s != 0", "round(%s, 0.5)", "ceil(%s)", "%s %% 3", "2 / %s", "sqrt(%s)"), exact)
+	case 7:
+		return fmt.Sprintf("(%s) %s %s (%s)", inner, d.of("+", "*"), d.of("", "", "on (host)", "ignoring (code)", "on (Zone, __name__)"), d.vector(depth-1))
+	case 8:
+		return fmt.Sprintf("%s %s %s %s", exact, d.of("/", "-", ">", "< bool"), d.of("", "on (host)", "ignoring (code)", "on (host, __name__)"), d.selector())
+	case 9:
+		return fmt.Sprintf("histogram_quantile(%s, %s)", d.of("0", "0.5", "0.99", "1.5"), d.of(
+			"rate(latency_bucket[5m])", "max by (le, Zone) (latency_bucket)", "(sum by (le) (rate(latency_bucket[5m])))", "sum(rate(native[5m]))"))
+	case 10:
+		return fmt.Sprintf("%s((%s)[%s] %s)", d.of("max_over_time", "count_over_time"), inner, d.of("5m:", "3m:20s", "10s:1m"), d.of("", "offset 70s"))
+	}
+	return strings.Replace(d.of("(%s) or cpu.load", "(%s) unless on (host) odd", "timestamp(%s)", `label_replace(%s, "x", "$1", "host", "h(.)")`,
+		"quantile by (Zone) (0.5, %s)", "(%s) * on (host) group_left cpu.load", "(%s) + scalar(sum(cpu.load @ start()))"), "%s", inner, 1)
+}
