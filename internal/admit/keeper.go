@@ -43,7 +43,9 @@ type Keeper struct {
 type account struct {
 	usedAt time.Duration // guarded by the Keeper's lock
 
-	mu                       sync.Mutex
+	// turn guards the rest. It is held while other nodes are asked for counts.
+	turn chan struct{}
+
 	points, series           bucket
 	pointsUsage, seriesUsage meter
 
@@ -74,8 +76,8 @@ func (k *Keeper) serveClaim(ctx context.Context, _ peer.ID, body []byte) ([]byte
 
 func (k *Keeper) settle(ctx context.Context, c *claim) grant {
 	a := k.accountOf(c.tenant)
-	a.mu.Lock()
-	defer a.mu.Unlock()
+	a.turn <- struct{}{}
+	defer func() { <-a.turn }()
 	now := k.clock.Mono()
 	a.points.fill(c.pointsRate, now)
 	a.points.level -= float64(c.points)
@@ -97,7 +99,7 @@ func (k *Keeper) accountOf(tenant string) *account {
 	defer k.mu.Unlock()
 	a := k.accounts[tenant]
 	if a == nil {
-		a = &account{}
+		a = &account{turn: make(chan struct{}, 1)}
 		k.accounts[tenant] = a
 	}
 	a.usedAt = k.clock.Mono()

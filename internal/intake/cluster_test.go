@@ -1,0 +1,290 @@
+package intake_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/peertest"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	seed       = 7
+	partitions = 12
+	memory     = 1 << 30
+	commitTime = 5 * time.Millisecond
+)
+
+// A cluster is the real write path of three nodes, on a log and a catalog that the test steers.
+// Only the first node is an intake.
+type cluster struct {
+	t     *testing.T
+	nodes []*node
+	write func(w http.ResponseWriter, r *http.Request, tenant string)
+	used  atomic.Int64
+
+	mu       sync.Mutex
+	leaders  [partitions]peer.ID
+	stalled  [partitions]bool
+	onCommit func(p series.Partition) // runs before an entry of points is applied
+	tenants  map[string]*tenant.Tenant
+	unsynced *tenant.Tenant
+}
+
+type node struct {
+	*peer.Network
+	cluster *cluster
+	store   *shard.Store
+	set     *partition.Set
+	service *intake.Service
+
+	paused          atomic.Bool
+	messages, bytes atomic.Int64 // of parcels received
+}
+
+// simulate runs a test on a simulated clock, once the intake is ready.
+func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{t: t, tenants: map[string]*tenant.Tenant{}}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		defer time.Sleep(time.Second)
+		defer running.Wait()
+		defer stop()
+		var runs []func(context.Context) error
+		for _, network := range peertest.New(t, 3) {
+			runs = append(runs, c.addNode(network)...)
+		}
+		for p := range c.leaders {
+			c.leaders[p] = c.Replicas(series.Partition(p))[0]
+		}
+		beacon := heartbeat.NewBeacon(heartbeat.BeaconConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: clock.System()})
+		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(beacon))[0].Serve
+		for _, run := range append(runs, beacon.Run) {
+			running.Go(func() { _ = run(ctx) })
+		}
+		time.Sleep(5 * time.Second)
+		require.True(t, beacon.Ready())
+		test(t, c)
+	})
+}
+
+func (c *cluster) addNode(network *peer.Network) (runs []func(context.Context) error) {
+	n := &node{Network: network, cluster: c, store: shard.New(shard.Config{})}
+	n.set = partition.NewSet(partition.Config{Store: n.store})
+	n.set.Attach(n)
+	for p := range partitions {
+		machine, err := n.set.Open(replog.Group(p), disk.NewMemory(), replog.Checkpoint{})
+		require.NoError(c.t, err)
+		c.t.Cleanup(machine.Close)
+	}
+	n.service = intake.New(intake.Config{
+		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
+		Memory: memory, MemoryUsed: c.used.Load, Clock: clock.System(),
+	})
+	recorder := heartbeat.NewRecorder(heartbeat.RecorderConfig{
+		Replicas: heartbeat.Local(n.set), Intakes: func() []peer.ID { return []peer.ID{1} }, Network: n, Clock: clock.System(),
+	})
+	c.nodes = append(c.nodes, n)
+	return []func(context.Context) error{n.service.Run, recorder.Run}
+}
+
+// Handle makes a paused node take calls and never answer them.
+func (n *node) Handle(m peer.Method, h peer.Handler) {
+	n.Network.Handle(m, func(ctx context.Context, from peer.ID, body []byte) ([]byte, error) {
+		if n.paused.Load() {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		if m == "courier.deliver" {
+			n.messages.Add(1)
+			n.bytes.Add(int64(len(body)))
+		}
+		return h(ctx, from, body)
+	})
+}
+
+func (n *node) Status(g replog.Group) (replog.Status, bool) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	leader := n.cluster.leaders[g]
+	return replog.Status{Leader: leader, Leading: leader == n.Self(), Term: 1}, true
+}
+
+func (n *node) Propose(g replog.Group, entry []byte, done func(any, error)) {
+	const kindWrite = 1
+	c := n.cluster
+	if status, _ := n.Status(g); !status.Leading {
+		done(nil, &replog.NotLeader{Leader: status.Leader})
+		return
+	}
+	time.AfterFunc(commitTime, func() {
+		c.mu.Lock()
+		if c.stalled[g] {
+			c.mu.Unlock()
+			time.Sleep(900 * time.Millisecond)
+			done(nil, replog.ErrUnknownOutcome)
+			return
+		}
+		if c.onCommit != nil && entry[1] == kindWrite {
+			c.onCommit(series.Partition(g))
+		}
+		var result any
+		for _, other := range c.nodes {
+			replica, _ := other.set.Get(series.Partition(g))
+			result = replica.Apply(0, entry)
+		}
+		c.mu.Unlock()
+		done(result, nil)
+	})
+}
+
+func (c *cluster) Replicas(p series.Partition) []peer.ID {
+	return []peer.ID{peer.ID(1 + p%3), peer.ID(1 + (p+1)%3), peer.ID(1 + (p+2)%3)}
+}
+
+func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t, ok := c.tenants[id]
+	return t, ok
+}
+
+func (c *cluster) EnsureTenant(_ context.Context, id string) (*tenant.Tenant, error) {
+	return c.configure(id, func(*tenant.Settings) {}), nil
+}
+
+func (c *cluster) Sync(context.Context) error {
+	c.change(func() {
+		if c.unsynced != nil {
+			c.tenants[c.unsynced.ID] = c.unsynced
+		}
+	})
+	return nil
+}
+
+func (c *cluster) change(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+}
+
+func (c *cluster) configure(id string, change func(*tenant.Settings)) *tenant.Tenant {
+	settings := tenant.Defaults()
+	change(&settings)
+	t := tenant.New(id, settings, seed, partitions)
+	c.change(func() { c.tenants[id] = t })
+	return t
+}
+
+func (c *cluster) leader(p series.Partition) *partition.Replica {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	replica, _ := c.nodes[c.leaders[p]-1].set.Get(p)
+	return replica
+}
+
+// hosts makes one point, of value v at time t, for each of a range of hosts.
+func hosts(metric string, from, to int, t time.Time, v float64) (all []prompb.TimeSeries) {
+	for i := from; i < to; i++ {
+		all = append(all, prompb.TimeSeries{
+			Labels:  []prompb.Label{{Name: "__name__", Value: metric}, {Name: "host", Value: fmt.Sprintf("host-%05d.eu-west-1.example.com", i)}},
+			Samples: []prompb.Sample{{Timestamp: t.UnixMilli(), Value: v}},
+		})
+	}
+	return all
+}
+
+func request(all ...[]prompb.TimeSeries) *http.Request {
+	body, _ := (&prompb.WriteRequest{Timeseries: slices.Concat(all...)}).Marshal()
+	return httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(snappy.Encode(nil, body)))
+}
+
+type response struct {
+	*httptest.ResponseRecorder
+	took time.Duration
+}
+
+func (c *cluster) do(tenant string, r *http.Request) response {
+	w, began := httptest.NewRecorder(), time.Now()
+	c.write(w, r, tenant)
+	return response{w, time.Since(began)}
+}
+
+func (c *cluster) post(tenant string, all ...[]prompb.TimeSeries) response {
+	return c.do(tenant, request(all...))
+}
+
+func (r response) is(t *testing.T, status int, text string) response {
+	t.Helper()
+	require.Equal(t, status, r.Code, r.Body.String())
+	require.Contains(t, r.Body.String(), text)
+	return r
+}
+
+// stored returns the values of a tenant's series, from each partition in turn.
+func (c *cluster) stored(id string) map[string][]float64 {
+	t, _ := c.Tenant(id)
+	values := map[string][]float64{}
+	for _, p := range t.Layout.Partitions() {
+		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []series.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2})
+		require.NoError(c.t, err)
+		for i := range set.Len() {
+			var samples shard.Samples
+			require.NoError(c.t, set.Read(i, &samples))
+			for _, at := range samples.T {
+				require.Equal(c.t, p, t.Layout.Route(set.ID(i), at))
+			}
+			name := set.Labels(i, nil).String()
+			values[name] = append(values[name], samples.V...)
+		}
+		set.Close()
+	}
+	return values
+}
+
+// expect checks that a tenant has so many series, each with the given values.
+func (c *cluster) expect(tenant string, count int, values ...float64) {
+	c.t.Helper()
+	stored := c.stored(tenant)
+	require.Equal(c.t, count, len(stored))
+	for name, got := range stored {
+		require.ElementsMatch(c.t, values, got, name)
+	}
+}
+
+// holds lists why a tenant's watermark is behind, once the heartbeats have carried the news.
+func (c *cluster) holds(id string) string {
+	time.Sleep(3 * time.Second)
+	t, _ := c.Tenant(id)
+	var text string
+	for _, cause := range c.leader(t.Layout.Partitions()[0]).Watermark().Explain(t) {
+		text += cause.Reason + ": " + cause.Detail + "\n"
+	}
+	return text
+}

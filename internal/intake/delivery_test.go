@@ -1,0 +1,147 @@
+package intake_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/courier"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+type traffic struct{ messages, bytes int64 }
+
+func (c *cluster) traffic() (sum traffic) {
+	for _, n := range c.nodes {
+		sum.messages += n.messages.Load()
+		sum.bytes += n.bytes.Load()
+	}
+	return sum
+}
+
+// crowd posts many requests, a millisecond apart, and returns their answers.
+func (c *cluster) crowd(count int, post func(i int) response) (answers []response) {
+	done := make(chan response)
+	for i := range count {
+		go func() { done <- post(i) }()
+		time.Sleep(time.Millisecond)
+	}
+	for range count {
+		answers = append(answers, <-done)
+	}
+	return answers
+}
+
+func TestKnownSeriesTravelAsHashesAndALoneRequestAtOnce(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.post("team", hosts("up", 0, 600, time.Now(), math.Pi)).is(t, 204, "")
+		before := c.traffic()
+		r := c.post("team", hosts("up", 0, 600, time.Now(), math.E)).is(t, 204, "")
+		require.Less(t, c.traffic().bytes-before.bytes, int64(600*27))
+		require.Equal(t, commitTime, r.took)
+	})
+}
+
+func TestRequestsShareMessages(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		before := c.traffic()
+		for _, r := range c.crowd(400, func(int) response { return c.post("team", hosts("up", 0, 60, time.Now(), 1)) }) {
+			require.LessOrEqual(t, r.is(t, 204, "").took, 50*time.Millisecond)
+		}
+		require.Less(t, c.traffic().messages-before.messages, int64(100))
+	})
+}
+
+func TestASeriesForgottenOnTheWayIsNotAcknowledgedShort(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		forgot := map[series.Partition]bool{}
+		c.change(func() {
+			c.onCommit = func(p series.Partition) {
+				for _, n := range c.nodes {
+					if replica, _ := n.set.Get(p); !forgot[p] {
+						replica.Shard().Forget(time.Now().Add(time.Hour).UnixMilli())
+					}
+				}
+				forgot[p] = true
+			}
+		})
+		c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 204, "")
+		c.expect("team", 60, 1, 2)
+	})
+}
+
+// elect moves the partitions that one node leads to another.
+func (c *cluster) elect(from, to peer.ID) {
+	c.change(func() {
+		for p, leader := range c.leaders {
+			if leader == from {
+				c.leaders[p] = to
+			}
+		}
+	})
+}
+
+func TestAFailoverRefusesNoWrite(t *testing.T) {
+	const election = 2 * time.Second
+	for name, fail := range map[string]func(*node){
+		"killed": func(n *node) { n.Close() },
+		"paused": func(n *node) { n.paused.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				began := time.Now()
+				fail(c.nodes[1])
+				time.AfterFunc(election, func() { c.elect(2, 3) })
+				for _, r := range c.crowd(100, func(i int) response { return c.post("team", hosts("up", 20*i, 20*i+20, time.Now(), 1)) }) {
+					r.is(t, 204, "")
+				}
+				require.Less(t, time.Since(began), election+time.Second)
+				c.expect("team", 2000, 1)
+
+				c.nodes[1].paused.Store(false)
+				c.elect(3, 1)
+				require.Less(t, c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 204, "").took, 100*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestAStalledPartitionDelaysNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		narrow := func(s *tenant.Settings) { s.Partitions = 1 }
+		stuck := c.configure("stuck", narrow).Layout.Partitions()[0]
+		free := "free"
+		for c.configure(free, narrow).Layout.Partitions()[0] == stuck {
+			free += "r"
+		}
+		c.elect(1, 2)
+		c.elect(3, 2)
+		c.post("stuck", hosts("up", 0, 9, time.Now(), 1)).is(t, 204, "")
+		c.post(free, hosts("up", 0, 9, time.Now(), 1)).is(t, 204, "")
+		c.change(func() { c.stalled[stuck] = true })
+
+		before := c.traffic()
+		refused := 0
+		for _, r := range c.crowd(400, func(i int) response { return c.post([]string{"stuck", free}[i%2], hosts("up", 0, 9, time.Now(), 1)) }) {
+			if r.Code == 204 {
+				require.LessOrEqual(t, r.took, 50*time.Millisecond)
+				continue
+			}
+			refused++
+			require.Equal(t, courier.Patience, r.is(t, 503, "no majority").took)
+			require.Equal(t, "1", r.Header().Get("Retry-After"))
+		}
+		require.Equal(t, 200, refused)
+		require.Less(t, c.traffic().bytes-before.bytes, int64(400*250), "the backlog is not sent again and again")
+
+		c.change(func() { c.stalled[stuck] = false })
+		require.Contains(t, c.holds("stuck"), "refused")
+		c.post("stuck", hosts("up", 0, 9, time.Now(), 1)).is(t, 204, "")
+	})
+}

@@ -1,0 +1,189 @@
+package intake_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/admit"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func TestARetryIsStoredOnceAndTheFirstValueStays(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		now := time.Now()
+		earlier := now.Add(-time.Second)
+		c.post("team", hosts("up", 0, 60, now, 1), hosts("up", 0, 60, earlier, 2), hosts("up", 0, 60, now, 3)).is(t, 204, "")
+		c.post("team", hosts("up", 0, 60, now, 4)).is(t, 204, "")
+		c.expect("team", 60, 1, 2)
+		require.Empty(t, c.holds("team"))
+	})
+}
+
+func TestAHugeRequestIsSplit(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.Partitions = 1 })
+		c.post("team", hosts("up", 0, 40_000, time.Now(), 1)).is(t, 204, "")
+		require.Len(t, c.stored("team"), 40_000)
+	})
+}
+
+func TestGoodPointsBesideBadOnesAreStored(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		now := time.Now()
+		c.post("team", hosts("early", 0, 1, now.Add(11*time.Minute), 9), hosts("up", 0, 5, now, 1), hosts("old", 0, 1, now.Add(-16*24*time.Hour), 9)).
+			is(t, 400, `series early{host="host-00000.eu-west-1.example.com"}: the point at 2000-01-01T00:11:05Z is too far in the future`)
+		c.expect("team", 5, 1)
+		require.Empty(t, c.holds("team"))
+
+		c.change(func() {
+			c.stalled = [partitions]bool{true, true, true, true, true, true, true, true, true, true, true, true}
+		})
+		c.post("team", hosts("early", 0, 1, now.Add(time.Hour), 9), hosts("up", 0, 5, time.Now(), 1)).is(t, 503, "unavailable")
+	})
+}
+
+func TestRequestsThatWillNeverBeAccepted(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		post := func(body []byte, header, value string) response {
+			r := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(body))
+			r.Header.Set(header, value)
+			return c.do("team", r)
+		}
+		post([]byte("\x05hello"), "Content-Encoding", "snappy").is(t, 400, "not valid snappy")
+		post(snappy.Encode(nil, []byte("\x0a\x7f")), "Content-Encoding", "snappy").is(t, 400, "not valid protobuf")
+		post(nil, "Content-Encoding", "br").is(t, 415, "use snappy")
+		post(nil, "Content-Type", "application/json").is(t, 415, "use application/x-protobuf")
+		post(nil, "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request").is(t, 415, "")
+		post(make([]byte, 33<<20), "Content-Encoding", "snappy").is(t, 413, "32 MiB")
+		post(snappy.Encode(nil, make([]byte, 33<<20)), "Content-Encoding", "snappy").is(t, 413, "32 MiB")
+		c.post("team").is(t, 204, "")
+		require.Empty(t, c.holds("team"))
+	})
+}
+
+func TestRemoteWrite2SaysWhatWasWritten(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		now := time.Now().UnixMilli()
+		body, err := (&writev2.Request{
+			Symbols: []string{"", "__name__", "floats", "histograms"},
+			Timeseries: []writev2.TimeSeries{
+				{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: now}, {Timestamp: now + 1}, {Timestamp: 1}}, Exemplars: []writev2.Exemplar{{}}},
+				{LabelsRefs: []uint32{1, 3}, Histograms: []writev2.Histogram{writev2.FromIntHistogram(0, now, &histogram.Histogram{})}},
+			},
+		}).Marshal()
+		require.NoError(t, err)
+		r := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(snappy.Encode(nil, body)))
+		r.Header.Set("Content-Type", "application/x-protobuf; proto=io.prometheus.write.v2.Request")
+		header := c.do("team", r).is(t, 400, "too old").Header()
+		for kind, want := range map[string]string{"Samples": "2", "Histograms": "1", "Exemplars": "0"} {
+			require.Equal(t, want, header.Get("X-Prometheus-Remote-Write-"+kind+"-Written"), kind)
+		}
+		require.Len(t, c.stored("team"), 2)
+	})
+}
+
+func TestASenderThatGoesAwayHoldsTheWatermark(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		cut := httptest.NewRequest(http.MethodPost, "/api/v1/write", io.MultiReader(strings.NewReader("\x40"), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		c.do("cut", cut).is(t, 503, "")
+		require.Contains(t, c.holds("cut"), "went away")
+
+		ctx, hangUp := context.WithCancel(t.Context())
+		c.change(func() { c.onCommit = func(series.Partition) { hangUp() } })
+		c.do("impatient", request(hosts("up", 0, 1, time.Now(), 1)).WithContext(ctx)).is(t, 503, "")
+		require.Contains(t, c.holds("impatient"), "went away")
+	})
+}
+
+func TestOverMaxSeriesExistingSeriesAreStillStored(t *testing.T) {
+	for mode, status := range map[string]int{tenant.Retry: 503, tenant.Reject: 400} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.OverSeriesLimit, s.RetryHorizonSeconds = 50, mode, 12 })
+			c.post("team", hosts("up", 0, 50, time.Now(), 1)).is(t, 204, "")
+			time.Sleep(time.Second)
+			r := c.post("team", hosts("leaky", 0, 30, time.Now(), 9), hosts("up", 0, 50, time.Now(), 2)).
+				is(t, status, "max_series: tenant team may have 50 active series and has 50; the metric growing fastest is")
+			c.expect("team", 50, 1, 2)
+			if mode == tenant.Retry {
+				require.Equal(t, "4", r.Header().Get("Retry-After"), "well within the retry horizon")
+				require.Contains(t, c.holds("team"), "max_series")
+			} else {
+				require.Empty(t, c.holds("team"))
+			}
+			c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 80 })
+			c.post("team", hosts("leaky", 0, 30, time.Now(), 9)).is(t, 204, "")
+		})
+	}
+}
+
+func TestAFloodIsRefusedWithoutReachingALeader(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
+		c.post("team", hosts("chatty", 0, 200, time.Now(), 1)).is(t, 204, "")
+		before := c.traffic()
+		backfill := request(hosts("chatty", 0, 200, time.Now(), 2))
+		backfill.Header.Set("X-Tidemark-Backfill", "true")
+		c.do("team", backfill).is(t, 503, "max_points_per_second")
+		require.Empty(t, c.holds("team"), "backfill holds nothing")
+		c.post("team", hosts("chatty", 0, 200, time.Now(), 2)).is(t, 503, "most of them to chatty")
+		require.Equal(t, before, c.traffic())
+		require.Contains(t, c.holds("team"), "max_points_per_second")
+	})
+}
+
+func TestTightMemoryStopsOnlyTheCulpritsNewSeries(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("burst", func(s *tenant.Settings) { s.Partitions = 1 })
+		c.post("burst", hosts("up", 0, 15_000, time.Now(), 1)).is(t, 204, "")
+		c.used.Store(memory / 10 * 8)
+		time.Sleep(time.Second)
+		c.post("burst", hosts("up", 0, 15_010, time.Now(), 2)).is(t, 503, "tenant burst is creating the most series")
+		c.expect("burst", 15_000, 1, 2)
+		c.post("neighbour", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+	})
+}
+
+func TestIdleSeriesStopCounting(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 20 })
+		c.post("team", hosts("up", 0, 20, time.Now(), 1)).is(t, 204, "")
+		time.Sleep(admit.SeriesIdle - time.Minute)
+		c.post("team", hosts("up", 20, 40, time.Now(), 1)).is(t, 503, "max_series")
+		time.Sleep(admit.SeriesIdle/4 + 2*time.Minute)
+		c.post("team", hosts("up", 20, 40, time.Now(), 1)).is(t, 204, "")
+		c.expect("team", 40, 1)
+	})
+}
+
+func TestAWriteFollowsAWidening(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		narrow, now := c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 }), time.Now()
+		for _, p := range narrow.Layout.Partitions() {
+			_, err := c.leader(p).Fence(t.Context(), "team", 9, now.UnixMilli())
+			require.NoError(t, err)
+		}
+		wide := *narrow
+		wide.Layout = tenant.NewLayout("team", seed, partitions, tenant.FirstSpan(2), tenant.Span{From: now.UnixMilli(), Width: 9})
+		time.AfterFunc(time.Second, func() { c.change(func() { c.unsynced = &wide }) })
+
+		c.post("team", hosts("up", 0, 60, now.Add(-time.Millisecond), 1), hosts("up", 0, 60, now, 2)).is(t, 204, "")
+		c.expect("team", 60, 1, 2)
+
+		derived := []series.Series{{Labels: series.FromStrings("__name__", "job:up:sum"), Points: []series.Point{{T: now.UnixMilli(), V: 3}, {T: 5000, V: 4}}}}
+		require.NoError(t, c.nodes[1].service.Writer().Write(t.Context(), narrow, derived))
+		require.ElementsMatch(t, []float64{3, 4}, c.stored("team")[`{__name__="job:up:sum"}`])
+	})
+}

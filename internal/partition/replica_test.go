@@ -1,0 +1,132 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// solo is a log of one replica, which commits at once.
+type solo struct {
+	*Replica
+	dir     disk.FS
+	entries [][]byte
+}
+
+func open(t testing.TB, dir disk.FS, from replog.Checkpoint) (*solo, error) {
+	set, s := NewSet(Config{Store: shard.New(shard.Config{})}), &solo{dir: dir}
+	set.Attach(host{s})
+	if _, err := set.Open(3, dir, from); err != nil {
+		return nil, err
+	}
+	s.Replica, _ = set.Get(3)
+	t.Cleanup(s.Close)
+	return s, nil
+}
+
+func empty(t testing.TB) *solo {
+	s, err := open(t, disk.NewMemory(), replog.Checkpoint{})
+	require.NoError(t, err)
+	return s
+}
+
+type host struct{ *solo }
+
+func (h host) Status(replog.Group) (replog.Status, bool) { return replog.Status{Leading: true}, true }
+
+func (h host) Propose(_ replog.Group, entry []byte, done func(any, error)) {
+	h.entries = append(h.entries, entry)
+	done(h.Apply(uint64(len(h.entries)), entry), nil)
+}
+
+func (s *solo) write(t testing.TB, parcels ...[]byte) (short []Shortfall) {
+	s.ProposeWrite(9, parcels, func(result []Shortfall, err error) {
+		require.NoError(t, err)
+		short = result
+	})
+	return short
+}
+
+func (s *solo) tick(now int64) {
+	tick := watermark.Tick{Now: now, Beats: []watermark.Beat{{Intake: 9, Run: 1, At: now}}}
+	s.ProposeWatermark(tick.Encode(), func(any, error) {})
+}
+
+func point(width int, name string, labelled bool, at int64) []byte {
+	labels := series.FromStrings("__name__", name)
+	s := series.Series{ID: series.NewHasher(1, "team").ID(labels), Points: []series.Point{{T: at, V: 1}}}
+	if labelled {
+		s.Labels = labels
+	}
+	return parcel.Append(nil, "team", width, []series.Series{s})
+}
+
+func TestAWriteSaysWhatItLeftOut(t *testing.T) {
+	s := empty(t)
+	s.tick(1_000_000)
+	require.Equal(t, []Shortfall{{Parcel: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
+	require.Equal(t, map[string]int{"team": 1}, s.Shard().Census(9, 1_000_000))
+
+	s.ProposeForget(2_000_000, func(any, error) {})
+	require.Equal(t, []Shortfall{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
+
+	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []Shortfall, err error) { require.ErrorContains(t, err, "malformed") })
+}
+
+func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
+	s := empty(t)
+	s.write(t, point(8, "a", true, 500))
+	for _, notBefore := range []int64{100, 900} {
+		from, err := s.Fence(t.Context(), "team", 16, notBefore)
+		require.NoError(t, err)
+		require.EqualValues(t, 501, from, "after the newest point, and the same when asked again")
+	}
+	require.Equal(t, []Shortfall{{Parcel: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
+	require.EqualValues(t, 600, s.Shard().Newest("team"))
+	require.False(t, s.Stale("another", 8, 700))
+}
+
+func busy(t testing.TB) (*solo, replog.Checkpoint) {
+	s := empty(t)
+	s.tick(1_000_000)
+	s.write(t, point(8, "a", true, 500))
+	_, err := s.Fence(t.Context(), "team", 16, 700)
+	require.NoError(t, err)
+	write := s.Capture()
+	s.tick(1_001_000)
+	s.write(t, point(8, "b", true, 600))
+	s.ProposeForget(5, func(any, error) {})
+	checkpoint, err := write()
+	require.NoError(t, err)
+	return s, checkpoint
+}
+
+func TestACheckpointHoldsEverythingAsOfItsCapture(t *testing.T) {
+	s, checkpoint := busy(t)
+	restored, err := open(t, s.dir, checkpoint)
+	require.NoError(t, err)
+	require.EqualValues(t, 1_000_000, restored.Watermark().Clock())
+	require.Equal(t, []Shortfall{{Parcel: 1, Unknown: []int{0}}, {Parcel: 2, Stale: true}},
+		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
+}
+
+func FuzzApply(f *testing.F) {
+	s, _ := busy(f)
+	for _, entry := range s.entries {
+		f.Add(entry)
+	}
+	f.Fuzz(func(t *testing.T, entry []byte) { empty(t).Apply(1, entry) })
+}
+
+func FuzzRestore(f *testing.F) {
+	s, checkpoint := busy(f)
+	f.Add(checkpoint.State)
+	f.Fuzz(func(t *testing.T, state []byte) { _, _ = open(t, s.dir, replog.Checkpoint{State: state}) })
+}
