@@ -175,12 +175,9 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
 			look.Reset(nextLook(elapsed, r.job.Patient))
-			if rival != nil {
-				continue
-			}
-			if why, due := r.reasonToHedge(cost, elapsed, silence, r.job.Patient); due {
-				rival = make(chan Result[R], 1)
-				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 {
+			if why, payer := r.reasonToHedge(cost, elapsed, silence, r.job.Patient); payer != nil && hedge == nil {
+				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && payer.take() {
+					rival = make(chan Result[R], 1)
 					go func() { rival <- r.cover(ctx, calls, nil, tried) }()
 					hedge = func() Result[R] { return <-rival }
 				}

@@ -37,15 +37,19 @@ func nextLook(elapsed time.Duration, patient bool) time.Duration {
 	return min(max(firstLook, elapsed/8), lostAfter/8)
 }
 
-// reasonToHedge takes a hedge from the budget, if a call that should cost so much is due one.
-func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, patient bool) (Why, bool) {
+// reasonToHedge says whether a call that should cost so much is due a hedge, by
+// returning the allowance that must pay for it.
+func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, patient bool) (Why, *allowance) {
 	if patient {
 		elapsed, silence = elapsed/patientFactor, silence/patientFactor
 	}
-	if silence > stalledAfter+cost/8 && f.stalls.take() {
-		return Stalled, true
+	switch {
+	case silence > stalledAfter+cost/8:
+		return Stalled, &f.stalls
+	case elapsed > lateAfter+2*cost:
+		return Late, &f.delays
 	}
-	return Late, elapsed > lateAfter+2*cost && f.delays.take()
+	return "", nil
 }
 
 // allowance keeps hedges to a tenth of all calls, so that they can't double the

@@ -1,0 +1,122 @@
+package fanout_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/query/fanout"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+const nodes = 6
+
+// ring puts each partition on three neighbouring nodes.
+type ring struct{}
+
+func (ring) Candidates(dst []peer.ID, p series.Partition) ([]peer.ID, int) {
+	for i := range series.Partition(3) {
+		dst = append(dst, peer.ID(1+(p+i)%nodes))
+	}
+	return dst, 3
+}
+
+func upTo(n int) (partitions []series.Partition) {
+	for p := range series.Partition(n) {
+		partitions = append(partitions, p)
+	}
+	return partitions
+}
+
+func newFanout(silence func(peer.ID) time.Duration) *fanout.Fanout {
+	return fanout.New(fanout.Config{Self: 1, Clock: clock.System(), Silence: silence, Outrun: func(peer.ID) {}})
+}
+
+func alive(peer.ID) time.Duration { return 0 }
+
+// A job's reply is the partitions that it covers.
+type job = fanout.Job[[]series.Partition]
+
+func wait(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		random := rand.New(rand.NewPCG(1, 2))
+		roll := func(n int) int {
+			mu.Lock()
+			defer mu.Unlock()
+			return random.IntN(n)
+		}
+		made, unserved := sync.Map{}, 0
+		for range 500 {
+			f := newFanout(func(peer.ID) time.Duration { return time.Duration(roll(2)*roll(2)*roll(25)*roll(25)) * time.Millisecond })
+			result := fanout.Run(t.Context(), f, job{
+				Survey: ring{}, Cost: time.Duration(roll(8)) * time.Millisecond,
+				Do: func(ctx context.Context, c fanout.Call) (served, refused []series.Partition, err error) {
+					made.Store(c.Why, true)
+					wait(ctx, time.Duration(roll(8)*roll(8))*time.Millisecond)
+					n := max(0, len(c.Partitions)-roll(3)*roll(3)*roll(3))
+					return c.Partitions[:n], c.Partitions[n:], nil
+				},
+			}, upTo(24))
+			require.NoError(t, result.Err)
+			unserved += len(result.Unserved)
+			require.ElementsMatch(t, upTo(24), slices.Concat(append(result.Replies, result.Unserved)...))
+		}
+		require.Positive(t, unserved)
+		for _, why := range []fanout.Why{fanout.Failover, fanout.Stalled, fanout.Late} {
+			_, ok := made.Load(why)
+			require.True(t, ok, why)
+		}
+	})
+}
+
+func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
+	for cost, want := range map[time.Duration][]int{0: {30, 30}, time.Second: {10, 10, 10, 10, 10, 10}} {
+		result := fanout.Run(t.Context(), newFanout(alive), job{
+			Survey: ring{}, Cost: cost,
+			Do: func(_ context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+				return c.Partitions, nil, nil
+			},
+		}, upTo(60))
+		var sizes []int
+		for _, reply := range result.Replies {
+			sizes = append(sizes, len(reply))
+		}
+		require.Equal(t, want, sizes)
+	}
+}
+
+func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobs = 3000
+		f := newFanout(alive)
+		var calls atomic.Int64
+		for range jobs {
+			fanout.Run(t.Context(), f, job{
+				Survey: ring{},
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+					calls.Add(1)
+					wait(ctx, 100*time.Millisecond)
+					return c.Partitions, nil, nil
+				},
+			}, upTo(1))
+		}
+		require.InDelta(t, jobs+jobs/10+100, calls.Load(), 5)
+	})
+}

@@ -1,0 +1,154 @@
+package kernel_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+var (
+	hour      = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
+	functions = []string{"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time"}
+	folds     = []kernel.Fold{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
+)
+
+// counter makes 65 minutes of a counter that is seldom reset, with up to jitter in its times.
+func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
+	level := math.Round(random.Float64()*1e6) / 100
+	for i := range int64(260) {
+		if level += float64(random.IntN(3000)) / 100; random.IntN(300) == 0 {
+			level = 0
+		}
+		t, v = append(t, i*15_000+random.Int64N(jitter+1)), append(v, level)
+	}
+	return t, v
+}
+
+func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
+	random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
+	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: 5 * time.Minute}}
+	for _, name := range functions {
+		slider := kernel.NewSlider(kernel.Window{Func: name, Range: 300_000}, hour)
+		for round := range 40 {
+			times, values := counter(random, int64(round%2*5000))
+			if round%5 == 0 {
+				values[random.IntN(len(values))] = []float64{math.NaN(), math.Inf(1), 1e30, -3}[round/5%4]
+			}
+			_, err := slider.Slide(times, values, row)
+			require.NoError(t, err)
+			for step, got := range row {
+				var window promql.Series
+				for i, at := range times {
+					if at > hour.At(step)-300_000 && at <= hour.At(step) {
+						window.Floats = append(window.Floats, promql.FPoint{T: at, F: values[i]})
+					}
+				}
+				out, _ := promql.FunctionCalls[name](nil, promql.Matrix{window}, args, &promql.EvalNodeHelper{Ts: hour.At(step)})
+				want := out[0].F
+				lastBit := name == "avg_over_time" && math.Nextafter(got, want) == want
+				if got != want && !lastBit && !(math.IsNaN(got) && math.IsNaN(want)) {
+					t.Fatalf("%s, round %d, step %d: want %v, got %v", name, round, step, want, got)
+				}
+			}
+		}
+	}
+}
+
+func merged(t testing.TB, f kernel.Fold, steps int, encoding []byte) kernel.Table {
+	table := kernel.NewTable(f, steps)
+	for r := codec.NewReader(encoding); r.Len() > 0; {
+		require.NoError(t, table.Merge(r))
+	}
+	return table
+}
+
+func TestASumLosesNothingBetweenNodes(t *testing.T) {
+	var encoding []byte
+	for _, values := range [][]float64{{1e100, 1}, {-1e100, 2}} {
+		table := kernel.NewTable(kernel.Fold{Op: "sum"}, 1)
+		for _, v := range values {
+			require.NoError(t, table.Add(nil, []float64{v}))
+		}
+		encoding = table.AppendTo(encoding)
+	}
+	require.Equal(t, []float64{3}, merged(t, kernel.Fold{Op: "sum"}, 1, encoding).Rows()[0].Values)
+}
+
+func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
+	fold := kernel.Fold{Op: "topk", K: 2}
+	for range 20 {
+		tables := []kernel.Table{kernel.NewTable(fold, 1), kernel.NewTable(fold, 1)}
+		for i, host := range rand.Perm(9) {
+			require.NoError(t, tables[i%2].Add(series.FromStrings("host", fmt.Sprint(host)), []float64{1}))
+		}
+		rows := merged(t, fold, 1, tables[0].AppendTo(tables[1].AppendTo(nil))).Rows()
+		require.Equal(t, `{host="0"} {host="1"}`, fmt.Sprint(rows[0].Labels, " ", rows[1].Labels))
+	}
+}
+
+func TestASeriesCostsNoAllocation(t *testing.T) {
+	times, values := counter(rand.New(rand.NewPCG(1, 1)), 100)
+	labels, row := series.FromStrings("host", "a", "region", "b"), make([]float64, hour.Count)
+	table := kernel.NewTable(kernel.Fold{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"region"}}}, hour.Count)
+	for _, name := range functions {
+		slider := kernel.NewSlider(kernel.Window{Func: name, Range: 300_000}, hour)
+		require.Zero(t, testing.AllocsPerRun(10, func() {
+			_, _ = slider.Slide(times, values, row)
+			kernel.Op{Func: "*", Arg: 8}.Apply(hour, row)
+			_ = table.Add(labels, row)
+		}), name)
+	}
+}
+
+func FuzzMerge(f *testing.F) {
+	for i, fold := range folds {
+		table := kernel.NewTable(fold, 6)
+		require.NoError(f, table.Add(series.FromStrings("a", "b"), []float64{1, 2, 2, 2, kernel.Absent(), 3}))
+		f.Add(uint8(i), table.AppendTo(nil))
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, encoding []byte) {
+		table := kernel.NewTable(folds[int(kind)%len(folds)], 6)
+		for r := codec.NewReader(encoding); r.Len() > 0; {
+			if table.Merge(r) != nil {
+				return
+			}
+		}
+		for _, row := range table.Rows() {
+			require.Len(t, row.Values, 6)
+		}
+	})
+}
+
+// BenchmarkSeries takes one series through a five-minute window and into a sum, at 241 steps.
+func BenchmarkSeries(b *testing.B) {
+	for _, name := range []string{kernel.Latest, "rate", "avg_over_time", "max_over_time", "stddev_over_time"} {
+		for _, jitter := range []int64{0, 2000} {
+			b.Run(fmt.Sprintf("func=%s/jitter=%d", name, jitter), func(b *testing.B) {
+				random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
+				var times [256][]int64
+				var values [256][]float64
+				for i := range times {
+					times[i], values[i] = counter(random, jitter)
+					for j := range times[i] {
+						times[i][j] += int64(i) * 58
+					}
+				}
+				slider, table := kernel.NewSlider(kernel.Window{Func: name, Range: 300_000}, hour), kernel.NewTable(kernel.Fold{Op: "sum"}, hour.Count)
+				for i := uint8(0); b.Loop(); i++ {
+					_, _ = slider.Slide(times[i], values[i], row)
+					_ = table.Add(nil, row)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package probe
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/peertest"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+var partition = []series.Partition{0}
+
+// replica is a node that holds partition 0 with nodes 2, 3 and 4, and whose answers may be slow to arrive.
+type replica struct{ commit, delay atomic.Int64 }
+
+// start returns the Prober of node 1, which holds nothing and takes the partition to be on placed.
+func start(t *testing.T, placed ...peer.ID) (*Prober, map[peer.ID]*replica) {
+	networks, replicas := peertest.New(t, 4), map[peer.ID]*replica{}
+	for _, n := range networks[1:] {
+		r := &replica{}
+		replicas[n.Self()] = r
+		n.Handle(method, func(ctx context.Context, _ peer.ID, _ []byte) ([]byte, error) {
+			commit := uint64(r.commit.Load())
+			select {
+			case <-time.After(time.Duration(r.delay.Load())):
+			case <-ctx.Done():
+			}
+			return quorum.AppendPositions(nil, []quorum.Position{{Commit: commit, Applied: commit, Voters: []peer.ID{2, 3, 4}}}), nil
+		})
+	}
+	return New(Config{Clock: clock.System(), Network: networks[0], Replicas: func(series.Partition) []peer.ID { return placed }}), replicas
+}
+
+func survey(t *testing.T, p *Prober) *Survey {
+	s, err := p.Survey(t.Context(), partition)
+	require.NoError(t, err)
+	return s
+}
+
+func TestAnAnswerOnItsWayDoesNotCountForALaterSurvey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		for _, r := range replicas {
+			r.delay.Store(int64(10 * time.Millisecond))
+		}
+		go survey(t, p)
+		synctest.Wait()
+		replicas[2].commit.Store(7)
+		replicas[3].commit.Store(7)
+		need, ok := survey(t, p).Need(0)
+		require.True(t, ok)
+		require.EqualValues(t, 7, need.Index)
+	})
+}
+
+func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := start(t, 2, 8, 9)
+		_, ok := survey(t, p).Need(0)
+		require.True(t, ok)
+	})
+}
+
+func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		prime := func() []peer.ID {
+			s := survey(t, p)
+			synctest.Wait()
+			nodes, n := s.Candidates(nil, 0)
+			require.Len(t, nodes, 3)
+			return nodes[:n]
+		}
+		replicas[2].delay.Store(int64(100 * time.Millisecond))
+		require.ElementsMatch(t, []peer.ID{3, 4}, prime())
+		time.Sleep(60 * time.Millisecond)
+		require.Equal(t, 60*time.Millisecond, p.Silence(2))
+		require.Zero(t, p.Silence(3))
+
+		replicas[2].delay.Store(0)
+		time.Sleep(time.Second)
+		require.ElementsMatch(t, []peer.ID{3, 4}, prime())
+		time.Sleep(probation)
+		require.ElementsMatch(t, []peer.ID{2, 3, 4}, prime())
+	})
+}
+
+func FuzzDecodeGroups(f *testing.F) {
+	f.Add(encodeGroups([]uint32{0, 511, 1 << 31}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if groups, err := decodeGroups(body); err == nil {
+			again, err := decodeGroups(encodeGroups(groups))
+			require.NoError(t, err)
+			require.Equal(t, groups, again)
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package scan
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const steps = 200
+
+type replica struct{ onMark func() }
+
+func (*replica) Stale(string, int, int64) bool { return false }
+
+func (r *replica) Mark(*tenant.Tenant) int64 {
+	if r.onMark != nil {
+		r.onMark()
+	}
+	return 5
+}
+
+// node holds partition 0, in which series i of host i/2 has the value i at every second.
+type node struct {
+	*Server
+	replica *replica
+	shard   *shard.Shard
+}
+
+func newNode(t testing.TB, count int) *node {
+	store := shard.New(shard.Config{})
+	sh, err := store.Open(0, disk.NewMemory(), nil)
+	require.NoError(t, err)
+	t.Cleanup(sh.Close)
+	for i := range count {
+		s := series.Series{Labels: series.FromStrings("__name__", "m", "host", fmt.Sprintf("%05d", i/2), "half", fmt.Sprint(i%2))}
+		s.ID = series.NewHasher(0, "t").ID(s.Labels)
+		for step := range int64(steps) {
+			s.Points = append(s.Points, series.Point{T: step * 1000, V: float64(i)})
+		}
+		sh.Append("t", shard.Origin{}, []series.Series{s})
+	}
+	n := &node{replica: &replica{}, shard: sh}
+	n.Server = NewServer(Config{
+		Clock: clock.System(), Store: store, Cores: budget.NewCores(clock.System(), 4), Memory: budget.NewMemory(1 << 30),
+		Tenant:  func(context.Context, string) *tenant.Tenant { return &tenant.Tenant{} },
+		Replica: func(p series.Partition) (Replica, bool) { return n.replica, p == 0 },
+	})
+	return n
+}
+
+func folding(f kernel.Fold) *Request {
+	return &Request{Tenant: "t", Sources: []Source{{Partition: 0}, {Partition: 1}}, Tasks: []Task{{
+		Kind: Pipeline, MaxT: steps * 1000, Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "half", "0|1")},
+		Pipeline: &kernel.Pipeline{
+			Grid: kernel.Grid{Step: 1000, Count: steps}, Window: kernel.Window{Range: 1000},
+			Ops: []kernel.Op{{Func: "+", Arg: 1}}, Fold: f,
+		},
+	}}}
+}
+
+func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
+	const count = 6000
+	n := newNode(t, count)
+	for _, c := range []struct {
+		fold  kernel.Fold
+		rows  int
+		total float64
+	}{
+		{kernel.Fold{}, count, count * (count + 1) / 2},
+		{kernel.Fold{Op: "sum"}, 1, count * (count + 1) / 2},
+		{kernel.Fold{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * (count + 1) / 2},
+		{kernel.Fold{Op: "topk", K: 2}, 2, count + count - 1},
+		{kernel.Fold{Op: "bottomk", K: 1, Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * count / 4},
+	} {
+		body, err := n.Serve(t.Context(), 0, folding(c.fold).Encode())
+		require.NoError(t, err)
+		reply, err := DecodeReply(body)
+		require.NoError(t, err)
+		require.Equal(t, []series.Partition{1}, reply.Refused)
+		require.EqualValues(t, count*steps, reply.Work.Points)
+
+		r, table := codec.NewReader(reply.Results[0]), kernel.NewTable(c.fold, steps)
+		for new(kernel.Metrics).Read(r); r.Len() > 0; {
+			require.NoError(t, table.Merge(r))
+		}
+		rows, total := table.Rows(), 0.0
+		for _, row := range rows {
+			total += row.Values[steps-1]
+		}
+		require.Equal(t, c.rows, len(rows), "%+v", c.fold)
+		require.Equal(t, c.total, total, "%+v", c.fold)
+		require.Zero(t, n.cfg.Memory.Used())
+	}
+}
+
+func TestAReplicaThatGoesDuringTheReadGivesNoAnswer(t *testing.T) {
+	n := newNode(t, 2)
+	n.replica.onMark = func() { n.replica = &replica{} }
+	_, err := n.Serve(t.Context(), 0, folding(kernel.Fold{}).Encode())
+	require.ErrorIs(t, err, errReplaced)
+
+	n.replica.onMark = n.shard.Close
+	_, err = n.Serve(t.Context(), 0, folding(kernel.Fold{}).Encode())
+	require.ErrorIs(t, err, shard.ErrNotOpen)
+}
+
+func FuzzServe(f *testing.F) {
+	f.Add(folding(kernel.Fold{Op: "topk", K: 1}).Encode())
+	for kind := range Pipeline {
+		f.Add((&Request{Tenant: "t", Sources: []Source{{}}, Tasks: []Task{{Kind: kind, MaxT: 9000, Label: "host", Limit: 1}}}).Encode())
+	}
+	n := newNode(f, 4)
+	n.cfg.WaitApplied = func(context.Context, series.Partition, quorum.Need) error { return nil }
+	f.Fuzz(func(t *testing.T, request []byte) {
+		body, err := n.Serve(t.Context(), 0, request)
+		if err != nil {
+			require.NotContains(t, err.Error(), "runtime error")
+			return
+		}
+		_, err = DecodeReply(body)
+		require.NoError(t, err)
+	})
+}
+
+func FuzzDecodeReply(f *testing.F) {
+	f.Add((&Reply{Refused: []series.Partition{3}, Err: TooManySeries(1)}).encode([]pieces{{{1, 'a'}, {1, 'b'}}}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if reply, err := DecodeReply(body); err == nil {
+			items, _ := DecodeLists(reply.Results)
+			require.LessOrEqual(t, len(items), len(body))
+		}
+	})
+}
