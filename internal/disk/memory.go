@@ -175,6 +175,8 @@ func (m *Memory) RemoveAll(dir string) error {
 	dir = path.Clean(dir)
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.live))) {
 		if name == dir || dir == "." || strings.HasPrefix(name, dir+"/") {
+			// What is pending in a folder must not turn up in a later one of its name.
+			m.syncDir(name)
 			m.change(dir, func(t tree) { delete(t, name) })
 		}
 	}
@@ -184,11 +186,18 @@ func (m *Memory) RemoveAll(dir string) error {
 func (m *Memory) MkdirAll(dir string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for dir = path.Clean(dir); !m.isDir(dir); dir = path.Dir(dir) {
-		m.syncDir(path.Dir(dir))
+	m.mkdirAll(path.Clean(dir))
+	return nil
+}
+
+func (m *Memory) mkdirAll(dir string) {
+	if parent := path.Dir(dir); !m.isDir(dir) {
+		if parent != dir {
+			m.mkdirAll(parent)
+		}
+		m.syncDir(parent)
 		m.live[dir], m.durable[dir] = nil, nil
 	}
-	return nil
 }
 
 func (m *Memory) List(dir string) ([]string, error) {

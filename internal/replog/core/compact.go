@@ -173,8 +173,16 @@ func (r *replica) needsLogBefore(segment wal.Offset, urgent bool) bool {
 		r.n.note(TailRewritten)
 		r.saveEntries(r.commit + 1)
 	}
-	if m := &r.machine; m.state == machineDamaged && !m.busy && urgent {
+	m, last := &r.machine, r.log.lastBefore(segment)
+	switch {
+	case last == r.log.base:
 		return false
+	case urgent:
+		return last > m.checkpointed && (m.state != machineDamaged || m.busy)
 	}
-	return r.log.lastBefore(segment) > max(r.machine.checkpointed, r.log.base)
+	return last > m.checkpointed || r.n.now < r.keepUntil
 }
+
+// keepLog holds on to the log, while there is space, for a replica that is
+// catching up. Otherwise one slow transfer would only lead to the next.
+func (r *replica) keepLog() { r.keepUntil = r.n.now + 2*fetchRepeatTicks }

@@ -28,5 +28,5 @@
 //     have acknowledged (fetch.go, lend.go).
 //   - Within one process a machine never goes back to an earlier state (machine.go).
 //   - The write-ahead log is trimmed only behind every local checkpoint, and
-//     waits for no other node (compact.go).
+//     waits for no absent node (compact.go).
 package core

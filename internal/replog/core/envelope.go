@@ -49,6 +49,8 @@ const (
 	kindKnows = 64 + iota
 	// kindRemoved tells a would-be candidate the index of a membership without it.
 	kindRemoved
+	// kindCommitted tells a would-be candidate of a committed entry, whose term follows.
+	kindCommitted
 )
 
 func appendNote(b []byte, g Group, kind byte, index uint64, flag bool) []byte {
@@ -67,12 +69,17 @@ type note struct {
 	group Group
 	index uint64
 	flag  bool
+	term  uint64 // of kindCommitted
 }
 
 // readMessage returns the next message, and its raft form if it has one.
 func readMessage(r *codec.Reader, from, to *uint64) (note, *pb.Message) {
 	n := note{kind: r.Byte(), group: Group(r.Uvarint()), index: r.Uvarint(), flag: r.Bool()}
-	if n.kind == kindKnows || n.kind == kindRemoved {
+	switch n.kind {
+	case kindCommitted:
+		n.term = r.Uvarint()
+		fallthrough
+	case kindKnows, kindRemoved:
 		return n, nil
 	}
 	// One allocation holds the message and all that it points to.

@@ -173,9 +173,6 @@ func (l *leadership) eachAwaiting(visit func(f *follower, next uint64)) {
 // tellStragglers names the start of the log to the followers that need something earlier.
 func (l *leadership) tellStragglers() {
 	r := l.r
-	if !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.knows < r.log.base }) {
-		return
-	}
 	l.eachAwaiting(func(f *follower, next uint64) {
 		if base := r.log.base; next <= base {
 			r.deliver(&pb.Message{Type: pb.MsgSnap.Enum(), To: &f.node.raftID, Term: &r.term, Index: &base, LogTerm: new(r.log.termAt(base)), Commit: &base})
@@ -203,6 +200,7 @@ func (l *leadership) reread() {
 		err               error
 	)
 	n.note(EntriesReread)
+	r.keepLog()
 	n.rereads++
 	l.rereading = true
 	n.do(QueueReplay, func() { entries, err = readBack(log, route, from, bytes) }, func() {

@@ -34,6 +34,7 @@ func (n *Node) lend(to peer.ID, r *replica, s shipment) {
 	if i := slices.IndexFunc(n.loans, func(l *loan) bool { return l.to == to && l.fetch == s.fetch && l.r == r }); i >= 0 {
 		l = n.loans[i]
 		l.used = n.now
+		r.keepLog()
 	}
 	ask := s.kind == shipAsk || s.kind == shipAskNew
 	switch {
@@ -73,6 +74,7 @@ func (l *loan) begin(throughLog bool) {
 	r := l.r
 	r.n.loans = append(r.n.loans, l)
 	r.machine.loans++
+	r.keepLog()
 	take := func(_ any, err error) {
 		if err != nil {
 			l.refuse()

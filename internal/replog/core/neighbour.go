@@ -129,8 +129,9 @@ func (r *replica) vouchedFor() bool {
 	return r.vouched
 }
 
+// relate counts the wanted voters too: an old disk may know none of the present ones.
 func (n *Node) relate(r *replica) {
-	for _, ids := range [...][]peer.ID{r.members.Voters, r.members.Learners} {
+	for _, ids := range [...][]peer.ID{r.members.Voters, r.members.Learners, r.wanted} {
 		for _, id := range ids {
 			if id != n.cfg.Self && r.raft != nil {
 				n.neighbour(id).related = true

@@ -53,6 +53,7 @@ type replica struct {
 	fetch      *fetch
 	behind     bool // the leader no longer has the entries that come next
 	fetchAfter ticks
+	keepUntil  ticks // another replica is catching up from this one
 
 	responses []*pb.Message
 }
@@ -115,9 +116,11 @@ func (r *replica) receive(from *neighbour, n note, m *pb.Message) {
 		}
 	case n.kind == kindRemoved:
 		r.removedAt = max(r.removedAt, n.index)
+	case n.kind == kindCommitted:
+		r.learnCommit(from, n.index, n.term)
 	default:
-		if m.GetType() == pb.MsgPreVote && r.existed && !r.members.Has(from.id) {
-			from.out = appendNote(from.out, r.group, kindRemoved, r.members.Index, false)
+		if m.GetType() == pb.MsgPreVote {
+			r.tellMembership(from)
 		}
 		if r.admit(from, m) {
 			r.step(m)

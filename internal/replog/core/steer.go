@@ -25,6 +25,7 @@ func (n *Node) Steer(g Group, voters []peer.ID) {
 	if len(voters) > 0 && (named || n.replicas[g] != nil) {
 		r := n.replica(g)
 		r.wanted, r.dropped = voters, r.dropped && !named
+		n.relate(r)
 	}
 }
 
@@ -35,6 +36,26 @@ func (n *Node) Drop(g Group) {
 		if r.dropped = true; slices.Contains(r.wanted, n.cfg.Self) {
 			r.wanted = nil
 		}
+	}
+}
+
+// tellMembership helps a candidate that has missed the last change of members.
+func (r *replica) tellMembership(to *neighbour) {
+	if r.existed && !r.members.Has(to.id) {
+		to.out = appendNote(to.out, r.group, kindRemoved, r.members.Index, false)
+	} else if index := max(r.members.Index, r.log.base); r.raft != nil && r.leader == 0 {
+		to.out = appendUvarints(appendNote(to.out, r.group, kindCommitted, index, false), r.log.termAt(index))
+	}
+}
+
+// learnCommit commits on the word of a replica that is not leading. Without it,
+// a voter could wait for ever for the vote of one that has a longer log, and
+// that knows it has been demoted and so will not stand.
+func (r *replica) learnCommit(from *neighbour, index, term uint64) {
+	if r.advance(); r.raft != nil && r.leader == 0 && index > r.commit && r.log.has(index, term) {
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from.raftID, Term: new(r.term), Commit: &index})
+		_ = r.raft.ForgetLeader()
+		r.n.note(CommitLearned)
 	}
 }
 

@@ -158,6 +158,7 @@ type Event string
 const (
 	Campaigned          Event = "campaigned"
 	Elected             Event = "elected"
+	CommitLearned       Event = "commit_learned_without_leader"
 	LostQuorum          Event = "lost_quorum"
 	HandedBack          Event = "handed_back"
 	Abdicated           Event = "abdicated"
@@ -189,7 +190,7 @@ const (
 // Events lists every Event.
 func Events() []Event {
 	return []Event{
-		Campaigned, Elected, LostQuorum, HandedBack, Abdicated, HandoverAbandoned,
+		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, HandoverAbandoned,
 		EntriesOverwritten, EntriesReread, EntriesWithheld, TailRewritten, TailTorn, LogTrimmed, LogOutOfRoom,
 		CheckpointTaken, CheckpointFailed, CheckpointAhead, CheckpointLent, CheckpointInstalled, FetchAbandoned, FilesReused,
 		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted, VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,

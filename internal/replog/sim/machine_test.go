@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// An entry is a kind, a number that no other has, and a body.
+const (
+	kindPoint byte = iota
+	kindTick
+	kindRules
+)
+
+var terms = watermark.Terms{Tenant: "t", Horizon: 2000}
+
+// machine is a partition in miniature: points, which it keeps in files, and the
+// real watermark and rule state.
+type machine struct {
+	life *life
+	g    *group
+	dir  disk.FS
+
+	index, chain uint64 // of the last entry, and a hash of all entries and states so far
+	points       []uint64
+	marks        *watermark.State
+	rules        *rulestate.Ledger
+
+	files   []string
+	filed   int
+	writing bool
+}
+
+func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Machine, error) {
+	w := l.w
+	w.require(l.machines[id] == nil, "machine contract: node %d opens group %d twice", l.id, id)
+	m := &machine{life: l, g: w.groups[id], dir: dir, marks: watermark.New(), rules: rulestate.New(), files: from.Files}
+	for _, name := range from.Files {
+		data, err := disk.ReadFile(dir, name)
+		if err != nil {
+			return nil, err
+		}
+		if len(data) < 8 || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {
+			w.require(w.frail, "checkpoint: node %d has a bad file %s, though none was damaged", l.id, name)
+			return nil, errors.New("bad checksum")
+		}
+		for r := codec.NewReader(data[8:]); r.Len() > 0; {
+			m.points = append(m.points, r.Uint64())
+		}
+	}
+	if m.filed = len(m.points); from.State != nil {
+		r := codec.NewReader(from.State)
+		var marksErr, rulesErr error
+		m.index, m.chain = r.Uint64(), r.Uint64()
+		m.marks, marksErr = watermark.Restore(r.Bytes())
+		m.rules, rulesErr = rulestate.Restore(r.Bytes())
+		w.require(errors.Join(marksErr, rulesErr, r.Finish()) == nil, "checkpoint: node %d can't restore group %d", l.id, id)
+		w.require(m.g.history[m.index] == m.state(), "checkpoint: node %d restores group %d at %d to a state it never had", l.id, id, m.index)
+	}
+	l.machines[id] = m
+	return m, nil
+}
+
+type state struct {
+	chain  uint64
+	points int
+}
+
+func (m *machine) state() state { return state{m.chain, len(m.points)} }
+
+func (m *machine) Apply(index uint64, entry []byte) any {
+	w, g := m.life.w, m.g
+	w.require(m.life.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.life.id, index)
+	r := codec.NewReader(entry)
+	kind, number := r.Byte(), r.Uint64()
+	m.index, m.chain = index, xxh3.HashSeed(entry, m.chain)
+	switch before := m.marks.MarkOn(terms); kind {
+	case kindPoint:
+		if at := r.Uint64(); !slices.Contains(m.points, at) {
+			w.require(int64(at) > before, "watermark: the point at %d reaches group %d behind its watermark %d", at, g.id, before)
+			m.points = append(m.points, at)
+		}
+	case kindTick:
+		m.marks.Apply(r.Rest(), func(uint32, int64) map[string]int { return nil })
+		w.require(m.marks.MarkOn(terms) >= before, "watermark: it goes back in group %d", g.id)
+		m.chain = xxh3.HashSeed(m.marks.Snapshot(), m.chain)
+	case kindRules:
+		if slices.Equal(m.rules.Apply(r.Rest()).([]bool), []bool{true}) {
+			g.evaluated(w, m.rules.Group(1).Next, index)
+		}
+		m.chain = xxh3.HashSeed(m.rules.Snapshot(), m.chain)
+	}
+	g.applied(w, m, number)
+	return index
+}
+
+// Capture writes new points to a file of their own, or merges all into one.
+func (m *machine) Capture() func() (core.Checkpoint, error) {
+	w := m.life.w
+	w.require(!m.writing, "machine contract: node %d captures during a write", m.life.id)
+	m.writing = true
+	points := slices.Clip(m.points)
+	state := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.index), m.chain)
+	state = codec.AppendBytes(codec.AppendBytes(state, m.marks.Snapshot()), m.rules.Snapshot())
+	if m.index == 0 {
+		state = nil
+	}
+	return func() (core.Checkpoint, error) {
+		m.writing = false
+		kept, from := slices.Clip(m.files), m.filed
+		if len(kept) > 3 {
+			kept, from = nil, 0
+		}
+		if len(points) > m.filed {
+			data := make([]byte, 8)
+			for _, p := range points[from:] {
+				data = binary.LittleEndian.AppendUint64(data, p)
+			}
+			binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:]))
+			// Replicas give the same names to different contents.
+			name := fmt.Sprint(len(points))
+			if err := disk.WriteFile(m.dir, name, data); err != nil {
+				return core.Checkpoint{}, err
+			}
+			m.files, m.filed = append(kept, name), len(points)
+		}
+		return core.Checkpoint{State: state, Files: m.files}, nil
+	}
+}
+
+func (m *machine) Close() {
+	l := m.life
+	l.w.require(l.machines[m.g.id] == m && !m.writing, "machine contract: node %d closes twice, or during a write", l.id)
+	delete(l.machines, m.g.id)
+}

@@ -1,0 +1,294 @@
+package sim
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog/core"
+)
+
+// healingTime is how long a calm may take to put everything right.
+const healingTime = 90 * time.Second
+
+// moment counts something that has just happened, and cuts the power if the nemesis was waiting for it.
+func (w *world) moment(name string) {
+	if w.reached[name]++; w.cutPowerAt != name {
+		return
+	}
+	w.cutPowerAt = ""
+	w.after(w.upTo(pick(w, 0, 2*ms, 30*ms)), func() {
+		all := w.oneIn(2)
+		for _, n := range w.nodes {
+			if n.life != nil && (all || w.oneIn(2)) {
+				n.kill(true)
+			}
+		}
+	})
+}
+
+// storm overlaps faults of a few kinds. None of them destroys synced data.
+func (w *world) storm(length time.Duration) {
+	w.tell("a storm begins")
+	w.stormy = true
+	var faults []func(*world)
+	for range 2 + w.rng.IntN(5) {
+		faults = append(faults, pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stallDisk, fillDisk,
+			failSync, partition, partition, cutOneWay, garble, move, move, move, suspend))
+	}
+	gap := pick(w, 400*ms, 1500*ms, 4*time.Second)
+	for end := w.now + length; w.now < end; w.pass(w.upTo(2 * gap)) {
+		pick(w, faults...)(w)
+	}
+	w.stormy, w.cutPowerAt = false, ""
+}
+
+func (w *world) aWhile() time.Duration {
+	return w.upTo(pick(w, time.Second, 4*time.Second, 10*time.Second))
+}
+
+// victim calls strike with a running node, often a leader.
+func (w *world) victim(fault string, strike func(*life)) {
+	if l := pick(w, pick(w, w.nodes...).life, w.someLeader(pick(w, w.groups...))); l != nil {
+		w.tell("node %d: fault: %s", l.id, fault)
+		strike(l)
+	}
+}
+
+func crash(w *world)       { w.victim("crash", func(l *life) { l.kill(!w.oneIn(3)) }) }
+func dieInMidJob(w *world) { w.victim("fuse", func(l *life) { l.fuse.left = 1 + w.rng.IntN(30) }) }
+func failSync(w *world)    { w.victim("failed sync", func(l *life) { l.fuse.failsSync = true }) }
+func pause(w *world) {
+	w.victim("pause", func(l *life) { l.pausedUntil = max(l.pausedUntil, w.now+w.aWhile()) })
+}
+func stallDisk(w *world) { w.victim("stall", func(l *life) { l.stalledUntil = w.now + w.aWhile() }) }
+
+func ambush(w *world) {
+	w.cutPowerAt = string(pick(w, "acknowledged", "acknowledged", core.Elected, core.LearnerPromoted, core.VoterDemoted, core.LearnerRemoved,
+		core.CheckpointInstalled, core.CheckpointTaken, core.LogTrimmed, core.ReplicaDeleted, core.TailRewritten))
+}
+
+func stopCleanly(w *world) {
+	w.victim("clean stop", func(l *life) {
+		l.input(l.core.Resign)
+		w.after(w.upTo(time.Second), func() { l.input(l.core.Stop) })
+	})
+}
+
+func fillDisk(w *world) {
+	w.victim("full disk", func(l *life) {
+		l.disk.SetFree(pick[int64](w, 0, 500, 8<<10, 32<<10))
+		w.after(w.aWhile(), func() { l.disk.SetFree(1 << 40) })
+	})
+}
+
+func suspend(w *world) {
+	g := pick(w, w.groups...)
+	w.victim("suspend", func(l *life) {
+		l.input(func() { l.core.Suspend(g.id, true) })
+		w.after(w.aWhile(), func() { l.input(func() { l.core.Suspend(g.id, false) }) })
+	})
+}
+
+func partition(w *world) {
+	w.victim("partition", func(l *life) {
+		side, until := []*node{l.node, pick(w, w.nodes...)}, w.now+w.aWhile()
+		for _, a := range side {
+			for _, b := range w.nodes {
+				if !slices.Contains(side, b) {
+					w.net.cut[link{a.id, b.id}], w.net.cut[link{b.id, a.id}] = until, until
+				}
+			}
+		}
+	})
+}
+
+func cutOneWay(w *world) {
+	w.victim("one-way cut", func(l *life) {
+		deaf, until := w.oneIn(2), w.now+w.aWhile()
+		for _, n := range w.nodes {
+			if cut := (link{l.id, n.id}); !w.oneIn(4) {
+				if deaf {
+					cut = link{n.id, l.id}
+				}
+				w.net.cut[cut] = until
+			}
+		}
+	})
+}
+
+func garble(w *world) {
+	w.tell("fault: garble")
+	w.net.garbleUntil, w.net.lossPercent = w.now+w.aWhile(), pick(w, 0, 5, 30)
+}
+
+func move(w *world) {
+	// Until a spoilt disk is found out, the nodes that remember it must stay around it.
+	if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoilt }) {
+		w.want(pick(w, w.groups...), w.someVoters())
+	}
+}
+
+// want acts as the catalog.
+func (w *world) want(g *group, voters []peer.ID) {
+	w.tell("group %d is to be on %d", g.id, voters)
+	g.wanted, g.holders = voters, slices.Concat(g.holders, voters)
+	w.announce(g)
+}
+
+func (w *world) announce(g *group) {
+	for _, n := range w.nodes {
+		if n.life != nil {
+			n.life.place(g)
+		}
+	}
+}
+
+// replace gives a node an empty disk, and with it a new ID.
+func (w *world) replace(old *node) {
+	n := w.newNode()
+	w.tell("node %d is replaced by node %d", old.id, n.id)
+	old.life, w.nodes[slices.Index(w.nodes, old)] = nil, n
+	for _, g := range w.groups {
+		if i := slices.Index(g.wanted, old.id); i >= 0 {
+			w.want(g, slices.Replace(slices.Clone(g.wanted), i, i+1, n.id))
+		}
+	}
+	w.after(w.aWhile(), n.start)
+}
+
+// calm ends all faults. Every group must then get to where it is wanted, and take all that waits.
+func (w *world) calm() {
+	w.tell("a calm begins")
+	for _, n := range w.nodes {
+		if l := n.life; l != nil {
+			l.fuse.left, l.fuse.failsSync = 0, false
+		}
+	}
+	w.pass(12 * time.Second)
+	for began := w.now; ; w.pass(time.Second) {
+		var amiss string
+		for _, g := range w.groups {
+			if amiss == "" {
+				amiss = w.amiss(g)
+			}
+		}
+		if amiss == "" {
+			break
+		}
+		w.require(w.now-began < healingTime, "no healing: %s", amiss)
+	}
+	for _, n := range w.nodes {
+		n.spoilt = false
+	}
+}
+
+func (w *world) amiss(g *group) string {
+	leader, _ := w.node(g.wanted[0]).status(g)
+	if !leader.Leading || len(leader.Learners) > 0 || !slices.Equal(leader.Voters, slices.Sorted(slices.Values(g.wanted))) {
+		return fmt.Sprintf("group %d is not where it is wanted", g.id)
+	}
+	if len(g.holders) > len(g.wanted) {
+		g.holders = g.wanted
+		w.announce(g)
+		return "a move has only just ended"
+	}
+	for _, n := range w.nodes {
+		switch s, has := n.status(g); {
+		case n.life == nil:
+			return fmt.Sprintf("node %d is down", n.id)
+		case n.life.core.Stats().LogBytes > w.limits.LogBytes:
+			return fmt.Sprintf("node %d has too much log", n.id)
+		case !slices.Contains(g.wanted, n.id) && has:
+			return fmt.Sprintf("node %d still has group %d", n.id, g.id)
+		case has && (!s.Serving || s.ConfigIndex != leader.ConfigIndex || s.Applied+100 < leader.Commit):
+			return fmt.Sprintf("node %d does not keep up with group %d", n.id, g.id)
+		}
+	}
+	if len(g.unsent) > 0 && int64(g.unsent[0]) < w.clock()-2000 {
+		return fmt.Sprintf("group %d takes no writes", g.id)
+	}
+	return ""
+}
+
+// loseData harms one node's disk, if its groups can all spare a replica.
+func (w *world) loseData() {
+	n := pick(w, w.nodes...)
+	groups := slices.DeleteFunc(slices.Clone(w.groups), func(g *group) bool { return !slices.Contains(g.wanted, n.id) })
+	if len(groups) == 0 || slices.ContainsFunc(groups, func(g *group) bool { return len(g.wanted) < 3 }) {
+		return
+	}
+	w.frail = true
+	switch w.rng.IntN(5) {
+	case 0:
+		w.replace(n)
+	case 1:
+		// A node that founded a group alone would have nobody to ask.
+		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.founders, []peer.ID{n.id}) }) {
+			w.spoil(n, pick(w, groups...), disk.NewMemory())
+		}
+	case 2:
+		w.spoil(n, pick(w, groups...), n.disk.Crash(nil))
+	case 3:
+		// Even the last batch is covered, once the peers have saved how far the node had got.
+		n.kill(true)
+		n.spoilt = true
+		w.corrupt(n, "wal")
+	case 4:
+		w.damageCheckpoint(n, pick(w, groups...))
+	}
+}
+
+// spoil restarts a node from an old disk, at the worst time: it has just helped
+// to commit entries that only the leader shares, and the leader is cut off.
+func (w *world) spoil(n *node, g *group, old *disk.Memory) {
+	for _, g := range w.groups {
+		for deadline, before := w.now+10*time.Second, g.acknowledged; g.acknowledged < before+2; w.pass(100 * ms) {
+			w.require(w.now < deadline, "no healing: group %d takes no writes", g.id)
+		}
+	}
+	w.pass(2 * time.Second)
+	leader := w.someLeader(g)
+	for _, id := range g.wanted[len(g.wanted)/2+1:] {
+		if id != n.id {
+			w.net.cut[link{leader.id, id}] = w.now + 700*ms
+		}
+	}
+	w.pass(700 * ms)
+	w.tell("node %d gets an old disk", n.id)
+	n.life, n.disk, n.spoilt = nil, old, true
+	for _, other := range w.nodes {
+		w.net.cut[link{leader.id, other.id}] = w.now + 5*time.Second
+	}
+	n.start()
+}
+
+func (w *world) corrupt(n *node, dir string) {
+	names, _ := n.disk.List(dir)
+	if len(names) == 0 {
+		return
+	}
+	name := path.Join(dir, pick(w, names...))
+	size, err := disk.Size(n.disk, name)
+	if err != nil {
+		w.corrupt(n, name)
+	} else if size > 0 {
+		w.tell("node %d: %s is corrupted", n.id, name)
+		w.require(n.disk.Corrupt(name, w.rng.Int64N(size)) == nil, "nemesis: %s is no file", name)
+	}
+}
+
+// damageCheckpoint flips a byte, which is found by a restart or a borrower, or
+// else by the machine before the next calm is over.
+func (w *world) damageCheckpoint(n *node, g *group) {
+	w.corrupt(n, fmt.Sprint("groups/", g.id))
+	if w.oneIn(2) {
+		n.kill(false)
+		return
+	}
+	l := n.life
+	w.after(w.upTo(15*time.Second), func() { l.input(func() { l.core.Repair(g.id) }) })
+}

@@ -1,0 +1,279 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog/core"
+)
+
+// node is a machine with its disk.
+type node struct {
+	w    *world
+	id   peer.ID
+	disk *disk.Memory
+	life *life // nil while it is down
+
+	syncTime                  time.Duration
+	pausedUntil, stalledUntil time.Duration
+	// spoilt says that the nemesis has given it a disk that must not be trusted.
+	spoilt bool
+}
+
+// life is one process, and the Env of its core.
+type life struct {
+	*node
+	core     *core.Node
+	fuse     *fuse
+	machines map[core.Group]*machine
+	backlog  []func() // while it is paused
+	settling bool
+	flushing bool
+}
+
+func (w *world) newNode() *node {
+	w.lastID++
+	return &node{w: w, id: w.lastID, disk: disk.NewMemory(), syncTime: pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
+}
+
+func (n *node) start() {
+	w := n.w
+	if n.life != nil || w.node(n.id) != n {
+		return
+	}
+	w.tell("node %d starts", n.id)
+	l := &life{node: n, fuse: &fuse{FS: n.disk}, machines: map[core.Group]*machine{}}
+	var err error
+	l.core, err = core.Open(core.Config{
+		Self: n.id, FS: l.fuse, Env: l, Limits: w.limits, Open: l.open,
+		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
+		Vital: func(g core.Group) bool { return g == 3 },
+		Observe: func(e core.Event) {
+			w.tell("node %d: %s", n.id, e)
+			w.moment(string(e))
+		},
+	})
+	if err != nil {
+		n.failed(err)
+		return
+	}
+	n.life = l
+	for _, g := range w.groups {
+		if slices.Contains(g.founders, n.id) {
+			l.core.Found(g.id, g.founders)
+		}
+		l.place(g)
+	}
+	l.core.Settle()
+	l.tick(core.TickInterval*9/10 + w.upTo(core.TickInterval/5))
+}
+
+// place tells the node where a group should be, a little later.
+func (l *life) place(g *group) {
+	l.w.after(l.w.upTo(time.Second), func() {
+		l.input(func() {
+			if slices.Contains(g.holders, l.id) {
+				l.core.Steer(g.id, g.wanted)
+			} else {
+				l.core.Drop(g.id)
+			}
+		})
+	})
+}
+
+func (l *life) tick(interval time.Duration) {
+	l.w.after(interval, func() {
+		l.input(func() {
+			l.core.Tick()
+			l.tick(interval)
+		})
+	})
+}
+
+func (l *life) alive() bool { return l.node.life == l }
+
+// run does something in the process, once it is not paused.
+func (l *life) run(f func()) {
+	switch w := l.w; {
+	case !l.alive():
+	case w.now < l.pausedUntil || len(l.backlog) > 0:
+		if l.backlog = append(l.backlog, f); len(l.backlog) == 1 {
+			l.resume()
+		}
+	default:
+		f()
+	}
+}
+
+func (l *life) resume() {
+	if wait := l.pausedUntil - l.w.now; wait > 0 && l.alive() {
+		l.w.after(wait, l.resume)
+		return
+	}
+	backlog := l.backlog
+	l.backlog = nil
+	for _, f := range backlog {
+		l.run(f)
+	}
+}
+
+// input feeds the core. Inputs that come close together share a Settle.
+func (l *life) input(feed func()) {
+	l.run(func() {
+		if feed(); !l.settling {
+			l.settling = true
+			l.w.after(l.w.upTo(pick(l.w, 0, ms)), func() { l.run(l.settle) })
+		}
+	})
+}
+
+func (l *life) settle() {
+	l.settling = false
+	if l.core.Settle(); l.core.Done() {
+		l.w.require(len(l.machines) == 0, "machine contract: node %d stopped without closing its machines", l.id)
+		l.node.life = nil
+		l.failed(l.core.Err())
+		return
+	}
+	if l.core.Queued() > 0 && !l.flushing {
+		l.flushing = true
+		l.w.after(l.w.upTo(10*ms), func() {
+			l.input(func() {
+				l.flushing = false
+				l.core.Flush()
+			})
+		})
+	}
+}
+
+// failed does what an operator would when a process ends by itself.
+func (n *node) failed(err error) {
+	w := n.w
+	w.tell("node %d ends: %v", n.id, err)
+	switch {
+	case errors.Is(err, core.ErrStaleDisk) || errors.Is(err, core.ErrDamaged):
+		w.require(n.spoilt, "false alarm: node %d has a good disk, yet: %v", n.id, err)
+		w.moment(map[bool]string{true: "stale_disk_refused", false: "damaged_log_refused"}[errors.Is(err, core.ErrStaleDisk)])
+		w.replace(n)
+		return
+	case errors.Is(err, syscall.EIO):
+		w.moment("stopped_by_failed_sync")
+		n.disk = n.disk.Crash(w.rng)
+	default:
+		w.require(err == nil, "node failure: node %d: %v", n.id, err)
+	}
+	w.after(w.upTo(2*time.Second), n.start)
+}
+
+// kill ends the process, and with the power what it had not synced.
+func (n *node) kill(power bool) {
+	n.w.tell("node %d is killed (power cut: %v)", n.id, power)
+	n.life, n.pausedUntil = nil, 0
+	if power {
+		n.disk = n.disk.Crash(pick(n.w, nil, n.w.rng))
+	}
+	n.w.after(n.w.upTo(pick(n.w, 100*ms, 2*time.Second, 10*time.Second)), n.start)
+}
+
+func (l *life) Send(to peer.ID, lane peer.Lane, body []byte) {
+	w, from := l.w, l.id
+	w.digest = xxh3.HashSeed(body, w.digest^uint64(w.now))
+	w.send(link{from, to}, func() {
+		if n := w.node(to); n != nil && n.life != nil {
+			receive := n.life.core.Receive
+			if lane == peer.Bulk {
+				receive = n.life.core.ReceiveBulk
+			}
+			n.life.input(func() { receive(from, bytes.Clone(body)) })
+		}
+	})
+}
+
+func (l *life) Go(q core.Queue, work, then func()) {
+	w := l.w
+	wait := w.upTo(2 * l.syncTime)
+	switch {
+	case q == core.QueueApply:
+		wait = w.upTo(ms)
+	case w.now < l.stalledUntil:
+		wait += l.stalledUntil - w.now
+	case q != core.QueueLog:
+		wait *= 3
+	}
+	if w.stormy && w.oneIn(50) {
+		wait += w.upTo(time.Second)
+	}
+	w.after(wait, func() {
+		l.run(func() {
+			if work(); l.fuse.blown {
+				w.moment("killed_in_mid_job")
+				l.kill(!w.oneIn(4))
+				return
+			}
+			w.after(w.upTo(ms), func() { l.input(then) })
+		})
+	})
+}
+
+func (n *node) status(g *group) (core.Status, bool) {
+	if n == nil || n.life == nil {
+		return core.Status{}, false
+	}
+	return n.life.core.Views().Status(g.id)
+}
+
+// fuse is a disk that lets a process die between any two of its changes, or fails a sync.
+type fuse struct {
+	disk.FS
+	left      int // changes until it blows; 0 if it isn't lit
+	blown     bool
+	failsSync bool
+}
+
+var errBlown = errors.New("the process is dead")
+
+func (f *fuse) change(do func() error) error {
+	if f.left--; f.left == 0 || f.blown {
+		f.blown = true
+		return errBlown
+	}
+	return do()
+}
+
+func (f *fuse) Create(name string) (file disk.File, err error) {
+	err = f.change(func() error { file, err = f.FS.Create(name); return err })
+	return fusedFile{file, f}, err
+}
+
+func (f *fuse) Rename(a, b string) error { return f.change(func() error { return f.FS.Rename(a, b) }) }
+func (f *fuse) Link(a, b string) error   { return f.change(func() error { return f.FS.Link(a, b) }) }
+func (f *fuse) Remove(a string) error    { return f.change(func() error { return f.FS.Remove(a) }) }
+func (f *fuse) RemoveAll(a string) error { return f.change(func() error { return f.FS.RemoveAll(a) }) }
+func (f *fuse) MkdirAll(a string) error  { return f.change(func() error { return f.FS.MkdirAll(a) }) }
+func (f *fuse) SyncDir(a string) error   { return f.change(func() error { return f.FS.SyncDir(a) }) }
+
+type fusedFile struct {
+	disk.File
+	fuse *fuse
+}
+
+func (f fusedFile) Write(p []byte) (n int, err error) {
+	err = f.fuse.change(func() error { n, err = f.File.Write(p); return err })
+	return n, err
+}
+
+func (f fusedFile) Sync() error {
+	if f.fuse.failsSync {
+		return syscall.EIO
+	}
+	return f.fuse.change(f.File.Sync)
+}
