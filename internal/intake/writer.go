@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -147,7 +148,8 @@ func (job *write) begin(t *tenant.Tenant, hasher series.Hasher, batch []series.S
 	job.sort(hasher, t.Layout, batch)
 	job.tenant, job.refusal, job.leftOut = t, nil, Written{}
 	job.items, job.spans, job.encoded, job.leaving = job.items[:0], job.spans[:0], job.encoded[:0], job.leaving[:0]
-	job.states = append(job.states[:0], make([]state, len(job.sorted))...)
+	job.states = slices.Grow(job.states[:0], len(job.sorted))[:len(job.sorted)]
+	clear(job.states)
 	next := 0
 	for _, p := range job.partitions {
 		for next < int(job.ends[p]) {
