@@ -1,0 +1,94 @@
+# Watermarks: waiting for data that is still in the agents
+
+The brief suggests heartbeats: inject one at each intake, and a partition that has seen it has seen all that came before. A model written before
+the system showed why that is not enough. During an outage the late data is not in the log or on the wire. It is in agents that are backing off, and
+heartbeats resume up to a minute before they do. So a watermark is also kept behind holds, the freeze and the roll call, which
+[the page for people on call](../docs/on-call.md) describes. This entry is about what it took to make those work outside a model.
+
+## Does each rule earn its place?
+
+`TestFaults` in `internal/heartbeat` runs the production beacon, recorder and state machine on simulated time, with an ideal log, four nodes, 16 partitions,
+and agents that retry like Prometheus, vmagent and the OpenTelemetry Collector. Every window is judged against what the agents had really
+scraped, under five policies at once. These are false "no data" pages, summed over 5 seeds with 879 agents
+(`go test ./internal/heartbeat -run Faults -v -seeds 5 -largest 280`; the paused intake has four times as many):
+
+| Fault | Fixed 15 s | Heartbeats | + holds | + freeze | + roll call | Longest delay | Caught up after |
+|---|---|---|---|---|---|---|---|
+| None | 0 | 0 | 0 | 0 | 0 | 16 s | 0 s |
+| Partition down 4 s | 0 | 0 | 0 | 0 | 0 | 20 s | 0 s |
+| Partition down 90 s | 2,987 | 1,064 | 0 | 0 | 0 | 200 s | 94 s |
+| Down 300 s, slow replay | 43,241 | 38,511 | 0 | 0 | 0 | 410 s | 398 s |
+| Tenant refused 180 s | 6,271 | 6,271 | 0 | 0 | 0 | 288 s | 94 s |
+| Same, a tenth of calls lost | 6,249 | 6,249 | 0 | 0 | 0 | 288 s | 94 s |
+| Intake joins during an outage | 6,513 | 4,273 | 0 | 0 | 0 | 230 s | 94 s |
+| Partition down 90 s, a tenth of agents 3 min ahead | 2,672 | 962 | 0 | 0 | 0 | 200 s | 94 s |
+| Intake crashed for good | 0 | 0 | 0 | 0 | 0 | 120 s | 106 s |
+| Intake paused 120 s | 150 | 148 | 112 | 0 | 0 | 232 s | 96 s |
+| A 5 s pause every 80 s | 0 | 0 | 0 | 0 | 0 | 110 s | 90 s |
+| Whole cluster down 120 s | 12,053 | 11,944 | 10,885 | 0 | 0 | 228 s | 92 s |
+| Same, twice in a row | 24,070 | 23,928 | 22,663 | 0 | 0 | 368 s | 92 s |
+| Refused, then all down 120 s | 17,688 | 17,593 | 16,505 | 0 | 0 | 346 s | 92 s |
+| Whole cluster paused 120 s | 11,845 | 11,728 | 0 | 0 | 0 | 232 s | 96 s |
+| All nodes cut apart 120 s | 12,242 | 12,151 | 10,885 | 0 | 0 | 228 s | 92 s |
+| Single node, stopped 15 min | 128,315 | 127,952 | 1,007 | 0 | 0 | 1008 s | 90 s |
+| Rolling restart | 0 | 0 | 0 | 0 | 0 | 42 s | 10 s |
+| Half pinned, clean stops | 403 | 396 | 387 | 387 | 0 | 170 s | 90 s |
+| Intake misses some leaders | 7,608 | 7,605 | 454 | 454 | 0 | 312 s | 98 s |
+| No balancer, down 300 s | 9,288 | 9,284 | 9,181 | 9,181 | 0 | 406 s | 90 s |
+| No balancer, cut off 300 s | 9,524 | 9,518 | 8,835 | 8,835 | 0 | 412 s | 96 s |
+| No balancer, clean stop 8 s | 0 | 0 | 0 | 0 | 0 | 44 s | 20 s |
+| No balancer, clean stop 120 s | 2,757 | 2,737 | 2,519 | 2,519 | 0 | 228 s | 90 s |
+| No balancer, wiped for 150 s | 4,151 | 4,141 | 4,080 | 4,080 | 0 | 256 s | 90 s |
+| No balancer, refused, then down | 9,418 | 9,406 | 6,840 | 6,840 | 0 | 406 s | 90 s |
+| All clocks 10 min ahead, 5 s | 0 | 0 | 0 | 0 | 0 | 16 s | 0 s |
+| Single node 10 min ahead, 100 s | 0 | 0 | 0 | 0 | 0 | 16 s | 0 s |
+| All down, one back 10 min ahead | 12,053 | 11,944 | 10,885 | 0 | 0 | 254 s | 118 s |
+| No balancer, cut off 900 s | 31,380 | 31,369 | 30,535 | 30,535 | 30,535 | 716 s | 96 s |
+| Agents reach nothing, 120 s | 3,468 | 3,468 | 3,100 | 3,100 | 3,100 | 30 s | 38 s |
+
+Above the last two rows, which are the documented boundary, no window was evaluated with even one point missing. The slow replay takes 300 s by
+construction. The test's default fleet is smaller, and at this size three of its side assertions do not hold: the offline agents' tenant is delayed 30.5 s
+against a bound of 26, a quick rolling restart with dying hosts (not in the table) reaches 48 s against 47, and in the paused cluster holds alone happen to suffice, so that control does not page.
+
+On three real processes with 512 partitions and 25,000 series, on a shared machine, the watermark was at most 16.2 s behind in good health, and was there within 2 s of starting the cluster.
+
+## What the model had left out
+
+**The leader is not there when it matters.** A new leader that has heard nothing would count every intake as lost and freeze everyone after each failover. So beats go to all replicas, and silence is
+counted in ticks that the leader has *committed*, not in time. A stalled or isolated leader commits nothing and so accuses nobody. Four ticks make a loss, one more than in the model, since the clock stands still meanwhile and a wrong guess costs 90 s.
+
+**Then nobody notices when everything stops together.** If the whole cluster is paused or cut apart, no leader misses any beat, yet the load balancer turned everyone away. That is the row with
+10,885 false pages under holds alone. Now an intake reports on itself: after a pause, or after telling the balancer that it is not ready, it starts a new run, and partitions treat that as a restart.
+
+**Two outages in a row.** Each loss has its own ceiling, so that a flapping node cannot stop alerts for good. But the clock jumps over a second outage, and the first freeze would expire in that jump. A loss that leaves no intake standing now keeps the ceiling of the one before, for ten minutes at most.
+
+**Clocks.** The plan was to limit the partition's clock to monotonic speed, which needs an exception for every kind of outage. It was simpler to do it at the source: an intake's time is its wall clock at start plus monotonic time,
+so a step changes nothing. A step is believed once senders' timestamps have agreed with it for 30 s, which also works on a single node. An intake that starts wrong is outvoted by the median of the clocks that each leader hears.
+
+**The drain.** A flat 10 s hold on each accepted request would hold healthy traffic whenever lateness is short. A request now holds for as long again as it was late, up to 10 s, so anything younger than half the lateness holds nothing, without a threshold.
+Holding at each request's oldest point as well let one backlog prolong the next: 39 s of delay after agents had been offline, against 26 s once that was kept for requests that span more than the lateness, as a relay's do.
+
+## A clean stop
+
+In the model a roll call always ends one horizon after the series turn up, so every rolling restart would delay every alert by about 105 s. After a goodbye nobody was cut off, and real senders' backoff grows with the time they have been failing, so the wait is now in proportion: 25 s at least, or 2.5 times the absence.
+
+The first version shortened the wait only if nine tenths of a roll had turned up and some had moved while the node was away. It passed the simulation and failed on real processes, where a node is back in one second and hosts come and go: all five tenants waited out the horizon. Now any sign of series changing intakes is enough. The same restart then left
+the watermark at most 42.9 s behind, 27 s more than in good health.
+
+Two things were tried and not kept. With 20 s in place of 25, one window in five large runs was evaluated with a point missing, in a quick rolling restart behind a slow balancer, so the margin is thin. And asking for no sign at all would be simpler, but breaks the horizon's promise to a sender with one address and a flat backoff.
+The price is that a partition whose only series from that node have just died cannot tell them from such a sender, and waits the whole horizon: 110 s for the smallest tenants in the test.
+
+## Size
+
+| | A beat, to one node | A log entry |
+|---|---|---|
+| Healthy, 24 intakes, 512 partitions | 97 B | 14 B |
+| 30,000 tenants, each refused by all 3 intakes every 5 s | 121 kB | 2.3 kB |
+| The same with no leaders | under 100 B | none |
+
+(`TestHealthyBeatsAreNearlyEmpty`, and `TestLastingRefusalsStaySmall -refused 30000`, after the first wave, which carries each refusal's text.) A healthy entry says only "everyone on roster version 7 has reached this time". Refusals are rounded up to a twelfth of the horizon, on a phase
+that depends on the tenant, so all intakes send the same hold, the leader logs one, and a lasting refusal is renewed every 7.5 s. That adds under 4 s to a hold on average. The short entry had one bug: with one slow clock it made all intakes look slow, so the cause named the wrong nodes. Beats are now written out when they are not abreast.
+
+## Not found
+
+A way to release a refusal early on proof that its data came. Backlogs arrive out of order, so one sender that times out during a slow failover still holds its tenant for a horizon. On real processes a partition stalled for 4 s, and so leaderless for about 6, did that to a sender with a 5 s timeout.
