@@ -1,0 +1,5 @@
+//go:build !xor
+
+package chunk
+
+const useXOR = false
