@@ -1,0 +1,5 @@
+//go:build !mapped
+
+package table
+
+const mapFiles = false

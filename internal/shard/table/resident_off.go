@@ -1,0 +1,5 @@
+//go:build !resident
+
+package table
+
+const copyFiles = false
