@@ -1,0 +1,5 @@
+//go:build !perpartition
+
+package shard
+
+const indexPerPartition = false
