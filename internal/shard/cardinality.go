@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -59,11 +58,7 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 		return Cardinality{}, err
 	}
 	defer s.release(f)
-	if len(f.views) > 1 {
-		return Cardinality{}, errors.ErrUnsupported
-	}
-	view := append(f.views, index.View{})[0]
-	all, recent, total := view.Tally(), view.Tally(), 0
+	all, recent, total := f.view.Tally(), f.view.Tally(), 0
 	var docs, newDocs []index.Doc
 	for i, p := range f.parts {
 		docs, newDocs = docs[:0], newDocs[:0]

@@ -30,8 +30,8 @@ type Selection struct {
 type finder struct {
 	sel     Selection
 	parts   []part
-	views   []index.View
-	docs    []index.Doc
+	viewed  bool
+	view    index.View
 	search  index.Search
 	archive archive.Search
 	refs    []index.Ref
@@ -41,9 +41,6 @@ type finder struct {
 // A part is one partition of a Selection.
 type part struct {
 	*Shard
-	index  *index.Index
-	view   index.View
-	docs   []index.Doc
 	tenant uint32 // the tenant's number there, once a series has been found
 	minT   int64  // the Selection's, or the horizon
 }
@@ -54,7 +51,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	f.sel, f.parts = sel, f.parts[:0]
 	retention, wall := s.cfg.Retention(sel.Tenant), s.cfg.Clock.Now().UnixMilli()
 	s.mu.RLock()
-	ix := s.indexes[nameOf(sel.Tenant, 0)]
+	ix := s.indexes[sel.Tenant]
 	for _, p := range sel.Partitions {
 		sh := s.shard(p)
 		if sh == nil {
@@ -62,44 +59,27 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 			s.release(f)
 			return nil, notOpen(p)
 		}
-		if indexPerPartition {
-			ix = s.indexes[nameOf(sel.Tenant, p)]
-		}
-		f.parts = append(f.parts, part{Shard: sh, index: ix, minT: max(sel.MinT, horizon(retention, sh.clock.Load(), wall))})
+		f.parts = append(f.parts, part{Shard: sh, minT: max(sel.MinT, horizon(retention, sh.clock.Load(), wall))})
 	}
 	s.mu.RUnlock()
-	step := len(f.parts)
-	if indexPerPartition {
-		step = 1
+	if ix == nil {
+		f.parts = f.parts[:0]
+		return f, nil
 	}
-	f.docs = f.docs[:0]
-	for i := 0; i < len(f.parts); i += step {
-		if f.parts[i].index == nil {
-			continue
-		}
-		view := f.parts[i].index.View()
-		f.views = append(f.views, view)
-		if err := f.search.Match(ctx, view, sel.Partitions[i:i+step], sel.Matchers); err != nil {
-			s.release(f)
-			return nil, err
-		}
-		for j := range step {
-			p := &f.parts[i+j]
-			if p.view, p.docs = view, f.search.Of(j); indexPerPartition {
-				f.docs = append(f.docs, p.docs...)
-				p.docs = f.docs[len(f.docs)-len(p.docs):]
-			}
-		}
+	f.view, f.viewed = ix.View(), true
+	if err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers); err != nil {
+		s.release(f)
+		return nil, err
 	}
 	return f, nil
 }
 
 func (s *Store) release(f *finder) {
-	for _, view := range f.views {
-		view.Close()
+	if f.viewed {
+		f.view.Close()
 	}
 	clear(f.parts)
-	f.sel, f.views = Selection{}, f.views[:0]
+	f.sel, f.view, f.viewed = Selection{}, index.View{}, false
 	s.finders.Put(f)
 }
 
@@ -108,11 +88,11 @@ func (s *Store) release(f *finder) {
 func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *roster.Record) bool) error {
 	p := &f.parts[i]
 	during := roster.Between(p.minT, f.sel.MaxT)
-	for docs := range slices.Chunk(p.docs, stride) {
+	for docs := range slices.Chunk(f.search.Of(i), stride) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		f.refs = p.view.Refs(f.refs[:0], docs)
+		f.refs = f.view.Refs(f.refs[:0], docs)
 		more := true
 		p.mu.RLock()
 		for j, ref := range f.refs {

@@ -42,6 +42,7 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 			seen[string(picked)] = struct{}{}
 		}
 	}
+	tally := f.view.Tally()
 	var docs []index.Doc
 	for i := range f.parts {
 		docs = docs[:0]
@@ -52,9 +53,7 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 		if err != nil {
 			return nil, err
 		}
-		tally := f.parts[i].view.Tally()
 		tally.Add(docs)
-		tally.Each(nil, func(name, value []byte, _, _ int) { note(name, value) })
 		err = f.searchArchives(ctx, i, func(s archive.Series) error {
 			for name, value := range s.Labels.All() {
 				note(name, value)
@@ -65,5 +64,6 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 			return nil, err
 		}
 	}
+	tally.Each(nil, func(name, value []byte, _, _ int) { note(name, value) })
 	return slices.Sorted(maps.Keys(seen)), nil
 }

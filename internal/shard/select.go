@@ -50,7 +50,7 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	}
 	f.lives, f.series, f.labels = f.lives[:0], f.series[:0], f.labels[:0]
 	for i, p := range f.parts {
-		if len(p.docs) == 0 && p.archived.Load() < p.minT {
+		if len(f.search.Of(i)) == 0 && p.archived.Load() < p.minT {
 			continue
 		}
 		if err := f.collect(ctx, i); err != nil {
@@ -163,7 +163,7 @@ func (set *Set) Labels(i int, buf []byte) series.Labels {
 	if l.size > 0 {
 		return append(buf[:0], set.f.labels[l.at:][:l.size]...)
 	}
-	return set.f.parts[l.part].view.Labels(buf[:0], index.Doc(l.at))
+	return set.f.view.Labels(buf[:0], index.Doc(l.at))
 }
 
 // Close releases the set, after its last use. It may be called again.

@@ -84,7 +84,7 @@ func (sh *Shard) newGeneration() {
 
 func (sh *Shard) addTenant(name string, newest int64) *tenant {
 	name = strings.Clone(name)
-	t := &tenant{name: name, number: uint32(len(sh.numbered)), index: sh.store.indexOf(nameOf(name, sh.partition)), newest: newest}
+	t := &tenant{name: name, number: uint32(len(sh.numbered)), index: sh.store.indexOf(name), newest: newest}
 	sh.tenants[name], sh.numbered = t, append(sh.numbered, t)
 	return t
 }

@@ -73,19 +73,7 @@ type Store struct {
 
 	mu      sync.RWMutex
 	shards  []*Shard // by partition
-	indexes map[indexName]*index.Index
-}
-
-type indexName struct {
-	tenant    string
-	partition series.Partition
-}
-
-func nameOf(tenant string, p series.Partition) indexName {
-	if indexPerPartition {
-		return indexName{tenant, p}
-	}
-	return indexName{tenant: tenant}
+	indexes map[string]*index.Index
 }
 
 // New returns an empty Store.
@@ -102,7 +90,7 @@ func New(cfg Config) *Store {
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(series.Partition, error) {}
 	}
-	s := &Store{cfg: cfg, indexes: map[indexName]*index.Index{}}
+	s := &Store{cfg: cfg, indexes: map[string]*index.Index{}}
 	s.finders.New = func() any { return new(finder) }
 	s.readers.New = func() any { return new(reader) }
 	s.metrics = newMetrics(cfg.Metrics, s)
@@ -151,7 +139,7 @@ func (s *Store) unregister(sh *Shard) {
 	}
 }
 
-func (s *Store) indexOf(tenant indexName) *index.Index {
+func (s *Store) indexOf(tenant string) *index.Index {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	ix := s.indexes[tenant]

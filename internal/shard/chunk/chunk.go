@@ -49,17 +49,12 @@ func (e *Encoder) Append(dst []byte, p *Points, from int, epoch int64) (out []by
 	to := cut(p, from)
 	ts, vs := p.T[from:to], p.V[from:to]
 	k, scale := histograms, decimal.Scale(0)
-	if floats := len(p.H) == 0 || p.H[from] == nil; floats && useXOR {
-		k = floatBits
-	} else if floats {
+	if len(p.H) == 0 || p.H[from] == nil {
 		k, scale = e.toIntegers(vs)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(ts)-1)<<2|uint64(k))
 	dst = binary.AppendVarint(dst, ts[0]-epoch)
 	dst = binary.AppendUvarint(dst, uint64(ts[len(ts)-1]-ts[0]))
-	if useXOR && k == floatBits {
-		return appendXOR(dst, ts, vs), to
-	}
 	dst = e.column.append(dst, ts)
 	if k == histograms {
 		return e.appendHistograms(dst, p.H[from:to]), to
@@ -176,13 +171,6 @@ func Decode(p *Points, data []byte, epoch int64) error {
 	}
 	// The room past the timestamps serves for the values while they are integers.
 	p.T, p.V = slices.Grow(p.T, 2*n)[:at+n], slices.Grow(p.V, n)[:at+n]
-	if useXOR && k == floatBits {
-		readXOR(r.Rest(), p.T[at:], p.V[at:], first)
-		if len(p.H) > 0 {
-			p.pad()
-		}
-		return r.Err()
-	}
 	readColumn(r, p.T[at:], first)
 	if last := p.T[at+n-1]; last != first+span || last < first {
 		r.Fail("timestamps disagree with the header")

@@ -17,7 +17,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"runtime"
 	"slices"
 	"sort"
 
@@ -98,7 +97,6 @@ func (d *directory) search(key []byte) int {
 type Table struct {
 	name    string
 	file    disk.File
-	data    []byte // the whole file, if it is mapped or resident
 	size    int64
 	sum     uint32
 	epoch   int64
@@ -119,29 +117,11 @@ func Open(dir disk.FS, name string, sum uint32) (*Table, error) {
 	if t.size, err = t.file.Size(); err == nil {
 		err = t.Damaged(t.readFooter())
 	}
-	if err == nil && (mapFiles || copyFiles) {
-		err = t.hold(dir)
-	}
 	if err != nil {
 		t.Close()
 		return nil, err
 	}
 	return t, nil
-}
-
-// hold keeps the file in memory until no cursor refers to the table.
-func (t *Table) hold(dir disk.FS) error {
-	if copyFiles {
-		data, err := t.read(nil, place{0, uint32(t.size)})
-		t.data = data
-		return err
-	}
-	m, err := dir.Map(t.name)
-	if err == nil {
-		t.data = m.Bytes()
-		runtime.AddCleanup(t, func(m disk.Mapping) { _ = m.Close() }, m)
-	}
-	return err
 }
 
 // Damaged turns a failure to read or decode the table into an ErrDamaged that names it.
@@ -155,9 +135,6 @@ func (t *Table) Damaged(err error) error {
 func (t *Table) read(buf []byte, at place) ([]byte, error) {
 	if at.offset < 0 || at.offset > t.size-int64(at.size) {
 		return buf, io.ErrUnexpectedEOF
-	}
-	if t.data != nil {
-		return t.data[at.offset:][:at.size], nil
 	}
 	buf = slices.Grow(buf[:0], int(at.size))[:at.size]
 	if n, err := t.file.ReadAt(buf, at.offset); n < len(buf) {

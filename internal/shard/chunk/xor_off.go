@@ -1,5 +1,0 @@
-//go:build !xor
-
-package chunk
-
-const useXOR = false

@@ -1,5 +1,0 @@
-//go:build !perpartition
-
-package shard
-
-const indexPerPartition = false

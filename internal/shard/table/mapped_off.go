@@ -1,5 +1,0 @@
-//go:build !mapped
-
-package table
-
-const mapFiles = false

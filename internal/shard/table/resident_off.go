@@ -1,5 +1,0 @@
-//go:build !resident
-
-package table
-
-const copyFiles = false
