@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,7 +46,7 @@ type node struct {
 	round   int
 	now     atomic.Int64
 
-	checkpointing atomic.Int64 // nanoseconds
+	checkpointing float64 // CPU nanoseconds
 }
 
 type nodeShard struct {
@@ -166,13 +166,12 @@ func (n *node) append(r request) {
 // endRound checkpoints the partitions whose turn it is.
 func (n *node) endRound() {
 	n.round++
-	now := n.now.Add(scrapeInterval)
+	now, began := n.now.Add(scrapeInterval), cpuTime()
+	defer func() { n.checkpointing += cpuTime() - began }()
 	n.eachShard(func(p int, sh *nodeShard) {
 		if (p/2+n.round)%roundsPerCheckpoint == 0 {
-			began := time.Now()
 			sh.Forget(now - idleTime)
 			sh.state, _ = checkpointNow(n.tb, sh.Shard)
-			n.checkpointing.Add(int64(time.Since(began)))
 		}
 	})
 }
@@ -197,6 +196,13 @@ func (n *node) selection(t *fleet.Tenant, span time.Duration, pairs ...string) S
 	sel.MinT = sel.MaxT - span.Milliseconds()
 	sel.Partitions = slices.DeleteFunc(slices.Clone(n.layouts[t.Index]), func(p series.Partition) bool { return p%2 == 1 })
 	return sel
+}
+
+// cpuTime stands in for the clock, which on a busy machine mostly measures the wait for a core.
+func cpuTime() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return float64(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func residentBytes() float64 {
@@ -224,14 +230,14 @@ func BenchmarkNode(b *testing.B) {
 			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
 		}
 		b.ReportMetric(float64(st.BlockBytes+st.LabelBytes)/float64(st.BlockPoints), "disk-B/point")
+		b.ReportMetric(n.checkpointing/float64(st.BlockPoints), "checkpoint-cpu-ns/point")
 	})
 	b.Run("append", n.benchmarkAppend)
-	b.Run("checkpoint", n.benchmarkCheckpoint)
 	b.Run("restart", n.benchmarkRestart)
 }
 
 func (n *node) benchmarkAppend(b *testing.B) {
-	points := 0
+	points, cpu := 0, 0.0
 	for b.Loop() {
 		b.StopTimer()
 		var requests []request
@@ -244,38 +250,33 @@ func (n *node) benchmarkAppend(b *testing.B) {
 		})
 		runtime.GC()
 		b.StartTimer()
+		began := cpuTime()
 		for _, r := range requests {
 			n.append(r)
 		}
+		cpu += cpuTime() - began
 		b.StopTimer()
 		n.endRound()
 		b.StartTimer()
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(points), "ns/point")
-}
-
-// benchmarkCheckpoint runs the node for five minutes at a time, and counts the time in checkpoints, merges included.
-func (n *node) benchmarkCheckpoint(b *testing.B) {
-	before := n.store.Stats().BlockPoints
-	n.checkpointing.Store(0)
-	for b.Loop() {
-		n.run(5 * time.Minute)
-	}
-	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(n.checkpointing.Load())/float64(n.store.Stats().BlockPoints-before), "ns/point")
+	b.ReportMetric(cpu/float64(points), "cpu-ns/point")
 }
 
 func (n *node) benchmarkRestart(b *testing.B) {
+	var cpu float64
 	for b.Loop() {
 		b.StopTimer()
 		n.eachShard(func(_ int, sh *nodeShard) { sh.Close() })
 		b.StartTimer()
+		began := cpuTime()
 		n.eachShard(func(p int, sh *nodeShard) {
 			var err error
 			sh.Shard, err = n.store.Open(series.Partition(p), sh.dir, sh.state)
 			require.NoError(b, err)
 		})
+		cpu += cpuTime() - began
 	}
+	b.ReportMetric(cpu/float64(b.N*n.store.Stats().Series), "cpu-ns/series")
 }
 
 func (n *node) benchmarkQueries(b *testing.B) {
@@ -289,54 +290,51 @@ func (n *node) benchmarkQueries(b *testing.B) {
 		name string
 		make func() Selection
 	}{
-		{"rule instant", func() Selection {
+		{"rule-instant", func() Selection {
 			sel := ofService(5*time.Minute, "up")
 			sel.Latest = true
 			return sel
 		}},
-		{"rule 5m", func() Selection { return ofService(5*time.Minute, "node_context_switches_total") }},
-		{"host 1h", func() Selection {
+		{"rule-5m", func() Selection { return ofService(5*time.Minute, "node_context_switches_total") }},
+		{"host-1h", func() Selection {
 			h := anyHost()
 			return n.selection(h.Tenant, time.Hour, "__name__", "node_cpu_seconds_total", "host", h.Name)
 		}},
-		{"service 1h", func() Selection { return ofService(time.Hour, "http_requests_total") }},
-		{"regexp 1h", func() Selection {
+		{"service-1h", func() Selection { return ofService(time.Hour, "http_requests_total") }},
+		{"regexp-1h", func() Selection {
 			sel := n.selection(largest, time.Hour, "__name__", "http_requests_total")
 			sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "service", "api-.*"))
 			return sel
 		}},
-		{"fleet 1h", func() Selection { return n.selection(largest, time.Hour, "__name__", "http_requests_total") }},
+		{"fleet-1h", func() Selection { return n.selection(largest, time.Hour, "__name__", "http_requests_total") }},
 	}
 	for _, q := range queries {
 		selections := make([]Selection, 5000)
 		for i := range selections {
 			selections[i] = q.make()
 		}
-		b.Run(strings.ReplaceAll(q.name, " ", "-"), func(b *testing.B) { n.benchmarkQuery(b, selections) })
+		b.Run(q.name+"/select", func(b *testing.B) { n.benchmarkQuery(b, selections, false) })
+		b.Run(q.name+"/read", func(b *testing.B) { n.benchmarkQuery(b, selections, true) })
 	}
 }
 
-func (n *node) benchmarkQuery(b *testing.B, selections []Selection) {
+func (n *node) benchmarkQuery(b *testing.B, selections []Selection, read bool) {
 	var samples Samples
 	var buf series.Labels
-	var found, points int
-	var selecting time.Duration
-	b.ReportAllocs()
+	found, began := 0, cpuTime()
 	for i := 0; b.Loop(); i++ {
-		began := time.Now()
 		set, err := n.store.Select(b.Context(), selections[i%len(selections)])
-		selecting += time.Since(began)
-		for j := 0; err == nil && j < set.Len(); j++ {
+		for j := 0; read && err == nil && j < set.Len(); j++ {
 			buf, err = set.Labels(j, buf), set.Read(j, &samples)
-			found, points = found+1, points+len(samples.T)
 		}
 		if err != nil {
 			b.Fatal(err)
 		}
+		found += set.Len()
 		set.Close()
 	}
-	b.ReportMetric(float64(selecting)/float64(b.N), "select-ns/op")
+	cpu := cpuTime() - began
 	b.ReportMetric(float64(found)/float64(b.N), "series/op")
-	b.ReportMetric(float64(b.Elapsed())/float64(found), "ns/series")
-	b.ReportMetric(float64(points)/float64(found), "points/series")
+	b.ReportMetric(cpu/float64(b.N), "cpu-ns/op")
+	b.ReportMetric(cpu/float64(found), "cpu-ns/series")
 }
