@@ -12,7 +12,7 @@ import (
 // docs/formats/log-messages.md.
 const (
 	envelopeVersion = 1
-	headerBytes     = 3 + 4*8
+	headerBytes     = 4 + 4*8
 )
 
 type header struct {
@@ -24,10 +24,12 @@ type header struct {
 	// began on a disk older than the sender remembers.
 	yourLife uint64
 	youStale bool
+	// asks says that the receiver has yet to vouch for the sender, and should answer.
+	asks bool
 }
 
 func (h header) append(b []byte) []byte {
-	b = codec.AppendBool(append(b, envelopeVersion, byte(h.condition)), h.youStale)
+	b = codec.AppendBool(codec.AppendBool(append(b, envelopeVersion, byte(h.condition)), h.youStale), h.asks)
 	for _, word := range [...]uint64{h.life, h.startProgress, h.progress, h.yourLife} {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
@@ -37,7 +39,7 @@ func (h header) append(b []byte) []byte {
 func readHeader(r *codec.Reader) header {
 	r.Version(envelopeVersion)
 	return header{
-		condition: condition(r.Byte()), youStale: r.Bool(),
+		condition: condition(r.Byte()), youStale: r.Bool(), asks: r.Bool(),
 		life: r.Uint64(), startProgress: r.Uint64(), progress: r.Uint64(), yourLife: r.Uint64(),
 	}
 }

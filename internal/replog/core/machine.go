@@ -240,6 +240,7 @@ func (r *replica) adopt(opened Machine, manifest checkpoint.Manifest, err error)
 	r.commit, r.members = manifest.Index, manifest.Members
 	r.saveState()
 	r.promise()
+	r.rooted = r.promised
 	r.start()
 }
 

@@ -103,11 +103,7 @@ func (n *Node) admit(nb *neighbour, h header) bool {
 		nb.wellSince = n.now
 	}
 	nb.life, nb.progress, nb.condition, nb.heard = h.life, max(nb.progress, h.progress), h.condition, n.now
-	if h.yourLife != n.life {
-		nb.answer = true
-	} else if !nb.vouches {
-		nb.vouches, nb.answer = true, true
-	}
+	nb.vouches, nb.answer = nb.vouches || h.yourLife == n.life, nb.answer || h.asks
 	return true
 }
 
@@ -186,7 +182,7 @@ func (n *Node) sendEnvelopes() {
 }
 
 func (n *Node) sendEnvelope(nb *neighbour) {
-	n.seal(nb, header{yourLife: nb.life}, nb.out)
+	n.seal(nb, header{yourLife: nb.life, asks: !nb.vouches}, nb.out)
 	if nb.out, nb.answer, nb.sent = nb.out[:0], false, n.now; cap(nb.out) > envelopeBytes {
 		nb.out = nil
 	}

@@ -37,6 +37,7 @@ type replica struct {
 
 	savedCommit uint64
 	promised    wal.Offset
+	rooted      wal.Offset // where the log last started afresh
 
 	raft      *raft.RawNode
 	role      raft.StateType
@@ -193,8 +194,10 @@ func (r *replica) settle() {
 	r.drive()
 }
 
-// ready says that the replica could lead without a pause.
-func (r *replica) ready() bool { return r.machine.current && r.machine.replayed }
+// ready says that the replica could lead without a pause, and would outlive a crash.
+func (r *replica) ready() bool {
+	return r.machine.current && r.machine.replayed && r.rooted <= r.n.journal.synced
+}
 
 func (r *replica) wrapUp() {
 	r.endLeadership()
