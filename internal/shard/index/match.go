@@ -41,6 +41,7 @@ type Search struct {
 	bitmap  []uint64
 	text    []byte
 	strings []string
+	batch   batch
 }
 
 // A term is a matcher, as far as the index has resolved it.
@@ -52,8 +53,6 @@ type term struct {
 	// Once listed, a required term is the pairs that it accepts, ascending, which cost docs have.
 	pairs []uint32
 	cost  int
-	// verdicts remembers, for recently seen pairs, twice their number plus 1 if they match, plus 2.
-	verdicts [64]uint32
 }
 
 const unlisted = math.MaxInt
@@ -152,21 +151,24 @@ func (s *Search) narrow(ctx context.Context) error {
 		s.docs = s.view.scan(s.docs, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
 		s.docs, rest = s.union(s.docs, rest[0].pairs), rest[1:]
-		s.keep(s.docs, func(d Doc) bool { return s.rankOf(s.view.owners[d]) > 0 })
+		s.keep(func(d Doc) bool { return s.rankOf(s.view.owners[d]) > 0 })
 	}
 	// Reading a list costs about a twentieth as much, for each doc, as reading labels.
 	for ; len(rest) > 0 && rest[0].cost < 20*len(s.docs); rest = rest[1:] {
 		s.spare = s.union(s.spare[:0], rest[0].pairs)
 		s.docs = intersect(s.docs, s.spare)
 	}
-	if len(rest) == 0 {
-		return nil
+	for i := range rest {
+		if err := s.filter(ctx, &rest[i]); err != nil {
+			return err
+		}
 	}
-	return s.filter(ctx, rest)
+	return nil
 }
 
-// keep makes s.docs those of docs that pass.
-func (s *Search) keep(docs []Doc, pass func(Doc) bool) {
+// keep drops the docs that don't pass.
+func (s *Search) keep(pass func(Doc) bool) {
+	docs := s.docs
 	s.docs = s.docs[:0]
 	s.view.each(docs, func(d Doc) {
 		if pass(d) {
@@ -180,19 +182,42 @@ func (s *Search) listValues(ctx context.Context, t *term) error {
 	s.spare = s.readList(s.spare[:0], t.name)
 	start := len(s.pairs)
 	t.cost = 0
-	for some := range slices.Chunk(s.spare, 16*stride) {
+	for ids := range slices.Chunk(s.spare, stride) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		s.view.each(some, func(id uint32) {
-			if _, value, _, _ := s.view.textOf(id).Next(); Matches(t.matcher, value) {
-				s.pairs, t.cost = append(s.pairs, id), t.cost+int(s.view.pairs[id].count)
+		s.batch.reset()
+		s.view.each(ids, func(id uint32) { s.batch.add(s.view.edition, id) })
+		for _, l := range s.batch.labels {
+			if Matches(t.matcher, s.batch.value(l)) {
+				s.pairs, t.cost = append(s.pairs, l.pair), t.cost+int(l.count)
 			}
-		})
+		}
 	}
 	t.pairs = s.pairs[start:]
 	return nil
 }
+
+// A batch is labels copied out of the index, so that no regular expression runs under its lock.
+type batch struct {
+	labels []label
+	values []byte
+}
+
+type label struct {
+	pair, count uint32
+	start, end  int
+}
+
+func (b *batch) reset() { b.labels, b.values = b.labels[:0], b.values[:0] }
+
+func (b *batch) add(e *edition, id uint32) {
+	_, value, _, _ := e.textOf(id).Next()
+	b.labels = append(b.labels, label{id, e.pairs[id].count, len(b.values), len(b.values) + len(value)})
+	b.values = append(b.values, value...)
+}
+
+func (b *batch) value(l label) []byte { return b.values[l.start:l.end] }
 
 func (s *Search) readList(dst []uint32, id uint32) []uint32 {
 	v := s.view
@@ -249,45 +274,46 @@ func intersect(a, b []Doc) []Doc {
 	return both
 }
 
-// filter keeps the docs whose labels satisfy the terms.
-func (s *Search) filter(ctx context.Context, terms []term) error {
+// filter keeps the docs whose labels satisfy a term.
+func (s *Search) filter(ctx context.Context, t *term) error {
+	e := s.view.edition
+	if len(t.pairs) == 1 {
+		s.keep(func(d Doc) bool {
+			s.spare = e.pairsOf(s.spare[:0], d)
+			return slices.Contains(s.spare, t.pairs[0])
+		})
+		return nil
+	}
+	var verdicts [256]struct {
+		pair    uint32 // plus one
+		matches bool
+	}
 	all := s.docs
 	s.docs = s.docs[:0]
-	for some := range slices.Chunk(all, 16*stride) {
+	for docs := range slices.Chunk(all, stride) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		s.view.each(some, func(d Doc) {
-			s.spare = s.view.pairsOf(s.spare[:0], d)
-			for i := range terms {
-				if !terms[i].accepts(s.view.edition, s.spare) {
-					return
-				}
+		s.batch.reset()
+		s.view.each(docs, func(d Doc) {
+			s.spare = e.pairsOf(s.spare[:0], d)
+			if i := slices.IndexFunc(s.spare, func(id uint32) bool { return e.pairs[id].name == t.name }); i >= 0 {
+				s.batch.add(e, s.spare[i])
+			} else {
+				s.batch.add(e, t.name) // whose value is empty
 			}
-			s.docs = append(s.docs, d)
 		})
+		for i, l := range s.batch.labels {
+			v := &verdicts[l.pair%uint32(len(verdicts))]
+			if v.pair != l.pair+1 {
+				v.pair, v.matches = l.pair+1, Matches(t.matcher, s.batch.value(l))
+			}
+			if v.matches {
+				s.docs = append(s.docs, docs[i])
+			}
+		}
 	}
 	return nil
-}
-
-func (t *term) accepts(e *edition, pairs []uint32) bool {
-	if len(t.pairs) == 1 {
-		return slices.Contains(pairs, t.pairs[0])
-	}
-	for _, id := range pairs {
-		if e.pairs[id].name != t.name {
-			continue
-		}
-		verdict := &t.verdicts[id%uint32(len(t.verdicts))]
-		if *verdict>>1 != id+1 {
-			*verdict = (id + 1) << 1
-			if _, value, _, _ := e.textOf(id).Next(); Matches(t.matcher, value) {
-				*verdict |= 1
-			}
-		}
-		return *verdict&1 != 0
-	}
-	return !t.required
 }
 
 // group orders the docs by partition, and drops any that were removed meanwhile.
