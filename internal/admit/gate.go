@@ -21,11 +21,15 @@ const (
 // of the capacity, two get a third each, and a tenant that holds little always
 // finds room at once. Backfill is counted apart from a tenant's live data, and
 // enters only while half of the capacity is free.
+//
+// What a tenant holds is also how fast it can write, so the same bound shares
+// the processors: see [Gate.Pace].
 type Gate struct {
 	mu       sync.Mutex
 	capacity int
-	window   int // what one tenant may hold, if less than is free
 	used     int
+	backfill int // the part of used that is backfill
+	pace     pace
 	shares   map[shareKey]*share
 	turns    list.List // of the *share that have waiters, next to be served first
 	waiters  int
@@ -57,14 +61,14 @@ type Pass struct {
 
 // NewGate returns a Gate for so many bytes.
 func NewGate(capacity int) *Gate {
-	return &Gate{capacity: capacity, window: capacity, shares: map[shareKey]*share{}}
+	return &Gate{capacity: capacity, pace: newPace(), shares: map[shareKey]*share{}}
 }
 
-// Limit changes the capacity, and the most that one tenant may hold. Passes already given stay.
-func (g *Gate) Limit(capacity, window int) {
+// Limit changes the capacity. Passes already given stay.
+func (g *Gate) Limit(capacity int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.capacity, g.window = capacity, window
+	g.capacity = capacity
 	g.serveTurns(g.turns.Len())
 }
 
@@ -178,12 +182,27 @@ func (g *Gate) fits(s *share, bytes int) bool {
 	case free < 0 || s.backfill && free < g.capacity/2:
 		return false
 	}
-	return s.held == 0 || s.held+bytes <= min(free, g.window)
+	held := g.pacedAs(s)
+	return (s.held == 0 || s.held+bytes <= free) && (held == 0 || held+bytes <= g.pace.allows(g.used-held))
 }
 
 func (g *Gate) take(s *share, bytes int) {
 	s.held += bytes
 	g.used += bytes
+	if s.backfill {
+		g.backfill += bytes
+	}
+	if bytes > 0 {
+		g.pace.note(s.shareKey, g.pacedAs(s))
+	}
+}
+
+// pacedAs returns what s holds, as far as the processors go: all backfill counts as one tenant.
+func (g *Gate) pacedAs(s *share) int {
+	if s.backfill {
+		return g.backfill
+	}
+	return s.held
 }
 
 // released passes freed room on. It looks at only a few tenants that can't use it, to stay cheap.

@@ -96,6 +96,44 @@ func TestGrowthIsBounded(t *testing.T) {
 	require.True(t, ok)
 }
 
+func TestBusyProcessorsSlowOnlyTheHeaviest(t *testing.T) {
+	const request = 1 << 20
+	g := NewGate(1 << 30)
+	// round has tenants take all they can, and returns how many requests each got in.
+	round := func(lag time.Duration, backfill bool, tenants ...string) (got int) {
+		for range 100 {
+			var passes []Pass
+			for more := true; more; {
+				more = false
+				for _, tenant := range tenants {
+					if pass, ok := g.Try(tenant, backfill, request); ok {
+						passes, more = append(passes, pass), true
+					}
+				}
+			}
+			got = len(passes) / len(tenants)
+			for _, pass := range passes {
+				pass.Leave()
+			}
+			g.Pace(lag)
+		}
+		return got
+	}
+	modest := func() {
+		pass, ok := g.Try("modest", false, 1000)
+		require.True(t, ok)
+		pass.Leave()
+	}
+	require.Equal(t, 512, round(2*busyLag, false, "flood"), "alone, it hurts nobody")
+	modest()
+	require.Equal(t, busyFloor/request, round(2*busyLag, false, "flood"))
+	require.Equal(t, 512, round(0, false, "flood"))
+	require.Greater(t, round(2*busyLag, false, "a", "b", "c"), 200, "none dominates")
+	require.Equal(t, swampedFloor/request, round(2*swampedLag, false, "a", "b", "c"))
+	modest()
+	require.Equal(t, 1, round(2*busyLag, true, "a", "b"), "all backfill counts as one")
+}
+
 func TestAllRoomComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(1000)

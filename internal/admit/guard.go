@@ -53,8 +53,8 @@ func (g *Guard) Observe(used int64) {
 	const narrowest = 1.0 / 16
 	open := min(1, max(narrowest, (critical-g.pressure())/(critical-tight)))
 	capacity := int(float64(g.limit/gatesPerLimit) * open)
-	g.Requests.Limit(capacity, capacity)
-	g.Proposals.Limit(capacity, capacity)
+	g.Requests.Limit(capacity)
+	g.Proposals.Limit(capacity)
 	g.fade()
 }
 

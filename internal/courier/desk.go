@@ -194,7 +194,7 @@ func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *pa
 
 func (d *Desk) countLate(replica *partition.Replica, data []byte, p *parcel.Parcel) {
 	t, ok := d.cfg.Tenant(p.Tenant)
-	if !ok {
+	if !ok || p.MinT > replica.Watermark().Clock()-t.Settings.Lateness().Milliseconds() {
 		return
 	}
 	mark := replica.Mark(t)

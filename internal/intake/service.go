@@ -14,9 +14,12 @@ package intake
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/admit"
@@ -28,7 +31,8 @@ import (
 )
 
 const (
-	watchMemoryEvery = 100 * time.Millisecond
+	// Not a divisor of the courier's beat, so that samples fall on all parts of it.
+	sampleLagEvery = 23 * time.Millisecond
 	// Each partition is told to forget its idle series once in a round.
 	forgetRound = admit.SeriesIdle / 4
 	forgetTurns = 64
@@ -61,11 +65,16 @@ type Service struct {
 	writer  *Writer
 	limiter *admit.Limiter
 	guard   *admit.Guard
+	lag     prometheus.Histogram
 }
 
 // New returns a Service, which answers its peers from now on, and sends while Run runs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, guard: admit.NewGuard(cfg.Memory, cfg.Clock)}
+	s.lag = promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
+		Name: "tidemark_processor_wait_seconds", Help: "How long work that is ready waits for a processor. Heavy writers are slowed when it rises.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 10),
+	})
 	s.limiter = admit.NewLimiter(admit.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.active, Clock: cfg.Clock})
 	s.writer = &Writer{
 		seed: cfg.Seed, catalog: cfg.Catalog,
@@ -93,37 +102,51 @@ func (s *Service) Run(ctx context.Context) error {
 	parts, ctx := errgroup.WithContext(ctx)
 	parts.Go(func() error { return s.writer.courier.Run(ctx) })
 	parts.Go(func() error { return s.limiter.Run(ctx) })
-	parts.Go(func() error { return every(ctx, forgetRound/forgetTurns, s.forget) })
-	parts.Go(func() error {
-		return every(ctx, watchMemoryEvery, func(int) { s.guard.Observe(s.cfg.MemoryUsed()) })
-	})
+	parts.Go(func() error { return s.forget(ctx) })
+	parts.Go(func() error { return s.watch(ctx) })
 	return parts.Wait()
 }
 
-func every(ctx context.Context, interval time.Duration, do func(turn int)) error {
-	tick := time.NewTicker(interval)
-	defer tick.Stop()
-	for turn := 0; ; turn++ {
-		select {
-		case <-tick.C:
-			do(turn)
-		case <-ctx.Done():
-			return nil
+// watch tells the guard how short the node is of memory and of processors.
+func (s *Service) watch(ctx context.Context) error {
+	var lags [5]time.Duration
+	for {
+		for i := range lags {
+			due := s.cfg.Clock.Mono() + sampleLagEvery
+			if !sleep(ctx, sampleLagEvery) {
+				return nil
+			}
+			// A timer's goroutine jumps the queue. This puts it at the back, where requests wait.
+			runtime.Gosched()
+			lags[i] = s.cfg.Clock.Mono() - due
 		}
+		slices.Sort(lags[:])
+		s.lag.Observe(lags[len(lags)/2].Seconds())
+		s.guard.Requests.Pace(lags[len(lags)/2])
+		s.guard.Observe(s.cfg.MemoryUsed())
 	}
 }
 
-// forget has some of the partitions that this node leads let go of their idle series.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// forget has the partitions that this node leads let go of their idle series, a few at a time.
 // A proposal that fails is made up for in the next round.
-func (s *Service) forget(turn int) {
-	for _, r := range s.cfg.Replicas.All() {
-		if int(r.ID())%forgetTurns != turn%forgetTurns || !r.Status().Leading {
-			continue
-		}
-		if now := r.Watermark().Clock(); now > 0 {
-			r.ProposeForget(now-admit.SeriesIdle.Milliseconds(), func(any, error) {})
+func (s *Service) forget(ctx context.Context) error {
+	for turn := 0; sleep(ctx, forgetRound/forgetTurns); turn = (turn + 1) % forgetTurns {
+		for _, r := range s.cfg.Replicas.All() {
+			if now := r.Watermark().Clock(); int(r.ID())%forgetTurns == turn && now > 0 && r.Status().Leading {
+				r.ProposeForget(now-admit.SeriesIdle.Milliseconds(), func(any, error) {})
+			}
 		}
 	}
+	return nil
 }
 
 func (s *Service) active(p series.Partition, tenant string) (int, bool) {
