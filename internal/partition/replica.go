@@ -134,6 +134,9 @@ func (r *Replica) Capture() (write func() (replog.Checkpoint, error)) {
 	}
 }
 
+// Unsaved implements replog.Hoarder.
+func (r *Replica) Unsaved() int64 { return r.shard.Unsaved() }
+
 func (r *Replica) restore(dir disk.FS, state []byte) (err error) {
 	if len(state) == 0 {
 		r.watermark, r.rules = watermark.New(), rulestate.New()

@@ -17,6 +17,7 @@ type (
 	Machine    = core.Machine
 	Checkpoint = core.Checkpoint
 	Status     = core.Status
+	Hoarder    = core.Hoarder
 	Limits     = core.Limits
 	NotLeader  = core.NotLeader
 )

@@ -20,11 +20,12 @@ import (
 
 // list is a machine that keeps its entries, each checkpoint's new ones in a file.
 type list struct {
-	dir     disk.FS
-	mu      sync.Mutex
-	entries []string
-	files   []string
-	filed   int
+	dir      disk.FS
+	mu       sync.Mutex
+	entries  []string
+	files    []string
+	filed    int
+	captured int
 }
 
 func openList(dir disk.FS, from replog.Checkpoint) (*list, error) {
@@ -51,6 +52,7 @@ func (l *list) Apply(_ uint64, entry []byte) any {
 
 func (l *list) Capture() func() (replog.Checkpoint, error) {
 	entries := l.all()
+	l.captured = len(entries)
 	return func() (replog.Checkpoint, error) {
 		if len(entries) > l.filed {
 			name := fmt.Sprintf("%d-%d", l.filed, len(entries))
@@ -61,6 +63,13 @@ func (l *list) Capture() func() (replog.Checkpoint, error) {
 		}
 		return replog.Checkpoint{Files: l.files}, nil
 	}
+}
+
+func (l *list) Unsaved() (bytes int64) {
+	for _, entry := range l.all()[l.captured:] {
+		bytes += int64(len(entry))
+	}
+	return bytes
 }
 
 func (l *list) Close() {}

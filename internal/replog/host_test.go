@@ -140,6 +140,22 @@ func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	})
 }
 
+func TestTheLargestHoarderTakesItsCheckpointEarly(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.limits.CheckpointAge, c.limits.UnsavedBytes = 1000*time.Hour, 1000
+		c.founded(2, 1)
+		savedSoon := func() []bool {
+			time.Sleep(time.Second)
+			return []bool{c.status(1, 0).Bytes > 100, c.status(1, 1).Bytes > 100}
+		}
+		c.write(0, strings.Repeat("x", 300))
+		c.write(1, strings.Repeat("x", 600))
+		require.Equal(t, []bool{false, false}, savedSoon())
+		c.write(0, strings.Repeat("x", 200))
+		require.Equal(t, []bool{false, true}, savedSoon())
+	})
+}
+
 func TestAGroupGrowsMovesAndShrinks(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.founded(1, 1)

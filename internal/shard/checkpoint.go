@@ -43,6 +43,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	if !sh.closed {
 		c.heads = slices.Clone(sh.heads)
 		sh.newGeneration()
+		sh.unsaved = 0
 	}
 	sh.mu.Unlock()
 
@@ -170,7 +171,7 @@ func (c *checkpoint) add(kind fileKind, fill func(*table.Writer) error) error {
 }
 
 func (c *checkpoint) writeBlock(members []*member) error {
-	if !slices.ContainsFunc(c.heads, func(g *generation) bool { return g.Bytes() > 0 }) {
+	if !slices.ContainsFunc(c.heads, func(g *generation) bool { return g.PointBytes() > 0 }) {
 		return nil
 	}
 	return c.add(blocks, func(t *table.Writer) error {

@@ -31,6 +31,7 @@ type Shard struct {
 	closing   sync.Once
 	warned    atomic.Bool
 	births    []index.Entry // Append's buffer
+	unsaved   int64
 
 	writing sync.Mutex // held by a checkpoint's write
 	scrub   scrubber
@@ -124,8 +125,8 @@ func (sh *Shard) Append(tenant string, from Origin, batch []series.Series) (unkn
 
 // appendSome does about a tenth of a millisecond's work, and returns where to go on.
 func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next int, unknown []int) (int, []int) {
-	const budget, seriesCost = 8192, 32
-	if sh.heads[len(sh.heads)-1].Full() {
+	const budget, seriesCost, maxHeadBytes = 8192, 32, 1 << 30
+	if sh.heads[len(sh.heads)-1].PointBytes() > maxHeadBytes {
 		sh.newGeneration()
 	}
 	g := sh.heads[len(sh.heads)-1]
@@ -155,8 +156,12 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 			g.points[t.number] += uint64(points)
 		}
 	}
+	sh.unsaved = max(0, g.PointBytes()-int64(sh.roster.Len())*firstPointsBytes)
 	return next, unknown
 }
+
+// firstPointsBytes is what a series' first few points take in a head.
+const firstPointsBytes = 48
 
 func (sh *Shard) addSeries(t *tenant, s *series.Series) (slot uint32) {
 	sh.serial++
@@ -263,6 +268,11 @@ func (sh *Shard) Newest(tenant string) int64 {
 	}
 	return math.MinInt64
 }
+
+// Unsaved is the memory that a checkpoint would free for long: the points since the last
+// Capture, less the first few of each series, whose room the next scrape takes again.
+// Like Append, it follows the log.
+func (sh *Shard) Unsaved() int64 { return sh.unsaved }
 
 // Usage is what a tenant holds in a shard.
 type Usage struct {

@@ -88,6 +88,18 @@ func TestACheckpointWritesOnlyWhatIsNew(t *testing.T) {
 	require.Equal(t, second, idle)
 }
 
+func TestOnlyPointsThatACheckpointWouldFreeForLongAreUnsaved(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, disk.NewMemory(), nil)
+	write(sh, "a", "up", 0, 100, start)
+	require.Zero(t, sh.Unsaved())
+	for i := range int64(500) {
+		write(sh, "a", "up", 0, 100, start+i*i)
+	}
+	require.InEpsilon(t, 100*500, sh.Unsaved(), 0.5)
+	sh.Capture()
+	require.Zero(t, sh.Unsaved())
+}
+
 func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	clock := &fixedClock{}
 	retention := map[string]time.Duration{"short": 24 * time.Hour, "long": 10 * 24 * time.Hour}

@@ -39,17 +39,22 @@ func (n *Node) shortOfSpace() bool {
 }
 
 // planCheckpoints picks the machines that take a checkpoint next: first those
-// that keep the log from being trimmed, then the longest overdue.
+// that keep the log from being trimmed, then the longest overdue, then those that
+// hoard the most memory.
 func (n *Node) planCheckpoints() {
-	j, running := &n.journal, 0
+	j, running, unsaved := &n.journal, 0, int64(0)
 	for _, r := range n.order {
-		if m := &r.machine; m.writing || m.capture && m.applied >= r.members.Index {
+		m := &r.machine
+		if m.writing || m.capture && m.applied >= r.members.Index {
 			running++
+		}
+		if m.state == machineOpen && !m.capture {
+			unsaved += m.unsaved
 		}
 	}
 	urgent := n.shortOfSpace() && len(j.segments) > 1
 	for ; running < pressedCheckpoints; running++ {
-		var next *replica
+		var next, largest *replica
 		for _, r := range n.order {
 			m := &r.machine
 			if m.state != machineOpen || m.capture || m.writing || m.applied <= m.checkpointed || n.now < m.due.notBefore {
@@ -59,14 +64,21 @@ func (n *Node) planCheckpoints() {
 				next = r
 				break
 			}
+			if m.unsaved > 0 && (largest == nil || m.unsaved > largest.machine.unsaved) {
+				largest = r
+			}
 			due := j.end() >= m.due.offset || n.now >= m.due.time && running < idleCheckpoints
 			if due && (next == nil || m.due.offset < next.machine.due.offset) {
 				next = r
 			}
 		}
+		if limit := n.cfg.Limits.UnsavedBytes; next == nil && largest != nil && limit > 0 && unsaved > limit {
+			next, largest.machine.early = largest, true
+		}
 		if next == nil {
 			return
 		}
+		unsaved -= next.machine.unsaved
 		next.machine.capture = true
 		next.touch()
 	}
@@ -79,7 +91,7 @@ func (r *replica) takeCheckpoint() {
 	open, known, folder, waiting := m.open, m.files, r.folder, m.awaitingCheckpoint
 	// A loan made later waits for a later checkpoint, so it needs no file that this one sweeps.
 	sweep := m.loans == 0
-	m.capture, m.writing, m.awaitingCheckpoint = false, true, nil
+	m.capture, m.writing, m.awaitingCheckpoint, m.unsaved = false, true, nil, 0
 	var (
 		write func() (Checkpoint, error)
 		err   error
@@ -126,6 +138,10 @@ func (r *replica) checkpointWritten(manifest checkpoint.Manifest, err error) {
 	}
 	n.note(CheckpointTaken)
 	m.checkpointed, m.files, m.bytes, m.due = manifest.Index, manifest.Files, manifest.Bytes(), n.scheduleIn(1)
+	if m.early {
+		// A bulk load has every machine take one at about the same time.
+		m.early, m.due = false, n.scheduleIn(n.cfg.Rand.Float64())
+	}
 	n.planCheckpoints()
 }
 

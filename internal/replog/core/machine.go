@@ -42,7 +42,8 @@ type machine struct {
 
 	checkpointed, generation uint64
 	files                    []checkpoint.File
-	bytes                    int64
+	bytes, unsaved           int64
+	early                    bool // the checkpoint under way is to free memory
 	due                      schedule
 	capture, writing         bool
 	awaitingCheckpoint       []func(checkpoint.Manifest, error)
@@ -133,6 +134,7 @@ type applyJob struct {
 	entries []*pb.Entry
 	collect bool
 	results []any
+	unsaved int64
 	err     error
 }
 
@@ -149,6 +151,9 @@ func (j *applyJob) run() {
 		}
 	}
 	j.view.setApplied(j.from + uint64(len(j.entries)) - 1)
+	if h, ok := j.machine.(Hoarder); ok {
+		j.unsaved = h.Unsaved()
+	}
 }
 
 func (r *replica) applied(job *applyJob) {
@@ -156,7 +161,7 @@ func (r *replica) applied(job *applyJob) {
 	if job.err != nil && (m.state == machineOpen || !errors.Is(job.err, wal.ErrTrimmed)) {
 		r.n.fail(job.err)
 	}
-	m.applied += uint64(len(job.entries))
+	m.applied, m.unsaved = m.applied+uint64(len(job.entries)), job.unsaved
 	if r.lead != nil {
 		r.lead.record(job.from, job.results)
 	}

@@ -37,6 +37,13 @@ type Machine interface {
 	Close()
 }
 
+// A Hoarder is a Machine whose memory grows with its entries until a checkpoint.
+type Hoarder interface {
+	// Unsaved is how many bytes a Capture would now let it free. It is called
+	// between Applies, often.
+	Unsaved() int64
+}
+
 // Env is the world around a Node.
 type Env interface {
 	// Send may lose, delay or reorder body, and takes it over.
@@ -92,6 +99,9 @@ type Limits struct {
 	// Checkpoints are paced to keep it at half of that.
 	LogBytes     int64
 	SegmentBytes int64
+	// UnsavedBytes is what Hoarders may hold between them before the largest take
+	// their checkpoints early. With 0 they never do.
+	UnsavedBytes int64
 	// Headroom is the least free space that proposals leave for checkpoints.
 	Headroom int64
 	// PendingBytes bounds the proposals in progress, and the records not yet durable.
@@ -109,6 +119,7 @@ func DefaultLimits() Limits {
 		Retention:           2 * time.Minute,
 		LogBytes:            4 << 30,
 		SegmentBytes:        64 << 20,
+		UnsavedBytes:        160 << 20,
 		Headroom:            16 << 20,
 		PendingBytes:        256 << 20,
 		MessageBytes:        512 << 10,

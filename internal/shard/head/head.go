@@ -172,8 +172,8 @@ func uvarint(b []byte, i int) (u uint64, next int) {
 
 func signed(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
-// Full reports whether it is time for a new Head, long before this one's offsets run out.
-func (h *Head) Full() bool { return h.arena.Bytes() > 1<<30 }
+// PointBytes is the memory of the streams' contents. At 4 GiB a Head can take no more.
+func (h *Head) PointBytes() int64 { return h.arena.Bytes() }
 
 // Bytes is the Head's memory.
 func (h *Head) Bytes() int64 { return slab.Bytes(h.streams) + h.arena.Bytes() }
