@@ -44,10 +44,11 @@ type node struct {
 
 // NewNodes returns nodes that are all taken to be ready.
 func NewNodes(urls []string) *Nodes {
-	const connections = 8000 // to each node
+	const idle = 2500
 	n := &Nodes{founders: len(urls), http: &http.Client{Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		MaxIdleConnsPerHost: connections,
+		MaxIdleConns:        idle,
+		MaxIdleConnsPerHost: idle,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}}}

@@ -16,8 +16,14 @@ import (
 	"github.com/harborlight/tidemark/internal/lab/verify/world"
 )
 
-// One acknowledged batch in so many is sent again with other values.
-const rewriteEvery = 100
+const (
+	// One acknowledged batch in so many is sent again with other values.
+	rewriteEvery = 100
+
+	// maxRequests keeps the senders within a common limit on open files. Each tenant has
+	// its own share, so that one whose requests hang can't make another's points late.
+	maxRequests, maxSurgeRequests = 11_000, 1000
+)
 
 // Senders are the world's agents. They batch and back off as real ones do,
 // but never drop a point, so that all that was measured arrives in the end.
@@ -29,6 +35,8 @@ type Senders struct {
 
 	styles   []agents.Style
 	encoders sync.Pool
+	requests []chan struct{} // under way, by tenant
+	surge    chan struct{}
 	sent     []int // for each host, the scrapes before this one have been sent
 	failing  atomic.Int64
 }
@@ -37,6 +45,10 @@ type Senders struct {
 func NewSenders(w *world.World, nodes *Nodes, rec Recorder, acked func(record.Batch)) *Senders {
 	s := &Senders{w: w, nodes: nodes, rec: rec, acked: acked, styles: agents.Styles(), sent: make([]int, len(w.Hosts))}
 	s.encoders.New = func() any { return agents.NewEncoder() }
+	for _, t := range w.Tenants {
+		s.requests = append(s.requests, make(chan struct{}, max(maxRequests*t.Series/w.SeriesPerHost/w.Spec.Hosts, 5)))
+	}
+	s.surge = make(chan struct{}, maxSurgeRequests)
 	speed := time.Duration(w.Speed)
 	for i := range s.styles {
 		style := &s.styles[i]
@@ -146,6 +158,12 @@ func (s *Senders) deliver(ctx context.Context, style agents.Style, b record.Batc
 
 func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.Write, body []byte) agents.Reply {
 	tenant := &s.w.Tenants[s.w.Hosts[write.Host].Tenant]
+	share := s.requests[s.w.Hosts[write.Host].Tenant]
+	if s.w.Hosts[write.Host].Until != 0 {
+		share = s.surge
+	}
+	share <- struct{}{}
+	defer func() { <-share }()
 	write.Node, write.Start = s.nodes.Pick(), s.rec.Now()
 	if tenant.Pinned {
 		write.Node = s.nodes.home(write.Host)
