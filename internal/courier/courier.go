@@ -2,8 +2,8 @@
 //
 // A [Courier] gathers the parcels of all its node's requests and, on a beat that
 // the whole cluster shares, sends one message to each leading node. There a
-// [Desk] proposes one entry for each partition. The beat is only a bound: parcels
-// leave as soon as the messages before them have been answered.
+// [Desk] proposes one entry for each partition. A request that has the node to
+// itself does not wait for the beat.
 //
 // Storing a parcel twice is harmless, so the courier sends again whenever it is
 // in doubt. Invariants:
@@ -158,7 +158,7 @@ func (s *Shipment) Send(items []*Item) {
 	c := s.courier
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	prompt := s.sent || s.class == Backfill || len(c.flights) == 0
+	prompt := s.sent || s.class == Backfill || c.open == 1
 	s.out, s.sent = s.out+len(items), true
 	for _, item := range items {
 		item.shipment, item.queue = s, c.queueOf(item.Partition, s.class)

@@ -157,11 +157,6 @@ func (c *Courier) land(ctx context.Context, f *flight, answer []byte, err error)
 			c.retry(item, cause)
 		}
 	}
-	if len(c.flights) == 0 {
-		for _, q := range c.due {
-			c.schedule(q, true)
-		}
-	}
 }
 
 func (c *Courier) takeReceipts(f *flight, receipts *codec.Reader) {
