@@ -145,7 +145,7 @@ func (d *Desk) propose(from peer.ID, m *message, start, end int, scratch *parcel
 	for i := start; i < end; i++ {
 		if !status.Leading {
 			r.add(i, Receipt{Verdict: elsewhere, leader: status.Leader})
-		} else if pass, receipt := d.check(replica, m.class, &m.parcels[i], scratch); receipt != nil {
+		} else if pass, receipt := d.check(replica, m.class, m.parcels[i], scratch); receipt != nil {
 			r.add(i, *receipt)
 		} else {
 			size += len(m.parcels[i])
@@ -168,20 +168,12 @@ func (d *Desk) propose(from peer.ID, m *message, start, end int, scratch *parcel
 }
 
 // check takes room for a parcel, or says why it can't be proposed as it is.
-func (d *Desk) check(replica *partition.Replica, class Class, sent *[]byte, p *parcel.Parcel) (admit.Pass, *Receipt) {
-	if err := p.Decode(*sent); err != nil {
+func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *parcel.Parcel) (admit.Pass, *Receipt) {
+	if err := p.Peek(data); err != nil {
 		return admit.Pass{}, &Receipt{Verdict: Malformed, Detail: err.Error()}
 	}
 	unknown := replica.Shard().Unknown(p.Tenant, p.Series, nil)
 	fresh := len(unknown)
-	// The log gets labels only for series that it does not know.
-	for i := range p.Series {
-		if _, found := slices.BinarySearch(unknown, i); !found {
-			p.Series[i].Labels = nil
-		}
-	}
-	data := parcel.Append(make([]byte, 0, 64+26*len(p.Series)), p.Tenant, p.Width, p.Series)
-	*sent = data
 	if unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil }); len(unknown) > 0 {
 		if refusal := d.cfg.Guard.MayCreate(p.Tenant, len(unknown)); refusal != nil {
 			return admit.Pass{}, &Receipt{Verdict: NoRoom, Series: unknown, Detail: refusal.Detail}

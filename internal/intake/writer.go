@@ -143,15 +143,13 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 	}
 }
 
-// begin makes the first parcels.
+// begin makes the first parcels, without labels.
 func (job *write) begin(t *tenant.Tenant, hasher series.Hasher, batch []series.Series) {
 	job.sort(hasher, t.Layout, batch)
 	job.tenant, job.refusal, job.leftOut = t, nil, Written{}
 	job.items, job.spans, job.encoded, job.leaving = job.items[:0], job.spans[:0], job.encoded[:0], job.leaving[:0]
 	job.states = slices.Grow(job.states[:0], len(job.sorted))[:len(job.sorted)]
-	for i := range job.states {
-		job.states[i] = labelled
-	}
+	clear(job.states)
 	next := 0
 	for _, p := range job.partitions {
 		for next < int(job.ends[p]) {
