@@ -28,8 +28,9 @@ const (
 // series get no more, and the gates begin to narrow. Once it is critical nobody
 // gets new series. Points of existing series always have a way in.
 type Guard struct {
-	// Requests bounds what an intake holds, and Proposals what a leader does.
-	Requests, Proposals *Gate
+	// An intake holds bodies as they come in under Arrivals, and what it decodes
+	// under Requests. A leader holds entries under Proposals.
+	Arrivals, Requests, Proposals *Gate
 
 	limit int64
 	clock clock.Clock
@@ -44,7 +45,10 @@ type Guard struct {
 // NewGuard returns a Guard for a node that may use limit bytes.
 func NewGuard(limit int64, c clock.Clock) *Guard {
 	capacity := int(limit / gatesPerLimit)
-	return &Guard{Requests: NewGate(capacity), Proposals: NewGate(capacity), limit: limit, clock: c, growth: map[string]float64{}}
+	return &Guard{
+		Arrivals: NewGate(capacity), Requests: NewGate(capacity), Proposals: NewGate(capacity),
+		limit: limit, clock: c, growth: map[string]float64{},
+	}
 }
 
 // Observe tells g how much memory the node is using. It is to be called several times a second.
@@ -53,6 +57,7 @@ func (g *Guard) Observe(used int64) {
 	const narrowest = 1.0 / 16
 	open := min(1, max(narrowest, (critical-g.pressure())/(critical-tight)))
 	capacity := int(float64(g.limit/gatesPerLimit) * open)
+	g.Arrivals.Limit(capacity)
 	g.Requests.Limit(capacity)
 	g.Proposals.Limit(capacity)
 	g.fade()

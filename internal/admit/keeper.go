@@ -52,6 +52,8 @@ type account struct {
 	estimate  int
 	counts    map[series.Partition]int // nil before the first count
 	countedAt time.Duration
+	// countedFor is the limit at that time. Series may have been made unseen while there was none.
+	countedFor int
 
 	// The series granted lately, which may not be in any count yet. Asking for one again is free.
 	recent, older map[uint64]struct{}
@@ -128,7 +130,7 @@ func (a *account) rotate(now time.Duration) {
 func (a *account) needsCount(c *claim, now time.Duration) bool {
 	age := now - a.countedAt
 	near := a.estimate+len(c.fresh) > c.maxSeries/2
-	return c.maxSeries > 0 && (a.counts == nil || age >= recountFar || near && age >= recountNear)
+	return c.maxSeries > 0 && (c.maxSeries != a.countedFor || age >= recountFar || near && age >= recountNear)
 }
 
 func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
@@ -167,7 +169,7 @@ func (k *Keeper) count(ctx context.Context, c *claim, a *account) {
 		total += n
 	}
 	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
-	a.countedAt = k.clock.Mono()
+	a.countedAt, a.countedFor = k.clock.Mono(), c.maxSeries
 }
 
 // countOnce returns the partitions whose node failed to answer.

@@ -108,6 +108,20 @@ func TestASenderThatGoesAwayHoldsTheWatermark(t *testing.T) {
 	})
 }
 
+func TestSlowSendersHoldOnlyWhatTheyHaveSent(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		for range 200 {
+			body, sender := io.Pipe()
+			defer sender.CloseWithError(io.ErrUnexpectedEOF)
+			r := httptest.NewRequest(http.MethodPost, "/api/v1/write", body)
+			r.ContentLength = 30 << 20
+			go c.do("team", r)
+		}
+		time.Sleep(time.Second)
+		require.Less(t, c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "").took, 100*time.Millisecond)
+	})
+}
+
 func TestOverMaxSeriesExistingSeriesAreStillStored(t *testing.T) {
 	for mode, status := range map[string]int{tenant.Retry: 503, tenant.Reject: 400} {
 		simulate(t, func(t *testing.T, c *cluster) {

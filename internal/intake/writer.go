@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/admit"
@@ -35,7 +34,7 @@ type Writer struct {
 	seed    uint64
 	catalog Catalog
 	courier *courier.Courier
-	writes  sync.Pool
+	writes  pools[write]
 }
 
 // Write stores a batch whose Labels are set, and does not change it. It returns
@@ -44,18 +43,16 @@ type Writer struct {
 func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series) error {
 	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
 	defer cancel()
-	job, _ := w.writes.Get().(*write)
-	if job == nil {
-		job = new(write)
-	}
+	const bytesPerSeries = 256
+	job := w.writes.get(len(batch) * bytesPerSeries)
 	err := w.write(ctx, job, t, courier.Derived, batch, nil)
 	for errors.Is(err, errStale) {
 		if t, err = w.widened(ctx, t); err == nil {
 			err = w.write(ctx, job, t, courier.Derived, batch, nil)
 		}
 	}
-	if job.reusable && len(batch) < smallBatch {
-		w.writes.Put(job)
+	if !job.lent {
+		w.writes.put(job, cap(job.sorted)*bytesPerSeries)
 	}
 	return err
 }
@@ -78,7 +75,8 @@ type write struct {
 	sorter
 	shipment courier.Shipment
 	tenant   *tenant.Tenant
-	reusable bool
+	// lent says that the courier may still be reading this memory, which can't be used again.
+	lent bool
 
 	items   []courier.Item // Tag is the position in spans
 	spans   []span
@@ -111,7 +109,7 @@ const (
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, batch []series.Series, limiter *admit.Limiter) error {
 	job.begin(t, series.NewHasher(w.seed, t.ID), batch)
 	w.courier.Open(&job.shipment, class)
-	defer func() { job.reusable = job.shipment.Close() }()
+	defer func() { job.lent = !job.shipment.Close() }()
 	var failure error
 	for {
 		job.shipment.Send(job.leaving)

@@ -70,12 +70,31 @@ type Body struct {
 	zstd        *zstd.Decoder
 }
 
-// Read receives a request and decompresses it. The result is valid until b is next used.
-func (b *Body) Read(r io.Reader, e Encoding, room Room) (plain []byte, err error) {
-	b.plain, b.room, b.full = b.plain[:0], room, nil
-	if b.sent, err = b.readAll(b.sent[:0], r, 0); err != nil {
-		return nil, cmp.Or(b.full, fmt.Errorf("%w: %w", ErrInterrupted, err))
+// Receive reads a request as it was sent.
+func (b *Body) Receive(r io.Reader, room Room) (err error) {
+	b.room, b.full = room, nil
+	if b.sent, err = b.readAll(b.sent[:0], r); err != nil {
+		return cmp.Or(b.full, fmt.Errorf("%w: %w", ErrInterrupted, err))
 	}
+	return nil
+}
+
+// Expected guesses the size of what Receive read, once decompressed.
+func (b *Body) Expected(e Encoding) int {
+	const usualRatio = 8
+	switch e {
+	case Identity:
+		return len(b.sent)
+	case Snappy:
+		size, _ := binary.Uvarint(b.sent)
+		return int(min(size, uint64(len(b.sent))*maxSnappyRatio, MaxBodyBytes))
+	}
+	return min(len(b.sent)*usualRatio, MaxBodyBytes)
+}
+
+// Plain decompresses what Receive read. The result is valid until b is next used.
+func (b *Body) Plain(e Encoding, room Room) (plain []byte, err error) {
+	b.plain, b.room = b.plain[:0], room
 	switch e {
 	case Identity:
 		return b.sent, nil
@@ -93,16 +112,13 @@ func (b *Body) Read(r io.Reader, e Encoding, room Room) (plain []byte, err error
 	return b.plain, nil
 }
 
-// Len is the size of the last request, as sent and decompressed together.
-func (b *Body) Len() int { return len(b.sent) + len(b.plain) }
-
 // Size is the memory that b holds, in bytes.
 func (b *Body) Size() int { return cap(b.sent) + cap(b.plain) }
 
-// grow asks for size bytes beside the other buffer's.
-func (b *Body) grow(size, beside int) error {
+// grow asks whether a buffer may have so many bytes.
+func (b *Body) grow(size int) error {
 	if b.full = CheckLength(int64(size)); b.full == nil {
-		b.full = b.room(size + beside)
+		b.full = b.room(size)
 	}
 	return b.full
 }
@@ -112,7 +128,7 @@ func (b *Body) unsnappy() error {
 	if n <= 0 || size > math.MaxUint32 || size <= MaxBodyBytes && size > uint64(len(b.sent))*maxSnappyRatio {
 		return snappy.ErrCorrupt
 	}
-	if err := b.grow(int(min(size, MaxBodyBytes+1)), len(b.sent)); err != nil {
+	if err := b.grow(int(min(size, MaxBodyBytes+1))); err != nil {
 		return err
 	}
 	b.plain = slices.Grow(b.plain, int(size))[:size]
@@ -126,7 +142,7 @@ func (b *Body) gunzip() (err error) {
 	}
 	b.source.Reset(b.sent)
 	if err = b.gzip.Reset(&b.source); err == nil {
-		b.plain, err = b.readAll(b.plain, b.gzip, len(b.sent))
+		b.plain, err = b.readAll(b.plain, b.gzip)
 	}
 	return err
 }
@@ -139,22 +155,22 @@ func (b *Body) unzstd() (err error) {
 	}
 	b.source.Reset(b.sent)
 	if err = b.zstd.Reset(&b.source); err == nil {
-		b.plain, err = b.readAll(b.plain, b.zstd, len(b.sent))
+		b.plain, err = b.readAll(b.plain, b.zstd)
 	}
 	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-		return b.grow(MaxBodyBytes+1, 0)
+		return b.grow(MaxBodyBytes + 1)
 	}
 	return err
 }
 
-func (b *Body) readAll(dst []byte, r io.Reader, beside int) ([]byte, error) {
+func (b *Body) readAll(dst []byte, r io.Reader) ([]byte, error) {
 	for granted := 0; ; {
 		if len(dst) == granted {
 			granted = min(max(2*granted, 8<<10), MaxBodyBytes)
 			if len(dst) == MaxBodyBytes {
 				return dst, b.expectEnd(r)
 			}
-			if err := b.grow(granted, beside); err != nil {
+			if err := b.grow(granted); err != nil {
 				return dst, err
 			}
 			dst = slices.Grow(dst, granted-len(dst))
@@ -171,7 +187,7 @@ func (b *Body) readAll(dst []byte, r io.Reader, beside int) ([]byte, error) {
 func (b *Body) expectEnd(r io.Reader) error {
 	n, err := io.Copy(io.Discard, io.LimitReader(r, 1))
 	if n > 0 {
-		return b.grow(MaxBodyBytes+1, 0)
+		return b.grow(MaxBodyBytes + 1)
 	}
 	return err
 }

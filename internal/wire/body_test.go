@@ -25,6 +25,13 @@ func roomFor(most int, full error) Room {
 
 func anyRoom(int) error { return nil }
 
+func (b *Body) read(r io.Reader, e Encoding, room Room) ([]byte, error) {
+	if err := b.Receive(r, room); err != nil {
+		return nil, err
+	}
+	return b.Plain(e, room)
+}
+
 func compress(t testing.TB, e Encoding, plain []byte) []byte {
 	var out bytes.Buffer
 	var w io.WriteCloser
@@ -50,19 +57,19 @@ func TestEncodings(t *testing.T) {
 		e, err := ParseEncoding(name, Snappy)
 		require.NoError(t, err)
 		packed := compress(t, e, text)
-		plain, err := b.Read(iotest.HalfReader(bytes.NewReader(packed)), e, anyRoom)
+		plain, err := b.read(iotest.HalfReader(bytes.NewReader(packed)), e, anyRoom)
 		require.NoError(t, err, name)
 		require.Equal(t, text, plain, name)
 
-		_, err = b.Read(io.MultiReader(bytes.NewReader(packed[:9]), iotest.ErrReader(io.ErrUnexpectedEOF)), e, anyRoom)
+		_, err = b.read(io.MultiReader(bytes.NewReader(packed[:9]), iotest.ErrReader(io.ErrUnexpectedEOF)), e, anyRoom)
 		require.ErrorIs(t, err, ErrInterrupted, name)
 
 		full := errors.New("full")
-		_, err = b.Read(bytes.NewReader(packed), e, roomFor(len(text)/2, full))
+		_, err = b.read(bytes.NewReader(packed), e, roomFor(len(text)/2, full))
 		require.Equal(t, full, err, name)
 
 		if e != Identity {
-			_, err = b.Read(bytes.NewReader(packed[:len(packed)-3]), e, anyRoom)
+			_, err = b.read(bytes.NewReader(packed[:len(packed)-3]), e, anyRoom)
 			require.ErrorContains(t, err, "the body is not valid", name)
 			require.NotErrorIs(t, err, ErrInterrupted, name)
 		}
@@ -75,9 +82,9 @@ func TestBodiesAreBounded(t *testing.T) {
 	var b Body
 	zeros := make([]byte, MaxBodyBytes+1)
 	for _, e := range []Encoding{Identity, Snappy, Gzip, Zstd} {
-		_, err := b.Read(bytes.NewReader(compress(t, e, zeros)), e, anyRoom)
+		_, err := b.read(bytes.NewReader(compress(t, e, zeros)), e, anyRoom)
 		require.ErrorIs(t, err, ErrTooLarge, e)
-		plain, err := b.Read(bytes.NewReader(compress(t, e, zeros[1:])), e, anyRoom)
+		plain, err := b.read(bytes.NewReader(compress(t, e, zeros[1:])), e, anyRoom)
 		require.NoError(t, err, e)
 		require.Equal(t, MaxBodyBytes, len(plain))
 	}
@@ -85,9 +92,9 @@ func TestBodiesAreBounded(t *testing.T) {
 
 func TestAnAnnouncedSizeAllocatesNothing(t *testing.T) {
 	var b Body
-	_, err := b.Read(bytes.NewReader(binary.AppendUvarint(nil, MaxBodyBytes)), Snappy, anyRoom)
+	_, err := b.read(bytes.NewReader(binary.AppendUvarint(nil, MaxBodyBytes)), Snappy, anyRoom)
 	require.ErrorContains(t, err, "not valid snappy")
-	require.Less(t, b.Size(), 64<<10)
+	require.Less(t, b.Size()+b.Expected(Snappy), 64<<10)
 }
 
 func FuzzBody(f *testing.F) {
@@ -97,7 +104,7 @@ func FuzzBody(f *testing.F) {
 	f.Fuzz(func(t *testing.T, e byte, packed []byte) {
 		const most = 1 << 20
 		var b Body
-		plain, _ := b.Read(bytes.NewReader(packed), Encoding(e%4), roomFor(most, ErrTooLarge))
+		plain, _ := b.read(bytes.NewReader(packed), Encoding(e%4), roomFor(most, ErrTooLarge))
 		require.LessOrEqual(t, len(plain), most)
 	})
 }
