@@ -71,7 +71,7 @@ type Marks interface {
 
 // Engine answers PromQL.
 type Engine interface {
-	View(ctx context.Context, tenants ...string) (*query.View, error)
+	View(ctx context.Context, tenant string, at time.Time, coming []*query.Prepared) (*query.View, error)
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
 }
 

@@ -63,7 +63,9 @@ func (d *database) find(matchers []*labels.Matcher, arrived int64) (found promql
 	return found
 }
 
-func (w *world) View(context.Context, ...string) (*query.View, error) { return nil, nil }
+func (w *world) View(context.Context, string, time.Time, []*query.Prepared) (*query.View, error) {
+	return nil, nil
+}
 
 func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
 	switch {

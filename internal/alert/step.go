@@ -42,6 +42,7 @@ type step struct {
 
 	tenant *tenant.Tenant
 	view   *query.View
+	wrote  bool
 }
 
 // take returns the time that the watermark must pass before the next step, or why this one must be tried again.
@@ -214,10 +215,16 @@ func (s *step) awaitFeeders(ctx context.Context, state *rulestate.Group) (unborn
 	return false, nil
 }
 
-// Query implements rule.Store. A group's rules share one probe until one of them writes.
+// Query implements rule.Store. A group's rules share one probe, and one call to each node, until one of them writes.
 func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ parser.Value, err error) {
 	if s.view == nil && len(s.work.group.Rules) > 1 {
-		if s.view, err = s.cfg.Engine.View(ctx, s.tenantID); err != nil {
+		var coming []*query.Prepared
+		if !s.wrote { // Else a chain of rules that feed each other would be read ahead once for each link.
+			for _, r := range s.work.group.Rules {
+				coming = append(coming, r.Expr)
+			}
+		}
+		if s.view, err = s.cfg.Engine.View(ctx, s.tenantID, time.UnixMilli(at), coming); err != nil {
 			return nil, waitf(WaitQuery, "%v", err)
 		}
 	}
@@ -233,7 +240,7 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ par
 
 // Write implements rule.Store.
 func (s *step) Write(ctx context.Context, batch []series.Series) error {
-	s.view = nil
+	s.view, s.wrote = nil, true
 	if err := s.cfg.Writer.Write(ctx, s.tenant, batch); err != nil {
 		return waitf(WaitWrite, "%v", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -126,32 +125,6 @@ func (e *Engine) latest(ctx context.Context, id string, patience time.Duration) 
 	err := e.cfg.Catalog.Sync(ctx)
 	t, _ = e.cfg.Catalog.Tenant(id)
 	return t, err == nil
-}
-
-// View is how far some tenants' partitions had got at one moment. Any number
-// of queries may share it.
-type View struct {
-	tenants map[string]*tenant.Tenant
-	survey  *probe.Survey
-}
-
-// View probes the partitions of the tenants. Queries that start together share
-// probes anyway; a View is for queries that run one after the other.
-func (e *Engine) View(ctx context.Context, tenants ...string) (*View, error) {
-	v := &View{tenants: make(map[string]*tenant.Tenant, len(tenants))}
-	var partitions []series.Partition
-	for _, id := range tenants {
-		if t, ok := e.cfg.Catalog.Tenant(id); ok && v.tenants[id] == nil {
-			v.tenants[id] = t
-			partitions = append(partitions, t.Layout.Partitions()...)
-		}
-	}
-	slices.Sort(partitions)
-	var err error
-	if v.survey, err = e.prober.Survey(ctx, slices.Compact(partitions)); err != nil {
-		return nil, err
-	}
-	return v, nil
 }
 
 // run gives f a read of the tenant, and another if the tenant turns out to have been widened.

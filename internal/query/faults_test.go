@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
@@ -235,19 +236,44 @@ func TestQueriesShareOnlyProbesNotYetSent(t *testing.T) {
 	})
 }
 
-func TestAViewSavesTheProbe(t *testing.T) {
+func TestAViewReadsAheadForTheQueriesThatItCan(t *testing.T) {
 	simulate(t, func(w world) {
+		native := series.AppendHistogram(nil, &histogram.FloatHistogram{})
+		w.Write("t", series.Series{Labels: series.FromStrings("__name__", "native"), Histograms: []series.Histogram{{T: epoch, Data: native}}})
 		w.ask("up")
-		view, err := w.Nodes[0].View(w.Context(), "t", "unknown")
+		var group []*query.Prepared
+		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "sum(up) or up", "absent(down)"} {
+			p, err := query.Prepare(expr)
+			require.NoError(w, err)
+			group = append(group, p)
+		}
+		evaluate := func(at int64) (sums []float64, called []bool) {
+			view, err := w.Nodes[0].View(w.Context(), "t", time.UnixMilli(epoch), group)
+			require.NoError(w, err)
+			for _, p := range group {
+				a, err := w.Nodes[0].Evaluate(w.Context(), "t", p, time.UnixMilli(at), query.Options{View: view, Background: true})
+				require.NoError(w, err)
+				require.Equal(w, query.Coverage{Complete: true, Watermark: 1000}, a.Coverage)
+				sums, called = append(sums, sumOf(a)), append(called, len(a.Stats.Calls) > 0)
+			}
+			return sums, called
+		}
+		// The histogram spoils the first reading ahead, and is left out of the next.
+		for _, want := range [][]bool{{true, true, true, true, true}, {false, true, false, true, false}} {
+			sums, called := evaluate(epoch)
+			require.Equal(w, []float64{hosts, 1, 2, 2 * hosts, 1}, sums)
+			require.Equal(w, want, called)
+		}
+		sums, _ := evaluate(epoch - 1)
+		require.Equal(w, []float64{0, 0, 0, 0, 1}, sums, "what was read for one time says nothing of another")
+
+		w.Nodes[1].Set(querytest.Killed)
+		w.Nodes[2].Set(querytest.Killed)
+		view, err := w.Nodes[0].View(w.Context(), "t", time.UnixMilli(epoch), group)
 		require.NoError(w, err)
-		synctest.Wait()
-		before := w.Nodes[1].Probes.Load()
-		a, err := w.Nodes[0].Instant(w.Context(), "t", "sum(up)", time.UnixMilli(epoch), query.Options{View: view, Background: true})
+		a, err := w.Nodes[0].Evaluate(w.Context(), "t", group[0], time.UnixMilli(epoch), query.Options{View: view})
 		require.NoError(w, err)
-		require.True(w, a.Complete)
-		require.EqualValues(w, hosts, sumOf(a))
-		require.LessOrEqual(w, len(a.Stats.Calls), 3, "a small query goes to few nodes")
-		require.Equal(w, before, w.Nodes[1].Probes.Load())
+		require.False(w, a.Complete)
 	})
 }
 

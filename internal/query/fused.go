@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -16,13 +17,17 @@ import (
 )
 
 // evaluatePlan answers a query without Prometheus's engine.
-func (r *read) evaluatePlan(ctx context.Context, p *plan.Plan, s span) (parser.Value, annotations.Annotations, error) {
+func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.Value, _ annotations.Annotations, err error) {
 	g := s.grid()
-	results, err := r.fetch(ctx, tasksOf(p, g, s.lookback))
-	if err != nil {
-		return nil, nil, err
+	results, ok := r.readAhead(p, s)
+	if !ok {
+		if results, err = r.fetch(ctx, tasksOf(p.plan, g, s.lookback)); err != nil {
+			p.points.Store(math.MaxInt64)
+			return nil, nil, err
+		}
+		p.points.Store(r.stats.Points)
 	}
-	rows, warnings, err := r.finishPlan(ctx, p, g, results)
+	rows, warnings, err := r.finishPlan(ctx, p.plan, g, results)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -3,6 +3,7 @@ package query
 import (
 	"regexp/syntax"
 	"strings"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -136,10 +137,12 @@ func labelGain(n parser.Node) float64 {
 	return gain
 }
 
-// Prepared is an expression that is known to parse. It is immutable.
+// Prepared is an expression that is known to parse. It is safe for concurrent use.
 type Prepared struct {
 	text string
 	plan *plan.Plan // nil if the expression needs the engine
+	// points is how many it read when it was last evaluated by itself.
+	points atomic.Int64
 }
 
 // Prepare does once the work that all evaluations of expr share.

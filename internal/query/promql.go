@@ -71,7 +71,7 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
 		if r.stats.Path = Fused; p.plan != nil {
-			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p.plan, s)
+			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)
 		} else {
 			a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s, true)
 		}

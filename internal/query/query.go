@@ -51,7 +51,7 @@ type Options struct {
 	// Background work, such as rules, yields to dashboards. It is not counted
 	// against the tenant's concurrent queries, so its caller must bound it.
 	Background bool
-	// View, if set, saves the query its own probe. The answer then holds
+	// View, if set, saves the query its own probe, and perhaps its calls. The answer then holds
 	// everything acknowledged before Engine.View was called.
 	View *View
 	// Timeout, if set, shortens the tenant's limit on time.

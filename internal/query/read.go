@@ -44,6 +44,8 @@ type read struct {
 	coverage Coverage
 	fetched  bool
 
+	maxSeries, maxPoints int64 // 0 is no limit
+
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
 }
@@ -59,11 +61,10 @@ func (r *read) timed(d *time.Duration) func() {
 // attempt probes, takes a seat and runs f. The probe comes first so that queries
 // that wait for a lost majority hold no seats.
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
-	r.coverage, r.fetched, r.tenant = Coverage{Complete: true}, false, nil
-	if r.options.View != nil {
-		r.tenant, r.survey = r.options.View.tenants[r.id], r.options.View.survey
-	}
-	if r.tenant == nil {
+	r.coverage, r.fetched = Coverage{}, false
+	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
+		r.tenant, r.survey = v.tenant, v.survey
+	} else {
 		r.survey = nil
 		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
 	}
@@ -71,6 +72,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	if r.tenant != nil {
 		settings, r.coverage = r.tenant.Settings, Coverage{Complete: true, Watermark: math.MaxInt64}
 	}
+	r.maxSeries, r.maxPoints = int64(settings.MaxQuerySeries), settings.MaxQueryPoints
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
 	defer func() {
@@ -157,11 +159,11 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 		}
 	}
 	r.costs.learn(shapeOf(r.id, tasks), cost)
-	switch s := r.tenant.Settings; {
-	case s.MaxQuerySeries > 0 && r.stats.Series > int64(s.MaxQuerySeries):
-		return nil, scan.TooManySeries(int64(s.MaxQuerySeries))
-	case s.MaxQueryPoints > 0 && r.stats.Points > s.MaxQueryPoints:
-		return nil, scan.TooManyPoints(s.MaxQueryPoints)
+	switch {
+	case r.maxSeries > 0 && r.stats.Series > r.maxSeries:
+		return nil, scan.TooManySeries(r.maxSeries)
+	case r.maxPoints > 0 && r.stats.Points > r.maxPoints:
+		return nil, scan.TooManyPoints(r.maxPoints)
 	case widened:
 		// Until the catalog has the new width, nothing is written under it.
 		t, sure := r.latest(ctx, r.tenant.ID, syncTimeout)
@@ -227,7 +229,7 @@ func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duratio
 	t, needs, missing := r.tenant, r.survey, slices.Clone(r.coverage.Missing)
 	request := scan.Request{
 		Tenant: t.ID, Width: t.Layout.Width(), Background: r.options.Background, Patience: patience, Tasks: tasks,
-		MaxSeries: int64(t.Settings.MaxQuerySeries), MaxPoints: t.Settings.MaxQueryPoints,
+		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints,
 	}
 	return fanout.Job[*scan.Reply]{
 		Survey: alive, Cost: r.costs.expect(shapeOf(t.ID, tasks), r.options.Background), Patient: r.options.Background,

@@ -64,7 +64,9 @@ func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
 		}
 		made, unserved := sync.Map{}, 0
 		for range 500 {
-			f := newFanout(func(peer.ID) time.Duration { return time.Duration(roll(2)*roll(2)*roll(25)*roll(25)) * time.Millisecond })
+			f := newFanout(func(peer.ID) time.Duration {
+				return time.Duration(roll(2)*roll(2)*roll(25)*roll(25)) * time.Millisecond
+			})
 			result := fanout.Run(t.Context(), f, job{
 				Survey: ring{}, Cost: time.Duration(roll(8)) * time.Millisecond,
 				Do: func(ctx context.Context, c fanout.Call) (served, refused []series.Partition, err error) {

@@ -43,6 +43,9 @@ type Scan struct {
 	Pipeline kernel.Pipeline
 }
 
+// Leaves counts the plan's scans.
+func (p *Plan) Leaves() int { return len(p.leaves) }
+
 // Scans lists the leaves' work for an evaluation.
 func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 	scans := make([]Scan, len(p.leaves))

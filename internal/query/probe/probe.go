@@ -31,7 +31,7 @@ const (
 
 	// A node that takes over sluggish to answer a probe is read from only when
 	// no other is as fit, until it has behaved for the time of its probation.
-	sluggish  = 40 * time.Millisecond
+	sluggish  = 25 * time.Millisecond
 	probation = 3 * time.Second
 )
 
