@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,10 +15,11 @@ import (
 )
 
 // A checkpoint is a shard as it was at one place in the log, on its way to disk.
-// It changes the shard only at its very end, so one that fails leaves no trace,
-// and the next takes over its heads.
+// It changes the shard's files only at its very end, so one that fails leaves none
+// behind, and the next takes over its heads.
 type checkpoint struct {
 	sh      *Shard
+	number  int // of captures so far
 	clock   int64
 	serial  uint64
 	tenants []tenant
@@ -36,9 +38,11 @@ type member struct {
 
 // Capture begins a checkpoint: it starts a new head and copies the roster. The
 // function that it returns does the rest, beside further appends, and gives the
-// state to Open with and the files that go with it. That may fail and be called again.
+// state to Open with and the files that go with it. If it fails it may be called again,
+// until that of a later Capture has been.
 func (sh *Shard) Capture() (write func() (state []byte, files []string, err error)) {
-	c := &checkpoint{sh: sh, clock: sh.clock.Load()}
+	sh.captures++
+	c := &checkpoint{sh: sh, number: sh.captures, clock: sh.clock.Load()}
 	sh.mu.Lock()
 	if !sh.closed {
 		c.heads = slices.Clone(sh.heads)
@@ -66,7 +70,10 @@ func (c *checkpoint) write() (state []byte, names []string, err error) {
 	sh.writing.Lock()
 	defer sh.writing.Unlock()
 	began := sh.store.cfg.Clock.Mono()
-	if !c.begin() {
+	if c.number < sh.attempted {
+		return nil, nil, errors.New("a later checkpoint has been written")
+	}
+	if sh.attempted = c.number; !c.begin() {
 		return nil, nil, notOpen(sh.partition)
 	}
 	err = c.writeFiles()
@@ -75,6 +82,7 @@ func (c *checkpoint) write() (state []byte, names []string, err error) {
 	}
 	if err != nil {
 		c.discard(&files{})
+		c.foldHeads()
 		return nil, nil, fmt.Errorf("checkpoint of partition %d: %w", sh.partition, err)
 	}
 	state = c.appendState(nil)
@@ -200,6 +208,23 @@ func (c *checkpoint) discard(kept *files) {
 			_ = c.sh.dir.Remove(t.Name())
 		}
 	}
+}
+
+// foldHeads keeps checkpoints that fail again and again from leaving a head each.
+func (c *checkpoint) foldHeads() {
+	n := len(c.heads)
+	if n < 2 || c.heads[n-2].PointBytes() > maxHeadBytes {
+		return
+	}
+	earlier, later := c.heads[n-2], c.heads[n-1]
+	c.sh.mu.Lock()
+	earlier.Absorb(later.Head)
+	for number, points := range later.points {
+		earlier.count(uint32(number), points)
+	}
+	c.sh.heads = slices.Delete(c.sh.heads, n-1, n)
+	c.sh.mu.Unlock()
+	later.Free()
 }
 
 // publish swaps the captured heads for the new files, and then lets the archived

@@ -232,7 +232,7 @@ func (r *replica) apply(entry func(*Shard)) {
 func (s *simulation) capture(r *replica) {
 	write, position := r.Capture(), len(r.log)
 	r.pending = func() {
-		full := s.rng.IntN(6) == 0
+		full := s.rng.IntN(3) == 0
 		if full {
 			s.disk.SetFree(s.rng.Int64N(6000))
 			defer s.disk.SetFree(1 << 40)

@@ -32,9 +32,11 @@ type Shard struct {
 	warned    atomic.Bool
 	births    []index.Entry // Append's buffer
 	unsaved   int64
+	captures  int
 
-	writing sync.Mutex // held by a checkpoint's write
-	scrub   scrubber
+	writing   sync.Mutex // held by a checkpoint's write
+	attempted int        // the latest capture whose write has begun
+	scrub     scrubber
 
 	mu       sync.RWMutex
 	closed   bool
@@ -59,6 +61,16 @@ type tenant struct {
 type generation struct {
 	*head.Head
 	points []uint64 // by tenant's number
+}
+
+// maxHeadBytes is far below what a head can hold, also after it has absorbed another.
+const maxHeadBytes = 1 << 30
+
+func (g *generation) count(tenant uint32, points uint64) {
+	for int(tenant) >= len(g.points) {
+		g.points = append(g.points, 0)
+	}
+	g.points[tenant] += points
 }
 
 func newShard(s *Store, p series.Partition, dir disk.FS) *Shard {
@@ -125,14 +137,11 @@ func (sh *Shard) Append(tenant string, from Origin, batch []series.Series) (unkn
 
 // appendSome does about a tenth of a millisecond's work, and returns where to go on.
 func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next int, unknown []int) (int, []int) {
-	const budget, seriesCost, maxHeadBytes = 8192, 32, 1 << 30
+	const budget, seriesCost = 8192, 32
 	if sh.heads[len(sh.heads)-1].PointBytes() > maxHeadBytes {
 		sh.newGeneration()
 	}
 	g := sh.heads[len(sh.heads)-1]
-	if missing := int(t.number) + 1 - len(g.points); missing > 0 {
-		g.points = append(g.points, make([]uint64, missing)...)
-	}
 	at, guess := seconds(from.At), uint32(math.MaxUint32)
 	for spent := 0; spent < budget && next < len(batch); next++ {
 		s := &batch[next]
@@ -153,7 +162,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 			rec.Life = rec.Life.Join(roster.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)
-			g.points[t.number] += uint64(points)
+			g.count(t.number, uint64(points))
 		}
 	}
 	sh.unsaved = max(0, g.PointBytes()-int64(sh.roster.Len())*firstPointsBytes)

@@ -100,6 +100,27 @@ func TestOnlyPointsThatACheckpointWouldFreeForLongAreUnsaved(t *testing.T) {
 	require.Zero(t, sh.Unsaved())
 }
 
+func TestCheckpointsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
+	dir, store := disk.NewMemory(), New(Config{})
+	sh := openShard(t, store, 0, dir, nil)
+	write(sh, "a", "up", 0, 1000, start)
+	outdated, before := sh.Capture(), store.Stats().HeadBytes
+	dir.SetFree(0)
+	for i := range 50 {
+		write(sh, "a", "up", 999-i, 1000, start+minute+int64(i))
+		_, _, err := sh.Capture()()
+		require.True(t, disk.IsFull(err))
+	}
+	require.Less(t, store.Stats().HeadBytes, 2*before)
+	dir.SetFree(1 << 30)
+	_, _, err := outdated()
+	require.Error(t, err)
+	require.Equal(t, uint64(1000+50*51/2), sh.Usage()["a"].Points)
+	state, _ := checkpointNow(t, sh)
+	openShard(t, store, 0, dir, state)
+	require.Equal(t, 1000+50*51/2, countPoints(t, store, everything("a")))
+}
+
 func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	clock := &fixedClock{}
 	retention := map[string]time.Duration{"short": 24 * time.Hour, "long": 10 * 24 * time.Hour}

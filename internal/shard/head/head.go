@@ -33,6 +33,7 @@ const (
 	setTime   = iota<<2 | escape // then the time that the next float is expected at
 	setScale                     // then a scale; the integer starts again from 0
 	histogram                    // then its time and its bytes
+	restart                      // then 0; another head's stream follows
 )
 
 // A Head is not safe for concurrent use while it is written.
@@ -113,6 +114,20 @@ func (s *stream) encode(dst []byte, points []series.Point) []byte {
 	return dst
 }
 
+// Absorb appends the points of a later head.
+func (h *Head) Absorb(later *Head) {
+	h.streams = slab.Grow(h.pool, h.streams, len(later.streams))
+	for slot, s := range later.streams {
+		if !s.bytes.Empty() {
+			h.buf = later.arena.Read(append(h.buf[:0], restart, 0), s.bytes)
+			s.bytes = h.streams[slot].bytes
+			h.arena.Append(h.pool, &s.bytes, h.buf)
+			h.streams[slot] = s
+		}
+	}
+	h.buf = nil
+}
+
 // Stream appends a copy of a slot's stream to dst, for Decode.
 func (h *Head) Stream(dst []byte, slot uint32) []byte {
 	if int(slot) >= len(h.streams) {
@@ -145,6 +160,8 @@ func Decode(p *chunk.Points, stream []byte) {
 				t, step = signed(u), 0
 			case setScale:
 				unit, integer = decimal.Scale(u).Unit(), 0
+			case restart:
+				t, step, integer, unit = 0, 0, 0, 1
 			case histogram:
 				size, at := uvarint(stream, i)
 				i = at + int(size)
