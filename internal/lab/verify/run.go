@@ -247,9 +247,11 @@ func (r *run) injectFaults(ctx context.Context) error {
 // roll call, for a backlog that drains at twice real time, and for the holds that follow.
 func (r *run) settle(ctx context.Context, senders *client.Senders) {
 	const rollCall = 10 * time.Minute
-	calm := r.tape.Now()
-	for r.tape.Now() < calm+rollCall+4*r.world.Horizon+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
+	calm, holds := r.tape.Now(), 4*r.world.Horizon
+	for r.tape.Now() < calm+rollCall+holds+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
 		switch {
+		case r.tape.Now() > calm+holds && len(r.tape.report().Broken) > 0:
+			return // it has failed already
 		case senders.Failing() > 0:
 		case r.tape.caughtUp():
 			return
