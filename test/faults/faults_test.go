@@ -35,6 +35,7 @@ func mixes() []verify.Config {
 		{Seed: 5, Faults: kinds(fault.Wipe, fault.Amnesia, fault.OldDisk, fault.BitRot)},
 		{Seed: 6, Faults: kinds(fault.Kill, fault.Pause, fault.Isolate, fault.Join, fault.Drain), Nodes: 4},
 		{Seed: 7, Nodes: 5},
+		{Seed: 8, Faults: kinds(fault.Relapse)},
 	}
 }
 

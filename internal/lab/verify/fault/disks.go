@@ -19,12 +19,14 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 	if err := in.whole(ctx, "")(); err != nil {
 		return err
 	}
-	ids, err := in.nodeIDs(ctx, f.Nodes)
+	ids, err := in.nodeIDs(ctx, victims[:2])
 	if err != nil {
 		return err
 	}
 	kill, start, ready := in.kill(node), in.start(node), in.ready(ctx, node)
 	wipe := in.Machines.Node(node).Wipe
+	save := func() error { return in.Machines.Node(node).SaveDisk(disk + ".old") }
+	restore := func() error { return os.Rename(disk+".old", disk) }
 	switch s.Kind {
 	case Wipe:
 		return in.during(ctx, s, f, kill, wipe, wait(ctx, s.For/4), start, ready, in.whole(ctx, ids[0]))
@@ -32,21 +34,24 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 		rot := func() error { return in.flipBit(disk, s.Pick) }
 		return in.during(ctx, s, f, kill, rot, start, ready, in.whole(ctx, ""))
 	case OldDisk:
-		old := disk + ".old"
-		save := func() error { return in.Machines.Node(node).SaveDisk(old) }
-		restore := func() error { return os.Rename(old, disk) }
 		return in.during(ctx, s, f, kill, save, start, ready, wait(ctx, s.For), kill, wipe, restore, start, ready, in.whole(ctx, ""))
 	}
-	// Amnesia. While one node lags, two others commit without it. Then one of those
-	// forgets and the other pauses. The forgetful node and the lagging one must not
-	// make a majority, or what was committed is gone.
+
+	// While one node lags, two others commit without it, and then one of those forgets. The
+	// forgetful node and the lagging one must not make a majority, or what was committed is gone.
 	lagging, witness := victims[1], victims[2]
 	lag := max(s.For/2, 6*time.Second).Round(time.Second)
+	fallBehind := in.ask(ctx, order{"isolate_seconds": lag.Seconds()}, lagging)
 	f.Nodes = victims[:3]
-	return in.during(ctx, s, f,
-		in.ask(ctx, order{"isolate_seconds": lag.Seconds()}, lagging), wait(ctx, lag-time.Second/2),
-		in.pause(witness), kill, wipe, start, wait(ctx, lag), in.resume(witness),
-		in.ready(ctx, f.Nodes...), in.whole(ctx, ids[0]))
+	if s.Kind == Amnesia {
+		return in.during(ctx, s, f, fallBehind, wait(ctx, lag-time.Second/2),
+			in.pause(witness), kill, wipe, start, wait(ctx, lag), in.resume(witness),
+			in.ready(ctx, f.Nodes...), in.whole(ctx, ids[0]))
+	}
+	// An old disk can be told only by a witness, so here that stays within the forgetful node's reach.
+	keepApart := in.ask(ctx, order{"cut_peers": ids[1:], "direction": "both", "seconds": 2 * lag.Seconds()}, witness)
+	return in.during(ctx, s, f, kill, save, start, ready, keepApart, fallBehind, wait(ctx, lag-time.Second/2),
+		kill, wipe, restore, start, wait(ctx, lag+time.Second), in.ready(ctx, f.Nodes...), in.whole(ctx, ""))
 }
 
 // flipBit damages one file under dir, larger files being likelier.

@@ -16,7 +16,7 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 	switch s.Kind {
 	case Kill, KillMajority, KillAll, Restart, RestartAll, Pause, Stutter:
 		return in.onProcesses(ctx, s, victims)
-	case Wipe, Amnesia, OldDisk, BitRot:
+	case Wipe, Amnesia, OldDisk, Relapse, BitRot:
 		return in.onDisk(ctx, s, victims)
 	}
 	o, nodes, err := in.order(ctx, s, victims)

@@ -31,6 +31,7 @@ const (
 	Wipe    Kind = "wipe"
 	Amnesia Kind = "amnesia"
 	OldDisk Kind = "old-disk"
+	Relapse Kind = "relapse"
 	BitRot  Kind = "bit-rot"
 
 	Isolate Kind = "isolate"
@@ -72,7 +73,7 @@ func Kinds(machines, endpoint bool) []Kind {
 			StalledDisks, FullDisks, ClockAhead, ClockBehind, StallPartition)
 	}
 	if machines && endpoint {
-		kinds = append(kinds, Amnesia, Failover)
+		kinds = append(kinds, Amnesia, Relapse, Failover)
 	}
 	return kinds
 }
