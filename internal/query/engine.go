@@ -66,6 +66,7 @@ type Engine struct {
 	cfg     Config
 	prober  *probe.Prober
 	fanout  *fanout.Fanout
+	server  *scan.Server
 	stock   *stock
 	costs   costs
 	seats   budget.Seats
@@ -88,7 +89,7 @@ func New(cfg Config) *Engine {
 	e.stock = newStock(cfg, e.memory, cores)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
-	server := scan.NewServer(scan.Config{
+	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Store: cfg.Store, Cores: budget.NewCores(cfg.Clock, cores), Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
@@ -98,7 +99,7 @@ func New(cfg Config) *Engine {
 			return cfg.Log.WaitApplied(ctx, replog.Group(p), need)
 		},
 	})
-	cfg.Network.Handle(scan.Method, server.Serve)
+	cfg.Network.Handle(scan.Method, e.server.Serve)
 	return e
 }
 

@@ -53,6 +53,7 @@ func TestMemoryIsBoundedAndComesBack(t *testing.T) {
 			w.requireOver("memory", "up", query.Options{})
 			w.requireOver("memory", "stddev by (host) (up)", query.Options{})
 			w.requireOver("memory", "timestamp(up)", query.Options{})
+			synctest.Wait() // for the calls that were cancelled to end
 			_, err := w.Nodes[0].Range(w.Context(), "t", "up", time.UnixMilli(epoch), time.UnixMilli(epoch+1200), time.Millisecond, query.Options{})
 			require.NoError(w, err)
 		}

@@ -38,9 +38,9 @@ func TestRandomQueriesMatchPrometheus(t *testing.T) {
 }
 
 func FuzzQueriesMatchPrometheus(f *testing.F) {
-	f.Add(uint64(100), uint8(4), uint8(9))
-	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions uint8) {
-		compareRandomly(t, seed, 1+int(nodes%6), 1+int(partitions%32), 0, 200)
+	f.Add(uint64(100), uint8(4), uint8(9), uint8(1))
+	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions, more uint8) {
+		compareRandomly(t, seed, 1+int(nodes%6), 1+int(partitions%32), int(more%2)*40, 200)
 	})
 }
 
@@ -203,8 +203,10 @@ func (d dice) vector(depth int) string {
 	inner, grouping := d.vector(depth-1), d.of("", "by (Zone)", "by (host, code)", "without (host)", "by (__name__)", "without ()")
 	exact := d.of(d.selector(), "rate(requests_total[5m])", "max_over_time("+d.selector()+"[3m])", "sum_over_time(cpu.load[4m])")
 	switch d.IntN(12) {
-	case 0, 1, 2, 3:
-		return fmt.Sprintf("%s %s (%s)", d.of("sum", "sum", "avg", "min", "max", "count", "group", "stdvar"), grouping, inner)
+	case 0, 1, 2:
+		return fmt.Sprintf("%s %s (%s)", d.of("sum", "sum", "avg", "min", "max", "count", "group"), grouping, inner)
+	case 3:
+		return fmt.Sprintf("%s %s (%s)", d.of("stddev", "stdvar"), grouping, exact)
 	case 4:
 		return fmt.Sprintf("%s %s (%d, %s)", d.of("topk", "bottomk"), grouping, d.IntN(4), d.of("cpu.load", "rate(requests_total[5m])", "max by (Zone) (cpu.load)"))
 	case 5:

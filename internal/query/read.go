@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
-	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/series"
@@ -134,16 +133,33 @@ func (r *read) probe(ctx context.Context, partitions []series.Partition) (*probe
 // returns the results of the nodes.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
 	r.fetched = true
-	results := make([][][]byte, len(tasks))
 	if r.tenant == nil {
-		return results, nil
+		return make([][][]byte, len(tasks)), nil
 	}
-	for _, t := range tasks {
-		// A node can do nothing by itself with half of a series.
-		if t.Kind == scan.Pipeline && r.tenant.Layout.Straddles(t.MinT, t.MaxT) {
-			return nil, kernel.ErrIrregular
+	// Copied, since calls that lost a race on an earlier attempt may still be reading them.
+	all := slices.Clone(tasks)
+	var seamed []int
+	for i := range tasks {
+		if points, ok := all[i].CutSeam(r.tenant.Layout); ok {
+			all, seamed = append(all, points), append(seamed, i)
 		}
 	}
+	results, err := r.scan(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	for n, i := range seamed {
+		stitched, err := r.server.Stitch(ctx, r.id, r.options.Background, &all[i], results[len(tasks)+n])
+		if err != nil {
+			return nil, err
+		}
+		results[i] = append(results[i], stitched)
+	}
+	return results[:len(tasks)], nil
+}
+
+func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
+	results := make([][][]byte, len(tasks))
 	replies, err := r.gather(ctx, tasks)
 	if err != nil {
 		return nil, err

@@ -93,10 +93,7 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 			}
 		}
 	}
-	switch {
-	case len(metrics) < 2 || l.Pipeline.KeepsName():
-		return table.Rows(), nil
-	case l.named:
+	if l.named && len(metrics) > 1 {
 		// One name, but with different types or units, which were dropped too.
 		return nil, kernel.ErrIrregular
 	}

@@ -7,8 +7,8 @@
 // on the merged rows.
 //
 // An expression that has no plan is left to Prometheus's engine, and Carve finds
-// the parts of it that have. A plan assumes that each series lies in one
-// partition over the range that it reads.
+// the parts of it that have. A series may come in several rows, from
+// several nodes, as long as only one of them has a value at any step.
 package plan
 
 import (

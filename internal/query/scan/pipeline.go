@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // spillSize is the size at which a worker's table is merged into the shared one.
@@ -17,6 +18,8 @@ const spillSize = 2 << 20
 type fusion struct {
 	*execution
 	*kernel.Pipeline
+	seam      Seam
+	stitching bool
 
 	mu    sync.Mutex
 	table kernel.Table
@@ -38,11 +41,15 @@ type fuser struct {
 }
 
 func (x *execution) fuse(ctx context.Context, t *Task) (pieces, error) {
-	f := &fusion{execution: x, Pipeline: t.Pipeline}
+	f := &fusion{execution: x, Pipeline: t.Pipeline, seam: t.Seam}
 	fusers, err := each(ctx, x, t, f.newFuser)
 	if err != nil {
 		return nil, err
 	}
+	return f.result(ctx, fusers)
+}
+
+func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 	var metrics kernel.Metrics
 	result := pieces{nil}
 	for _, w := range fusers {
@@ -58,12 +65,12 @@ func (x *execution) fuse(ctx context.Context, t *Task) (pieces, error) {
 		f.table, fusers = fusers[0].own, fusers[1:]
 	}
 	for _, w := range fusers {
-		if err := x.turn(ctx, w.merge); err != nil {
+		if err := f.turn(ctx, w.merge); err != nil {
 			return nil, err
 		}
 	}
 	folded := f.table.AppendTo(nil)
-	return append(result, folded), x.keep(len(folded))
+	return append(result, folded), f.keep(len(folded))
 }
 
 func (f *fusion) newFuser() *fuser {
@@ -76,18 +83,24 @@ func (f *fusion) newFuser() *fuser {
 
 func (w *fuser) visit(c *cursor) (effort int, err error) {
 	samples, err := c.points()
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
+	}
+	return w.take(samples, c.labels)
+}
+
+func (w *fuser) take(samples *shard.Samples, labels func() series.Labels) (effort int, err error) {
+	switch {
 	case len(samples.Histograms) > 0:
 		return 0, kernel.ErrIrregular
 	case len(samples.T) == 0:
 		return 0, nil
 	}
-	if effort, err = w.slider.Slide(samples.T, samples.V, w.row); err != nil || kernel.Empty(w.row) {
+	effort, err = w.slider.Slide(samples.T, samples.V, w.row)
+	if w.seam.mask(w.row, w.stitching); err != nil || kernel.Empty(w.row) {
 		return effort, err
 	}
-	l := c.labels()
+	l := labels()
 	if !w.keepsName {
 		w.metric, w.rest = kernel.SplitMetric(l, w.metric[:0], w.rest[:0])
 		w.metrics.Add(w.metric)

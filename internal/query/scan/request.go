@@ -67,10 +67,13 @@ const (
 type Task struct {
 	Kind       Kind
 	Matchers   []*labels.Matcher
-	MinT, MaxT int64            // inclusive
-	Label      string           // for LabelValues
-	Pipeline   *kernel.Pipeline // for that kind
-	Limit      int              // of a list's length; 0 is none
+	MinT, MaxT int64  // inclusive
+	Label      string // for LabelValues
+	Limit      int    // of a list's length; 0 is none
+
+	// For a Pipeline:
+	Pipeline *kernel.Pipeline
+	Seam     Seam
 }
 
 // Encode returns the body of a call.
@@ -93,7 +96,7 @@ func (q *Request) Encode() []byte {
 			b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
 		}
 		if t.Kind == Pipeline {
-			b = kernel.AppendPipeline(b, t.Pipeline)
+			b = codec.AppendCount(codec.AppendCount(kernel.AppendPipeline(b, t.Pipeline), t.Seam.From), t.Seam.To)
 		}
 	}
 	return b
@@ -136,7 +139,10 @@ func readTask(r *codec.Reader) Task {
 		}
 	}
 	if t.Kind == Pipeline {
-		t.Pipeline = kernel.ReadPipeline(r)
+		t.Pipeline, t.Seam = kernel.ReadPipeline(r), Seam{int(natural(r)), int(natural(r))}
+		if t.Seam.From > t.Seam.To || t.Seam.To > t.Pipeline.Grid.Count {
+			r.Fail("a seam outside its pipeline's steps")
+		}
 	}
 	return t
 }

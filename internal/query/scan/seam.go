@@ -1,0 +1,99 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Seam is the steps of a pipeline, from From up to To, whose windows reach across
+// a moment at which the tenant was widened. A node may have only half of such a
+// window, so it leaves these steps out. The asker fetches their points, and
+// stitches the halves together.
+type Seam struct{ From, To int }
+
+// CutSeam sets the seam of a pipeline's task. If it has one, it returns the task that fetches its points.
+func (t *Task) CutSeam(l tenant.Layout) (points Task, ok bool) {
+	if t.Seam = (Seam{}); t.Kind != Pipeline || !l.Straddles(t.MinT, t.MaxT) {
+		return Task{}, false
+	}
+	g, w := t.Pipeline.Grid, t.Pipeline.Window
+	points = Task{Kind: Points, Matchers: t.Matchers}
+	for i := range g.Count {
+		if minT, maxT := w.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(minT, maxT) {
+			if !ok {
+				ok, t.Seam.From, points.MinT = true, i, minT
+			}
+			t.Seam.To, points.MaxT = i+1, maxT
+		}
+	}
+	return points, ok
+}
+
+// mask leaves of a row either the seam or all else.
+func (s Seam) mask(row []float64, keepSeam bool) {
+	if keepSeam {
+		kernel.Fill(row[:s.From], kernel.Absent())
+		kernel.Fill(row[s.To:], kernel.Absent())
+	} else {
+		kernel.Fill(row[s.From:s.To], kernel.Absent())
+	}
+}
+
+// Stitch runs a task's pipeline on the points of its seam. The result is like one more node's.
+func (s *Server) Stitch(ctx context.Context, tenant string, background bool, t *Task, points [][]byte) ([]byte, error) {
+	const seriesPerTurn = 256
+	x := s.begin(&Request{Tenant: tenant, Background: background}, nil)
+	defer x.lease.Release()
+	defer x.end()
+	joined, err := raw.Join(points)
+	if err != nil {
+		return nil, err
+	}
+	f := &fusion{execution: x, Pipeline: t.Pipeline, seam: t.Seam, stitching: true}
+	w := f.newFuser()
+	var it chunkenc.Iterator
+	var samples shard.Samples
+	for some := range slices.Chunk(joined, seriesPerTurn) {
+		err := x.turn(ctx, func() error {
+			for _, whole := range some {
+				it = whole.Iterator(it)
+				if err := readFloats(it, &samples); err != nil {
+					return err
+				}
+				if _, err := w.take(&samples, func() series.Labels { return series.FromPrometheus(whole.Labels()) }); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	result, err := f.result(ctx, []*fuser{w})
+	return bytes.Join(result, nil), err
+}
+
+func readFloats(it chunkenc.Iterator, into *shard.Samples) error {
+	into.T, into.V = into.T[:0], into.V[:0]
+	for {
+		switch it.Next() {
+		case chunkenc.ValNone:
+			return it.Err()
+		case chunkenc.ValFloat:
+			t, v := it.At()
+			into.T, into.V = append(into.T, t), append(into.V, v)
+		default:
+			return kernel.ErrIrregular
+		}
+	}
+}
