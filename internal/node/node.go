@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxHeaderBytes:    256 << 10,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
+	go func() { _ = api.ConnectionsFor(cfg.MemoryBytes).Serve(p.server, listener) }() // Returns only when closed.
 	defer p.server.Close()
 
 	for {

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConnectionsAreShedBeforeTheyAreRefused(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
+	defer server.Close()
+	go func() { _ = Connections{Kept: 1, Most: 2}.Serve(server, listener) }()
+
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	closes := func(conn net.Conn) bool {
+		_, err := io.WriteString(conn, "GET / HTTP/1.1\r\nHost: tidemark\r\n\r\n")
+		require.NoError(t, err)
+		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		return answer.Close
+	}
+	require.False(t, closes(dial()))
+	second, third := dial(), dial()
+	_, err = third.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
+	require.True(t, closes(second))
+}
