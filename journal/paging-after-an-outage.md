@@ -1,0 +1,44 @@
+# Paging for a breach that is already over
+
+After a wait, a group makes up its windows in a few seconds. A breach of a minute in the middle of the outage
+then fires and resolves within the same second. "Never miss a real page" says that someone must hear of it.
+
+## What Alertmanager does with it
+
+Alertmanager keeps only the latest word on each alert, and looks at a group of alerts every `group_interval`
+(5 minutes by default), or after `group_wait` if the group is new. An alert that is already resolved by then is never
+reported as firing. So sending "firing" and then "resolved" in the right order is not enough.
+
+## Options
+
+1. **Send the current state**, as Prometheus does. The breach is never sent at all. Not built.
+2. **An ordered outbox.** Both notices arrive, and Alertmanager swallows them unless its turn falls between them.
+3. **Hold every resolution for a fixed time.** It would have to be 5 minutes to be sure, and would make every ordinary
+   resolution of a short alert late. Not built.
+4. **Replay.** Leave the alert firing at each Alertmanager for as long as it really fired, up to just over 5 minutes.
+   It then has the chance of reaching a person that it would have had without the outage. When nothing was late, the
+   time has already passed and the resolution goes at once.
+
+Replay won. `TestAnOutagePagesOnlyForARealBreach` tells 2 from 4 with a real Alertmanager: it keeps the group open with
+another alert, and puts a 30 s breach inside a 90 s outage. RESULT_HOLD
+
+The price is that a late alert's resolution is late by the same amount. If the alert has fired again meanwhile, only the
+newest spell is held, or a flapping alert would never catch up.
+
+## Why pages and not a queue
+
+The first sketch was a queue of notices with one cursor for each Alertmanager. A held resolution would have blocked every later
+page behind it. So the ledger keeps one *page* for each spell of firing, with a receipt from each destination. Order matters only
+between pages with the same labels, one dead Alertmanager holds up no other, and a new leader does not replay to an Alertmanager what
+it has already taken, which would page twice.
+
+## The deposed leader
+
+Compare-and-set protects the ledger, but not Alertmanager. A leader that has been cut off still holds an alert as firing and repeats
+it every minute. If its successor has resolved the alert, the repeat pages again and, with `endsAt` six hours ahead, stays.
+So every request follows a commit, if need be of an empty entry. Taking that out fails the `failover` scenario. It costs one commit
+before each page, and it means that nothing is repeated while a partition has no leader; the six hours cover that.
+
+A request already on the wire when its node freezes can still arrive out of order. Repeating resolutions for a while, as Prometheus does,
+would mend that, but would also resolve the alerts of a group that was renamed while they fired. That seemed the likelier harm, so
+they are not repeated, and docs/rules.md states the race.
