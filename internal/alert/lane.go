@@ -12,6 +12,9 @@ import (
 // atOnce is the due of work that waits for no watermark.
 const atOnce = math.MinInt64
 
+// stride is how far a healthy watermark moves at a time.
+const stride = time.Second
+
 // A job is a group that this node looks after. It is in its lane's queue, resting, or under way.
 type job struct {
 	id   uint64
@@ -44,6 +47,7 @@ type lane struct {
 	jobs, running int
 	// watermark is the highest that the whole cluster has confirmed.
 	watermark                int64
+	learntAt                 time.Duration
 	asking, troubled, inTurn bool
 }
 
@@ -56,6 +60,15 @@ func (l *lane) earliest() *job {
 
 func (l *lane) ready() bool {
 	return len(l.queue) > 0 && l.queue[0].due < l.watermark && l.running < maxRunningPerTenant
+}
+
+// pause spreads the windows of the watermark's latest stride over the time until
+// the next. Started together, they would stand in the way of dashboards.
+func (l *lane) pause(j *job, now time.Duration) time.Duration {
+	if j.due <= l.watermark-stride.Milliseconds() {
+		return 0
+	}
+	return l.learntAt + stride - time.Duration(l.watermark-j.due)*time.Millisecond - now
 }
 
 func (l *lane) enqueue(j *job, due int64) {

@@ -230,7 +230,9 @@ func (s *Scheduler) ask(ctx context.Context, lanes []*lane) {
 		marks := s.cfg.Marks.Of(ctx, tenants)
 		return func() {
 			for i, l := range lanes {
-				l.asking, l.troubled, l.watermark = false, marks[i] == 0, max(l.watermark, marks[i])
+				if l.asking, l.troubled = false, marks[i] == 0; marks[i] > l.watermark {
+					l.watermark, l.learntAt = marks[i], s.cfg.Clock.Mono()
+				}
 				s.offer(l)
 			}
 		}
@@ -267,7 +269,9 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 		Scheduler: s, id: j.id, home: j.home, work: &j.work, source: j.source, tenantID: l.tenant,
 		rulesVersion: j.home.rulesVersion, watermark: l.watermark, book: l.bookAt(s.cfg.Catalog),
 	}
+	pause := l.pause(j, s.cfg.Clock.Mono())
 	s.background(ctx, func() func() {
+		time.Sleep(pause)
 		due, err := st.take(j.home.ctx)
 		return func() { s.finish(j, st, due, err) }
 	})
