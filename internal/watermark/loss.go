@@ -95,9 +95,17 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	}
 	l := s.record(how)
 	l.intake, l.name = in.ID, in.Name
-	if how != restarted { // A restarted intake is back already, and the freeze lasts as long as a roll call would.
+	// For an intake that is back already, the freeze lasts as long as a roll call would.
+	if back := how == restarted || how == silent && s.succeeded(in); !back {
 		l.open(census, s.refused)
 	}
+}
+
+// succeeded reports whether another intake has taken this one's name since its last beat, as a wiped node does.
+func (s *State) succeeded(in *Intake) bool {
+	return in.Name != "" && slices.ContainsFunc(s.roster, func(other Intake) bool {
+		return !other.Away && other.Name == in.Name && other.Joined >= in.At
+	})
 }
 
 func (s *State) refused(tenant string) bool {
