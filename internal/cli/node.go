@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+)
+
+func nodeCommand(c *client) *cobra.Command {
+	list := func([]string) error {
+		nodes, err := get[[]adminapi.Node](c, "/admin/nodes")
+		if err != nil {
+			return err
+		}
+		return c.show(nodes, func(t table) { printNodes(t, nodes) })
+	}
+	cmd := action("node", "List, drain and remove nodes", 0, 0, list)
+	cmd.Long = cmd.Short + ".\n\nA NODE is its URL, or the start of its id. To add one, start it with --join."
+	cmd.AddCommand(action("list", "List the nodes", 0, 0, list))
+	for _, change := range []nodeChange{
+		{"drain", "Move all replicas off a node, which stays a member", http.MethodPost, "/drain", "draining"},
+		{"remove", "Move all replicas off a node, dead or alive, and let it go", http.MethodDelete, "", "leaving"},
+		{"resume", "Give a drained node replicas again", http.MethodPost, "/resume", ""},
+	} {
+		var detach bool
+		sub := action(change.name+" NODE", change.short, 1, 1, func(args []string) error { return c.changeNode(args[0], change, detach) })
+		if change.passing != "" {
+			sub.Flags().BoolVar(&detach, "no-wait", false, "return at once; the cluster carries on by itself")
+		}
+		cmd.AddCommand(sub)
+	}
+	return cmd
+}
+
+type nodeChange struct {
+	name, short    string
+	method, suffix string
+	// passing is the node's state while the change is under way.
+	passing string
+}
+
+func printNodes(t table, nodes []adminapi.Node) {
+	t.row("ID", "URL", "STATE", "ZONE", "REPLICAS", "LEADERS", "MOVING", "STORED", "FREE")
+	for _, n := range nodes {
+		moving := ""
+		if n.Arriving+n.Leaving > 0 {
+			moving = fmt.Sprintf("+%d -%d", n.Arriving, n.Leaving)
+		}
+		t.row(n.ID, n.URL, n.State, n.Zone, n.Replicas, n.Leaders, moving, humanize.IBytes(uint64(n.DiskBytes)), humanize.IBytes(uint64(n.DiskFreeBytes)))
+	}
+}
+
+func (c *client) changeNode(name string, change nodeChange, detach bool) error {
+	nodes, err := get[[]adminapi.Node](c, "/admin/nodes")
+	if err != nil {
+		return err
+	}
+	named := slices.DeleteFunc(slices.Clone(nodes), func(n adminapi.Node) bool { return n.URL != name && !strings.HasPrefix(n.ID.String(), name) })
+	if len(named) != 1 {
+		return misuse("%q names %d nodes; give one URL or id from tidemark node list", name, len(named))
+	}
+	node := named[0]
+	// A node that is removed stops, so another must report on it.
+	if other := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.State == "up" && n.ID != node.ID }); c.url == node.URL && other >= 0 {
+		c.url = nodes[other].URL
+	}
+	if _, err := c.send(change.method, "/admin/nodes/"+node.ID.String()+change.suffix, nil); err != nil {
+		return err
+	}
+	for first := node.Replicas; ; {
+		before := node.Replicas
+		if nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.ID == node.ID }); i >= 0 {
+			node = nodes[i]
+		} else {
+			node.State, node.Replicas = "removed", 0
+		}
+		if node.Replicas != before {
+			fmt.Fprintf(c.log, "%d of %d replicas moved\n", first-node.Replicas, first)
+		}
+		if detach || node.State != change.passing {
+			return c.show(node, func(t table) { t.row(node.URL + " is " + node.State + ".") })
+		}
+		select {
+		case <-c.ctx.Done():
+			return fmt.Errorf("%s is still %s; the cluster carries on by itself", node.URL, node.State)
+		case <-time.After(time.Second):
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/spf13/cobra"
+)
+
+// defaultSteps is how many steps a range is cut into, unless --step is given.
+const defaultSteps = 60
+
+type queryAnswer struct {
+	Data struct {
+		ResultType model.ValueType
+		Result     json.RawMessage
+	}
+	Warnings, Infos []string
+	Tidemark        struct {
+		Complete  bool
+		Watermark float64
+	}
+}
+
+func queryCommand(c *client) *cobra.Command {
+	var at string
+	var span, step model.Duration
+	cmd := action("query PROMQL", "Run a PromQL query", 1, 1, func(args []string) error {
+		params, path := url.Values{"query": {args[0]}}, "/api/v1/query?"
+		end, err := parseTime(at)
+		if err != nil {
+			return err
+		}
+		if params.Set("time", end.Format(time.RFC3339Nano)); span > 0 {
+			if step == 0 {
+				step = max(span/defaultSteps, model.Duration(time.Second))
+			}
+			params = url.Values{"query": args, "start": {end.Add(-time.Duration(span)).Format(time.RFC3339Nano)}, "end": params["time"], "step": {step.String()}}
+			path = "/api/v1/query_range?"
+		}
+		return c.query(path + params.Encode())
+	})
+	cmd.Long = cmd.Short + ".\n\nExits with 3 if the answer is incomplete."
+	cmd.Example = "  tidemark query 'sum by (region) (cpu.load)'\n  tidemark query --range 1h --step 5m 'rate(http_requests_total[5m])'"
+	cmd.Flags().StringVar(&at, "time", "", "when to evaluate, in RFC 3339 or Unix seconds (default now)")
+	cmd.Flags().Var(&span, "range", "evaluate over so long, up to --time")
+	cmd.Flags().Var(&step, "step", "time between the steps of --range")
+	return cmd
+}
+
+func parseTime(text string) (time.Time, error) {
+	if text == "" {
+		return time.Now(), nil
+	}
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return unixTime(seconds), nil
+	}
+	t, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return t, misuse("--time must be like 2027-01-01T12:00:00Z or 1798804800, not %q", text)
+	}
+	return t, nil
+}
+
+func (c *client) query(path string) error {
+	whole, err := get[json.RawMessage](c, path)
+	if err != nil {
+		return err
+	}
+	var a queryAnswer
+	if err := json.Unmarshal(whole, &a); err != nil {
+		return err
+	}
+	var printErr error
+	if err := c.show(whole, func(t table) { printErr = a.print(t) }); err != nil || printErr != nil {
+		return cmp.Or(err, printErr)
+	}
+	if !a.Tidemark.Complete {
+		return attention("%s", strings.Join(a.Warnings, "; "))
+	}
+	for _, note := range append(a.Warnings, a.Infos...) {
+		fmt.Fprintln(c.log, note)
+	}
+	return nil
+}
+
+func (a queryAnswer) print(t table) error {
+	var vector model.Vector
+	var matrix model.Matrix
+	var scalar [2]any
+	into := map[model.ValueType]any{model.ValVector: &vector, model.ValMatrix: &matrix, model.ValScalar: &scalar, model.ValString: &scalar}
+	if err := json.Unmarshal(a.Data.Result, into[a.Data.ResultType]); err != nil {
+		return err
+	}
+	if scalar[1] != nil {
+		t.row(scalar[1])
+	}
+	for _, s := range vector {
+		if s.Histogram != nil {
+			t.row(s.Metric, s.Histogram)
+		} else {
+			t.row(s.Metric, s.Value)
+		}
+	}
+	point := func(at model.Time, value any) {
+		if when := at.Time().Format(time.DateTime); at.Time().After(unixTime(a.Tidemark.Watermark)) {
+			t.row("", when, value, "(still filling in)")
+		} else {
+			t.row("", when, value)
+		}
+	}
+	for _, s := range matrix {
+		t.row(s.Metric)
+		for _, p := range s.Values {
+			point(p.Timestamp, p.Value)
+		}
+		for _, p := range s.Histograms {
+			point(p.Timestamp, p.Histogram)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/harborlight/tidemark/internal/alert/rule"
+)
+
+// A ruleSet holds groups by namespace and name, as YAML in one layout so that they can be compared.
+type ruleSet map[string]map[string]string
+
+func (s ruleSet) add(namespace string, g rulefmt.RuleGroup) error {
+	if _, twice := s[namespace][g.Name]; twice {
+		return fmt.Errorf("namespace %s has two groups named %q", namespace, g.Name)
+	}
+	var text strings.Builder
+	encoder := yaml.NewEncoder(&text)
+	encoder.SetIndent(2)
+	if err := encoder.Encode(g); err != nil {
+		return err
+	}
+	if s[namespace] == nil {
+		s[namespace] = map[string]string{}
+	}
+	s[namespace][g.Name] = text.String()
+	return nil
+}
+
+// readRuleFiles reads ordinary Prometheus rule files. Each file's name, less its extension, is its namespace.
+func readRuleFiles(paths []string) (ruleSet, error) {
+	set := ruleSet{}
+	var errs []error
+	for _, path := range paths {
+		if err := set.read(path); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", path, err))
+		}
+	}
+	return set, errors.Join(errs...)
+}
+
+func (s ruleSet) read(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var file struct{ Groups []rulefmt.RuleGroup }
+	strict := yaml.NewDecoder(bytes.NewReader(text))
+	strict.KnownFields(true)
+	if err := strict.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	var located struct{ Groups []yaml.Node }
+	if err := yaml.Unmarshal(text, &located); err != nil {
+		return err
+	}
+	namespace := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	if s[namespace] == nil {
+		s[namespace] = map[string]string{}
+	}
+	for i, g := range file.Groups {
+		if err := s.add(namespace, g); err != nil {
+			return err
+		}
+		if _, err := rule.Parse([]byte(s[namespace][g.Name])); err != nil {
+			return fmt.Errorf("group %q: %w", g.Name, locate(err, text, located.Groups, i))
+		}
+	}
+	return nil
+}
+
+// locate repeats an error with the file's own line numbers, by parsing the group with all else blanked out.
+func locate(err error, text []byte, groups []yaml.Node, i int) error {
+	lines := strings.Split(string(text), "\n")
+	if i+1 < len(groups) {
+		lines = lines[:groups[i+1].Line-1]
+	}
+	first, indent := groups[i].Line-1, groups[i].Column-1
+	if groups[i].Style == yaml.FlowStyle || first >= len(lines) || indent > len(lines[first]) {
+		return err
+	}
+	clear(lines[:first])
+	lines[first] = strings.Repeat(" ", indent) + lines[first][indent:]
+	if _, located := rule.Parse([]byte(strings.Join(lines, "\n"))); located != nil {
+		return located
+	}
+	return err
+}
+
+// A ruleChange is what it takes to make one running group like the files.
+type ruleChange struct {
+	Action    string `json:"action"`
+	Namespace string `json:"namespace"`
+	Group     string `json:"group"`
+	Before    string `json:"before,omitempty"`
+	After     string `json:"after,omitempty"`
+}
+
+// changesFrom compares only the namespaces that s has.
+func (s ruleSet) changesFrom(running ruleSet) []ruleChange {
+	changes := []ruleChange{}
+	for _, namespace := range slices.Sorted(maps.Keys(s)) {
+		names := slices.AppendSeq(slices.Collect(maps.Keys(s[namespace])), maps.Keys(running[namespace]))
+		slices.Sort(names)
+		for _, name := range slices.Compact(names) {
+			c := ruleChange{Action: "update", Namespace: namespace, Group: name, Before: running[namespace][name], After: s[namespace][name]}
+			switch {
+			case c.Before == c.After:
+				continue
+			case c.Before == "":
+				c.Action = "create"
+			case c.After == "":
+				c.Action = "delete"
+			}
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}

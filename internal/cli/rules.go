@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/aymanbagabas/go-udiff"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+)
+
+const rulesPath = "/prometheus/config/v1/rules"
+
+func rulesCommand(c *client) *cobra.Command {
+	list := func([]string) error { return c.listRules() }
+	cmd := action("rules", "Check, compare and load Prometheus rule files, and show the rules' state", 0, 0, list)
+	cmd.Long = cmd.Short + `.
+
+Each file is a namespace, named after it. Applying a file makes that namespace
+like it, deleting the groups that it lacks, and leaves other namespaces alone.`
+	cmd.Example = "  tidemark rules diff --tenant team-a rules/*.yaml\n  tidemark rules apply --tenant team-a rules/*.yaml"
+	cmd.AddCommand(
+		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
+		action("check FILE...", "Check rule files, without a cluster", 1, -1, c.checkRules),
+		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, -1, c.diffRules),
+		action("apply FILE...", "Make the running rules like the files", 1, -1, c.applyRules),
+	)
+	return cmd
+}
+
+func (c *client) checkRules(paths []string) error {
+	set, err := readRuleFiles(paths)
+	if err != nil {
+		return err
+	}
+	groups := 0
+	for _, namespace := range set {
+		groups += len(namespace)
+	}
+	return c.show(map[string]int{"groups": groups}, func(t table) { t.row(fmt.Sprintf("All %d groups are valid.", groups)) })
+}
+
+func (c *client) ruleChanges(paths []string) ([]ruleChange, error) {
+	wanted, err := readRuleFiles(paths)
+	if err != nil {
+		return nil, err
+	}
+	text, err := c.send(http.MethodGet, rulesPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	var namespaces map[string][]rulefmt.RuleGroup
+	if err := yaml.Unmarshal(text, &namespaces); err != nil {
+		return nil, fmt.Errorf("reading the running rules: %w", err)
+	}
+	running := ruleSet{}
+	for namespace, groups := range namespaces {
+		for _, g := range groups {
+			if err := running.add(namespace, g); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return wanted.changesFrom(running), nil
+}
+
+func (c *client) diffRules(paths []string) error {
+	changes, err := c.ruleChanges(paths)
+	if err != nil {
+		return err
+	}
+	err = c.show(changes, func(t table) {
+		for _, change := range changes {
+			name := change.Namespace + "/" + change.Group
+			for line := range strings.Lines(udiff.Unified("running "+name, "file "+name, change.Before, change.After)) {
+				t.row(strings.TrimSuffix(line, "\n"))
+			}
+		}
+	})
+	if err == nil && len(changes) > 0 {
+		return attention("%d groups differ", len(changes))
+	}
+	return err
+}
+
+func (c *client) applyRules(paths []string) error {
+	changes, err := c.ruleChanges(paths)
+	if err != nil {
+		return err
+	}
+	// New groups go in before old ones go out, so that a renamed group leaves nothing unwatched.
+	for _, deleting := range []bool{false, true} {
+		for _, change := range changes {
+			switch path := rulesPath + "/" + url.PathEscape(change.Namespace); {
+			case deleting != (change.After == ""):
+			case deleting:
+				_, err = c.send(http.MethodDelete, path+"/"+url.PathEscape(change.Group), nil)
+			default:
+				_, err = c.send(http.MethodPost, path, []byte(change.After))
+			}
+			if err != nil {
+				return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again", change.Namespace, change.Group, err)
+			}
+		}
+	}
+	return c.show(changes, func(t table) {
+		for _, change := range changes {
+			t.row(change.Action+"d", change.Namespace+"/"+change.Group)
+		}
+		if len(changes) == 0 {
+			t.row("The running rules are already like the files.")
+		}
+	})
+}
+
+type groupState struct {
+	File, Name string
+	Rules      []struct {
+		Name, Type, State, LastError string
+		Alerts                       []struct{}
+	}
+	Tidemark struct {
+		EvaluatedThrough float64                 `json:"evaluated_through"`
+		WaitingFor       struct{ Detail string } `json:"waiting_for"`
+	}
+}
+
+func (c *client) listRules() error {
+	answer, err := get[struct{ Data json.RawMessage }](c, "/api/v1/rules")
+	if err != nil {
+		return err
+	}
+	var data struct{ Groups []groupState }
+	if err := json.Unmarshal(answer.Data, &data); err != nil {
+		return err
+	}
+	return c.show(answer.Data, func(t table) {
+		t.row("GROUP", "RULE", "STATE", "ALERTS", "EVALUATED TO", "NOTE")
+		for _, g := range data.Groups {
+			for _, r := range g.Rules {
+				t.row(g.File+"/"+g.Name, r.Name, cmp.Or(r.State, r.Type), len(r.Alerts), ago(g.Tidemark.EvaluatedThrough), cmp.Or(r.LastError, g.Tidemark.WaitingFor.Detail))
+			}
+		}
+	})
+}

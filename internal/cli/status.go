@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/markapi"
+)
+
+const (
+	// lagSeconds is how far behind the foremost a partition must be to be called lagging.
+	lagSeconds = 10
+	shownRows  = 10
+)
+
+type status struct {
+	// Nodes and Partitions are left out for a tenant's token.
+	Nodes      []adminapi.Node      `json:"nodes,omitempty"`
+	Partitions []adminapi.Partition `json:"partitions,omitempty"`
+	Tenant     markapi.Status       `json:"tenant"`
+	Problems   []string             `json:"problems"`
+}
+
+func statusCommand(c *client) *cobra.Command {
+	cmd := action("status", "Show the nodes, the partitions, and how far behind a tenant is and why", 0, 0, func([]string) error { return c.status() })
+	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down, a partition lags, or the tenant's watermark is held."
+	cmd.Example = "  tidemark status --tenant team-a"
+	return cmd
+}
+
+func (c *client) status() (err error) {
+	s := status{Problems: []string{}}
+	if s.Tenant, err = get[markapi.Status](c, "/api/v1/watermark"); err != nil {
+		return err
+	}
+	if s.Nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err == nil {
+		s.Partitions, err = get[[]adminapi.Partition](c, "/admin/partitions")
+	}
+	if err != nil && !refusedWith(err, http.StatusForbidden) {
+		return err
+	}
+	for _, n := range s.Nodes {
+		if n.State == "down" || n.State == "dead" {
+			s.Problems = append(s.Problems, fmt.Sprintf("%s is %s", n.URL, n.State))
+		}
+	}
+	lagging := laggards(s.Partitions)
+	if len(lagging) > 0 {
+		s.Problems = append(s.Problems, fmt.Sprintf("%d of %d partitions lag or have no leader", len(lagging), len(s.Partitions)))
+	}
+	if len(s.Tenant.HeldBy) > 0 {
+		s.Problems = append(s.Problems, "the watermark is held")
+	}
+	if err := c.show(s, func(t table) { s.print(t, c.tenant, lagging) }); err != nil || len(s.Problems) == 0 {
+		return err
+	}
+	return attention("%s", strings.Join(s.Problems, "; "))
+}
+
+// laggards returns the partitions in trouble, the worst first.
+func laggards(partitions []adminapi.Partition) []adminapi.Partition {
+	sorted := slices.SortedStableFunc(slices.Values(partitions), func(a, b adminapi.Partition) int { return cmp.Compare(a.Watermark, b.Watermark) })
+	return slices.DeleteFunc(slices.Clone(sorted), func(p adminapi.Partition) bool {
+		return p.Leader != 0 && p.Watermark > sorted[len(sorted)-1].Watermark-lagSeconds
+	})
+}
+
+func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
+	if s.Nodes != nil {
+		printNodes(t, s.Nodes)
+		t.row()
+		t.row(fmt.Sprintf("%d of %d partitions are current.", len(s.Partitions)-len(lagging), len(s.Partitions)))
+		for _, p := range lagging[:min(len(lagging), shownRows)] {
+			leader := "no leader"
+			if p.Leader != 0 {
+				leader = "led by " + p.Leader.String()
+			}
+			t.row("", fmt.Sprint("partition ", p.ID), leader, "watermark "+ago(p.Watermark))
+		}
+		t.row()
+	}
+	printWatermark(t, tenant, s.Tenant)
+}
+
+func printWatermark(t table, tenant string, s markapi.Status) {
+	t.row(fmt.Sprintf("%s is complete up to %s, with an allowed lateness of %gs.", cmp.Or(tenant, "The tenant"), ago(s.Watermark), s.LatenessSeconds))
+	for _, cause := range s.HeldBy[:min(len(s.HeldBy), shownRows)] {
+		t.row("", cause.Reason, fmt.Sprint("partition ", cause.Partition), "since "+ago(cause.Since), cause.Detail)
+	}
+}

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/markapi"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func tenantCommand(c *client) *cobra.Command {
+	show := func(args []string) error { return c.showTenant(cmp.Or(append(args, c.tenant)...)) }
+	cmd := action("tenant [TENANT]", "List tenants, find what fills one, and change its settings", 0, 1, func(args []string) error {
+		if len(args) == 0 && c.tenant == "" {
+			return c.listTenants()
+		}
+		return show(args)
+	})
+	set := action("set TENANT SETTING=VALUE...", "Change settings, creating the tenant if need be", 2, -1, c.setTenant)
+	set.Long = set.Short + ".\n\nThe tenant _default sets them for all that have none of their own, and the value null\nreturns a setting to that. The settings are:\n\n  " + strings.Join(tenant.SettingNames(), "\n  ")
+	set.Example = "  tidemark tenant set team-a max_series=5000000 partitions=32"
+	cmd.AddCommand(
+		action("list", "List the tenants, the largest first", 0, 0, func([]string) error { return c.listTenants() }),
+		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones", 0, 1, show),
+		set,
+		action("release TENANT", "Let go of what holds the watermark; alerts may then fire on data that is only late", 1, 1, func(args []string) error {
+			s, err := call[markapi.Status](c, http.MethodPost, "/admin/tenants/"+url.PathEscape(args[0])+"/release", nil)
+			if err != nil {
+				return err
+			}
+			return c.show(s, func(t table) { printWatermark(t, args[0], s) })
+		}),
+	)
+	return cmd
+}
+
+func (c *client) listTenants() error {
+	tenants, err := get[[]adminapi.Tenant](c, "/admin/tenants")
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(tenants, func(a, b adminapi.Tenant) int { return cmp.Compare(b.Usage.Series, a.Usage.Series) })
+	return c.show(tenants, func(t table) {
+		t.row("TENANT", "SERIES", "RULES", "STORED", "PARTITIONS")
+		for _, x := range tenants {
+			t.row(x.ID, against(x.Usage.Series, x.MaxSeries), x.Usage.Rules, humanize.IBytes(uint64(x.Usage.Bytes)), len(x.PartitionIDs))
+		}
+	})
+}
+
+func against(used, limit int) string {
+	if limit == 0 {
+		return humanize.Comma(int64(used))
+	}
+	return fmt.Sprintf("%s (%d%%)", humanize.Comma(int64(used)), 100*used/limit)
+}
+
+type count struct {
+	Name  string `json:"name"`
+	Value int64  `json:"value"`
+}
+
+type cardinality struct {
+	SeriesByMetric    []count `json:"seriesCountByMetricName"`
+	NewSeriesByMetric []count `json:"newSeriesCountByMetricName"`
+	ValuesByLabel     []count `json:"labelValueCountByLabelName"`
+	NewValuesByLabel  []count `json:"newValueCountByLabelName"`
+}
+
+func (c *client) showTenant(id string) error {
+	var shown struct {
+		adminapi.Tenant
+		Cardinality cardinality `json:"cardinality"`
+	}
+	var err error
+	if id == tenant.Template {
+		if shown.Tenant, err = get[adminapi.Tenant](c, "/admin/tenants/"+id); err != nil {
+			return err
+		}
+		return c.show(shown.Tenant, func(t table) { printSettings(t, shown.Tenant) })
+	}
+	c.tenant = id
+	if shown.Tenant, err = get[adminapi.Tenant](c, "/api/v1/status/tenant"); err != nil {
+		return err
+	}
+	census, err := get[struct {
+		Data     cardinality
+		Warnings []string
+	}](c, "/api/v1/status/tsdb")
+	if err != nil {
+		return err
+	}
+	shown.Cardinality = census.Data
+	err = c.show(shown, func(t table) {
+		u := shown.Usage
+		t.row(fmt.Sprintf("%s has %s series and %s rules, in %s.", shown.ID, against(u.Series, shown.MaxSeries), against(u.Rules, shown.MaxRules), humanize.IBytes(uint64(u.Bytes))))
+		printCounts(t, "GROWING METRIC", "NEW SERIES", census.Data.NewSeriesByMetric)
+		printCounts(t, "GROWING LABEL", "NEW VALUES", census.Data.NewValuesByLabel)
+		printCounts(t, "METRIC", "SERIES", census.Data.SeriesByMetric)
+		printCounts(t, "LABEL", "VALUES", census.Data.ValuesByLabel)
+		t.row()
+		printSettings(t, shown.Tenant)
+	})
+	if err == nil && len(census.Warnings) > 0 {
+		return attention("%s", strings.Join(census.Warnings, "; "))
+	}
+	return err
+}
+
+func printCounts(t table, what, unit string, counts []count) {
+	if len(counts) > 0 {
+		t.row()
+		t.row(what, unit)
+	}
+	for _, c := range counts {
+		t.row(c.Name, humanize.Comma(c.Value))
+	}
+}
+
+func printSettings(t table, x adminapi.Tenant) {
+	var values tenant.Overrides
+	data, _ := json.Marshal(x.Settings) // They came as JSON.
+	_ = json.Unmarshal(data, &values)
+	t.row("SETTING", "VALUE", "FROM")
+	for _, name := range tenant.SettingNames() {
+		from := "default"
+		if slices.Contains(x.Overridden, name) {
+			from = x.ID
+		}
+		t.row(name, string(values[name]), from)
+	}
+}
+
+func (c *client) setTenant(args []string) error {
+	overrides := map[string]any{}
+	for _, arg := range args[1:] {
+		switch name, value, ok := strings.Cut(arg, "="); {
+		case !ok:
+			return misuse("%q is not SETTING=VALUE, such as max_series=100000", arg)
+		case json.Valid([]byte(value)):
+			overrides[name] = json.RawMessage(value)
+		case strings.HasSuffix(name, "_urls"):
+			overrides[name] = strings.Split(value, ",")
+		default:
+			overrides[name] = value
+		}
+	}
+	x, err := call[adminapi.Tenant](c, http.MethodPut, "/admin/tenants/"+url.PathEscape(args[0]), overrides)
+	if err != nil {
+		return err
+	}
+	return c.show(x, func(t table) { printSettings(t, x) })
+}
