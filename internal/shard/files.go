@@ -21,7 +21,7 @@ const (
 func (k fileKind) String() string { return [...]string{"block", "archive", "labels"}[k] }
 
 func (k fileKind) format() table.Format {
-	return [...]table.Format{block.Format(), archive.Format(), {PageBytes: 128 << 10, Compression: table.Dense}}[k]
+	return [...]table.Format{block.Format(), archive.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
 }
 
 // files lists a shard's files of each kind, oldest first. Once a shard has it, it

@@ -25,7 +25,7 @@ const (
 )
 
 // Format is a compromise between the size of a file and the cost of one look-up.
-func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compression: table.Fast} }
+func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compress: true} }
 
 // A Series is one life of a series, now over.
 type Series struct {

@@ -4,19 +4,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"github.com/klauspost/compress/s2"
 )
 
 var errBadRow = errors.New("malformed row")
 
 // A page is one page in memory, and a position among its rows.
 type page struct {
-	table      *Table // nil until a page has been read and checked
-	at         place
-	stored     []byte
-	packer     compressor
-	rows, rest []byte
-	key, value []byte
-	repeat     bool // the row has the key of the row before it
+	table         *Table // nil until a page has been read and checked
+	at            place
+	stored, plain []byte
+	rows, rest    []byte
+	key, value    []byte
+	repeat        bool // the row has the key of the row before it
 }
 
 // load goes to the start of a page, and reads it unless it is the one already held.
@@ -36,12 +37,21 @@ func (p *page) load(t *Table, at place) error {
 	return nil
 }
 
-func (p *page) open(offset int64) (err error) {
+func (p *page) open(offset int64) error {
 	n := len(p.stored) - 4
 	if n < 1 || binary.LittleEndian.Uint32(p.stored[n:]) != checksum(p.stored[:n], offset) {
 		return errors.New("wrong checksum")
 	}
-	p.rows, err = p.packer.expand(p.stored[:n-1], Compression(p.stored[n-1]))
+	if p.rows = p.stored[:n-1]; p.stored[n-1] == 0 {
+		return nil
+	}
+	if size, err := s2.DecodedLen(p.rows); err != nil || size > len(p.rows)*maxRatio {
+		return errors.New("bad compressed length")
+	}
+	plain, err := s2.Decode(p.plain[:cap(p.plain)], p.rows)
+	if err == nil {
+		p.plain, p.rows = plain, plain
+	}
 	return err
 }
 

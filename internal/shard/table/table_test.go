@@ -49,7 +49,7 @@ func TestCursorAgreesWithASortedList(t *testing.T) {
 	for _, c := range []struct {
 		format Format
 		deep   bool
-	}{{Format{PageBytes: 4096}, false}, {Format{PageBytes: 100}, true}, {Format{400, Fast}, true}, {Format{8192, Dense}, false}} {
+	}{{Format{PageBytes: 4096}, false}, {Format{PageBytes: 100}, true}, {Format{400, true}, true}, {Format{8192, true}, false}} {
 		table, rows := write(t, disk.NewMemory(), c.format, 15_000)
 		require.Equal(t, c.deep, table.deep)
 		var cursor Cursor
@@ -85,7 +85,7 @@ func verifyInSteps(table *Table) (err error) {
 
 func TestEveryDamagedByteIsFound(t *testing.T) {
 	dir := disk.NewMemory()
-	table, _ := write(t, dir, Format{300, Fast}, 80)
+	table, _ := write(t, dir, Format{300, true}, 80)
 	require.NoError(t, verifyInSteps(table))
 	for offset := range table.Size() {
 		require.NoError(t, dir.Corrupt("t", offset))
@@ -118,7 +118,7 @@ func TestAFullDiskLeavesNoFile(t *testing.T) {
 
 // FuzzTable gets past the checksums by writing them itself: the file is one page and a footer.
 func FuzzTable(f *testing.F) {
-	for _, format := range []Format{{4096, Plain}, {4096, Fast}, {4096, Dense}} {
+	for _, format := range []Format{{4096, false}, {4096, true}} {
 		dir := disk.NewMemory()
 		table, rows := write(f, dir, format, 20)
 		data, _ := disk.ReadFile(dir, "t")

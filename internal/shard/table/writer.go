@@ -6,6 +6,8 @@ import (
 	"errors"
 	"math"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 )
@@ -14,14 +16,16 @@ const (
 	// A directory of more pages than this is itself kept in pages, on disk.
 	maxRootEntries     = 1024
 	directoryPageBytes = 4 << 10
+	// A page that compresses further is stored plain, which bounds what a reader allocates.
+	maxRatio = 256
 	// Syncing as it goes keeps a large file from holding up the log's syncs behind its own.
 	syncBytes = 8 << 20
 )
 
 // A Format suits a table's pages to how its rows are read.
 type Format struct {
-	PageBytes   int
-	Compression Compression
+	PageBytes int
+	Compress  bool
 }
 
 // A Writer makes a table. Its first error sticks, and Finish returns it.
@@ -36,7 +40,7 @@ type Writer struct {
 	synced   int64
 	epoch    int64
 	page     []byte
-	packer   compressor
+	packed   []byte
 	lastKey  []byte
 	pages    directory
 	extents  []Extent
@@ -100,8 +104,14 @@ func (w *Writer) endPage() {
 	if len(w.page) == 0 {
 		return
 	}
-	stored, how := w.packer.compress(w.page, w.format.Compression)
-	stored = append(stored, byte(how))
+	stored, compressed := w.page, false
+	if w.format.Compress {
+		w.packed = s2.EncodeBetter(w.packed[:cap(w.packed)], w.page)
+		if len(w.packed) < len(w.page) && len(w.packed)*maxRatio >= len(w.page) {
+			stored, compressed = w.packed, true
+		}
+	}
+	stored = codec.AppendBool(stored, compressed)
 	stored = binary.LittleEndian.AppendUint32(stored, checksum(stored, w.offset))
 	w.pages.add(w.lastKey, place{w.offset, uint32(len(stored))})
 	w.write(stored)
