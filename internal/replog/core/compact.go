@@ -190,9 +190,15 @@ func (r *replica) needsLogBefore(segment wal.Offset, urgent bool) bool {
 		r.saveEntries(r.commit + 1)
 	}
 	m, last := &r.machine, r.log.lastBefore(segment)
+	if last > r.handed && r.lead == nil {
+		// Raft has long had no leader to tell it of these commits.
+		r.start()
+	}
 	switch {
 	case last == r.log.base:
 		return false
+	case last > r.handed:
+		return true
 	case urgent:
 		return last > m.checkpointed && (m.state != machineDamaged || m.busy)
 	}

@@ -26,8 +26,8 @@ func FuzzEnvelope(f *testing.F) {
 		h := readHeader(r)
 		require.Equal(t, h, readHeader(codec.NewReader(h.append(nil))))
 		for r.Len() > 0 {
-			if n, m := readMessage(r, id, id); m != nil && r.Err() == nil {
-				_, again := readMessage(codec.NewReader(appendMessage(nil, n.group, m)), id, id)
+			if n, m := readMessage(r, id, id, new(decoded)); m != nil && r.Err() == nil {
+				_, again := readMessage(codec.NewReader(appendMessage(nil, n.group, m)), id, id, new(decoded))
 				require.True(t, proto.Equal(m, again))
 			}
 		}

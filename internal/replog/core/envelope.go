@@ -74,23 +74,30 @@ type note struct {
 	term  uint64 // of kindCommitted
 }
 
-// readMessage returns the next message, and its raft form if it has one.
-func readMessage(r *codec.Reader, from, to *uint64) (note, *pb.Message) {
-	n := note{kind: r.Byte(), group: Group(r.Uvarint()), index: r.Uvarint(), flag: r.Bool()}
+// decoded is a raft message, in one piece with all that it points to.
+type decoded struct {
+	pb.Message
+	kind                               pb.MessageType
+	reject                             bool
+	index, term, logTerm, commit, hint uint64
+}
+
+// readMessage returns the next message, and its raft form if it has one. Appends
+// and their responses, of which raft keeps no part, are decoded into scratch.
+func readMessage(r *codec.Reader, from, to *uint64, scratch *decoded) (note, *pb.Message) {
+	n, m := note{kind: r.Byte(), group: Group(r.Uvarint()), index: r.Uvarint(), flag: r.Bool()}, scratch
 	switch n.kind {
 	case kindCommitted:
 		n.term = r.Uvarint()
-		fallthrough
+		return n, nil
 	case kindKnows, kindRemoved:
 		return n, nil
+	case byte(pb.MsgApp), byte(pb.MsgAppResp):
+	default:
+		m = new(decoded)
 	}
-	// One allocation holds the message and all that it points to.
-	m := &struct {
-		pb.Message
-		kind                               pb.MessageType
-		reject                             bool
-		index, term, logTerm, commit, hint uint64
-	}{kind: pb.MessageType(n.kind), reject: n.flag, index: n.index, term: r.Uvarint(), logTerm: r.Uvarint(), commit: r.Uvarint(), hint: r.Uvarint()}
+	m.kind, m.reject, m.index = pb.MessageType(n.kind), n.flag, n.index
+	m.term, m.logTerm, m.commit, m.hint = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	m.Type, m.From, m.To, m.Reject = &m.kind, from, to, &m.reject
 	m.Index, m.Term, m.LogTerm, m.Commit, m.RejectHint = &m.index, &m.term, &m.logTerm, &m.commit, &m.hint
 	m.Context, m.Entries = r.Bytes(), readEntries(r, n.index+1)

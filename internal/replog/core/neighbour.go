@@ -77,8 +77,8 @@ func (n *Node) Receive(from peer.ID, body []byte) {
 	if h := readHeader(r); r.Err() == nil && !n.admit(nb, h) {
 		return
 	}
-	for r.Len() > 0 {
-		note, m := readMessage(r, &nb.raftID, &n.raftID)
+	for scratch := new(decoded); r.Len() > 0; {
+		note, m := readMessage(r, &nb.raftID, &n.raftID, scratch)
 		if replica := n.replicas[note.group]; replica != nil && r.Err() == nil {
 			replica.receive(nb, note, m)
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -34,6 +35,10 @@ type replica struct {
 	commit  uint64
 	members quorum.Members // as of commit
 	log     entryLog
+	// handed is how far raft has handed over committed entries. It may trail commit: see takeCommit.
+	handed uint64
+	// confirmed is the last entry acknowledged to the leader since its last heartbeat.
+	confirmed uint64
 
 	savedCommit uint64
 	promised    wal.Offset
@@ -93,6 +98,7 @@ func (r *replica) start() {
 		r.reads = reads{born: r.n.readRequests + 1}
 	}
 	r.raft, r.role, r.leader, r.election = node, raft.StateFollower, 0, election{}
+	r.handed, r.confirmed = r.commit, 0
 	r.n.relate(r)
 	r.touch()
 }
@@ -144,9 +150,12 @@ func (r *replica) admit(from *neighbour, m *pb.Message) bool {
 	}
 	switch t {
 	case pb.MsgApp:
-		return len(m.Entries) == 0 || r.n.journal.unsynced() < r.n.cfg.Limits.PendingBytes
+		if len(m.Entries) == 0 {
+			return !r.takeCommit(m)
+		}
+		return r.n.journal.unsynced() < r.n.cfg.Limits.PendingBytes
 	case pb.MsgHeartbeat:
-		r.report = true
+		r.report, r.confirmed = true, 0
 		return r.canCommit(m)
 	case pb.MsgSnap:
 		// It names the entry before the leader's first, and carries nothing.
@@ -160,6 +169,25 @@ func (r *replica) admit(from *neighbour, m *pb.Message) bool {
 	case pb.MsgReadIndex:
 		return r.answersReads()
 	}
+	return true
+}
+
+// takeCommit handles an append that only moves the commit index, which is half
+// of all appends. Raft would answer it with what the leader has been told
+// already, and will learn the index from the next.
+func (r *replica) takeCommit(m *pb.Message) bool {
+	if m.GetTerm() != r.term || m.GetIndex() > r.confirmed || !r.log.has(m.GetIndex(), m.GetLogTerm()) {
+		return false
+	}
+	commit := min(m.GetCommit(), m.GetIndex())
+	if commit <= r.commit {
+		return true
+	}
+	if slices.ContainsFunc(r.log.from(r.commit + 1)[:commit-r.commit], func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }) {
+		return false
+	}
+	r.commit, r.report = commit, true
+	r.touch()
 	return true
 }
 
@@ -243,6 +271,7 @@ func (r *replica) advance() {
 func (r *replica) take(rd raft.Ready, c *changes) {
 	if hs := rd.HardState; hs != nil && (hs.GetTerm() != r.term || peer.ID(hs.GetVote()) != r.vote) {
 		r.term, r.vote, c.vote = hs.GetTerm(), peer.ID(hs.GetVote()), true
+		r.confirmed = 0
 		r.electionBegan()
 	}
 	if len(rd.Entries) > 0 {
@@ -275,9 +304,12 @@ func (r *replica) route(m *pb.Message, c *changes) {
 		for _, response := range m.Responses {
 			if response.GetType() == pb.MsgStorageAppendResp {
 				_ = r.raft.Step(response)
-			} else {
-				r.responses = append(r.responses, response)
+				continue
 			}
+			if response.GetType() == pb.MsgAppResp && !response.GetReject() && response.GetTerm() == r.term {
+				r.confirmed = response.GetIndex()
+			}
+			r.responses = append(r.responses, response)
 		}
 	case pb.MsgStorageApply:
 		for _, e := range m.Entries {
@@ -285,7 +317,10 @@ func (r *replica) route(m *pb.Message, c *changes) {
 				r.changeMembers(e)
 				c.members = true
 			}
-			r.commit, r.report = e.GetIndex(), true
+			r.handed = e.GetIndex()
+		}
+		if r.handed > r.commit {
+			r.commit, r.report = r.handed, true
 		}
 		_ = r.raft.Step(m.Responses[0])
 	case pb.MsgVote:
@@ -336,12 +371,12 @@ func (r *replica) evict() {
 	if r.kept() && l.newest.At < r.n.journal.synced {
 		l.durable = mark{r.commit + 1, l.newest}
 	}
-	through := r.machine.applied
+	through := min(r.machine.applied, r.handed)
 	if r.lead != nil {
 		through = min(through, r.lead.slowest())
 	}
 	if l.evict(through); l.tailBytes > 4*applyMessages*r.n.cfg.Limits.MessageBytes {
-		l.evict(r.commit)
+		l.evict(r.handed)
 	}
 }
 

@@ -23,8 +23,10 @@ var (
 	seed  = flag.Uint64("seed", 0, "replay this one seed, and tell its story")
 )
 
-// enoughSeeds is how many it takes to reach every rare path.
-const enoughSeeds = 300
+const (
+	enoughSeeds    = 500 // to reach every rare path
+	enoughFailures = 10  // to stop
+)
 
 func rarePaths() []string {
 	paths := []string{
@@ -45,7 +47,7 @@ func TestSimulation(t *testing.T) {
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var (
-		next         atomic.Uint64
+		next, failed atomic.Uint64
 		workers      sync.WaitGroup
 		mu           sync.Mutex
 		reached      = map[string]int{}
@@ -54,7 +56,11 @@ func TestSimulation(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds; i = next.Add(1) - 1 {
+			for failed.Load() < enoughFailures {
+				i := next.Add(1) - 1
+				if i >= *seeds {
+					return
+				}
 				w, err := simulate(*first+i, nil)
 				mu.Lock()
 				for path, count := range w.reached {
@@ -62,6 +68,7 @@ func TestSimulation(t *testing.T) {
 					seedsReached[path]++
 				}
 				if err != nil {
+					failed.Add(1)
 					check, _, _ := strings.Cut(err.Error(), ":")
 					if failures[check]++; failures[check] <= 3 {
 						t.Errorf("-seed %d: %v", *first+i, err)
@@ -73,11 +80,11 @@ func TestSimulation(t *testing.T) {
 	}
 	workers.Wait()
 	for _, check := range slices.Sorted(maps.Keys(failures)) {
-		t.Errorf("%q failed in %d of %d seeds", check, failures[check], *seeds)
+		t.Errorf("%q failed in %d of %d seeds", check, failures[check], min(next.Load(), *seeds))
 	}
 	for _, path := range rarePaths() {
 		t.Logf("%-26s %10d times in %6d seeds", path, reached[path], seedsReached[path])
-		if reached[path] == 0 && *seeds >= enoughSeeds {
+		if reached[path] == 0 && *seeds >= enoughSeeds && !t.Failed() {
 			t.Errorf("no seed reached %s", path)
 		}
 	}

@@ -130,6 +130,8 @@ func (w *world) found() {
 		Headroom: 4 << 10, PendingBytes: pick[int64](w, 32, 1024) << 10,
 		MessageBytes: pick[int64](w, 128, 1024, 16384), FetchBytesPerSecond: pick[int64](w, 64, 1024) << 10,
 	}
+	// A checkpoint must take less time to fetch than the log takes to turn over, or nothing can heal.
+	w.limits.LogBytes = max(w.limits.LogBytes, (128<<10)*128/w.limits.MessageBytes)
 	w.net = network{latency: pick(w, ms/5, 2*ms, 20*ms), cut: map[link]time.Duration{}, last: map[link]time.Duration{}}
 	for range pick(w, 1, 3, 3, 4, 5, 5, 6) {
 		w.nodes = append(w.nodes, w.newNode())
