@@ -232,6 +232,10 @@ func (r *replica) adopt(opened Machine, manifest checkpoint.Manifest, err error)
 	m.checkpointed, m.files, m.bytes = manifest.Index, manifest.Files, manifest.Bytes()
 	m.due = n.scheduleIn(n.cfg.Rand.Float64())
 	r.view.setApplied(manifest.Index)
+	if r.lead != nil {
+		// The checkpoint may hold their entries, but not what Apply made of them.
+		r.lead.finishWhile(ErrUnknownOutcome, func(*proposal) bool { return true })
+	}
 	if r.advance(); manifest.Index <= r.commit {
 		return
 	}

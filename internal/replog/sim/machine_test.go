@@ -67,6 +67,7 @@ func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Mach
 		w.require(errors.Join(marksErr, rulesErr, r.Finish()) == nil, "checkpoint: node %d can't restore group %d", l.id, id)
 		w.require(m.g.history[m.index] == m.state(), "checkpoint: node %d restores group %d at %d to a state it never had", l.id, id, m.index)
 	}
+	w.require(m.index >= l.closedAt[id], "machine goes back: node %d had group %d at %d, and opens it at %d", l.id, id, l.closedAt[id], m.index)
 	l.machines[id] = m
 	return m, nil
 }
@@ -142,4 +143,5 @@ func (m *machine) Close() {
 	l := m.life
 	l.w.require(l.machines[m.g.id] == m && !m.writing, "machine contract: node %d closes twice, or during a write", l.id)
 	delete(l.machines, m.g.id)
+	l.closedAt[m.g.id] = m.index
 }

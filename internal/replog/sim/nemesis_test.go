@@ -37,7 +37,7 @@ func (w *world) storm(length time.Duration) {
 	var faults []func(*world)
 	for range 2 + w.rng.IntN(5) {
 		faults = append(faults, pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stallDisk, fillDisk,
-			failSync, partition, partition, cutOneWay, garble, move, move, move, suspend))
+			failSync, partition, partition, cutOneWay, garble, move, move, move, suspend, rumour))
 	}
 	gap := pick(w, 400*ms, 1500*ms, 4*time.Second)
 	for end := w.now + length; w.now < end; w.pass(w.upTo(2 * gap)) {
@@ -91,6 +91,27 @@ func suspend(w *world) {
 		l.input(func() { l.core.Suspend(g.id, true) })
 		w.after(w.aWhile(), func() { l.input(func() { l.core.Suspend(g.id, false) }) })
 	})
+}
+
+// rumour tells a group's learners, wrongly, that they are no longer wanted.
+func rumour(w *world) {
+	g := pick(w, w.groups...)
+	for i := range time.Duration(20) {
+		w.after(i*50*ms, func() {
+			leader := w.someLeader(g)
+			if leader == nil {
+				return
+			}
+			if s, _ := leader.status(g); len(s.Voters) >= 3 && len(s.Learners) > 0 && !w.frail {
+				if n := w.node(s.Learners[0]); n.life != nil && w.oneIn(4) {
+					l := n.life
+					l.input(func() { l.core.Drop(g.id) })
+					l.place(g)
+				}
+			}
+		})
+	}
+	move(w)
 }
 
 func partition(w *world) {
@@ -285,6 +306,8 @@ func (w *world) corrupt(n *node, dir string) {
 // else by the machine before the next calm is over.
 func (w *world) damageCheckpoint(n *node, g *group) {
 	w.corrupt(n, fmt.Sprint("groups/", g.id))
+	// One of those who could lend a good copy falls behind.
+	w.net.cut[link{g.wanted[0], g.wanted[len(g.wanted)-1]}] = w.now + 8*time.Second
 	if w.oneIn(2) {
 		n.kill(false)
 		return

@@ -35,6 +35,7 @@ type life struct {
 	core     *core.Node
 	fuse     *fuse
 	machines map[core.Group]*machine
+	closedAt map[core.Group]uint64
 	backlog  []func() // while it is paused
 	settling bool
 	flushing bool
@@ -51,7 +52,7 @@ func (n *node) start() {
 		return
 	}
 	w.tell("node %d starts", n.id)
-	l := &life{node: n, fuse: &fuse{FS: n.disk}, machines: map[core.Group]*machine{}}
+	l := &life{node: n, fuse: &fuse{FS: n.disk}, machines: map[core.Group]*machine{}, closedAt: map[core.Group]uint64{}}
 	var err error
 	l.core, err = core.Open(core.Config{
 		Self: n.id, FS: l.fuse, Env: l, Limits: w.limits, Open: l.open,
