@@ -19,7 +19,6 @@ type Visitor func(segment Offset, ref Ref, record []byte) error
 type Recovery struct {
 	End  Offset // where the next batch starts; it must open a segment
 	Torn int64  // bytes of an unfinished last batch that were cut off
-	New  bool   // there was no log
 }
 
 // Open reads and checks the whole log in fsys, cuts off a torn tail, and makes
@@ -38,7 +37,6 @@ func (l *Log) recover(visit Visitor) (found Recovery, err error) {
 	if err != nil {
 		return found, err
 	}
-	found.New = len(starts) == 0
 	s := scanner{visit: visit}
 	for i, start := range starts {
 		if i > 0 && (start != found.End || found.Torn > 0) {
@@ -54,7 +52,7 @@ func (l *Log) recover(visit Visitor) (found Recovery, err error) {
 			return found, err
 		}
 	}
-	if !found.New {
+	if len(starts) > 0 {
 		if err := l.settleLast(found.End); err != nil {
 			return found, err
 		}

@@ -11,8 +11,13 @@ import (
 	"github.com/harborlight/tidemark/internal/replog/core"
 )
 
-// healingTime is how long a calm may take to put everything right.
-const healingTime = 90 * time.Second
+const (
+	// healingTime is how long a calm may take to put everything right.
+	healingTime = 90 * time.Second
+	// orphanTime is added for a dropped replica whose fellow voters have all left, and can't confirm that it is out.
+	orphanTime = 10 * time.Minute
+	orphaned   = "a dropped replica has nobody to ask"
+)
 
 // moment counts something that has just happened, and cuts the power if the nemesis was waiting for it.
 func (w *world) moment(name string) {
@@ -200,7 +205,7 @@ func (w *world) calm() {
 		if amiss == "" {
 			break
 		}
-		w.require(w.now-began < healingTime, "no healing: %s", amiss)
+		w.require(w.now-began < healingTime || amiss == orphaned && w.now-began < healingTime+orphanTime, "no healing: %s", amiss)
 	}
 	for _, n := range w.nodes {
 		n.spoilt = false
@@ -224,6 +229,9 @@ func (w *world) amiss(g *group) string {
 		case n.life.core.Stats().LogBytes > w.limits.LogBytes:
 			return fmt.Sprintf("node %d has too much log", n.id)
 		case !slices.Contains(g.wanted, n.id) && has:
+			if s.ConfigIndex < leader.ConfigIndex && !slices.ContainsFunc(s.Voters, func(id peer.ID) bool { return slices.Contains(g.wanted, id) }) {
+				return orphaned
+			}
 			return fmt.Sprintf("node %d still has group %d", n.id, g.id)
 		case has && (!s.Serving || s.ConfigIndex != leader.ConfigIndex || s.Applied+100 < leader.Commit):
 			return fmt.Sprintf("node %d does not keep up with group %d", n.id, g.id)
