@@ -2,11 +2,13 @@
 # test-e2e also needs Alertmanager, HAProxy and Chromium, which .ci/run installs.
 
 TAGS ?=
+UI := internal/api/ui/static/built
+NODE_MODULES := web/node_modules/.package-lock.json
 
 .PHONY: build run test test-e2e test-faults lint tools raced clean
 
 ## build: bin/tidemark. TAGS=faults adds the fault endpoint.
-build:
+build: $(UI)/index.html
 	go build -tags '$(TAGS)' -o bin/tidemark ./cmd/tidemark
 
 ## run: three nodes, simulated agents and a few rules, until Ctrl-C.
@@ -25,8 +27,9 @@ test-e2e: tools raced
 test-faults:
 	go test -tags faults -timeout 60m ./test/faults
 
-## lint: formatting, go vet and staticcheck.
-lint: tools
+## lint: formatting, types, go vet and staticcheck.
+lint: tools $(NODE_MODULES)
+	cd web && npm run --silent lint
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./...
 	go vet -tags faults,e2e ./...
@@ -36,8 +39,14 @@ lint: tools
 tools:
 	cd tools && go build -o ../bin/ tool
 
-raced:
+raced: $(UI)/index.html
 	go build -race -tags faults -o bin/tidemark-raced ./cmd/tidemark
 
+$(UI)/index.html: $(NODE_MODULES) web/index.html web/tsconfig.json web/vite.config.js $(shell find web/src)
+	cd web && npm run --silent build -- --logLevel warn
+
+$(NODE_MODULES): web/package-lock.json
+	cd web && npm ci --ignore-scripts
+
 clean:
-	rm -rf bin
+	rm -rf bin $(UI) web/node_modules

@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/api/rulesapi"
+	"github.com/harborlight/tidemark/internal/api/ui"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/catalog"
 	"github.com/harborlight/tidemark/internal/disk"
@@ -176,6 +177,7 @@ func (l *life) assembleUpkeep() {
 	})
 	l.tasks = append(l.tasks, upkeep.Run)
 	l.routes = append(l.routes, adminapi.Routes(l.catalog, l.network)...)
+	l.routes = append(l.routes, ui.Routes()...)
 	l.routes = append(l.routes, api.Diagnostics(l.metrics)...)
 	l.routes = append(l.routes, l.machine.routes(l)...)
 }

@@ -1,7 +1,7 @@
 //go:build e2e
 
 // Package e2e tests Tidemark together with the real programs around it:
-// Prometheus and promtool from "make tools", Alertmanager and HAProxy from the system.
+// Prometheus and promtool from "make tools", Alertmanager, HAProxy and Chromium from the system.
 package e2e
 
 import (
@@ -44,7 +44,7 @@ func program(t *testing.T, names ...string) string {
 			}
 		}
 	}
-	t.Fatalf("%s is missing: run \"make tools\", and install prometheus-alertmanager and haproxy", names[0])
+	t.Fatalf("%s is missing: run \"make tools\", and install prometheus-alertmanager, haproxy and chromium", names[0])
 	return ""
 }
 

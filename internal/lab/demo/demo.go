@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -27,6 +28,7 @@ var rules string
 const (
 	// shownTenant is the largest of the simulated ones.
 	shownTenant = "team-0000"
+	shownQuery  = "avg by (region) (cpu_utilization)"
 	reviveAfter = 90 * time.Second
 )
 
@@ -79,7 +81,7 @@ func run(ctx context.Context, cfg rig.Config, out io.Writer) (err error) {
 	if err := loadRules(ctx, cluster.Nodes[0].URL); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Tidemark is running at %s/?tenant=%s\n\n", cluster.Nodes[0].URL, shownTenant)
+	fmt.Fprintf(out, "Tidemark is running at %s/?tenant=%s&query=%s\n\n", cluster.Nodes[0].URL, shownTenant, url.QueryEscape(shownQuery))
 	fmt.Fprintf(out, "To take away its majority, and see alerts wait instead of firing:  kill -9 %d %d\n\n", cluster.Nodes[1].PID(), cluster.Nodes[2].PID())
 	for _, n := range cluster.Nodes {
 		revivers.Go(func() { revive(ctx, n, out) })

@@ -1,0 +1,46 @@
+package ui
+
+import (
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+// get calls, without a token, a node that asks for one.
+func get(files fs.FS, path string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	api.Handler(routes(files), access.NewGuard("secret", nil, clock.System())).ServeHTTP(w, httptest.NewRequest("GET", path, nil))
+	return w
+}
+
+func TestOnlyPagesAndAssetsAreServed(t *testing.T) {
+	files := fstest.MapFS{
+		"static/built/index.html":      {Data: []byte("page")},
+		"static/built/assets/app-1.js": {Data: []byte("script")},
+	}
+	for path, body := range map[string]string{"/": "page", "/alerts?tenant=a": "page", "/assets/app-1.js": "script"} {
+		w := get(files, path)
+		require.Equal(t, body, w.Body.String(), path)
+		require.Contains(t, w.Header().Get("Content-Security-Policy"), "default-src 'none'", path)
+		require.Equal(t, body == "page", w.Header().Get("Cache-Control") == "no-cache", path)
+	}
+	for _, path := range []string{"/api/v1/quarry", "/admin/", "/assets/", "/assets/app-0.js", "/assets/..%2Findex.html"} {
+		w := get(files, path)
+		require.Equal(t, http.StatusNotFound, w.Code, path)
+		require.Empty(t, w.Header().Get("Cache-Control"), path)
+	}
+}
+
+func TestAProgramWithoutTheUISaysHowToGetIt(t *testing.T) {
+	page, err := static.ReadFile("static/unbuilt.html")
+	require.NoError(t, err)
+	require.Contains(t, get(fstest.MapFS{"static/unbuilt.html": {Data: page}}, "/").Body.String(), "make build")
+}

@@ -1,0 +1,193 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/agents"
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+)
+
+const hostile = `"><img src=http://elsewhere.invalid/ onerror=alert(1)><script>alert(1)</script>`
+
+const shownRules = `
+name: load
+interval: 2s
+rules:
+  - {alert: Busy, expr: "cpu.load > 1", annotations: {summary: "<b>{{ $labels.note }}</b>"}}
+  - {alert: Gone, expr: "absent(cpu.load)", for: 1h}
+`
+
+// writeLoad gives the default tenant ten minutes of cpu.load, up to five minutes ahead. One host is busy, and has a hostile label.
+func writeLoad(t *testing.T, node string) {
+	encoder := agents.NewEncoder()
+	for host := range hosts {
+		note, load := "calm", 1.0
+		if host == 0 {
+			note, load = hostile, 2
+		}
+		for ago := 5 * time.Minute; ago > -5*time.Minute; ago -= 15 * time.Second {
+			ls := []labels.Label{{Name: "__name__", Value: "cpu.load"}, {Name: "host.name", Value: fmt.Sprint("h", host)}, {Name: "note", Value: note}}
+			encoder.AddPoint(ls, time.Now().Add(-ago).UnixMilli(), load)
+		}
+	}
+	request, err := http.NewRequest("POST", node+"/api/v1/write", bytes.NewReader(encoder.Finish()))
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
+	request.Header.Set("X-Tidemark-Backfill", "true")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, 2, response.StatusCode/100)
+}
+
+func TestThePagesShowATenantAndKeepItsLabelsHarmless(t *testing.T) {
+	t.Parallel()
+	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
+	b := startBrowser(t, node)
+	b.open("/")
+	b.sees(".empty", "has sent nothing")
+	b.open("/tenant")
+	b.sees(".empty", "There is no tenant")
+
+	writeLoad(t, node)
+	putRules(t, node, shownRules)
+	b.open("/")
+	b.sees(".metrics", "cpu.load")
+	b.click(".editor")
+	b.press("cpu.l")
+	b.sees(".cm-completionLabel", "cpu.load")
+	b.press("oad{host.n")
+	b.sees(".cm-completionLabel", "host.name")
+	b.press(`ame=~"h3`)
+	b.sees(".cm-completionLabel", "h39")
+	b.press(`9|h0"}` + kb.Escape + kb.Enter)
+	b.sees(".legend", hostile)
+	b.sees(".panel header", "2 series")
+	b.sees(".filling", "watermark")
+	require.Empty(t, b.texts(".incomplete, .cm-lintRange"))
+
+	b.click(`a[href*="view=table"]`)
+	b.sees("table", hostile)
+	shared := eval[string](b, "location.href")
+	b.open("/", "query", "sum(")
+	b.sees(".notice", "Not understood")
+	b.sees(".cm-lintRange, .cm-lintPoint", "")
+	b.do(chromedp.Navigate(shared))
+	b.sees("table", "h39")
+
+	b.click(`nav a[href="/alerts"]`)
+	b.sees(".alert", "<b>"+hostile+"</b>")
+	b.sees(".progress", "Evaluated through")
+	b.click(`a[href*="state=inactive"]`)
+	await(t, "the filter", func() bool { return strings.Join(b.texts(".rule b"), " ") == "Gone" })
+
+	b.open("/tenant", "rows", "100")
+	b.sees(".meters", "of 2,000,000")
+	b.sees(".ranking", "note="+hostile)
+	b.click(`.ranking a[title="cpu.load"]`)
+	b.sees(".rankings .stack", fmt.Sprint("host.name", hosts))
+
+	b.click(".picker input")
+	b.sees("datalist", "series")
+	b.press("other" + kb.Enter)
+	b.sees(".empty", "“other”")
+
+	background := func() string { return eval[string](b, "getComputedStyle(document.documentElement).backgroundColor") }
+	before := background()
+	b.click(".theme")
+	await(t, "the other theme", func() bool { return background() != before })
+	b.open("/cluster")
+	b.sees("tbody", "up")
+	require.NotEqual(t, before, background())
+}
+
+func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
+	t.Parallel()
+	s := &site{t: t, Cluster: rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 32})}
+	s.url = s.Nodes[0].URL
+	writeLoad(t, s.url)
+	putRules(t, s.url, shownRules)
+	b := startBrowser(t, s.url)
+	b.open("/alerts")
+	b.sees(".progress", "Evaluated through")
+	b.open("/cluster")
+	b.sees("h1", "Every partition is on time")
+	require.Len(t, b.texts(".map div"), 32)
+
+	var tenant struct {
+		Partitions []int `json:"partition_ids"`
+	}
+	require.True(t, s.get("/api/v1/status/tenant", &tenant))
+	stalled := tenant.Partitions[0]
+	if stalled == s.awaitGroup("load", "its home", func(group) bool { return true }).Tidemark.Partition {
+		stalled = tenant.Partitions[1]
+	}
+	s.stall(stalled, time.Hour)
+	b.sees("h1", fmt.Sprintf("Partition %d is behind", stalled))
+	b.sees(".map .shown:not(.lag0)", strconv.Itoa(stalled))
+
+	b.open("/", "query", "sum(cpu.load)")
+	b.sees(".incomplete", fmt.Sprintf("Partition %d has no working majority", stalled))
+	b.sees(".partial .filling", "watermark")
+	b.open("/tenant")
+	b.sees(".incomplete", "Incomplete")
+	b.open("/alerts")
+	b.sees(".waiting", "Waiting for the watermark")
+	b.sees(".notice", fmt.Sprint("Partition ", stalled))
+	b.sees(".tide", "held")
+
+	b.open("/cluster")
+	s.Nodes[2].Kill()
+	b.sees("tbody", "down")
+	s.Nodes[0].Kill()
+	b.sees(".notice", "Not updated since")
+}
+
+func TestThePagesAskForAToken(t *testing.T) {
+	t.Parallel()
+	const admin = "a-token-for-the-administrator"
+	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16, Args: func(int) []string { return []string{"--admin-token", admin} }}).Nodes[0].URL
+	asAdmin := strings.Replace(node, "//", "//admin:"+admin+"@", 1)
+	writeLoad(t, asAdmin)
+	var issued struct{ Token string }
+	_, answer := call("POST", asAdmin+"/admin/tokens", `{"tenant": "default", "scopes": ["read"]}`)
+	require.NoError(t, json.Unmarshal([]byte(answer), &issued))
+
+	b := startBrowser(t, node)
+	signIn := func(token string) {
+		b.click("input[type=password]")
+		b.press(token + kb.Enter)
+	}
+	b.open("/", "tenant", "other")
+	signIn("a guess")
+	b.sees("[role=alert]", "The token is wrong")
+	signIn(issued.Token)
+	b.sees("[role=alert]", "The token is for tenant default")
+	b.click(".empty a")
+	b.sees(".metrics", "cpu.load")
+	b.open("/tenant")
+	b.sees(".ranking", "cpu.load")
+	b.open("/cluster")
+	b.sees(".empty", "for administrators")
+
+	b.click(".top button")
+	b.sees(".empty", "asks for a token")
+	signIn(admin)
+	b.sees("tbody", "up")
+}

@@ -1,0 +1,82 @@
+// The HTTP API, as far as the pages use it. Times are Unix seconds, and 0 means unknown.
+
+import { tenantID } from "./address";
+
+export type Labels = Record<string, string>;
+
+export interface Answer<T> {
+  data: T;
+  warnings?: string[];
+  infos?: string[];
+  tidemark: { complete: boolean; watermark: number; missing_partitions: number[] };
+}
+
+export interface Watermark {
+  watermark: number;
+  lateness_seconds: number;
+  held_by: { reason: string; partition: number; since: number; detail: string }[];
+}
+
+export interface Tenant {
+  id: string;
+  max_series: number;
+  max_points_per_second: number;
+  max_new_series_per_second: number;
+  max_rules: number;
+  lateness_seconds: number;
+  retention_days: number;
+  overridden: string[];
+  partition_ids: number[];
+  usage: { series: number; points: number; bytes: number; rules: number };
+}
+
+/** A call that did not succeed. Its status is 0 if the node did not answer. */
+export class Failure extends Error {
+  constructor(
+    readonly status: number,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** The token lasts as long as the tab, and never appears in an address. */
+export const token = {
+  get: () => sessionStorage.getItem("token") ?? "",
+  set(value: string) {
+    sessionStorage.setItem("token", value);
+    location.reload();
+  },
+};
+
+let skew = 0;
+
+/** The time by the node's clock, so that a wrong one in the browser does not look like lag. */
+export const now = () => Date.now() / 1000 + skew;
+
+function setClock(response: Response) {
+  // The header is rounded down to a second.
+  const ahead = (Date.parse(response.headers.get("Date") ?? "") + 500 - Date.now()) / 1000;
+  if (Math.abs(ahead - skew) > 2) skew = ahead;
+}
+
+/** Like fetch, with the tenant and the token. */
+export async function send(input: RequestInfo, init?: RequestInit) {
+  const headers = new Headers();
+  if (tenantID()) headers.set("X-Scope-OrgID", tenantID());
+  if (token.get()) headers.set("Authorization", `Bearer ${token.get()}`);
+  const response = await fetch(input, { ...init, headers, cache: "no-store" }).catch(() => {
+    throw new Failure(0, "This node does not answer. Any other node of the cluster serves the same pages.");
+  });
+  setClock(response);
+  return response;
+}
+
+/** GETs JSON, or POSTs the form if there is one. */
+export async function call<T>(path: string, signal: AbortSignal, form?: Record<string, string | number>): Promise<T> {
+  const body = form && new URLSearchParams(Object.entries(form).map(([k, v]) => [k, `${v}`]));
+  const response = await send(path, { method: form ? "POST" : "GET", body, signal });
+  if (response.ok) return response.json();
+  const said = await response.json().catch(() => ({}));
+  throw new Failure(response.status, said.error ?? `${response.status} ${response.statusText}`);
+}

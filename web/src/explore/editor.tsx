@@ -1,0 +1,109 @@
+import { acceptCompletion, autocompletion, closeBrackets, closeBracketsKeymap } from "@codemirror/autocomplete";
+import { defaultKeymap, history, historyKeymap, insertNewlineAndIndent } from "@codemirror/commands";
+import { HighlightStyle, bracketMatching, syntaxHighlighting } from "@codemirror/language";
+import { linter } from "@codemirror/lint";
+import { EditorView, keymap, placeholder } from "@codemirror/view";
+import { tags } from "@lezer/highlight";
+import { LanguageType, PromQLExtension, promQLLanguage } from "@prometheus-io/codemirror-promql";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import { send } from "../api";
+
+/**
+ * PromQL with dotted names. The grammar knows none, so it is given the text with underscores for their dots.
+ * The tree then fits the real text, from which completion and linting take the names.
+ */
+function promQL() {
+  const plain = promQLLanguage(LanguageType.PromQL);
+  const undot = (text: string) => text.replace(/(?<![\w.])[a-z_][\w:.]*/gi, (name) => name.replaceAll(".", "_"));
+  const language = plain.configure({ wrap: (_, input) => plain.parser.startParse(undot(input.read(0, input.length))) });
+  const helper = new PromQLExtension().setComplete({
+    remote: { fetchFn: send, lookbackInterval: 12 * 3600 * 1000 },
+    maxMetricsMetadata: -1,
+  });
+  return [
+    language,
+    autocompletion({ override: [(context) => helper.getComplete().promQL(context)], icons: false }),
+    linter((view) => (view.state.doc.length ? helper.getLinter().promQL()(view) : [])),
+  ];
+}
+
+const look = [
+  syntaxHighlighting(
+    HighlightStyle.define([
+      {
+        tag: [tags.function(tags.variableName), tags.operatorKeyword, tags.modifier, tags.logicOperator],
+        color: "var(--good)",
+      },
+      { tag: [tags.string, tags.number], color: "var(--literal)" },
+      { tag: [tags.labelName, tags.comment], color: "var(--muted)" },
+    ]),
+  ),
+  EditorView.theme({
+    "&.cm-focused": { outline: "none" },
+    ".cm-scroller": { font: "14px/22px var(--mono)" },
+    ".cm-content": { padding: "9px 6px", caretColor: "var(--ink)" },
+    ".cm-placeholder": { color: "var(--muted)" },
+    ".cm-tooltip": {
+      background: "var(--surface)",
+      border: "1px solid var(--rule)",
+      borderRadius: "6px",
+      boxShadow: "var(--shadow)",
+    },
+    ".cm-tooltip.cm-tooltip-autocomplete > ul": { font: "13px/24px var(--mono)", maxHeight: "18em", padding: "4px" },
+    ".cm-tooltip.cm-tooltip-autocomplete > ul > li": { padding: "3px 8px", borderRadius: "4px" },
+    ".cm-tooltip.cm-tooltip-autocomplete > ul > li[aria-selected]": { background: "var(--wash)", color: "inherit" },
+    ".cm-completionMatchedText": { textDecoration: "none", color: "var(--good)" },
+    ".cm-completionDetail": { color: "var(--muted)", fontStyle: "normal" },
+    // The stock squiggle is an image at a data: address.
+    ".cm-lintRange.cm-lintRange": { backgroundImage: "none", textDecoration: "underline wavy var(--bad)" },
+  }),
+];
+
+export function Editor({ query, run }: { query: string; run: (query: string) => void }) {
+  const host = useRef<HTMLDivElement>(null);
+  const view = useRef<EditorView | null>(null);
+  const submit = () => (run(view.current!.state.doc.toString().trim()), true);
+
+  useLayoutEffect(() => {
+    // In a shadow root CodeMirror styles itself without a <style> element, which the policy would refuse.
+    const root = host.current!.attachShadow({ mode: "open" });
+    view.current = new EditorView({
+      root,
+      parent: root,
+      extensions: [
+        promQL(),
+        look,
+        history(),
+        closeBrackets(),
+        bracketMatching(),
+        EditorView.lineWrapping,
+        placeholder("PromQL: Enter runs it, Shift+Enter starts a new line"),
+        EditorView.contentAttributes.of({ "aria-label": "Query" }),
+        keymap.of([
+          { key: "Enter", run: submit, shift: insertNewlineAndIndent },
+          { key: "Tab", run: acceptCompletion },
+          ...closeBracketsKeymap,
+          ...defaultKeymap,
+          ...historyKeymap,
+        ]),
+      ],
+    });
+    if (!query) view.current.focus();
+    return () => view.current!.destroy();
+  }, []);
+
+  useLayoutEffect(() => {
+    const { doc } = view.current!.state;
+    if (doc.toString().trim() !== query)
+      view.current!.dispatch({ changes: { from: 0, to: doc.length, insert: query } });
+  }, [query]);
+
+  return (
+    <div class="query">
+      <div class="editor" ref={host} />
+      <button class="primary" onClick={submit}>
+        Run
+      </button>
+    </div>
+  );
+}

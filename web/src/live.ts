@@ -1,0 +1,50 @@
+import { useEffect, useState } from "preact/hooks";
+import { call, now, type Failure } from "./api";
+
+/** The last good value stays beside a later failure, so that a page can show it as stale. */
+export interface Live<T> {
+  value?: T;
+  /** When the value came, and how long it took, in seconds. */
+  at: number;
+  took: number;
+  failure?: Failure;
+}
+
+/**
+ * Loads a value whenever key changes, and again every so many seconds unless that is 0.
+ * It spares the cluster: one call at a time, fewer if they are slow, and none from a hidden tab.
+ */
+export function useLive<T>(key: string, every: number, load: (signal: AbortSignal) => Promise<T>): Live<T> {
+  const blank = { key, at: 0, took: 0 };
+  const [state, setState] = useState<Live<T> & { key: string }>(blank);
+  useEffect(() => {
+    const ended = new AbortController();
+    let timer = 0;
+    const tick = async () => {
+      const began = performance.now();
+      const outcome = await load(AbortSignal.any([ended.signal, AbortSignal.timeout(patience(every))])).then(
+        (value) => ({ value, at: now(), took: (performance.now() - began) / 1000, failure: undefined }),
+        (failure: Failure) => ({ failure }),
+      );
+      if (ended.signal.aborted) return;
+      setState((old) => ({ ...(old.key === key ? old : blank), ...outcome }));
+      const hopeless = [400, 401, 403, 422].includes(outcome.failure?.status ?? 0);
+      if (every && !hopeless) timer = setTimeout(whenVisible, Math.max(every * 1000, performance.now() - began));
+    };
+    const whenVisible = () =>
+      document.hidden
+        ? document.addEventListener("visibilitychange", whenVisible, { once: true, signal: ended.signal })
+        : tick();
+    tick();
+    return () => {
+      ended.abort();
+      clearTimeout(timer);
+    };
+  }, [key]);
+  return state.key === key ? state : blank;
+}
+
+/** Milliseconds. A frozen node must not leave a page that refreshes often looking healthy. */
+const patience = (every: number) => (every > 0 && every < 5 ? 10 : 300) * 1000;
+
+export const useGet = <T>(path: string, every: number) => useLive(path, every, (signal) => call<T>(path, signal));

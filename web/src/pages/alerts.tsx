@@ -1,0 +1,218 @@
+import { useState } from "preact/hooks";
+import { Link, go, here, page, param, tenantID } from "../address";
+import type { Answer, Labels, Watermark } from "../api";
+import { clock, count, plural, quantity, sentence, span } from "../format";
+import { useGet, type Live } from "../live";
+import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
+import "./alerts.css";
+
+interface Group {
+  name: string;
+  file: string;
+  interval: number;
+  rules: Rule[];
+  tidemark: {
+    partition: number;
+    evaluated_through: number;
+    next_window: number;
+    waiting_for: { reason: string; detail: string } | null;
+  };
+}
+
+interface Rule {
+  name: string;
+  query: string;
+  lastError?: string;
+  state?: "firing" | "pending" | "inactive" | "unknown";
+  duration?: number;
+  alerts?: { labels: Labels; annotations: Labels; state: "firing" | "pending"; activeAt: string; value: string }[];
+}
+
+/** The most urgent first. */
+const tones = {
+  firing: "bad",
+  failing: "bad",
+  pending: "warn",
+  unknown: "warn",
+  inactive: "good",
+  recording: "quiet",
+} satisfies Record<string, Tone>;
+const states = Object.keys(tones);
+const stateOf = (r: Rule) => (r.lastError ? "failing" : (r.state ?? "recording"));
+const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stateOf(r))));
+
+const awaited: Record<string, string> = {
+  watermark: "the watermark",
+  feeder: "another group",
+  query: "a whole answer",
+  write: "its output to be stored",
+  log: "its partition",
+  catalog: "its definition",
+  turn: "its turn",
+};
+
+const groupsAtOnce = 30;
+const alertsAtOnce = 20;
+
+export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
+  const live = useGet<Answer<{ groups: Group[] }>>("/api/v1/rules", 3);
+  return (
+    <Await live={live}>
+      {(answer) => (
+        <>
+          <Incomplete answer={answer} />
+          {watermark.value?.held_by.map((cause) => (
+            <Notice
+              tone="warn"
+              title={`Watermark held${cause.since ? ` for ${span(watermark.at - cause.since)}` : ""}`}
+            >
+              <code>{cause.reason}</code> {sentence(cause.detail)}.{" "}
+              <Link to={page("/cluster", { partition: cause.partition })}>Partition {cause.partition}</Link>
+            </Notice>
+          ))}
+          {answer.data.groups.length > 0 ? (
+            <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
+          ) : (
+            <Empty title="This tenant has no rules">
+              <p>Prometheus rule groups work as they are:</p>
+              <pre>{`curl --data-binary @group.yaml -H "X-Scope-OrgID: ${tenantID() || "default"}" \\\n  ${location.origin}/prometheus/config/v1/rules/main`}</pre>
+            </Empty>
+          )}
+        </>
+      )}
+    </Await>
+  );
+}
+
+function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number; at: number }) {
+  const [most, setMost] = useState(groupsAtOnce);
+  const [state, search] = [param("state"), param("search")];
+  const all = groups.flatMap((g) => g.rules.map(stateOf));
+  const wanted = (g: Group, r: Rule) =>
+    (!state || stateOf(r) === state) &&
+    `${g.file} ${g.name} ${r.name} ${r.query}`.toLowerCase().includes(search.toLowerCase());
+  const found = groups
+    .map((g) => ({ ...g, rules: g.rules.filter((r) => wanted(g, r)) }))
+    .filter((g) => g.rules.length > 0)
+    .sort((a, b) => urgency(a) - urgency(b));
+  return (
+    <>
+      <div class="row">
+        <div class="choice">
+          <Link to={here({ state: "" })} current={!state}>
+            All <small>{count(all.length)}</small>
+          </Link>
+          {states
+            .filter((s) => s === "firing" || s === state || all.some((is) => is === s))
+            .map((s) => (
+              <Link to={here({ state: s })} current={s === state}>
+                {sentence(s)} <small>{count(all.filter((is) => is === s).length)}</small>
+              </Link>
+            ))}
+        </div>
+        <span class="spacer" />
+        <input
+          type="search"
+          placeholder="Find a rule"
+          aria-label="Find a rule"
+          value={search}
+          onInput={(e) => go(here({ search: e.currentTarget.value }), "replaceState")}
+        />
+      </div>
+      {found.length === 0 && <Empty title="No rule matches" />}
+      {found.slice(0, most).map((g) => (
+        <Panel
+          key={`${g.file}/${g.name}`}
+          title={
+            <>
+              <span class="muted">{g.file} /</span> {g.name}
+            </>
+          }
+          note={`every ${span(g.interval)} · kept in partition ${g.tidemark.partition}`}
+        >
+          <Progress group={g} watermark={watermark} at={at} />
+          {g.rules.map((r) => (
+            <RuleRow rule={r} at={at} />
+          ))}
+        </Panel>
+      ))}
+      {found.length > most && (
+        <button onClick={() => setMost(most * 2)}>Show more of {plural(found.length, "group")}</button>
+      )}
+    </>
+  );
+}
+
+/** The last minutes as a strip: evaluated, then ready to be, then still filling in. */
+function Progress({ group, watermark, at }: { group: Group; watermark: number; at: number }) {
+  const { evaluated_through: through, next_window: next, waiting_for: wait } = group.tidemark;
+  const length = Math.max(180, 4 * group.interval, through ? 1.25 * (at - through) : 0);
+  const reach = (t: number) => ({ width: `${Math.min(1, Math.max(0, 1 - (at - t) / length)) * 100}%` });
+  return (
+    <div class={wait ? "progress warn" : "progress good"}>
+      <div>
+        <b>{through ? `Evaluated through ${clock(through)}` : "Not evaluated yet"}</b>
+        {through > 0 && <span class="muted"> · {span(at - through)} ago</span>}
+        {wait ? (
+          <p class="waiting">
+            <span class="toned">Waiting for {awaited[wait.reason] ?? wait.reason}:</span> {wait.detail}
+          </p>
+        ) : (
+          next > 0 && <p class="muted">Next when the watermark passes {clock(next)}</p>
+        )}
+      </div>
+      <div aria-hidden="true">
+        <div class="strip">
+          <div class="settled" style={reach(watermark)} />
+          <div class="evaluated" style={reach(through)} />
+        </div>
+        <div class="row muted small">
+          {span(length)} ago
+          <span class="spacer" />
+          <span class="key evaluated" />
+          evaluated
+          <span class="key hatched" />
+          still filling in
+          <span class="spacer" />
+          now
+        </div>
+      </div>
+    </div>
+  );
+}
+
+function RuleRow({ rule, at }: { rule: Rule; at: number }) {
+  const state = stateOf(rule);
+  const alerts = rule.alerts ?? [];
+  return (
+    <div class="rule">
+      <Status tone={tones[state]}>{state}</Status>
+      <div>
+        <b>{rule.name}</b> {!!rule.duration && <span class="muted">for {span(rule.duration)}</span>}
+        <Link class="expression" to={page("/", { query: rule.query })} title="Explore this query">
+          {rule.query}
+        </Link>
+        {rule.lastError && <p class="bad toned">{rule.lastError}</p>}
+        {alerts.slice(0, alertsAtOnce).map(({ labels: { alertname: _, ...labels }, ...a }) => (
+          <div class={`alert ${tones[a.state]}`}>
+            <div>
+              {Object.entries(a.annotations).map(([name, text]) => (
+                <p title={name}>{text}</p>
+              ))}
+              <SeriesName labels={labels} />
+            </div>
+            <span class="muted number">
+              <span class="toned">{a.state}</span> · value {quantity(+a.value)} · active for{" "}
+              {span(at - Date.parse(a.activeAt) / 1000)}
+            </span>
+          </div>
+        ))}
+        {alerts.length > alertsAtOnce && (
+          <Link to={page("/", { view: "table", query: `ALERTS{alertname=${JSON.stringify(rule.name)}}` })}>
+            All {count(alerts.length)} alerts
+          </Link>
+        )}
+      </div>
+    </div>
+  );
+}
