@@ -124,6 +124,16 @@ func TestASeriesAskedForTwiceCountsOnce(t *testing.T) {
 	})
 }
 
+func TestSeriesOnTheirWayToTheLogCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		_, refusal := w.limiters[0].Series(t.Context(), w.tenant, numbered("slow", 0, 100))
+		require.Nil(t, refusal)
+		time.Sleep(2 * recountNear)
+		require.NotNil(t, w.create(1, numbered("more", 0, 1)))
+	})
+}
+
 func TestRoomReturnsWhenSeriesAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })

@@ -172,7 +172,10 @@ func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *pa
 	if err := p.Peek(data); err != nil {
 		return admit.Pass{}, &Receipt{Verdict: Malformed, Detail: err.Error()}
 	}
-	unknown := replica.Shard().Unknown(p.Tenant, p.Series, nil)
+	var unknown []int
+	if !p.Empty() {
+		unknown = replica.Shard().Unknown(p.Tenant, p.Series, nil)
+	}
 	fresh := len(unknown)
 	if unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil }); len(unknown) > 0 {
 		if refusal := d.cfg.Guard.MayCreate(p.Tenant, len(unknown)); refusal != nil {

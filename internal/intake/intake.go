@@ -216,6 +216,9 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 			return admit.Refuse(admit.Unavailable, time.Second, "%v", err)
 		}
 		err := in.writer.write(ctx, &j.write, r.tenant, class, j.batch.Series, in.limiter)
+		if refusal, ok := errors.AsType[*admit.Refusal](err); !r.Backfill && (err == nil || ok && refusal.Final) {
+			return cmp.Or(in.writer.signOff(ctx, &j.write), err)
+		}
 		if !errors.Is(err, errStale) {
 			return err
 		}

@@ -201,3 +201,22 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 		require.ElementsMatch(t, []float64{3, 4}, c.stored("team")[`{__name__="job:up:sum"}`])
 	})
 }
+
+func TestASeriesThatMovedIsOnOneRollOnly(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		wide := *c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 })
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		time.Sleep(time.Second)
+		now := time.Now()
+		wide.Layout = tenant.NewLayout("team", seed, partitions, tenant.FirstSpan(2), tenant.Span{From: now.UnixMilli(), Width: 9})
+		c.change(func() { c.tenants["team"] = &wide })
+
+		c.post("team", hosts("up", 0, 40, now, 3), hosts("up", 0, 20, now.Add(-time.Millisecond), 2), hosts("new", 0, 30, now, 3)).is(t, 204, "")
+		onRolls := 0
+		for _, p := range wide.Layout.Partitions() {
+			onRolls += c.leader(p).Shard().Census(1, 0)["team"]
+		}
+		require.Equal(t, 90, onRolls)
+		require.Len(t, c.stored("team"), 90)
+	})
+}

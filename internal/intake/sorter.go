@@ -32,14 +32,20 @@ type piece struct {
 }
 
 func (s *sorter) sort(hasher series.Hasher, layout tenant.Layout, batch []series.Series) {
-	for _, p := range s.partitions {
-		s.ends[p] = 0
-	}
-	s.partitions, s.pieces, s.points, s.histograms = s.partitions[:0], s.pieces[:0], s.points[:0], s.histograms[:0]
+	s.pieces = s.pieces[:0]
 	for _, whole := range batch {
 		whole.ID = hasher.ID(whole.Labels)
 		s.cut(layout, whole)
 	}
+	s.arrange()
+}
+
+// arrange makes sorted from pieces.
+func (s *sorter) arrange() {
+	for _, p := range s.partitions {
+		s.ends[p] = 0
+	}
+	s.partitions, s.points, s.histograms = s.partitions[:0], s.points[:0], s.histograms[:0]
 	s.link()
 	total := int32(0)
 	for _, p := range s.partitions {

@@ -60,7 +60,10 @@ func agentBatch() (batch []series.Series) {
 func TestMakingParcelsAllocatesNothingOnceWarm(t *testing.T) {
 	var job write
 	team, batch := tenant.New("team", tenant.Defaults(), 1, 512), agentBatch()
-	require.Zero(t, testing.AllocsPerRun(100, func() { job.begin(team, series.NewHasher(1, team.ID), batch) }))
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		job.sort(series.NewHasher(1, team.ID), team.Layout, batch)
+		job.begin(team)
+	}))
 	require.Len(t, job.leaving, 8)
 }
 
@@ -68,7 +71,8 @@ func BenchmarkMakingParcels(b *testing.B) {
 	var job write
 	team, batch := tenant.New("team", tenant.Defaults(), 1, 512), agentBatch()
 	for b.Loop() {
-		job.begin(team, series.NewHasher(1, team.ID), batch)
+		job.sort(series.NewHasher(1, team.ID), team.Layout, batch)
+		job.begin(team)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batch)), "ns/point")
 }

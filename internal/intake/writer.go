@@ -57,19 +57,6 @@ func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Ser
 	return err
 }
 
-// widened waits for the catalog to have the layout for which a partition turned t's back.
-func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
-	for {
-		err := w.catalog.Sync(ctx)
-		if now, ok := w.catalog.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
-			return now, nil
-		}
-		if !courier.Pause(ctx) {
-			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and the catalog does not say so yet: %v", errStale, cmp.Or(err, ctx.Err()))
-		}
-	}
-}
-
 // A write is one batch on its way, and the memory for the next.
 type write struct {
 	sorter
@@ -107,7 +94,13 @@ const (
 // write delivers a batch. New series need the limiter's consent, if there is one.
 // The error is an *admit.Refusal if writing again may help.
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, batch []series.Series, limiter *admit.Limiter) error {
-	job.begin(t, series.NewHasher(w.seed, t.ID), batch)
+	job.sort(series.NewHasher(w.seed, t.ID), t.Layout, batch)
+	return w.deliver(ctx, job, t, class, limiter)
+}
+
+// deliver is write for series that are sorted already.
+func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, limiter *admit.Limiter) error {
+	job.begin(t)
 	w.courier.Open(&job.shipment, class)
 	defer func() { job.lent = !job.shipment.Close() }()
 	var failure error
@@ -142,8 +135,7 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 }
 
 // begin makes the first parcels, without labels.
-func (job *write) begin(t *tenant.Tenant, hasher series.Hasher, batch []series.Series) {
-	job.sort(hasher, t.Layout, batch)
+func (job *write) begin(t *tenant.Tenant) {
 	job.tenant, job.refusal, job.leftOut = t, nil, Written{}
 	job.items, job.spans, job.encoded, job.leaving = job.items[:0], job.spans[:0], job.encoded[:0], job.leaving[:0]
 	job.states = slices.Grow(job.states[:0], len(job.sorted))[:len(job.sorted)]

@@ -85,6 +85,9 @@ type Parcel struct {
 	tenants    map[string]string
 }
 
+// Empty reports whether the parcel only names series, and has no point of any.
+func (p *Parcel) Empty() bool { return p.MinT == math.MaxInt64 }
+
 // Peek decodes all but the points.
 func (p *Parcel) Peek(data []byte) error {
 	r := codec.NewReader(data)

@@ -48,7 +48,7 @@ func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
 			in.Fail("parcel %d: %v", i, err)
 		} else if r.Stale(p.Tenant, p.Width, p.MaxT) {
 			short = append(short, Shortfall{Parcel: i, Stale: true})
-		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 {
+		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 && !p.Empty() {
 			short = append(short, Shortfall{Parcel: i, Unknown: slices.Clone(unknown)})
 		}
 	}

@@ -1,0 +1,62 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/admit"
+	"github.com/harborlight/tidemark/internal/courier"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// signOffSpan is the stretch of timestamps after a widening in which every live series has a point.
+const signOffSpan = 2 * time.Minute
+
+// widened waits for the catalog to have the layout for which a partition turned t's back.
+func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+	for {
+		err := w.catalog.Sync(ctx)
+		if now, ok := w.catalog.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
+			return now, nil
+		}
+		if !courier.Pause(ctx) {
+			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and the catalog does not say so yet: %v", errStale, cmp.Or(err, ctx.Err()))
+		}
+	}
+}
+
+// signOff tells the partitions that some of stored's series have just left that they have turned up elsewhere.
+//
+// A partition remembers the intake that each series last came through, and if that
+// intake is lost, it holds the tenant's watermark until they come through another.
+// A series that a widening has moved never would. So it is written once more to its
+// old partition, without points and through no intake.
+func (w *Writer) signOff(ctx context.Context, stored *write) error {
+	layout := stored.tenant.Layout
+	var moved []piece
+	for _, span := range layout.Spans[1:] {
+		for i := range stored.pieces {
+			p := &stored.pieces[i]
+			if !hasPointIn(&p.Series, span.From, span.From+signOffSpan.Milliseconds()) {
+				continue
+			}
+			if old := layout.Route(p.ID, span.From-1); old != p.partition {
+				moved = append(moved, piece{Series: series.Series{ID: p.ID}, partition: old})
+			}
+		}
+	}
+	if len(moved) == 0 {
+		return nil
+	}
+	job := &write{sorter: sorter{pieces: moved}}
+	job.arrange()
+	return w.deliver(ctx, job, stored.tenant, courier.Derived, nil)
+}
+
+func hasPointIn(s *series.Series, from, to int64) bool {
+	return slices.ContainsFunc(s.Points, func(p series.Point) bool { return from <= p.T && p.T < to }) ||
+		slices.ContainsFunc(s.Histograms, func(h series.Histogram) bool { return from <= h.T && h.T < to })
+}
