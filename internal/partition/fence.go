@@ -24,10 +24,7 @@ func (r *Replica) Fence(ctx context.Context, tenant string, width int, notBefore
 	entry = binary.AppendVarint(codec.AppendCount(entry, width), notBefore)
 	done := make(chan outcome, 1)
 	r.propose(entry, func(result any, err error) {
-		if malformed, ok := result.(error); ok {
-			err = malformed
-		}
-		from, _ := result.(int64)
+		from, err := resultOf[int64](result, err)
 		done <- outcome{from, err}
 	})
 	select {

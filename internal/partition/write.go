@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -30,13 +32,17 @@ func (r *Replica) ProposeWrite(via uint32, parcels [][]byte, done func([]Shortfa
 	for _, p := range parcels {
 		entry = codec.AppendBytes(entry, p)
 	}
-	r.propose(entry, func(result any, err error) {
-		if malformed, ok := result.(error); ok {
-			err = malformed
-		}
-		short, _ := result.([]Shortfall)
-		done(short, err)
-	})
+	r.propose(entry, func(result any, err error) { done(resultOf[[]Shortfall](result, err)) })
+}
+
+// resultOf takes what Apply returned for a proposal. Without that, nothing is known of it.
+func resultOf[T any](result any, err error) (T, error) {
+	value, applied := result.(T)
+	if err != nil || applied {
+		return value, err
+	}
+	malformed, _ := result.(error)
+	return value, cmp.Or(malformed, replog.ErrUnknownOutcome)
 }
 
 func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
