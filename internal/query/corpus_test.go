@@ -7,6 +7,8 @@ import (
 	"os"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,7 +36,7 @@ import (
 func TestPrometheusCorpus(t *testing.T) {
 	t.Parallel()
 	c := &corpus{
-		cluster: querytest.New(t, querytest.Config{Nodes: 5, Partitions: 16}),
+		cluster: querytest.New(t, querytest.Config{Nodes: 5, Partitions: 8}),
 		flagged: promqltest.NewTestEngine(t, false, 0, 50_000_000), stock: stockEngine(),
 		exceptions: map[string]bool{}, paths: map[query.Path]int{},
 	}
@@ -46,24 +48,36 @@ func TestPrometheusCorpus(t *testing.T) {
 		}
 	}
 
-	promqltest.RunBuiltinTestsWithStorage(t, c, c.newStorage)
+	t.Cleanup(func() {
+		for name, needed := range c.exceptions {
+			require.True(t, needed, "this is listed as an exception, and is none: %s", name)
+		}
+		for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
+			require.Greater(t, c.paths[path], 100, path)
+		}
+	})
+	promqltest.RunBuiltinTestsWithStorage(sideBySide{t}, c, c.newStorage)
+}
 
-	for name, needed := range c.exceptions {
-		require.True(t, needed, "this is listed as an exception, and is none: %s", name)
-	}
-	t.Logf("evaluations by path: %v", c.paths)
-	for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
-		require.Greater(t, c.paths[path], 100, path)
-	}
+// sideBySide runs the corpus's files in parallel.
+type sideBySide struct{ *testing.T }
+
+func (s sideBySide) Run(name string, f func(*testing.T)) bool {
+	return s.T.Run(name, func(t *testing.T) {
+		t.Parallel()
+		f(t)
+	})
 }
 
 // corpus is the promql.QueryEngine that the corpus runs against.
 type corpus struct {
 	cluster        *querytest.Cluster
 	flagged, stock *promql.Engine
-	exceptions     map[string]bool // whether each was found to be one
-	paths          map[query.Path]int
-	tenants, asked int
+	tenants, asked atomic.Int64
+
+	mu         sync.Mutex
+	exceptions map[string]bool // whether each was found to be one
+	paths      map[query.Path]int
 }
 
 // corpusStorage writes both to a tenant of its own and to Prometheus's storage.
@@ -75,13 +89,12 @@ type corpusStorage struct {
 }
 
 func (c *corpus) newStorage(t testing.TB) storage.Storage {
-	c.tenants++
 	reference := teststorage.New(t, func(o *tsdb.Options) {
 		o.EnableSTStorage, o.EnableHistogramSTEncoding, o.FloatChunkEncoding = true, true, chunkenc.EncXOR2
 		o.StripeSize, o.WALSegmentSize = 16, -1 // Small and without a log, as there are hundreds of them.
 	})
-	s := &corpusStorage{reference, t, c.cluster, fmt.Sprint("tenant-", c.tenants)}
-	c.cluster.AddTenant(s.tenant, func(s *tenant.Settings) { s.Partitions = 16 })
+	s := &corpusStorage{reference, t, c.cluster, fmt.Sprint("tenant-", c.tenants.Add(1))}
+	c.cluster.AddTenant(s.tenant, func(s *tenant.Settings) { s.Partitions = 8 })
 	return s
 }
 
@@ -118,10 +131,11 @@ func (c *corpus) NewRangeQuery(ctx context.Context, q storage.Queryable, _ promq
 }
 
 func (c *corpus) answer(ctx context.Context, s *corpusStorage, q question) (promql.Query, error) {
-	c.asked++
-	ours, path := q.askCluster(s.t, c.cluster.Nodes[c.asked%len(c.cluster.Nodes)], s.tenant)
-	c.paths[path]++
+	ours, path := q.askCluster(s.t, c.cluster.Nodes[int(c.asked.Add(1))%len(c.cluster.Nodes)], s.tenant)
 	name := exceptionName(s.t, q.expr)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.paths[path]++
 	if _, listed := c.exceptions[name]; !listed {
 		return answered{result: ours}, nil
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/util/teststorage"
 	"github.com/stretchr/testify/require"
 
@@ -92,7 +91,7 @@ func (d dice) of(choices ...string) string { return choices[d.IntN(len(choices))
 func (d dice) fleet() (all []series.Series) {
 	for host := range 6 {
 		of := func(name string, more ...string) series.Labels {
-			return series.FromStrings(append(more, labels.MetricName, name, "host", fmt.Sprint("h", host), "Zone", fmt.Sprint("z", host%3))...)
+			return series.FromStrings(append(more, series.MetricName, name, "host", fmt.Sprint("h", host), "Zone", fmt.Sprint("z", host%3))...)
 		}
 		for _, code := range []string{"200", "500"} {
 			all = append(all, d.floats(of("requests_total", "code", code), true, false))

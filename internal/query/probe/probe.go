@@ -22,9 +22,10 @@ import (
 	"github.com/harborlight/tidemark/internal/series"
 )
 
+const method peer.Method = "query.probe"
+
 const (
-	method      peer.Method = "query.probe"
-	wireVersion             = 1
+	wireVersion = 1
 
 	// callTimeout bounds how long askers pile up behind a probe that is lost.
 	callTimeout = time.Second
