@@ -26,7 +26,10 @@ with "make build TAGS=faults".
 
 With --url it uses a running cluster instead, whose --alertmanager must be this
 program's --listen address. You may kill its nodes or cut its network meanwhile:
-a node counts as failed for as long as /-/ready does not say otherwise.`
+a node counts as failed for as long as /-/ready does not say otherwise. Nodes can
+stay ready on both sides of a split, so before one, name the smaller side:
+
+  curl LISTEN/faults -d '{"nodes": [0, 1], "seconds": 30}'`
 
 const examples = `  tidemark verify
   tidemark verify --seed 7 --faults kill,pause,wipe --duration 5m

@@ -89,6 +89,7 @@ type run struct {
 	scenario Scenario
 	log      *slog.Logger
 	receiver client.Receiver
+	outside  outside
 	nodes    *client.Nodes
 	machines fault.Machines // nil for a cluster elsewhere
 	crashed  func() error
@@ -123,7 +124,10 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	if err != nil {
 		return check.Report{}, err
 	}
-	server := &http.Server{Handler: &r.receiver, ReadHeaderTimeout: time.Minute}
+	routes := http.NewServeMux()
+	routes.Handle("POST /api/v2/alerts", &r.receiver)
+	routes.Handle("POST /faults", &r.outside)
+	server := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends with Close
 	defer server.Close()
 
@@ -168,6 +172,7 @@ func (r *run) record(ctx context.Context) (check.Report, error) {
 		return check.Report{}, err
 	}
 	r.receiver.Record(r.world, r.tape)
+	r.outside.tape.Store(r.tape)
 	err = errors.Join(r.writeJSON("run.json", map[string]any{"Config": r.Config, "Plan": r.plan}), r.perform(ctx))
 	report, closeErr := r.tape.close()
 	return report, errors.Join(err, closeErr, r.writeJSON("report.json", report))
@@ -283,7 +288,7 @@ func (r *run) releaseSurges(ctx context.Context) {
 	r.log.Info("released a roll call", "tenant", tenant.Name, "err", err)
 }
 
-// watchNodes runs the load balancer's health check. Faults from outside are known only by it.
+// watchNodes runs the load balancer's health check. On a cluster elsewhere, a node that fails it counts as faulty.
 func (r *run) watchNodes(ctx context.Context) {
 	r.nodes.Watch(ctx, max(time.Second/time.Duration(r.Speed), 200*time.Millisecond), func(node int, ready bool) {
 		r.log.Info("node", "at", r.tape.Now().Round(time.Second/10), "node", node, "ready", ready)

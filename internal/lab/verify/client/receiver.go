@@ -49,11 +49,8 @@ func (r *Receiver) Record(w *world.World, rec Recorder) {
 // SetDown makes the receiver refuse everything, or stop doing so.
 func (r *Receiver) SetDown(down bool) { r.down.Store(down) }
 
+// ServeHTTP is Alertmanager's POST /api/v2/alerts.
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
-	if req.Method != http.MethodPost || req.URL.Path != "/api/v2/alerts" {
-		http.NotFound(w, req)
-		return
-	}
 	if r.down.Load() {
 		http.Error(w, "down on purpose", http.StatusServiceUnavailable)
 		return
