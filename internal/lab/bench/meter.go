@@ -4,8 +4,8 @@ import (
 	"context"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -117,13 +117,16 @@ func pidsNamed(names []string) (pids []int) {
 	return pids
 }
 
-// diskUse adds up the files in some folders, ignoring those that vanish meanwhile.
-func diskUse(dirs []string) (bytes int64) {
+// diskUse adds up the files in some folders by the first part of their path within them.
+// It ignores those that vanish meanwhile.
+func diskUse(dirs []string) map[string]int64 {
+	bytes := map[string]int64{}
 	for _, dir := range dirs {
-		_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				if info, err := entry.Info(); err == nil {
-					bytes += info.Size()
+					top, _, _ := strings.Cut(path, "/")
+					bytes[top] += info.Size()
 				}
 			}
 			return nil

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/lab/panel"
 )
 
 type outcome uint8
@@ -65,6 +68,33 @@ func filter(events []event, keep func(event) bool) (kept []event) {
 		}
 	}
 	return kept
+}
+
+type slowQuery struct {
+	Tenant       string    `json:"tenant"`
+	Query        string    `json:"query"`
+	At           time.Time `json:"at"`
+	Milliseconds float64   `json:"ms"`
+}
+
+// slowest keeps the few slowest queries of each class, as a start for whoever wants them faster.
+type slowest struct {
+	mu      sync.Mutex
+	byClass [8][]slowQuery
+}
+
+func (s *slowest) consider(e event, p panel.Panel) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := append(s.byClass[e.class], slowQuery{p.Tenant.ID, p.Query(), time.Unix(0, e.at), round(e.took.Seconds() * 1000)})
+	slices.SortFunc(kept, func(a, b slowQuery) int { return cmp.Compare(b.Milliseconds, a.Milliseconds) })
+	s.byClass[e.class] = kept[:min(len(kept), 5)]
+}
+
+func (s *slowest) list() []slowQuery {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Concat(s.byClass[:]...)
 }
 
 // A latency sums up durations, in milliseconds.

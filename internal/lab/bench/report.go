@@ -23,19 +23,21 @@ type report struct {
 		Rules           int     `json:"rules"`
 		QPS             float64 `json:"queries_per_second"`
 	} `json:"load"`
-	MachineCores int           `json:"machine_cores"`
-	Phases       []*phase      `json:"phases"`
-	Pages        pager.Verdict `json:"pages"`
-	PageDelay    latency       `json:"page_delay"`
-	Checked      int           `json:"answers_checked"`
-	Wrong        int           `json:"answers_wrong"`
-	Audits       latency       `json:"audits"`
-	Points       int64         `json:"points_acknowledged"`
-	DiskBytes    int64         `json:"disk_bytes"`
+	MachineCores int              `json:"machine_cores"`
+	Phases       []*phase         `json:"phases"`
+	Pages        pager.Verdict    `json:"pages"`
+	PageDelay    latency          `json:"page_delay"`
+	Checked      int              `json:"answers_checked"`
+	Wrong        int              `json:"answers_wrong"`
+	Audits       latency          `json:"audits"`
+	Points       int64            `json:"points_acknowledged"`
+	DiskBytes    int64            `json:"disk_bytes"`
+	DiskByFolder map[string]int64 `json:"disk_bytes_by_folder"`
 	// BytesPerPoint is for one replica, and includes logs and whatever is not yet compacted.
-	BytesPerPoint float64  `json:"disk_bytes_per_point"`
-	Problems      []string `json:"problems,omitempty"`
-	Crashed       []string `json:"crashed,omitempty"` // the logs of nodes that ended by themselves
+	BytesPerPoint float64     `json:"disk_bytes_per_point"`
+	Problems      []string    `json:"problems,omitempty"`
+	Slowest       []slowQuery `json:"slowest_queries"`   // of each class, in the whole run
+	Crashed       []string    `json:"crashed,omitempty"` // the logs of nodes that ended by themselves
 }
 
 // A phase is a stretch of the run, and what was measured in it.
@@ -63,6 +65,9 @@ const (
 	flood          = "flood's requests"
 )
 
+// A rule's window belongs to the phase in which it is due, this long after its end.
+const windowDue = 20 * time.Second
+
 func classRow(c panel.Class) string { return "queries: " + string(c) }
 
 func (r *run) report() *report {
@@ -87,7 +92,10 @@ func (r *run) report() *report {
 		rep.Problems = append(rep.Problems, r.writes.problems()...)
 	}
 	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
-	rep.DiskBytes, rep.Crashed = diskUse(r.servers.dirs()), r.servers.crashed()
+	rep.DiskByFolder, rep.Crashed, rep.Slowest = diskUse(r.servers.dirs()), r.servers.crashed(), r.slowest.list()
+	for _, bytes := range rep.DiskByFolder {
+		rep.DiskBytes += bytes
+	}
 	rep.BytesPerPoint = round(float64(rep.DiskBytes) / float64(max(1, rep.Points)) / float64(r.servers.copies()))
 	return rep
 }
@@ -108,7 +116,7 @@ func (r *run) sumUp(p *phase) {
 		allWrites:  summarize(writes),
 		flood:      summarize(noise),
 		visibility: summarize(r.probes.during(p.from, p.to)),
-		evaluation: spread(r.pager.EvaluationDelays(p.from, p.to)),
+		evaluation: spread(r.pager.EvaluationDelays(p.from.Add(-windowDue), p.to.Add(-windowDue))),
 	}
 	for i, class := range panel.Classes() {
 		p.Latencies[classRow(class)] = summarize(filter(queries, func(e event) bool { return int(e.class) == i }))

@@ -39,6 +39,7 @@ type run struct {
 	phases  []*phase
 
 	writes, queries, probes, audits record
+	slowest                         slowest
 	noise                           record // the requests of whoever floods the system
 }
 
