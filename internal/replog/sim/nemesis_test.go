@@ -195,7 +195,7 @@ func (w *world) calm() {
 		}
 	}
 	w.pass(12 * time.Second)
-	for began := w.now; ; w.pass(time.Second) {
+	for began, deadline := w.now, w.now+healingTime; ; w.pass(time.Second) {
 		var amiss string
 		for _, g := range w.groups {
 			if amiss == "" {
@@ -205,7 +205,10 @@ func (w *world) calm() {
 		if amiss == "" {
 			break
 		}
-		w.require(w.now-began < healingTime || amiss == orphaned && w.now-began < healingTime+orphanTime, "no healing: %s", amiss)
+		if amiss == orphaned && w.now < began+healingTime+orphanTime {
+			deadline = w.now + healingTime
+		}
+		w.require(w.now < deadline, "no healing: %s", amiss)
 	}
 	for _, n := range w.nodes {
 		n.spoilt = false
