@@ -5,8 +5,8 @@
 // runs all three on one series before it reads the next, in buffers that stay in
 // the processor's cache, and sends only the table.
 //
-// The results are those of Prometheus's engine: bit for bit from windows and ops
-// (but see avg_over_time), and up to the order of addition from folds. Where
+// The results are those of Prometheus's engine: bit for bit at a single step of a
+// series, and but for the last digit where many steps or series are added up. Where
 // that would take more than a tight loop, a kernel returns ErrIrregular, and the
 // engine itself must answer.
 package kernel

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,11 +35,16 @@ func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
 	return t, v
 }
 
+func pipeline(function, fold string) *kernel.Pipeline {
+	return &kernel.Pipeline{Grid: hour, Window: kernel.Window{Func: function, Range: 300_000}, Fold: kernel.Fold{Op: fold}}
+}
+
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 	random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
+	loose := slices.Clone(row)
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: 5 * time.Minute}}
 	for _, name := range functions {
-		slider := kernel.NewSlider(kernel.Window{Func: name, Range: 300_000}, hour)
+		slider, summed := kernel.NewSlider(pipeline(name, "")), kernel.NewSlider(pipeline(name, "sum"))
 		for round := range 40 {
 			times, values := counter(random, int64(round%2*5000))
 			if round%5 == 0 {
@@ -46,7 +52,10 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 			}
 			_, err := slider.Slide(times, values, row)
 			require.NoError(t, err)
+			_, err = summed.Slide(times, values, loose)
+			require.NoError(t, err)
 			for step, got := range row {
+				require.False(t, math.Abs(loose[step]-got) > 1e-15*math.Abs(got), "%s for a sum, round %d, step %d", name, round, step)
 				var window promql.Series
 				for i, at := range times {
 					if at > hour.At(step)-300_000 && at <= hour.At(step) {
@@ -101,7 +110,7 @@ func TestASeriesCostsNoAllocation(t *testing.T) {
 	labels, row := series.FromStrings("host", "a", "region", "b"), make([]float64, hour.Count)
 	table := kernel.NewTable(kernel.Fold{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"region"}}}, hour.Count)
 	for _, name := range functions {
-		slider := kernel.NewSlider(kernel.Window{Func: name, Range: 300_000}, hour)
+		slider := kernel.NewSlider(pipeline(name, "sum"))
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			_, _ = slider.Slide(times, values, row)
 			kernel.Op{Func: "*", Arg: 8}.Apply(hour, row)
@@ -132,7 +141,7 @@ func FuzzMerge(f *testing.F) {
 // BenchmarkSeries takes one series through a five-minute window and into a sum, at 241 steps.
 func BenchmarkSeries(b *testing.B) {
 	for _, name := range []string{kernel.Latest, "rate", "avg_over_time", "max_over_time", "stddev_over_time"} {
-		for _, jitter := range []int64{0, 2000} {
+		for _, jitter := range []int64{40, 2000} {
 			b.Run(fmt.Sprintf("func=%s/jitter=%d", name, jitter), func(b *testing.B) {
 				random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
 				var times [256][]int64
@@ -143,7 +152,7 @@ func BenchmarkSeries(b *testing.B) {
 						times[i][j] += int64(i) * 58
 					}
 				}
-				slider, table := kernel.NewSlider(kernel.Window{Func: name, Range: 300_000}, hour), kernel.NewTable(kernel.Fold{Op: "sum"}, hour.Count)
+				slider, table := kernel.NewSlider(pipeline(name, "sum")), kernel.NewTable(kernel.Fold{Op: "sum"}, hour.Count)
 				for i := uint8(0); b.Loop(); i++ {
 					_, _ = slider.Slide(times[i], values[i], row)
 					_ = table.Add(nil, row)

@@ -67,6 +67,8 @@ type Slider struct {
 	window Window
 	grid   Grid
 	loop   func(*Slider, []float64) error
+	// summed says that the rows only go into a graph of their sum, where their last bit does not matter.
+	summed bool
 
 	t      []int64
 	v      []float64
@@ -81,9 +83,12 @@ type Slider struct {
 // bounds are the points of one step's window, as a slice's are.
 type bounds struct{ lo, hi int32 }
 
-// NewSlider returns a Slider for a valid window.
-func NewSlider(w Window, g Grid) *Slider {
-	return &Slider{window: w, grid: g, loop: w.loop(), bounds: make([]bounds, g.Count)}
+// NewSlider returns a Slider for the window of a valid pipeline.
+func NewSlider(p *Pipeline) *Slider {
+	return &Slider{
+		window: p.Window, grid: p.Grid, loop: p.Window.loop(), bounds: make([]bounds, p.Grid.Count),
+		summed: p.Grid.Count > 1 && len(p.Ops) == 0 && (p.Fold.Op == "sum" || p.Fold.Op == "avg"),
+	}
 }
 
 // Slide fills row from a series' points, which it may change. It returns the
@@ -94,14 +99,15 @@ func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err e
 	}
 	s.t, s.v, s.effort = t, v, len(row)
 	lo, hi, end := 0, 0, s.grid.Start-s.window.Offset
-	for i, width, step := 0, s.window.Range, s.grid.Step; i < len(s.bounds); i++ {
+	all, width, step := s.bounds, s.window.Range, s.grid.Step
+	for i := range all {
 		for hi < len(t) && t[hi] <= end {
 			hi++
 		}
 		for lo < hi && t[lo] <= end-width {
 			lo++
 		}
-		s.bounds[i] = bounds{int32(lo), int32(hi)}
+		all[i] = bounds{int32(lo), int32(hi)}
 		end += step
 	}
 	err = s.loop(s, row)
@@ -171,82 +177,6 @@ func (s *Slider) irate(row []float64) error {
 }
 
 func seconds(millis int64) float64 { return float64(millis) / 1000 }
-
-// extrapolate is rate, increase and delta: the rise between a window's first and
-// last points, stretched towards the window's ends.
-func (s *Slider) extrapolate(row []float64) error {
-	t, v, width := s.t, s.v, s.window.Range
-	counter, per := s.window.Func != "delta", 1.0
-	if s.window.Func == "rate" {
-		per = (time.Duration(width) * time.Millisecond).Seconds()
-	}
-	// Resets are found once for the series, not once for each window that has them.
-	resets := s.indexes[:0]
-	for i := 1; counter && i < len(v); i++ {
-		if v[i] < v[i-1] {
-			resets = append(resets, int32(i))
-		}
-	}
-	if s.indexes = resets; len(resets) > maxEffort/len(row) {
-		if err := s.spend(1); err != nil {
-			return err
-		}
-	}
-
-	// Points that come at a steady pace lie alike in window after window, and share a factor.
-	var last shape
-	var factor float64
-	end := s.grid.Start - s.window.Offset - s.grid.Step
-	for i, b := range s.bounds {
-		if end += s.grid.Step; b.hi-b.lo < 2 {
-			row[i] = Absent()
-			continue
-		}
-		first := v[b.lo]
-		rise := v[b.hi-1] - first
-		for len(resets) > 0 && resets[0] <= b.lo {
-			resets = resets[1:]
-		}
-		for _, r := range resets {
-			if r >= b.hi {
-				break
-			}
-			rise += v[r-1]
-		}
-		now := shape{before: t[b.lo] - (end - width), after: end - t[b.hi-1], gaps: int64(b.hi - b.lo - 1)}
-		switch {
-		case counter && first < 2*rise && first >= 0 && rise > 0:
-			row[i] = rise * (now.stretch(width, first/rise) / per)
-			continue
-		case now != last:
-			last, factor = now, now.stretch(width, math.Inf(1))/per
-		}
-		row[i] = rise * factor
-	}
-	return nil
-}
-
-// shape is how points lie in a window: the times before the first and after the
-// last, and the number of gaps between.
-type shape struct{ before, after, gaps int64 }
-
-// stretch is the factor that carries a rise out to the window's ends. A series
-// that seems to start or stop inside is carried half a gap. A counter is not
-// carried back below zero, which it would reach after toZero times the points' span.
-func (s shape) stretch(width int64, toZero float64) float64 {
-	before, after, span := seconds(s.before), seconds(s.after), seconds(width-s.before-s.after)
-	gap := span / float64(s.gaps)
-	if before >= gap*1.1 {
-		before = gap / 2
-	}
-	if limit := span * toZero; limit < before {
-		before = limit
-	}
-	if after >= gap*1.1 {
-		after = gap / 2
-	}
-	return (span + before + after) / span
-}
 
 // sum is sum_over_time and avg_over_time.
 func (s *Slider) sum(row []float64) error {

@@ -19,7 +19,9 @@ import (
 
 const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
-	turnEffort   = 100_000
+	turnEffort = 60_000
+	// A task's first turn is short, to learn soon whether it could use more cores.
+	firstEffort  = turnEffort / 4
 	seriesEffort = 50
 
 	maxResults = peer.MaxBody - 1<<20
@@ -117,7 +119,7 @@ func (c *cursor) points() (*shard.Samples, error) {
 type sweep struct {
 	*execution
 	set *shard.Set
-	// Workers claim a turn's worth of neighbouring series at a time, which lie together on disk.
+	// Workers claim half a turn's worth of neighbouring series at a time, which lie together on disk.
 	claim int
 	next  atomic.Int64
 }
@@ -137,16 +139,16 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 		if err := s.open(ctx, t); err != nil {
 			return err
 		}
-		return first.work()
+		return first.work(firstEffort)
 	})
 	if err != nil || first.finished {
 		return visitors, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	s.claim, first.end = first.at, first.at
+	s.claim, first.end = first.at*(turnEffort/firstEffort)/2, first.at
 	s.next.Store(int64(first.at))
-	turns := s.set.Len() / s.claim
-	for range min(x.cfg.Cores.Count(), turns/2) - 1 {
+	turns := s.set.Len() / (2 * s.claim)
+	for range min(x.cfg.Cores.Count(), turns) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
 		group.Go(func() error { return (&worker{sweep: s, visitor: v}).run(ctx) })
@@ -182,20 +184,20 @@ type worker struct {
 
 func (w *worker) run(ctx context.Context) (err error) {
 	for err == nil && !w.finished {
-		err = w.turn(ctx, w.work)
+		err = w.turn(ctx, func() error { return w.work(turnEffort) })
 	}
 	return err
 }
 
-// work visits series for one turn.
-func (w *worker) work() error {
+// work visits series until it has spent the effort of a turn.
+func (w *worker) work(allowed int) error {
 	c := cursors.Get().(*cursor)
 	c.set, c.read = w.set, 0
 	defer func() {
 		c.set = nil
 		cursors.Put(c)
 	}()
-	for effort := 0; effort+c.read < turnEffort; w.at++ {
+	for effort := 0; effort+c.read < allowed; w.at++ {
 		if w.at == w.end {
 			w.end = int(w.next.Add(int64(w.claim)))
 			w.at = w.end - w.claim

@@ -74,7 +74,7 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 }
 
 func (f *fusion) newFuser() *fuser {
-	w := &fuser{fusion: f, keepsName: f.KeepsName(), slider: kernel.NewSlider(f.Window, f.Grid), row: make([]float64, f.Grid.Count)}
+	w := &fuser{fusion: f, keepsName: f.KeepsName(), slider: kernel.NewSlider(f.Pipeline), row: make([]float64, f.Grid.Count)}
 	if f.Fold.Op != "" {
 		w.own = kernel.NewTable(f.Fold, f.Grid.Count)
 	}
