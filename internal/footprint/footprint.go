@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // Usage is the process's memory, in bytes.
@@ -17,6 +18,8 @@ type Usage struct {
 	Go int64
 	// Outside is the resident memory that the runtime knows nothing of. It is 0 where there is no /proc.
 	Outside int64
+
+	live int64
 }
 
 // Measure returns the present Usage.
@@ -31,7 +34,7 @@ func Measure() Usage {
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	held, free, objects, live := value(0)-value(1), value(2), value(3), value(4)
-	return Usage{Go: held - free - objects + live, Outside: max(0, anonymous()-held)}
+	return Usage{Go: held - free - objects + live, Outside: max(0, anonymous()-held), live: live}
 }
 
 func anonymous() int64 {
@@ -46,14 +49,23 @@ func anonymous() int64 {
 	return (resident - shared) * int64(os.Getpagesize())
 }
 
+// roomyHeap is how much garbage a node with memory to spare lets gather between
+// collections. The shards are outside the heap, which is therefore small and, at
+// the runtime's usual pace, collected several times a second.
+const roomyHeap = 160 << 20
+
 // Within returns a function that gives the process's footprint. Each call also
 // tells the garbage collector how much of limit is left for it, so that garbage
 // is never what takes the process beyond. It is for one node in a process of its own.
 func Within(limit int64) func() int64 {
+	var percent atomic.Int64
 	return func() int64 {
 		u := Measure()
 		// With no headroom at all, the collector would run without pause.
 		debug.SetMemoryLimit(max(limit/10*9-u.Outside, u.Go+u.Go/4))
+		if p := 100 * max(1, min(roomyHeap, limit/32)/max(u.live, 16<<20)); percent.Swap(p) != p {
+			debug.SetGCPercent(int(p))
+		}
 		return u.Go + u.Outside
 	}
 }
