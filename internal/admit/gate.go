@@ -183,6 +183,7 @@ func (g *Gate) fits(s *share, bytes int) bool {
 		return false
 	}
 	held := g.pacedAs(s)
+	g.pace.peak = max(g.pace.peak, held)
 	return (s.held == 0 || s.held+bytes <= free) && (held == 0 || held+bytes <= g.pace.allows(g.used-held))
 }
 

@@ -115,7 +115,7 @@ func TestBusyProcessorsSlowOnlyTheHeaviest(t *testing.T) {
 			for _, pass := range passes {
 				pass.Leave()
 			}
-			g.Pace(lag)
+			g.Pace(lag, lag)
 		}
 		return got
 	}

@@ -6,12 +6,14 @@ import (
 )
 
 const (
-	// From this wait for a processor, a tenant that outweighs all others together is slowed for their sake.
+	// Once any work waits this long for a processor, a tenant that outweighs all others together is slowed for their sake.
 	busyLag   = 3 * time.Millisecond
 	busyFloor = 2 << 20
-	// From this one all the heaviest tenants are, before the log's own work suffers.
+	// Once most work waits this long, all the heaviest tenants are, before the log's own work suffers.
 	swampedLag   = 25 * time.Millisecond
 	swampedFloor = 8 << 20
+
+	unbounded = math.MaxInt32
 
 	// A tenant has company for this many calls of Pace after another has written.
 	companyTurns = 150
@@ -19,18 +21,18 @@ const (
 
 // A pace is how much one tenant may hold, given how busy the processors are.
 type pace struct {
-	dominant, heavy window
-	peak            int // the most that one tenant has held since the last turn
+	dominant, heavy int
+	peak            int // the most that a tenant has been seen to hold since the last turn
 	last            shareKey
 	company         int
 }
 
 func newPace() pace {
-	return pace{dominant: window{size: math.MaxInt32}, heavy: window{size: math.MaxInt32}}
+	return pace{dominant: unbounded, heavy: unbounded}
 }
 
 // allows returns the most that a tenant may hold while all others hold so much.
-func (p *pace) allows(others int) int { return min(p.heavy.size, max(p.dominant.size, others)) }
+func (p *pace) allows(others int) int { return min(p.heavy, max(p.dominant, others)) }
 
 func (p *pace) note(who shareKey, held int) {
 	if who.backfill {
@@ -42,29 +44,31 @@ func (p *pace) note(who shareKey, held int) {
 	p.last, p.peak = who, max(p.peak, held)
 }
 
-// Pace tells g how long work now waits for a processor. It is to be called about ten times a second.
+// Pace tells g how long work has lately waited for a processor, usually and at
+// worst. It is to be called about ten times a second.
 //
-// While that wait is short, any tenant may use all the processors. As it grows,
+// While those waits are short, any tenant may use all the processors. As they grow,
 // what the heaviest tenants may hold shrinks, down to one request at a time.
 // The others, whose requests are few or small, never reach that bound.
-func (g *Gate) Pace(lag time.Duration) {
+func (g *Gate) Pace(usual, worst time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := &g.pace
-	p.company = max(0, p.company-1)
-	p.dominant.adjust(lag > busyLag && p.company > 0, p.peak, busyFloor)
-	p.heavy.adjust(lag > swampedLag, p.peak, swampedFloor)
+	p.heavy = p.adjust(p.heavy, usual > swampedLag, swampedFloor)
+	if p.company = max(0, p.company-1); p.company > 0 {
+		// The window stays near what is in use, so a flood starts slowly and not with a shock.
+		p.dominant = min(p.adjust(p.dominant, worst > busyLag, busyFloor), max(busyFloor, 2*p.peak))
+	} else {
+		p.dominant = unbounded
+	}
 	p.peak = 0
 	g.serveTurns(g.turns.Len())
 }
 
-// A window closes quickly, from what is really in use, and opens again by degrees.
-type window struct{ size int }
-
-func (w *window) adjust(congested bool, peak, floor int) {
+// adjust closes a window quickly, from what is really in use, and opens it by degrees.
+func (p *pace) adjust(window int, congested bool, floor int) int {
 	if congested {
-		w.size = max(floor, min(w.size, peak)/3*2)
-	} else {
-		w.size += min(w.size/10, math.MaxInt32-w.size)
+		return max(floor, min(window, p.peak)/3*2)
 	}
+	return window + min(window/8, unbounded-window)
 }

@@ -122,7 +122,7 @@ func (s *Service) watch(ctx context.Context) error {
 		}
 		slices.Sort(lags[:])
 		s.lag.Observe(lags[len(lags)/2].Seconds())
-		s.guard.Requests.Pace(lags[len(lags)/2])
+		s.guard.Requests.Pace(lags[len(lags)/2], lags[len(lags)-1])
 		s.guard.Observe(s.cfg.MemoryUsed())
 	}
 }
