@@ -34,7 +34,6 @@ import (
 )
 
 const (
-	beat = 40 * time.Millisecond
 	// Patience is how long a shipment should be waited for: enough for a failover or two.
 	Patience = 10 * time.Second
 
@@ -75,6 +74,7 @@ type Courier struct {
 
 	mu        sync.Mutex
 	open      int // shipments
+	tempo     tempo
 	beating   bool
 	queues    []*queue // by partition and class
 	due       []*queue // to be sent on the next beat
@@ -151,6 +151,9 @@ func (c *Courier) Open(s *Shipment, class Class) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open++
+	if class != Backfill {
+		c.tempo.shipments++
+	}
 }
 
 // Send queues items. Only a shipment's first ones wait for the beat: the later have waited once already.
@@ -278,7 +281,7 @@ func (c *Courier) Run(ctx context.Context) error {
 		c.dispatch(ctx, onBeat)
 		if !c.beating && len(c.due)+len(c.flights) > 0 {
 			c.beating = true
-			next.Reset(beat - time.Duration(c.clock.Now().UnixNano())%beat)
+			next.Reset(c.tempo.untilBeat(c.clock.Now(), c.clock.Mono()))
 		}
 		c.mu.Unlock()
 	}

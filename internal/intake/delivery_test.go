@@ -57,6 +57,21 @@ func TestRequestsShareMessages(t *testing.T) {
 	})
 }
 
+func TestACrowdedNodeSendsOnEveryOtherBeat(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		post := func(int) response { return c.post("team", hosts("up", 0, 30, time.Now(), 1)) }
+		messages := func(requests int) int64 {
+			before := c.traffic()
+			c.crowd(requests, post)
+			return c.traffic().messages - before.messages
+		}
+		messages(2000)
+		crowded := messages(800)
+		time.Sleep(time.Minute)
+		require.InEpsilon(t, 2, float64(messages(800))/float64(crowded), 0.2)
+	})
+}
+
 func TestASeriesForgottenOnTheWayIsNotAcknowledgedShort(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")

@@ -1,0 +1,34 @@
+package courier
+
+import "time"
+
+const (
+	beat = 40 * time.Millisecond
+	// A round of replication costs much the same whatever it carries, so a crowded
+	// node sends on every other beat only.
+	crowdedBeat = 2 * beat
+
+	// Shipments a second at which a node becomes crowded, and calm again.
+	crowdedRate, calmRate = 250, 200
+)
+
+// A tempo chooses the beat. Beats fall on multiples of the wall clock, so that
+// all intakes' parcels for a partition reach its leader together.
+type tempo struct {
+	crowded   bool
+	shipments int
+	since     time.Duration
+}
+
+// untilBeat returns the time from now to the next beat.
+func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
+	if span := mono - t.since; span >= time.Second {
+		rate := float64(t.shipments) / span.Seconds()
+		*t = tempo{crowded: rate >= crowdedRate || t.crowded && rate > calmRate, since: mono}
+	}
+	interval := beat
+	if t.crowded {
+		interval = crowdedBeat
+	}
+	return interval - time.Duration(wall.UnixNano())%interval
+}
