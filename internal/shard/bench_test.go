@@ -206,6 +206,7 @@ func cpuTime() float64 {
 }
 
 func residentBytes() float64 {
+	runtime.GC() // pools let go only at the second collection
 	debug.FreeOSMemory()
 	statm, _ := os.ReadFile("/proc/self/statm")
 	var size, resident int

@@ -216,6 +216,17 @@ func TestSeriesWithMalformedLabelsAreSkipped(t *testing.T) {
 	require.Equal(t, 1, countPoints(t, store, everything("a")))
 }
 
+func TestAnIDNeverReachesAnotherTenantsSeries(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	own := point("a", start, 1, "__name__", "up")
+	sh.Append("a", Origin{}, []series.Series{own})
+	forged := []series.Series{{ID: own.ID, Points: []series.Point{{T: start + 1}}}}
+	require.Equal(t, []int{0}, sh.Append("b", Origin{}, forged))
+	require.Equal(t, []int{0}, sh.Unknown("b", forged, nil))
+	require.Equal(t, 1, countPoints(t, store, everything("a")))
+}
+
 func TestCardinalityPointsAtWhatIsGrowing(t *testing.T) {
 	reg := prometheus.NewPedanticRegistry()
 	store := New(Config{Metrics: reg})
