@@ -93,5 +93,12 @@ func run(t *testing.T, cfg verify.Config) check.Report {
 	require.NoError(t, err)
 	require.True(t, report.Passed())
 	require.Positive(t, report.Pages)
+
+	file, err := os.Open(filepath.Join(cfg.Dir, "record.jsonl.zst"))
+	require.NoError(t, err)
+	defer file.Close()
+	again, err := verify.Recheck(file)
+	require.NoError(t, err)
+	require.Equal(t, report, again, "the record alone must give the same report")
 	return report
 }
