@@ -293,7 +293,7 @@ func (r *run) watchNodes(ctx context.Context) {
 	r.nodes.Watch(ctx, max(time.Second/time.Duration(r.Speed), 200*time.Millisecond), func(node int, ready bool) {
 		r.log.Info("node", "at", r.tape.Now().Round(time.Second/10), "node", node, "ready", ready)
 		if r.machines == nil {
-			r.tape.Note(record.Event{Fault: &record.Fault{ID: -1 - node, Kind: "not-ready", Nodes: []int{node}, Over: ready}})
+			r.tape.Note(record.Event{Fault: &record.Fault{ID: -1 - node, Kind: record.NotReady, Nodes: []int{node}, Over: ready}})
 		}
 	})
 }

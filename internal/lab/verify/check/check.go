@@ -57,6 +57,7 @@ func New(b record.Begin) *Checker {
 func (c *Checker) Observe(e record.Event) []Violation {
 	c.now = e.At
 	before := len(c.report.Violations)
+	c.confirm()
 	switch {
 	case e.Sent != nil:
 		c.sent(*e.Sent)
@@ -94,6 +95,7 @@ func (c *Checker) enter(p record.Phase) {
 	case record.Audit:
 		c.judgeBacklog()
 	case record.Done:
+		c.confirm()
 		c.report.Finished = true
 	}
 }
@@ -106,10 +108,11 @@ func (c *Checker) Report() Report {
 }
 
 func (c *Checker) broke(check Check, format string, args ...any) {
-	if c.report.Broken[check]++; c.report.Broken[check] <= listedPerCheck {
-		v := Violation{Check: check, At: c.now, Detail: fmt.Sprintf(format, args...), During: c.faults.describe(c.now)}
-		c.report.Violations = append(c.report.Violations, v)
-	}
+	c.report.add(c.violation(check, format, args...))
+}
+
+func (c *Checker) violation(check Check, format string, args ...any) Violation {
+	return Violation{Check: check, At: c.now, Detail: fmt.Sprintf(format, args...), During: c.faults.describe(c.now)}
 }
 
 func (c *Checker) tookLate(b record.Batch) {

@@ -100,6 +100,18 @@ func wrongService() []forgery {
 			fault(s, midway-5*time.Second, record.Fault{Over: true})
 			s.fail(midway, time.Minute, 0)
 		}, nil},
+		{"just before its node is seen to have failed", func(s *story) {
+			s.fail(midway, time.Minute, 0)
+			s.add(midway+time.Second, record.Event{Fault: &record.Fault{Kind: record.NotReady, Nodes: []int{0}}})
+		}, nil},
+		{"just before another is", func(s *story) {
+			s.fail(midway, time.Minute, 0)
+			s.add(midway+time.Second, record.Event{Fault: &record.Fault{Kind: record.NotReady, Nodes: []int{1}}})
+		}, breaks(check.NotVisible)},
+		{"just before its node is killed", func(s *story) {
+			s.fail(midway, time.Minute, 0)
+			fault(s, midway+time.Second, record.Fault{Nodes: []int{0}})
+		}, breaks(check.NotVisible)},
 		{"a write is refused briefly", func(s *story) { s.refuse(midway, since(time.Second), 5) }, nil},
 		{"a write is refused for long", func(s *story) { s.refuse(midway, since(time.Minute), 5) }, breaks(check.WritesStalled)},
 		{"its tenant is over a limit", func(s *story) { fault(s, 0, record.Fault{Tenants: []int{0}}); s.refuse(midway, since(time.Minute), 5) }, nil},

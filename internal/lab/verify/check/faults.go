@@ -13,6 +13,15 @@ import (
 // patience is how long a cluster with a live majority may keep a client waiting.
 const patience = 10 * time.Second
 
+// detection is how long a health check may take to show that a node has failed or been cut off.
+const detection = 8 * time.Second
+
+// A suspicion is a wait that is too long, unless it turns out that a node had just failed.
+type suspicion struct {
+	Violation
+	node, tenant int
+}
+
 // faults knows what is in force, and so what the cluster owes its clients.
 type faults struct {
 	tolerated int // nodes that may fail while every partition keeps a majority
@@ -23,7 +32,8 @@ type faults struct {
 	touched    map[int]bool // tenants that some fault has been aimed at
 	allTouched bool
 
-	retired []int
+	retired    []int
+	suspicions []suspicion // oldest first
 
 	noQuorumSince, noQuorumUntil time.Duration
 }
@@ -46,6 +56,22 @@ func (c *Checker) fault(f record.Fault) {
 		}
 	}
 	fs.changed = c.now
+	if f.Kind == record.NotReady {
+		fs.suspicions = slices.DeleteFunc(fs.suspicions, func(s suspicion) bool { return !fs.owed(s.node, s.tenant) })
+	}
+}
+
+func (c *Checker) suspect(check Check, node, tenant int, format string, args ...any) {
+	c.faults.suspicions = append(c.faults.suspicions, suspicion{c.violation(check, format, args...), node, tenant})
+}
+
+// confirm reports the suspicions that nothing can excuse any more.
+func (c *Checker) confirm() {
+	fs := &c.faults
+	for len(fs.suspicions) > 0 && (c.now-fs.suspicions[0].At > detection || c.phase == record.Done) {
+		c.report.add(fs.suspicions[0].Violation)
+		fs.suspicions = fs.suspicions[1:]
+	}
 }
 
 // owed reports whether a node should now be serving a tenant.

@@ -49,7 +49,7 @@ func (c *Checker) fellShort(r *record.Read) {
 	case !r.OK() && r.Status != 0 && r.Status != http.StatusServiceUnavailable:
 		c.broke(NotVisible, "status %d: %s; %s", r.Status, r.Error, c.asked(r))
 	case c.faults.overdue(r.Attempt, r.Tenant, c.now):
-		c.broke(NotVisible, "no complete answer since %s, with a live majority (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
+		c.suspect(NotVisible, r.Node, r.Tenant, "no complete answer since %s, with a live majority (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
 	}
 }
 

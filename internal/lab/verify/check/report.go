@@ -107,6 +107,12 @@ type Report struct {
 // Passed reports whether the run was whole and kept every promise.
 func (r Report) Passed() bool { return r.Finished && len(r.Broken) == 0 }
 
+func (r *Report) add(v Violation) {
+	if r.Broken[v.Check]++; r.Broken[v.Check] <= listedPerCheck {
+		r.Violations = append(r.Violations, v)
+	}
+}
+
 func (r Report) clone() Report {
 	r.Broken, r.Faults, r.Violations = maps.Clone(r.Broken), maps.Clone(r.Faults), slices.Clone(r.Violations)
 	return r

@@ -91,7 +91,7 @@ func (c *Checker) refused(w *record.Write) {
 		c.report.RefusedWithMajority++
 	}
 	if c.faults.overdue(w.Attempt, tenant, c.now) {
-		c.broke(WritesStalled, "%s, first sent at %s, still failed at node %d with a live majority: %d %s",
+		c.suspect(WritesStalled, w.Node, tenant, "%s, first sent at %s, still failed at node %d with a live majority: %d %s",
 			c.point(w.Host, 0, w.From), seconds(w.Since), w.Node, w.Status, w.Error)
 	}
 }

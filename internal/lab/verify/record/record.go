@@ -135,6 +135,9 @@ type Fault struct {
 	Retired bool  `json:",omitempty"` // the Nodes hold nothing and leave for good; it is never Over
 }
 
+// NotReady is the kind of fault that is inferred from a node's health check. It is noted late, not early.
+const NotReady = "not-ready"
+
 // NoQuorum says that from now until the given time no majority can put a new point on disk.
 type NoQuorum struct{ Until time.Duration }
 
