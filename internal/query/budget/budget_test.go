@@ -105,8 +105,7 @@ func TestATenantMayHoldAsMuchMemoryAsItLeaves(t *testing.T) {
 	require.ErrorIs(t, memory.Lease("a").Grow(2*mib), budget.ErrExceeded)
 	require.NoError(t, memory.Lease("a").Grow(mib/2), "a small query is never refused")
 
-	require.NoError(t, first.Grow(-100*mib))
-	require.InDelta(t, 650*mib, memory.Used(), 2*mib)
+	require.InDelta(t, 750*mib, memory.Used(), 2*mib)
 	first.Release()
 	second.Release()
 	require.NoError(t, first.Grow(10*mib), "from a call that outlived its query")

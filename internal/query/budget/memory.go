@@ -48,9 +48,9 @@ type Lease struct {
 // Lease starts an empty Lease.
 func (m *Memory) Lease(tenant string) *Lease { return &Lease{pool: m, tenant: tenant} }
 
-// Grow accounts for n more bytes, or refuses them. A negative n gives some back.
+// Grow accounts for n more bytes, or refuses them.
 func (l *Lease) Grow(n int64) error {
-	if asked := l.asked.Add(n); n == 0 || max(asked, asked-n) <= pocketMoney {
+	if n == 0 || l.asked.Add(n) <= pocketMoney {
 		return nil
 	}
 	m := l.pool
@@ -59,8 +59,7 @@ func (l *Lease) Grow(n int64) error {
 	if l.released {
 		return nil
 	}
-	n = max(0, l.asked.Load()-pocketMoney) - l.held
-	if held := m.held[l.tenant]; n > 0 && n > (m.free-held)/2 {
+	if held := m.held[l.tenant]; n > (m.free-held)/2 {
 		return Exceeded("memory", "it needs over %d MiB on one node, where this tenant's other queries hold %d MiB and %d MiB are free; select fewer series, aggregate, or use a shorter range or a longer step",
 			(l.held+n)>>20, (held-l.held)>>20, m.free>>20)
 	}

@@ -4,15 +4,21 @@ import (
 	"context"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// spillSize is the size at which a worker's table is merged into the shared one.
-// Without it, a fold into many groups would hold each of them once for every core.
-const spillSize = 2 << 20
+// A worker folds into a table of its own, which needs no lock, until that is
+// ownSize. Then there are many groups, and rather than hold and merge them once
+// for every core, it folds into the shared tables, each of which has some of them.
+const (
+	ownSize      = 64 << 10
+	sharedTables = 32
+)
 
 // fusion is what the workers of one pipeline share.
 type fusion struct {
@@ -21,8 +27,10 @@ type fusion struct {
 	seam      Seam
 	stitching bool
 
-	mu    sync.Mutex
-	table kernel.Table
+	shared [sharedTables]struct {
+		sync.Mutex
+		table kernel.Table
+	}
 }
 
 // fuser is a visitor that takes each series through a pipeline.
@@ -36,7 +44,7 @@ type fuser struct {
 	metrics      kernel.Metrics
 
 	own   kernel.Table // if there is a fold,
-	spill []byte
+	group series.Labels
 	rows  sink // and if not
 }
 
@@ -61,16 +69,26 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 	if result[0] = metrics.AppendTo(nil); f.Fold.Op == "" {
 		return result, nil
 	}
-	if f.table == nil {
-		f.table, fusers = fusers[0].own, fusers[1:]
-	}
-	for _, w := range fusers {
-		if err := f.turn(ctx, w.merge); err != nil {
-			return nil, err
+	err := f.turn(ctx, func() error {
+		own := fusers[0].own
+		var encoding []byte
+		for _, w := range fusers[1:] {
+			encoding = w.own.AppendTo(encoding[:0])
+			for r := codec.NewReader(encoding); r.Len() > 0; {
+				if err := own.Merge(r); err != nil {
+					return err
+				}
+			}
 		}
-	}
-	folded := f.table.AppendTo(nil)
-	return append(result, folded), f.keep(len(folded))
+		result = append(result, own.AppendTo(encoding[:0]))
+		for i := range f.shared {
+			if t := f.shared[i].table; t != nil {
+				result = append(result, t.AppendTo(nil))
+			}
+		}
+		return f.keep(result.size())
+	})
+	return result, err
 }
 
 func (f *fusion) newFuser() *fuser {
@@ -116,31 +134,24 @@ func (w *fuser) take(samples *shard.Samples, labels func() series.Labels) (effor
 	if w.own == nil {
 		return effort, w.keep(w.rows.add(kernel.AppendRow(w.rows.next(), l, w.row)))
 	}
-	before := w.own.Size()
-	if err := w.own.Add(l, w.row); err != nil || w.own.Size() == before {
-		return effort, err
-	}
-	if err := w.lease.Grow(w.own.Size() - before); err != nil || w.own.Size() < spillSize {
-		return effort, err
-	}
-	return effort, w.merge()
+	return effort, w.fold(l)
 }
 
-// merge moves the worker's table into the shared one.
-func (w *fuser) merge() error {
-	own := w.own
-	w.spill, w.own = own.AppendTo(w.spill[:0]), kernel.NewTable(w.Fold, w.Grid.Count)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.table == nil {
-		w.table = own
-		return nil
-	}
-	before := w.table.Size()
-	for r := codec.NewReader(w.spill); r.Len() > 0; {
-		if err := w.table.Merge(r); err != nil {
-			return err
+func (w *fuser) fold(l series.Labels) error {
+	table := w.own
+	if table.Size() > ownSize {
+		w.group = w.Fold.Append(w.group[:0], l)
+		shared := &w.shared[xxh3.Hash(w.group)%sharedTables]
+		shared.Lock()
+		defer shared.Unlock()
+		if shared.table == nil {
+			shared.table = kernel.NewTable(w.Fold, w.Grid.Count)
 		}
+		table = shared.table
 	}
-	return w.lease.Grow(w.table.Size() - before - own.Size())
+	before := table.Size()
+	if err := table.Add(l, w.row); err != nil || table.Size() == before {
+		return err
+	}
+	return w.lease.Grow(table.Size() - before)
 }
