@@ -3,10 +3,8 @@ package promapi
 import (
 	"encoding/json"
 	"math"
-	"net/http"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -16,30 +14,18 @@ import (
 	"github.com/harborlight/tidemark/internal/series"
 )
 
-const (
-	// An answer goes out in pieces of about pieceSize, each of which the client
-	// must take within pieceTimeout.
-	pieceSize    = 128 << 10
-	pieceTimeout = 30 * time.Second
-)
-
 // encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
 type encoder struct {
-	w   http.ResponseWriter
-	buf []byte
-	err error
+	buf, packed []byte
+	out         *stream // nil if it makes one piece, which someone else sends
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{} }}
 
-func write(w http.ResponseWriter, r *response) {
+func write(out *stream, r *response) {
 	e := encoders.Get().(*encoder)
-	e.w = w
-	defer func() {
-		*e = encoder{buf: e.buf[:0]}
-		encoders.Put(e)
-	}()
-	w.Header().Set("Content-Type", "application/json")
+	e.out = out
+	out.w.Header().Set("Content-Type", "application/json")
 	e.raw(`{"status":"success","data":`)
 	r.data(e)
 	if c := r.coverage; c != nil {
@@ -61,16 +47,14 @@ func write(w http.ResponseWriter, r *response) {
 		array(e, r.infos, (*encoder).text)
 	}
 	e.raw("}\n")
-	e.flush()
+	out.finish(e)
+	e.out = nil
+	encoders.Put(e)
 }
 
 func (e *encoder) flush() {
-	if e.err == nil {
-		// A writer that has no deadlines does without.
-		_ = http.NewResponseController(e.w).SetWriteDeadline(time.Now().Add(pieceTimeout))
-		_, e.err = e.w.Write(e.buf)
-	}
-	e.buf = e.buf[:0]
+	e.out.pack(e)
+	e.out.send(e)
 }
 
 func (e *encoder) raw(s string) { e.buf = append(e.buf, s...) }
@@ -90,8 +74,8 @@ func array[T any](e *encoder, items []T, encode func(*encoder, T)) {
 		if i > 0 {
 			e.raw(",")
 		}
-		if encode(e, item); len(e.buf) > pieceSize {
-			if e.flush(); e.err != nil {
+		if encode(e, item); len(e.buf) > 2*pieceSize && e.out != nil {
+			if e.flush(); e.out.err != nil {
 				return
 			}
 		}
@@ -155,7 +139,7 @@ func (e *encoder) encodedLabels(l series.Labels) { e.labels(l.Prometheus()) }
 func (e *encoder) value(v parser.Value) {
 	switch v := v.(type) {
 	case promql.Matrix:
-		array(e, v, (*encoder).series)
+		e.matrix(v)
 	case promql.Vector:
 		array(e, v, (*encoder).sample)
 	case promql.Scalar:

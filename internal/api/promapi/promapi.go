@@ -38,11 +38,14 @@ type Config struct {
 	Version, Revision string
 }
 
-type api struct{ Config }
+type api struct {
+	Config
+	helpers chan struct{}
+}
 
 // Routes returns the endpoints.
 func Routes(cfg Config) []rest.Route {
-	a := api{cfg}
+	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2)}
 	var routes []rest.Route
 	for _, e := range []struct {
 		path  string
@@ -60,7 +63,7 @@ func Routes(cfg Config) []rest.Route {
 		{"status/buildinfo", a.buildInfo},
 	} {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
-			routes = append(routes, rest.Route{Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: handler(e.serve)})
+			routes = append(routes, rest.Route{Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: a.handler(e.serve)})
 		}
 	}
 	return routes
@@ -80,7 +83,7 @@ const truncated = "results truncated due to limit"
 // statusClientGone is what proxies log for a request that its client gave up.
 const statusClientGone = 499
 
-func handler(serve func(*request) (*response, error)) func(http.ResponseWriter, *http.Request, string) {
+func (a api) handler(serve func(*request) (*response, error)) func(http.ResponseWriter, *http.Request, string) {
 	return func(w http.ResponseWriter, r *http.Request, tenant string) {
 		// The answer's memory is the tenant's until it has been sent.
 		ctx, cancel := context.WithCancel(r.Context())
@@ -102,7 +105,7 @@ func handler(serve func(*request) (*response, error)) func(http.ResponseWriter, 
 		case !partial && answer.coverage != nil && !answer.coverage.Complete:
 			rest.Fail(w, http.StatusServiceUnavailable, "%s", incomplete(answer.coverage))
 		default:
-			write(w, answer)
+			write(&stream{w: w, helpers: a.helpers, gzip: acceptsGzip(r)}, answer)
 		}
 	}
 }

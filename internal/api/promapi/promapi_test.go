@@ -1,8 +1,10 @@
 package promapi_test
 
 import (
+	"compress/gzip"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +15,7 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
@@ -107,6 +110,57 @@ func TestStatsShowEachCall(t *testing.T) {
 		}
 	}
 	require.Equal(t, 2, covered)
+}
+
+// wide adds a metric with so many series that its answers take many pieces.
+func (s server) wide(count int) *http.Request {
+	s.AddTenant("t", func(*tenant.Settings) {})
+	for i := range count {
+		points := make([]series.Point, 241)
+		for step := range points {
+			points[step] = series.Point{T: int64(1_800_000_000+15*step) * 1000, V: float64(i+1) / float64(step+7)}
+		}
+		s.Write("t", series.Series{Labels: series.FromStrings("__name__", "wide", "i", fmt.Sprintf("%04d", i)), Points: points})
+	}
+	return httptest.NewRequest(http.MethodGet, "/api/v1/query_range?query=wide&start=1800000000&end=1800003600&step=15", nil)
+}
+
+func TestALargeAnswerIsWholeAndInOrder(t *testing.T) {
+	s := start(t)
+	r := s.wide(200)
+	for accepted, zipped := range map[string]bool{"": false, "br, gzip;q=0": false, "gzip": true, "deflate, gzip ; q=0.5": true} {
+		r.Header.Set("Accept-Encoding", accepted)
+		w := httptest.NewRecorder()
+		s.mux.ServeHTTP(w, r)
+		require.Equal(t, zipped, w.Header().Get("Content-Encoding") == "gzip", accepted)
+		body := w.Body.Bytes()
+		if zipped {
+			unzipped, err := gzip.NewReader(w.Body)
+			require.NoError(t, err)
+			unzipped.Multistream(false)
+			body, err = io.ReadAll(unzipped)
+			require.NoError(t, err)
+		}
+		var answer struct{ Data struct{ Result model.Matrix } }
+		require.NoError(t, json.Unmarshal(body, &answer))
+		require.Len(t, answer.Data.Result, 200)
+		for i, got := range answer.Data.Result {
+			require.EqualValues(t, float64(i+1)/247, got.Values[240].Value)
+		}
+	}
+}
+
+func BenchmarkAnswerOf1000Series(b *testing.B) {
+	s := start(b)
+	r := s.wide(1000)
+	for _, encoding := range []string{"identity", "gzip"} {
+		b.Run(encoding, func(b *testing.B) {
+			r.Header.Set("Accept-Encoding", encoding)
+			for b.Loop() {
+				s.mux.ServeHTTP(&httptest.ResponseRecorder{}, r)
+			}
+		})
+	}
 }
 
 func TestAnOversizedFormIsRefused(t *testing.T) {
