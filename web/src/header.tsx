@@ -15,7 +15,7 @@ export function WatermarkStatus({ live: { value, failure, at } }: { live: Live<W
       title={cause?.detail ?? "Before the watermark, no more data is known to be on its way."}
     >
       {failure ? (
-        <Status tone="bad">No answer from this node</Status>
+        <Status tone="bad">{failure.status ? "Watermark unknown" : "No answer from this node"}</Status>
       ) : (
         value && (
           <Status tone={cause ? "warn" : "good"}>

@@ -40,6 +40,13 @@ export const Panel = ({ title, note, children }: Titled & { note?: ComponentChil
   </section>
 );
 
+const headlines: Record<number, string> = {
+  400: "Not understood",
+  401: "Not allowed",
+  403: "Not allowed",
+  422: "Not carried out",
+};
+
 /** Shows a live value, or that it is on its way, or why it is missing or old. */
 export function Await<T>({ live, children }: { live: Live<T>; children: (value: T) => ComponentChildren }) {
   const { value, failure } = live;
@@ -49,9 +56,7 @@ export function Await<T>({ live, children }: { live: Live<T>; children: (value: 
       {failure && (
         <Notice
           tone="bad"
-          title={
-            value ? `Not updated since ${clock(live.at)}` : failure.status === 400 ? "Not understood" : "No answer"
-          }
+          title={value ? `Not updated since ${clock(live.at)}` : (headlines[failure.status] ?? "No answer")}
         >
           {sentence(failure.message)}
         </Notice>

@@ -150,7 +150,13 @@ function Trust({ result: { answer, end } }: { result: Result }) {
   return (
     <span class="row">
       <Status tone={complete ? "good" : "bad"}>{complete ? "Complete" : "Incomplete"}</Status>
-      <span class="muted">{watermark >= end ? "All of it is behind the watermark." : filling}</span>
+      <span class="muted">
+        {!complete
+          ? "Values may be wrong at any time, even before the watermark."
+          : watermark >= end
+            ? "All of it is before the watermark."
+            : filling}
+      </span>
     </span>
   );
 }

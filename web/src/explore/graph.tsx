@@ -38,20 +38,17 @@ function columns({ series, start, end, step }: Result) {
   return [times, ...values] as const;
 }
 
-export function Graph({ result, zoom }: { result: Result; zoom: (from: number, to: number) => void }) {
-  const { series, start, end } = result;
-  const { complete, watermark } = result.answer.tidemark;
-  const names = series.map((s) => JSON.stringify(s.metric));
-  const data = useMemo(() => columns(result), [result]);
-  const [times, ...values] = data;
+type Zoom = (from: number, to: number) => void;
 
+/** Draws the lines on a canvas, all of them or only one. It reports where the plotting area and the pointer are. */
+function usePlot(result: Result, only: number, zoom: Zoom) {
+  const data = useMemo(() => columns(result), [result]);
+  const { complete } = result.answer.tidemark;
   const host = useRef<HTMLDivElement>(null);
   const plot = useRef<uPlot | null>(null);
   const [area, setArea] = useState({});
   const [cursor, setCursor] = useState({ at: -1, left: 0, top: 0, right: false });
   const [near, setNear] = useState(-1);
-  const [picked, setPicked] = useState("");
-  const only = names.indexOf(picked);
 
   useLayoutEffect(() => {
     const options: uPlot.Options = {
@@ -72,7 +69,7 @@ export function Graph({ result, zoom }: { result: Result; zoom: (from: number, t
       ],
       series: [
         {},
-        ...series.map((_, i) => ({
+        ...result.series.map((_, i) => ({
           stroke: colour(i),
           width: 1.5,
           dash: complete ? [] : [5, 4],
@@ -102,13 +99,25 @@ export function Graph({ result, zoom }: { result: Result; zoom: (from: number, t
       resizes.disconnect();
       u.destroy();
     };
-  }, [series.length, complete, only]);
+  }, [result.series.length, complete, only]);
 
   useLayoutEffect(() => {
-    plot.current!.setData([times, ...values], false);
-    plot.current!.setScale("x", { min: start, max: end });
+    plot.current!.setData([...data], false);
+    plot.current!.setScale("x", { min: result.start, max: result.end });
   }, [data, only]);
 
+  const focus = (i?: number) => plot.current!.setSeries(i === undefined ? null : i + 1, { focus: true });
+  return { data, host, area, cursor, near, focus };
+}
+
+export function Graph({ result, zoom }: { result: Result; zoom: Zoom }) {
+  const { series, start, end } = result;
+  const { watermark } = result.answer.tidemark;
+  const names = series.map((s) => JSON.stringify(s.metric));
+  const [picked, setPicked] = useState("");
+  const only = names.indexOf(picked);
+  const { data, host, area, cursor, near, focus } = usePlot(result, only, zoom);
+  const [times, ...values] = data;
   const filling = Math.min(1, (end - watermark) / (end - start));
   const shown = (i: number) => (cursor.at < 0 ? values[i].findLast((v) => v !== null) : values[i][cursor.at]);
   const text = (i: number) => (shown(i) == null ? "–" : quantity(shown(i)!));
@@ -137,14 +146,14 @@ export function Graph({ result, zoom }: { result: Result; zoom: (from: number, t
           )}
         </div>
       </div>
-      <div class="legend" onPointerLeave={() => plot.current!.setSeries(null, { focus: true })}>
+      <div class="legend" onPointerLeave={() => focus()}>
         {series.map((s, i) => (
           <button
             class={only < 0 || only === i ? "" : "stale"}
             aria-pressed={only === i}
             title="Show only this series"
             onClick={() => setPicked(only === i ? "" : names[i])}
-            onPointerEnter={() => plot.current!.setSeries(i + 1, { focus: true })}
+            onPointerEnter={() => focus(i)}
           >
             <span class="swatch" style={{ background: colour(i) }} />
             <SeriesName labels={s.metric} />

@@ -53,23 +53,16 @@ const awaited: Record<string, string> = {
 
 const groupsAtOnce = 30;
 const alertsAtOnce = 20;
+const causesAtOnce = 4;
 
 export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
-  const live = useGet<Answer<{ groups: Group[] }>>("/api/v1/rules", 3);
+  const live = useGet<Answer<{ groups: Group[] }>>("/api/v1/rules", 5);
   return (
     <Await live={live}>
       {(answer) => (
         <>
           <Incomplete answer={answer} />
-          {watermark.value?.held_by.map((cause) => (
-            <Notice
-              tone="warn"
-              title={`Watermark held${cause.since ? ` for ${span(watermark.at - cause.since)}` : ""}`}
-            >
-              <code>{cause.reason}</code> {sentence(cause.detail)}.{" "}
-              <Link to={page("/cluster", { partition: cause.partition })}>Partition {cause.partition}</Link>
-            </Notice>
-          ))}
+          <Holds causes={watermark.value?.held_by ?? []} at={watermark.at} />
           {answer.data.groups.length > 0 ? (
             <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
           ) : (
@@ -81,6 +74,25 @@ export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
         </>
       )}
     </Await>
+  );
+}
+
+function Holds({ causes, at }: { causes: Watermark["held_by"]; at: number }) {
+  if (causes.length === 0) return null;
+  return (
+    <Notice tone="warn" title="The watermark is held.">
+      Rules wait for the missing data, and will then evaluate every window.
+      {causes.slice(0, causesAtOnce).map(({ reason, since, detail, partition }) => (
+        <span class="cause">
+          <Link to={page("/cluster", { partition })} title={`See partition ${partition}`}>
+            <code>{reason}</code>
+          </Link>
+          <span>{sentence(detail)}.</span>
+          <span class="muted number">{since > 0 && span(at - since)}</span>
+        </span>
+      ))}
+      {causes.length > causesAtOnce && <span class="muted">and {count(causes.length - causesAtOnce)} more</span>}
+    </Notice>
   );
 }
 
@@ -132,7 +144,7 @@ function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number;
         >
           <Progress group={g} watermark={watermark} at={at} />
           {g.rules.map((r) => (
-            <RuleRow rule={r} at={at} />
+            <RuleRow rule={r} />
           ))}
         </Panel>
       ))}
@@ -149,13 +161,14 @@ function Progress({ group, watermark, at }: { group: Group; watermark: number; a
   const length = Math.max(180, 4 * group.interval, through ? 1.25 * (at - through) : 0);
   const reach = (t: number) => ({ width: `${Math.min(1, Math.max(0, 1 - (at - t) / length)) * 100}%` });
   return (
-    <div class={wait ? "progress warn" : "progress good"}>
+    <div class="progress">
       <div>
         <b>{through ? `Evaluated through ${clock(through)}` : "Not evaluated yet"}</b>
         {through > 0 && <span class="muted"> · {span(at - through)} ago</span>}
         {wait ? (
           <p class="waiting">
-            <span class="toned">Waiting for {awaited[wait.reason] ?? wait.reason}:</span> {wait.detail}
+            <span class="warn toned">Waiting for {awaited[wait.reason] ?? wait.reason}:</span>{" "}
+            {wait.detail.replace(/^partition \d+: [a-z_]+: /, "")}
           </p>
         ) : (
           next > 0 && <p class="muted">Next when the watermark passes {clock(next)}</p>
@@ -181,7 +194,7 @@ function Progress({ group, watermark, at }: { group: Group; watermark: number; a
   );
 }
 
-function RuleRow({ rule, at }: { rule: Rule; at: number }) {
+function RuleRow({ rule }: { rule: Rule }) {
   const state = stateOf(rule);
   const alerts = rule.alerts ?? [];
   return (
@@ -201,10 +214,12 @@ function RuleRow({ rule, at }: { rule: Rule; at: number }) {
               ))}
               <SeriesName labels={labels} />
             </div>
-            <span class="muted number">
-              <span class="toned">{a.state}</span> · value {quantity(+a.value)} · active for{" "}
-              {span(at - Date.parse(a.activeAt) / 1000)}
-            </span>
+            <div class="muted number">
+              <b class="toned">{quantity(+a.value)}</b>
+              <p>
+                {a.state}, active since {clock(Date.parse(a.activeAt) / 1000)}
+              </p>
+            </div>
           </div>
         ))}
         {alerts.length > alertsAtOnce && (

@@ -48,6 +48,7 @@ function Overview({ tenant, at }: { tenant: Tenant; at: number }) {
       <h1>
         {id}
         <small>
+          {!whole && "at least "}
           {plural(usage.points, "point")} in {plural(partition_ids.length, "partition")}
           {usage.bytes > 0 && ` · ${bytes(usage.bytes)} in files`}
         </small>
@@ -99,7 +100,9 @@ function Meter({ name, used, limit }: { name: string; used?: number; limit: numb
       <h3>{name}</h3>
       <b>{used === undefined ? "…" : count(used)}</b>
       <Bar share={share} tone={share >= 1 ? "bad" : share >= 0.8 ? "warn" : "good"} />
-      <span class="muted">{limit ? `${(share * 100).toFixed(1)}% of ${count(limit)}` : "no limit"}</span>
+      <span class="muted">
+        {used === undefined ? "measuring" : limit ? `${(share * 100).toFixed(1)}% of ${count(limit)}` : "no limit"}
+      </span>
     </div>
   );
 }
@@ -152,14 +155,10 @@ function LabelsOf({ metric }: { metric: string }) {
         limit: maxValues,
       });
     const names = await list("labels");
-    const ranks: Ranks = [];
-    let worst = names;
-    for (const name of names.data.filter((name) => name !== "__name__")) {
-      const values = await list(`label/${encodeURIComponent(name)}/values`);
-      ranks.push({ name, value: values.data.length });
-      if (!values.tidemark.complete) worst = values;
-    }
-    return { ...worst, data: ranks.sort((a, b) => b.value - a.value) };
+    const labels = names.data.filter((name) => name !== "__name__");
+    const values = await Promise.all(labels.map((name) => list(`label/${encodeURIComponent(name)}/values`)));
+    const ranks = labels.map((name, i) => ({ name, value: values[i].data.length })).sort((a, b) => b.value - a.value);
+    return { ...(values.find((v) => !v.tidemark.complete) ?? names), data: ranks };
   });
   return (
     <Panel
