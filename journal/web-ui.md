@@ -26,6 +26,9 @@ any string as markup. CodeMirror wants to add a `<style>` element, which would h
 
 **The tests can fail.** We broke the UI four ways: labels as HTML, no dotted names, no banner, and an image from another host. Each failed a test in `test/e2e`, and the browser's policy blocked the first and the last by itself.
 
+**A wrong test.** It expected a group to wait for the watermark once a partition stalls, and failed in one run of three. If the watermark has just passed a window, the group starts that window and waits for a whole
+answer instead; twelve stalls made at about the same phase of the interval all ended so. The test now accepts either, or a wait for the group's own write, and demands that the page name the stalled partition.
+
 **Cost.** One script of 549 kB, or 181 kB through gzip, and three fonts. Node.js is needed only to build them; without it the program still compiles, and its page says how to get the UI.
 
 **Not done.** Only Chromium has been tried. A graph shows one query and at most 100 series, and says when there are more. Native histograms appear in the table but are not drawn. The rates on the tenant page

@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -148,7 +150,9 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 	b.open("/tenant")
 	b.sees(".incomplete", "Incomplete")
 	b.open("/alerts")
-	b.sees(".waiting", "Waiting for the watermark")
+	// If the watermark had passed a window just before the stall, the group is stopped in that window instead.
+	waits := regexp.MustCompile(fmt.Sprintf(`^Waiting for (the watermark|a whole answer|its output to be stored): .*partitions? \[?%d\b`, stalled))
+	await(t, "the group to name the stalled partition", func() bool { return slices.ContainsFunc(b.texts(".waiting"), waits.MatchString) })
 	b.sees(".notice", fmt.Sprint("Partition ", stalled))
 	b.sees(".tide", "held")
 
