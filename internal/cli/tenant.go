@@ -17,6 +17,8 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
+const shortUsage = "usage leaves out the partitions that have no leader"
+
 func tenantCommand(c *client) *cobra.Command {
 	show := func(args []string) error { return c.showTenant(cmp.Or(append(args, c.tenant)...)) }
 	cmd := action("tenant [TENANT]", "List tenants, find what fills one, and change its settings", 0, 1, func(args []string) error {
@@ -49,12 +51,16 @@ func (c *client) listTenants() error {
 		return err
 	}
 	slices.SortStableFunc(tenants, func(a, b adminapi.Tenant) int { return cmp.Compare(b.Usage.Series, a.Usage.Series) })
-	return c.show(tenants, func(t table) {
+	err = c.show(tenants, func(t table) {
 		t.row("TENANT", "SERIES", "RULES", "STORED", "PARTITIONS")
 		for _, x := range tenants {
 			t.row(x.ID, against(x.Usage.Series, x.MaxSeries), x.Usage.Rules, humanize.IBytes(uint64(x.Usage.Bytes)), len(x.PartitionIDs))
 		}
 	})
+	if err == nil && slices.ContainsFunc(tenants, func(x adminapi.Tenant) bool { return !x.Usage.Complete }) {
+		return attention(shortUsage)
+	}
+	return err
 }
 
 func against(used, limit int) string {
@@ -110,6 +116,9 @@ func (c *client) showTenant(id string) error {
 		t.row()
 		printSettings(t, shown.Tenant)
 	})
+	if !shown.Usage.Complete {
+		census.Warnings = append(census.Warnings, shortUsage)
+	}
 	if err == nil && len(census.Warnings) > 0 {
 		return attention("%s", strings.Join(census.Warnings, "; "))
 	}

@@ -76,7 +76,7 @@ type view struct {
 	members    []catalog.Member
 	placements map[replog.Group]catalog.Placement
 	reports    survey.Survey
-	groups     map[replog.Group]survey.Group
+	groups     survey.Groups
 }
 
 // A judge decides what to change. It is pure, and remembers only how long things have been so.
@@ -186,9 +186,10 @@ func (j *judge) weigh(v view, elapsed time.Duration) {
 
 // widenings doubles the width of tenants that have stayed large, until their partitions are half full at most.
 func (j *judge) widenings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
-	usage, large := v.reports.Usage(), map[string]time.Duration{}
+	large := map[string]time.Duration{}
 	for _, t := range tenants {
-		series, width := usage[t.ID].Series, t.Settings.Partitions
+		usage, _ := v.groups.Usage(t)
+		series, width := usage.Series, t.Settings.Partitions
 		if series <= largeShare*width || width == v.cluster.Partitions {
 			continue
 		}

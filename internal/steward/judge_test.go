@@ -89,7 +89,7 @@ func TestATenantIsWidenedForStayingLargeAndNotForABurst(t *testing.T) {
 	settings.Partitions = 2
 	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
 	observe := func(series int, d time.Duration) []catalog.Change {
-		v.reports[1] = survey.Report{Replicas: []survey.Replica{{Leading: true, Usage: map[string]survey.Usage{"a": {Series: series}}}}}
+		v.groups[replog.Group(tenants[0].Layout.Partitions()[0])] = survey.Group{Replica: survey.Replica{Usage: map[string]survey.Usage{"a": {Series: series}}}}
 		return j.widenings(v, tenants, d)
 	}
 	for range 5 {

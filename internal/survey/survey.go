@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/catalog"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -97,9 +98,12 @@ type Group struct {
 	Leader peer.ID
 }
 
+// Groups holds each group of which any replica answered.
+type Groups map[replog.Group]Group
+
 // Groups merges the replicas' views.
-func (s Survey) Groups() map[replog.Group]Group {
-	groups := map[replog.Group]Group{}
+func (s Survey) Groups() Groups {
+	groups := Groups{}
 	for id, report := range s {
 		for _, r := range report.Replicas {
 			best, seen := groups[r.Group]
@@ -123,14 +127,13 @@ func (r Replica) outranks(other Replica) bool {
 	return cmp.Or(cmp.Compare(r.Term, other.Term), cmp.Compare(r.Applied, other.Applied)) > 0
 }
 
-// Usage adds up each tenant's usage over the partitions that have a leader.
-func (s Survey) Usage() map[string]Usage {
-	total := map[string]Usage{}
-	for _, g := range s.Groups() {
-		for tenant, u := range g.Usage {
-			sum := total[tenant]
-			total[tenant] = Usage{sum.Series + u.Series, sum.Points + u.Points, sum.Bytes + u.Bytes}
-		}
+// Usage adds up a tenant's usage, and reports whether each of its partitions had a leader to tell it.
+func (groups Groups) Usage(t *tenant.Tenant) (sum Usage, complete bool) {
+	complete = true
+	for _, p := range t.Layout.Partitions() {
+		g := groups[replog.Group(p)]
+		u := g.Usage[t.ID]
+		sum, complete = Usage{sum.Series + u.Series, sum.Points + u.Points, sum.Bytes + u.Bytes}, complete && g.Leader != 0
 	}
-	return total
+	return sum, complete
 }

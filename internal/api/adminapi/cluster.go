@@ -46,7 +46,7 @@ func Routes(c *catalog.Catalog, network *peer.Network) []rest.Route {
 type Node struct {
 	ID  peer.ID `json:"id"`
 	URL string  `json:"url"`
-	// State is up, starting, syncing, down, dead, draining, drained or leaving.
+	// State is up, unready, syncing, down, dead, draining, drained or leaving.
 	State   string         `json:"state"`
 	Peer    string         `json:"peer"`
 	Zone    string         `json:"zone"`
@@ -148,7 +148,7 @@ func (n *Node) state(s catalog.State, answered, ready bool) string {
 	case !answered:
 		return "down"
 	case !ready:
-		return "starting"
+		return "unready"
 	case n.needed:
 		return "syncing"
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/survey"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -35,10 +36,13 @@ type Tenant struct {
 type Usage struct {
 	survey.Usage
 	Rules int `json:"rules"`
+	// Complete is false if a partition has no leader, so that its share is left out.
+	Complete bool `json:"complete"`
 }
 
-func (s server) view(t *tenant.Tenant, stored survey.Usage) Tenant {
-	v := Tenant{ID: t.ID, Settings: t.Settings, Usage: Usage{Usage: stored}}
+func (s server) view(t *tenant.Tenant, groups survey.Groups) Tenant {
+	v := Tenant{ID: t.ID, Settings: t.Settings}
+	v.Usage.Usage, v.Usage.Complete = groups.Usage(t)
 	v.Overridden = append([]string{}, slices.Sorted(maps.Keys(s.catalog.Overrides(t.ID)))...)
 	v.PartitionIDs = append([]series.Partition{}, t.Layout.Partitions()...)
 	for _, g := range s.catalog.RuleGroups(t.ID) {
@@ -49,10 +53,10 @@ func (s server) view(t *tenant.Tenant, stored survey.Usage) Tenant {
 
 func (s server) tenants(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = s.refresh(r.Context())
-	usage := s.survey(r.Context(), survey.Question{AllTenants: true}).Usage()
+	groups := s.survey(r.Context(), survey.Question{AllTenants: true}).Groups()
 	views := []Tenant{}
 	for _, t := range s.catalog.Tenants() {
-		views = append(views, s.view(t, usage[t.ID]))
+		views = append(views, s.view(t, groups))
 	}
 	rest.JSON(w, http.StatusOK, views)
 }
@@ -66,20 +70,23 @@ func (s server) describe(w http.ResponseWriter, r *http.Request, id string) {
 	t, ok := s.lookUp(id)
 	switch {
 	case ok:
-		var holders []catalog.Member
-		for _, p := range t.Layout.Partitions() {
-			for _, id := range s.catalog.Replicas(p) {
-				if m, ok := s.catalog.Member(id); ok && !slices.ContainsFunc(holders, func(h catalog.Member) bool { return h.ID == id }) {
-					holders = append(holders, m)
-				}
-			}
-		}
-		rest.JSON(w, http.StatusOK, s.view(t, survey.Take(r.Context(), s.network, holders, survey.Question{Tenant: id}).Usage()[id]))
+		rest.JSON(w, http.StatusOK, s.surveyed(r.Context(), t))
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no tenant %q, and %v", id, err)
 	default:
 		rest.Fail(w, http.StatusNotFound, "there is no tenant %q; its first write, rule or setting creates it", id)
 	}
+}
+
+// surveyed is view, after asking only the nodes that hold the tenant.
+func (s server) surveyed(ctx context.Context, t *tenant.Tenant) Tenant {
+	holders := map[peer.ID]catalog.Member{}
+	for _, p := range t.Layout.Partitions() {
+		for _, id := range s.catalog.Replicas(p) {
+			holders[id], _ = s.catalog.Member(id)
+		}
+	}
+	return s.view(t, survey.Take(ctx, s.network, slices.Collect(maps.Values(holders)), survey.Question{Tenant: t.ID}).Groups())
 }
 
 func (s server) lookUp(id string) (*tenant.Tenant, bool) {
@@ -101,7 +108,7 @@ func (s server) configure(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 	id := r.PathValue("id")
 	if s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: overrides}}) {
-		rest.JSON(w, http.StatusOK, s.view(s.awaitWidth(r.Context(), id), survey.Usage{}))
+		rest.JSON(w, http.StatusOK, s.surveyed(r.Context(), s.awaitWidth(r.Context(), id)))
 	}
 }
 

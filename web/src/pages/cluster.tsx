@@ -48,8 +48,6 @@ function measure(p: Partition, onTime: number): Measured {
 
 const lagText = (p: Measured) => (p.watermark ? (p.level ? `${span(p.lag)} late` : "on time") : "no answer");
 const hostOf = (n: Node) => n.url.replace(/^\w+:\/\//, "");
-/** The API says "starting" of any node that answers and is not ready, even one that has lost its majority. */
-const stateOf = (n: Node) => (n.state === "starting" ? "not ready" : n.state);
 const toneOf = (n: Node): Tone =>
   n.state === "up" ? "good" : n.state === "down" || n.state === "dead" ? "bad" : "warn";
 
@@ -181,7 +179,7 @@ function Summary({ partitions }: { partitions: Partition[] }) {
 function Details({ partition: p, nodes }: { partition: Measured; nodes: Node[] }) {
   const led = nodes.some((n) => n.id === p.leader);
   const role = (n: Node) =>
-    n.state !== "up" ? stateOf(n) : n.id === p.leader ? "leads" : p.replicas.includes(n.id) ? "follows" : "arriving";
+    n.state !== "up" ? n.state : n.id === p.leader ? "leads" : p.replicas.includes(n.id) ? "follows" : "arriving";
   return (
     <div class="details">
       <h2>Partition {p.id}</h2>
@@ -231,7 +229,7 @@ function Nodes({ nodes, point }: { nodes: Node[]; point: (id: string) => void })
               <tr onPointerEnter={() => point(n.id)}>
                 <td class="mono">{hostOf(n)}</td>
                 <td>
-                  <Status tone={toneOf(n)}>{stateOf(n)}</Status>
+                  <Status tone={toneOf(n)}>{n.state}</Status>
                 </td>
                 <td class="mono muted">{n.id}</td>
                 <td>{n.zone || "–"}</td>
