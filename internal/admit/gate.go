@@ -28,7 +28,7 @@ type Gate struct {
 	mu       sync.Mutex
 	capacity int
 	used     int
-	backfill int // the part of used that is backfill
+	backfill flow
 	pace     pace
 	shares   map[shareKey]*share
 	turns    list.List // of the *share that have waiters, next to be served first
@@ -43,6 +43,7 @@ type shareKey struct {
 type share struct {
 	shareKey
 	held    int
+	flow    *flow
 	waiters list.List // of *waiter
 	turn    *list.Element
 }
@@ -158,7 +159,10 @@ func (g *Gate) shareOf(tenant string, backfill bool) *share {
 	key := shareKey{tenant, backfill}
 	s := g.shares[key]
 	if s == nil {
-		s = &share{shareKey: key}
+		s = &share{shareKey: key, flow: &g.backfill}
+		if !backfill {
+			s.flow = new(flow)
+		}
 		g.shares[key] = s
 	}
 	return s
@@ -170,7 +174,7 @@ func (g *Gate) try(s *share, bytes int) (Pass, bool) {
 	if s.turn != nil || crowded || !g.fits(s, bytes) {
 		return Pass{}, false
 	}
-	g.take(s, bytes)
+	g.start(s, bytes)
 	return Pass{gate: g, share: s, bytes: bytes}, true
 }
 
@@ -182,28 +186,18 @@ func (g *Gate) fits(s *share, bytes int) bool {
 	case free < 0 || s.backfill && free < g.capacity/2:
 		return false
 	}
-	held := g.pacedAs(s)
-	g.pace.peak = max(g.pace.peak, held)
-	return (s.held == 0 || s.held+bytes <= free) && (held == 0 || held+bytes <= g.pace.allows(g.used-held))
+	return (s.held == 0 || s.held+bytes <= free) && g.pace.allows(s.flow, g.used)
+}
+
+func (g *Gate) start(s *share, bytes int) {
+	g.take(s, bytes)
+	g.pace.started(s.flow, bytes)
 }
 
 func (g *Gate) take(s *share, bytes int) {
 	s.held += bytes
+	s.flow.held += bytes
 	g.used += bytes
-	if s.backfill {
-		g.backfill += bytes
-	}
-	if bytes > 0 {
-		g.pace.note(s.shareKey, g.pacedAs(s))
-	}
-}
-
-// pacedAs returns what s holds, as far as the processors go: all backfill counts as one tenant.
-func (g *Gate) pacedAs(s *share) int {
-	if s.backfill {
-		return g.backfill
-	}
-	return s.held
 }
 
 // released passes freed room on. It looks at only a few tenants that can't use it, to stay cheap.
@@ -237,7 +231,7 @@ func (g *Gate) serveOne(s *share) bool {
 	if !g.fits(s, w.bytes) {
 		return false
 	}
-	g.take(s, w.bytes)
+	g.start(s, w.bytes)
 	g.dismiss(s, first)
 	close(w.entered)
 	return true

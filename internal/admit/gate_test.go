@@ -128,10 +128,25 @@ func TestBusyProcessorsSlowOnlyTheHeaviest(t *testing.T) {
 	modest()
 	require.Equal(t, busyFloor/request, round(2*busyLag, false, "flood"))
 	require.Equal(t, 512, round(0, false, "flood"))
-	require.Greater(t, round(2*busyLag, false, "a", "b", "c"), 200, "none dominates")
+	require.Greater(t, round(2*busyLag, false, "a", "b", "c", "d"), 200, "none dominates")
 	require.Equal(t, swampedFloor/request, round(2*swampedLag, false, "a", "b", "c"))
 	modest()
 	require.Equal(t, 1, round(2*busyLag, true, "a", "b"), "all backfill counts as one")
+}
+
+func TestOneLargeRequestDoesNotMakeATenantDominant(t *testing.T) {
+	g := NewGate(1 << 30)
+	for i := range 1000 {
+		pass, _ := g.Try(string(rune('a'+i%5)), false, 1<<20)
+		pass.Leave()
+		if i%4 == 0 {
+			g.Pace(2*busyLag, 2*busyLag)
+		}
+	}
+	for _, bytes := range []int{1000, 3 * busyFloor, 1000} {
+		_, ok := g.Try("a", false, bytes)
+		require.True(t, ok)
+	}
 }
 
 func TestAllRoomComesBack(t *testing.T) {

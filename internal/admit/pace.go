@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// Once any work waits this long for a processor, a tenant that outweighs all others together is slowed for their sake.
+	// Once any work waits this long for a processor, a tenant that dominates the node is slowed for the others' sake.
 	busyLag   = 3 * time.Millisecond
 	busyFloor = 2 << 20
 	// Once most work waits this long, all the heaviest tenants are, before the log's own work suffers.
@@ -15,41 +15,64 @@ const (
 
 	unbounded = math.MaxInt32
 
-	// A tenant has company for this many calls of Pace after another has written.
+	// A tenant has company for this many turns after another has written. A turn is a call of Pace.
 	companyTurns = 150
+	// What a tenant has sent counts this much less with each turn.
+	fading = 0.97
 )
 
 // A pace is how much one tenant may hold, given how busy the processors are.
 type pace struct {
-	dominant, heavy int
-	peak            int // the most that a tenant has been seen to hold since the last turn
-	last            shareKey
-	company         int
+	dominant, heavy int // the windows
+
+	turn    int
+	sent    float64 // by everyone, fading
+	peak    int     // the most that a tenant has been seen to hold in this turn
+	last    *flow
+	company int
 }
 
-func newPace() pace {
-	return pace{dominant: unbounded, heavy: unbounded}
+// A flow is the requests that are paced together: one tenant's live ones, or all backfill.
+type flow struct {
+	held int
+	sent float64 // fading, as of turn
+	turn int
 }
 
-// allows returns the most that a tenant may hold while all others hold so much.
-func (p *pace) allows(others int) int { return min(p.heavy, max(p.dominant, others)) }
+func newPace() pace { return pace{dominant: unbounded, heavy: unbounded} }
 
-func (p *pace) note(who shareKey, held int) {
-	if who.backfill {
-		who.tenant = ""
+// allows reports whether f may start another request while all flows together hold so much.
+func (p *pace) allows(f *flow, used int) bool {
+	p.see(f)
+	if f.sent > p.sent/3 && f.held >= max(p.dominant, used-f.held) {
+		return false
 	}
-	if who != p.last && p.last != (shareKey{}) {
+	return f.held < p.heavy
+}
+
+func (p *pace) started(f *flow, bytes int) {
+	p.see(f)
+	f.sent, p.sent = f.sent+float64(bytes), p.sent+float64(bytes)
+	if f != p.last && p.last != nil {
 		p.company = companyTurns
 	}
-	p.last, p.peak = who, max(p.peak, held)
+	p.last = f
+}
+
+func (p *pace) see(f *flow) {
+	if f.turn != p.turn {
+		f.sent, f.turn = f.sent*math.Pow(fading, float64(p.turn-f.turn)), p.turn
+	}
+	p.peak = max(p.peak, f.held)
 }
 
 // Pace tells g how long work has lately waited for a processor, usually and at
 // worst. It is to be called about ten times a second.
 //
-// While those waits are short, any tenant may use all the processors. As they grow,
-// what the heaviest tenants may hold shrinks, down to one request at a time.
-// The others, whose requests are few or small, never reach that bound.
+// While those waits are short, any tenant may use all the processors. As they
+// grow, what the heaviest tenants may hold shrinks, down to one request at a time.
+// The first to be slowed is one that has sent over a third of everything lately,
+// but never to less than all the others hold together.
 func (g *Gate) Pace(usual, worst time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -61,7 +84,7 @@ func (g *Gate) Pace(usual, worst time.Duration) {
 	} else {
 		p.dominant = unbounded
 	}
-	p.peak = 0
+	p.turn, p.sent, p.peak = p.turn+1, p.sent*fading, 0
 	g.serveTurns(g.turns.Len())
 }
 
