@@ -20,10 +20,18 @@ reported as firing. So sending "firing" and then "resolved" in the right order i
    time has already passed and the resolution goes at once.
 
 Replay won. `TestAnOutagePagesOnlyForARealBreach` tells 2 from 4 with a real Alertmanager: it keeps the group open with
-another alert, and puts a 30 s breach inside a 90 s outage. RESULT_HOLD
+another alert, and puts a 30 s breach inside a 90 s outage. With replay the breach paged in all four runs, 104 to 105 s after the outage, which is
+the retry horizon plus the lateness. With the hold taken out, Alertmanager never paged, in either of two runs.
 
 The price is that a late alert's resolution is late by the same amount. If the alert has fired again meanwhile, only the
 newest spell is held, or a flapping alert would never catch up.
+
+## A bug in the hold
+
+The hold was first timed by the wall clock, as the distance from the receipt in either direction, so that a clock stepped back could not prolong it. That
+guarded against the harmless mistake and allowed the harmful one. `tidemark verify` twice found a late page taken back after a few seconds, in runs that also
+stepped a node's clock. Now the time shown is the larger of two lower bounds: the monotonic time since this leader first saw the receipt, and the partitions' clock less
+the receipt's time. The `clocks` scenario fails without that.
 
 ## Why pages and not a queue
 

@@ -31,6 +31,7 @@ import (
 //	fail WHAT...       puts out of order: agents, queries, answers, writes, log, acks, a, b
 //	mend WHAT...       the opposite
 //	elect p=P node=N   moves a leadership; with "unaware" the old leader is not told
+//	step node=N by=S   sets a node's wall clock S seconds ahead of the truth
 //	restart            restarts every node
 //	status             prints what the last node reports of each group
 //	points             prints the stored points of the selector that follows
@@ -64,6 +65,8 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 		}
 	case "elect":
 		w.elect(number("p"), number("node"), d.HasArg("unaware"))
+	case "step":
+		w.nodes[number("node")].clock.step.Store(int64(number("by")) * int64(time.Second))
 	case "restart":
 		for i := range nodes {
 			w.restart(i)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,7 +60,15 @@ type node struct {
 	scheduler *Scheduler
 	replicas  [partitions]*fakeReplica
 	stop      func()
+	clock     steppedClock
 }
+
+type steppedClock struct {
+	clock.Clock
+	step atomic.Int64
+}
+
+func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.step.Load())) }
 
 func newWorld(t *testing.T, destinations ...string) *world {
 	w := &world{
@@ -69,7 +78,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 	w.database.init()
 	w.destinations = destinations
 	for i, network := range peertest.New(t, nodes) {
-		w.nodes[i] = &node{network: network}
+		w.nodes[i] = &node{network: network, clock: steppedClock{Clock: clock.System()}}
 		for p := range partitions {
 			w.nodes[i].replicas[p] = &fakeReplica{w: w, node: i, id: series.Partition(p), ledger: rulestate.New()}
 			w.logs[p].leader, w.logs[p].term = p, 1
@@ -89,7 +98,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
-		Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+		Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Transport: w}),
 		Replicas: func() []Replica {
 			w.mu.Lock()

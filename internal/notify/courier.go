@@ -37,6 +37,8 @@ type CourierConfig struct {
 	Ledger *rulestate.Ledger
 	Log    Log
 	Clock  clock.Clock
+	// Now is the cluster's time, which may be behind the true time but is never ahead.
+	Now    func() int64
 	Logger *slog.Logger
 }
 
@@ -55,6 +57,8 @@ type route struct{ tenant, destination string }
 
 // A line is a route's one errand at a time, which keeps its alerts in order.
 type line struct {
+	// stopwatch belongs to the errand while there is one.
+	stopwatch
 	busy, wanted      bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
@@ -93,7 +97,7 @@ func (c *Courier) Run(ctx context.Context) {
 
 // dispatch starts the errands that are due, and returns when to look again.
 func (c *Courier) dispatch(ctx context.Context) time.Duration {
-	now, mono, next := c.Clock.Now().UnixMilli(), c.Clock.Mono(), lastRetry
+	now, mono, next := c.Now(), c.Clock.Mono(), lastRetry
 	idle := func(r route) (*line, bool) {
 		l := c.lines[r]
 		if l == nil {
@@ -114,10 +118,10 @@ func (c *Courier) dispatch(ctx context.Context) time.Duration {
 			if !ok {
 				continue
 			}
-			p := planFor(pages, address(destination), now)
+			p := l.planFor(pages, address(destination), now, mono)
 			repeat := l.repeatAt <= mono && len(p.repeats) > 0
 			if repeat || len(p.firing)+len(p.resolved) > 0 {
-				c.start(ctx, r, l, repeat, func() error { return c.deliver(ctx, r, repeat) })
+				c.start(ctx, r, l, repeat, func() error { return c.deliver(ctx, r, l, repeat) })
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
 			}
@@ -167,12 +171,12 @@ func (c *Courier) settle(r route, l *line, repeated bool, err error) {
 // deliver sends what is due on a route, batch by batch. Each batch follows a
 // commit: a deposed leader would otherwise send as firing what its successor has
 // already resolved, and so page again.
-func (c *Courier) deliver(ctx context.Context, r route, repeat bool) error {
+func (c *Courier) deliver(ctx context.Context, r route, l *line, repeat bool) error {
 	confirmed := c.Clock.Mono()
 	if err := c.Log.Commit(ctx); err != nil {
 		return err
 	}
-	p := planFor(c.Ledger.Pages(r.tenant), address(r.destination), c.Clock.Now().UnixMilli())
+	p := l.planFor(c.Ledger.Pages(r.tenant), address(r.destination), c.Now(), c.Clock.Mono())
 	notices := slices.Concat(noticesOf(p.firing, asFiring), noticesOf(p.resolved, asResolved))
 	if repeat {
 		notices = append(notices, noticesOf(p.repeats, asRepeat)...)
@@ -216,7 +220,7 @@ func (c *Courier) send(ctx context.Context, r route, batch []notice, confirmed t
 	ctx, cancel := context.WithTimeout(ctx, confirmed+postTimeout-c.Clock.Mono())
 	defer cancel()
 	receipt := rulestate.Deliver{Tenant: r.tenant, To: address(r.destination)}
-	now := c.Clock.Now().UnixMilli()
+	now := c.latest()
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {
 		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: max(now, n.StartsAt) + lifetime.Milliseconds()}
@@ -229,9 +233,12 @@ func (c *Courier) send(ctx context.Context, r route, batch []notice, confirmed t
 		}
 	}
 	err := c.Client.Post(ctx, r.destination, r.tenant, alerts)
-	receipt.At = c.Clock.Now().UnixMilli()
+	receipt.At = c.latest()
 	return receipt, err
 }
+
+// latest is for where a time that is too early would do harm.
+func (c *Courier) latest() int64 { return max(c.Clock.Now().UnixMilli(), c.Now()) }
 
 func (c *Courier) discard(ctx context.Context, tenant string, ids []uint64, lost int) error {
 	if lost > 0 {

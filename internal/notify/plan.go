@@ -31,12 +31,21 @@ type plan struct {
 	wait time.Duration
 }
 
-// planFor looks through a tenant's pages, oldest first.
+// A stopwatch tells for how long, at least, a destination has had each page. It
+// never reads the wall clock, as a step forwards would cut a hold short.
+type stopwatch struct {
+	// seen is when this leader first saw each page's receipt.
+	seen map[uint64]time.Duration
+}
+
+// planFor looks through a tenant's pages, oldest first. now is the cluster's time.
 //
 // A page that is late is replayed: it stays firing at the destination for as long
 // as it did fire, up to maxHold. So an outage doesn't lessen its chance to reach a
 // person. If the same alert has fired again since, the newest page does the waiting.
-func planFor(pages []*rulestate.Page, to uint64, now int64) (p plan) {
+func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
+	before := w.seen
+	w.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))
 	for _, page := range pages {
 		newest[string(page.Labels)] = page.ID
@@ -50,12 +59,17 @@ func planFor(pages []*rulestate.Page, to uint64, now int64) (p plan) {
 		if page.EndsAt != 0 {
 			unfinished[string(page.Labels)] = true
 		}
-		// A clock that was stepped back must not prolong the hold.
-		shown := max(now-receipt.At, receipt.At-now)
-		hold := time.Duration(min(page.EndsAt-page.StartsAt, maxHold.Milliseconds())-shown) * time.Millisecond
-		switch {
-		case !taken:
+		if !taken {
 			p.firing = append(p.firing, page)
+			continue
+		}
+		since, ok := before[page.ID]
+		if !ok {
+			since = mono
+		}
+		w.seen[page.ID] = since
+		shown := max(mono-since, time.Duration(now-receipt.At)*time.Millisecond)
+		switch hold := min(time.Duration(page.EndsAt-page.StartsAt)*time.Millisecond, maxHold) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
 		case hold <= 0 || newest[string(page.Labels)] != page.ID:
