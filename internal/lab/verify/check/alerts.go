@@ -253,8 +253,8 @@ func (c *Checker) judgeEpisode(e world.Episode, until int64) {
 	case !p.fired:
 		c.broke(MissedPage, "%s, due at %s, only ever came as resolved, which pages nobody", c.name(e.Alert), c.stamp(e.Fires))
 	case p.cutShort != 0:
-		c.broke(MissedPage, "%s, true from %s to %s, was taken back after %s, too soon for Alertmanager to page",
-			c.name(e.Alert), c.stamp(e.Fires), c.stamp(e.Resolves), seconds(p.cutShort-p.since))
+		c.broke(MissedPage, "%s, true from %s to %s, came at %s and was taken back after %s, too soon for Alertmanager to page",
+			c.name(e.Alert), c.stamp(e.Fires), c.stamp(e.Resolves), seconds(p.since), seconds(p.cutShort-p.since))
 	case !p.resolved && e.Resolves <= until:
 		c.alertBroke(StuckAlert, e.Alert, e.Resolves, "was never resolved; it ended at %s", c.stamp(e.Resolves))
 	default:

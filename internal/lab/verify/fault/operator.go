@@ -92,19 +92,28 @@ func (in *Injector) drain(ctx context.Context, s Step) error {
 	node := in.victims(s)[0]
 	// If the node loses its disk meanwhile it returns under a new id, which is drained in its turn.
 	for removed := false; !removed; {
-		ids, err := in.nodeIDs(ctx, []int{node})
+		id, err := in.beginDrain(ctx, node)
 		if err != nil {
 			return err
 		}
-		begin := func() error { return in.admin(ctx, http.MethodPost, "/admin/nodes/"+ids[0]+"/drain", nil, nil) }
-		if err := in.during(ctx, s, record.Fault{}, begin, in.whole(ctx, ids[0])); err != nil {
+		if err := in.during(ctx, s, record.Fault{}, in.whole(ctx, id)); err != nil {
 			return err
 		}
-		if removed, err = in.remove(ctx, node, ids[0]); err != nil {
+		if removed, err = in.remove(ctx, node, id); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (in *Injector) beginDrain(ctx context.Context, node int) (id string, err error) {
+	in.nodes.Lock()
+	defer in.nodes.Unlock()
+	ids, err := in.nodeIDs(ctx, []int{node})
+	if err != nil {
+		return "", err
+	}
+	return ids[0], in.admin(ctx, http.MethodPost, "/admin/nodes/"+ids[0]+"/drain", nil, nil)
 }
 
 func (in *Injector) remove(ctx context.Context, node int, id string) (bool, error) {
