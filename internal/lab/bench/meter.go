@@ -4,8 +4,8 @@ import (
 	"context"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -117,16 +117,15 @@ func pidsNamed(names []string) (pids []int) {
 	return pids
 }
 
-// diskUse adds up the files in some folders by the first part of their path within them.
+// diskUse adds up the files in some folders by extension, which tells logs from blocks.
 // It ignores those that vanish meanwhile.
 func diskUse(dirs []string) map[string]int64 {
 	bytes := map[string]int64{}
 	for _, dir := range dirs {
-		_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
+		_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				if info, err := entry.Info(); err == nil {
-					top, _, _ := strings.Cut(path, "/")
-					bytes[top] += info.Size()
+					bytes[path.Ext(name)] += info.Size()
 				}
 			}
 			return nil

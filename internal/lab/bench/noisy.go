@@ -17,37 +17,38 @@ import (
 )
 
 // intruders is a fleet beside the main one. Its tenants are numbered after that one's.
-func (r *run) intruders(prefix string, tenants, hosts int, pointsPerSecond float64) *fleet.Fleet {
+func (r *run) intruders(prefix string, first, tenants, hosts int, pointsPerSecond float64) *fleet.Fleet {
 	cfg := fleet.Config{Seed: r.fleet.Config.Seed + 1, Prefix: prefix, Tenants: tenants, Hosts: max(hosts, tenants), TenantLabel: r.fleet.Config.TenantLabel}
 	if pointsPerSecond > 0 {
 		atOneSecond := 0.9 * float64(cfg.Hosts*fleet.SeriesPerHost)
 		cfg.Interval = max(time.Millisecond, time.Duration(atOneSecond/pointsPerSecond*float64(time.Second)))
 	}
-	cfg.FirstNumber = len(r.fleet.Tenants)
+	cfg.FirstNumber = len(r.fleet.Tenants) + first
 	return fleet.New(cfg)
 }
 
-// noisyFleet is the one tenant that misbehaves, with a fiftieth of the main fleet's series.
-func (r *run) noisyFleet(pointsPerSecond float64) *fleet.Fleet {
-	return r.intruders("noisy", 1, len(r.fleet.Hosts)/50, pointsPerSecond)
+// noisyFleet is a tenant that misbehaves, with a fiftieth of the main fleet's series.
+func (r *run) noisyFleet(culprit int, pointsPerSecond float64) *fleet.Fleet {
+	return r.intruders("noisy", culprit, 1, len(r.fleet.Hosts)/50, pointsPerSecond)
 }
 
-func (r *run) noisyTenant() *fleet.Tenant { return r.intruders("noisy", 1, 1, 0).Tenants[0] }
+func (r *run) noisyTenant(culprit int) *fleet.Tenant {
+	return r.intruders("noisy", culprit, 1, 1, 0).Tenants[0]
+}
 
 func (r *run) fillNoisyTenant(ctx context.Context) error {
 	if !slices.ContainsFunc(r.plan, func(s step) bool { return s.needs&history != 0 }) {
 		return nil
 	}
-	return agents.Backfill(ctx, r.client, r.noisyFleet(0), r.origin, time.Now().UnixMilli(), r.fillers, r.count)
+	return agents.Backfill(ctx, r.client, r.noisyFleet(0, 0), r.origin, time.Now().UnixMilli(), r.fillers, r.count)
 }
 
 // neighbours marks the tenants that share a partition with the noisy one.
-func (r *run) neighbours(ctx context.Context) ([]bool, error) {
+func (r *run) neighbours(ctx context.Context, id string) ([]bool, error) {
 	sharing := make([]bool, len(r.fleet.Tenants))
 	if !r.system.tidemark {
 		return sharing, nil
 	}
-	id := r.noisyTenant().ID
 	if err := r.system.configure(ctx, id, settings{}); err != nil {
 		return nil, err
 	}
@@ -67,7 +68,7 @@ const burstBatch = 2000 // series
 // burst is a bad deploy that puts a request's ID in a label. Each refused batch is sent again
 // until the scenario ends, and afterwards a sample of the acknowledged ones is looked for.
 func (a *act) burst(limits settings) error {
-	t := a.noisyTenant()
+	t := a.noisyTenant(a.culprit)
 	if err := a.system.configure(a.ctx, t.ID, limits); err != nil {
 		return err
 	}
@@ -129,7 +130,7 @@ func (a *act) auditBatch(t *fleet.Tenant, batch string, age time.Duration) {
 }
 
 func (a *act) floodPoints() error {
-	f := a.noisyFleet(10 * fleet.PointsPerSecond(a.fleet.Hosts))
+	f := a.noisyFleet(a.culprit, 10*fleet.PointsPerSecond(a.fleet.Hosts))
 	if err := a.system.configure(a.ctx, f.Tenants[0].ID, ingestLimits(nil)); err != nil {
 		return err
 	}
@@ -139,7 +140,7 @@ func (a *act) floodPoints() error {
 
 // surge finds the highest ingest, or exceeds it.
 func (a *act) surge() error {
-	f := a.intruders("surge", 50, len(a.fleet.Hosts)/5, a.rate)
+	f := a.intruders("surge", len(a.plan)+1, 50, len(a.fleet.Hosts)/5, a.rate)
 	err := forEach(a.ctx, f.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
 		wide := ingestLimits(0)
 		wide["partitions"] = min(64, a.partitions)
@@ -177,7 +178,7 @@ func hugeQuery(t *fleet.Tenant, n int, window string) string {
 }
 
 func (a *act) floodQueries() error {
-	t := a.noisyTenant()
+	t := a.noisyTenant(a.culprit)
 	var wg sync.WaitGroup
 	for n := range 64 {
 		wg.Go(func() {
@@ -198,7 +199,7 @@ func (a *act) floodQueries() error {
 }
 
 func (a *act) floodRules() error {
-	t := a.noisyTenant()
+	t := a.noisyTenant(a.culprit)
 	for group := range 100 {
 		var yaml strings.Builder
 		fmt.Fprintf(&yaml, "name: flood-%d\ninterval: 10s\nrules:\n", group)

@@ -39,11 +39,11 @@ func deck(mix map[string]int) (classes []uint8, err error) {
 
 // read asks for dashboards at random moments, qps a second on average, until ctx ends.
 // It then waits for the queries under way.
-func (r *run) read(ctx context.Context, qps float64) {
+func (r *run) read(ctx context.Context, qps float64, deck []uint8) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	rng := rand.New(rand.NewPCG(r.fleet.Config.Seed, r.readers.Add(1)))
-	classes, open := slices.Clone(r.deck), make(chan struct{}, openQueries)
+	classes, open := slices.Clone(deck), make(chan struct{}, openQueries)
 	for i, due := 0, time.Now(); qps > 0; i++ {
 		if i%len(classes) == 0 {
 			rng.Shuffle(len(classes), func(i, j int) { classes[i], classes[j] = classes[j], classes[i] })

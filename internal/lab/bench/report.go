@@ -32,7 +32,7 @@ type report struct {
 	Audits       latency          `json:"audits"`
 	Points       int64            `json:"points_acknowledged"`
 	DiskBytes    int64            `json:"disk_bytes"`
-	DiskByFolder map[string]int64 `json:"disk_bytes_by_folder"`
+	DiskByKind   map[string]int64 `json:"disk_bytes_by_extension"`
 	// BytesPerPoint is for one replica, and includes logs and whatever is not yet compacted.
 	BytesPerPoint float64     `json:"disk_bytes_per_point"`
 	Problems      []string    `json:"problems,omitempty"`
@@ -92,8 +92,8 @@ func (r *run) report() *report {
 		rep.Problems = append(rep.Problems, r.writes.problems()...)
 	}
 	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
-	rep.DiskByFolder, rep.Crashed, rep.Slowest = diskUse(r.servers.dirs()), r.servers.crashed(), r.slowest.list()
-	for _, bytes := range rep.DiskByFolder {
+	rep.DiskByKind, rep.Crashed, rep.Slowest = diskUse(r.servers.dirs()), r.servers.crashed(), r.slowest.list()
+	for _, bytes := range rep.DiskByKind {
 		rep.DiskBytes += bytes
 	}
 	rep.BytesPerPoint = round(float64(rep.DiskBytes) / float64(max(1, rep.Points)) / float64(r.servers.copies()))

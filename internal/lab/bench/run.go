@@ -228,7 +228,7 @@ func (r *run) measure(ctx context.Context) error {
 	defer clients.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	clients.Go(func() { r.read(ctx, r.qps) })
+	clients.Go(func() { r.read(ctx, r.qps, r.deck) })
 	clients.Go(func() { r.probe(ctx) })
 	r.cueIncidents(r.warmup + r.duration + time.Duration(len(r.plan))*(r.upset+r.recovery))
 

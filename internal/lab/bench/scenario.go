@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/lab/agents"
+	"github.com/harborlight/tidemark/internal/lab/panel"
 )
 
 // A scenario upsets the system for one phase, and puts things right in the next.
@@ -46,9 +47,18 @@ func scenarios() []scenario {
 		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | rulesAPI, (*act).floodRules},
 		{"ingest", "50 more tenants without limits offer RATE points a second", rate, (*act).surge},
 		{"queries", "readers ask RATE queries a second in all", rate, func(a *act) error {
-			a.read(a.during, a.rate-a.qps)
+			a.read(a.during, a.rate-a.qps, a.deck)
 			return nil
 		}},
+		{"largest", "RATE more queries a second of 100,000 series each (times --scale)", rate, alsoRead(panel.Largest)},
+		{"million", "RATE more queries a second of a million series each (likewise)", rate, alsoRead(panel.Million)},
+	}
+}
+
+func alsoRead(class panel.Class) func(*act) error {
+	return func(a *act) error {
+		a.read(a.during, a.rate, []uint8{uint8(slices.Index(panel.Classes(), class))})
+		return nil
 	}
 }
 
@@ -67,6 +77,9 @@ func describeScenarios() string {
 type step struct {
 	scenario
 	rate float64
+	// culprit numbers its noisy tenant. Each has its own, so that none starts at its limits,
+	// except that those that need history share number 0.
+	culprit int
 }
 
 func planScenarios(o options) (plan []step, err error) {
@@ -78,7 +91,9 @@ func planScenarios(o options) (plan []step, err error) {
 			return nil, fmt.Errorf("there is no scenario %q; these are:\n%s", name, describeScenarios())
 		}
 		s := step{scenario: all[i]}
-		s.name = word
+		if s.name = word; s.needs&history == 0 {
+			s.culprit = len(plan) + 1
+		}
 		s.rate, _ = strconv.ParseFloat(arg, 64)
 		running, victims := len(o.urls)+len(o.writeURLs) > 0, o.nodes
 		if running {
@@ -102,16 +117,17 @@ func planScenarios(o options) (plan []step, err error) {
 // An act is a scenario being played.
 type act struct {
 	*run
-	ctx    context.Context // of the whole run
-	during context.Context // of the scenario's phase
-	rate   float64
-	phase  *phase
+	ctx     context.Context // of the whole run
+	during  context.Context // of the scenario's phase
+	rate    float64
+	culprit int
+	phase   *phase
 }
 
 func (r *run) play(ctx context.Context, s step) (err error) {
 	p := &phase{Name: s.name, fault: s.needs&fault != 0, Figures: map[string]float64{}}
 	if s.needs&noisy != 0 {
-		if p.sharing, err = r.neighbours(ctx); err != nil {
+		if p.sharing, err = r.neighbours(ctx, r.noisyTenant(s.culprit).ID); err != nil {
 			return err
 		}
 	}
@@ -124,7 +140,9 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	during, cancel := context.WithTimeout(ctx, r.upset)
 	defer cancel()
 	done := make(chan error, 1)
-	go func() { done <- s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, phase: p}) }()
+	go func() {
+		done <- s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+	}()
 
 	r.pass(ctx, p, r.upset)
 	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing}, r.recovery)
