@@ -61,7 +61,12 @@ func (l *life) assembleStorage() (*shard.Store, error) {
 			}
 			return 0
 		},
-		Damaged: func(p series.Partition, _ error) { l.host.Repair(replog.Group(p)) },
+		Damaged: func(p series.Partition, _ error) {
+			// An only copy has nothing to be repaired from, and serves what is still whole.
+			if len(l.catalog.Replicas(p)) != 1 {
+				l.host.Repair(replog.Group(p))
+			}
+		},
 	})
 	l.replicas = partition.NewSet(partition.Config{Store: store, Logger: l.cfg.Logger})
 	catalogReplica := catalog.NewReplica(l.catalog.Charter())

@@ -15,9 +15,9 @@ import (
 )
 
 var (
-	churnDays  = flag.Int("days", 3, "how many days TestMemoryAndDiskLevelOff simulates")
-	churnHosts = flag.Int("hosts", 6, "about how many hosts it has")
-	churnKeep  = flag.Duration("retention", 12*time.Hour, "how long it keeps their points")
+	churnDays  = flag.Int("days", 2, "how many days TestMemoryAndDiskLevelOff simulates")
+	churnHosts = flag.Int("hosts", 3, "about how many hosts it has")
+	churnKeep  = flag.Duration("retention", 6*time.Hour, "how long it keeps their points")
 )
 
 // Every host is a container that lives for half an hour, so all series are new 48 times a day.

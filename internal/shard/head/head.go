@@ -22,10 +22,10 @@ import (
 // A record of a stream begins with a varint. Its low two bits are one of these,
 // and for a float the others say how far its time is from the expected one.
 const (
-	sameDecimal = iota
-	nextDecimal // then the change of the integer
-	rawFloat    // then eight bytes
-	escape
+	sameDecimal = 0
+	nextDecimal = 1 // then the change of the integer
+	rawFloat    = 2 // then eight bytes
+	escape      = 3
 )
 
 // The whole varint of an escape is one of these.
