@@ -126,14 +126,14 @@ func (g *Gate) Enter(ctx context.Context, tenant string, backfill bool, bytes in
 	}
 }
 
-// Resize changes the room that p holds, without waiting. It may go some way
-// beyond what Enter would give, since the request is already under way.
+// Resize changes the room that p holds, without waiting. It may go twice as
+// far as Enter would, since the request is already under way.
 func (p *Pass) Resize(bytes int) *Refusal {
 	g, s := p.gate, p.share
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	more := g.clamp(bytes) - p.bytes
-	if more > 0 && (s.held+more > g.capacity/4*3 || g.used+more > g.capacity/2*3) {
+	if more > 0 && s.held+more > 2*(g.capacity-g.used-more) {
 		return g.refusal(s)
 	}
 	p.bytes += more
@@ -169,9 +169,7 @@ func (g *Gate) shareOf(tenant string, backfill bool) *share {
 }
 
 func (g *Gate) try(s *share, bytes int) (Pass, bool) {
-	// While the gate is full, small requests must not keep passing a large one that waits.
-	crowded := g.turns.Len() > 0 && g.used > g.capacity/4*3
-	if s.turn != nil || crowded || !g.fits(s, bytes) {
+	if s.turn != nil || !g.fits(s, bytes) {
 		return Pass{}, false
 	}
 	g.start(s, bytes)
@@ -183,10 +181,10 @@ func (g *Gate) fits(s *share, bytes int) bool {
 	switch {
 	case g.used == 0:
 		return true
-	case free < 0 || s.backfill && free < g.capacity/2:
+	case s.backfill && free < g.capacity/2:
 		return false
 	}
-	return (s.held == 0 || s.held+bytes <= free) && g.pace.allows(s.flow, g.used)
+	return s.held+bytes <= free && g.pace.allows(s.flow, g.used)
 }
 
 func (g *Gate) start(s *share, bytes int) {

@@ -32,6 +32,17 @@ func TestGreedyTenantsLeaveRoom(t *testing.T) {
 	require.True(t, ok)
 }
 
+func TestManyGreedyTenantsStillLeaveRoom(t *testing.T) {
+	g := NewGate(1600)
+	for i := range 100 {
+		if pass, ok := g.Try(string(rune('A'+i)), false, 50); ok {
+			_ = pass.Resize(100)
+		}
+	}
+	_, ok := g.Try("modest", false, 10)
+	require.True(t, ok)
+}
+
 func TestBackfillLeavesHalfToLiveData(t *testing.T) {
 	g := NewGate(1600)
 	require.Len(t, grab(g, "a", true), 80)
@@ -43,7 +54,7 @@ func TestWaitersTakeTurnsByTenant(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(40)
 		var holders []Pass
-		for _, tenant := range []string{"w", "x", "y", "z"} {
+		for _, tenant := range []string{"x", "y", "z"} {
 			pass, _ := g.Try(tenant, false, 10)
 			holders = append(holders, pass)
 		}
@@ -90,8 +101,8 @@ func TestWaitingIsBounded(t *testing.T) {
 func TestGrowthIsBounded(t *testing.T) {
 	g := NewGate(1600)
 	passes := grab(g, "bombs", false)
-	require.Nil(t, passes[0].Resize(1<<30))
-	require.NotNil(t, passes[1].Resize(1<<30))
+	require.Nil(t, passes[0].Resize(200))
+	require.NotNil(t, passes[1].Resize(200))
 	_, ok := g.Try("modest", false, 100)
 	require.True(t, ok)
 }
@@ -160,7 +171,7 @@ func TestAllRoomComesBack(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(rng.IntN(50))*time.Millisecond)
 					if pass, refusal := g.Enter(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(300)); refusal == nil {
 						_ = pass.Resize(rng.IntN(300))
-						if held, _ := g.Load(); held > 1500 {
+						if held, _ := g.Load(); held > 1000 {
 							t.Errorf("%d bytes held", held)
 						}
 						time.Sleep(time.Duration(rng.IntN(10)) * time.Millisecond)

@@ -50,8 +50,9 @@ type Intake struct {
 	clock   clock.Clock
 	metrics *metrics
 
-	arrivals pools[arrival]
-	jobs     pools[job]
+	arrivals  pools[arrival]
+	inflaters pools[wire.Inflater]
+	jobs      pools[job]
 }
 
 // A request is a Request under way.
@@ -158,38 +159,45 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 
 // receive reads and decodes a request. A job that it returns must be released, even with an error.
 func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
-	const usualRatio = 8
-	a := in.arrivals.get(usualRatio * int(r.Length))
-	defer func() { in.arrivals.put(a, a.body.Size()) }()
-	if err := a.enter(ctx, in.guard.Arrivals, r, firstBytes); err != nil {
-		return nil, err
+	// Memory is taken from a pool only behind the gate that counts it.
+	pass, refusal := in.guard.Arrivals.Enter(ctx, r.Tenant, r.Backfill, firstBytes)
+	if refusal != nil {
+		return nil, refusal
 	}
-	defer a.pass.Leave()
+	a := in.arrivals.get(int(r.Length))
+	a.hold(pass, firstBytes)
+	defer func() {
+		a.pass.Leave()
+		in.arrivals.put(a, a.body.Size()/2)
+	}()
 	if err := a.body.Receive(r.Body, a.room); err != nil {
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
-	j := in.jobs.get(expected)
-	if err := j.enter(ctx, in.guard.Requests, r, requestOverhead+3*expected); err != nil {
-		in.jobs.put(j, j.batch.Capacity())
-		return nil, err
+	estimate := requestOverhead + 3*expected
+	if pass, refusal = in.guard.Requests.Enter(ctx, r.Tenant, r.Backfill, estimate); refusal != nil {
+		return nil, refusal
 	}
-	return j, in.decode(&a.body, j, r)
+	j, inflater := in.jobs.get(expected), in.inflaters.get(expected)
+	defer func() { in.inflaters.put(inflater, inflater.Size()) }()
+	j.hold(pass, estimate)
+	j.largest = max(j.largest, expected)
+	plain, err := inflater.Plain(&a.body, r.Encoding, j.room)
+	if err != nil {
+		return j, err
+	}
+	return j, in.decode(plain, j, r)
 }
 
 // decode fills the job's batch, and leaves its pass at the size that the request needs from now on.
-func (in *Intake) decode(body *wire.Body, j *job, r *request) error {
-	plain, err := body.Plain(r.Encoding, j.room)
-	if err != nil {
-		return err
-	}
+func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.beside = len(plain)
 	now, s := in.beacon.Now(), &r.tenant.Settings
-	err = j.batch.Decode(r.Decoder, plain, wire.Rules{
+	err := j.batch.Decode(r.Decoder, plain, wire.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: now.Add(maxAhead).UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Room: j.room,
 	})
-	if err != nil {
+	if j.largest = max(j.largest, j.batch.Size()/4); err != nil {
 		return err
 	}
 	// Sorting and encoding take about as much again as the batch.
@@ -198,7 +206,7 @@ func (in *Intake) decode(body *wire.Body, j *job, r *request) error {
 
 func (in *Intake) release(j *job) {
 	if j.pass.Leave(); !j.lent {
-		in.jobs.put(j, j.batch.Capacity())
+		in.jobs.put(j, j.largest)
 	}
 }
 

@@ -1,7 +1,7 @@
 package intake
 
 import (
-	"context"
+	"math/bits"
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/admit"
@@ -18,6 +18,8 @@ type arrival struct {
 type job struct {
 	write
 	batch wire.Batch
+	// largest is the size of request that its memory has grown for.
+	largest int
 	allowance
 }
 
@@ -29,16 +31,11 @@ type allowance struct {
 	room wire.Room
 }
 
-func (a *allowance) enter(ctx context.Context, gate *admit.Gate, r *request, bytes int) error {
+func (a *allowance) hold(pass admit.Pass, bytes int) {
 	if a.room == nil {
 		a.room = a.grow
 	}
-	pass, refusal := gate.Enter(ctx, r.Tenant, r.Backfill, bytes)
-	if refusal != nil {
-		return refusal
-	}
 	a.pass, a.bytes, a.beside = pass, bytes, 0
-	return nil
 }
 
 func (a *allowance) grow(bytes int) error {
@@ -56,8 +53,8 @@ func (a *allowance) resize(bytes int) error {
 	return nil
 }
 
-// pools keeps the memory of large requests apart, or every small one would end up holding some.
-type pools[T any] struct{ small, large sync.Pool }
+// pools keeps memory by size, in steps of four from 32 KiB, or small requests would end up holding large ones'.
+type pools[T any] [6]sync.Pool
 
 func (p *pools[T]) get(bytes int) *T {
 	if v, ok := p.of(bytes).Get().(*T); ok {
@@ -69,8 +66,5 @@ func (p *pools[T]) get(bytes int) *T {
 func (p *pools[T]) put(v *T, bytes int) { p.of(bytes).Put(v) }
 
 func (p *pools[T]) of(bytes int) *sync.Pool {
-	if bytes > 128<<10 {
-		return &p.large
-	}
-	return &p.small
+	return &p[min((bits.Len(uint(max(bytes, 0))>>15)+1)/2, len(p)-1)]
 }

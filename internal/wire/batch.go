@@ -131,11 +131,6 @@ func (b *Batch) Size() int {
 		len(b.histograms)*int(unsafe.Sizeof(series.Histogram{}))
 }
 
-// Capacity is roughly the memory that b keeps for reuse, in bytes.
-func (b *Batch) Capacity() int {
-	return cap(b.labels) + cap(b.data) + cap(b.symbols)*int(unsafe.Sizeof([]byte{})) + cap(b.points)*int(unsafe.Sizeof(series.Point{}))
-}
-
 // Invalid names the first bad series and says what was wrong with it, or is nil if all were good.
 func (b *Batch) Invalid() error {
 	switch b.bad {

@@ -59,135 +59,138 @@ func ParseEncoding(header string, usual Encoding) (Encoding, error) {
 	return 0, fmt.Errorf("%w: Content-Encoding is %s; use snappy, gzip, zstd or identity", ErrUnsupported, quote([]byte(header)))
 }
 
-// A Body reads and decompresses requests, reusing its memory from one to the next.
-// It allocates for the bytes that arrive, never for those that a header announces.
-type Body struct {
-	sent, plain []byte
-	room        Room
-	full        error // why the request could not grow
-	source      bytes.Reader
-	gzip        *gzip.Reader
-	zstd        *zstd.Decoder
+// A buffer grows for the bytes that come, never for those that a header announces.
+type buffer struct {
+	bytes []byte
+	room  Room
+	full  error // why it could not grow
 }
 
-// Receive reads a request as it was sent.
-func (b *Body) Receive(r io.Reader, room Room) (err error) {
-	b.room, b.full = room, nil
-	if b.sent, err = b.readAll(b.sent[:0], r); err != nil {
+// Size is the memory kept for reuse, in bytes.
+func (b *buffer) Size() int { return cap(b.bytes) }
+
+func (b *buffer) reset(room Room) { *b = buffer{bytes: b.bytes[:0], room: room} }
+
+func (b *buffer) grow(size int) error {
+	if b.full = CheckLength(int64(size)); b.full == nil {
+		b.full = b.room(size)
+	}
+	if b.full == nil {
+		b.bytes = slices.Grow(b.bytes, size-len(b.bytes))
+	}
+	return b.full
+}
+
+func (b *buffer) readAll(r io.Reader) error {
+	for granted := 0; len(b.bytes) < MaxBodyBytes; {
+		if len(b.bytes) == granted {
+			granted = min(max(2*granted, 8<<10), MaxBodyBytes)
+			if err := b.grow(granted); err != nil {
+				return err
+			}
+		}
+		n, err := r.Read(b.bytes[len(b.bytes):granted])
+		if b.bytes = b.bytes[:len(b.bytes)+n]; err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	beyond, err := io.Copy(io.Discard, io.LimitReader(r, 1))
+	if beyond > 0 {
+		return b.grow(MaxBodyBytes + 1)
+	}
+	return err
+}
+
+// A Body is a request as it was sent. It reuses its memory from one to the next.
+type Body struct{ buffer }
+
+// Receive reads a request.
+func (b *Body) Receive(r io.Reader, room Room) error {
+	b.reset(room)
+	if err := b.readAll(r); err != nil {
 		return cmp.Or(b.full, fmt.Errorf("%w: %w", ErrInterrupted, err))
 	}
 	return nil
 }
 
-// Expected guesses the size of what Receive read, once decompressed.
+// Expected guesses the body's size once decompressed.
 func (b *Body) Expected(e Encoding) int {
 	const usualRatio = 8
 	switch e {
 	case Identity:
-		return len(b.sent)
+		return len(b.bytes)
 	case Snappy:
-		size, _ := binary.Uvarint(b.sent)
-		return int(min(size, uint64(len(b.sent))*maxSnappyRatio, MaxBodyBytes))
+		size, _ := binary.Uvarint(b.bytes)
+		return int(min(size, uint64(len(b.bytes))*maxSnappyRatio, MaxBodyBytes))
 	}
-	return min(len(b.sent)*usualRatio, MaxBodyBytes)
+	return min(len(b.bytes)*usualRatio, MaxBodyBytes)
 }
 
-// Plain decompresses what Receive read. The result is valid until b is next used.
-func (b *Body) Plain(e Encoding, room Room) (plain []byte, err error) {
-	b.plain, b.room = b.plain[:0], room
+// An Inflater decompresses bodies, and reuses its memory from one to the next.
+type Inflater struct {
+	buffer
+	source bytes.Reader
+	gzip   *gzip.Reader
+	zstd   *zstd.Decoder
+}
+
+// Plain decompresses a body. The result is valid until either is next used.
+func (f *Inflater) Plain(body *Body, e Encoding, room Room) (plain []byte, err error) {
+	f.reset(room)
+	f.source.Reset(body.bytes)
 	switch e {
 	case Identity:
-		return b.sent, nil
+		return body.bytes, nil
 	case Snappy:
-		err = b.unsnappy()
+		err = f.unsnappy(body.bytes)
 	case Gzip:
-		err = b.gunzip()
+		err = f.gunzip()
 	case Zstd:
-		err = b.unzstd()
+		err = f.unzstd()
 	}
 	if err != nil {
 		name := [...]string{Snappy: "snappy (block format)", Gzip: "gzip", Zstd: "zstd"}[e]
-		return nil, cmp.Or(b.full, fmt.Errorf("the body is not valid %s: %w", name, err))
+		return nil, cmp.Or(f.full, fmt.Errorf("the body is not valid %s: %w", name, err))
 	}
-	return b.plain, nil
+	return f.bytes, nil
 }
 
-// Size is the memory that b holds, in bytes.
-func (b *Body) Size() int { return cap(b.sent) + cap(b.plain) }
-
-// grow asks whether a buffer may have so many bytes.
-func (b *Body) grow(size int) error {
-	if b.full = CheckLength(int64(size)); b.full == nil {
-		b.full = b.room(size)
-	}
-	return b.full
-}
-
-func (b *Body) unsnappy() error {
-	size, n := binary.Uvarint(b.sent)
-	if n <= 0 || size > math.MaxUint32 || size <= MaxBodyBytes && size > uint64(len(b.sent))*maxSnappyRatio {
+func (f *Inflater) unsnappy(sent []byte) error {
+	size, n := binary.Uvarint(sent)
+	if n <= 0 || size > math.MaxUint32 || size <= MaxBodyBytes && size > uint64(len(sent))*maxSnappyRatio {
 		return snappy.ErrCorrupt
 	}
-	if err := b.grow(int(min(size, MaxBodyBytes+1))); err != nil {
+	if err := f.grow(int(min(size, MaxBodyBytes+1))); err != nil {
 		return err
 	}
-	b.plain = slices.Grow(b.plain, int(size))[:size]
-	_, err := snappy.Decode(b.plain, b.sent)
+	f.bytes = f.bytes[:size]
+	_, err := snappy.Decode(f.bytes, sent)
 	return err
 }
 
-func (b *Body) gunzip() (err error) {
-	if b.gzip == nil {
-		b.gzip = new(gzip.Reader)
+func (f *Inflater) gunzip() error {
+	if f.gzip == nil {
+		f.gzip = new(gzip.Reader)
 	}
-	b.source.Reset(b.sent)
-	if err = b.gzip.Reset(&b.source); err == nil {
-		b.plain, err = b.readAll(b.plain, b.gzip)
+	if err := f.gzip.Reset(&f.source); err != nil {
+		return err
 	}
-	return err
+	return f.readAll(f.gzip)
 }
 
-func (b *Body) unzstd() (err error) {
-	if b.zstd == nil {
-		if b.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBodyBytes)); err != nil {
+func (f *Inflater) unzstd() (err error) {
+	if f.zstd == nil {
+		if f.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBodyBytes)); err != nil {
 			return err
 		}
 	}
-	b.source.Reset(b.sent)
-	if err = b.zstd.Reset(&b.source); err == nil {
-		b.plain, err = b.readAll(b.plain, b.zstd)
+	if err = f.zstd.Reset(&f.source); err == nil {
+		err = f.readAll(f.zstd)
 	}
 	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-		return b.grow(MaxBodyBytes + 1)
-	}
-	return err
-}
-
-func (b *Body) readAll(dst []byte, r io.Reader) ([]byte, error) {
-	for granted := 0; ; {
-		if len(dst) == granted {
-			granted = min(max(2*granted, 8<<10), MaxBodyBytes)
-			if len(dst) == MaxBodyBytes {
-				return dst, b.expectEnd(r)
-			}
-			if err := b.grow(granted); err != nil {
-				return dst, err
-			}
-			dst = slices.Grow(dst, granted-len(dst))
-		}
-		n, err := r.Read(dst[len(dst):granted])
-		if dst = dst[:len(dst)+n]; err == io.EOF {
-			return dst, nil
-		} else if err != nil {
-			return dst, err
-		}
-	}
-}
-
-func (b *Body) expectEnd(r io.Reader) error {
-	n, err := io.Copy(io.Discard, io.LimitReader(r, 1))
-	if n > 0 {
-		return b.grow(MaxBodyBytes + 1)
+		return f.grow(MaxBodyBytes + 1)
 	}
 	return err
 }

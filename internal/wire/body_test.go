@@ -25,11 +25,16 @@ func roomFor(most int, full error) Room {
 
 func anyRoom(int) error { return nil }
 
-func (b *Body) read(r io.Reader, e Encoding, room Room) ([]byte, error) {
-	if err := b.Receive(r, room); err != nil {
+type reader struct {
+	body     Body
+	inflater Inflater
+}
+
+func (b *reader) read(r io.Reader, e Encoding, room Room) ([]byte, error) {
+	if err := b.body.Receive(r, room); err != nil {
 		return nil, err
 	}
-	return b.Plain(e, room)
+	return b.inflater.Plain(&b.body, e, room)
 }
 
 func compress(t testing.TB, e Encoding, plain []byte) []byte {
@@ -51,7 +56,7 @@ func compress(t testing.TB, e Encoding, plain []byte) []byte {
 }
 
 func TestEncodings(t *testing.T) {
-	var b Body
+	var b reader
 	text := bytes.Repeat([]byte("cpu.load host=a "), 5000)
 	for _, name := range []string{"identity", "snappy", "GZIP", "zstd"} {
 		e, err := ParseEncoding(name, Snappy)
@@ -79,7 +84,7 @@ func TestEncodings(t *testing.T) {
 }
 
 func TestBodiesAreBounded(t *testing.T) {
-	var b Body
+	var b reader
 	zeros := make([]byte, MaxBodyBytes+1)
 	for _, e := range []Encoding{Identity, Snappy, Gzip, Zstd} {
 		_, err := b.read(bytes.NewReader(compress(t, e, zeros)), e, anyRoom)
@@ -91,10 +96,10 @@ func TestBodiesAreBounded(t *testing.T) {
 }
 
 func TestAnAnnouncedSizeAllocatesNothing(t *testing.T) {
-	var b Body
+	var b reader
 	_, err := b.read(bytes.NewReader(binary.AppendUvarint(nil, MaxBodyBytes)), Snappy, anyRoom)
 	require.ErrorContains(t, err, "not valid snappy")
-	require.Less(t, b.Size()+b.Expected(Snappy), 64<<10)
+	require.Less(t, b.inflater.Size()+b.body.Expected(Snappy), 64<<10)
 }
 
 func FuzzBody(f *testing.F) {
@@ -103,7 +108,7 @@ func FuzzBody(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, e byte, packed []byte) {
 		const most = 1 << 20
-		var b Body
+		var b reader
 		plain, _ := b.read(bytes.NewReader(packed), Encoding(e%4), roomFor(most, ErrTooLarge))
 		require.LessOrEqual(t, len(plain), most)
 	})
