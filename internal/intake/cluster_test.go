@@ -84,7 +84,7 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 			c.leaders[p] = c.Replicas(series.Partition(p))[0]
 		}
 		beacon := heartbeat.NewBeacon(heartbeat.BeaconConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: clock.System()})
-		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(beacon))[0].Serve
+		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(beacon, unread{}))[0].Serve
 		for _, run := range append(runs, beacon.Run) {
 			running.Go(func() { _ = run(ctx) })
 		}
@@ -288,3 +288,8 @@ func (c *cluster) holds(id string) string {
 	}
 	return text
 }
+
+// unread is a glossary that nobody looks into.
+type unread struct{}
+
+func (unread) Note(string, []series.Description) {}

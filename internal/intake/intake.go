@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/courier"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/wire"
 )
@@ -39,16 +40,26 @@ type Request struct {
 }
 
 // Written counts what was stored of a request.
-type Written struct{ Points, Histograms int }
+type Written struct {
+	Points, Histograms int
+	// DroppedExemplars counts those that came with it. None is ever stored.
+	DroppedExemplars int
+}
+
+// Glossary takes the metadata that requests carry, and copies what it keeps.
+type Glossary interface {
+	Note(tenant string, all []series.Description)
+}
 
 // An Intake takes the writes of senders.
 type Intake struct {
-	writer  *Writer
-	limiter *admit.Limiter
-	guard   *admit.Guard
-	beacon  *heartbeat.Beacon
-	clock   clock.Clock
-	metrics *metrics
+	writer   *Writer
+	limiter  *admit.Limiter
+	guard    *admit.Guard
+	beacon   *heartbeat.Beacon
+	glossary Glossary
+	clock    clock.Clock
+	metrics  *metrics
 
 	arrivals  pools[arrival]
 	inflaters pools[wire.Inflater]
@@ -154,7 +165,7 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 	if refusal, ok := errors.AsType[*admit.Refusal](err); err != nil && !(ok && refusal.Final) {
 		return Written{}, err
 	}
-	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms}, cmp.Or(b.Invalid(), err)
+	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, b.Exemplars}, cmp.Or(b.Invalid(), err)
 }
 
 // receive reads and decodes a request. A job that it returns must be released, even with an error.
@@ -194,11 +205,14 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.beside = len(plain)
 	now, s := in.beacon.Now(), &r.tenant.Settings
 	err := j.batch.Decode(r.Decoder, plain, wire.Rules{
-		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: now.Add(maxAhead).UnixMilli(),
+		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: now.Add(maxAhead).UnixMilli(), Now: now.UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Room: j.room,
 	})
 	if j.largest = max(j.largest, j.batch.Size()/4); err != nil {
 		return err
+	}
+	if described := j.batch.Descriptions; len(described) > 0 {
+		in.glossary.Note(r.Tenant, described)
 	}
 	// Sorting and encoding take about as much again as the batch.
 	return j.resize(requestOverhead + 2*j.batch.Size())

@@ -90,9 +90,9 @@ func New(cfg Config) *Service {
 func (s *Service) Writer() *Writer { return s.writer }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
-func (s *Service) NewIntake(beacon *heartbeat.Beacon) *Intake {
+func (s *Service) NewIntake(beacon *heartbeat.Beacon, glossary Glossary) *Intake {
 	return &Intake{
-		writer: s.writer, limiter: s.limiter, guard: s.guard, beacon: beacon,
+		writer: s.writer, limiter: s.limiter, guard: s.guard, beacon: beacon, glossary: glossary,
 		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.guard.Requests),
 	}
 }

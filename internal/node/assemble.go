@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/catalog"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/footprint"
+	"github.com/harborlight/tidemark/internal/glossary"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/notify"
@@ -33,6 +34,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/steward"
 	"github.com/harborlight/tidemark/internal/survey"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // assemble makes the parts, from the disk up.
@@ -44,8 +46,9 @@ func (l *life) assemble() error {
 		return err
 	}
 	marks := l.assembleWatermarks()
-	writer := l.assembleWrites()
-	l.assembleAlerts(marks, l.assembleQueries(store), writer)
+	clerk := l.assembleGlossary()
+	writer := l.assembleWrites(clerk)
+	l.assembleAlerts(marks, l.assembleQueries(store, marks, clerk), writer)
 	l.assembleUpkeep()
 	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
 	l.routes = append(l.routes, l.guard.Routes()...)
@@ -113,7 +116,20 @@ func (l *life) intakes() (ids []peer.ID) {
 	return ids
 }
 
-func (l *life) assembleWrites() *intake.Writer {
+func (l *life) assembleGlossary() *glossary.Clerk {
+	clerk := glossary.NewClerk(glossary.Config{
+		Catalog: l.catalog, Network: l.network,
+		Replica: func(p series.Partition) (glossary.Replica, bool) { return l.replicas.Get(p) },
+		CatchUp: func(ctx context.Context, p series.Partition) error {
+			_, err := l.host.Barrier(ctx, replog.Group(p))
+			return err
+		},
+	})
+	l.tasks = append(l.tasks, clerk.Run)
+	return clerk
+}
+
+func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 	cluster := l.catalog.Cluster()
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: l.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, l.catalog.Replicas),
@@ -128,19 +144,27 @@ func (l *life) assembleWrites() *intake.Writer {
 			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		})
 		l.tasks = append(l.tasks, l.beacon.Run)
-		accept = service.NewIntake(l.beacon)
+		accept = service.NewIntake(l.beacon, clerk)
 	}
 	l.serveAs(catalog.Intake, writeapi.Routes(accept))
 	return service.Writer()
 }
 
-func (l *life) assembleQueries(store *shard.Store) *query.Engine {
+func (l *life) assembleQueries(store *shard.Store, marks *heartbeat.Marks, clerk *glossary.Clerk) *query.Engine {
 	engine := query.New(query.Config{
 		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics, Network: l.network,
 		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4,
 		Replica: func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
 	})
-	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{Engine: engine, Clock: l.machine.clock, Version: l.cfg.Release}))
+	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{
+		Engine: engine, Glossary: clerk, Clock: l.machine.clock, Version: l.cfg.Release,
+		Watermark: func(ctx context.Context, id string) int64 {
+			if t, ok := l.catalog.Tenant(id); ok {
+				return marks.Of(ctx, []*tenant.Tenant{t})[0]
+			}
+			return 0
+		},
+	}))
 	return engine
 }
 

@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/glossary"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/rulestate"
 	"github.com/harborlight/tidemark/internal/series"
@@ -16,7 +18,7 @@ import (
 
 const (
 	entryVersion      = 1
-	checkpointVersion = 1
+	checkpointVersion = 2
 )
 
 // The kinds of entry.
@@ -26,6 +28,7 @@ const (
 	kindRules
 	kindFence
 	kindForget
+	kindGlossary
 )
 
 // Replica is one node's copy of a partition.
@@ -36,6 +39,7 @@ type Replica struct {
 	watermark *watermark.State
 	rules     *rulestate.Ledger
 	fences    fences
+	glossary  glossary.Book
 }
 
 // ID names the partition.
@@ -52,6 +56,9 @@ func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 
 // Rules is the state of the rule groups that live here. Only the log may change it.
 func (r *Replica) Rules() *rulestate.Ledger { return r.rules }
+
+// Glossary describes the metrics of the tenants whose first partition this is. Only the log may change it.
+func (r *Replica) Glossary() *glossary.Book { return &r.glossary }
 
 // Status reports on the partition's log. It is zero if the host does not run it.
 func (r *Replica) Status() replog.Status {
@@ -76,6 +83,18 @@ func (r *Replica) ProposeRules(entry []byte, done func(result any, err error)) {
 // ProposeForget proposes to forget the series last written before a time on the partition's clock.
 func (r *Replica) ProposeForget(before int64, done func(result any, err error)) {
 	r.propose(binary.AppendVarint(newEntry(kindForget, binary.MaxVarintLen64), before), done)
+}
+
+// AddToGlossary proposes a page for glossary.Book.Apply, and waits until it is applied.
+func (r *Replica) AddToGlossary(ctx context.Context, page []byte) error {
+	done := make(chan error, 1)
+	r.propose(append(newEntry(kindGlossary, len(page)), page...), func(_ any, err error) { done <- err })
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func newEntry(kind byte, room int) []byte {
@@ -109,6 +128,10 @@ func (r *Replica) Apply(index uint64, entry []byte) any {
 		if before := in.Varint(); in.Finish() == nil {
 			r.shard.Forget(before)
 		}
+	case kindGlossary:
+		if err := r.glossary.Apply(in.Rest()); err != nil {
+			in.Fail("%v", err)
+		}
 	default:
 		in.Fail("unknown kind %d", kind)
 	}
@@ -124,6 +147,7 @@ func (r *Replica) Capture() (write func() (replog.Checkpoint, error)) {
 	head := r.fences.append([]byte{checkpointVersion})
 	head = codec.AppendBytes(head, r.watermark.Snapshot())
 	head = codec.AppendBytes(head, r.rules.Snapshot())
+	head = codec.AppendBytes(head, r.glossary.Snapshot())
 	writeShard := r.shard.Capture()
 	return func() (replog.Checkpoint, error) {
 		shardState, files, err := writeShard()
@@ -146,7 +170,7 @@ func (r *Replica) restore(dir disk.FS, state []byte) (err error) {
 	in := codec.NewReader(state)
 	in.Version(checkpointVersion)
 	r.fences.read(in)
-	marks, rules, shardState := in.Bytes(), in.Bytes(), in.Rest()
+	marks, rules, descriptions, shardState := in.Bytes(), in.Bytes(), in.Bytes(), in.Rest()
 	if err := in.Finish(); err != nil {
 		return err
 	}
@@ -154,6 +178,9 @@ func (r *Replica) restore(dir disk.FS, state []byte) (err error) {
 		return err
 	}
 	if r.rules, err = rulestate.Restore(rules); err != nil {
+		return err
+	}
+	if err := r.glossary.Restore(descriptions); err != nil {
 		return err
 	}
 	r.shard, err = r.set.store.Open(r.id, dir, shardState)

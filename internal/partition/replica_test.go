@@ -93,12 +93,16 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	require.False(t, s.Stale("another", 8, 700))
 }
 
+// onePage says that team's metric a is a gauge.
+const onePage = "\x01\x04team\x01\x02\x01a\x00\x00"
+
 func busy(t testing.TB) (*solo, replog.Checkpoint) {
 	s := empty(t)
 	s.tick(1_000_000)
 	s.write(t, point(8, "a", true, 500))
 	_, err := s.Fence(t.Context(), "team", 16, 700)
 	require.NoError(t, err)
+	require.NoError(t, s.AddToGlossary(t.Context(), []byte(onePage)))
 	write := s.Capture()
 	s.tick(1_001_000)
 	s.write(t, point(8, "b", true, 600))
@@ -113,6 +117,7 @@ func TestACheckpointHoldsEverythingAsOfItsCapture(t *testing.T) {
 	restored, err := open(t, s.dir, checkpoint)
 	require.NoError(t, err)
 	require.EqualValues(t, 1_000_000, restored.Watermark().Clock())
+	require.Contains(t, string(restored.Glossary().Snapshot()), onePage)
 	require.Equal(t, []Shortfall{{Parcel: 1, Unknown: []int{0}}, {Parcel: 2, Stale: true}},
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }

@@ -1,8 +1,8 @@
 // Package partition says what the entries of a partition's log mean.
 //
 // A [Replica] is the state machine behind one log. It sends each entry to the
-// shard, the watermark or the rule ledger, and its checkpoint holds all three
-// as of the same entry. Applying depends on nothing but the entries before it:
+// shard, the watermark, the rule ledger or the glossary, and its checkpoint holds
+// all four as of the same entry. Applying depends on nothing but the entries before it:
 // not on the node, its clock or the catalog. So every replica of a partition
 // reaches the same state and gives the same result for each entry.
 // docs/formats/partition.md gives the bytes.

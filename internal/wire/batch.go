@@ -45,6 +45,8 @@ type Room func(bytes int) error
 type Rules struct {
 	// MinT and MaxT bound timestamps, both included.
 	MinT, MaxT int64
+	// Now is the timestamp of a point that has none.
+	Now int64
 	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
 	MaxLabels, MaxLabelBytes int
 	// Room, if set, is asked as the batch grows.
@@ -60,6 +62,8 @@ type Batch struct {
 	Points, Histograms int
 	// Exemplars counts those that a decoder passed over. They are not stored.
 	Exemplars int
+	// Descriptions are the metadata that came along. Unlike all else, they point into the request's body.
+	Descriptions []series.Description
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
 	Oldest, Newest int64
 
@@ -74,6 +78,7 @@ type Batch struct {
 	symbols  [][]byte
 	bad      int
 	firstBad string
+	wasted   int   // on the labels of series that were dropped
 	granted  int   // by Room
 	err      error // ends the request
 }
@@ -91,8 +96,9 @@ type pair struct{ name, value []byte }
 
 // Reset empties b for another request, and invalidates its Series.
 func (b *Batch) Reset(rules Rules) {
+	clear(b.Descriptions)
 	*b = Batch{
-		Series: b.Series[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
+		Series: b.Series[:0], Descriptions: b.Descriptions[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
 		labels: b.labels[:0], points: b.points[:0], histograms: b.histograms[:0], data: b.data[:0],
 		open: draft{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0],
 	}
@@ -126,6 +132,7 @@ func (b *Batch) fits(more int) bool {
 func (b *Batch) Size() int {
 	return len(b.labels) + len(b.data) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
+		len(b.Descriptions)*int(unsafe.Sizeof(series.Description{})) +
 		len(b.Series)*int(unsafe.Sizeof(series.Series{})) +
 		len(b.points)*int(unsafe.Sizeof(series.Point{})) +
 		len(b.histograms)*int(unsafe.Sizeof(series.Histogram{}))
@@ -160,14 +167,37 @@ func (b *Batch) Point(t int64, v float64) {
 	b.points = append(b.points, series.Point{T: t, V: v})
 }
 
+// Describe adds a metric's metadata, unless it says nothing or repeats the last. A long help is cut short.
+func (b *Batch) Describe(d series.Description) {
+	const maxTextBytes = 1024
+	switch last := len(b.Descriptions) - 1; {
+	case len(d.Metric) == 0 || max(len(d.Metric), len(d.Unit)) > maxTextBytes:
+	case d.Type == series.TypeUnknown && len(d.Help)+len(d.Unit) == 0:
+	case last >= 0 && bytes.Equal(b.Descriptions[last].Metric, d.Metric):
+	case b.fits(0):
+		if len(d.Help) > maxTextBytes {
+			end := maxTextBytes
+			for end > 0 && !utf8.RuneStart(d.Help[end]) {
+				end--
+			}
+			d.Help = d.Help[:end]
+		}
+		b.Descriptions = append(b.Descriptions, d)
+	}
+}
+
 // Histogram adds a copy of a native histogram to the open series, unless it is invalid.
+// One that is finer than Prometheus allows has its buckets merged first.
 func (b *Batch) Histogram(t int64, h *histogram.FloatHistogram) {
 	if t < b.rules.MinT || t > b.rules.MaxT {
 		b.outOfBounds(t)
 		return
 	}
-	err := h.Validate()
-	if err != nil {
+	var err error
+	if histogram.IsExponentialSchemaReserved(h.Schema) && h.Schema > histogram.ExponentialSchemaMax {
+		err = h.ReduceResolution(histogram.ExponentialSchemaMax)
+	}
+	if err = cmp.Or(err, h.Validate()); err != nil {
 		b.Flaw("the histogram at %s is invalid: %v", stamp(t), err)
 		return
 	}
@@ -189,9 +219,9 @@ func (b *Batch) outOfBounds(t int64) {
 	case b.open.flawed || b.bad > 0:
 		b.open.flawed = true
 	case t < b.rules.MinT:
-		b.Flaw("the point at %s is too old: retention_days reaches back to %s (timestamps are in milliseconds)", stamp(t), stamp(b.rules.MinT))
+		b.Flaw("the point at %s is too old: retention_days reaches back to %s (check the unit of its timestamp)", stamp(t), stamp(b.rules.MinT))
 	default:
-		b.Flaw("the point at %s is too far in the future: the limit is %s (timestamps are in milliseconds; check the sender's clock)", stamp(t), stamp(b.rules.MaxT))
+		b.Flaw("the point at %s is too far in the future: the limit is %s (check the sender's clock, and the unit of its timestamp)", stamp(t), stamp(b.rules.MaxT))
 	}
 }
 
@@ -202,7 +232,18 @@ func (b *Batch) Drop(format string, args ...any) {
 	b.open.flawed = false
 	b.Flaw(format, args...)
 	b.points, b.histograms = b.points[:b.open.points], b.histograms[:b.open.histograms]
+	// Formats that share labels among series could otherwise keep a processor busy for hours, and take no memory.
+	if b.wasted += b.open.size + len(b.open.pairs); b.wasted > maxBatchBytes && b.err == nil {
+		b.err = fmt.Errorf("%w: its bad series have over %d MiB of labels; the first is %s", ErrTooLarge, maxBatchBytes>>20, b.firstBad)
+	}
 	b.close()
+}
+
+// Reject reports a part of the request that cannot be read as a series at all.
+func (b *Batch) Reject(format string, args ...any) {
+	if b.bad++; b.bad == 1 {
+		b.firstBad = fmt.Sprintf(format, args...)
+	}
 }
 
 // End closes the open series, and keeps it if it is valid and has any points.

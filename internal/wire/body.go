@@ -23,6 +23,8 @@ const (
 	// These bound what a format that repeats labels by reference can expand to.
 	maxBatchBytes = 128 << 20
 	maxPairs      = 1 << 16
+	// A decoded histogram takes several times its message's size.
+	maxHistogramBytes = 1 << 20
 
 	// The densest snappy element copies 64 bytes with 3.
 	maxSnappyRatio = 22

@@ -1,13 +1,15 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/harborlight/tidemark/internal/series"
 )
 
 // RemoteWrite1 is the Decoder of Prometheus remote write 1.0: prometheus.WriteRequest.
@@ -17,12 +19,33 @@ func RemoteWrite1(body []byte, b *Batch) error {
 		switch f.tag {
 		case 1<<3 | wireBytes:
 			f.check(timeSeries1(f.bytes, b))
+		case 3<<3 | wireBytes:
+			f.check(metadata1(f.bytes, b))
 		case 4<<3 | wireBytes:
 			return errors.New("the body looks like remote write 2.0, which needs Content-Type: application/x-protobuf;proto=io.prometheus.write.v2.Request")
 		default:
 			f.skip(1)
 		}
 	}
+	return f.err
+}
+
+func metadata1(message []byte, b *Batch) error {
+	var d series.Description
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireVarint:
+			d.Type = series.MetricType(f.number)
+		case 2<<3 | wireBytes:
+			d.Metric = f.bytes
+		case 4<<3 | wireBytes:
+			d.Help = f.bytes
+		case 5<<3 | wireBytes:
+			d.Unit = f.bytes
+		}
+	}
+	b.Describe(d)
 	return f.err
 }
 
@@ -97,24 +120,15 @@ func sample(message []byte, b *Batch) error {
 
 // nativeHistogram reads a Histogram of either version.
 func nativeHistogram(message []byte, b *Batch) error {
-	// The generated decoder takes several times a message's size.
-	const maxBytes = 1 << 20
-	if len(message) > maxBytes {
-		b.Flaw("it has a histogram of %d bytes, and the limit is %d", len(message), maxBytes)
+	if len(message) > maxHistogramBytes {
+		b.Flaw("it has a histogram of %d bytes, and the limit is %d", len(message), maxHistogramBytes)
 		return nil
 	}
 	var sent prompb.Histogram
 	if err := sent.Unmarshal(message); err != nil {
 		return fmt.Errorf("%w: histogram: %w", errProtobuf, err)
 	}
-	h := sent.ToFloatHistogram()
-	if histogram.IsExponentialSchemaReserved(h.Schema) && h.Schema > histogram.ExponentialSchemaMax {
-		if err := h.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
-			b.Flaw("the histogram at %s is invalid: %v", stamp(sent.Timestamp), err)
-			return nil
-		}
-	}
-	b.Histogram(sent.Timestamp, h)
+	b.Histogram(sent.Timestamp, sent.ToFloatHistogram())
 	return nil
 }
 
@@ -148,6 +162,7 @@ func RemoteWrite2(body []byte, b *Batch) error {
 
 func timeSeries2(message []byte, b *Batch) error {
 	var refs references
+	var metadata []byte
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
@@ -169,6 +184,8 @@ func timeSeries2(message []byte, b *Batch) error {
 			f.check(nativeHistogram(f.bytes, b))
 		case 4<<3 | wireBytes:
 			b.Exemplars++
+		case 5<<3 | wireBytes:
+			metadata = f.bytes
 		default:
 			f.skip(1, 2, 3)
 		}
@@ -179,9 +196,52 @@ func timeSeries2(message []byte, b *Batch) error {
 	case refs.count%2 != 0:
 		b.Drop("it has an odd number of label references")
 	default:
+		f.check(metadata2(metadata, b))
 		b.End()
 	}
 	return f.err
+}
+
+// metadata2 describes the family of the open series. A reference beyond the symbols counts as no text.
+func metadata2(message []byte, b *Batch) error {
+	if len(message) == 0 {
+		return nil
+	}
+	var d series.Description
+	f := fields{rest: message}
+	for f.next() {
+		switch known := f.number < uint64(len(b.symbols)); {
+		case f.tag == 1<<3|wireVarint:
+			d.Type = series.MetricType(f.number)
+		case f.tag == 3<<3|wireVarint && known:
+			d.Help = b.symbols[f.number]
+		case f.tag == 4<<3|wireVarint && known:
+			d.Unit = b.symbols[f.number]
+		}
+	}
+	for _, p := range b.open.pairs {
+		if string(p.name) == series.MetricName {
+			d.Metric = p.value
+			break
+		}
+	}
+	if native := len(b.histograms) > b.open.histograms; !native {
+		d.Metric = family(d.Metric, d.Type)
+	}
+	b.Describe(d)
+	return f.err
+}
+
+// family gives the name of the metric that a series of floats is part of.
+func family(name []byte, t series.MetricType) []byte {
+	if t == series.TypeHistogram || t == series.TypeGaugeHistogram || t == series.TypeSummary {
+		for _, suffix := range [...]string{"_bucket", "_sum", "_count", "_gsum", "_gcount"} {
+			if stem, ok := bytes.CutSuffix(name, []byte(suffix)); ok {
+				return stem
+			}
+		}
+	}
+	return name
 }
 
 // references pairs up the symbols that one series refers to.

@@ -32,8 +32,11 @@ type Engine interface {
 
 // Config configures the routes.
 type Config struct {
-	Engine Engine
-	Clock  clock.Clock
+	Engine   Engine
+	Glossary Glossary
+	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
+	Watermark func(ctx context.Context, tenant string) int64
+	Clock     clock.Clock
 	// Version and Revision describe this build.
 	Version, Revision string
 }
@@ -57,6 +60,7 @@ func Routes(cfg Config) []rest.Route {
 		{"series", a.series},
 		{"labels", a.labelNames},
 		{"label/{name}/values", a.labelValues},
+		{"metadata", a.metadata},
 		{"format_query", formatQuery},
 		{"parse_query", parseQuery},
 		{"status/tsdb", a.cardinality},

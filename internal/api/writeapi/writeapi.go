@@ -23,7 +23,12 @@ import (
 	"github.com/harborlight/tidemark/internal/wire"
 )
 
-const maxRetrySeconds = 30
+const (
+	maxRetrySeconds = 30
+	protobuf        = "application/x-protobuf"
+)
+
+type object = map[string]any
 
 // Intake stores requests. See intake.Intake.Accept.
 type Intake interface {
@@ -35,6 +40,8 @@ func Routes(in Intake) []rest.Route {
 	h := handlers{in}
 	return []rest.Route{
 		{Pattern: "POST /api/v1/write", Scope: rest.Write, Serve: h.remoteWrite},
+		{Pattern: "POST /v1/metrics", Scope: rest.Write, Serve: h.otlp},
+		{Pattern: "POST /api/v2/write", Scope: rest.Write, Serve: h.influx},
 	}
 }
 
@@ -64,7 +71,7 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 }
 
 func isRemoteWrite2(contentType string) (bool, error) {
-	const protobuf, first, second = "application/x-protobuf", "prometheus.WriteRequest", "io.prometheus.write.v2.Request"
+	const first, second = "prometheus.WriteRequest", "io.prometheus.write.v2.Request"
 	if contentType == protobuf || contentType == "" {
 		return false, nil
 	}

@@ -1,0 +1,77 @@
+package writeapi
+
+import (
+	"fmt"
+	"mime"
+	"net/http"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/wire"
+)
+
+// The codes of google.rpc.Status that OTLP's failures carry.
+const (
+	invalidArgument = 3
+	unavailable     = 14
+)
+
+// otlp answers a request with bad points with 400, not with a partial success, because 2xx says that all is stored.
+func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
+	var reply otlpReply
+	decoder := wire.OTLP
+	switch kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind {
+	case protobuf:
+	case "application/json":
+		reply.json, decoder = true, wire.OTLPJSON
+	default:
+		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", wire.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
+		return
+	}
+	switch written, err := h.accept(r, tenant, decoder, wire.Identity); {
+	case err != nil:
+		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(err.Error(), "?"))
+	case written.DroppedExemplars > 0:
+		reply.success(w, "every point was stored, but Tidemark does not store exemplars; OTEL_METRICS_EXEMPLAR_FILTER=always_off stops sending them")
+	default:
+		reply.success(w, "")
+	}
+}
+
+// An otlpReply is in the format of its request.
+type otlpReply struct{ json bool }
+
+// success answers with an ExportMetricsServiceResponse. A partial success that rejects nothing is OTLP's way to warn.
+func (o otlpReply) success(w http.ResponseWriter, warning string) {
+	if warning == "" {
+		o.send(w, http.StatusOK, object{}, nil)
+		return
+	}
+	o.send(w, http.StatusOK, object{"partialSuccess": object{"errorMessage": warning}}, appendField(nil, 1, appendField(nil, 2, []byte(warning))))
+}
+
+// failure answers with a google.rpc.Status.
+func (o otlpReply) failure(w http.ResponseWriter, status int, message string) {
+	code := uint64(invalidArgument)
+	if status == http.StatusServiceUnavailable {
+		code = unavailable
+	}
+	encoded := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), code)
+	o.send(w, status, object{"code": code, "message": message}, appendField(encoded, 2, []byte(message)))
+}
+
+func (o otlpReply) send(w http.ResponseWriter, status int, asJSON object, asProtobuf []byte) {
+	if o.json {
+		rest.JSON(w, status, asJSON)
+		return
+	}
+	w.Header().Set("Content-Type", protobuf)
+	w.WriteHeader(status)
+	_, _ = w.Write(asProtobuf) // Fails only if the client has gone.
+}
+
+func appendField(dst []byte, number protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(dst, number, protowire.BytesType), value)
+}
