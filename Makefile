@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-e2e test-faults lint tools raced clean
+.PHONY: build run test test-sim test-e2e test-faults lint tools raced clean
 
 ## build: bin/tidemark. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -22,6 +22,11 @@ test: build raced
 ## test-e2e: with the real programs that Tidemark works with.
 test-e2e: tools raced
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -timeout 30m ./test/e2e
+
+## test-sim: the log under deterministic simulation. SEEDS=10000 runs more.
+SEEDS ?= 500
+test-sim:
+	go test -timeout 0 ./internal/replog/sim -v -seeds $(SEEDS)
 
 ## test-faults: a fixed set of runs of tidemark verify.
 test-faults:

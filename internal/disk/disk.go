@@ -21,8 +21,6 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens a file for reading.
 	Open(name string) (File, error)
-	// Map gives a whole file as read-only memory. It outlives the file's removal.
-	Map(name string) (Mapping, error)
 	// Truncate durably cuts a file to size bytes.
 	Truncate(name string, size int64) error
 	// Rename atomically moves a file, in place of any at the new name.
@@ -48,12 +46,6 @@ type File interface {
 	io.Closer
 	Sync() error
 	Size() (int64, error)
-}
-
-// Mapping is a file in memory. Its bytes must not be touched after Close.
-type Mapping interface {
-	Bytes() []byte
-	io.Closer
 }
 
 // IsFull reports whether err says that the disk has no room left.
@@ -127,7 +119,6 @@ func (s sub) at(name string) string { return path.Join(s.dir, name) }
 
 func (s sub) Create(name string) (File, error)       { return s.fs.Create(s.at(name)) }
 func (s sub) Open(name string) (File, error)         { return s.fs.Open(s.at(name)) }
-func (s sub) Map(name string) (Mapping, error)       { return s.fs.Map(s.at(name)) }
 func (s sub) Truncate(name string, size int64) error { return s.fs.Truncate(s.at(name), size) }
 func (s sub) Rename(from, to string) error           { return s.fs.Rename(s.at(from), s.at(to)) }
 func (s sub) Link(from, to string) error             { return s.fs.Link(s.at(from), s.at(to)) }

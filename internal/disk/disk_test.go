@@ -30,12 +30,8 @@ func TestEveryFSBehavesAlike(t *testing.T) {
 			require.NoError(t, fsys.MkdirAll("a/b"))
 			require.NoError(t, disk.WriteAtomic(fsys, "a/f", []byte("first")))
 			require.NoError(t, fsys.Link("a/f", "a/b/link"))
-			mapping, err := fsys.Map("a/f")
-			require.NoError(t, err)
 			require.NoError(t, disk.WriteFile(fsys, "a/f", []byte("second")))
 			require.Equal(t, "first", read(t, fsys, "a/b/link"))
-			require.Equal(t, "first", string(mapping.Bytes()))
-			require.NoError(t, mapping.Close())
 
 			require.NoError(t, fsys.Truncate("a/f", 3))
 			require.NoError(t, fsys.Rename("a/f", "a/g"))

@@ -143,11 +143,6 @@ func (m *Memory) Open(name string) (f File, err error) {
 	return f, err
 }
 
-func (m *Memory) Map(name string) (mapping Mapping, err error) {
-	err = m.withFile("mmap", name, func(n *inode) { mapping = heapMapping(slices.Clip(n.data)) })
-	return mapping, err
-}
-
 func (m *Memory) Truncate(name string, size int64) error {
 	return m.withFile("truncate", name, func(n *inode) { n.data, n.synced = n.data[:size:size], int(size) })
 }

@@ -16,7 +16,7 @@ type osFS string
 func (o osFS) at(name string) string { return filepath.Join(string(o), filepath.FromSlash(name)) }
 
 func (o osFS) Create(name string) (File, error) {
-	// Truncating in place would also empty the file's other names and mappings.
+	// Truncating in place would also empty the file's other names.
 	if err := os.Remove(o.at(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -31,26 +31,6 @@ func (o osFS) open(name string, flag int) (File, error) {
 		return nil, err
 	}
 	return osFile{f}, nil
-}
-
-func (o osFS) Map(name string) (Mapping, error) {
-	f, err := os.Open(o.at(name))
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	size, err := osFile{f}.Size()
-	if err != nil {
-		return nil, err
-	}
-	if size == 0 {
-		return heapMapping(nil), nil
-	}
-	data, err := syscall.Mmap(int(f.Fd()), 0, int(size), syscall.PROT_READ, syscall.MAP_SHARED)
-	if err != nil {
-		return nil, &fs.PathError{Op: "mmap", Path: f.Name(), Err: err}
-	}
-	return osMapping(data), nil
 }
 
 func (o osFS) Truncate(name string, size int64) error {
@@ -119,13 +99,3 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
-
-type osMapping []byte
-
-func (m osMapping) Bytes() []byte { return m }
-func (m osMapping) Close() error  { return syscall.Munmap(m) }
-
-type heapMapping []byte
-
-func (m heapMapping) Bytes() []byte { return m }
-func (m heapMapping) Close() error  { return nil }

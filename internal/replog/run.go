@@ -39,12 +39,11 @@ func (h *Host) loop(ctx context.Context) {
 	defer ticker.Stop()
 	defer alarm.Stop()
 	for !h.node.Done() {
-		tick := false
+		var tick time.Time
 		select {
 		case <-h.inbox.wake:
 		case <-alarm.C:
-		case <-ticker.C:
-			tick = true
+		case tick = <-ticker.C:
 		case <-stop:
 			stop = nil
 			h.node.Stop()
@@ -60,8 +59,8 @@ func (h *Host) loop(ctx context.Context) {
 				h.node.Flush()
 			}
 		}
-		if tick {
-			h.node.Tick()
+		if !tick.IsZero() {
+			h.node.Tick(time.Since(tick))
 			h.metrics.stats.Store(new(h.node.Stats()))
 		}
 		h.node.Settle()

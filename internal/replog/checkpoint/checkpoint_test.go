@@ -72,6 +72,19 @@ func TestADownloadFetchesOnlyWhatIsNotHereIntact(t *testing.T) {
 	require.Equal(t, []string{"1", "manifest"}, names)
 }
 
+func TestACheckpointThatHasBeenOpenedSurvivesAPowerCut(t *testing.T) {
+	memory, folder, m := folderWith(t)
+	m.Index++
+	require.NoError(t, disk.WriteFile(memory, "g/manifest.tmp", m.Encode()))
+	require.NoError(t, memory.Rename("g/manifest.tmp", "g/manifest"))
+
+	require.NoError(t, folder.Prepare(m))
+	folder.FS = memory.Crash(nil)
+	after, err := folder.Read()
+	require.NoError(t, err)
+	require.Equal(t, m.Index, after.Index)
+}
+
 func TestDamageIsFoundAtBothEnds(t *testing.T) {
 	memory, source, m := folderWith(t, "f", "aaa")
 	require.NoError(t, memory.Corrupt("g/0/f", 0))

@@ -44,6 +44,10 @@ func (f Folder) Prepare(m Manifest) error {
 	if err := f.FS.MkdirAll(f.dir(m.Generation)); err != nil {
 		return err
 	}
+	// A process may have died between renaming the manifest and syncing that.
+	if err := f.FS.SyncDir(f.Path); err != nil {
+		return err
+	}
 	for _, file := range m.Files {
 		size, err := disk.Size(f.Dir(m.Generation), file.Name)
 		if errors.Is(err, fs.ErrNotExist) || err == nil && size != file.Size {

@@ -46,7 +46,7 @@ func (c *lockstep) quiesce() {
 
 func (c *lockstep) tick() {
 	for _, n := range c.nodes {
-		n.Tick()
+		n.Tick(0)
 	}
 	c.quiesce()
 }

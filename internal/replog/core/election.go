@@ -22,8 +22,9 @@ const (
 	reluctanceTicks ticks = 10
 	// Each term that brings no leader adds to the wait, so slow disks get one too.
 	backoffTicks ticks = 4
-	maxBackoffs        = 10
 )
+
+const maxBackoffs = 10
 
 // election decides when a replica stands. Voters take turns, the preferred
 // first, so that hundreds of groups fail over at once without splitting votes.

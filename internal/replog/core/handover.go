@@ -12,9 +12,11 @@ const (
 	handoverTicks      ticks = 10
 	handoverPauseTicks ticks = 30
 	// wellTicks is how long a preferred leader must have been well to get its groups back.
-	wellTicks        ticks = 50
-	handBacksPerTick       = 3
+	wellTicks ticks = 50
 )
+
+// handBacksPerTick paces a returning node's load.
+const handBacksPerTick = 3
 
 // handover passes leadership on without failing a proposal: new ones are held,
 // those under way are finished, and only then is the successor told to stand.
@@ -42,7 +44,9 @@ func (l *leadership) tickHandover() {
 		return
 	}
 	if n.condition&unfit != 0 || !r.machine.replayed || r.machine.state != machineOpen {
-		l.abdicate()
+		l.abdicate(0)
+	} else if n.condition&sluggish != 0 && l.abdicate(tardy) {
+		n.note(TooSlowToLead)
 	} else if len(r.wanted) > 0 && r.wanted[0] != n.cfg.Self && n.handBacks > 0 {
 		if f := l.follower(r.wanted[0]); f != nil && l.couldLead(f) && n.now-f.node.wellSince >= wellTicks {
 			n.note(HandedBack)
@@ -53,7 +57,7 @@ func (l *leadership) tickHandover() {
 }
 
 func (l *leadership) couldLead(f *follower) bool {
-	return f.votes && f.node.condition == 0 && l.keepsUp(f)
+	return f.votes && f.node.condition&unwell == 0 && l.keepsUp(f)
 }
 
 // keepsUp reports whether a follower's log and machine are both close behind.
@@ -61,12 +65,13 @@ func (l *leadership) keepsUp(f *follower) bool {
 	return f.ready && l.r.n.now-f.heard <= heartbeatTicks+1 && f.knows >= l.r.machine.earlierCommit
 }
 
-// abdicate hands over to any voter that could lead, a wanted one if possible.
-func (l *leadership) abdicate() {
+// abdicate hands over to any voter that could lead and is not in the given
+// condition, a wanted one if possible. It reports whether there is one.
+func (l *leadership) abdicate(avoid condition) bool {
 	var best *follower
 	rank := func(f *follower) uint { return uint(slices.Index(l.r.wanted, f.node.id)) }
 	for _, f := range l.followers {
-		if l.couldLead(f) && (best == nil || rank(f) < rank(best)) {
+		if l.couldLead(f) && f.node.condition&avoid == 0 && (best == nil || rank(f) < rank(best)) {
 			best = f
 		}
 	}
@@ -74,6 +79,7 @@ func (l *leadership) abdicate() {
 		l.r.n.note(Abdicated)
 		l.handOver(best)
 	}
+	return best != nil
 }
 
 func (l *leadership) handOver(to *follower) {

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -18,6 +19,12 @@ const (
 	vouchTicks ticks = 15
 	// envelopeBytes is the size past which an envelope is sent without waiting for more.
 	envelopeBytes = 4 << 20
+
+	// A node whose ticks are on average sluggishLateness late hands its groups to one
+	// under tardyLateness. The gap keeps leaders put when all are short of CPU.
+	tardyLateness    = 3 * time.Millisecond
+	sluggishLateness = 15 * time.Millisecond
+	latenessTicks    = 32 // that the average spans
 )
 
 // condition is what ails a node. Every envelope carries it.
@@ -29,9 +36,12 @@ const (
 	crowded                        // its write-ahead log is at its limit
 	flooded                        // too much waits for its disk
 	resigned                       // it is about to stop
+	tardy                          // its ticks are often a little late
+	sluggish                       // they are often very late
 
 	burdened = full | crowded | flooded  // is better not sent entries
 	unfit    = stalled | full | resigned // should not lead
+	unwell   = burdened | unfit
 )
 
 // neighbour is another node, as this one knows it.
@@ -99,7 +109,10 @@ func (n *Node) admit(nb *neighbour, h header) bool {
 		n.seal(nb, header{yourLife: h.life, youStale: true}, nil)
 		return false
 	}
-	if h.life != nb.life || h.condition != 0 || !n.hears(nb) {
+	if h.life != nb.life || h.condition&unwell != 0 || !n.hears(nb) {
+		nb.wellSince = n.now
+	}
+	if h.condition&sluggish != 0 && n.condition&tardy == 0 {
 		nb.wellSince = n.now
 	}
 	nb.life, nb.progress, nb.condition, nb.heard = h.life, max(nb.progress, h.progress), h.condition, n.now
@@ -165,6 +178,12 @@ func (n *Node) assess() {
 	}
 	if j.unsynced() >= limits.PendingBytes/2 {
 		c |= flooded
+	}
+	if n.lateness >= tardyLateness {
+		c |= tardy
+	}
+	if n.lateness >= sluggishLateness {
+		c |= sluggish
 	}
 	if c&^n.condition&(stalled|full) != 0 {
 		n.cfg.Logger.Warn("the disk is in trouble; other nodes will lead where they can", "stalled", c&stalled != 0, "full", c&full != 0)

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -14,10 +15,11 @@ import (
 // and must call Settle after every input or run of inputs. Callbacks run on
 // that goroutine, and must not call the Node.
 type Node struct {
-	cfg    Config
-	raftID uint64
-	views  *Views
-	now    ticks
+	cfg      Config
+	raftID   uint64
+	views    *Views
+	now      ticks
+	lateness time.Duration
 
 	replicas map[Group]*replica
 	order    []*replica // maps would make the order of events random
@@ -95,13 +97,14 @@ func (n *Node) settleReplicas() {
 	n.touched = n.touched[:0]
 }
 
-// Tick lets one TickInterval pass.
-func (n *Node) Tick() {
+// Tick lets one TickInterval pass. late is how long ago it was due.
+func (n *Node) Tick(late time.Duration) {
 	if n.stopped {
 		return
 	}
 	n.settleReplicas()
 	n.now++
+	n.lateness += (min(late, TickInterval) - n.lateness) / latenessTicks
 	n.handBacks = handBacksPerTick
 	n.assess()
 	n.tickJournal()

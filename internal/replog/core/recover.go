@@ -25,7 +25,7 @@ func folderOf(fsys disk.FS, g Group) checkpoint.Folder {
 // Settle on.
 func Open(cfg Config) (*Node, error) {
 	n := newNode(cfg)
-	if err := errors.Join(cfg.FS.MkdirAll(walDir), cfg.FS.MkdirAll(groupsDir)); err != nil {
+	if err := errors.Join(cfg.FS.MkdirAll(walDir), cfg.FS.MkdirAll(groupsDir), cfg.FS.SyncDir("."), cfg.FS.SyncDir(groupsDir)); err != nil {
 		return nil, err
 	}
 	folders, err := cfg.FS.List(groupsDir)

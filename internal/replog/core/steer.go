@@ -71,7 +71,12 @@ func (r *replica) retire() {
 		return
 	}
 	out := !r.members.Has(self) || r.removedAt > r.members.Index
-	if out || r.dropped && (!r.members.Votes(self) || r.lead == nil && r.quiet >= orphanTicks) {
+	// A learner that still hears a leader may be about to be promoted.
+	patience := electionTicks
+	if r.members.Votes(self) {
+		patience = orphanTicks
+	}
+	if out || r.dropped && r.lead == nil && r.quiet >= patience {
 		r.delete()
 	}
 }
@@ -144,10 +149,7 @@ func (l *leadership) shrink() bool {
 		}
 	}
 	if leaving == nil {
-		if r.n.now >= l.stayUntil {
-			l.abdicate()
-		}
-		return l.handover != nil
+		return r.n.now >= l.stayUntil && l.abdicate(0)
 	}
 	if l.keepsUp(leaving) {
 		live--

@@ -173,6 +173,7 @@ const (
 	LostQuorum          Event = "lost_quorum"
 	HandedBack          Event = "handed_back"
 	Abdicated           Event = "abdicated"
+	TooSlowToLead       Event = "too_slow_to_lead"
 	HandoverAbandoned   Event = "handover_abandoned"
 	EntriesOverwritten  Event = "entries_overwritten"
 	EntriesReread       Event = "entries_reread"
@@ -201,7 +202,7 @@ const (
 // Events lists every Event.
 func Events() []Event {
 	return []Event{
-		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, HandoverAbandoned,
+		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, TooSlowToLead, HandoverAbandoned,
 		EntriesOverwritten, EntriesReread, EntriesWithheld, TailRewritten, TailTorn, LogTrimmed, LogOutOfRoom,
 		CheckpointTaken, CheckpointFailed, CheckpointAhead, CheckpointLent, CheckpointInstalled, FetchAbandoned, FilesReused,
 		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted, VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,

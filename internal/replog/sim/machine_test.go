@@ -139,6 +139,8 @@ func (m *machine) Capture() func() (core.Checkpoint, error) {
 	}
 }
 
+func (m *machine) Unsaved() int64 { return 8 * int64(len(m.points)-m.filed) }
+
 func (m *machine) Close() {
 	l := m.life
 	l.w.require(l.machines[m.g.id] == m && !m.writing, "machine contract: node %d closes twice, or during a write", l.id)

@@ -41,7 +41,7 @@ func (w *world) storm(length time.Duration) {
 	w.stormy = true
 	var faults []func(*world)
 	for range 2 + w.rng.IntN(5) {
-		faults = append(faults, pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stallDisk, fillDisk,
+		faults = append(faults, pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stutter, stallDisk, fillDisk,
 			failSync, partition, partition, cutOneWay, garble, move, move, move, suspend, rumour))
 	}
 	gap := pick(w, 400*ms, 1500*ms, 4*time.Second)
@@ -70,6 +70,14 @@ func pause(w *world) {
 	w.victim("pause", func(l *life) { l.pausedUntil = max(l.pausedUntil, w.now+w.aWhile()) })
 }
 func stallDisk(w *world) { w.victim("stall", func(l *life) { l.stalledUntil = w.now + w.aWhile() }) }
+
+func stutter(w *world) {
+	w.victim("stutter", func(l *life) {
+		for at := w.aWhile(); at > 0; at -= 70 * ms {
+			w.after(at, func() { l.pausedUntil = max(l.pausedUntil, w.now+65*ms) })
+		}
+	})
+}
 
 func ambush(w *world) {
 	w.cutPowerAt = string(pick(w, "acknowledged", "acknowledged", core.Elected, core.LearnerPromoted, core.VoterDemoted, core.LearnerRemoved,

@@ -92,9 +92,10 @@ func (l *life) place(g *group) {
 }
 
 func (l *life) tick(interval time.Duration) {
+	due := l.w.now + interval
 	l.w.after(interval, func() {
 		l.input(func() {
-			l.core.Tick()
+			l.core.Tick(l.w.now - due)
 			l.tick(interval)
 		})
 	})

@@ -127,7 +127,7 @@ func (w *world) found() {
 	w.limits = core.Limits{
 		CheckpointAge: pick[time.Duration](w, 1, 3, 10, 60) * time.Second, Retention: w.upTo(pick(w, 4*time.Second, 4*time.Second, 2*time.Minute)),
 		LogBytes: pick[int64](w, 48, 128, 1024) << 10, SegmentBytes: pick[int64](w, 2, 8) << 10,
-		Headroom: 4 << 10, PendingBytes: pick[int64](w, 32, 1024) << 10,
+		Headroom: 4 << 10, UnsavedBytes: pick[int64](w, 1, 1024) << 10, PendingBytes: pick[int64](w, 32, 1024) << 10,
 		MessageBytes: pick[int64](w, 128, 1024, 16384), FetchBytesPerSecond: pick[int64](w, 64, 1024) << 10,
 	}
 	// A checkpoint must take less time to fetch than the log takes to turn over, or nothing can heal.

@@ -1,0 +1,39 @@
+# Disks that forget, and replicas that start over
+
+**Problem.** Raft is safe only if a replica keeps its promises. In a prototype, a wiped node that kept its ID voted, and a committed entry vanished. An empty disk is easy, since
+the ID lives on the disk. That leaves a disk restored from an old copy, a log whose last write was damaged, and a replica that is deleted and later wanted again.
+
+## An old disk
+
+Remembering each peer's last index in each group would be 256 numbers to send and save. One is enough: the count of batches with promises in them that the node has synced. It rides on every
+envelope, and peers save it with their own next write, or within a second. A starting node says where it started. A peer that remembers more ignores it and tells it so, and it stops with
+`ErrStaleDisk`. It takes no part in a group until all its neighbours have vouched for it, or after 1.5 s a majority of that group.
+
+The log's byte offset was the first candidate for that number. It won't do: a stale node writes a little at every start, and could creep past what its peers remember.
+
+The same number settles what the log can't. A bad last batch is normally a torn write. If it had been synced and was damaged later, the peers have heard of it.
+
+The limits: if the only peer that knew is down too, nobody can object. And a copy from the days when the node was a group's only voter names nobody to ask; it is found out only when a peer reaches it.
+The simulation ran into that second case, and the node now also waits for the voters that the catalog names.
+
+## Checkpoints are pulled
+
+Raft's own way is for the leader to push a snapshot. Here a follower is only told where the leader's log begins, and fetches for itself. It can then throttle what it takes in, keep the files it already has
+(by name and checksum, read again, so a damaged one is never kept), and use the same code to repair a machine from any other replica, while its log goes on voting.
+
+It also gives a safe way to start over. A replica without a log does not vote, and gets its first checkpoint only after an entry proposed *since it asked* has committed. Whatever it may have acknowledged in an
+earlier life is inside that checkpoint. Deleting a replica by mistake can thus cost a copy, but not a committed entry. A voter is still deleted only when the group itself says it is out, or after ten minutes in which it was
+told to go and heard from no leader.
+
+## The log waits for nobody who is away
+
+Segments go once this node's own checkpoints cover them and they are two minutes old. Checkpoints fall due on two clocks, time and the growth of the log, and each replica starts at a random point of both, so they stay
+spread out at any load. An uncommitted tail would pin a segment for as long as its group had no majority, and in the end stop every other group; it is copied forward instead.
+
+The first version trimmed regardless of who was catching up. In the simulation a slow replica fetched a checkpoint, found that the log had moved past it, and fetched another, for ever. The lender now keeps its log while it is
+being read, up to three quarters of the limit. A replica that can't fetch what has changed in the time the log takes to turn over still never catches up. With the defaults that time is about twelve minutes at the stand-in's load, and half a minute at 100 MB/s.
+
+## A full disk
+
+Proposals are refused while free space is under 16 MiB and a quarter of the log, so that checkpoints can still be written and the log trimmed. One full follower is simply left without entries. Only when a majority needs it does the leader refuse.
+If something else takes the last byte, the write is tried again every tick, from where it stopped. There is no ballast file: what filled the disk from outside has to be removed from outside.
