@@ -83,6 +83,7 @@ type Courier struct {
 	lastID    uint64
 	heard     map[route]time.Duration
 	silent    map[peer.ID]bool
+	slack     map[peer.ID]time.Duration
 	goroutine sync.WaitGroup
 }
 
@@ -134,7 +135,8 @@ func New(cfg Config) *Courier {
 		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock,
 		// A late receipt for this node's previous life must not match a message of this one.
 		lastID: rand.Uint64() >> 1,
-		kick:   make(chan struct{}, 1), flights: map[uint64]*flight{}, heard: map[route]time.Duration{}, silent: map[peer.ID]bool{},
+		kick:   make(chan struct{}, 1), flights: map[uint64]*flight{},
+		heard: map[route]time.Duration{}, silent: map[peer.ID]bool{}, slack: map[peer.ID]time.Duration{},
 		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_messages_total", Help: "Messages of parcels sent to leaders."}),
 		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_retries_total", Help: "Parcels sent again because a leader had moved, failed or fallen silent."}),
 	}

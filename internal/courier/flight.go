@@ -17,6 +17,8 @@ const (
 	silence = 750 * time.Millisecond
 	// Each byte of a message earns it this much longer, for slow links.
 	silencePerByte = 500 * time.Nanosecond
+	// A node that was given up may only be far away. It gets more time on each try, up to this, until it is quick again.
+	maxSlack = 5 * silence
 
 	maxBackoff = 160 * time.Millisecond
 )
@@ -145,10 +147,16 @@ func (c *Courier) land(ctx context.Context, f *flight, answer []byte, err error)
 	if err == nil {
 		_, receipts := openAnswer(answer)
 		c.takeReceipts(f, receipts)
+		if c.clock.Mono()-f.sentAt < silence/2 {
+			delete(c.slack, f.node)
+		}
 	} else {
 		cause = fmt.Sprintf("node %v: %v", f.node, err)
 		if !c.silent[f.node] && ctx.Err() == nil {
 			c.silent[f.node] = true
+			if errors.Is(err, errSilent) {
+				c.slack[f.node] = min(2*c.slack[f.node]+silence, maxSlack)
+			}
 			c.goroutine.Go(func() { c.awaitReturn(ctx, f.node) })
 		}
 	}
@@ -215,7 +223,7 @@ func (c *Courier) abandonSilent() {
 	now := c.clock.Mono()
 	for _, f := range c.flights {
 		quiet := now - max(f.sentAt, c.heard[f.route])
-		if quiet > silence+time.Duration(f.bytes)*silencePerByte || now-f.sentAt > Patience {
+		if quiet > silence+c.slack[f.node]+time.Duration(f.bytes)*silencePerByte || now-f.sentAt > Patience {
 			f.cancel(errSilent)
 		}
 	}

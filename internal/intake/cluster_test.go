@@ -64,6 +64,7 @@ type node struct {
 	service *intake.Service
 
 	paused          atomic.Bool
+	delay           atomic.Int64 // of parcels on their way in
 	messages, bytes atomic.Int64 // of parcels received
 }
 
@@ -122,6 +123,11 @@ func (n *node) Handle(m peer.Method, h peer.Handler) {
 			return nil, ctx.Err()
 		}
 		if m == "courier.deliver" {
+			select {
+			case <-time.After(time.Duration(n.delay.Load())):
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
 			n.messages.Add(1)
 			n.bytes.Add(int64(len(body)))
 		}

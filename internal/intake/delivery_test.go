@@ -127,6 +127,21 @@ func TestAFailoverRefusesNoWrite(t *testing.T) {
 	}
 }
 
+func TestADistantLeaderIsNotTakenForAPausedOneForGood(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const delay = 1200 * time.Millisecond
+		c.nodes[1].delay.Store(int64(delay))
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		require.Less(t, c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 204, "").took, delay+100*time.Millisecond)
+
+		c.nodes[1].delay.Store(0)
+		c.post("team", hosts("up", 0, 60, time.Now(), 3)).is(t, 204, "")
+		c.nodes[1].paused.Store(true)
+		c.elect(2, 3)
+		require.Less(t, c.post("team", hosts("up", 0, 60, time.Now(), 4)).is(t, 204, "").took, time.Second)
+	})
+}
+
 func TestAStalledPartitionDelaysNoOther(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		narrow := func(s *tenant.Settings) { s.Partitions = 1 }

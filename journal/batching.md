@@ -1,0 +1,51 @@
+# From a request to a log entry
+
+**Problem.** The stand-in sends 5,000 requests a second of 60 points, and each scatters over 8 to 512 partitions. A profile showed that points are cheap
+(about 200 ns to decode one with seven labels, 23 ns to encode it, no allocation) and that *rounds* are dear: each time a partition is written, three replicas go through Raft, however little the entry holds.
+So the questions were how long to gather, and what to send.
+
+**How it was measured.** Six nodes, 512 × 3, a million series in 1,000 tenants at 300,000 points a second, no queries or rules. One cluster ran throughout, and a
+scratch build switched between the variants every 8 seconds, four times round. The machine was shared, and often full. A starved cluster batches by itself and so looks *cheaper*:
+with 27 or more of 32 cores busy, every variant took 3.5 to 5.1 cores and most p99s were 300 to 700 ms. The table has only the slices with 24 or fewer busy. That leaves one or two for each, so read differences under 10% as none.
+
+## The interval
+
+| Intakes send | Cores | Write p50, ms | p99, ms | Entries a second |
+|---|---|---|---|---|
+| every 20 ms | 6.2, 6.4 | 27, 33 | 57, 98 | 27,000 |
+| as soon as the last message is answered, 40 ms at most (6eb9619) | 6.2 | 33 | 112 | 26,000 |
+| every 40 ms | 5.1, 5.2 | 47, 50 | 147, 168 | 22,000 |
+| every 80 ms | 4.2 | 65 | 112 | 17,000 |
+| every 120 ms | 3.7, 4.0 | 86, 98 | 147, 168 | 14,000 |
+
+The self-clocked variant is the textbook adaptive one, and it lost: it spends whatever processor time is there, and each intake drifts to a phase of its own, so a leader's round carries one intake's
+parcels and not six. The beats are multiples of the wall clock for that reason.
+
+What won adapts to the *load* and keeps the common phase. A request that has the node to itself leaves at once. Otherwise the beat is 40 ms, and from 250 requests a second it is 80,
+which falls on the same instants. That gives up the aim of a 50 ms p99, which not even 20 ms reached here, for a fifth of the write path's cores. 120 ms saved little more, and leaves too little room under 250 ms.
+
+## Labels or hashes
+
+| Between intake and leader | Cores | Bytes a point on the wire | In the log |
+|---|---|---|---|
+| labels always; the leader strips those that it knows (7d4c74d) | 5.4, 5.5 | 197 | 24.6 |
+| hashes; labels when the leader asks | 5.1, 5.2 | 24.6 | 24.6 |
+
+On loopback the processor time differs less than expected. The eightfold traffic decides it (at 8 million points a second it would be 13 Gbit/s), and so does a side effect: the leader's "I don't know these" is
+exactly the list that the series limits need. The intake keeps no cache of what leaders know, so nothing can be stale. A new series costs one more round trip, which does not wait for the beat.
+
+The intake encodes a parcel once, and those bytes go into the log. Values are written as decimal differences when that is lossless, so an hour's backfill of two-place gauges takes 3.1 bytes a point.
+At the stand-in a parcel has only a few series, and its header is a fifth of it.
+
+## One message, many partitions
+
+A plain call would answer when its slowest partition does, so one stalled partition would hold up everything on its node. One-way messages would need timeouts to find losses, and under load a timeout
+sends twice what is only slow. So it is both: a call, whose failure is exact, and notes that go ahead of its answer with whatever is ready. An empty note every 200 ms tells a busy leader from a paused one.
+
+## Bugs
+
+- **A distant leader never got a write.** A node that says nothing for 750 ms is given up. The fault test gave one node 352 ms of delay and heavy loss, and a write hung for its full 10 s. Reading the code showed that
+  with a round trip over 550 ms *every* try is given up just before its first note. A node now gets longer on each try. A leader on a bad link is still slow: it keeps its partitions.
+- **A moved series stayed on its old partition's roll call**, and held a widened tenant for ten minutes after any intake left; the fault test found it in 7 runs of 9. A series is now signed off there, by a parcel without points.
+- Message numbers first began at 1, so a late note for a node's previous life could have acknowledged a new message. That was found by reading; they begin at random.
+- A proposal that came back with neither error nor result counted as stored. The log could once do that; now both sides refuse to.

@@ -1,0 +1,56 @@
+# Limits and fair shares before the log
+
+All figures are from a machine that others were using heavily. "The small rig" is three nodes confined to two or three cores, with 23 quiet tenants sending 230 requests a second, and a throw-away flooder.
+
+## Who counts a tenant's series
+
+The plan was that each partition takes a share of the limit. Arithmetic ended it: 1,000 series over 512 partitions is two each, and for a tenant *under* its limit never to be refused, each would have to allow about ten.
+That is a fivefold overshoot. Gossip between intakes suits rates, where a debt can be repaid, but not a total: every intake can spend the same headroom at once.
+
+So each tenant has a keeper, a replica of its first partition, which grants new series one by one. It holds nothing durable, and corrects its estimate by counting the shards. In simulation, 40 senders racing through
+4 intakes for a limit of 100 end with exactly 100, on 1, 8 or 512 partitions. Claims carry the series' hashes and not their number, or eight senders of the same hundred series would count as 800, and with `reject` that false refusal loses data.
+Points use the same keeper, but in the background: only requests with new series wait for it.
+
+## Shares of memory
+
+One rule does it, borrowed from switches' shared buffers: a tenant may hold no more than is still free. It needs no count of tenants and no weights. Three things were wrong with the first version.
+
+- It reserved room by `Content-Length`, so a few senders that announced much and sent nothing could shut their tenant out. Bodies now have a gate of their own, and hold what has arrived.
+- It let a tenant's *first* request in whenever it fitted, and let admitted ones grow past the capacity. 32 greedy tenants then left nothing.
+- A waiting request had already taken its buffers from the pool, where nothing counted them.
+
+The last two showed on the small rig with `--memory 1GiB`, when 6,000 senders in 32 tenants sent requests of 2,000 points as fast as they were let:
+
+| | Peak anonymous memory of a node | Accepted, million points a second | Quiet tenants refused |
+|---|---|---|---|
+| 64 senders, for comparison | 286 MiB | 0.5 to 0.8 | 0 |
+| 6,000, before (7971bd9) | 1,228 MiB | 0.4 to 0.7 | 214 |
+| 6,000, after (b58de84) | 739 MiB | 0.8 to 1.4 | 0 |
+
+The rest got 503, and latency was back to normal within 5 s of the flood's end. The quiet tenants were slow meanwhile, about 1.2 s at p99, and up to 10 s while the 6,000 connections arrived. Each is one run of under a minute.
+
+With `--memory 384MiB`, a tenant without limits minted 180,000 series a second until the guard stopped it at 75%. No node went over 320 MiB, and the quiet tenants, who were creating series too, were never refused.
+
+## Shares of the processors
+
+Bounding memory does not bound processor time. But what a tenant has in flight, over the latency, is its rate, so the same gate can slow it. The signal is how long a goroutine at the back of the run queue waits.
+One tenant without limits, 64 senders of 2,000 points, on two cores, after the first 5 s:
+
+| The flood's window closes when | Quiet tenants' write p99, ms (70 to 80 without the flood) | Flood, million points a second |
+|---|---|---|
+| never | 124 to 157 | 1.4 to 1.6 |
+| the median wait is over 3 ms (2c03deb) | 113 to 120 | 1.1 |
+| any wait is over 3 ms, and it starts small (5b0d83f) | 89 to 93 | 0.4 to 0.5 |
+
+The median barely helped, because work comes in bursts on the beat: the processors are idle most of the time, and full just when a neighbour's acknowledgement needs them. Isolation costs the flood two thirds of its rate, so
+a tenant that is alone on a node is not slowed. In the first 5 s, while the flood's series are created, p99 was still 145 ms (520 before). A flood of small requests gave 97 ms, and 200 in its first seconds.
+
+At first "the flood" was whoever held most at that instant. One relay's large request then made the largest honest tenant wait behind itself. It is now whoever has sent over a third of everything lately. The table predates that change.
+
+**Not measured here:** a ten-minute overload, and the neighbours' figures at full size on a quiet machine. A full-size run of both bursts lost nothing, answered nothing wrongly and paged nobody falsely, but the servers
+got only half of their cores, so its latencies (seconds, with 740 writes timed out) say nothing about isolation either way.
+
+## Connections
+
+One node with 19,000 open connections, each having written three times, was resident at 613 MiB, against 52 with 100: **30 KiB a connection**, 8 of them the goroutine's stack. The machine's hard limit of 20,000 open files
+kept the test from 50,000, which would extrapolate to 1.4 GiB. It also showed that clients could take the files that the log needs, so they now get three quarters at most.
