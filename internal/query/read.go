@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -75,7 +76,10 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
 	defer func() {
-		if err != nil && ctx.Err() != nil {
+		if bug := recover(); bug != nil {
+			r.cfg.Logger.Error("a query met a bug; please report it", "tenant", r.id, "panic", bug, "stack", string(debug.Stack()))
+			err = failure{ErrExecution, fmt.Errorf("unexpected error: %v", bug)}
+		} else if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
 	}()

@@ -34,15 +34,15 @@ func turn() error {
 	return nil
 }
 
-func withCores(t *testing.T, test func(ctx context.Context, cores *budget.Cores)) {
+func withCores(t *testing.T, count int, test func(ctx context.Context, cores *budget.Cores)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		cores := budget.NewCores(clock.System(), 2)
+		cores := budget.NewCores(clock.System(), count)
 		test(ctx, cores)
 		cancel()
 		time.Sleep(time.Second)
 
-		// However the jobs ended, both cores are free again.
+		// However the jobs ended, all cores are free again.
 		job := cores.Open("after", false)
 		for range cores.Count() {
 			_, err := job.Begin(t.Context())
@@ -52,7 +52,7 @@ func withCores(t *testing.T, test func(ctx context.Context, cores *budget.Cores)
 }
 
 func TestTenantsShareCoresEquallyHoweverMuchTheyAsk(t *testing.T) {
-	withCores(t, func(ctx context.Context, cores *budget.Cores) {
+	withCores(t, 2, func(ctx context.Context, cores *budget.Cores) {
 		greedy := flood(ctx, cores, "greedy", false, 100)
 		time.Sleep(time.Second)
 		greedy.Store(0)
@@ -64,19 +64,53 @@ func TestTenantsShareCoresEquallyHoweverMuchTheyAsk(t *testing.T) {
 }
 
 func TestBackgroundWorkYieldsButIsNotStarved(t *testing.T) {
-	withCores(t, func(ctx context.Context, cores *budget.Cores) {
-		dashboards := flood(ctx, cores, "a", false, 10)
+	withCores(t, 2, func(ctx context.Context, cores *budget.Cores) {
+		dashboards := flood(ctx, cores, "t", false, 10)
 		time.Sleep(time.Second)
 		dashboards.Store(0)
-		rules := flood(ctx, cores, "b", true, 10)
+		rules := flood(ctx, cores, "t", true, 10)
 		time.Sleep(time.Second)
 		require.InDelta(t, 1600, dashboards.Load(), 20)
 		require.InDelta(t, 400, rules.Load(), 20)
 	})
 }
 
+func TestAFloodIsHeldToAShareAndALoneQueryIsNot(t *testing.T) {
+	withCores(t, 16, func(ctx context.Context, cores *budget.Cores) {
+		flooding, ebb := context.WithCancel(ctx)
+		cores.Open("neighbour", false).Close()
+		turns := flood(flooding, cores, "t", false, 64)
+		time.Sleep(200 * time.Millisecond)
+		require.InDelta(t, 16*200, turns.Load(), 20, "a dashboard that opens gets every core")
+		time.Sleep(time.Second)
+		turns.Store(0)
+		time.Sleep(time.Second)
+		require.InDelta(t, 2*1000, turns.Load(), 20)
+		time.Sleep(28 * time.Second)
+		turns.Store(0)
+		time.Sleep(time.Second)
+		require.InDelta(t, 16*1000, turns.Load(), 20, "it has no neighbours any more")
+		ebb()
+
+		cores.Open("neighbour", false).Close()
+		job := cores.Open("t", false)
+		defer job.Close()
+		var workers sync.WaitGroup
+		began := time.Now()
+		for range 16 {
+			workers.Go(func() {
+				for range 5000 {
+					require.NoError(t, job.Do(ctx, turn))
+				}
+			})
+		}
+		workers.Wait()
+		require.InDelta(t, 5, time.Since(began).Seconds(), 0.01)
+	})
+}
+
 func TestASmallJobWaitsForOneTurnOfLargeOnes(t *testing.T) {
-	withCores(t, func(ctx context.Context, cores *budget.Cores) {
+	withCores(t, 2, func(ctx context.Context, cores *budget.Cores) {
 		flood(ctx, cores, "t", false, 50)
 		time.Sleep(time.Second + budget.Turn/2)
 		for _, tenant := range []string{"t", "other"} {

@@ -19,6 +19,15 @@ const (
 	// fifth of the cores while dashboards want them all. It is never starved,
 	// or one tenant's queries could stop everyone's alerts.
 	backgroundCost = 4
+
+	// A tenant floods if it has more than fewJobs open, and has used more than its
+	// sustainable share of the cores by what all of them do in a sprint. If it has
+	// had neighbours lately, its large jobs are then held to that share. Idle cores
+	// are not really spare: writes and the log, which take no turns, need them at once.
+	fewJobs     = 2
+	sustainable = 8 // an eighth
+	sprint      = 250 * time.Millisecond
+	lately      = 30 * time.Second
 )
 
 // Cores hands out turns on a fixed number of processors. When one is free it
@@ -33,6 +42,8 @@ type Cores struct {
 	free                   int
 	jobs                   uint64
 	dashboards, background class
+	lastTenant             string
+	crowdedUntil           time.Duration
 }
 
 type class struct {
@@ -44,9 +55,11 @@ type class struct {
 }
 
 type account struct {
-	jobs   int
-	served time.Duration
-	queue  queue
+	jobs, running int
+	served        time.Duration
+	// paidUntil is when its sustainable share will have covered what it has used.
+	paidUntil time.Duration
+	queue     queue
 }
 
 // NewCores returns a scheduler for count processors.
@@ -56,6 +69,18 @@ func NewCores(c clock.Clock, count int) *Cores {
 		dashboards: class{cost: 1, accounts: map[string]*account{}},
 		background: class{cost: backgroundCost, accounts: map[string]*account{}},
 	}
+}
+
+func (c *Cores) share() int { return max(1, c.count/sustainable) }
+
+// mayRun reports whether one of an account's jobs may have a core that is free.
+func (c *Cores) mayRun(a *account, level int, now time.Duration) bool {
+	return level == 0 || a.jobs <= fewJobs || a.running < c.share() || a.paidUntil-now < c.credit() || now >= c.crowdedUntil
+}
+
+// credit is how far ahead of its share a sprint takes an account.
+func (c *Cores) credit() time.Duration {
+	return sprint * time.Duration(c.count) / time.Duration(c.share())
 }
 
 // Count is the number of processors.
@@ -84,6 +109,10 @@ func (c *Cores) Open(tenant string, background bool) *Job {
 		j.account = &account{}
 		j.class.accounts[tenant] = j.account
 	}
+	if c.jobs > 0 && tenant != c.lastTenant {
+		c.crowdedUntil = c.clock.Mono() + lately
+	}
+	c.lastTenant = tenant
 	j.account.jobs++
 	c.jobs++
 	j.number = c.jobs
@@ -118,7 +147,7 @@ func (j *Job) Begin(ctx context.Context) (done func(), err error) {
 	c := j.cores
 	asked := c.clock.Mono()
 	began := asked
-	if w := c.join(j); w != nil {
+	if w := c.join(j, asked); w != nil {
 		select {
 		case <-w.turn:
 			began = c.clock.Mono()
@@ -133,21 +162,21 @@ func (j *Job) Begin(ctx context.Context) (done func(), err error) {
 }
 
 // join takes a free core, or else a place in the queue.
-func (c *Cores) join(j *Job) *waiter {
+func (c *Cores) join(j *Job, now time.Duration) *waiter {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, cl := j.account, j.class
 	a.served = max(a.served, cl.now)
-	if c.free > 0 {
-		c.free--
+	// A job drops a level each time its service has quadrupled.
+	level := bits.Len64(uint64(j.served/Turn)) / 2
+	if c.free > 0 && c.mayRun(a, level, now) {
 		c.grant(j)
 		return nil
 	}
 	if len(a.queue) == 0 {
 		cl.waiting = append(cl.waiting, a)
 	}
-	// A job drops a level each time its service has quadrupled.
-	w := &waiter{job: j, level: bits.Len64(uint64(j.served/Turn)) / 2, turn: make(chan struct{})}
+	w := &waiter{job: j, level: level, turn: make(chan struct{})}
 	heap.Push(&a.queue, w)
 	return w
 }
@@ -155,6 +184,8 @@ func (c *Cores) join(j *Job) *waiter {
 // grant charges a whole turn in advance, so that cores that fall free together
 // do not all go to one tenant. leave makes up the difference.
 func (c *Cores) grant(j *Job) {
+	c.free--
+	j.account.running++
 	j.class.now = max(j.class.now, j.account.served)
 	j.charge(Turn)
 	// A class saves up nothing while it has no work.
@@ -186,19 +217,33 @@ func (c *Cores) leave(j *Job, served, waited time.Duration) {
 	j.served += served
 	j.waited += waited
 	j.charge(served - Turn)
+	c.free++
+	a, now := j.account, c.clock.Mono()
+	a.running--
+	// The debt is bounded, so that a tenant is soon forgiven once it eases off.
+	a.paidUntil = min(max(a.paidUntil, now)+served/time.Duration(c.share()), now+2*c.credit())
 
-	cl := &c.dashboards
-	if len(cl.waiting) == 0 || len(c.background.waiting) > 0 && c.background.served < cl.served {
-		cl = &c.background
+	for c.free > 0 {
+		w := c.next(&c.dashboards, now)
+		if other := c.next(&c.background, now); w == nil || other != nil && c.background.served < c.dashboards.served {
+			w = other
+		}
+		if w == nil {
+			return
+		}
+		w.dequeue()
+		c.grant(w.job)
+		close(w.turn)
 	}
-	if len(cl.waiting) == 0 {
-		c.free++
-		return
+}
+
+func (c *Cores) next(cl *class, now time.Duration) (best *waiter) {
+	for _, a := range cl.waiting {
+		if w := a.queue[0]; (best == nil || a.served < best.job.account.served) && c.mayRun(a, w.level, now) {
+			best = w
+		}
 	}
-	w := slices.MinFunc(cl.waiting, func(a, b *account) int { return int(a.served - b.served) }).queue[0]
-	w.dequeue()
-	c.grant(w.job)
-	close(w.turn)
+	return best
 }
 
 type waiter struct {
