@@ -7,8 +7,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/raw"
@@ -29,9 +31,12 @@ type source struct {
 	waiting  []*selection
 	err      error
 
-	samples   int64
-	handled   float64
-	leaveCore func()
+	samples int64
+	handled float64
+
+	job       *budget.Job // once the evaluation is known to be heavy
+	endTurn   func()
+	turnBegan time.Duration
 }
 
 // selection is a storage.SeriesSet: the series of a selector, or the rows of a plan.
@@ -119,24 +124,47 @@ func (set *selection) fill(results [][][]byte) (err error) {
 // reserve accounts for the series and samples that the engine is about to hold,
 // and for those that it will handle on the way.
 func (s *source) reserve(series, samples int64, handled float64) error {
-	if s.handled += handled; s.handled > heavyAbove && s.leaveCore == nil {
-		job := s.heavy.Open(s.read.id, s.read.options.Background)
-		done, err := job.Begin(s.ctx)
-		if err != nil {
-			job.Close()
+	if s.handled += handled; s.handled > heavyAbove && s.job == nil {
+		s.job = s.heavy.Open(s.read.id, s.read.options.Background, true)
+		if err := s.nextTurn(); err != nil {
 			return err
 		}
-		s.leaveCore = func() { done(); job.Close() }
 	}
 	samples = min(samples, s.maxSamples-s.samples)
 	s.samples += samples
 	return s.read.lease.Grow(series*bytesPerSeries + samples*bytesPerSample)
 }
 
-func (s *source) leave() {
-	if s.leaveCore != nil {
-		s.leaveCore()
+func (s *source) nextTurn() (err error) {
+	if s.endTurn != nil {
+		s.endTurn()
 	}
+	s.endTurn, err = s.job.Begin(s.ctx)
+	s.turnBegan = s.read.elapsed()
+	return err
+}
+
+func (s *source) leave() {
+	if s.endTurn != nil {
+		s.endTurn()
+	}
+	if s.job != nil {
+		s.job.Close()
+	}
+}
+
+// yielding is a series of a heavy evaluation. When the engine turns to it is the
+// only time at which the engine can be made to give up its core.
+type yielding struct {
+	storage.Series
+	source *source
+}
+
+func (y yielding) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	if s := y.source; s.read.elapsed()-s.turnBegan > budget.Turn {
+		_ = s.nextTurn() // If the query has been cancelled, the engine is about to notice.
+	}
+	return y.Series.Iterator(reuse)
 }
 
 func (set *selection) Next() bool {
@@ -147,6 +175,12 @@ func (set *selection) Next() bool {
 	return set.source.err == nil && set.taken <= len(set.series)
 }
 
-func (set *selection) At() storage.Series                { return set.series[set.taken-1] }
+func (set *selection) At() storage.Series {
+	if set.source.job != nil {
+		return yielding{set.series[set.taken-1], set.source}
+	}
+	return set.series[set.taken-1]
+}
+
 func (set *selection) Err() error                        { return set.source.err }
 func (set *selection) Warnings() annotations.Annotations { return set.warnings }

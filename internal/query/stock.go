@@ -30,8 +30,8 @@ const (
 type stock struct {
 	engine     *promql.Engine
 	maxSamples int64
-	// heavy bounds the large evaluations. The engine can't be made to take
-	// turns, so each keeps its core to the end, and small ones go without.
+	// heavy is for the large evaluations. The engine's turns may be long, so
+	// they have cores of their own, and small evaluations go without.
 	heavy *budget.Cores
 }
 

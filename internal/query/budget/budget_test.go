@@ -19,7 +19,7 @@ func flood(ctx context.Context, cores *budget.Cores, tenant string, background b
 	var turns atomic.Int64
 	for range jobs {
 		go func() {
-			job := cores.Open(tenant, background)
+			job := cores.Open(tenant, background, false)
 			defer job.Close()
 			for job.Do(ctx, turn) == nil {
 				turns.Add(1)
@@ -37,13 +37,14 @@ func turn() error {
 func withCores(t *testing.T, count int, test func(ctx context.Context, cores *budget.Cores)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		cores := budget.NewCores(clock.System(), count)
+		cores, ideal := budget.NewCores(clock.System(), count), clock.System()
+		cores.SetThreadTime(ideal.Mono)
 		test(ctx, cores)
 		cancel()
-		time.Sleep(time.Second)
+		time.Sleep(time.Minute)
 
 		// However the jobs ended, all cores are free again.
-		job := cores.Open("after", false)
+		job := cores.Open("after", false, false)
 		for range cores.Count() {
 			_, err := job.Begin(t.Context())
 			require.NoError(t, err)
@@ -55,11 +56,13 @@ func TestTenantsShareCoresEquallyHoweverMuchTheyAsk(t *testing.T) {
 	withCores(t, 2, func(ctx context.Context, cores *budget.Cores) {
 		greedy := flood(ctx, cores, "greedy", false, 100)
 		time.Sleep(time.Second)
+		modest := flood(ctx, cores, "modest", false, 4)
+		time.Sleep(5 * time.Second)
 		greedy.Store(0)
-		modest := flood(ctx, cores, "modest", false, 3)
+		modest.Store(0)
 		time.Sleep(time.Second)
-		require.InDelta(t, 1000, greedy.Load(), 20)
-		require.InDelta(t, 1000, modest.Load(), 20)
+		require.InDelta(t, 500, greedy.Load(), 20, "both flood, so they share half of the cores")
+		require.InDelta(t, 500, modest.Load(), 20)
 	})
 }
 
@@ -75,37 +78,53 @@ func TestBackgroundWorkYieldsButIsNotStarved(t *testing.T) {
 	})
 }
 
-func TestAFloodIsHeldToAShareAndALoneQueryIsNot(t *testing.T) {
+func TestAFloodOnASharedNodeIsPacedByWhatTheMachineCanSpare(t *testing.T) {
 	withCores(t, 16, func(ctx context.Context, cores *budget.Cores) {
-		flooding, ebb := context.WithCancel(ctx)
-		cores.Open("neighbour", false).Close()
-		turns := flood(flooding, cores, "t", false, 64)
-		time.Sleep(200 * time.Millisecond)
-		require.InDelta(t, 16*200, turns.Load(), 20, "a dashboard that opens gets every core")
-		time.Sleep(time.Second)
-		turns.Store(0)
-		time.Sleep(time.Second)
-		require.InDelta(t, 2*1000, turns.Load(), 20)
-		time.Sleep(28 * time.Second)
-		turns.Store(0)
-		time.Sleep(time.Second)
-		require.InDelta(t, 16*1000, turns.Load(), 20, "it has no neighbours any more")
-		ebb()
+		coresKeptBusy := func(turns *atomic.Int64, after, during time.Duration) float64 {
+			time.Sleep(after)
+			turns.Store(0)
+			time.Sleep(during)
+			return float64(turns.Load()) * float64(budget.Turn) / float64(during)
+		}
+		var starved atomic.Bool
+		ideal := clock.System()
+		cores.SetThreadTime(func() time.Duration {
+			if starved.Load() {
+				return 0
+			}
+			return ideal.Mono()
+		})
+		turns := flood(ctx, cores, "t", false, 64)
+		require.InDelta(t, 16, coresKeptBusy(turns, time.Second, time.Second), 0.2, "it has the node to itself")
 
-		cores.Open("neighbour", false).Close()
-		job := cores.Open("t", false)
+		cores.Open("neighbour", false, false).Close()
+		require.InDelta(t, 8, coresKeptBusy(turns, time.Second, time.Second), 0.2)
+		starved.Store(true)
+		require.InDelta(t, 0.25, coresKeptBusy(turns, time.Second, 5*time.Second), 0.02)
+
+		small := cores.Open("t", false, false)
+		require.NoError(t, small.Do(ctx, turn))
+		_, waited := small.Close()
+		require.Zero(t, waited, "its own small queries are not held back")
+		require.InDelta(t, 15.75, coresKeptBusy(flood(ctx, cores, "neighbour", false, 64), 0, 100*time.Millisecond), 0.3, "a sprint gets every core")
+	})
+}
+
+func TestOneLongQueryKeepsEveryCore(t *testing.T) {
+	withCores(t, 16, func(ctx context.Context, cores *budget.Cores) {
+		cores.Open("neighbour", false, false).Close()
+		job, began := cores.Open("t", false, false), time.Now()
 		defer job.Close()
 		var workers sync.WaitGroup
-		began := time.Now()
-		for range 16 {
+		for range cores.Count() {
 			workers.Go(func() {
-				for range 5000 {
+				for range 3000 {
 					require.NoError(t, job.Do(ctx, turn))
 				}
 			})
 		}
 		workers.Wait()
-		require.InDelta(t, 5, time.Since(began).Seconds(), 0.01)
+		require.Equal(t, 3000*budget.Turn, time.Since(began))
 	})
 }
 
@@ -114,7 +133,7 @@ func TestASmallJobWaitsForOneTurnOfLargeOnes(t *testing.T) {
 		flood(ctx, cores, "t", false, 50)
 		time.Sleep(time.Second + budget.Turn/2)
 		for _, tenant := range []string{"t", "other"} {
-			job := cores.Open(tenant, false)
+			job := cores.Open(tenant, false, false)
 			require.NoError(t, job.Do(ctx, turn))
 			served, waited := job.Close()
 			require.Equal(t, budget.Turn, served)

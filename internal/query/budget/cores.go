@@ -3,7 +3,9 @@ package budget
 import (
 	"container/heap"
 	"context"
+	"maps"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -19,15 +21,6 @@ const (
 	// fifth of the cores while dashboards want them all. It is never starved,
 	// or one tenant's queries could stop everyone's alerts.
 	backgroundCost = 4
-
-	// A tenant floods if it has more than fewJobs open, and has used more than its
-	// sustainable share of the cores by what all of them do in a sprint. If it has
-	// had neighbours lately, its large jobs are then held to that share. Idle cores
-	// are not really spare: writes and the log, which take no turns, need them at once.
-	fewJobs     = 2
-	sustainable = 8 // an eighth
-	sprint      = 250 * time.Millisecond
-	lately      = 30 * time.Second
 )
 
 // Cores hands out turns on a fixed number of processors. When one is free it
@@ -35,15 +28,19 @@ const (
 // had least; and among a tenant's jobs to one that has had little, so that a
 // small query waits for one turn of a large one and not for all of it.
 type Cores struct {
-	clock clock.Clock
-	count int
+	clock      clock.Clock
+	threadTime func() time.Duration
+	count      int
 
 	mu                     sync.Mutex
 	free                   int
 	jobs                   uint64
 	dashboards, background class
-	lastTenant             string
-	crowdedUntil           time.Duration
+
+	lastTenant  string
+	sharedUntil time.Duration
+	pace        pace
+	alarmed     bool // a timer will dispatch when the pace allows
 }
 
 type class struct {
@@ -55,32 +52,19 @@ type class struct {
 }
 
 type account struct {
-	jobs, running int
-	served        time.Duration
-	// paidUntil is when its sustainable share will have covered what it has used.
-	paidUntil time.Duration
-	queue     queue
+	jobs   int
+	served time.Duration
+	queue  queue
+	debt
 }
 
 // NewCores returns a scheduler for count processors.
 func NewCores(c clock.Clock, count int) *Cores {
 	return &Cores{
-		clock: c, count: count, free: count,
+		clock: c, threadTime: threadTime, count: count, free: count, pace: newPace(count),
 		dashboards: class{cost: 1, accounts: map[string]*account{}},
 		background: class{cost: backgroundCost, accounts: map[string]*account{}},
 	}
-}
-
-func (c *Cores) share() int { return max(1, c.count/sustainable) }
-
-// mayRun reports whether one of an account's jobs may have a core that is free.
-func (c *Cores) mayRun(a *account, level int, now time.Duration) bool {
-	return level == 0 || a.jobs <= fewJobs || a.running < c.share() || a.paidUntil-now < c.credit() || now >= c.crowdedUntil
-}
-
-// credit is how far ahead of its share a sprint takes an account.
-func (c *Cores) credit() time.Duration {
-	return sprint * time.Duration(c.count) / time.Duration(c.share())
 }
 
 // Count is the number of processors.
@@ -90,41 +74,57 @@ func (c *Cores) Count() int { return c.count }
 type Job struct {
 	cores   *Cores
 	class   *class
-	tenant  string
 	account *account
 	number  uint64
 
-	served, waited time.Duration // guarded by cores.mu
+	// Guarded by cores.mu:
+	large          bool
+	served, waited time.Duration
 }
 
-// Open starts a job, which must be closed after its last turn.
-func (c *Cores) Open(tenant string, background bool) *Job {
-	j := &Job{cores: c, class: &c.dashboards, tenant: tenant}
+// Open starts a job, which must be closed after its last turn. If it is known to
+// be large, even its first turn gets none of the favour that small jobs do.
+func (c *Cores) Open(tenant string, background, large bool) *Job {
+	const sweepEvery = 4096
+	j := &Job{cores: c, class: &c.dashboards}
 	if background {
 		j.class = &c.background
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	now := c.clock.Mono()
+	if c.jobs > 0 && tenant != c.lastTenant {
+		c.sharedUntil = now + lately
+	}
+	c.lastTenant = tenant
+	if c.jobs++; c.jobs%sweepEvery == 0 {
+		maps.DeleteFunc(j.class.accounts, func(_ string, a *account) bool { return a.jobs == 0 && a.paidUntil < now })
+	}
 	if j.account = j.class.accounts[tenant]; j.account == nil {
 		j.account = &account{}
 		j.class.accounts[tenant] = j.account
 	}
-	if c.jobs > 0 && tenant != c.lastTenant {
-		c.crowdedUntil = c.clock.Mono() + lately
+	if j.account.jobs++; large {
+		j.enlarge()
 	}
-	c.lastTenant = tenant
-	j.account.jobs++
-	c.jobs++
 	j.number = c.jobs
 	return j
+}
+
+func (j *Job) enlarge() {
+	if !j.large {
+		j.large = true
+		j.account.large++
+	}
 }
 
 // Close ends the job, and says how long its turns took and waited in all.
 func (j *Job) Close() (served, waited time.Duration) {
 	j.cores.mu.Lock()
 	defer j.cores.mu.Unlock()
-	if j.account.jobs--; j.account.jobs == 0 {
-		delete(j.class.accounts, j.tenant)
+	if j.account.jobs--; j.large {
+		j.account.large--
+		j.cores.dispatch(j.cores.clock.Mono())
 	}
 	return j.served, j.waited
 }
@@ -139,58 +139,90 @@ func (j *Job) Do(ctx context.Context, f func() error) error {
 	return f()
 }
 
-// Begin waits for the job's next turn, which lasts until done is called.
+// Begin waits for the job's next turn, which lasts until the same goroutine calls done.
 func (j *Job) Begin(ctx context.Context) (done func(), err error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	c := j.cores
 	asked := c.clock.Mono()
-	began := asked
-	if w := c.join(j, asked); w != nil {
+	t := c.join(j, asked)
+	if t.granted != nil {
 		select {
-		case <-w.turn:
-			began = c.clock.Mono()
+		case <-t.granted:
 		case <-ctx.Done():
-			if !c.withdraw(w) {
-				c.leave(j, 0, 0)
+			if !c.withdraw(t) {
+				c.leave(t, 0, 0, 0)
 			}
 			return nil, context.Cause(ctx)
 		}
 	}
-	return func() { c.leave(j, c.clock.Mono()-began, began-asked) }, nil
+	var ran time.Duration
+	if t.paced {
+		runtime.LockOSThread()
+		ran = c.threadTime()
+	}
+	began := c.clock.Mono()
+	return func() {
+		served := c.clock.Mono() - began
+		if t.paced {
+			ran = c.threadTime() - ran
+			runtime.UnlockOSThread()
+		}
+		c.leave(t, began-asked, served, ran)
+	}, nil
+}
+
+// turn is a job's claim to a core.
+type turn struct {
+	job     *Job
+	level   int // rises each time the job's service has quadrupled
+	paced   bool
+	index   int           // in its account's queue; -1 once out of it
+	granted chan struct{} // nil if it did not have to wait
 }
 
 // join takes a free core, or else a place in the queue.
-func (c *Cores) join(j *Job, now time.Duration) *waiter {
+func (c *Cores) join(j *Job, now time.Duration) *turn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, cl := j.account, j.class
 	a.served = max(a.served, cl.now)
-	// A job drops a level each time its service has quadrupled.
-	level := bits.Len64(uint64(j.served/Turn)) / 2
-	if c.free > 0 && c.mayRun(a, level, now) {
-		c.grant(j)
-		return nil
+	t := &turn{job: j, level: bits.Len64(uint64(j.served/Turn)) / 2}
+	if t.level > 0 || j.large {
+		t.level = max(t.level, 1)
+		j.enlarge()
+	}
+	if c.free > 0 && !c.paces(t, now) {
+		c.grant(t, now)
+		return t
 	}
 	if len(a.queue) == 0 {
 		cl.waiting = append(cl.waiting, a)
 	}
-	w := &waiter{job: j, level: level, turn: make(chan struct{})}
-	heap.Push(&a.queue, w)
-	return w
+	t.granted = make(chan struct{})
+	heap.Push(&a.queue, t)
+	c.dispatch(now)
+	return t
+}
+
+func (c *Cores) paces(t *turn, now time.Duration) bool {
+	return t.level > 0 && t.job.account.floods(now) && now < c.sharedUntil
 }
 
 // grant charges a whole turn in advance, so that cores that fall free together
 // do not all go to one tenant. leave makes up the difference.
-func (c *Cores) grant(j *Job) {
+func (c *Cores) grant(t *turn, now time.Duration) {
+	j := t.job
 	c.free--
-	j.account.running++
+	if t.paced = c.paces(t, now); t.paced {
+		c.pace.running++
+	}
 	j.class.now = max(j.class.now, j.account.served)
 	j.charge(Turn)
-	// A class saves up nothing while it has no work.
+	// A class saves up nothing while it has no work, or only what the pace holds back.
 	for _, cl := range [...]*class{&c.dashboards, &c.background} {
-		if cl != j.class && len(cl.waiting) == 0 {
+		if cl != j.class && c.next(cl, now) == nil {
 			cl.served = j.class.served
 		}
 	}
@@ -201,61 +233,69 @@ func (j *Job) charge(d time.Duration) {
 	j.class.served += d * j.class.cost
 }
 
-func (c *Cores) withdraw(w *waiter) bool {
+func (c *Cores) withdraw(t *turn) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if w.index < 0 {
+	if t.index < 0 {
 		return false
 	}
-	w.dequeue()
+	t.dequeue()
 	return true
 }
 
-func (c *Cores) leave(j *Job, served, waited time.Duration) {
+func (c *Cores) leave(t *turn, waited, served, ran time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	j, now := t.job, c.clock.Mono()
 	j.served += served
 	j.waited += waited
 	j.charge(served - Turn)
+	j.account.add(served, len(j.account.queue) > 0, c.count, now)
+	if t.paced {
+		c.pace.record(served, ran, now)
+	}
 	c.free++
-	a, now := j.account, c.clock.Mono()
-	a.running--
-	// The debt is bounded, so that a tenant is soon forgiven once it eases off.
-	a.paidUntil = min(max(a.paidUntil, now)+served/time.Duration(c.share()), now+2*c.credit())
+	c.dispatch(now)
+}
 
+// dispatch hands out the free cores.
+func (c *Cores) dispatch(now time.Duration) {
 	for c.free > 0 {
-		w := c.next(&c.dashboards, now)
-		if other := c.next(&c.background, now); w == nil || other != nil && c.background.served < c.dashboards.served {
-			w = other
+		t := c.next(&c.dashboards, now)
+		if other := c.next(&c.background, now); t == nil || other != nil && c.background.served < c.dashboards.served {
+			t = other
 		}
-		if w == nil {
-			return
+		if t == nil {
+			break
 		}
-		w.dequeue()
-		c.grant(w.job)
-		close(w.turn)
+		t.dequeue()
+		c.grant(t, now)
+		close(t.granted)
+	}
+	if now < c.pace.next && !c.alarmed {
+		c.alarmed = true
+		time.AfterFunc(c.pace.next-now, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.alarmed = false
+			c.dispatch(c.clock.Mono())
+		})
 	}
 }
 
-func (c *Cores) next(cl *class, now time.Duration) (best *waiter) {
+func (c *Cores) next(cl *class, now time.Duration) (best *turn) {
 	for _, a := range cl.waiting {
-		if w := a.queue[0]; (best == nil || a.served < best.job.account.served) && c.mayRun(a, w.level, now) {
-			best = w
+		t := a.queue[0]
+		if (best == nil || a.served < best.job.account.served) && (!c.paces(t, now) || c.pace.hasRoom() && now >= c.pace.next) {
+			best = t
 		}
 	}
 	return best
 }
 
-type waiter struct {
-	job   *Job
-	level int
-	index int // in its account's queue; -1 once out of it
-	turn  chan struct{}
-}
-
-func (w *waiter) dequeue() {
-	a, cl := w.job.account, w.job.class
-	heap.Remove(&a.queue, w.index)
+func (t *turn) dequeue() {
+	a, cl := t.job.account, t.job.class
+	heap.Remove(&a.queue, t.index)
 	if len(a.queue) == 0 {
 		cl.waiting = slices.DeleteFunc(cl.waiting, func(b *account) bool { return a == b })
 	}
@@ -263,7 +303,7 @@ func (w *waiter) dequeue() {
 
 // queue is a heap by level, and within a level by age: of two large queries it
 // is better to finish one than to get halfway through both.
-type queue []*waiter
+type queue []*turn
 
 func (q queue) Len() int { return len(q) }
 
@@ -277,7 +317,7 @@ func (q queue) Swap(i, j int) {
 }
 
 func (q *queue) Push(x any) {
-	w := x.(*waiter)
+	w := x.(*turn)
 	w.index = len(*q)
 	*q = append(*q, w)
 }

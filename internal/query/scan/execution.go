@@ -42,7 +42,7 @@ type execution struct {
 func (s *Server) begin(q *Request, partitions []series.Partition) *execution {
 	return &execution{
 		Request: q, cfg: &s.cfg, partitions: partitions,
-		job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: s.cfg.Memory.Lease(q.Tenant),
+		job: s.cfg.Cores.Open(q.Tenant, q.Background, false), lease: s.cfg.Memory.Lease(q.Tenant),
 	}
 }
 
