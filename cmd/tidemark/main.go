@@ -66,7 +66,7 @@ the command worked and found something that needs attention.`,
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run it:", serveCommand(), clusterCommand(), demo.Command())
+	group("Run it:", serveCommand(), clusterCommand(), demo.Command(), recoverCommand())
 	group("Use it:", cli.Commands()...)
 	group("Test it:", agents.Command(), bench.Command(), verify.Command())
 	return root

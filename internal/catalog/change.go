@@ -27,6 +27,8 @@ type Change struct {
 	Grant        *Token        `json:"grant,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
+	// Lost are nodes without which the cluster has been recovered by force.
+	Lost []peer.ID `json:"lost,omitempty"`
 }
 
 // SetState moves a member to another State, provided that it is in From, if that is set.
@@ -87,6 +89,8 @@ func (s *state) apply(c Change) (err error) {
 		s.Tokens[c.Grant.ID] = *c.Grant
 	case c.Revoke != "":
 		delete(s.Tokens, c.Revoke)
+	case c.Lost != nil:
+		s.lose(c.Lost)
 	default:
 		err = invalid("the change is empty, or of a kind that this build does not know")
 	}
@@ -133,6 +137,16 @@ func (s *state) setState(c SetState) error {
 		s.indexMembers()
 	}
 	return nil
+}
+
+// lose removes members. Copies may hold changes that the log has lost with them,
+// so the version leaps beyond the changes that a replica keeps, and every copy starts afresh.
+func (s *state) lose(ids []peer.ID) {
+	for _, id := range ids {
+		_ = s.setState(SetState{ID: id, To: Removed}) // It may have gone already.
+	}
+	s.Version += 64 * keptChanges
+	s.RulesVersion = s.Version
 }
 
 func (s *state) move(moves []Move) {

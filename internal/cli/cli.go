@@ -1,4 +1,4 @@
-// Package cli holds the everyday commands: status, query, tenant, rules, node and token.
+// Package cli holds the everyday commands: status, query, tenant, rules, node, token, backup and restore.
 //
 // They are clients of the HTTP API like any other. Each prints a table for
 // people, or with --json what a script needs, and ends with one of the exit codes below.
@@ -47,7 +47,7 @@ func misuse(format string, args ...any) error { return &Exit{Misuse, fmt.Errorf(
 // Commands returns the commands.
 func Commands() []*cobra.Command {
 	var commands []*cobra.Command
-	for _, build := range []func(*client) *cobra.Command{statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand} {
+	for _, build := range []func(*client) *cobra.Command{statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand} {
 		c := &client{}
 		cmd := build(c)
 		c.bind(cmd)

@@ -28,6 +28,7 @@ const (
 	nodeDir      = "node"
 	identityFile = nodeDir + "/identity"
 	logDir       = nodeDir + "/log"
+	lostFile     = nodeDir + "/lost"
 	discardedDir = "discarded"
 
 	formatVersion = 1
@@ -100,6 +101,17 @@ func (d Dir) SaveCatalog(s catalog.Snapshot) error { return d.save(catalogFile, 
 
 // ForgetCatalog deletes a damaged copy.
 func (d Dir) ForgetCatalog() error { return d.FS.RemoveAll(catalogFile) }
+
+// Lost returns the nodes without which this one was recovered by force, until the catalog has been told.
+func (d Dir) Lost() (lost []peer.ID, err error) {
+	if err = d.load(lostFile, &lost); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return lost, err
+}
+
+// SaveLost sets what Lost returns.
+func (d Dir) SaveLost(lost []peer.ID) error { return d.save(lostFile, lost) }
 
 // Disown puts the identity and the logs aside in one step. They stay on the disk until Purge.
 func (d Dir) Disown() error {

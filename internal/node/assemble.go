@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/api/backupapi"
 	"github.com/harborlight/tidemark/internal/api/markapi"
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -92,7 +93,7 @@ func (l *life) assembleStorage() (*shard.Store, error) {
 	}
 	l.replicas.Attach(l.host)
 	catalogReplica.Serve(l.network, l.host)
-	l.tasks = append(l.tasks, l.host.Run, l.catalog.Run, l.announce)
+	l.tasks = append(l.tasks, l.host.Run, l.catalog.Run, l.announce, l.announceLost)
 	return store, nil
 }
 
@@ -207,6 +208,7 @@ func (l *life) assembleUpkeep() {
 	l.tasks = append(l.tasks, upkeep.Run)
 	l.routes = append(l.routes, adminapi.Routes(l.catalog, l.network)...)
 	l.routes = append(l.routes, ui.Routes()...)
+	l.routes = append(l.routes, backupapi.Routes(l.catalog, l.host)...)
 	l.routes = append(l.routes, api.Diagnostics(l.metrics)...)
 	l.routes = append(l.routes, l.machine.routes(l)...)
 }

@@ -2,26 +2,28 @@ package replog
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/core"
 )
 
-// Survivor is a replica on the disk of a node that is not running.
+// Survivor is a replica, on the disk of a node that is not running, of a group that has lost its majority.
 type Survivor struct {
-	Group  Group
-	Voters []peer.ID // as far as the replica knows
-	Commit uint64
+	Group Group
+	// Heir is the surviving voter whose log the group goes on from.
+	Heir peer.ID
 }
 
-// Force makes a node that is not running the only voter of each of its groups
-// that choose picks, and commits all that it has logged for them. It returns those.
+// Force revives the groups of a stopped node that have no majority without the
+// lost nodes, and returns them. It is to be run on every surviving node: the one
+// with the lowest ID becomes the only voter and commits all that it has logged,
+// and the others delete their replicas. A rehearsal changes nothing.
 //
-// It is the last resort for groups whose majority is lost for good: whatever
-// was acknowledged without this replica is gone. The other voters must never
-// come back with their disks. A choose that picks nothing just lists the replicas.
-func Force(self peer.ID, fsys disk.FS, choose func(Survivor) bool) ([]Survivor, error) {
+// It is the last resort: whatever was acknowledged without the heir is gone, and
+// the lost nodes must never come back with their disks.
+func Force(self peer.ID, fsys disk.FS, lost []peer.ID, rehearse bool) ([]Survivor, error) {
 	var env offline
 	node, err := core.Open(Config{Self: self, FS: fsys}.withDefaults().core(&env, func(core.Event) {}))
 	if err != nil {
@@ -30,9 +32,17 @@ func Force(self peer.ID, fsys disk.FS, choose func(Survivor) bool) ([]Survivor, 
 	var forced []Survivor
 	for _, g := range node.Views().Groups() {
 		status, _ := node.Views().Status(g)
-		if s := (Survivor{g, status.Voters, status.Commit}); choose(s) {
+		left := slices.DeleteFunc(slices.Clone(status.Voters), func(id peer.ID) bool { return slices.Contains(lost, id) })
+		if 2*len(left) > len(status.Voters) || !slices.Contains(left, self) {
+			continue
+		}
+		s := Survivor{Group: g, Heir: slices.Min(left)}
+		switch forced = append(forced, s); {
+		case rehearse:
+		case s.Heir == self:
 			node.Force(g)
-			forced = append(forced, s)
+		default:
+			node.Discard(g)
 		}
 	}
 	node.Stop()

@@ -81,19 +81,6 @@ func (h *Host) Found(g Group, voters []peer.ID) error {
 	return nil
 }
 
-// FoundFrom is Found with a checkpoint, such as Export gave, whose files are in
-// src. Every founder must be given the same. It waits for Run to copy them.
-func (h *Host) FoundFrom(g Group, voters []peer.ID, from Checkpoint, src disk.FS) error {
-	if err := h.checkFounders(g, voters); err != nil {
-		return err
-	}
-	done := make(chan error, 1)
-	if !h.inbox.post(func() { h.node.FoundFrom(g, slices.Clone(voters), from, src, func(err error) { done <- err }) }) {
-		return ErrNoReplica
-	}
-	return <-done
-}
-
 func (h *Host) checkFounders(g Group, voters []peer.ID) error {
 	if !slices.Contains(voters, h.cfg.Self) || slices.Contains(voters, 0) || len(slices.Compact(slices.Sorted(slices.Values(voters)))) < len(voters) {
 		return fmt.Errorf("the founders of group %d must be distinct nodes, this one among them, and %v are not", g, voters)

@@ -1,7 +1,6 @@
 package replog_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -324,27 +323,17 @@ func TestResignLeavesNoGroupWithoutALeader(t *testing.T) {
 	})
 }
 
-func TestAnExportFoundsAnotherGroup(t *testing.T) {
-	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1).write(0, "a", "b")
-		require.NoError(t, c.nodes[1].Export(t.Context(), 0, func(cp replog.Checkpoint, dir disk.FS) error {
-			return errors.Join(
-				c.start(2, disk.NewMemory()).FoundFrom(7, []peer.ID{2, 3}, cp, dir),
-				c.start(3, disk.NewMemory()).FoundFrom(7, []peer.ID{2, 3}, cp, dir))
-		}))
-		c.write(7, "c")
-		require.Equal(t, []string{"a", "b", "c"}, c.read(7, 3))
-	})
-}
-
 func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(2, 1, 2, 3).write(0, "a")
+		c.founded(1, 1, 2, 3).write(0, "a")
 		synctest.Wait()
 		c.crash(1)
 		c.crash(2)
 		memory := c.crash(3)
-		forced, err := replog.Force(3, memory, func(s replog.Survivor) bool { return s.Group == 0 })
+		forced, err := replog.Force(3, memory, []peer.ID{1}, false)
+		require.NoError(t, err)
+		require.Empty(t, forced, "two of three are a majority")
+		forced, err = replog.Force(3, memory, []peer.ID{1, 2}, false)
 		require.NoError(t, err)
 		require.Len(t, forced, 1)
 
@@ -353,6 +342,5 @@ func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 		c.steer(0, 3, 4)
 		c.write(0, "b")
 		require.Equal(t, []string{"a", "b"}, c.read(0, 4))
-		require.Equal(t, []peer.ID{1, 2, 3}, c.status(3, 1).Voters)
 	})
 }

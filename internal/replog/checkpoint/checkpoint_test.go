@@ -15,19 +15,23 @@ import (
 
 // folderWith commits a checkpoint of files given as name, contents, name, ...
 func folderWith(t testing.TB, files ...string) (*disk.Memory, checkpoint.Folder, checkpoint.Manifest) {
-	src, memory := disk.NewMemory(), disk.NewMemory()
+	memory := disk.NewMemory()
+	folder := checkpoint.Folder{FS: memory, Path: "g"}
+	require.NoError(t, folder.Dir(0).MkdirAll("."))
 	var names []string
 	for i := 0; i < len(files); i += 2 {
-		require.NoError(t, disk.WriteFile(src, files[i], []byte(files[i+1])))
+		require.NoError(t, disk.WriteFile(folder.Dir(0), files[i], []byte(files[i+1])))
 		names = append(names, files[i])
 	}
 	m := checkpoint.Manifest{Index: 9, Term: 2, Members: quorum.Members{Index: 1, Voters: []peer.ID{1, 2}}, State: []byte("state")}
-	require.NoError(t, checkpoint.Folder{FS: memory, Path: "g"}.Import(m, src, names))
+	var err error
+	m.Files, err = folder.Describe(0, names, nil)
+	require.NoError(t, err)
+	require.NoError(t, folder.Commit(m))
 	memory = memory.Crash(nil)
-	folder := checkpoint.Folder{FS: memory, Path: "g"}
+	folder.FS = memory
 	read, err := folder.Read()
 	require.NoError(t, err)
-	m.Files = read.Files
 	require.Equal(t, m, read)
 	return memory, folder, m
 }

@@ -149,30 +149,5 @@ func (f Folder) ReadAt(generation uint64, name string, p []byte, offset int64) e
 	return nil
 }
 
-// Import copies the named files from src, and commits m with them.
-func (f Folder) Import(m Manifest, src disk.FS, names []string) error {
-	if err := f.FS.MkdirAll(f.dir(m.Generation)); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if !validName(name) {
-			return fmt.Errorf("%q can't be the name of a checkpoint's file", name)
-		}
-		dst, err := f.Dir(m.Generation).Create(name)
-		if err != nil {
-			return err
-		}
-		_, err = copyFile(dst, src, name)
-		if err := errors.Join(err, dst.Sync(), dst.Close()); err != nil {
-			return err
-		}
-	}
-	var err error
-	if m.Files, err = f.Describe(m.Generation, names, nil); err != nil {
-		return err
-	}
-	return f.Commit(m)
-}
-
 // Erase deletes the folder.
 func (f Folder) Erase() error { return f.FS.RemoveAll(f.Path) }

@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/quorum"
-	"github.com/harborlight/tidemark/internal/replog/checkpoint"
 )
 
 // Node is all of one node's replicas. Only one goroutine at a time may use it,
@@ -118,37 +116,12 @@ func (n *Node) Tick(late time.Duration) {
 	n.tickLoans()
 }
 
-// Found makes a founding member's replica, unless the group has ever been here.
-func (n *Node) Found(g Group, voters []peer.ID) { n.found(g, voters, emptyIndex) }
-
-// importedIndex is where the log of a group that was founded on a checkpoint
-// begins. It is not emptyIndex, so the log alone is never taken for the whole.
-const importedIndex = emptyIndex + 1
-
-// FoundFrom is Found with a checkpoint, whose files are in src. Every founder
-// must be given the same.
-func (n *Node) FoundFrom(g Group, voters []peer.ID, from Checkpoint, src disk.FS, done func(error)) {
-	r := n.replica(g)
-	if r.existed || n.stopped {
-		done(n.err)
-		return
-	}
-	manifest := checkpoint.Manifest{Index: importedIndex, Term: 1, Members: founders(voters), State: from.State}
-	folder := r.folder
-	var err error
-	r.work(QueueFiles, func() { err = folder.Import(manifest, src, from.Files) }, func() {
-		if err == nil {
-			n.found(g, voters, importedIndex)
-		}
-		done(err)
-	})
-}
-
 func founders(voters []peer.ID) quorum.Members {
 	return quorum.Members{Index: emptyIndex, Voters: slices.Sorted(slices.Values(voters))}
 }
 
-func (n *Node) found(g Group, voters []peer.ID, index uint64) {
+// Found makes a founding member's replica, unless the group has ever been here.
+func (n *Node) Found(g Group, voters []peer.ID) {
 	r := n.replica(g)
 	if r.existed || r.fetch != nil || n.stopped {
 		return
@@ -156,8 +129,8 @@ func (n *Node) found(g Group, voters []peer.ID, index uint64) {
 	if r.wanted == nil {
 		r.wanted = voters
 	}
-	r.term, r.commit, r.members, r.machine.state = 1, index, founders(voters), machineUnopened
-	r.log.reset(index, 1)
+	r.term, r.commit, r.members, r.machine.state = 1, emptyIndex, founders(voters), machineUnopened
+	r.log.reset(emptyIndex, 1)
 	r.saveState()
 	r.promise()
 	r.start()

@@ -187,3 +187,11 @@ func (n *Node) Force(g Group) {
 	r.saveState()
 	r.start()
 }
+
+// Discard deletes this node's replica of a group that is forced on another node,
+// whose log may contradict this one. Like Force, it must come first.
+func (n *Node) Discard(g Group) {
+	if r := n.replicas[g]; r != nil && r.raft != nil {
+		r.delete()
+	}
+}

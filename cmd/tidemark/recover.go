@@ -1,0 +1,75 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/node"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+func recoverCommand() *cobra.Command {
+	var data string
+	var ids []string
+	var accept, asJSON bool
+	cmd := &cobra.Command{
+		Use:   "recover --data FOLDER --lost ID,ID",
+		Short: "Go on without nodes that took a majority with them",
+		Long: `Revive the partitions that have lost their majority for good, from the replica that is left.
+
+Stop every surviving node, run this on each with the same --lost, and start them
+again. It only says what is at stake until --accept-loss is given. The lost nodes
+must never be started with their disks again.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if len(ids) == 0 {
+				return misuse(errors.New("--lost must give the ids of the lost nodes; tidemark node list shows them"))
+			}
+			lost := make([]peer.ID, len(ids))
+			for i, id := range ids {
+				if lost[i], err = peer.ParseID(id); err != nil {
+					return misuse(err)
+				}
+			}
+			r, err := node.Recover(data, lost, !accept)
+			switch {
+			case err != nil:
+				return err
+			case asJSON:
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(r)
+			}
+			printRecovery(cmd.OutOrStdout(), r, accept)
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&data, "data", "./data", "the `folder` of a surviving node, which must be stopped")
+	f.StringSliceVar(&ids, "lost", nil, "the `ids` of the nodes that are gone for good")
+	f.BoolVar(&accept, "accept-loss", false, "do it")
+	f.BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func printRecovery(out io.Writer, r node.Recovery, done bool) {
+	fmt.Fprintf(out, "%d partitions on this node have no majority: %v\n", len(r.Partitions), r.Partitions)
+	if len(r.Partitions) > 0 {
+		fmt.Fprintln(out, "What may be gone: the points and alert state that they acknowledged without this node. That is the last")
+		fmt.Fprintln(out, "moments before the loss if this node was healthy then, and everything since it failed if it was not.")
+	}
+	if r.Catalog {
+		fmt.Fprintln(out, "The catalog has no majority either, so the latest changes to tenants, rules and tokens may be gone.")
+	}
+	if len(r.Beyond) > 0 {
+		fmt.Fprintf(out, "%d partitions have no replica left, and stay down; restore a backup into a new cluster: %v\n", len(r.Beyond), r.Beyond)
+	}
+	fmt.Fprintf(out, "Tenants concerned: %v\n", r.Tenants)
+	if done {
+		fmt.Fprintln(out, "Done. Start the nodes once this has been run on all of them.")
+	} else {
+		fmt.Fprintln(out, "Nothing has been changed. Add --accept-loss to go on.")
+	}
+}

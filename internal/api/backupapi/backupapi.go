@@ -1,0 +1,62 @@
+// Package backupapi hands out what a backup is made of: the catalog, and each partition as an archive.
+//
+// Both hold everything that was acknowledged before the request began.
+package backupapi
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/backup"
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/replog"
+)
+
+const (
+	barrierWithin = 10 * time.Second
+	// sendWithin bounds how long a slow client keeps a partition's old files on the disk.
+	sendWithin = 6 * time.Hour
+)
+
+// Routes returns the endpoints under /admin/backup.
+func Routes(c *catalog.Catalog, host *replog.Host) []rest.Route {
+	return []rest.Route{
+		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
+			if err := c.Sync(r.Context()); err != nil {
+				rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+				return
+			}
+			s := c.Snapshot()
+			clear(s.Tokens)
+			rest.JSON(w, http.StatusOK, s)
+		}},
+		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
+			p, err := strconv.Atoi(r.PathValue("id"))
+			if err != nil || p < 0 || p >= c.Cluster().Partitions {
+				rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
+			} else if err := export(w, r, host, replog.Group(p)); err != nil {
+				rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
+			}
+		}},
+	}
+}
+
+func export(w http.ResponseWriter, r *http.Request, host *replog.Host, g replog.Group) error {
+	ctx, cancel := context.WithTimeout(r.Context(), barrierWithin)
+	defer cancel()
+	if _, err := host.Barrier(ctx, g); err != nil {
+		return err
+	}
+	return host.Export(r.Context(), g, func(cp replog.Checkpoint, dir disk.FS) error {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
+		w.Header().Set("Content-Type", "application/x-tar")
+		if backup.WriteArchive(w, cp, dir) != nil {
+			panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
+		}
+		return nil
+	})
+}

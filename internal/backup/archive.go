@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/replog"
+)
+
+const (
+	stateName  = "state"
+	filePrefix = "files/"
+)
+
+// WriteArchive writes a checkpoint and its files as a tar archive.
+func WriteArchive(w io.Writer, cp replog.Checkpoint, dir disk.FS) error {
+	archive := tar.NewWriter(w)
+	add := func(name string, r io.ReaderAt, size int64) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: size}); err != nil {
+			return err
+		}
+		_, err := io.Copy(archive, io.NewSectionReader(r, 0, size))
+		return err
+	}
+	if err := add(stateName, bytes.NewReader(cp.State), int64(len(cp.State))); err != nil {
+		return err
+	}
+	for _, name := range cp.Files {
+		f, err := dir.Open(name)
+		if err != nil {
+			return err
+		}
+		size, err := f.Size()
+		if err == nil {
+			err = add(filePrefix+name, f, size)
+		}
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+// readArchive unpacks what WriteArchive wrote into dir.
+func readArchive(r io.Reader, dir disk.FS) (cp replog.Checkpoint, err error) {
+	for archive := tar.NewReader(r); err == nil; {
+		var h *tar.Header
+		if h, err = archive.Next(); errors.Is(err, io.EOF) {
+			return cp, nil
+		} else if err != nil {
+			break
+		}
+		switch name, isFile := strings.CutPrefix(h.Name, filePrefix); {
+		case h.Typeflag != tar.TypeReg || len(h.PAXRecords) > 1:
+			err = fmt.Errorf("%q is not a plain file", h.Name)
+		case h.Name == stateName:
+			cp.State, err = io.ReadAll(archive)
+		case isFile && fs.ValidPath(name) && !strings.Contains(name, "/"):
+			cp.Files, err = append(cp.Files, name), unpack(archive, dir, name)
+		default:
+			err = fmt.Errorf("%q does not belong in a partition's archive", h.Name)
+		}
+	}
+	return cp, err
+}
+
+func unpack(r io.Reader, dir disk.FS, name string) error {
+	f, err := dir.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, r)
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,32 @@
+package backup
+
+import (
+	"archive/tar"
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/replog"
+)
+
+func TestAnArchiveCannotWriteOutsideItsFolder(t *testing.T) {
+	for _, name := range []string{"../x", "files/../x", "files//x", "/x"} {
+		var b bytes.Buffer
+		w := tar.NewWriter(&b)
+		require.NoError(t, w.WriteHeader(&tar.Header{Name: name}))
+		require.NoError(t, w.Close())
+		_, err := readArchive(&b, disk.NewMemory())
+		require.ErrorContains(t, err, "does not belong", name)
+	}
+}
+
+func FuzzArchive(f *testing.F) {
+	var b bytes.Buffer
+	dir := disk.NewMemory()
+	require.NoError(f, disk.WriteFile(dir, "block", []byte("points")))
+	require.NoError(f, WriteArchive(&b, replog.Checkpoint{State: []byte("state"), Files: []string{"block"}}, dir))
+	f.Add(b.Bytes())
+	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), disk.NewMemory()) })
+}

@@ -1,0 +1,146 @@
+// Package backup copies a running cluster to a Vault, and replays such a copy into another.
+//
+// A backup is physical: each partition's checkpoint, as it lies on a replica's
+// disk. A restore is logical: it reads the checkpoints and sends their points as
+// any sender would, so the new cluster may have any shape, and be in use.
+//
+// Invariants:
+//   - A backup holds everything that was acknowledged before it began.
+//   - The manifest is written last, so a backup without one is not a backup.
+//   - No archive is read before its checksum has been compared with the manifest's.
+//   - A restore can be run again, because points are stored once.
+//
+// docs/formats/backup.md describes the files.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+)
+
+const (
+	formatVersion = 1
+	manifestName  = "manifest.json"
+	// atOnce is how many partitions are copied at a time.
+	atOnce = 4
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Format   int              `json:"format"`
+	Began    time.Time        `json:"began"`
+	Catalog  catalog.Snapshot `json:"catalog"`
+	Archives []Archive        `json:"archives"`
+}
+
+// Archive describes the file of one partition.
+type Archive struct {
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+func archiveName(partition int) string { return fmt.Sprintf("partition-%04d.tar", partition) }
+
+// sealed is the manifest's file.
+type sealed struct {
+	CRC32    uint32          `json:"crc32"`
+	Manifest json.RawMessage `json:"manifest"`
+}
+
+// Progress is called, from several goroutines, each time that one of so many partitions is done.
+type Progress func(of int)
+
+// Take backs a cluster up into a vault that holds no backup yet.
+func Take(ctx context.Context, from Cluster, to Vault, progress Progress) (m Manifest, err error) {
+	if r, err := to.Open(ctx, manifestName); err == nil {
+		_ = r.Close()
+		return m, errors.New("there is a backup there already; give each backup a place of its own")
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return m, err
+	}
+	var partitions []struct{ Replicas []string }
+	var nodes []struct{ ID, URL string }
+	if err := errors.Join(from.get(ctx, "/admin/partitions", &partitions), from.get(ctx, "/admin/nodes", &nodes)); err != nil {
+		return m, err
+	}
+	urls := map[string]string{}
+	for _, n := range nodes {
+		urls[n.ID] = n.URL
+	}
+	m = Manifest{Format: formatVersion, Began: time.Now(), Archives: make([]Archive, len(partitions))}
+	copies, copying := errgroup.WithContext(ctx)
+	copies.SetLimit(atOnce)
+	for p, placed := range partitions {
+		copies.Go(func() error {
+			defer progress(len(partitions))
+			return retry(copying, func(attempt int) (err error) {
+				node := from
+				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
+					node.URL = urls[placed.Replicas[(p+i)%len(placed.Replicas)]]
+				}
+				m.Archives[p], err = copyArchive(copying, node, p, to)
+				return err
+			})
+		})
+	}
+	if err := copies.Wait(); err != nil {
+		return m, err
+	}
+	// The catalog comes last, so that it knows every tenant and partition that the archives do.
+	if err := from.get(ctx, "/admin/backup/catalog", &m.Catalog); err != nil {
+		return m, err
+	}
+	return m, m.save(ctx, to)
+}
+
+func copyArchive(ctx context.Context, node Cluster, p int, to Vault) (Archive, error) {
+	body, err := node.open(ctx, http.MethodGet, fmt.Sprint("/admin/backup/partitions/", p), nil)
+	if err != nil {
+		return Archive{}, err
+	}
+	defer body.Close()
+	sum := sha256.New()
+	size, err := to.Put(ctx, archiveName(p), io.TeeReader(body, sum))
+	return Archive{Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil))}, err
+}
+
+func (m Manifest) save(ctx context.Context, to Vault) error {
+	data, err := json.Marshal(m)
+	if err == nil {
+		data, err = json.Marshal(sealed{crc32.ChecksumIEEE(data), data})
+	}
+	if err == nil {
+		_, err = to.Put(ctx, manifestName, bytes.NewReader(data))
+	}
+	return err
+}
+
+func loadManifest(ctx context.Context, from Vault) (m Manifest, err error) {
+	r, err := from.Open(ctx, manifestName)
+	if err != nil {
+		return m, fmt.Errorf("there is no finished backup there: %w", err)
+	}
+	defer r.Close()
+	var s sealed
+	if err := json.NewDecoder(r).Decode(&s); err != nil || crc32.ChecksumIEEE(s.Manifest) != s.CRC32 {
+		return m, fmt.Errorf("%s is damaged", manifestName)
+	}
+	if err := json.Unmarshal(s.Manifest, &m); err != nil || m.Format != formatVersion {
+		return m, fmt.Errorf("the backup has format %d, and this build reads %d", m.Format, formatVersion)
+	}
+	return m, nil
+}

@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// requestBytes is the size at which a request is sent, before compression.
+const requestBytes = 2 << 20
+
+// The field numbers of remote write 1.0.
+const (
+	requestSeries                                 = 1
+	seriesLabels, seriesSamples, seriesHistograms = 1, 2, 4
+	labelName, labelValue                         = 1, 2
+	sampleValue, sampleTime                       = 1, 2
+)
+
+// A sender builds remote write requests. It encodes samples itself, because the generated code turns -0 into 0.
+type sender struct {
+	to     Cluster
+	tenant *tenant.Tenant
+	// oldest leaves out points that would expire on their way, and be refused.
+	oldest int64
+	sent   int64
+
+	request, labels, samples, message []byte
+}
+
+// resend sends a set's points as backfill, and returns how many.
+func resend(ctx context.Context, set *shard.Set, to Cluster, t *tenant.Tenant) (int64, error) {
+	s := sender{to: to, tenant: t}
+	var samples shard.Samples
+	err := s.flush(ctx)
+	for i := 0; i < set.Len() && err == nil; i++ {
+		if err = set.Read(i, &samples); err == nil {
+			err = s.add(ctx, set.Labels(i, nil), &samples)
+		}
+	}
+	if err == nil {
+		err = s.flush(ctx)
+	}
+	return s.sent, err
+}
+
+func (s *sender) add(ctx context.Context, l series.Labels, samples *shard.Samples) (err error) {
+	s.labels = s.labels[:0]
+	for name, value := range l.All() {
+		s.message = appendField(appendField(s.message[:0], labelName, name), labelValue, value)
+		s.labels = appendField(s.labels, seriesLabels, s.message)
+	}
+	for i := 0; i < len(samples.T) && err == nil; i++ {
+		s.message = protowire.AppendFixed64(protowire.AppendTag(s.message[:0], sampleValue, protowire.Fixed64Type), math.Float64bits(samples.V[i]))
+		s.message = protowire.AppendVarint(protowire.AppendTag(s.message, sampleTime, protowire.VarintType), uint64(samples.T[i]))
+		err = s.put(ctx, samples.T[i], seriesSamples, s.message)
+	}
+	for i := 0; i < len(samples.Histograms) && err == nil; i++ {
+		var message []byte
+		if message, err = encodeHistogram(samples.Histograms[i]); err == nil {
+			err = s.put(ctx, samples.Histograms[i].T, seriesHistograms, message)
+		}
+	}
+	s.endSeries()
+	return err
+}
+
+func encodeHistogram(stored series.Histogram) ([]byte, error) {
+	var h histogram.FloatHistogram
+	if err := series.DecodeHistogram(stored.Data, &h); err != nil {
+		return nil, err
+	}
+	message := prompb.FromFloatHistogram(stored.T, &h)
+	return message.Marshal()
+}
+
+func (s *sender) put(ctx context.Context, t int64, field protowire.Number, message []byte) error {
+	if t < s.oldest {
+		return nil
+	}
+	s.sent++
+	if s.samples = appendField(s.samples, field, message); len(s.request)+len(s.samples) < requestBytes {
+		return nil
+	}
+	s.endSeries()
+	return s.flush(ctx)
+}
+
+func (s *sender) endSeries() {
+	if len(s.samples) > 0 {
+		s.request = protowire.AppendTag(s.request, requestSeries, protowire.BytesType)
+		s.request = protowire.AppendVarint(s.request, uint64(len(s.labels)+len(s.samples)))
+		s.request, s.samples = append(append(s.request, s.labels...), s.samples...), s.samples[:0]
+	}
+}
+
+func (s *sender) flush(ctx context.Context) (err error) {
+	if len(s.request) > 0 {
+		err = s.to.send(ctx, http.MethodPost, "/api/v1/write", snappy.Encode(nil, s.request),
+			"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Scope-OrgID", s.tenant.ID, "X-Tidemark-Backfill", "true")
+	}
+	retention := s.tenant.Settings.Retention()
+	s.request, s.oldest = s.request[:0], time.Now().Add(min(patience, retention/10)-retention).UnixMilli()
+	return err
+}
+
+func appendField(dst []byte, field protowire.Number, message []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(dst, field, protowire.BytesType), message)
+}

@@ -1,0 +1,205 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Restored counts what a restore has sent.
+type Restored struct {
+	Tenants    int   `json:"tenants"`
+	RuleGroups int   `json:"rule_groups"`
+	Points     int64 `json:"points"`
+}
+
+type restore struct {
+	Manifest
+	catalog *catalog.Catalog
+	from    Vault
+	to      Cluster
+	tenants []*tenant.Tenant
+	points  atomic.Int64
+}
+
+// Restore sends a backup's settings, points and rules to a cluster: those of some tenants, or with none named, of all.
+//
+// A tenant's limits are lifted while its history comes in. Its rules come last
+// and start from the present, so they do not page for the time since the backup.
+func Restore(ctx context.Context, from Vault, to Cluster, only []string, progress Progress) (done Restored, err error) {
+	r := &restore{from: from, to: to}
+	if err := r.plan(ctx, only); err != nil {
+		return done, err
+	}
+	if len(only) == 0 {
+		if err := r.configure(ctx, tenant.Template, r.Catalog.Template); err != nil {
+			return done, err
+		}
+	}
+	if err := r.eachTenant(ctx, r.liftLimits); err != nil {
+		return done, err
+	}
+	replays, replaying := errgroup.WithContext(ctx)
+	replays.SetLimit(2 * atOnce)
+	for p := range r.Archives {
+		replays.Go(func() error {
+			defer progress(len(r.Archives))
+			if err := r.replay(replaying, series.Partition(p)); err != nil {
+				return fmt.Errorf("%s: %w; the tenants' limits stay lifted until a restore ends", archiveName(p), err)
+			}
+			return nil
+		})
+	}
+	if err := replays.Wait(); err != nil {
+		return done, err
+	}
+	done = Restored{Tenants: len(r.tenants), Points: r.points.Load()}
+	for _, t := range r.tenants {
+		done.RuleGroups += len(r.catalog.RuleGroups(t.ID))
+	}
+	return done, r.eachTenant(ctx, r.finish)
+}
+
+func (r *restore) plan(ctx context.Context, only []string) (err error) {
+	if r.Manifest, err = loadManifest(ctx, r.from); err != nil {
+		return err
+	}
+	if r.catalog, err = catalog.New(catalog.Config{}, r.Catalog); err != nil {
+		return err
+	}
+	for _, id := range only {
+		t, ok := r.catalog.Tenant(id)
+		if !ok {
+			return fmt.Errorf("the backup has no tenant %q", id)
+		}
+		r.tenants = append(r.tenants, t)
+	}
+	if len(only) == 0 {
+		r.tenants = r.catalog.Tenants()
+	}
+	return nil
+}
+
+func (r *restore) eachTenant(ctx context.Context, do func(context.Context, *tenant.Tenant) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(32)
+	for _, t := range r.tenants {
+		all.Go(func() error { return do(ctx, t) })
+	}
+	return all.Wait()
+}
+
+func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) error {
+	body, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	return r.to.send(ctx, http.MethodPut, "/admin/tenants/"+url.PathEscape(id), body)
+}
+
+func writeLimits() []string {
+	return []string{"max_series", "max_new_series_per_second", "max_points_per_second", "max_labels_per_series", "max_label_bytes", "max_rules"}
+}
+
+func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
+	o := r.catalog.Overrides(t.ID).Merge(nil)
+	for _, name := range writeLimits() {
+		o[name] = json.RawMessage("0")
+	}
+	// What the tenant is given here already stays if it is more: a tenant is never narrowed.
+	var here tenant.Settings
+	if r.to.get(ctx, "/admin/tenants/"+url.PathEscape(t.ID), &here) != nil {
+		_ = r.to.get(ctx, "/admin/tenants/"+tenant.Template, &here) // The change below reports a failure.
+	}
+	if here.Partitions > t.Settings.Partitions {
+		delete(o, "partitions")
+	}
+	if here.RetentionDays < t.Settings.RetentionDays {
+		o["retention_days"] = json.RawMessage(fmt.Sprint(t.Settings.RetentionDays))
+	}
+	return r.configure(ctx, t.ID, o)
+}
+
+func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
+	for _, g := range r.catalog.RuleGroups(t.ID) {
+		if err := r.to.send(ctx, http.MethodPost, "/prometheus/config/v1/rules/"+url.PathEscape(g.Namespace), g.YAML, "X-Scope-OrgID", t.ID); err != nil {
+			return err
+		}
+	}
+	o := tenant.Overrides{}
+	for _, name := range writeLimits() {
+		o[name] = r.catalog.Overrides(t.ID)[name] // Without one it is null, and the default again.
+	}
+	return r.configure(ctx, t.ID, o)
+}
+
+func (r *restore) replay(ctx context.Context, p series.Partition) error {
+	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !slices.Contains(t.Layout.Partitions(), p) })
+	if len(users) == 0 {
+		return nil
+	}
+	scratch, err := os.MkdirTemp("", "tidemark-restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	cp, err := r.fetch(ctx, p, disk.OS(scratch))
+	if err != nil {
+		return err
+	}
+	store := shard.New(shard.Config{})
+	replica, err := partition.NewSet(partition.Config{Store: store}).Open(replog.Group(p), disk.OS(scratch), cp)
+	if err != nil {
+		return err
+	}
+	defer replica.Close()
+	for _, t := range users {
+		set, err := store.Select(ctx, shard.Selection{Tenant: t.ID, Partitions: []series.Partition{p}, MinT: math.MinInt64, MaxT: math.MaxInt64})
+		if err != nil {
+			return err
+		}
+		sent, err := resend(ctx, set, r.to, t)
+		set.Close()
+		if r.points.Add(sent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *restore) fetch(ctx context.Context, p series.Partition, into disk.FS) (replog.Checkpoint, error) {
+	body, err := r.from.Open(ctx, archiveName(int(p)))
+	if err != nil {
+		return replog.Checkpoint{}, err
+	}
+	defer body.Close()
+	sum := sha256.New()
+	cp, err := readArchive(io.TeeReader(body, sum), into)
+	if err == nil {
+		_, err = io.Copy(sum, body)
+	}
+	if err == nil && hex.EncodeToString(sum.Sum(nil)) != r.Archives[p].SHA256 {
+		err = errors.New("it is damaged: its checksum is not the manifest's")
+	}
+	return cp, err
+}

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/harborlight/tidemark/internal/disk"
+)
+
+// A Vault keeps the files of one backup.
+type Vault interface {
+	// Put durably stores a file, and returns its size.
+	Put(ctx context.Context, name string, r io.Reader) (int64, error)
+	// Open fails with fs.ErrNotExist if there is no such file.
+	Open(ctx context.Context, name string) (io.ReadCloser, error)
+}
+
+// OpenVault returns the vault at a folder, or at s3://bucket/prefix. The store's
+// address and credentials come from AWS's usual variables, files and roles.
+func OpenVault(place string) (Vault, error) {
+	rest, isBucket := strings.CutPrefix(place, "s3://")
+	if !isBucket {
+		return folder{disk.OS(place)}, nil
+	}
+	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Host == "" {
+		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+		Secure: endpoint.Scheme == "https",
+		Region: os.Getenv("AWS_REGION"),
+	})
+	name, prefix, _ := strings.Cut(rest, "/")
+	return bucket{client, name, prefix}, err
+}
+
+type folder struct{ disk.FS }
+
+func (f folder) Put(_ context.Context, name string, r io.Reader) (int64, error) {
+	if err := f.MkdirAll("."); err != nil {
+		return 0, final{err}
+	}
+	file, err := f.Create(name)
+	if err != nil {
+		return 0, final{err}
+	}
+	size, err := io.Copy(file, r)
+	return size, errors.Join(err, file.Sync(), file.Close(), f.SyncDir("."))
+}
+
+func (f folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
+	file, err := f.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, 0, 1<<62), file}, nil
+}
+
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// partSize allows archives of up to 160 GiB, in the 10,000 parts that S3 takes.
+const partSize = 16 << 20
+
+func (b bucket) Put(ctx context.Context, name string, r io.Reader) (int64, error) {
+	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, -1, minio.PutObjectOptions{PartSize: partSize, DisableContentSha256: true, SendContentMd5: true})
+	if minio.ToErrorResponse(err).StatusCode/100 == 4 {
+		err = final{err}
+	}
+	return info.Size, err
+}
+
+func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	}
+	return body, err
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/backup"
+)
+
+const vaultHelp = `
+
+PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
+AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
+
+func backupCommand(c *client) *cobra.Command {
+	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules", 1, 1, func(args []string) error {
+		vault, err := backup.OpenVault(args[0])
+		if err != nil {
+			return err
+		}
+		m, err := backup.Take(c.ctx, backup.Cluster{URL: c.url, Token: c.token}, vault, c.progress())
+		if err != nil {
+			return err
+		}
+		var size int64
+		for _, a := range m.Archives {
+			size += a.Bytes
+		}
+		return c.show(map[string]any{"began": m.Began, "tenants": len(m.Catalog.Tenants), "bytes": size}, func(t table) {
+			t.row(fmt.Sprintf("%s holds all that was acknowledged before %s: %d tenants in %s.", args[0], m.Began.Format(time.RFC3339), len(m.Catalog.Tenants), humanize.IBytes(uint64(size))))
+		})
+	})
+	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark backup s3://backups/tidemark/$(date +%F)"
+	return cmd
+}
+
+func restoreCommand(c *client) *cobra.Command {
+	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant", 1, 1, func(args []string) error {
+		vault, err := backup.OpenVault(args[0])
+		if err != nil {
+			return err
+		}
+		done, err := backup.Restore(c.ctx, vault, backup.Cluster{URL: c.url, Token: c.token}, strings.Fields(c.tenant), c.progress())
+		if err != nil {
+			return err
+		}
+		return c.show(done, func(t table) {
+			t.row(fmt.Sprintf("Restored %d tenants, %d rule groups and %s points.", done.Tenants, done.RuleGroups, humanize.Comma(done.Points)))
+		})
+	})
+	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark restore s3://backups/tidemark/2027-01-01"
+	return cmd
+}
+
+func (c *client) progress() backup.Progress {
+	var mu sync.Mutex
+	done, told := 0, time.Now()
+	return func(of int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if done++; time.Since(told) > 2*time.Second {
+			fmt.Fprintf(c.log, "%d of %d partitions\n", done, of)
+			told = time.Now()
+		}
+	}
+}

@@ -1,0 +1,23 @@
+# A backup is files, a restore is writes
+
+**Problem.** A backup must be cheap for a busy cluster, and must restore onto a cluster of another size.
+
+| | Backup | Restore |
+|---|---|---|
+| Physical | Copy the checkpoints' files, already compressed. Nearly free. | Found each group on its checkpoint. The new cluster must have the old seed and partitions, and be made for the purpose. |
+| Logical | Decode every point on the nodes. Competes with dashboards. | Send the points again. Any cluster will do. |
+
+The log's host first had both halves of the physical way (`FoundFrom`, last in `aacabd5`). Thinking the restore through showed that it would bring back more than points: a roster of
+intakes that no longer exist, which freezes every watermark for a roll call, and rule state from which every group would work through all the windows since the backup, paging for a gap that nobody can fill.
+Each needed a special case.
+
+So the backup is physical and the restore logical. The command itself opens each checkpoint with the shard's own code and sends the points as backfill. The servers have no restore code at all. It
+works into a cluster that is in use, for one tenant, and twice; rules start from the present because they are new. The price is time, which grows with points and not with bytes, and that
+historic series count as active for a while. The two ways were not timed against each other.
+
+A trap on the way: Prometheus's generated protobuf code leaves out a value that equals 0, and -0 does, so it would have come back as 0. The restore encodes samples itself.
+
+## Recovering from a minority
+
+Forcing every survivor of a group to go on alone is right for three replicas, where there is only one. For the catalog's five there may be two, and they would become two catalogs. So the survivor with the lowest ID is the heir, and the
+others delete their replicas. The nodes' copies of the catalog may also be ahead of the heir's log; the first change after a recovery therefore leaps in version, which makes every copy start afresh.

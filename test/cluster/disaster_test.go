@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+)
+
+func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
+	t.Parallel()
+	store := s3mem.New()
+	require.NoError(t, store.CreateBucket("backups"))
+	s3 := httptest.NewServer(gofakes3.New(store).Server())
+	t.Cleanup(s3.Close)
+	env := []string{"AWS_ENDPOINT_URL=" + s3.URL, "AWS_REGION=here", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"}
+
+	old, f, asA := start(t, 4), &feed{tenant: "a"}, []string{"X-Scope-OrgID", "a"}
+	base, now := old.Nodes[0].URL, time.Now()
+	const rules, odd = "/prometheus/config/v1/rules/n", "/api/v1/query?query=odd[1h]"
+	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/a", `{"max_series": 500, "retention_days": 100}`).status)
+	require.Equal(t, http.StatusAccepted, call("POST", base+rules, "name: g\nrules: [{alert: A, expr: cpu.load < 0}]\n", asA...).status)
+	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
+	require.Equal(t, 2, post(base, remoteWrite(prompb.TimeSeries{
+		Labels:     []prompb.Label{{Name: "__name__", Value: "odd"}},
+		Samples:    []prompb.Sample{{Timestamp: now.UnixMilli() - 2, Value: math.Inf(-1)}},
+		Histograms: []prompb.Histogram{prompb.FromFloatHistogram(now.UnixMilli()-1, h)},
+	}), asA...).status/100)
+	require.Equal(t, 2, (&feed{tenant: "a"}).send(base, now.AddDate(0, 0, -90).UnixMilli()).status/100)
+	f.write(t, base)
+	old.Nodes[3].Kill()
+
+	for i, place := range []string{t.TempDir(), "s3://backups/today"} {
+		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 0, "1 tenants")
+		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 1, "a backup there already")
+		fresh := rigtest.Start(t, rig.Config{Nodes: i + 1, Partitions: 5})
+		sh, restored := shell{node: fresh.Nodes[0], env: env}, fresh.Nodes[0].URL
+		for range 2 {
+			sh.run(t, "restore "+place, 0, "1 rule groups and 202 points")
+		}
+		f.check(t, fresh.Nodes...)
+		data := func(base string) any { return decode[map[string]any](t, call("GET", base+odd, "", asA...))["data"] }
+		require.Equal(t, data(base), data(restored))
+		require.Equal(t, call("GET", base+rules, "", asA...).body, call("GET", restored+rules, "", asA...).body)
+		settings := decode[map[string]any](t, call("GET", restored+"/admin/tenants/a", ""))
+		require.Equal(t, []any{500.0, 500_000.0}, []any{settings["max_series"], settings["max_points_per_second"]})
+
+		if i == 0 {
+			archives, _ := filepath.Glob(place + "/*.tar")
+			for _, name := range archives {
+				data, err := os.ReadFile(name)
+				require.NoError(t, err)
+				data[520]++
+				require.NoError(t, os.WriteFile(name, data, 0o644))
+			}
+			sh.run(t, "restore "+place, 1, "is damaged")
+		}
+	}
+}
+
+func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
+	t.Parallel()
+	for _, size := range []struct{ nodes, replicas, lost int }{{3, 3, 2}, {5, 5, 3}} {
+		t.Run(fmt.Sprint(size.lost, " of ", size.nodes), func(t *testing.T) {
+			t.Parallel()
+			c, f := rigtest.Start(t, rig.Config{Nodes: size.nodes, Replicas: size.replicas, Partitions: 16}), &feed{tenant: "a"}
+			lost, left := c.Nodes[:size.lost], slices.Clone(c.Nodes[size.lost:])
+			f.write(t, left[0].URL)
+			var ids []string
+			for _, n := range lost {
+				ids = append(ids, n.ID())
+			}
+			recoverFrom := func(n *rig.Node) string { return "recover --data " + n.Data + " --lost " + strings.Join(ids, ",") }
+			shell{node: left[0]}.run(t, recoverFrom(left[0]), 1, "stop the node first")
+			c.Stop()
+
+			for _, n := range left {
+				shell{node: n}.run(t, recoverFrom(n), 0, "16 partitions", "may be gone", "catalog", "[a]", "Nothing has been changed")
+				shell{node: n}.run(t, recoverFrom(n)+" --accept-loss", 0, "16 partitions", "Done")
+			}
+			for _, n := range left {
+				require.NoError(t, n.Start())
+			}
+			require.NoError(t, c.WaitReady(t.Context()))
+			f.write(t, left[0].URL)
+			f.check(t, left...)
+			for _, n := range lost {
+				require.NoError(t, n.Wipe())
+				require.NoError(t, n.Restart(t.Context()))
+			}
+			settle(t, size.replicas, c.Nodes...)
+			left[0].Kill()
+			f.check(t, lost...)
+		})
+	}
+}
