@@ -35,7 +35,7 @@ On loopback the processor time differs less than expected. The eightfold traffic
 exactly the list that the series limits need. The intake keeps no cache of what leaders know, so nothing can be stale. A new series costs one more round trip, which does not wait for the beat.
 
 The intake encodes a parcel once, and those bytes go into the log. Values are written as decimal differences when that is lossless, so an hour's backfill of two-place gauges takes 3.1 bytes a point.
-At the stand-in a parcel has only a few series, and its header is a fifth of it.
+At the stand-in a parcel has only a few series, so with its header a point still takes 24.6.
 
 ## One message, many partitions
 

@@ -45,7 +45,20 @@ One tenant without limits, 64 senders of 2,000 points, on two cores, after the f
 The median barely helped, because work comes in bursts on the beat: the processors are idle most of the time, and full just when a neighbour's acknowledgement needs them. Isolation costs the flood two thirds of its rate, so
 a tenant that is alone on a node is not slowed. In the first 5 s, while the flood's series are created, p99 was still 145 ms (520 before). A flood of small requests gave 97 ms, and 200 in its first seconds.
 
-At first "the flood" was whoever held most at that instant. One relay's large request then made the largest honest tenant wait behind itself. It is now whoever has sent over a third of everything lately. The table predates that change.
+At first "the flood" was whoever held most at that instant. One relay's large request then made the largest honest tenant wait behind itself. It is now whoever has sent over a third of everything lately. The table predates that change; one run after it, with the machine busier, gave 100 to 147 ms against 76 to 93 without the flood.
+
+## More than it can take
+
+`tidemark bench` at a fifth of the stand-in, six nodes confined to 11 cores that others were using too, with 50 more tenants for 25 s at each rate (d056cea, one run):
+
+| Offered, million points a second | Accepted | Cores that the servers got | Peak memory of all six | Fleet's write p99 | Query p99 |
+|---|---|---|---|---|---|
+| 2.0, while their series are created | 1.9 | 6.2 | 11.0 GiB | 3.9 s | 1.2 s |
+| 4.1 | 3.8 | 7.4 | 8.3 GiB | 1.8 s | 0.8 s |
+| 12.9 | 5.3 | 8.4 | 8.4 GiB | 2.2 s | 0.5 s |
+
+Throughput did not fall under overload, nothing was wrong or falsely paged, and in the next 15 s the median write was as before. These senders wait for each answer, so they were slowed and never refused. But dashboards were
+far over 200 ms at every rate, so **no highest ingest is established**. Fifty tenants at the floor of 8 MiB each are a long queue, and pacing them does not free a processor for queries: that is the thing to try next.
 
 **Not measured here:** a ten-minute overload, and the neighbours' figures at full size on a quiet machine. A full-size run of both bursts lost nothing, answered nothing wrongly and paged nobody falsely, but the servers
 got only half of their cores, so its latencies (seconds, with 740 writes timed out) say nothing about isolation either way.
