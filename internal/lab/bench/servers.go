@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/harborlight/tidemark/internal/lab/rig"
@@ -19,6 +20,8 @@ type servers struct {
 	options
 	cluster *rig.Cluster // nil for a system that was running
 	dir     string
+	// started is a copy of the cluster's nodes, for the meter to read while one is added.
+	started atomic.Pointer[[]*rig.Node]
 }
 
 func startServers(ctx context.Context, o options) (s *servers, err error) {
@@ -30,11 +33,30 @@ func startServers(ctx context.Context, o options) (s *servers, err error) {
 	if s.dir, err = os.MkdirTemp(o.data, "tidemark-bench-"); err != nil {
 		return nil, err
 	}
+	args := o.serveArgs
+	if slices.Contains(o.scenarios, "lose") {
+		args = append([]string{"--dead-after", deadAfter.String()}, args...)
+	}
 	s.cluster, err = rig.Start(ctx, rig.Config{
-		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
-		Args: func(int) []string { return o.serveArgs },
+		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Intakes: o.intakes, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
+		Args: func(int) []string { return args },
 	})
+	if err == nil {
+		s.started.Store(new(slices.Clone(s.cluster.Nodes)))
+	}
 	return s, err
+}
+
+func (s *servers) nodes() []*rig.Node { return *s.started.Load() }
+
+// add starts one more node, which takes no clients, and returns its id.
+func (s *servers) add(ctx context.Context) (string, error) {
+	n, err := s.cluster.Add(ctx)
+	if err != nil {
+		return "", err
+	}
+	s.started.Store(new(slices.Clone(s.cluster.Nodes)))
+	return n.ID(), s.confine()
 }
 
 // stop ends a cluster of the benchmark's own. Its data goes, and its logs too if all was well.
@@ -60,15 +82,21 @@ func each[T any](s *servers, given []T, of func(*rig.Node) T) []T {
 	if s.cluster == nil {
 		return given
 	}
-	all := make([]T, len(s.cluster.Nodes))
-	for i, n := range s.cluster.Nodes {
+	nodes := s.nodes()
+	all := make([]T, len(nodes))
+	for i, n := range nodes {
 		all[i] = of(n)
 	}
 	return all
 }
 
+// urls are those of the nodes that take clients.
 func (s *servers) urls() []string {
-	return each(s, s.options.urls, func(n *rig.Node) string { return n.URL })
+	urls := each(s, s.options.urls, func(n *rig.Node) string { return n.URL })
+	if s.intakes > 0 {
+		return urls[:min(s.intakes, len(urls))]
+	}
+	return urls
 }
 
 func (s *servers) pids() []int { return each(s, s.options.pids, (*rig.Node).PID) }
@@ -94,14 +122,17 @@ func (s *servers) readyURLs() (ready []string) {
 	return ready
 }
 
-func (s *servers) copies() int { return max(1, min(s.replicas, s.nodes)) }
+func (s *servers) copies() int { return max(1, min(s.replicas, s.options.nodes)) }
 
 // confine binds every thread of every server to --cpus. Later threads inherit that.
 func (s *servers) confine() error {
 	if s.cpus == "" {
 		return nil
 	}
-	for _, pid := range s.pids() {
+	for node, pid := range s.pids() {
+		if s.cluster != nil && !s.nodes()[node].Running() {
+			continue
+		}
 		if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", s.cpus, strconv.Itoa(pid)).CombinedOutput(); err != nil {
 			return fmt.Errorf("taskset: %w: %s", err, out)
 		}

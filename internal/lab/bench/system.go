@@ -33,8 +33,8 @@ type system struct {
 	http                 *http.Client
 
 	turn atomic.Uint64
-	// avoided is one more than the index of a node that readers should not ask.
-	avoided atomic.Int64
+	// avoided and lost are one more than the index of a node that readers should not ask, for now or for good.
+	avoided, lost atomic.Int64
 }
 
 func newSystem(o options, nodeURLs []string) *system {
@@ -50,7 +50,7 @@ func newSystem(o options, nodeURLs []string) *system {
 
 func (s *system) nextURL() string {
 	i := int(s.turn.Add(1) % uint64(len(s.queryURLs)))
-	if int64(i+1) == s.avoided.Load() {
+	if int64(i+1) == s.avoided.Load() || int64(i+1) == s.lost.Load() {
 		i = (i + 1 + int(s.turn.Load()/uint64(len(s.queryURLs)))%max(1, len(s.queryURLs)-1)) % len(s.queryURLs)
 	}
 	return strings.TrimSuffix(s.queryURLs[i], "/")

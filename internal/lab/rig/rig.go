@@ -35,6 +35,8 @@ type Config struct {
 	// Dir gets a folder and a log for each node, and cluster.json.
 	Dir   string
 	Nodes int
+	// Intakes is how many of the first nodes take writes. With 0 all do.
+	Intakes int
 	// Port is the first node's HTTP port; the others follow. With 0 they get free ones.
 	Port int
 	// Partitions and Replicas are the server's defaults if 0.
@@ -138,6 +140,9 @@ func (c *Cluster) command(i int, more ...string) []string {
 	}
 	if c.cfg.Replicas != 0 {
 		argv = append(argv, "--replicas", strconv.Itoa(c.cfg.Replicas))
+	}
+	if c.cfg.Intakes != 0 && i >= c.cfg.Intakes {
+		argv = append(argv, "--roles", "storage,query")
 	}
 	for _, url := range c.cfg.Alertmanagers {
 		argv = append(argv, "--alertmanager", url)

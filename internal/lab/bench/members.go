@@ -1,0 +1,108 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/lab/agents"
+)
+
+const (
+	// deadAfter stands in for the ten minutes that a cluster waits before it gives a node up.
+	deadAfter    = 10 * time.Second
+	settleWithin = 10 * time.Minute
+)
+
+// A member is an entry of /admin/nodes.
+type member struct {
+	ID, State                   string
+	Replicas, Arriving, Leaving int
+	DiskBytes                   float64 `json:"disk_bytes"`
+}
+
+func (m member) moving() bool { return m.Arriving+m.Leaving > 0 }
+
+// lose kills a node for good, and times the rebuilding of its replicas from when it is given up.
+func (a *act) lose() error {
+	id := a.servers.nodes()[a.victim].ID()
+	if err := a.servers.kill(a.victim, false); err != nil {
+		return err
+	}
+	a.system.lost.Store(int64(a.victim) + 1)
+	givenUp, _, err := a.await(id, func(m member, _ []member) bool { return m.State == "dead" })
+	if err != nil {
+		return err
+	}
+	rebuilt, _, err := a.await(id, func(m member, all []member) bool { return m.Replicas == 0 && !slices.ContainsFunc(all, member.moving) })
+	a.phase.Figures["rebuild_seconds"] = round(rebuilt.Sub(givenUp).Seconds())
+	return err
+}
+
+// add starts one more node, and times how long it takes to be given its share.
+func (a *act) add() error {
+	began := time.Now()
+	id, err := a.servers.add(a.ctx)
+	if err != nil {
+		return err
+	}
+	filled, m, err := a.await(id, func(m member, all []member) bool { return m.Replicas > 0 && !slices.ContainsFunc(all, member.moving) })
+	a.phase.Figures["rebalance_seconds"] = round(filled.Sub(began).Seconds())
+	a.phase.Figures["replicas_moved"], a.phase.Figures["gib_moved"] = float64(m.Replicas), round(m.DiskBytes/(1<<30))
+	return err
+}
+
+// await returns when a node and its cluster came to be as wanted. They must stay
+// so for a few seconds, since moves come in waves.
+func (a *act) await(id string, wanted func(m member, all []member) bool) (since time.Time, m member, err error) {
+	const stable = 3 * time.Second
+	ctx, cancel := context.WithTimeout(a.ctx, settleWithin)
+	defer cancel()
+	for agents.Sleep(ctx, time.Second/2) {
+		body, err := a.system.operate(ctx, http.MethodGet, "/admin/nodes", "", "")
+		var all []member
+		if err == nil {
+			err = json.Unmarshal(body, &all)
+		}
+		if err != nil {
+			return since, m, err
+		}
+		if i := slices.IndexFunc(all, func(m member) bool { return m.ID == id }); i >= 0 {
+			m = all[i]
+		}
+		switch {
+		case !wanted(m, all):
+			since = time.Time{}
+		case since.IsZero():
+			since = time.Now()
+		case time.Since(since) >= stable:
+			return since, m, nil
+		}
+	}
+	return since, m, fmt.Errorf("the replicas have not settled after %v: node %s is %+v", settleWithin, id, m)
+}
+
+// stall stops one of the largest tenant's partitions on all its replicas.
+func (a *act) stall() error {
+	partitions, err := a.system.partitionsOf(a.ctx, a.fleet.Tenants[0].ID)
+	if err != nil {
+		return err
+	}
+	body := fmt.Sprintf(`{"stall_partition": %d, "seconds": %v}`, partitions[0], a.upset.Seconds())
+	if _, err := a.system.operate(a.ctx, http.MethodPost, "/admin/faults", "", body); err != nil {
+		return fmt.Errorf("%w; the nodes must be built with TAGS=faults", err)
+	}
+	return nil
+}
+
+// refuse gives every tenant a limit that even one host is over.
+func (a *act) refuse() error {
+	if err := a.system.configure(a.ctx, "_default", settings{"max_points_per_second": 1}); err != nil {
+		return err
+	}
+	<-a.during.Done()
+	return a.system.configure(a.ctx, "_default", settings{"max_points_per_second": 0})
+}
