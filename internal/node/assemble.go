@@ -190,9 +190,10 @@ func (l *life) assembleAlerts(marks *heartbeat.Marks, engine *query.Engine, writ
 }
 
 func (l *life) assembleUpkeep() {
+	l.exportGauges()
 	survey.Serve(l.network, l.report)
 	upkeep := steward.New(steward.Config{
-		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, Clock: l.machine.clock, Logger: l.cfg.Logger,
+		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		Leading: func() bool {
 			status, _ := l.host.Status(catalog.Group)
 			return status.Leading

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/catalog"
@@ -50,11 +51,13 @@ type Config struct {
 	DeadAfter time.Duration
 	Clock     clock.Clock
 	Logger    *slog.Logger
+	Metrics   prometheus.Registerer // optional
 }
 
 // Steward runs on every node, and acts on one.
 type Steward struct {
-	cfg Config
+	cfg    Config
+	health *health
 
 	judge            *judge
 	rounded, weighed time.Duration
@@ -74,7 +77,7 @@ func New(cfg Config) *Steward {
 	peer.HandleJSON(cfg.Network, fenceMethod, func(ctx context.Context, _ peer.ID, f fence) (int64, error) {
 		return cfg.Fence(ctx, f.Partition, f.Tenant, f.Width, f.NotBefore)
 	})
-	return &Steward{cfg: cfg}
+	return &Steward{cfg: cfg, health: newHealth(cfg.Metrics)}
 }
 
 // Run works until ctx ends.
@@ -88,6 +91,7 @@ func (s *Steward) Run(ctx context.Context) error {
 		switch now := s.cfg.Clock.Mono(); {
 		case !s.cfg.Leading():
 			s.judge = nil
+			s.health.last.Store(nil)
 		case s.judge == nil:
 			s.judge, s.rounded, s.weighed = newJudge(s.cfg.DeadAfter), now, now
 		case s.settled != s.cfg.Catalog.Version() || now-s.rounded >= idleRound:
@@ -104,6 +108,7 @@ func (s *Steward) round(ctx context.Context, now time.Duration) error {
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
 	v.reports = survey.Take(ctx, s.cfg.Network, v.members, survey.Question{AllTenants: weigh})
 	v.groups = v.reports.Groups()
+	s.health.last.Store(v.tally())
 
 	// Time in which this node was itself stalled counts against nobody.
 	changes := s.judge.members(v, min(now-s.rounded, 2*idleRound))

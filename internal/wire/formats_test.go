@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -168,4 +169,39 @@ func FuzzLineProtocol(f *testing.F) {
 		f.Add(input)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) { show(t, lineProtocol(t, "ms"), body) })
+}
+
+// BenchmarkFormats decodes 1,000 gauges that have seven labels each.
+func BenchmarkFormats(b *testing.B) {
+	attributes := func(pairs ...string) string {
+		var all []string
+		for pair := range slices.Chunk(pairs, 2) {
+			all = append(all, fmt.Sprintf(`{"key":%q,"value":{"stringValue":%q}}`, pair[0], pair[1]))
+		}
+		return `"attributes":[` + strings.Join(all, ",") + "]"
+	}
+	var points, lines []string
+	for i := range 1000 {
+		points = append(points, `{"timeUnixNano":"1000000000","asDouble":0.5,`+attributes("core", fmt.Sprint(i), "mode", "idle", "socket", "0")+"}")
+		lines = append(lines, fmt.Sprintf("cpu,core=%d,env=production,host=host-1234,mode=idle,socket=0,zone=eu-1a load=0.5 1000000000", i))
+	}
+	asJSON := []byte(`{"resourceMetrics":[{"resource":{` + attributes("env", "production", "host", "host-1234", "zone", "eu-1a") +
+		`},"scopeMetrics":[{"metrics":[{"name":"cpu_load","gauge":{"dataPoints":[` + strings.Join(points, ",") + `]}}]}]}]}`)
+	var message otlp.MetricsData
+	require.NoError(b, protojson.Unmarshal(asJSON, &message))
+	asProtobuf, err := proto.Marshal(&message)
+	require.NoError(b, err)
+	run := func(name string, decode Decoder, body []byte) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			var batch Batch
+			for b.Loop() {
+				require.NoError(b, batch.Decode(decode, body, formatRules))
+			}
+		})
+	}
+	run("otlp", OTLP, asProtobuf)
+	run("otlp-json", OTLPJSON, asJSON)
+	run("line-protocol", lineProtocol(b, "ns"), []byte(strings.Join(lines, "\n")))
+	run("otlp-generated-types-alone", func(body []byte, _ *Batch) error { return proto.Unmarshal(body, new(otlp.MetricsData)) }, asProtobuf)
 }

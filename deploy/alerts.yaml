@@ -1,0 +1,100 @@
+# Alerts about Tidemark itself. Load them into a Prometheus that scrapes every node's /metrics, one job for each cluster.
+# A cluster cannot be relied on to report its own outage. Each alert has an entry in docs/runbook.md.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkUnreachable
+        expr: absent(tidemark_memory_limit_bytes)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: No Tidemark node can be scraped.}
+
+      - alert: TidemarkPartitionsDown
+        expr: max by (job) (tidemark_cluster_partitions{state="leaderless"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions have no leader, so their tenants' writes and alerts wait."}
+
+      - alert: TidemarkCatalogDown
+        expr: count by (job) (tidemark_memory_limit_bytes) unless count by (job) (tidemark_cluster_nodes)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The catalog has no leader, so nothing is repaired and nothing can be changed."}
+
+      - alert: TidemarkNodeDown
+        expr: sum by (job) (max by (job, state) (tidemark_cluster_nodes{state!="up"})) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes are down or not ready."}
+
+      - alert: TidemarkUnderreplicated
+        expr: max by (job) (tidemark_cluster_partitions{state="underreplicated"}) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} partitions lack a replica."}
+
+      - alert: TidemarkWatermarkHeld
+        expr: max by (job) (tidemark_watermark_max_delay_seconds) > 150
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A tenant's alerts wait for data that is {{ $value | humanizeDuration }} late."}
+
+      - alert: TidemarkRulesBehind
+        expr: |
+          max by (job) (tidemark_rule_oldest_window_age_seconds) - max by (job) (tidemark_watermark_max_delay_seconds) > 300
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A rule group is {{ $value | humanizeDuration }} behind its data."}
+
+      - alert: TidemarkNotificationsFailing
+        expr: |
+          sum by (job) (rate(tidemark_notification_failures_total[5m])) > 0
+          and sum by (job) (tidemark_notifications_waiting) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: Alerts are waiting that no Alertmanager takes.}
+
+      - alert: TidemarkWritesRefused
+        expr: |
+          sum by (job) (rate(tidemark_intake_requests_total{outcome=~"overload|memory|unavailable"}[5m]))
+          / sum by (job) (rate(tidemark_intake_requests_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of writes are refused, and not for a tenant's limit."}
+
+      - alert: TidemarkQueriesFailing
+        expr: |
+          sum by (job) (rate(tidemark_queries_total{outcome=~"incomplete|unavailable"}[5m]))
+          / sum by (job) (rate(tidemark_queries_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of queries get an incomplete answer, or none."}
+
+      - alert: TidemarkLatePoints
+        expr: sum by (job) (rate(tidemark_late_points_total[5m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: Points keep arriving after their rules have been evaluated.}
+
+      - alert: TidemarkMemoryHigh
+        expr: tidemark_memory_used_bytes / tidemark_memory_limit_bytes > 0.7
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory."}
+
+      - alert: TidemarkDiskFilling
+        expr: predict_linear(tidemark_disk_free_bytes[6h], 86400) < 0 or tidemark_disk_free_bytes < 2 * 2^30
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."}
+
+      - alert: TidemarkDiskFailing
+        expr: tidemark_log_disk_full + tidemark_log_disk_stalled > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its disk."}
+
+      - alert: TidemarkDataDamaged
+        expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_log_damaged_replicas > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found a damaged file."}

@@ -1,0 +1,32 @@
+# OTLP and line protocol
+
+## Reading OTLP
+
+**Problem.** The usual way is to unmarshal into generated types. An empty point is two bytes on the wire and a large struct in memory: a 1 MiB request of them made
+`proto.Unmarshal` allocate 117 MiB, and bodies may have 32. None of that could be charged to the tenant before it was spent.
+
+So protobuf is walked in place, with the walker that remote write already had. For 1,000 gauges with seven labels (`BenchmarkFormats`, three runs on one core of a shared machine):
+
+| | Time | Allocations |
+|---|---|---|
+| Walked in place, into validated series | 0.30 to 0.49 ms | 7 |
+| Generated types, before any conversion | 2.1 to 2.4 ms | 19,030 |
+| JSON | 10 to 14 ms | 55,085 |
+| Line protocol, with InfluxData's parser | 0.8 ms | 11 |
+
+JSON does go through the generated types, and is then encoded as protobuf for the same walker, so that there is one mapping to get right. It is some 30 times slower,
+which was accepted because few senders use it in volume. Its memory is asked for beforehand, from a count of its braces and commas. The "slim" types keep gRPC out of the program.
+
+**A bomb that takes no memory.** Both formats state labels once for many series. The batch bounds what it keeps, but a resource with a thousand attributes makes every point
+invalid, and an invalid series is not kept: millions of tiny points would each spell out all the labels and be dropped. The labels of dropped series now have a bound of their own.
+
+## What a request means
+
+- **Resource attributes all become labels.** Prometheus keeps only `job` and `instance`, and puts the rest in `target_info`. Then two hosts without `service.instance.id` write the same series,
+  and nothing tells their points apart. Too many labels is an error that someone sees; merged series are not.
+- **Deltas are refused.** Adding them up needs state for each series at one intake, and a request sent again after a 503 would count twice. Stored raw, they would make `rate` wrong in silence.
+- **Bad points get 400, not a partial success.** OTLP would answer 200 with a count of rejected points. Tidemark's promise is that 2xx means all is stored, whatever the format. Senders
+  retry neither, and log both. Partial success is used only to warn of exemplars.
+- **A string field gets 400**, by the same promise, and its neighbours are stored. The price is an error in Telegraf's log until the field is excluded.
+- **A line without a timestamp is stamped on arrival**, so a retry may store it twice. Remembering bodies would not help: the retry may reach another node, and `up value=1` sent twice on purpose is two points.
+  Refusing such lines would break the first thing that anyone tries with `curl`.
