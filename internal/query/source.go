@@ -125,7 +125,8 @@ func (set *selection) fill(results [][][]byte) (err error) {
 // and for those that it will handle on the way.
 func (s *source) reserve(series, samples int64, handled float64) error {
 	if s.handled += handled; s.handled > heavyAbove && s.job == nil {
-		s.job = s.heavy.Open(s.read.id, s.read.options.Background, true)
+		s.job = s.heavy.Open(s.read.id, s.read.options.Background)
+		s.job.Enlarge()
 		if err := s.nextTurn(); err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ func flood(ctx context.Context, cores *budget.Cores, tenant string, background b
 	var turns atomic.Int64
 	for range jobs {
 		go func() {
-			job := cores.Open(tenant, background, false)
+			job := cores.Open(tenant, background)
 			defer job.Close()
 			for job.Do(ctx, turn) == nil {
 				turns.Add(1)
@@ -44,7 +44,7 @@ func withCores(t *testing.T, count int, test func(ctx context.Context, cores *bu
 		time.Sleep(time.Minute)
 
 		// However the jobs ended, all cores are free again.
-		job := cores.Open("after", false, false)
+		job := cores.Open("after", false)
 		for range cores.Count() {
 			_, err := job.Begin(t.Context())
 			require.NoError(t, err)
@@ -97,12 +97,12 @@ func TestAFloodOnASharedNodeIsPacedByWhatTheMachineCanSpare(t *testing.T) {
 		turns := flood(ctx, cores, "t", false, 64)
 		require.InDelta(t, 16, coresKeptBusy(turns, time.Second, time.Second), 0.2, "it has the node to itself")
 
-		cores.Open("neighbour", false, false).Close()
+		cores.Open("neighbour", false).Close()
 		require.InDelta(t, 8, coresKeptBusy(turns, time.Second, time.Second), 0.2)
 		starved.Store(true)
 		require.InDelta(t, 0.25, coresKeptBusy(turns, time.Second, 5*time.Second), 0.02)
 
-		small := cores.Open("t", false, false)
+		small := cores.Open("t", false)
 		require.NoError(t, small.Do(ctx, turn))
 		_, waited := small.Close()
 		require.Zero(t, waited, "its own small queries are not held back")
@@ -112,8 +112,8 @@ func TestAFloodOnASharedNodeIsPacedByWhatTheMachineCanSpare(t *testing.T) {
 
 func TestOneLongQueryKeepsEveryCore(t *testing.T) {
 	withCores(t, 16, func(ctx context.Context, cores *budget.Cores) {
-		cores.Open("neighbour", false, false).Close()
-		job, began := cores.Open("t", false, false), time.Now()
+		cores.Open("neighbour", false).Close()
+		job, began := cores.Open("t", false), time.Now()
 		defer job.Close()
 		var workers sync.WaitGroup
 		for range cores.Count() {
@@ -133,7 +133,7 @@ func TestASmallJobWaitsForOneTurnOfLargeOnes(t *testing.T) {
 		flood(ctx, cores, "t", false, 50)
 		time.Sleep(time.Second + budget.Turn/2)
 		for _, tenant := range []string{"t", "other"} {
-			job := cores.Open(tenant, false, false)
+			job := cores.Open(tenant, false)
 			require.NoError(t, job.Do(ctx, turn))
 			served, waited := job.Close()
 			require.Equal(t, budget.Turn, served)

@@ -82,9 +82,8 @@ type Job struct {
 	served, waited time.Duration
 }
 
-// Open starts a job, which must be closed after its last turn. If it is known to
-// be large, even its first turn gets none of the favour that small jobs do.
-func (c *Cores) Open(tenant string, background, large bool) *Job {
+// Open starts a job, which must be closed after its last turn.
+func (c *Cores) Open(tenant string, background bool) *Job {
 	const sweepEvery = 4096
 	j := &Job{cores: c, class: &c.dashboards}
 	if background {
@@ -104,11 +103,17 @@ func (c *Cores) Open(tenant string, background, large bool) *Job {
 		j.account = &account{}
 		j.class.accounts[tenant] = j.account
 	}
-	if j.account.jobs++; large {
-		j.enlarge()
-	}
+	j.account.jobs++
 	j.number = c.jobs
 	return j
+}
+
+// Enlarge says that the job is large before its turns have shown it, so that those
+// that it is about to ask for get none of the favour that small jobs do.
+func (j *Job) Enlarge() {
+	j.cores.mu.Lock()
+	defer j.cores.mu.Unlock()
+	j.enlarge()
 }
 
 func (j *Job) enlarge() {

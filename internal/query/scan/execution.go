@@ -42,7 +42,7 @@ type execution struct {
 func (s *Server) begin(q *Request, partitions []series.Partition) *execution {
 	return &execution{
 		Request: q, cfg: &s.cfg, partitions: partitions,
-		job: s.cfg.Cores.Open(q.Tenant, q.Background, false), lease: s.cfg.Memory.Lease(q.Tenant),
+		job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: s.cfg.Memory.Lease(q.Tenant),
 	}
 }
 
@@ -148,6 +148,9 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	s.claim, first.end = first.at*(turnEffort/firstEffort)/2, first.at
 	s.next.Store(int64(first.at))
 	turns := s.set.Len() / (2 * s.claim)
+	if turns > 1 {
+		x.job.Enlarge()
+	}
 	for range min(x.cfg.Cores.Count(), turns) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
