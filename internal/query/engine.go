@@ -56,8 +56,6 @@ type Config struct {
 	Log     Log
 	Store   *shard.Store
 	Replica func(series.Partition) (Replica, bool)
-	// Barrier, if set, replaces the probe: the serving node asks each partition's leader for a ReadIndex.
-	Barrier func(context.Context, replog.Group) (uint64, error)
 	// Memory is the bytes that all queries on this node may hold together.
 	Memory int64
 }
@@ -89,7 +87,7 @@ func New(cfg Config) *Engine {
 	e := &Engine{cfg: cfg, memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory, cores)
-	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions, Blind: cfg.Barrier != nil})
+	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Store: cfg.Store, Cores: budget.NewCores(cfg.Clock, cores), Memory: e.memory, Replica: cfg.Replica,
@@ -98,10 +96,6 @@ func New(cfg Config) *Engine {
 			return t
 		},
 		WaitApplied: func(ctx context.Context, p series.Partition, need quorum.Need) error {
-			if cfg.Barrier != nil {
-				_, err := cfg.Barrier(ctx, replog.Group(p))
-				return err
-			}
 			return cfg.Log.WaitApplied(ctx, replog.Group(p), need)
 		},
 	})

@@ -22,7 +22,7 @@ import (
 const (
 	// A replica that is behind gets firstPatience to catch up while others are
 	// untried, and laterPatience once they have all been behind.
-	firstPatience = 200 * time.Millisecond
+	firstPatience = 20 * time.Millisecond
 	laterPatience = 200 * time.Millisecond
 	// unservedLimit is how long a partition with a majority may go without a
 	// replica that can serve it before it is named missing.
@@ -217,7 +217,7 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.R
 
 		if giveUpAt == 0 {
 			giveUpAt = r.elapsed() + unservedLimit
-		} else if err := sleep(ctx, 20*time.Millisecond); err != nil {
+		} else if err := sleep(ctx, firstPatience); err != nil {
 			return nil, err
 		}
 		partitions = slices.DeleteFunc(partitions, func(p series.Partition) bool {

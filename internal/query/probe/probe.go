@@ -49,8 +49,6 @@ type Config struct {
 	Network Network
 	// Replicas names the nodes that probably hold a partition.
 	Replicas func(series.Partition) []peer.ID
-	// Blind surveys ask nobody, for readers that get their needs from the leaders.
-	Blind bool
 	// Positions reports on this node's own replicas. It must not block.
 	Positions func(groups []uint32) []quorum.Position
 }

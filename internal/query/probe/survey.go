@@ -24,7 +24,6 @@ const (
 // goes on taking in late answers, and is safe for concurrent use.
 type Survey struct {
 	replicas func(series.Partition) []peer.ID
-	blind    bool
 	suspects []peer.ID
 	decided  chan struct{} // closed once every partition has a majority
 
@@ -47,7 +46,7 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 		groups[i] = uint32(partition)
 	}
 	s := &Survey{replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}), tally: quorum.NewTally(groups)}
-	if s.blind = p.cfg.Blind; s.blind || len(groups) == 0 {
+	if len(groups) == 0 {
 		return s, nil
 	}
 	timer := time.NewTimer(retryInterval)
@@ -124,9 +123,6 @@ func find(positions []quorum.Position, group uint32) (int, bool) {
 // Need returns what a replica must have applied to serve every write that was
 // acknowledged before the survey began. It is false if no majority answered.
 func (s *Survey) Need(p series.Partition) (quorum.Need, bool) {
-	if s.blind {
-		return quorum.Need{Index: 1}, true
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.tally.Need(uint32(p))
@@ -135,17 +131,6 @@ func (s *Survey) Need(p series.Partition) (quorum.Need, bool) {
 // Candidates appends to dst the nodes from which to read p, best first. The
 // first prime of them are equally good; the others are for when those fail.
 func (s *Survey) Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID, prime int) {
-	if s.blind {
-		for _, suspect := range []bool{false, true} {
-			prime = len(nodes)
-			for _, node := range s.replicas(p) {
-				if slices.Contains(s.suspects, node) == suspect {
-					nodes = append(nodes, node)
-				}
-			}
-		}
-		return append(dst, nodes...), cmp.Or(prime, len(nodes))
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, ok := s.tally.Need(uint32(p)); !ok {

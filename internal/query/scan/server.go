@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -94,19 +93,9 @@ func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]series.
 	defer cancel()
 	partitions := slices.Grow([]series.Partition(nil), len(q.Sources))
 	replicas := slices.Grow([]Replica(nil), len(q.Sources))
-	ready := make([]Replica, len(q.Sources))
-	var waits sync.WaitGroup
-	for i, source := range q.Sources {
-		waits.Go(func() {
-			r, ok := s.cfg.Replica(source.Partition)
-			if ok && (source.Need == quorum.Need{} || s.cfg.WaitApplied(ctx, source.Partition, source.Need) == nil) {
-				ready[i] = r
-			}
-		})
-	}
-	waits.Wait()
-	for i, source := range q.Sources {
-		if r := ready[i]; r != nil {
+	for _, source := range q.Sources {
+		r, ok := s.cfg.Replica(source.Partition)
+		if ok && (source.Need == quorum.Need{} || s.cfg.WaitApplied(ctx, source.Partition, source.Need) == nil) {
 			partitions, replicas = append(partitions, source.Partition), append(replicas, r)
 		} else {
 			reply.Refused = append(reply.Refused, source.Partition)
