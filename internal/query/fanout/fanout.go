@@ -26,6 +26,8 @@ type Config struct {
 	Clock clock.Clock
 	// Silence says for how long a node has given no sign of life, and asks for one.
 	Silence func(peer.ID) time.Duration
+	// AskTwo hedges every first call at once, unless the job is patient.
+	AskTwo bool
 	// Outrun is told of a node whose call lost to a hedge.
 	Outrun func(peer.ID)
 }
@@ -157,6 +159,13 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
 	var rival chan Result[R]
+	if r.cfg.AskTwo && c.Why == First && !r.job.Patient {
+		if calls, unserved := r.assign(c.Partitions, tried, Second); len(unserved) == 0 {
+			rival = make(chan Result[R], 1)
+			go func() { rival <- r.cover(ctx, calls, nil, tried) }()
+			hedge = func() Result[R] { return <-rival }
+		}
+	}
 	look := time.NewTimer(nextLook(0, r.job.Patient))
 	defer look.Stop()
 	for {
@@ -165,7 +174,9 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 			return result, hedge
 		case result := <-rival:
 			if result.whole() {
-				r.cfg.Outrun(c.Node)
+				if !r.cfg.AskTwo {
+					r.cfg.Outrun(c.Node)
+				}
 				return result, nil
 			}
 			hedge = func() Result[R] { return result }
