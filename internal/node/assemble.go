@@ -154,7 +154,7 @@ func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 func (l *life) assembleQueries(store *shard.Store, marks *heartbeat.Marks, clerk *glossary.Clerk) *query.Engine {
 	engine := query.New(query.Config{
 		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics, Network: l.network,
-		Catalog: l.catalog, Log: l.host, AskTwo: true, Store: store, Memory: l.cfg.MemoryBytes / 4,
+		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4,
 		Replica: func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
 	})
 	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{

@@ -56,8 +56,6 @@ type Config struct {
 	Log     Log
 	Store   *shard.Store
 	Replica func(series.Partition) (Replica, bool)
-	// AskTwo hedges every call of a dashboard at once.
-	AskTwo bool
 	// Memory is the bytes that all queries on this node may hold together.
 	Memory int64
 }
@@ -90,7 +88,7 @@ func New(cfg Config) *Engine {
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory, cores)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
-	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect, AskTwo: cfg.AskTwo})
+	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Store: cfg.Store, Cores: budget.NewCores(cfg.Clock, cores), Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {

@@ -26,8 +26,6 @@ type Config struct {
 	Clock clock.Clock
 	// Silence says for how long a node has given no sign of life, and asks for one.
 	Silence func(peer.ID) time.Duration
-	// AskTwo hedges every first call at once, unless the job is patient.
-	AskTwo bool
 	// Outrun is told of a node whose call lost to a hedge.
 	Outrun func(peer.ID)
 }
@@ -159,13 +157,6 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
 	var rival chan Result[R]
-	if r.cfg.AskTwo && c.Why == First && !r.job.Patient {
-		if calls, unserved := r.assign(c.Partitions, tried, Second); len(unserved) == 0 {
-			rival = make(chan Result[R], 1)
-			go func() { rival <- r.cover(ctx, calls, nil, tried) }()
-			hedge = func() Result[R] { return <-rival }
-		}
-	}
 	look := time.NewTimer(nextLook(0, r.job.Patient))
 	defer look.Stop()
 	for {
@@ -174,9 +165,7 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 			return result, hedge
 		case result := <-rival:
 			if result.whole() {
-				if !r.cfg.AskTwo {
-					r.cfg.Outrun(c.Node)
-				}
+				r.cfg.Outrun(c.Node)
 				return result, nil
 			}
 			hedge = func() Result[R] { return result }

@@ -24,7 +24,6 @@ type Why string
 // The reasons.
 const (
 	First    Why = "first"
-	Second   Why = "second"
 	Failover Why = "failover"       // another node failed, or refused these partitions
 	Stalled  Why = "hedge: stalled" // another node has them, and has fallen silent
 	Late     Why = "hedge: late"    // another node has them, and is taking too long
