@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"math"
 	"net"
 	"net/http"
@@ -13,17 +14,28 @@ const connectionBytes = 32 << 10
 
 // Connections bounds the clients' connections, so that they leave the node the files and memory that it needs.
 type Connections struct {
-	// Beyond Kept, each answer tells its client to close the connection. Beyond Most, new ones are closed at once.
-	Kept, Most int
+	// Descriptors is how many connections and files there may be together. Beyond
+	// it, new connections are closed at once, but clients always have a sixth of it.
+	Descriptors int
+	// Beyond Kept connections, or nine tenths of their descriptors, each answer tells its client to close.
+	Kept int
+	// Files counts the node's open files.
+	Files func() int
+	// TurnedAway is told of every client that could not be heard.
+	TurnedAway func(how string)
 }
 
-// ConnectionsFor gives clients three quarters of the files that this process may open, and a quarter of its memory.
-func ConnectionsFor(memory int64) Connections {
-	files := syscall.Rlimit{Cur: math.MaxInt32}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // If there is no telling, there is no bound.
-	most := int64(min(files.Cur, math.MaxInt32)) / 4 * 3
-	return Connections{Kept: int(min(most/10*9, memory/4/connectionBytes)), Most: int(most)}
+// ConnectionsFor gives clients a quarter of the memory, and what the node's files leave of three quarters of its descriptors.
+func ConnectionsFor(memory int64, files func() int, turnedAway func(how string)) Connections {
+	limit := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If there is no telling, there is no bound.
+	return Connections{
+		Descriptors: int(min(limit.Cur, math.MaxInt32) / 4 * 3), Kept: int(memory / 4 / connectionBytes),
+		Files: files, TurnedAway: turnedAway,
+	}
 }
+
+func (c Connections) most() int64 { return int64(max(c.Descriptors-c.Files(), c.Descriptors/6)) }
 
 // Serve is server.Serve within the bounds. It takes over server.ConnState.
 func (c Connections) Serve(server *http.Server, listener net.Listener) error {
@@ -31,7 +43,8 @@ func (c Connections) Serve(server *http.Server, listener net.Listener) error {
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew:
-			if open.Add(1) > int64(c.Most) {
+			if open.Add(1) > c.most() {
+				c.TurnedAway("it has too many connections; raise its limit on open files")
 				_ = conn.Close()
 			}
 		case http.StateClosed, http.StateHijacked:
@@ -40,10 +53,23 @@ func (c Connections) Serve(server *http.Server, listener net.Listener) error {
 	}
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if open.Load() > int64(c.Kept) {
+		if open.Load() > min(int64(c.Kept), c.most()*9/10) {
 			w.Header().Set("Connection", "close")
 		}
 		handler.ServeHTTP(w, r)
 	})
-	return server.Serve(listener)
+	return server.Serve(watchedListener{listener, c.TurnedAway})
+}
+
+type watchedListener struct {
+	net.Listener
+	failed func(how string)
+}
+
+func (l watchedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		l.failed(err.Error())
+	}
+	return conn, err
 }

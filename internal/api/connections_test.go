@@ -5,9 +5,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
 )
 
 func TestConnectionsAreShedBeforeTheyAreRefused(t *testing.T) {
@@ -15,7 +18,13 @@ func TestConnectionsAreShedBeforeTheyAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	server := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
 	defer server.Close()
-	go func() { _ = Connections{Kept: 1, Most: 2}.Serve(server, listener) }()
+	files := &disk.Counted{FS: disk.NewMemory()}
+	require.NoError(t, disk.WriteFile(files, "closed", nil))
+	_, err = files.Create("open")
+	require.NoError(t, err)
+	var turnedAway atomic.Int64
+	bounds := Connections{Kept: 1, Descriptors: 3, Files: files.OpenFiles, TurnedAway: func(string) { turnedAway.Add(1) }}
+	go func() { _ = bounds.Serve(server, listener) }()
 
 	dial := func() net.Conn {
 		conn, err := net.Dial("tcp", listener.Addr().String())
@@ -35,4 +44,5 @@ func TestConnectionsAreShedBeforeTheyAreRefused(t *testing.T) {
 	_, err = third.Read(make([]byte, 1))
 	require.ErrorIs(t, err, io.EOF)
 	require.True(t, closes(second))
+	require.EqualValues(t, 1, turnedAway.Load())
 }

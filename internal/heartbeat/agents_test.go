@@ -187,10 +187,18 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 
 func (r *request) begin(a *agent) *heartbeat.Request {
 	if r.watch == nil {
-		r.watch = new(r.beacon.Begin(a.tenant, a.name))
-		r.watch.Covers(r.points[0], r.points[len(r.points)-1])
+		r.watch = new(r.beacon.Begin(a.tenant, "the balancer"))
+		r.watch.Covers(batchOf(a.name, r.points...), r.points[0], r.points[len(r.points)-1])
 	}
 	return r.watch
+}
+
+func batchOf(host string, times ...int64) []series.Series {
+	s := series.Series{Labels: series.AppendLabel(nil, "host", host)}
+	for _, t := range times {
+		s.Points = append(s.Points, series.Point{T: t})
+	}
+	return []series.Series{s}
 }
 
 // write stores what it can, and reports whether that was all.

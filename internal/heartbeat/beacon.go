@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -27,9 +28,16 @@ const (
 	// patience is how long a starting intake waits for the last partitions before it is ready without them.
 	patience = 5 * second
 
+	// missedEvery is how often senders that are turned away unidentified start a new run.
+	missedEvery = 3 * second
+
+	listenFirst    = 250 * time.Millisecond
 	beatTimeout    = 2500 * time.Millisecond
 	goodbyeTimeout = 2500 * time.Millisecond
 )
+
+// LongestHush is how long a stopping intake may be silent. With the time since its last beat, it is well short of a loss.
+const LongestHush = 1200 * time.Millisecond
 
 // BeaconConfig is what a Beacon needs.
 type BeaconConfig struct {
@@ -52,17 +60,20 @@ type Beacon struct {
 	sentBytes prometheus.Counter
 	runs      prometheus.Counter
 
-	mu        sync.Mutex
-	time      steady
-	book      *book
-	run, last int64 // the time of the run's first beat, and of its last
-	goodbye   int64 // the time from which beats say so, or zero
-	listeners map[peer.ID]*listener
-	waitedFor []bool // by partition
-	skew      int64  // how far most nodes say this clock is ahead, or zero
+	mu              sync.Mutex
+	time            steady
+	book            *book
+	run, last       int64 // the time of the run's first beat, and of its last
+	goodbye         int64 // the time from which beats say so, or zero
+	leaving, hushed bool
+	missed          string // how senders were turned away unidentified in this run
+	listeners       map[peer.ID]*listener
+	waitedFor       []bool // by partition
+	skew            int64  // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a beat, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, ready          bool
+	unanswered            int // beats since then
 	changed               chan struct{}
 }
 
@@ -130,6 +141,9 @@ func (b *Beacon) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
+		if b.overslept() {
+			time.Sleep(listenFirst)
+		}
 		for to, m := range b.beat() {
 			calls.Go(func() { b.send(ctx, to, m) })
 		}
@@ -142,6 +156,14 @@ func (b *Beacon) Run(ctx context.Context) error {
 	}
 }
 
+// overslept reports whether the process was stopped for a while. Requests may then
+// be waiting in its sockets, and a beat sent before they are read would vouch for them.
+func (b *Beacon) overslept() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.hushed && b.mono()-b.time.followed > 3*second/2
+}
+
 // untilPhase returns the time until a clock next reads phase past a whole
 // second. A timer that fires a little early does not get a second turn.
 func untilPhase(now, phase int64) time.Duration {
@@ -149,9 +171,52 @@ func untilPhase(now, phase int64) time.Duration {
 	return time.Duration(second+early-(now+early-phase+second)%second) * time.Millisecond
 }
 
+// Missed reports that a sender was turned away before its tenant was known, and
+// says how. Watermarks freeze, as they do when an intake restarts.
+func (b *Beacon) Missed(how string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.missed = how
+}
+
+// GiveNotice reports that load balancers are being told to stay away. If that goes for every intake, watermarks stand still.
+func (b *Beacon) GiveNotice() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.leaving = true
+}
+
+// Drain waits for the end of the requests that are in flight now, or of ctx.
+func (b *Beacon) Drain(ctx context.Context) {
+	b.mu.Lock()
+	waiting := slices.Collect(maps.Keys(b.book.flights))
+	b.mu.Unlock()
+	for len(waiting) > 0 {
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
+			return
+		}
+		b.mu.Lock()
+		waiting = slices.DeleteFunc(waiting, func(f *flight) bool {
+			_, flying := b.book.flights[f]
+			return !flying
+		})
+		b.mu.Unlock()
+	}
+}
+
+// Hush stops the beats, and so the watermarks, until Goodbye. Call it before senders
+// can no longer connect. Unless Goodbye follows within LongestHush, the intake is taken for lost.
+func (b *Beacon) Hush() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.hushed = true
+}
+
 // Goodbye tells the partitions that this intake is stopping and has turned
-// nobody away, so that they need not freeze. Call it after the last request has
-// been answered, while Run still runs. It waits briefly for the partitions to commit it.
+// nobody away, so that they need not freeze. Requests still in flight count as
+// refused. Call it while Run still runs. It waits briefly for the partitions to commit it.
 func (b *Beacon) Goodbye(ctx context.Context) {
 	b.mu.Lock()
 	if b.goodbye == 0 {
@@ -191,8 +256,13 @@ func (b *Beacon) announce() {
 // beat returns the next message for every node that holds a replica.
 func (b *Beacon) beat() map[peer.ID]*message {
 	b.mu.Lock()
+	if b.hushed && b.goodbye == 0 {
+		b.mu.Unlock()
+		return nil
+	}
 	b.checkContinuity()
-	beat := watermark.Beat{Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name, Goodbye: b.goodbye != 0}
+	b.unanswered++
+	beat := watermark.Beat{Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name, Leaving: b.leaving, Goodbye: b.goodbye != 0}
 	holds := b.book.holds(beat.At)
 	leads := make(map[peer.ID]partitionSet, len(b.listeners))
 	for id, l := range b.listeners {
@@ -217,6 +287,8 @@ func (b *Beacon) checkContinuity() {
 		why = "it was paused"
 	case wasReady && !b.ready:
 		why = "no partition records its heartbeats"
+	case b.missed != "" && b.now()-b.run >= missedEvery:
+		why, b.missed = b.missed, ""
 	case b.time.step != 0 && !wasStepped:
 		b.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(b.time.step)*time.Millisecond)
 	}
@@ -338,7 +410,7 @@ func (b *Beacon) acknowledge(rc *receipt, beatAt int64) *listener {
 		if !b.heard {
 			b.heard, b.firstHeard = true, mono
 		}
-		b.lastHeard = mono
+		b.lastHeard, b.unanswered = mono, 0
 		b.checkReady(mono)
 	}
 	b.book.release(rc.released)

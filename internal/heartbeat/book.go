@@ -25,7 +25,8 @@ const (
 	// keepExpired covers the distance between this clock and a partition's.
 	keepExpired = 2 * tolerance
 
-	maxStrangers = 256 // refused tenants whose partitions are unknown
+	maxStrangers = 256  // refused tenants whose partitions are unknown
+	maxStreams   = 1024 // named by one hold
 	maxText      = 300
 )
 
@@ -38,6 +39,8 @@ type flight struct {
 
 	covered        bool // its timestamps are known
 	oldest, newest int64
+	// first and last are the streams of its oldest and newest points, if it came late.
+	first, last []watermark.Stream
 }
 
 // A posting is a hold on its way to a tenant's partitions.
@@ -68,9 +71,14 @@ func (s spans) add(f *flight, h watermark.Hold, now int64) {
 	key := spanKey{f.terms.Tenant, bits.Len64(uint64(max(now-h.To, 0) / second))}
 	p := s[key]
 	if p == nil {
-		h.Terms, h.Sender = f.terms, clip(f.sender)
+		h.Terms, h.Sender, h.Streams = f.terms, clip(f.sender), slices.Clip(h.Streams)
 		s[key] = &posting{Hold: h, partitions: f.partitions}
 		return
+	}
+	if p.Streams == nil || h.Streams == nil || len(p.Streams) >= maxStreams {
+		p.Streams = nil
+	} else {
+		p.Streams = append(p.Streams, h.Streams...)
 	}
 	if h.From < p.From {
 		p.From, p.Sender = h.From, clip(f.sender)
@@ -103,14 +111,14 @@ func (b *book) accept(f *flight, now int64) {
 	if !f.covered {
 		return
 	}
-	hold := func(t int64) {
+	hold := func(t int64, streams []watermark.Stream) {
 		if until := now + min(now-t, drain); t <= until-f.terms.Lateness && until > now {
-			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Seen: now, Until: until}, now)
+			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: until}, now)
 		}
 	}
-	hold(f.newest)
+	hold(f.newest, f.last)
 	if f.oldest < f.newest-f.terms.Lateness {
-		hold(f.oldest)
+		hold(f.oldest, f.first)
 	}
 }
 
@@ -219,9 +227,9 @@ func (b *book) lacking(p *posting) (partitions []series.Partition, none bool) {
 func (b *book) inFlight(now int64) spans {
 	s := spans{}
 	for f := range b.flights {
-		hold := func(from, to int64) {
+		hold := func(from, to int64, streams []watermark.Stream) {
 			if from <= now-f.terms.Lateness {
-				s.add(f, watermark.Hold{Kind: watermark.InFlight, From: from, To: to, Seen: f.began, Until: now + 1}, now)
+				s.add(f, watermark.Hold{Kind: watermark.InFlight, From: from, To: to, Streams: streams, Seen: f.began, Until: now + 1}, now)
 			}
 		}
 		oldest, newest := int64(0), now
@@ -229,13 +237,13 @@ func (b *book) inFlight(now int64) spans {
 			oldest, newest = f.oldest, f.newest
 		}
 		if now-f.began >= stuck {
-			hold(oldest, newest)
+			hold(oldest, newest, nil)
 			continue
 		}
 		timely := min(max(f.began-f.terms.Lateness+1, oldest), newest)
-		hold(timely, newest)
+		hold(timely, newest, f.last)
 		if f.covered && oldest < timely {
-			hold(oldest, oldest)
+			hold(oldest, oldest, f.first)
 		}
 	}
 	return s

@@ -102,8 +102,10 @@ func (w *trial) evaluate(i int) {
 			w.evaluated[p][i] = end
 			short := false
 			for _, a := range w.agents[i] {
+				// A slow clock's newest points miss their windows in good health too.
 				from, _ := slices.BinarySearch(a.scraped, end-noDataFor+1)
-				to, _ := slices.BinarySearch(a.scraped, end+1)
+				to, _ := slices.BinarySearch(a.scraped, end+1+min(a.skew, 0).Milliseconds())
+				to = max(from, to)
 				there := len(slices.DeleteFunc(slices.Clone(a.scraped[from:to]), func(t int64) bool { return !a.acknowledged[t] }))
 				short = short || there < to-from
 				if there == 0 && to > from {
@@ -262,13 +264,15 @@ func partitionFaults() []fault {
 }
 
 func intakeFaults() []fault {
+	pauseOne := func(w *trial) {
+		w.nodes[0].pause()
+		w.pass(120 * sec)
+		w.nodes[0].resume()
+	}
 	return []fault{
 		{name: "intake crashed for good", within: 140 * sec, settle: 10 * sec, script: func(w *trial) { w.nodes[0].kill() }},
-		{name: "intake paused 120 s", crowd: 4, needs: freeze, script: func(w *trial) {
-			w.nodes[0].pause()
-			w.pass(120 * sec)
-			w.nodes[0].resume()
-		}},
+		{name: "intake paused 120 s", script: pauseOne},
+		{name: "same, with enough agents to page", crowd: 4, needs: freeze, script: pauseOne},
 		{name: "a 5 s pause every 80 s", within: 125 * sec, script: func(w *trial) {
 			for i := range 6 {
 				w.pass(75 * sec)
@@ -283,19 +287,13 @@ func intakeFaults() []fault {
 				w.pass(10 * sec)
 			})
 		}},
-		{name: "same, quick, as hosts die", within: 112 * sec, script: func(w *trial) {
+		{name: "same, quick, as hosts die", within: oneRuleRun, script: func(w *trial) {
 			w.oneAgentIn(4, func(a *agent) { a.dead = true })
 			w.each(func(n *node) {
 				w.stop(n, sec)
 				w.pass(5 * sec)
 			})
 			w.pass(100 * sec)
-			for i, agents := range w.agents {
-				// Among fewer, a dead host may be all that a partition saw at a node, just as if it knew no other.
-				if len(agents) >= 10 {
-					require.LessOrEqual(w.t, w.delays[i], oneRuleRun, w.tenants[i].ID)
-				}
-			}
 		}},
 		{name: "whole cluster down 120 s", needs: freeze, script: func(w *trial) { w.blackout(120 * sec) }},
 		{name: "same, twice in a row", needs: freeze, script: func(w *trial) {
@@ -368,6 +366,13 @@ func clockFaults() []fault {
 			w.each(func(n *node) { n.skew.Store(0) })
 		}
 	}
+	slow := func(by time.Duration, then func(*trial)) func(*trial) {
+		return func(w *trial) {
+			w.oneAgentIn(2, func(a *agent) { a.skew, a.scraped = -by, nil })
+			w.pass(60 * sec)
+			then(w)
+		}
+	}
 	return []fault{
 		{name: "all clocks 10 min ahead, 5 s", within: healthy, script: stepAll(10*time.Minute, 5*sec)},
 		{name: "all clocks 10 min back, 100 s", within: healthy, script: stepAll(-10*time.Minute, 100*sec)},
@@ -382,6 +387,14 @@ func clockFaults() []fault {
 			w.nodes[0].skew.Store(int64(10 * time.Minute))
 			w.blackout(120 * sec)
 		}, settle: 10 * sec},
+		{name: "half of agents 3 min behind", needs: holds, script: slow(3*time.Minute, func(w *trial) { w.stallFor(90 * sec) })},
+		{name: "same, all down 300 s", needs: freeze, script: slow(3*time.Minute, func(w *trial) { w.blackout(300 * sec) })},
+		{name: "same, slow replay", needs: holds, settle: 300 * sec, script: slow(3*time.Minute, func(w *trial) {
+			w.slowReplay = true
+			w.stallFor(300 * sec)
+		})},
+		{name: "half of agents 60 s behind", needs: holds, script: slow(60*sec, func(w *trial) { w.stallFor(90 * sec) })},
+		{name: "half of agents 20 s behind", needs: holds, script: slow(20*sec, func(w *trial) { w.stallFor(90 * sec) })},
 		{name: "a tenth of agents 3 min ahead", needs: holds, script: func(w *trial) {
 			w.oneAgentIn(10, func(a *agent) { a.skew = 3 * time.Minute })
 			w.stallFor(90 * sec)

@@ -4,15 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-var errLeaving = errors.New("this intake is shutting down; send to another")
+var (
+	errLeaving = errors.New("this intake is shutting down; send to another")
+	errCutOff  = errors.New("no partition with a majority has heard this intake for seconds; send to another")
+)
 
 // A Request is one write, from its headers to its answer. It must end with
 // Accepted, Refused or Rejected; only the first such call counts. The zero
@@ -20,6 +26,7 @@ var errLeaving = errors.New("this intake is shutting down; send to another")
 type Request struct {
 	beacon *Beacon
 	flight *flight
+	began  int64
 }
 
 // Begin reports a write as soon as its headers have been read. From then until
@@ -30,7 +37,7 @@ func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
 	defer b.mu.Unlock()
 	f.began = b.now()
 	b.book.flights[f] = struct{}{}
-	return Request{b, f}
+	return Request{b, f, f.began}
 }
 
 // TurnedAway reports a 503 for a tenant whose settings and partitions could not be found out.
@@ -41,16 +48,38 @@ func (b *Beacon) TurnedAway(tenantID, sender, reason, detail string) {
 	b.book.refuse(&flight{terms: terms, sender: sender}, reason, detail, b.now())
 }
 
-// Covers gives the range of the request's valid timestamps.
-func (r Request) Covers(oldest, newest int64) {
+// Covers gives the request's valid series, with their labels, and the range of their timestamps.
+func (r Request) Covers(batch []series.Series, oldest, newest int64) {
 	if r.beacon == nil || oldest > newest {
 		return
 	}
-	b := r.beacon
+	b, f := r.beacon, r.flight
+	var first, last []watermark.Stream
+	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
+		last = []watermark.Stream{{ID: streamOf(batch, newest-lateness, newest), Age: r.began - newest}}
+		if first = last; oldest < newest-lateness {
+			// The same series may be at both ends, and each end has an age of its own.
+			first = []watermark.Stream{{ID: ^streamOf(batch, oldest, oldest+lateness), Age: r.began - oldest}}
+		}
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	r.flight.covered, r.flight.oldest, r.flight.newest = true, oldest, newest
+	f.covered, f.oldest, f.newest, f.first, f.last = true, oldest, newest, first, last
 	b.time.witness(newest, b.mono())
+}
+
+// streamOf is the least hash of the series that have a point between two times.
+// It knows a sender again through any balancer, and mostly when its batches are cut differently.
+func streamOf(batch []series.Series, from, to int64) uint32 {
+	least := uint64(math.MaxUint64)
+	for i := range batch {
+		s := &batch[i]
+		if slices.ContainsFunc(s.Points, func(p series.Point) bool { return from <= p.T && p.T <= to }) ||
+			slices.ContainsFunc(s.Histograms, func(h series.Histogram) bool { return from <= h.T && h.T <= to }) {
+			least = min(least, xxh3.Hash(s.Labels))
+		}
+	}
+	return uint32(least)
 }
 
 // Await returns nil once all the tenant's partitions wait for this intake's
@@ -81,6 +110,9 @@ func (b *Beacon) awaited(partitions []series.Partition) (changed <-chan struct{}
 	}
 	i := slices.IndexFunc(partitions, func(p series.Partition) bool { return !b.waitedFor[p] })
 	switch {
+	case b.skew == 0 && b.heard && b.unanswered > unheard/second:
+		// No partition could be told that the request is waiting here, so it must not wait.
+		return nil, 0, errCutOff
 	case i < 0:
 		return nil, 0, nil
 	case b.skew != 0:

@@ -21,9 +21,11 @@ import (
 //	wait 5s                        let time pass
 //	send N AGE [NEWEST]            node N accepts points of that age
 //	open N [AGE [NEWEST]]          a request stays in flight, until "accept" or "refuse"
+//	host NAME                      whose series the next requests carry
 //	every 1s for 20s LINE          repeat a line
 //	refuse [N], stranger N         a 503; one before the tenant is known
-//	kill N, start N, pause N, resume N, stall, recover, clock N +10m
+//	miss N                         node N turns away it knows not whom
+//	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
 //	set lateness=2 horizon=4, release N
 //	mark N                         print the watermark that node N gives, and its causes
 //	ready N                        print whether node N takes writes
@@ -52,6 +54,7 @@ type scenario struct {
 	t    *testing.T
 	acme *tenant.Tenant
 	zero time.Time
+	host string
 	open heartbeat.Request
 	out  strings.Builder
 }
@@ -78,6 +81,8 @@ func (s *scenario) play(words []string) {
 		})
 	case verb == "stall", verb == "recover":
 		s.partitions[s.acme.Layout.Partitions()[0]].stalled = verb == "stall"
+	case verb == "host":
+		s.host = words[1]
 	case verb == "accept":
 		s.open.Accepted()
 	case verb == "refuse" && len(words) == 1:
@@ -97,6 +102,12 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		s.begin(n, nil).Refused("max_series", "2000000 of 2000000 series")
 	case "stranger":
 		n.beacon.TurnedAway(s.acme.ID, "10.0.0.7", "unavailable", "the catalog is down")
+	case "miss":
+		n.beacon.Missed("it closed a connection")
+	case "isolate":
+		n.isolate(true)
+	case "notice":
+		n.beacon.GiveNotice()
 	case "kill":
 		n.kill()
 	case "start":
@@ -125,7 +136,8 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 func (s *scenario) begin(n *node, ages []string) heartbeat.Request {
 	r := n.beacon.Begin(s.acme, "10.0.0.7")
 	if len(ages) > 0 {
-		r.Covers(time.Now().Add(-s.duration(ages[0])).UnixMilli(), time.Now().Add(-s.duration(ages[len(ages)-1])).UnixMilli())
+		oldest, newest := time.Now().Add(-s.duration(ages[0])).UnixMilli(), time.Now().Add(-s.duration(ages[len(ages)-1])).UnixMilli()
+		r.Covers(batchOf(s.host, oldest, newest), oldest, newest)
 	}
 	return r
 }

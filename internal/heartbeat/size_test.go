@@ -39,7 +39,7 @@ func TestHealthyBeatsAreNearlyEmpty(t *testing.T) {
 		beat, entry := c.traffic(2, func(int) {
 			for i, t := range tenants {
 				r := c.nodes[i%len(c.nodes)].beacon.Begin(t, "10.0.0.7")
-				r.Covers(time.Now().UnixMilli()-5000, time.Now().UnixMilli()-2000)
+				r.Covers(nil, time.Now().UnixMilli()-5000, time.Now().UnixMilli()-2000)
 				r.Accepted()
 			}
 		})

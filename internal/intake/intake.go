@@ -232,7 +232,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 	if r.Backfill {
 		class = courier.Backfill
 	}
-	r.watch.Covers(j.batch.Oldest, j.batch.Newest)
+	r.watch.Covers(j.batch.Series, j.batch.Oldest, j.batch.Newest)
 	for {
 		if err := r.watch.Await(ctx); err != nil {
 			return admit.Refuse(admit.Unavailable, time.Second, "%v", err)
@@ -252,7 +252,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		old := r.watch
 		r.tenant = wider
 		in.begin(r)
-		r.watch.Covers(j.batch.Oldest, j.batch.Newest)
+		r.watch.Covers(j.batch.Series, j.batch.Oldest, j.batch.Newest)
 		old.Rejected()
 	}
 }

@@ -52,6 +52,7 @@ func (l *life) assemble() error {
 	l.assembleAlerts(marks, l.assembleQueries(store, marks, clerk), writer)
 	l.assembleUpkeep()
 	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
+	l.guard.TurnedAway = l.missed
 	l.routes = append(l.routes, l.guard.Routes()...)
 	return nil
 }
@@ -145,6 +146,7 @@ func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		})
 		l.tasks = append(l.tasks, l.beacon.Run)
+		peer.HandleJSON(l.network, methodRefused, l.serveRefused)
 		accept = service.NewIntake(l.beacon, clerk)
 	}
 	l.serveAs(catalog.Intake, writeapi.Routes(accept))
@@ -217,7 +219,9 @@ func (l *life) assembleUpkeep() {
 // serveAs serves routes that need a role, or says where to go instead.
 func (l *life) serveAs(role catalog.Role, routes []rest.Route) {
 	if !l.self.Has(role) {
-		routes = api.Elsewhere(routes, string(role))
+		if routes = api.Elsewhere(routes, string(role)); role == catalog.Intake {
+			l.relayRefusals(routes)
+		}
 	}
 	l.routes = append(l.routes, routes...)
 }

@@ -61,6 +61,7 @@ func (l *life) run(ctx context.Context) error {
 		tasks.Go(func() error { return task(working) })
 	}
 	l.door.Open(&api.Service{Node: l.self.ID.String(), Handler: api.Handler(l.routes, l.guard), Ready: l.ready})
+	l.listening.Store(l.beacon)
 	defer l.door.Open(nil)
 
 	tasks.Go(func() error {
@@ -118,6 +119,9 @@ func (l *life) leave(ctx context.Context) {
 		defer cancel()
 		do(ctx)
 	}
+	if l.beacon != nil {
+		l.beacon.GiveNotice()
+	}
 	l.stopping.Store(true)
 	l.server.SetKeepAlivesEnabled(false)
 	if len(l.catalog.Members()) > 1 {
@@ -126,10 +130,17 @@ func (l *life) leave(ctx context.Context) {
 			<-ctx.Done()
 		})
 	}
-	within(drainWithin, func(ctx context.Context) { _ = l.server.Shutdown(ctx) })
+	shutdown := func(ctx context.Context) { _ = l.server.Shutdown(ctx) }
+	draining, cancel := context.WithTimeout(ctx, drainWithin)
+	defer cancel()
 	if l.beacon != nil {
+		// Heartbeats vouch for whoever knocks, so the door closes only once they have stopped.
+		l.beacon.Drain(draining)
+		l.beacon.Hush()
+		within(heartbeat.LongestHush, shutdown)
 		within(goodbyeWithin, l.beacon.Goodbye)
 	}
+	shutdown(draining)
 }
 
 func (l *life) ready() error {

@@ -20,6 +20,8 @@ import (
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/catalog"
 	"github.com/harborlight/tidemark/internal/datadir"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/muster"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
@@ -39,6 +41,8 @@ type process struct {
 	door    api.Door
 	server  *http.Server
 	address net.Addr
+	// listening is the present life's beacon, if it has one.
+	listening atomic.Pointer[heartbeat.Beacon]
 }
 
 // Run runs a node until ctx ends, when it stops cleanly, or until it fails.
@@ -56,6 +60,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	p := &process{cfg: cfg, machine: newMachine(cfg.Data), address: listener.Addr()}
+	files := &disk.Counted{FS: p.machine.disk}
+	p.machine.disk = files
 	p.dir = datadir.Dir{FS: p.machine.disk}
 	p.server = &http.Server{
 		Handler:           &p.door,
@@ -66,7 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxHeaderBytes:    256 << 10,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	go func() { _ = api.ConnectionsFor(cfg.MemoryBytes).Serve(p.server, listener) }() // Returns only when closed.
+	go func() { _ = api.ConnectionsFor(cfg.MemoryBytes, files.OpenFiles, p.missed).Serve(p.server, listener) }() // Returns only when closed.
 	defer p.server.Close()
 
 	for {

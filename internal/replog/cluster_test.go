@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -87,6 +89,39 @@ type cluster struct {
 	mu     sync.Mutex
 	nodes  map[peer.ID]*node
 	cut    map[[2]peer.ID]bool
+	// lacks names a call to the file system, and the start of a path for which it finds no descriptor.
+	lacks atomic.Pointer[string]
+}
+
+type scarce struct {
+	disk.FS
+	c *cluster
+}
+
+func (s scarce) fails(call, name string) bool {
+	lacks := s.c.lacks.Load()
+	return lacks != nil && strings.HasPrefix(call+" "+name, *lacks)
+}
+
+func (s scarce) Open(name string) (disk.File, error) {
+	if s.fails("open", name) {
+		return nil, syscall.EMFILE
+	}
+	return s.FS.Open(name)
+}
+
+func (s scarce) Create(name string) (disk.File, error) {
+	if s.fails("create", name) {
+		return nil, syscall.EMFILE
+	}
+	return s.FS.Create(name)
+}
+
+func (s scarce) SyncDir(name string) error {
+	if s.fails("sync", name) {
+		return syscall.EMFILE
+	}
+	return s.FS.SyncDir(name)
 }
 
 type node struct {
@@ -131,7 +166,7 @@ func (c *cluster) founded(groups int, voters ...peer.ID) *cluster {
 func (c *cluster) start(id peer.ID, memory *disk.Memory) *node {
 	n := &node{c: c, id: id, memory: memory, disk: disk.NewFaulty(memory), done: make(chan struct{})}
 	var err error
-	n.Host, err = replog.Open(replog.Config{Self: id, FS: n.disk, Network: n, Limits: c.limits,
+	n.Host, err = replog.Open(replog.Config{Self: id, FS: scarce{n.disk, c}, Network: n, Limits: c.limits,
 		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
 			l, err := openList(dir, from)
 			n.lists.Store(g, l)

@@ -257,6 +257,31 @@ func TestAFullDiskRefusesAndRecovers(t *testing.T) {
 	})
 }
 
+func TestAnOnlyCopyOutlastsAShortageOfDescriptors(t *testing.T) {
+	for _, lacks := range []string{"create wal", "sync wal", "open groups"} {
+		t.Run(lacks, func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				c.withShortMemory().founded(1, 1).write(0, "a")
+				time.Sleep(30 * time.Second)
+				short := func() {
+					c.lacks.Store(&lacks)
+					time.AfterFunc(3*time.Second, func() { c.lacks.Store(nil) })
+				}
+				short()
+				want := append([]string{"a"}, words(strings.Repeat("x", 1000), 100)...)
+				c.write(0, want[1:]...)
+				time.Sleep(30 * time.Second)
+				memory := c.crash(1)
+				if lacks == "open groups" {
+					short()
+				}
+				c.start(1, memory)
+				require.Equal(t, want, c.read(0, 1))
+			})
+		})
+	}
+}
+
 func TestAFailedSyncStopsTheNode(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		n := c.founded(1, 1).nodes[1]

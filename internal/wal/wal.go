@@ -63,7 +63,7 @@ func (l *Log) Write(b *Batch) error {
 		n, err = file.Write(b.seal()[b.written:])
 		b.written += n
 	}
-	if disk.IsFull(err) {
+	if disk.IsFull(err) || disk.IsOutOfFiles(err) {
 		return fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	if err != nil {
@@ -71,6 +71,9 @@ func (l *Log) Write(b *Batch) error {
 	}
 	if err = file.Sync(); err == nil && b.opensSegment {
 		err = l.fs.SyncDir(".")
+	}
+	if disk.IsOutOfFiles(err) { // The folder could not be opened, so no sync has failed.
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
 	}
 	if err != nil {
 		return fmt.Errorf("syncing the write-ahead log: %w", err)

@@ -5,7 +5,7 @@
 // A tenant's watermark is that clock less the tenant's lateness, kept behind:
 //
 //   - holds, by which an intake reports requests that it refused, has not yet
-//     acknowledged, or accepted late;
+//     acknowledged, or accepted late, unless their series always come that late;
 //   - the freeze, after an intake was lost and may have turned senders away unrecorded;
 //   - the roll call, while the series that came through a departed intake have
 //     not turned up again.

@@ -36,9 +36,10 @@ type Beat struct {
 	Run int64
 	At  int64
 	// Name is the address at which senders know the intake.
-	Name    string
-	Goodbye bool
-	Holds   []Hold
+	Name string
+	// Leaving says that it still serves, but has told load balancers to stay away. Goodbye follows.
+	Leaving, Goodbye bool
+	Holds            []Hold
 }
 
 // Kind is what an intake saw that made it place a hold.
@@ -58,6 +59,8 @@ type Hold struct {
 	// Points between From and To are on their way. A refusal has neither, and
 	// holds the watermark where it stands.
 	From, To int64
+	// Streams are all those that the points belong to, or none if that is not known.
+	Streams []Stream
 	// Seen is when the intake saw the cause. A release voids what was seen before it.
 	Seen, Until int64
 	// An empty Detail leaves the last one standing.
@@ -104,7 +107,7 @@ func DecodeTick(entry []byte) (*Tick, error) {
 }
 
 const (
-	minBeatSize = 14
+	minBeatSize = 15
 	minHoldSize = 9
 )
 
@@ -115,7 +118,7 @@ func (beat *Beat) Append(b []byte) []byte {
 	b = binary.AppendVarint(b, beat.At)
 	b = binary.AppendVarint(b, beat.At-beat.Run)
 	b = codec.AppendString(b, beat.Name)
-	b = codec.AppendBool(b, beat.Goodbye)
+	b = codec.AppendBool(codec.AppendBool(b, beat.Leaving), beat.Goodbye)
 
 	numbers := map[string]int{}
 	var texts []string
@@ -138,6 +141,7 @@ func (beat *Beat) Append(b []byte) []byte {
 		if h.Kind != Refused {
 			b = binary.AppendVarint(b, beat.At-h.From)
 			b = binary.AppendVarint(b, h.To-h.From)
+			b = appendList(b, h.Streams, appendStream)
 		}
 		for _, s := range [...]string{h.Sender, h.Reason, h.Detail} {
 			b = codec.AppendCount(b, numbers[s])
@@ -149,7 +153,7 @@ func (beat *Beat) Append(b []byte) []byte {
 // ReadBeat reads what Beat.Append wrote.
 func ReadBeat(r *codec.Reader) Beat {
 	beat := Beat{Intake: peer.ID(r.Uint64()), At: r.Varint()}
-	beat.Run, beat.Name, beat.Goodbye = beat.At-r.Varint(), r.Text(), r.Bool()
+	beat.Run, beat.Name, beat.Leaving, beat.Goodbye = beat.At-r.Varint(), r.Text(), r.Bool(), r.Bool()
 
 	texts := make([]string, r.Count(1))
 	for i := range texts {
@@ -168,12 +172,19 @@ func ReadBeat(r *codec.Reader) Beat {
 		if h.Kind != Refused {
 			h.From = beat.At - r.Varint()
 			h.To = h.From + r.Varint()
+			h.Streams = readList(r, readStream)
 		}
 		h.Sender, h.Reason, h.Detail = text(), text(), text()
 		beat.Holds = append(beat.Holds, h)
 	}
 	return beat
 }
+
+func appendStream(b []byte, s Stream) []byte {
+	return binary.AppendVarint(binary.AppendUvarint(b, uint64(s.ID)), s.Age)
+}
+
+func readStream(r *codec.Reader) Stream { return Stream{uint32(r.Uvarint()), r.Varint()} }
 
 func readKind(r *codec.Reader) Kind {
 	k := Kind(r.Byte())

@@ -68,8 +68,8 @@ func (s *State) ExplainOn(t Terms) []Cause {
 			causes = append(causes, Cause{Reason: ReasonIntakeBehind, Since: in.At, Detail: detail, Intake: in.ID, Ceiling: in.At - t.Lateness})
 		}
 	}
-	if !s.anyPresent() {
-		causes = append(causes, Cause{Reason: ReasonNoIntake, Since: s.Clock(), Detail: "no intake is sending heartbeats", Ceiling: max(free, 0)})
+	if !s.anyInService() {
+		causes = append(causes, Cause{Reason: ReasonNoIntake, Since: s.Clock(), Detail: "every intake is silent or stopping", Ceiling: max(free, 0)})
 	}
 	slices.SortStableFunc(causes, func(a, b Cause) int { return cmp.Compare(a.Ceiling, b.Ceiling) })
 	return causes
@@ -108,7 +108,7 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		saidGoodbye:  intake + " was stopped",
 		nobodyServed: "no intake was in service",
 	}[l.manner]
-	end := l.at + t.Horizon
+	end := l.thaw(t)
 	if r := l.rolls[t.Tenant]; r != nil && r.holds(t, clock) {
 		if !l.freezes(t, clock) {
 			c.Reason = ReasonRollCall
@@ -118,7 +118,9 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 				what, r.missing, r.series, span(l.deadline+t.Horizon-clock))
 			return c
 		}
-		end = min(r.tail+t.Horizon, r.early)
+		if end = min(r.tail+t.Horizon, r.early); l.freezes(t, clock) {
+			end = max(end, l.thaw(t))
+		}
 	}
 	c.Detail = what + "; senders that it may have turned away are awaited"
 	if end > clock {

@@ -25,7 +25,7 @@ func (s *State) Needs(h Hold) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	_, ok := s.pinFor(h)
-	return ok
+	return ok || s.teaches(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
 // LastRelease returns the time of the latest release of any tenant, or zero.
@@ -48,7 +48,7 @@ func (s *State) pinFor(h Hold) (pin, bool) {
 		return p, !slices.ContainsFunc(pins, func(q pin) bool { return q.kind == Refused && q.until >= p.until })
 	}
 	mark := p.watermark(h.Terms)
-	if h.To <= mark {
+	if h.To <= mark || s.excused(&h, mark) {
 		return pin{}, false // It is too late for these points, and a slow clock must not stop alerts.
 	}
 	p.ceiling = markCeiling(max(h.From, mark+1) - 1)
@@ -60,6 +60,7 @@ func (p pin) covers(q pin) bool {
 }
 
 func (s *State) place(h Hold, intake peer.ID) {
+	s.learn(&h, s.ceiling(h.Terms).watermark(h.Terms))
 	p, ok := s.pinFor(h)
 	if !ok {
 		return

@@ -11,6 +11,10 @@ const (
 	maxLosses = 1024
 	// longestChain bounds how long outages in a row can keep the ceiling of the first.
 	longestChain = 10 * minute
+	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
+	lastRefusal = 14 * second
+	// A roomyHorizon has that much to spare over the backoff of any common sender.
+	roomyHorizon = 90 * second
 )
 
 // manner is how service was lost.
@@ -53,11 +57,20 @@ func (l *loss) ceiling(tenant string) ceiling {
 }
 
 func (l *loss) freezes(t Terms, clock int64) bool {
-	return l.manner != saidGoodbye && clock < l.at+t.Horizon
+	return l.manner != saidGoodbye && clock < l.thaw(t)
+}
+
+// thaw is when the freeze ends. A silent intake may be alive and cut off. Then it
+// keeps senders waiting before it refuses them, and their horizon starts only then.
+func (l *loss) thaw(t Terms) int64 {
+	if l.manner == silent && l.back == 0 && t.Horizon > 0 {
+		return l.at + max(t.Horizon, min(t.Horizon+lastRefusal, roomyHorizon))
+	}
+	return l.at + t.Horizon
 }
 
 func (l *loss) holds(t Terms, clock int64) bool {
-	if !l.calling() && clock >= l.last+t.Horizon {
+	if !l.calling() && clock >= l.last+t.Horizon+lastRefusal {
 		return false
 	}
 	r := l.rolls[t.Tenant]

@@ -1,6 +1,9 @@
 package watermark
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// recent is how lately a series must have come through an intake to be on its
@@ -66,8 +69,9 @@ func (l *loss) open(census Census, refused func(tenant string) bool) {
 }
 
 // call counts who is still missing. A census reads every series of the
-// partition, so calls grow rarer as the hope of an answer fades.
-func (l *loss) call(now int64, census Census) {
+// partition, so calls grow rarer as the hope of an answer fades. An intake that
+// is alone gains new series, but none of them can have moved.
+func (l *loss) call(now int64, others company, census Census) {
 	via := uint32(l.intake)
 	lately := census(via, l.clock-recent)
 	var all, anew map[string]int
@@ -75,7 +79,7 @@ func (l *loss) call(now int64, census Census) {
 		anew = census(via, (l.clock/second+1)*second)
 	}
 	for tenant, r := range l.rolls {
-		l.moved = l.moved || !r.stale && lately[tenant] != r.series
+		l.moved = l.moved || others != alone && !r.stale && lately[tenant] != r.series
 	}
 	for tenant, r := range l.rolls {
 		if r.done {
@@ -92,7 +96,7 @@ func (l *loss) call(now int64, census Census) {
 		if l.back == 0 {
 			l.judgeAway(r, now)
 		} else {
-			l.judgeBack(r, now)
+			l.judgeBack(r, now, others)
 		}
 		if r.done || now >= l.deadline {
 			l.finish(r, now)
@@ -118,9 +122,12 @@ func (l *loss) judgeAway(r *roll, now int64) {
 // A sender that knows only this address and doubles its backoff may stay away
 // once more as long as the intake did. Behind a load balancer, series that are
 // silent for longer than that have most likely ended.
-func (l *loss) judgeBack(r *roll, now int64) {
-	if r.done = r.missing <= 0 || l.moved; r.done {
-		r.early = l.at + max(stragglers, (now-l.at)*3/2, (l.back-l.at)*5/2)
+func (l *loss) judgeBack(r *roll, now int64, others company) {
+	switch wait := max(stragglers, (l.back-l.at)*5/2); {
+	case r.missing <= 0 || l.moved:
+		r.done, r.early = true, l.at+max(wait, (now-l.at)*3/2)
+	case others == balanced:
+		r.done, r.early = true, l.at+wait
 	}
 }
 
@@ -131,9 +138,9 @@ func (l *loss) finish(r *roll, now int64) {
 }
 
 // welcome notes that the intake is back, so that its senders need one more retry at most.
-func (l *loss) welcome(now int64, census Census) {
+func (l *loss) welcome(now int64, others company, census Census) {
 	if l.calling() {
-		l.call(now, census)
+		l.call(now, others, census)
 	}
 	l.back, l.deadline = now, now+afterReturn
 	for _, r := range l.rolls {
@@ -145,6 +152,25 @@ func (l *loss) welcome(now int64, census Census) {
 			l.finish(r, now)
 		}
 	}
+}
+
+// company is what a partition knows of where else a lost intake's senders may go.
+type company int
+
+const (
+	alone    company = iota // there is no other intake
+	unproven                // no series has lately been seen to move
+	balanced                // some did after a recent loss, as in a rolling restart
+)
+
+func (s *State) company() company {
+	switch {
+	case len(s.roster) == 1:
+		return alone
+	case slices.ContainsFunc(s.losses, func(l *loss) bool { return l.moved && s.now-l.at < longestCall }):
+		return balanced
+	}
+	return unproven
 }
 
 // pauseRollCalls does not count time in which no series could have turned up.

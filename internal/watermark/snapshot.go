@@ -20,7 +20,8 @@ func (s *State) Snapshot() []byte {
 	b = appendList(b, s.roster, appendIntake)
 	b = appendByTenant(b, s.pins, func(b []byte, pins []pin) []byte { return appendList(b, pins, appendPin) })
 	b = appendList(b, s.losses, appendLoss)
-	return appendByTenant(b, s.releases, binary.AppendVarint)
+	b = appendByTenant(b, s.releases, binary.AppendVarint)
+	return appendByTenant(b, s.laggards, appendLaggards)
 }
 
 // Restore is the inverse of Snapshot.
@@ -40,6 +41,7 @@ func Restore(snapshot []byte) (*State, error) {
 	})
 	s.losses = readList(r, readLoss)
 	s.releases = readByTenant(r, (*codec.Reader).Varint)
+	s.laggards = readByTenant(r, readLaggards)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("watermark snapshot: %w", err)
 	}
@@ -48,11 +50,11 @@ func Restore(snapshot []byte) (*State, error) {
 
 func appendIntake(b []byte, in Intake) []byte {
 	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(in.ID)), in.Name)
-	return codec.AppendBool(appendInts(b, in.Run, in.Joined, in.At), in.Away)
+	return codec.AppendBool(codec.AppendBool(appendInts(b, in.Run, in.Joined, in.At), in.Away), in.Leaving)
 }
 
 func readIntake(r *codec.Reader) Intake {
-	return Intake{ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(), Away: r.Bool()}
+	return Intake{ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(), Away: r.Bool(), Leaving: r.Bool()}
 }
 
 func appendCeiling(b []byte, c ceiling) []byte { return appendInts(b, c.mark, c.clock) }
@@ -104,6 +106,22 @@ func appendRoll(b []byte, r *roll) []byte {
 
 func readRoll(r *codec.Reader) *roll {
 	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), stale: r.Bool(), done: r.Bool()}
+}
+
+func appendLaggards(b []byte, known map[uint32]laggard) []byte {
+	return appendList(b, slices.Sorted(maps.Keys(known)), func(b []byte, id uint32) []byte {
+		l := known[id]
+		return appendInts(appendStream(b, Stream{id, l.usual}), l.trial, l.since, l.seen)
+	})
+}
+
+func readLaggards(r *codec.Reader) map[uint32]laggard {
+	known := map[uint32]laggard{}
+	for n := r.Count(5); n > 0 && r.Err() == nil; n-- {
+		s := readStream(r)
+		known[s.ID] = laggard{usual: s.Age, trial: r.Varint(), since: r.Varint(), seen: r.Varint()}
+	}
+	return known
 }
 
 func appendInts(b []byte, values ...int64) []byte {

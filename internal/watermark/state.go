@@ -36,6 +36,8 @@ type Intake struct {
 	Joined, At int64
 	// Away says that the partition no longer waits for it.
 	Away bool
+	// Leaving says that it has told load balancers to stay away.
+	Leaving bool
 }
 
 // State is one partition's watermarks. Apply has one caller at a time; all else
@@ -50,11 +52,12 @@ type State struct {
 	pins     map[string][]pin
 	losses   []*loss // oldest first
 	releases map[string]int64
+	laggards map[string]map[uint32]laggard // by tenant and stream
 }
 
 // New returns the state of a partition that has heard nothing yet.
 func New() *State {
-	return &State{pins: map[string][]pin{}, releases: map[string]int64{}}
+	return &State{pins: map[string][]pin{}, releases: map[string]int64{}, laggards: map[string]map[uint32]laggard{}}
 }
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
@@ -165,11 +168,14 @@ func (s *State) tick(t *Tick, census Census) {
 	}
 	for _, l := range s.losses {
 		if l.calling() && s.now >= l.nextCall {
-			l.call(s.now, census)
+			l.call(s.now, s.company(), census)
 		}
 	}
 	s.advance(t.Now)
 	s.forget()
+	if s.now/minute != before/minute {
+		s.forgetLaggards()
+	}
 }
 
 func (s *State) alreadyHeard(b Beat) bool {
@@ -179,6 +185,10 @@ func (s *State) alreadyHeard(b Beat) bool {
 
 func (s *State) anyPresent() bool {
 	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away })
+}
+
+func (s *State) anyInService() bool {
+	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && !in.Leaving })
 }
 
 // anySurvivor reports whether some intake has been in service ever since the time on the clock.
@@ -205,7 +215,7 @@ func (s *State) hear(b Beat, census Census) {
 	case in.Run != b.Run:
 		s.depart(in, restarted, census)
 	}
-	in.Run, in.At, in.Name = b.Run, b.At, cmp.Or(b.Name, in.Name)
+	in.Run, in.At, in.Leaving, in.Name = b.Run, b.At, b.Leaving, cmp.Or(b.Name, in.Name)
 	switch {
 	case b.Goodbye:
 		s.depart(in, saidGoodbye, census)
@@ -221,7 +231,7 @@ func (s *State) arrive(in *Intake, census Census) {
 	for _, l := range s.losses {
 		// A wiped node returns under a new ID, but its senders know it by its name.
 		if l.back == 0 && (l.intake == in.ID || l.name != "" && l.name == in.Name) {
-			l.welcome(s.now, census)
+			l.welcome(s.now, s.company(), census)
 		}
 	}
 	in.Away, in.Joined = false, in.At
@@ -236,7 +246,7 @@ func (s *State) advance(limit int64) {
 		}
 	}
 	switch {
-	case oldest > newest:
+	case !s.anyInService():
 	case max(newest, limit) < s.Clock()-runaway:
 		s.rewind(min(oldest, limit))
 	default:
@@ -252,6 +262,7 @@ func (s *State) rewind(to int64) {
 	s.losses = nil
 	clear(s.pins)
 	clear(s.releases)
+	clear(s.laggards)
 	s.recordOutage()
 }
 

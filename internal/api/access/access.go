@@ -43,6 +43,9 @@ type Catalog interface {
 
 // Guard checks requests.
 type Guard struct {
+	// TurnedAway, if set, is told when a write must be sent again because its token could not be looked up.
+	TurnedAway func(how string)
+
 	adminHash []byte
 	catalog   Catalog
 	clock     clock.Clock
@@ -74,6 +77,9 @@ func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 	}
 	token, denial := g.identify(r)
 	if denial != nil {
+		if denial.Status == http.StatusServiceUnavailable && need == rest.Write && g.TurnedAway != nil {
+			g.TurnedAway(denial.Reason)
+		}
 		return "", denial
 	}
 	named := r.Header.Get("X-Scope-OrgID")

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 )
 
 // Scope is the permission that a route needs.
@@ -77,4 +78,9 @@ func errorType(status int) string {
 		return "internal"
 	}
 	return "bad_data"
+}
+
+// IsBackfill reports whether a write says that its points are history, which holds no watermark.
+func IsBackfill(r *http.Request) bool {
+	return strings.EqualFold(r.Header.Get("X-Tidemark-Backfill"), "true")
 }

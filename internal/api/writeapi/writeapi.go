@@ -89,7 +89,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder wire.Decoder, u
 		return intake.Written{}, err
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
-		Tenant: tenant, Sender: sender(r), Backfill: strings.EqualFold(r.Header.Get("X-Tidemark-Backfill"), "true"),
+		Tenant: tenant, Sender: sender(r), Backfill: rest.IsBackfill(r),
 		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
 	})
 }

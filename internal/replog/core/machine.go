@@ -183,7 +183,7 @@ func (r *replica) openMachine() {
 		} else if err == nil {
 			opened, err = openFrom(open, group, folder, manifest)
 		}
-		if err != nil && base == emptyIndex {
+		if err != nil && base == emptyIndex && !disk.IsOutOfFiles(err) {
 			if manifest.Index != 0 || !errors.Is(err, fs.ErrNotExist) {
 				cause, _ = err, folder.Erase()
 			}
@@ -198,6 +198,11 @@ func (r *replica) openMachine() {
 		switch m := &r.machine; {
 		case m.state != machineUnopened:
 			m.open, m.generation = opened, manifest.Generation
+		case disk.IsOutOfFiles(err):
+			if m.due.notBefore == 0 {
+				r.n.cfg.Logger.Error("cannot open a replica, and will keep trying; raise the limit on open files", "group", group, "err", err)
+			}
+			fallthrough
 		case disk.IsFull(err):
 			m.due.notBefore = r.n.now + checkpointRetryTicks
 		default:

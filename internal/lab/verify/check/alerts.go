@@ -22,6 +22,9 @@ const silentWait = 6*time.Minute + 30*time.Second
 // groupInterval is the longest that Alertmanager waits, by default, before it pages.
 const groupInterval = 5 * time.Minute
 
+// catchUpWithin is how soon after a fault and its last refusal windows must be on time again.
+const catchUpWithin = 2 * time.Minute
+
 // blink is a gap between two episodes of an alert that Alertmanager is unlikely to see.
 const blink = 2 * time.Second
 
@@ -165,10 +168,20 @@ func (c *Checker) window(n *record.Notice) {
 	}
 	switch late := delay > c.w.Lateness+c.w.Interval; {
 	case late && len(c.faults.active) == 0:
-		c.report.CatchUp = max(c.report.CatchUp, c.now-max(c.faults.changed, c.alerts.lastRefusal))
+		took := c.now - max(c.faults.changed, c.alerts.lastRefusal)
+		if c.report.CatchUp <= catchUpWithin && took > catchUpWithin && c.catchUpIsOwed() {
+			c.broke(AlertsStalled, "%s was still %s behind, %s after the last fault and refusal", c.name(n.Alert), seconds(delay), seconds(took))
+		}
+		c.report.CatchUp = max(c.report.CatchUp, took)
 	case !late && r.settled == 0 && c.phase == record.Calm && c.w.Offset(n.Window) > c.alerts.calm+c.w.Interval:
 		r.settled = n.Window
 	}
+}
+
+// catchUpIsOwed leaves out a replay that is slow on purpose, a roll call for a node that has gone
+// for good, and a run faster than life, in which Tidemark's own waits do not shrink with the rest.
+func (c *Checker) catchUpIsOwed() bool {
+	return c.w.Speed == 1 && !c.w.SlowReplay && len(c.faults.retired) == 0
 }
 
 // countPending counts the alerts that are in the middle of their `for`.

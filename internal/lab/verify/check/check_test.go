@@ -263,3 +263,18 @@ func TestTheControlCountsEachFalsePageOnce(t *testing.T) {
 	require.Equal(t, []int{2, 1}, []int{report.ControlFalsePages, report.ControlFalsePagesComplete})
 	require.True(t, report.Passed())
 }
+
+func TestCatchingUpIsTimedAtTrueSpeed(t *testing.T) {
+	for until, broken := range map[time.Duration]bool{110 * time.Second: false, 130 * time.Second: true} {
+		s := flawlessAt(1)
+		s.add(time.Minute, record.Event{Fault: &record.Fault{ID: 1, Kind: "pause"}})
+		s.add(2*time.Minute, record.Event{Fault: &record.Fault{ID: 1, Over: true}})
+		for i, e := range s.events {
+			if e.Notice != nil && e.Notice.Rule == world.Metronome && e.At > time.Minute {
+				s.events[i].At = max(e.At, 2*time.Minute+until)
+			}
+		}
+		slow := func(v check.Violation) bool { return v.Check == check.AlertsStalled && v.At == 2*time.Minute+until }
+		require.Equal(t, broken, slices.ContainsFunc(s.judge().Violations, slow), until)
+	}
+}

@@ -23,9 +23,11 @@ const (
 	ackTime = 50 * time.Millisecond
 )
 
-func flawless() *story {
+func flawless() *story { return flawlessAt(5) }
+
+func flawlessAt(speed int) *story {
 	s := &story{w: world.New(world.Spec{Seed: 1, Prefix: "t", Start: 1_800_000_000_000, Warmup: 20 * time.Second,
-		Duration: 9 * time.Minute, Tenants: 2, Hosts: 24, SeriesPerHost: 4, Speed: 5})}
+		Duration: 9 * time.Minute, Tenants: 2, Hosts: 24, SeriesPerHost: 4, Speed: speed})}
 	for host := range s.w.Hosts {
 		for scrape := 0; s.due(host, scrape) < drainAt; scrape++ {
 			if b := (record.Batch{Host: host, From: scrape, To: scrape + 1}); s.w.Alive(host, scrape) {

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/peer"
+)
+
+const (
+	methodRefused peer.Method = "node.refused"
+	relayWithin               = time.Second
+)
+
+// missed reports a client that was turned away before it had named its tenant.
+func (p *process) missed(how string) {
+	if beacon := p.listening.Load(); beacon != nil {
+		beacon.Missed(how)
+	}
+}
+
+// A refusal is a write that reached a node without the intake role.
+type refusal struct{ Tenant, Sender, Node string }
+
+// relayRefusals has an intake hold the watermark for each write that the routes refuse, as this node has no heartbeats to do it with.
+func (l *life) relayRefusals(routes []rest.Route) {
+	for i, route := range routes {
+		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
+			if !rest.IsBackfill(r) {
+				l.relay(refusal{tenant, r.RemoteAddr, l.self.URL})
+			}
+			route.Serve(w, r, tenant)
+		}
+	}
+}
+
+func (l *life) relay(r refusal) {
+	const attempts = 3
+	intakes := l.intakes()
+	for _, id := range intakes[:min(len(intakes), attempts)] {
+		ctx, cancel := context.WithTimeout(context.Background(), relayWithin)
+		_, err := peer.CallJSON[struct{}](ctx, l.network, id, peer.Write, methodRefused, r)
+		if cancel(); err == nil {
+			return
+		}
+	}
+}
+
+func (l *life) serveRefused(_ context.Context, _ peer.ID, r refusal) (struct{}, error) {
+	if t, ok := l.catalog.Tenant(r.Tenant); ok {
+		l.beacon.Begin(t, r.Sender).Refused("no_intake_role", "it wrote to "+r.Node+", which takes no writes")
+	}
+	return struct{}{}, nil
+}

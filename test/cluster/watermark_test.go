@@ -1,0 +1,71 @@
+package cluster
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+)
+
+type markStatus struct {
+	Watermark float64
+	HeldBy    []struct{ Reason, Detail string } `json:"held_by"`
+}
+
+func markOf(t require.TestingT, n *rig.Node, tenant string) markStatus {
+	return decode[markStatus](t, call("GET", n.URL+"/api/v1/watermark", "", "X-Scope-OrgID", tenant))
+}
+
+func TestAStoppingNodeDoesNotVouchForSendersThatCannotConnect(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	stopping, f := c.Nodes[0], &feed{tenant: "pinned"}
+	require.Equal(t, http.StatusOK, call("PUT", stopping.URL+"/admin/tenants/pinned", `{"lateness_seconds": 1}`).status)
+	f.write(t, stopping.URL)
+
+	stuck, err := net.Dial("tcp", strings.TrimPrefix(stopping.URL, "http://"))
+	require.NoError(t, err)
+	defer stuck.Close()
+	_, err = io.WriteString(stuck, "POST /api/v1/write HTTP/1.1\r\nHost: tidemark\r\nContent-Length: 100\r\n\r\n")
+	require.NoError(t, err)
+
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		stopping.Stop()
+	}()
+	for f.send(stopping.URL, time.Now().UnixMilli()).status != 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	turnedAway := float64(time.Now().UnixMilli()) / 1000
+	<-stopped
+	require.Less(t, markOf(t, c.Nodes[1], f.tenant).Watermark, turnedAway)
+}
+
+func TestAWriteToANodeWithoutTheIntakeRoleHoldsItsTenant(t *testing.T) {
+	t.Parallel()
+	c := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16, Args: func(i int) []string {
+		if i == 2 {
+			return []string{"--roles", "storage,query"}
+		}
+		return nil
+	}})
+	f := &feed{tenant: "astray"}
+	f.write(t, c.Nodes[0].URL)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusServiceUnavailable, f.send(c.Nodes[2].URL, time.Now().UnixMilli()).status)
+		var details string
+		for _, cause := range markOf(t, c.Nodes[0], f.tenant).HeldBy {
+			details += cause.Detail
+		}
+		require.Contains(t, details, c.Nodes[2].URL+", which takes no writes")
+	})
+}
