@@ -16,7 +16,6 @@ const (
 	healingTime = 90 * time.Second
 	// orphanTime is added for a dropped replica whose fellow voters have all left, and can't confirm that it is out.
 	orphanTime = 10 * time.Minute
-	orphaned   = "a dropped replica has nobody to ask"
 )
 
 // moment counts something that has just happened, and cuts the power if the nemesis was waiting for it.
@@ -203,7 +202,21 @@ func (w *world) calm() {
 		}
 	}
 	w.pass(12 * time.Second)
-	for began, deadline := w.now, w.now+healingTime; ; w.pass(time.Second) {
+	began := w.now
+	w.heal()
+	for slices.ContainsFunc(w.groups, w.hasOrphan) {
+		w.require(w.now-began < healingTime+orphanTime, "no healing: a dropped replica is still there")
+		w.pass(time.Second)
+		w.heal()
+	}
+	for _, n := range w.nodes {
+		n.spoilt = false
+	}
+}
+
+// heal waits for all but orphans.
+func (w *world) heal() {
+	for began := w.now; ; w.pass(time.Second) {
 		var amiss string
 		for _, g := range w.groups {
 			if amiss == "" {
@@ -211,16 +224,17 @@ func (w *world) calm() {
 			}
 		}
 		if amiss == "" {
-			break
+			return
 		}
-		if amiss == orphaned && w.now < began+healingTime+orphanTime {
-			deadline = w.now + healingTime
-		}
-		w.require(w.now < deadline, "no healing: %s", amiss)
+		w.require(w.now-began < healingTime, "no healing: %s", amiss)
 	}
-	for _, n := range w.nodes {
-		n.spoilt = false
-	}
+}
+
+func (w *world) hasOrphan(g *group) bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool {
+		_, has := n.status(g)
+		return has && !slices.Contains(g.wanted, n.id)
+	})
 }
 
 func (w *world) amiss(g *group) string {
@@ -241,7 +255,7 @@ func (w *world) amiss(g *group) string {
 			return fmt.Sprintf("node %d has too much log", n.id)
 		case !slices.Contains(g.wanted, n.id) && has:
 			if s.ConfigIndex < leader.ConfigIndex && !slices.ContainsFunc(s.Voters, func(id peer.ID) bool { return slices.Contains(g.wanted, id) }) {
-				return orphaned
+				continue // An orphan has nobody to ask.
 			}
 			return fmt.Sprintf("node %d still has group %d", n.id, g.id)
 		case has && (!s.Serving || s.ConfigIndex != leader.ConfigIndex || s.Applied+100 < leader.Commit):
