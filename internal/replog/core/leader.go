@@ -95,7 +95,7 @@ func (l *leadership) follower(id peer.ID) *follower {
 
 func (l *leadership) hear(from *neighbour, knows uint64, ready bool) {
 	if f := l.follower(from.id); f != nil {
-		f.knows, f.ready, f.heard = max(f.knows, knows), ready, l.r.n.now
+		f.knows, f.ready, f.heard = max(f.knows, knows), ready && knows >= f.knows, l.r.n.now
 		l.r.touch()
 	}
 }

@@ -42,7 +42,7 @@ type replica struct {
 
 	savedCommit uint64
 	promised    wal.Offset
-	rooted      wal.Offset // where the log last started afresh
+	rooted      wal.Offset // where it last logged who its members are
 
 	raft      *raft.RawNode
 	role      raft.StateType
@@ -257,6 +257,9 @@ func (r *replica) advance() {
 	}
 	if c.vote || c.members {
 		r.saveState()
+	}
+	if c.members {
+		r.rooted = r.n.journal.end()
 	}
 	if c.first != 0 || c.vote {
 		r.promise()
