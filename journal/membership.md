@@ -34,3 +34,11 @@ two nodes clearly closer than they were, which is what stops plans from undoing 
 
 Copysets were considered. On six nodes, two fixed triples would let any query reach just two nodes, and two random failures would be harmless 60% of the time. But then they would take half of all partitions instead of a fifth, and one
 node's loss would fall on two neighbours instead of five. Latency while a node fails is the figure that matters most here, so replicas are spread. This was not measured.
+
+## When every address changes
+
+Found by an engineer who had not written the cluster: three nodes, stopped and started again with their disks at new peer addresses, never found each other, although `--join` named the new ones. A node
+announces a new address through the catalog, and the catalog had no majority until the addresses were known. A node now greets each seed when it starts, and a member's own word for
+its address stands in for the catalog's until that changes.
+
+The same hunt found that a killed `tidemark cluster` left its nodes running, and that a second one on that folder took their answers for its own, called itself ready, and wrote dead process ids into `cluster.json`.

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/catalog"
@@ -130,10 +131,22 @@ func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
 	}
 }
 
-// CheckSeeds fails if a seed turns this node away as a stranger, and none accepts it.
+// CheckSeeds greets every seed, which thereby learns this node's address. It
+// fails if one turns the node away as a stranger, and none accepts it.
 func (m *Muster) CheckSeeds(ctx context.Context) error {
-	met, err := m.meet(ctx, m.cfg.Seeds, false)
-	if len(met) == 0 && errors.Is(err, peer.ErrStranger) {
+	var accepted atomic.Bool
+	var greetings sync.WaitGroup
+	errs := make([]error, len(m.cfg.Seeds))
+	for i, seed := range m.cfg.Seeds {
+		greetings.Go(func() {
+			var met []meeting
+			if met, errs[i] = m.meet(ctx, []string{seed}, false); len(met) > 0 {
+				accepted.Store(true)
+			}
+		})
+	}
+	greetings.Wait()
+	if err := errors.Join(errs...); !accepted.Load() && errors.Is(err, peer.ErrStranger) {
 		return err
 	}
 	return nil

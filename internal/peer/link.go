@@ -60,8 +60,8 @@ func (n *Network) openLink(r route) (*link, error) {
 	address, known := n.cfg.Resolve(r.to)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !known {
-		address, known = n.callers[r.to]
+	if c, ok := n.callers[r.to]; ok && c.resolved == address {
+		address, known = c.actual, true
 	}
 	switch {
 	case n.links[r] != nil:

@@ -42,9 +42,12 @@ type Network struct {
 	handlers  map[Method]Handler
 	receivers map[Method]func(from ID, body []byte)
 	links     map[route]*link
-	// callers keeps the addresses of nodes that called before Resolve knew them.
-	callers map[ID]string
+	// callers keeps the addresses of members that called from another than Resolve gave.
+	callers map[ID]correction
 }
+
+// A correction stands for as long as Resolve gives what it gave then, which may be nothing.
+type correction struct{ resolved, actual string }
 
 // Start accepts connections until Close. Until Join, it takes only calls made with Ask.
 func Start(cfg Config) (*Network, error) {
@@ -62,7 +65,7 @@ func Start(cfg Config) (*Network, error) {
 		handlers:  map[Method]Handler{},
 		receivers: map[Method]func(ID, []byte){},
 		links:     map[route]*link{},
-		callers:   map[ID]string{},
+		callers:   map[ID]correction{},
 	}
 	if cfg.Secret != "" {
 		var err error

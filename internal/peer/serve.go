@@ -40,13 +40,24 @@ func (n *Network) serve(conn net.Conn) {
 		_ = conn.Close()
 		return
 	}
-	if _, known := n.cfg.Resolve(h.from); !known && h.to != 0 {
-		n.mu.Lock()
-		n.callers[h.from] = h.address
-		n.mu.Unlock()
+	if h.cluster != 0 && h.cluster == n.cluster.Load() {
+		n.noteAddress(h.from, h.address)
 	}
 	c := &caller{network: n, hello: h, out: newOutbox(), calls: map[uint64]context.CancelFunc{}}
 	_ = pump(n.ctx, n.cfg.Wrap(conn, h.from), c.out, c.receive) // The calling side reports failures.
+}
+
+// noteAddress takes a member's own word for where it is. If most have moved at
+// once, there is no majority to record that until they have found each other.
+func (n *Network) noteAddress(id ID, actual string) {
+	resolved, _ := n.cfg.Resolve(id)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if resolved == actual {
+		delete(n.callers, id)
+	} else {
+		n.callers[id] = correction{resolved, actual}
+	}
 }
 
 // A caller is the answering side of one connection.

@@ -103,7 +103,7 @@ func (n *Node) Start() error {
 	}
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
 	var lines io.Reader = strings.NewReader("")
 	if n.cluster.cfg.Output != nil {
 		cmd.Stderr = nil

@@ -2,10 +2,11 @@
 // and lets its owner kill, pause, wipe and restart them.
 //
 // It knows only what an operator does: the flags of "tidemark serve" and the HTTP API.
-// A node that dies stays dead until it is started again.
+// A node that dies stays dead until it is started again. On Linux none outlives its owner.
 package rig
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -99,8 +100,8 @@ func plan(cfg Config) (_ *Cluster, err error) {
 	}
 	c := &Cluster{cfg: cfg}
 	var before Cluster
-	if data, err := os.ReadFile(c.file()); err == nil && json.Unmarshal(data, &before) == nil {
-		_ = os.Remove(c.file()) // Its presence tells others that the cluster is ready.
+	if data, err := os.ReadFile(c.file()); err == nil {
+		_ = json.Unmarshal(data, &before) // Without it the nodes get new peer addresses.
 	}
 	for i := range cfg.Nodes {
 		n := c.newNode()
@@ -113,8 +114,25 @@ func plan(cfg Config) (_ *Cluster, err error) {
 	}
 	for i, n := range c.Nodes {
 		n.Command = c.command(i, "--expect", strconv.Itoa(cfg.Nodes))
+		if err := cmp.Or(awaitFree(strings.TrimPrefix(n.URL, "http://")), awaitFree(n.Peer)); err != nil {
+			return nil, fmt.Errorf("%s: %w; stop what listens there, which may be an earlier start of this cluster", n.Name, err)
+		}
 	}
+	_ = os.Remove(c.file()) // Its presence tells others that the cluster is ready.
 	return c, nil
+}
+
+// awaitFree gives a process that has just been killed time to go. One that stayed would answer in the new node's place.
+func awaitFree(address string) error {
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		l, err := net.Listen("tcp", address)
+		if err == nil {
+			return l.Close()
+		}
+		if time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func (c *Cluster) newNode() *Node {

@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+)
+
+func TestAllNodesReturnAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	before, f := start(t, 5), &feed{tenant: "a"}
+	f.write(t, before.Nodes[0].URL)
+	before.Kill()
+	dir := filepath.Dir(before.Nodes[0].Data)
+	require.NoError(t, os.Remove(filepath.Join(dir, "cluster.json")))
+
+	after, err := rig.Start(patiently(t), rig.Config{Binary: before.Nodes[0].Command[0], Dir: dir, Nodes: 5})
+	require.NoError(t, err)
+	defer after.Kill()
+	f.write(t, after.Nodes[4].URL)
+	f.check(t, after.Nodes...)
+}
+
+func TestAClusterThatRunsIsNotStartedAgain(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	dir := filepath.Dir(n.Data)
+	_, err := rig.Start(patiently(t), rig.Config{Binary: n.Command[0], Dir: dir, Nodes: 1})
+	require.ErrorContains(t, err, "in use")
+	require.FileExists(t, filepath.Join(dir, "cluster.json"))
+}
+
+func patiently(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
