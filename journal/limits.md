@@ -31,6 +31,10 @@ The rest got 503, and latency was back to normal within 5 s of the flood's end. 
 
 With `--memory 384MiB`, a tenant without limits minted 180,000 series a second until the guard stopped it at 75%. No node went over 320 MiB, and the quiet tenants, who were creating series too, were never refused.
 
+Two more bugs came from someone else's test: four requests of 500,000 new series each, at once, to a node with `--memory 200MiB`. It grew to 823 MiB, because a gate counts a huge request as a large one so that it can
+enter at all. A request that needs over an eighth of the memory now gets 413. And ten seconds later the node still created no series for anyone: its measure of live memory was as old as the last collection,
+and refusing work makes too little garbage to start the next. A node that is short of memory now collects every two seconds.
+
 ## Shares of the processors
 
 Bounding memory does not bound processor time. But what a tenant has in flight, over the latency, is its rate, so the same gate can slow it. The signal is how long a goroutine at the back of the run queue waits.

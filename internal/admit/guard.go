@@ -63,6 +63,10 @@ func (g *Guard) Observe(used int64) {
 	g.fade()
 }
 
+// Largest is the most room that one request may need. A Gate counts a huge
+// request as a large one, so only this keeps a few of them from filling the node.
+func (g *Guard) Largest() int { return int(2 * g.limit / gatesPerLimit) }
+
 func (g *Guard) pressure() float64 { return float64(g.used.Load()) / float64(g.limit) }
 
 func (g *Guard) fade() {

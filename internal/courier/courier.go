@@ -34,8 +34,9 @@ import (
 )
 
 const (
-	// Patience is how long a shipment should be waited for: enough for a failover or two.
-	Patience = 10 * time.Second
+	// Patience is how long a shipment should be waited for: enough for a failover or two,
+	// and short enough that a sender with the common timeout of 10 s hears why it failed.
+	Patience = 8 * time.Second
 
 	maxMessageBytes = 2 << 20
 )

@@ -7,9 +7,11 @@ package footprint
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
+	"time"
 )
 
 // Usage is the process's memory, in bytes.
@@ -54,13 +56,23 @@ func anonymous() int64 {
 // the runtime's usual pace, collected several times a second.
 const roomyHeap = 160 << 20
 
+// recountEvery is how often a node that is short of memory collects, whether or not it allocates.
+const recountEvery = 2 * time.Second
+
 // Within returns a function that gives the process's footprint. Each call also
 // tells the garbage collector how much of limit is left for it, so that garbage
 // is never what takes the process beyond. It is for one node in a process of its own.
 func Within(limit int64) func() int64 {
-	var percent atomic.Int64
+	var percent, collectedAt atomic.Int64
+	began := time.Now()
 	return func() int64 {
 		u := Measure()
+		// What counts as live is as old as the last collection, and a node that refuses work allocates too little to start one.
+		if now := time.Since(began); u.Go+u.Outside > limit/3*2 && now-time.Duration(collectedAt.Load()) > recountEvery {
+			collectedAt.Store(int64(now))
+			runtime.GC()
+			u = Measure()
+		}
 		// With no headroom at all, the collector would run without pause.
 		debug.SetMemoryLimit(max(limit/10*9-u.Outside, u.Go+u.Go/4))
 		if p := 100 * max(1, min(roomyHeap, limit/32)/max(u.live, 16<<20)); percent.Swap(p) != p {

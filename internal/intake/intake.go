@@ -176,7 +176,7 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		return nil, refusal
 	}
 	a := in.arrivals.get(int(r.Length))
-	a.hold(pass, firstBytes)
+	a.hold(pass, firstBytes, in.guard.Largest())
 	defer func() {
 		a.pass.Leave()
 		in.arrivals.put(a, a.body.Size()/2)
@@ -185,13 +185,13 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
-	estimate := requestOverhead + 3*expected
+	estimate := min(requestOverhead+3*expected, in.guard.Largest())
 	if pass, refusal = in.guard.Requests.Enter(ctx, r.Tenant, r.Backfill, estimate); refusal != nil {
 		return nil, refusal
 	}
 	j, inflater := in.jobs.get(expected), in.inflaters.get(expected)
 	defer func() { in.inflaters.put(inflater, inflater.Size()) }()
-	j.hold(pass, estimate)
+	j.hold(pass, estimate, in.guard.Largest())
 	j.largest = max(j.largest, expected)
 	plain, err := inflater.Plain(&a.body, r.Encoding, j.room)
 	if err != nil {

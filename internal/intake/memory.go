@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"fmt"
 	"math/bits"
 	"sync"
 
@@ -27,15 +28,16 @@ type job struct {
 type allowance struct {
 	pass          admit.Pass
 	bytes, beside int
+	most          int
 	// room is grow, bound once so that no request allocates it.
 	room wire.Room
 }
 
-func (a *allowance) hold(pass admit.Pass, bytes int) {
+func (a *allowance) hold(pass admit.Pass, bytes, most int) {
 	if a.room == nil {
 		a.room = a.grow
 	}
-	a.pass, a.bytes, a.beside = pass, bytes, 0
+	a.pass, a.bytes, a.beside, a.most = pass, bytes, 0, most
 }
 
 func (a *allowance) grow(bytes int) error {
@@ -46,6 +48,9 @@ func (a *allowance) grow(bytes int) error {
 }
 
 func (a *allowance) resize(bytes int) error {
+	if bytes > a.most {
+		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", wire.ErrTooLarge, a.most>>20)
+	}
 	if refusal := a.pass.Resize(bytes); refusal != nil {
 		return refusal
 	}
