@@ -41,3 +41,8 @@ It costs 12 to 19% more CPU, presumably because fewer windows share a probe or a
 
 A group's rules run one after the other, so a single group whose queries take longer than its interval falls behind for good, however many cores there are. It raises
 `TidemarkAlertsDelayed`, and has to be split.
+
+## A group's first window
+
+A group judges no time before it was made, and that moment was read from the wall clock of the node that took it. With that clock stepped 15 minutes back, an `absent` rule fired for a quarter of an hour in which nothing
+had been due. Stepped ahead, on the node that also led the group, it evaluated nothing for as long. The moment now comes from the intake's steady time, and is never before the partitions' clocks.

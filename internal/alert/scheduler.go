@@ -299,6 +299,9 @@ func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
 	s.offer(l)
 }
 
+// Now is this node's time, or the cluster's if this node's is behind it.
+func (s *Scheduler) Now() int64 { return max(s.cfg.Clock.Now().UnixMilli(), s.time.now()) }
+
 // clusterTime tells the time by the partitions' clocks, which no single node's
 // wall clock can move. While they stand still it runs on by itself.
 type clusterTime struct {

@@ -97,7 +97,7 @@ func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
 func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	g := s.work.group
 	// The node that took the group may have had a clock that was ahead.
-	at := min(s.source.UpdatedAt, max(s.cfg.Clock.Now().UnixMilli(), s.time.now()))
+	at := min(s.source.UpdatedAt, s.Now())
 	op := rulestate.Define{
 		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: at,
 		Next: g.WindowFrom(s.id, at), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),

@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
 	"github.com/harborlight/tidemark/internal/replog"
@@ -145,7 +144,7 @@ func copies(t *testing.T) ([]*Catalog, *soleLog) {
 	log.replica.Serve(networks[1], log)
 	var all []*Catalog
 	for _, network := range networks {
-		c, err := New(Config{Network: network, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)}, Genesis(testCharter()))
+		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, Genesis(testCharter()))
 		require.NoError(t, err)
 		all = append(all, c)
 	}

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
@@ -18,7 +17,6 @@ import (
 // Config is what a node's copy of the catalog needs to stay current.
 type Config struct {
 	Network *peer.Network
-	Clock   clock.Clock
 	Logger  *slog.Logger
 }
 

@@ -22,7 +22,7 @@ const (
 	// attemptFor is how long a change waits on one replica before it tries another.
 	attemptFor = 1500 * time.Millisecond
 	// changeFor is how long a change or a Sync is tried in all.
-	changeFor  = 10 * time.Second
+	changeFor  = 8 * time.Second
 	fetchFor   = 30 * time.Second
 	retryAfter = 25 * time.Millisecond
 )
@@ -103,12 +103,11 @@ func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, 
 	return t, nil
 }
 
-// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML and Rules.
+// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules and UpdatedAt.
 func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
 	}
-	g.UpdatedAt = c.cfg.Clock.Now().UnixMilli()
 	return c.Apply(ctx, Change{PutGroup: &g})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/ui"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/footprint"
 	"github.com/harborlight/tidemark/internal/glossary"
@@ -185,10 +186,23 @@ func (l *life) assembleAlerts(marks *heartbeat.Marks, engine *query.Engine, writ
 	scheduler := alert.NewScheduler(alert.Config{
 		Catalog: l.catalog, Replicas: alert.ReplicasOf(l.replicas), Marks: marks, Engine: engine, Writer: writer,
 		Network: l.network, Notifier: notifier, ExternalURL: *external,
-		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+		Clock: steadyClock{l.machine.clock, l.beacon}, Logger: l.cfg.Logger, Metrics: l.metrics,
 	})
 	l.tasks = append(l.tasks, scheduler.Run)
 	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler)...)
+}
+
+// A steadyClock goes by the intake's time, if the node has that role, because a step of the wall clock does not move it.
+type steadyClock struct {
+	clock.Clock
+	beacon *heartbeat.Beacon
+}
+
+func (c steadyClock) Now() time.Time {
+	if c.beacon == nil {
+		return c.Clock.Now()
+	}
+	return c.beacon.Now()
 }
 
 func (l *life) assembleUpkeep() {

@@ -144,7 +144,7 @@ func (p *process) live(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cat, err := catalog.New(catalog.Config{Network: network, Clock: p.machine.clock, Logger: p.cfg.Logger}, snapshot)
+	cat, err := catalog.New(catalog.Config{Network: network, Logger: p.cfg.Logger}, snapshot)
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type fake struct {
 }
 
 func (f *fake) Sync(context.Context) error             { return f.err }
+func (f *fake) Now() int64                             { return 0 }
 func (f *fake) RuleGroups(string) []*catalog.RuleGroup { return f.groups }
 
 func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {

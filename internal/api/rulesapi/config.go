@@ -39,6 +39,8 @@ type Catalog interface {
 // Reporter tells the state of groups.
 type Reporter interface {
 	Status(ctx context.Context, groups []*catalog.RuleGroup) []alert.GroupStatus
+	// Now is the time from which a group made at this moment is to judge.
+	Now() int64
 }
 
 type api struct {
@@ -138,7 +140,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	accepted(w, a.catalog.PutRuleGroup(r.Context(), catalog.RuleGroup{
-		Tenant: tenant, Namespace: namespace, Name: g.Name, YAML: text, Rules: len(g.Rules),
+		Tenant: tenant, Namespace: namespace, Name: g.Name, YAML: text, Rules: len(g.Rules), UpdatedAt: a.reporter.Now(),
 	}))
 }
 
