@@ -116,7 +116,10 @@ func (e *encoder) matrix(m promql.Matrix) {
 			ahead, m = append(ahead, s.start(m[:n], n < len(m))), m[n:]
 			continue
 		}
-		piece := <-ahead[0]
+		piece, ok := <-ahead[0]
+		if !ok {
+			panic("promapi: a helper failed to encode its series")
+		}
 		ahead = ahead[1:]
 		s.send(piece)
 		encoders.Put(piece)
@@ -148,8 +151,13 @@ func (s *stream) start(some promql.Matrix, more bool) chan *encoder {
 	select {
 	case s.helpers <- struct{}{}:
 		go func() {
+			defer func() {
+				// The server spares the node only from the panics of its own goroutines.
+				if <-s.helpers; recover() != nil {
+					close(done)
+				}
+			}()
 			work()
-			<-s.helpers
 		}()
 	default:
 		work()
