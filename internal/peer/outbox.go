@@ -10,9 +10,13 @@ import (
 
 const (
 	maxBacklog   = 64 << 20
-	bufferSize   = 32 << 10
 	writeTimeout = 30 * time.Second
+	// A node of a large cluster has thousands of connections, nearly all quiet. So each keeps
+	// only a small buffer, which large frames go past, and borrows one to write.
+	readBuffer, writeBuffer = 4 << 10, 32 << 10
 )
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBuffer) }}
 
 // An outbox holds the frames that wait for one connection.
 type outbox struct {
@@ -62,7 +66,6 @@ func (o *outbox) swap(spare []frame) []frame {
 
 // drain writes frames to conn until ctx ends or a write fails.
 func (o *outbox) drain(ctx context.Context, conn net.Conn) error {
-	w := bufio.NewWriterSize(conn, bufferSize)
 	var frames []frame
 	for {
 		select {
@@ -74,14 +77,22 @@ func (o *outbox) drain(ctx context.Context, conn net.Conn) error {
 			return err
 		}
 		frames = o.swap(frames)
-		for _, f := range frames {
-			f.writeTo(w)
-		}
-		clear(frames)
-		if err := w.Flush(); err != nil {
+		if err := writeFrames(conn, frames); err != nil {
 			return err
 		}
+		clear(frames)
 	}
+}
+
+func writeFrames(conn net.Conn, frames []frame) error {
+	w := writers.Get().(*bufio.Writer)
+	defer writers.Put(w)
+	defer w.Reset(nil)
+	w.Reset(conn)
+	for _, f := range frames {
+		f.writeTo(w)
+	}
+	return w.Flush()
 }
 
 // pump runs a connection in both directions until either fails or ctx ends, and closes it.
@@ -91,7 +102,7 @@ func pump(ctx context.Context, conn net.Conn, out *outbox, receive func(context.
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	writer.Go(func() { stop(out.drain(ctx, conn)) })
-	r := bufio.NewReaderSize(conn, bufferSize)
+	r := bufio.NewReaderSize(conn, readBuffer)
 	for {
 		f, err := readFrame(r, MaxBody)
 		if err != nil {
