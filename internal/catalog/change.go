@@ -150,6 +150,7 @@ func (s *state) lose(ids []peer.ID) {
 }
 
 func (s *state) move(moves []Move) {
+	s.arranged = s.Version
 	for _, m := range moves {
 		switch p, ok := s.Placements[m.Group]; {
 		case !ok || p.Version != m.Version:
@@ -196,8 +197,8 @@ func (s *state) configure(c Configure) error {
 		record.Width, record.Spans = width, []tenant.Span{tenant.FirstSpan(width)}
 	case named && width < record.Width:
 		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move", c.Tenant, record.Width)
-	case named:
-		record.Width = width
+	case named && width > record.Width:
+		record.Width, s.arranged = width, s.Version
 	}
 	return s.setTenant(c.Tenant, record)
 }

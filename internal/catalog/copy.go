@@ -59,6 +59,10 @@ func (c *Catalog) Charter() Charter { return read(c, func(s *state) Charter { re
 // Version counts the changes that the copy has seen.
 func (c *Catalog) Version() uint64 { return read(c, func(s *state) uint64 { return s.Version }) }
 
+// Arranged rises whenever members or placements change, or a tenant is to be widened.
+// Those are rare, beside the changes that tenants make.
+func (c *Catalog) Arranged() uint64 { return read(c, func(s *state) uint64 { return s.arranged }) }
+
 // Changed returns a channel that is closed at the next change.
 func (c *Catalog) Changed() <-chan struct{} {
 	return read(c, func(*state) <-chan struct{} { return c.changed })

@@ -25,6 +25,9 @@ const (
 	changeFor  = 8 * time.Second
 	fetchFor   = 30 * time.Second
 	retryAfter = 25 * time.Millisecond
+	// A follower that has had news rests this long for each member, so that however large
+	// the cluster and however many the changes, the replicas answer 2,000 polls a second at most.
+	restPerMember = 500 * time.Microsecond
 )
 
 // ErrUnavailable says that the catalog's log has no majority that this node can reach.
@@ -67,6 +70,8 @@ func (c *Catalog) Run(ctx context.Context) error {
 		// A replica with no news may just be cut off from the others.
 		if c.Version() == before {
 			turn++
+		} else {
+			sleep(ctx, time.Duration(len(c.Members()))*restPerMember)
 		}
 	}
 	return nil

@@ -69,9 +69,11 @@ func (s Snapshot) clone() Snapshot {
 // state is a Snapshot with the indexes that are derived from it.
 type state struct {
 	Snapshot
-	members []Member
-	tenants map[string]*tenant.Tenant
-	homes   map[series.Partition][]*RuleGroup
+	// arranged is the Version at, or after, the last change that the cluster's upkeep must act on.
+	arranged uint64
+	members  []Member
+	tenants  map[string]*tenant.Tenant
+	homes    map[series.Partition][]*RuleGroup
 }
 
 func decodeState(data []byte) (*state, error) {
@@ -116,7 +118,7 @@ func (s Snapshot) check() error {
 }
 
 func (s *state) indexMembers() {
-	s.members = nil
+	s.members, s.arranged = nil, s.Version
 	for _, m := range s.Members {
 		if !m.State.Gone() {
 			s.members = append(s.members, m)

@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// A node whose catalog keeps changing rests restFactor times as long as each save took, within bounds.
-	restFactor       = 20
-	minRest, maxRest = 200 * time.Millisecond, 10 * time.Second
+	// A node whose catalog keeps changing rests so many times as long as each save took,
+	// within bounds. Moves wait for the save, so they cut the rest short.
+	restFactor, movingRestFactor = 200, 5
+	minRest, maxRest             = 200 * time.Millisecond, time.Minute
+	retrySaveAfter               = 5 * time.Second
 )
 
 // followCatalog keeps the catalog on the disk, and the host's replicas where the catalog says.
@@ -36,20 +38,28 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 			}
 			continue
 		}
-		began, now := time.Now(), l.catalog.Snapshot()
+		began, arranged := time.Now(), l.catalog.Arranged()
+		now := l.catalog.Snapshot()
 		if err := l.dir.SaveCatalog(now); err != nil {
 			l.cfg.Logger.Warn("cannot save the catalog, so no replica moves to or from this node", "error", err)
-			sleep(ctx, maxRest/2)
+			sleep(ctx, retrySaveAfter)
 			continue
 		}
 		l.steer(saved, now)
 		saved = now
-		sleep(ctx, min(max(restFactor*time.Since(began), minRest), maxRest))
+		l.restAfterSave(ctx, time.Since(began), arranged)
 	}
 	if l.catalog.Version() != saved.Version {
 		_ = l.dir.SaveCatalog(l.catalog.Snapshot()) // Only saves the next start some catching up.
 	}
 	return nil
+}
+
+func (l *life) restAfterSave(ctx context.Context, took time.Duration, arranged uint64) {
+	ctx, cancel := context.WithTimeout(ctx, min(max(restFactor*took, minRest), maxRest))
+	defer cancel()
+	for sleep(ctx, min(max(movingRestFactor*took, minRest), retrySaveAfter)) && l.catalog.Arranged() == arranged {
+	}
 }
 
 // steer tells the host what has changed between two versions of the catalog.

@@ -31,9 +31,10 @@ const (
 	fenceMethod peer.Method = "steward.fence"
 
 	tick = 500 * time.Millisecond
-	// idleRound is the time between rounds while the catalog does not change and nothing moves.
-	idleRound  = 3 * time.Second
-	weighEvery = time.Minute
+	// idleRound is the time between rounds while nothing is rearranged and nothing moves.
+	// It is longer in a cluster so large that surveying it is work.
+	idleRound, idlePerMember = 3 * time.Second, 20 * time.Millisecond
+	weighEvery               = time.Minute
 	// widenAhead gives the nodes time to hear of a new width before it applies.
 	widenAhead  = 5 * time.Second
 	fenceWithin = 5 * time.Second
@@ -61,7 +62,7 @@ type Steward struct {
 
 	judge            *judge
 	rounded, weighed time.Duration
-	// settled is the catalog's version at the last round that left nothing under way.
+	// settled is the catalog's Arranged at the last round that left nothing under way.
 	settled uint64
 }
 
@@ -94,7 +95,7 @@ func (s *Steward) Run(ctx context.Context) error {
 			s.health.last.Store(nil)
 		case s.judge == nil:
 			s.judge, s.rounded, s.weighed = newJudge(s.cfg.DeadAfter), now, now
-		case s.settled != s.cfg.Catalog.Version() || now-s.rounded >= idleRound:
+		case s.settled != s.cfg.Catalog.Arranged() || now-s.rounded >= s.idle():
 			if err := s.round(ctx, now); err != nil && ctx.Err() == nil && s.cfg.Leading() {
 				s.cfg.Logger.Warn("the cluster's upkeep is delayed", "error", err)
 			}
@@ -102,16 +103,20 @@ func (s *Steward) Run(ctx context.Context) error {
 	}
 }
 
+func (s *Steward) idle() time.Duration {
+	return max(idleRound, time.Duration(len(s.cfg.Catalog.Members()))*idlePerMember)
+}
+
 func (s *Steward) round(ctx context.Context, now time.Duration) error {
 	c := s.cfg.Catalog
-	version, weigh := c.Version(), now-s.weighed >= weighEvery
+	version, weigh := c.Arranged(), now-s.weighed >= weighEvery
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
 	v.reports = survey.Take(ctx, s.cfg.Network, v.members, survey.Question{AllTenants: weigh})
 	v.groups = v.reports.Groups()
 	s.health.last.Store(v.tally())
 
 	// Time in which this node was itself stalled counts against nobody.
-	changes := s.judge.members(v, min(now-s.rounded, 2*idleRound))
+	changes := s.judge.members(v, min(now-s.rounded, 2*s.idle()))
 	s.rounded = now
 	if weigh {
 		s.judge.weigh(v, weighEvery)
