@@ -20,6 +20,8 @@ const (
 	maxIncoming = 16
 	// tolerance is the difference in load between two nodes, as a share of the mean, that is not worth a move.
 	tolerance = 0.1
+	// sameZone is the cost of two replicas in one zone. Two on one machine cost one more.
+	sameZone = 100
 )
 
 // Node is a node that holds replicas, or may.
@@ -122,7 +124,7 @@ func (b *board) crowding(g *Group, slot int, n *holder) int {
 	for i, id := range g.Voters {
 		if other := b.nodes[id]; i != slot && !other.Retiring {
 			if n.Zone == other.Zone {
-				cost += 100
+				cost += sameZone
 			}
 			if n.Machine == other.Machine {
 				cost++
@@ -137,16 +139,17 @@ func (b *board) crowding(g *Group, slot int, n *holder) int {
 func (b *board) best(i, slot int) *holder {
 	g := &b.groups[i]
 	var best *holder
+	var least int
 	for _, n := range b.open {
 		if slices.Contains(g.Voters, n.ID) {
 			continue
 		}
-		if best == nil || cmp.Or(
-			cmp.Compare(b.crowding(g, slot, n), b.crowding(g, slot, best)),
+		if crowding := b.crowding(g, slot, n); best == nil || cmp.Or(
+			cmp.Compare(crowding, least),
 			cmp.Compare(n.load, best.load),
 			cmp.Compare(scramble(i, n.ID), scramble(i, best.ID)),
 		) < 0 {
-			best = n
+			best, least = n, crowding
 		}
 	}
 	return best
@@ -204,11 +207,20 @@ func (b *board) repair() {
 
 // spread moves a replica wherever that puts it in a zone, or on a machine, of its own.
 func (b *board) spread() {
+	// Nodes of one zone and machine crowd alike, so one of each shows whether a search is worth it.
+	var sites []*holder
+	seen, oneZone := map[[2]string]bool{}, true
+	for _, n := range b.open {
+		if site := [2]string{n.Zone, n.Machine}; !seen[site] {
+			seen[site], sites, oneZone = true, append(sites, n), oneZone && n.Zone == b.open[0].Zone
+		}
+	}
 	for i := range b.groups {
 		g := &b.groups[i]
 		for slot := len(g.Voters) - 1; slot >= 0 && g.movable(); slot-- {
 			now := b.crowding(g, slot, b.nodes[g.Voters[slot]])
-			if now == 0 {
+			ideal := now == 0 || oneZone && now%sameZone == 0
+			if ideal || !slices.ContainsFunc(sites, func(n *holder) bool { return b.crowding(g, slot, n) < now }) {
 				continue
 			}
 			if n := b.best(i, slot); n != nil && b.crowding(g, slot, n) < now {

@@ -144,3 +144,17 @@ func TestRealLoadIsEvenedOut(t *testing.T) {
 	load, _ := w.tally()
 	require.LessOrEqual(t, spreadOf(load), tolerance*total/6)
 }
+
+func BenchmarkPlanForAThousandNodes(b *testing.B) {
+	nodes := make([]Node, 1000)
+	for i := range nodes {
+		nodes[i] = Node{ID: peer.ID(i + 1), Machine: string(rune(i % 50))}
+	}
+	groups := slices.Repeat([]Group{{Replicas: 3, Load: 1}}, 512)
+	for i, voters := range Found(nodes, groups) {
+		groups[i].Voters = voters
+	}
+	for b.Loop() {
+		require.Empty(b, Plan(nodes, groups))
+	}
+}
