@@ -60,28 +60,44 @@ func evenly(choices []choice) (calls []Call) {
 // fewest covers the partitions greedily with few nodes. This node comes first,
 // since a call to it costs no round trip.
 func fewest(choices []choice, self peer.ID) (calls []Call) {
-	offers := map[peer.ID]int{}
-	for len(choices) > 0 {
-		clear(offers)
-		best := choices[0].nodes[0]
-		for _, c := range choices {
-			for _, node := range c.nodes {
-				if offers[node]++; offers[node] > offers[best] {
-					best = node
+	type offer struct {
+		node    peer.ID
+		choices []int
+		open    int // how many of those nobody has taken
+	}
+	var offers []offer
+	number := map[peer.ID]int{}
+	for i, c := range choices {
+		for _, node := range c.nodes {
+			n, ok := number[node]
+			if !ok {
+				n, number[node], offers = len(offers), len(offers), append(offers, offer{node: node})
+			}
+			offers[n].choices = append(offers[n].choices, i)
+			offers[n].open++
+		}
+	}
+	taken := make([]bool, len(choices))
+	for left := len(choices); left > 0; {
+		best, ok := number[self]
+		if !ok || offers[best].open == 0 {
+			best = 0
+			for n := range offers {
+				if offers[n].open > offers[best].open {
+					best = n
 				}
 			}
 		}
-		if offers[self] > 0 {
-			best = self
-		}
-		call := Call{Node: best, Partitions: make([]series.Partition, 0, offers[best])}
-		choices = slices.DeleteFunc(choices, func(c choice) bool {
-			taken := slices.Contains(c.nodes, best)
-			if taken {
-				call.Partitions = append(call.Partitions, c.partition)
+		call := Call{Node: offers[best].node, Partitions: make([]series.Partition, 0, offers[best].open)}
+		for _, i := range offers[best].choices {
+			if taken[i] {
+				continue
 			}
-			return taken
-		})
+			taken[i], left, call.Partitions = true, left-1, append(call.Partitions, choices[i].partition)
+			for _, node := range choices[i].nodes {
+				offers[number[node]].open--
+			}
+		}
 		calls = append(calls, call)
 	}
 	return calls

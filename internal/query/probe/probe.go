@@ -112,12 +112,13 @@ func (p *Prober) Suspect(node peer.ID) {
 	p.suspects[node] = p.cfg.Clock.Mono() + probation
 }
 
-func (p *Prober) onProbation() (nodes []peer.ID) {
+func (p *Prober) onProbation() map[peer.ID]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	nodes, now := make(map[peer.ID]bool, len(p.suspects)), p.cfg.Clock.Mono()
 	for node, until := range p.suspects {
-		if p.cfg.Clock.Mono() < until {
-			nodes = append(nodes, node)
+		if now < until {
+			nodes[node] = true
 		} else {
 			delete(p.suspects, node)
 		}

@@ -24,12 +24,12 @@ const (
 // goes on taking in late answers, and is safe for concurrent use.
 type Survey struct {
 	replicas func(series.Partition) []peer.ID
-	suspects []peer.ID
+	suspects map[peer.ID]bool
 	decided  chan struct{} // closed once every partition has a majority
 
 	mu      sync.Mutex
 	tally   *quorum.Tally
-	pending []peer.ID
+	pending map[peer.ID]bool
 	answers []answer
 }
 
@@ -45,7 +45,10 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 	for i, partition := range partitions {
 		groups[i] = uint32(partition)
 	}
-	s := &Survey{replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}), tally: quorum.NewTally(groups)}
+	s := &Survey{
+		replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}),
+		tally: quorum.NewTally(groups), pending: map[peer.ID]bool{},
+	}
 	if len(groups) == 0 {
 		return s, nil
 	}
@@ -81,11 +84,11 @@ func (s *Survey) questions() map[peer.ID][]uint32 {
 			}
 		}
 	}
-	for _, node := range s.pending {
+	for node := range s.pending {
 		delete(asks, node)
 	}
 	for node := range asks {
-		s.pending = append(s.pending, node)
+		s.pending[node] = true
 	}
 	return asks
 }
@@ -93,7 +96,7 @@ func (s *Survey) questions() map[peer.ID][]uint32 {
 func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.settle(node)
+	delete(s.pending, node)
 	s.answers = append(s.answers, answer{node, positions})
 	before := s.tally.Done()
 	for _, g := range groups {
@@ -109,11 +112,7 @@ func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position
 func (s *Survey) miss(node peer.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.settle(node)
-}
-
-func (s *Survey) settle(node peer.ID) {
-	s.pending = slices.DeleteFunc(s.pending, func(n peer.ID) bool { return n == node })
+	delete(s.pending, node)
 }
 
 func find(positions []quorum.Position, group uint32) (int, bool) {
@@ -139,7 +138,7 @@ func (s *Survey) Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID,
 	nodes, prime = s.tally.Servers(dst, uint32(p))
 	ready, trusted := nodes[len(dst):][:prime], 0
 	for i, node := range ready {
-		if !slices.Contains(s.suspects, node) {
+		if !s.suspects[node] {
 			ready[i], ready[trusted] = ready[trusted], node
 			trusted++
 		}
