@@ -387,7 +387,9 @@ func (b *Beacon) send(ctx context.Context, to peer.ID, m *message) {
 		delete(b.listeners, to)
 	default:
 		b.listeners[to] = b.acknowledge(rc, m.At)
-		b.checkSkew()
+		if rc.skew != 0 || b.skew != 0 {
+			b.checkSkew()
+		}
 		b.announce()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,8 @@ import (
 const (
 	// Not a divisor of the courier's beat, so that samples fall on all parts of it.
 	sampleLagEvery = 23 * time.Millisecond
+	// A node that takes no requests has none to pace, and looks only at its memory, this often.
+	measureEvery = 500 * time.Millisecond
 	// Each partition is told to forget its idle series once in a round.
 	forgetRound = admit.SeriesIdle / 4
 	forgetTurns = 64
@@ -66,6 +69,7 @@ type Service struct {
 	limiter *admit.Limiter
 	guard   *admit.Guard
 	lag     prometheus.Histogram
+	paces   atomic.Bool // the node has an Intake
 }
 
 // New returns a Service, which answers its peers from now on, and sends while Run runs.
@@ -91,6 +95,7 @@ func (s *Service) Writer() *Writer { return s.writer }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
 func (s *Service) NewIntake(beacon *heartbeat.Beacon, glossary Glossary) *Intake {
+	s.paces.Store(true)
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, guard: s.guard, beacon: beacon, glossary: glossary,
 		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.guard.Requests),
@@ -109,6 +114,11 @@ func (s *Service) Run(ctx context.Context) error {
 
 // watch tells the guard how short the node is of memory and of processors.
 func (s *Service) watch(ctx context.Context) error {
+	for !s.paces.Load() {
+		if s.guard.Observe(s.cfg.MemoryUsed()); !sleep(ctx, measureEvery) {
+			return nil
+		}
+	}
 	var lags [5]time.Duration
 	for {
 		for i := range lags {
