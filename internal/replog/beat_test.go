@@ -10,13 +10,28 @@ import (
 func TestTheBeatWaitsOnlyWhileTheNodeIsBusy(t *testing.T) {
 	const ms = time.Millisecond
 	var b beat
-	require.Zero(t, b.wait(1000*ms, 1), "an idle node flushes at once")
-	require.Zero(t, b.wait(1001*ms, 100))
+	require.Zero(t, b.wait(1000*ms, 1, 0), "an idle node flushes at once")
+	require.Zero(t, b.wait(1001*ms, 100, 0))
 
-	require.Equal(t, strayLinger, b.wait(1030*ms, 1), "a stray waits for a burst")
-	require.Equal(t, burstLinger, b.wait(1040*ms, 80), "a burst waits for the other intakes")
-	require.Equal(t, burstLinger-ms, b.wait(1041*ms, 160), "but no longer as they come")
-	require.Zero(t, b.wait(1040*ms+burstLinger, 240))
+	require.Equal(t, strayLinger, b.wait(1030*ms, 1, 0), "a stray waits for a burst")
+	require.Equal(t, burstLinger, b.wait(1040*ms, 80, 0), "a burst waits for the other intakes")
+	require.Equal(t, burstLinger-ms, b.wait(1041*ms, 160, 0), "but no longer as they come")
+	require.Zero(t, b.wait(1040*ms+burstLinger, 240, 0))
 
-	require.Zero(t, b.wait(2000*ms, 1), "the node is idle again")
+	require.Zero(t, b.wait(2000*ms, 1, 0), "the node is idle again")
+}
+
+func TestALeaderOfOneGroupGathersTheIntakesButKeepsNoLoneWriterWaiting(t *testing.T) {
+	const ms = time.Millisecond
+	var b beat
+	for i := range time.Duration(30) {
+		require.Zero(t, b.wait(1000*ms+3*i*ms, 1, 0), "one write after another")
+	}
+	for i := range time.Duration(busyOverlaps) {
+		require.Zero(t, b.wait(2000*ms+i*ms, 1, 1))
+	}
+	for at := 2080 * ms; at < 3000*ms; at += 80 * ms {
+		require.Equal(t, strayLinger, b.wait(at, 1, 0), "the first intake waits for the others")
+		require.Zero(t, b.wait(at+strayLinger, 8, 7))
+	}
 }

@@ -52,7 +52,7 @@ func (h *Host) loop(ctx context.Context) {
 		inputs = h.inbox.swap(inputs)
 		h.feed(inputs)
 		if queued := h.node.Queued(); queued > 0 {
-			if wait := beat.wait(h.cfg.Clock.Mono(), queued); wait > 0 {
+			if wait := beat.wait(h.cfg.Clock.Mono(), queued, h.node.Overlaps()); wait > 0 {
 				alarm.Reset(wait)
 			} else {
 				h.metrics.flushed.Observe(float64(queued))

@@ -33,6 +33,7 @@ type Node struct {
 
 	proposing    []*replica
 	queued       int
+	overlaps     int
 	pendingBytes int64
 	handBacks    int // that may still begin in this tick
 	rereads      int

@@ -38,6 +38,9 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 		if len(l.queue) == 0 {
 			n.proposing = append(n.proposing, r)
 		}
+		if l.pendingBytes > 0 {
+			n.overlaps++
+		}
 		l.queue = append(l.queue, proposal{entry: entry, done: done, bytes: bytes, since: n.now})
 		l.pendingBytes += bytes
 		n.pendingBytes += bytes
@@ -48,6 +51,9 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 // Queued returns how many proposals have come since the last Flush.
 func (n *Node) Queued() int { return n.queued }
 
+// Overlaps returns how many of those came while their group had another under way.
+func (n *Node) Overlaps() int { return n.overlaps }
+
 // Flush appends the queued proposals of all groups, so that they share one
 // write, one sync and one envelope to each peer.
 func (n *Node) Flush() {
@@ -56,7 +62,7 @@ func (n *Node) Flush() {
 			r.lead.flush()
 		}
 	}
-	n.proposing, n.queued = n.proposing[:0], 0
+	n.proposing, n.queued, n.overlaps = n.proposing[:0], 0, 0
 }
 
 func (l *leadership) flush() {
