@@ -43,6 +43,8 @@ Each of these changed the test after a failure, so each is listed.
   that had no majority. It is now told of such a split beforehand. It also blamed 18 writes that met a node in the second between its power cut and the health check.
 - Clusters side by side picked the same free port, and a drain used a node's id just as a wipe changed it.
 
+[A review of these changes](changed-fault-tests.md) found two of them too lenient.
+
 ## Breaking Tidemark on purpose
 
 Each part's author wrote a patch that breaks it in one way. They were applied unread, and each was run once, with the seed or scenario of CI that aims at it.

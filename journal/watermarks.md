@@ -76,7 +76,46 @@ The first version shortened the wait only if nine tenths of a roll had turned up
 the watermark at most 42.9 s behind, 27 s more than in good health.
 
 Two things were tried and not kept. With 20 s in place of 25, one window in five large runs was evaluated with a point missing, in a quick rolling restart behind a slow balancer, so the margin is thin. And asking for no sign at all would be simpler, but breaks the horizon's promise to a sender with one address and a flat backoff.
-The price is that a partition whose only series from that node have just died cannot tell them from such a sender, and waits the whole horizon: 110 s for the smallest tenants in the test.
+The price is that a partition whose only series from that node have just died cannot tell them from such a sender, and waited the whole horizon: 110 s for the smallest tenants in the test.
+It now also takes the sign from its other losses of the last ten minutes, which a rolling restart soon supplies. That is 42 s over three fleets, and 61.5 s for the worst of ten.
+A single node takes no sign at all: new series there used to pass for moved ones.
+
+## Slow clocks
+
+A sender whose clock is 3 minutes slow holds nothing in good health, since its points are behind the watermark. But a 90 s outage and its horizon put the watermark further back than that. From then on
+its points looked like a backlog, and `tidemark verify --scenario skewed-agents` kept the tenant 3m9s behind for good. The simulation does the same with 20 s and 60 s.
+
+Three ideas were dropped on paper. Addresses say nothing behind a balancer. Excusing every point of the *age* that used to come late fails in a slow replay, which passes through every age. Letting go of any backlog that stops gaining
+pages for a sender that only just keeps up. What works is to know the sender by its series: a late request is named by the least hash among them, and holds carry those names with their ages. A partition remembers a name that keeps coming
+behind the watermark at one age, and excuses it at that age alone. The slow sender's own backlog is older, so it still holds, which matters to one that is 20 s slow under a rule that looks back 45 s. The memory is in the log, so it outlasts a restart of every node.
+
+| Half the agents slow by | Fault | Caught up after, before | Now | False pages |
+|---|---|---|---|---|
+| 20 s, 60 s or 3 min | Partition down 90 s | not in the 200 s watched | 94 s | 0 |
+| 3 min | All down 300 s | not in the 200 s watched | 92 s | 0 |
+| 3 min | Down 300 s, slow replay | not in the 500 s watched | 398 s, as without them | 0 |
+
+The first version forgot a name after three minutes without a sighting at its usual age, and so forgot it in the middle of the slow replay. It is now kept while the tenant is held.
+
+## Senders that nobody saw
+
+With a lateness of 15 s, many small gaps do not show. A throw-away probe ran real processes with a lateness of 1 to 3 s and a horizon of 3 s, twelve senders that each write twice a second, and compared
+every node's watermark with the oldest point not yet acknowledged. One run each, on a shared machine:
+
+| Fault | The watermark was early by | Why | Now |
+|---|---|---|---|
+| A node cut off for 25 s, behind a balancer | 8.2 s | Requests waited there for 10 s, unknown to any partition, and the freeze was over first. | 0. A short horizon's freeze allows for that wait. |
+| The same, senders taking nodes in turn | 19.7 s | Each went back to wait there again. | 0. An intake that nobody hears refuses at once. |
+| A single node paused for 2.8 s | 1.8 s | Too short for a loss, and the beat left before the sockets were read. | 0. A late beat waits 250 ms more. |
+| All nodes stopped together, behind a balancer | 0.5 s, and 1.6 s in another run | They vouched through their 3 s of notice. | 0. The clock stops when all have given notice. |
+| No file descriptors for 15 s | 13 s | Nobody could connect, and the beats went on. | 0. A failed accept starts a freeze. |
+| A node stopping with a request stuck (`test/cluster`) | 10.7 s | Its listener closed 12 s before its goodbye. | 0. It waits with the listener open, and falls silent before it closes it. |
+| A partition stalled, a limit, all nodes killed, one stopped, one of three paused | 0 | | 0 |
+
+A connection closed for being one too many, and a token that cannot be looked up, also start a freeze. A hold on every tenant would be safer, but then a stranger could stop all alerts, where now they can only delay them by a horizon.
+A node without the intake role passes each write that it refuses on to an intake, to be held. A node that is still looking for its cluster can tell nobody: if it was a member its roll call covers that, and if not, nothing does.
+
+Running out of descriptors did worse than that. It stopped the node at the log's next segment, and a replica that could not be opened was taken for damaged, which for an only copy was the end. Both now wait and try again, and connections make way for files.
 
 ## Size
 

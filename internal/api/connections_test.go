@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -45,4 +46,15 @@ func TestConnectionsAreShedBeforeTheyAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.True(t, closes(second))
 	require.EqualValues(t, 1, turnedAway.Load())
+}
+
+type exhaustedListener struct{ net.Listener }
+
+func (exhaustedListener) Accept() (net.Conn, error) { return nil, errors.New("too many open files") }
+func (exhaustedListener) Close() error              { return nil }
+
+func TestAFailureToAcceptIsReported(t *testing.T) {
+	var reported string
+	require.Error(t, Connections{TurnedAway: func(how string) { reported = how }}.Serve(&http.Server{}, exhaustedListener{}))
+	require.Equal(t, "too many open files", reported)
 }

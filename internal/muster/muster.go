@@ -32,6 +32,9 @@ const (
 	// rememberFor is how long a report to the convener counts, and a pledge binds.
 	rememberFor   = 10 * time.Second
 	complainEvery = 10 * time.Second
+	// seedsFirst is how long a node whose seeds are all silent ignores a cluster that calls at its
+	// address. It has then most likely lost its disk, and its seeds have left since it first joined.
+	seedsFirst = 10 * time.Second
 )
 
 // Config describes the node and the cluster that it would found.
@@ -123,6 +126,9 @@ func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
 			complaint = time.Now().Add(complainEvery)
 		}
 		hints = m.hints(met)
+		if address, ok := m.cfg.Network.Seeker(); ok && len(met) == 0 && time.Since(began) > seedsFirst {
+			hints = append(hints, address)
+		}
 		select {
 		case <-ctx.Done():
 			return catalog.Snapshot{}, ctx.Err()

@@ -97,6 +97,7 @@ func (n *Network) check(h hello) error {
 	case h.to == 0 && (h.cluster == 0 || cluster == 0):
 		return nil
 	case cluster == 0:
+		n.seeker.Store(&h.address)
 		return fmt.Errorf("node %s has not joined a cluster yet", n.cfg.Self)
 	case h.cluster != cluster:
 		return fmt.Errorf("the caller belongs to cluster %016x and this node to %016x; check --join, and that --data is this cluster's", h.cluster, cluster)
@@ -104,6 +105,14 @@ func (n *Network) check(h hello) error {
 		return fmt.Errorf("the caller wants node %s, but this address is now node %s", h.to, n.cfg.Self)
 	}
 	return nil
+}
+
+// Seeker returns the address of the last node to look for a member of its cluster here while this node had none.
+func (n *Network) Seeker() (address string, ok bool) {
+	if last := n.seeker.Load(); last != nil {
+		return *last, true
+	}
+	return "", false
 }
 
 func writeAlone(conn net.Conn, f frame) error {

@@ -34,6 +34,7 @@ type Network struct {
 	cfg     Config
 	tls     *tls.Config
 	cluster atomic.Uint64
+	seeker  atomic.Pointer[string]
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup

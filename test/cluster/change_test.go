@@ -128,3 +128,16 @@ func TestATenantIsWidenedAndRetriesAreStillStoredOnce(t *testing.T) {
 	}
 	f.check(t, c.Nodes...)
 }
+
+func TestAWipedNodeIsFoundThoughItsSeedsHaveLeft(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	n := c.Nodes[2]
+	n.Kill()
+	require.NoError(t, n.Wipe())
+	n.Command[slices.Index(n.Command, "--join")+1] = rig.FreeAddress()
+	require.NoError(t, n.Start())
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", n.URL+"/-/ready", "").status) })
+	require.NoError(t, n.WaitReady(t.Context()))
+	settle(t, 3, c.Nodes...)
+}

@@ -240,17 +240,6 @@ func (c *Cluster) Add(ctx context.Context) (*Node, error) {
 	return n, n.WaitReady(ctx)
 }
 
-// Reseed makes every node look for the cluster at the given ones from its next start on.
-func (c *Cluster) Reseed(nodes []*Node) {
-	c.seeds = nil
-	for _, n := range nodes[:min(len(nodes), maxSeeds)] {
-		c.seeds = append(c.seeds, n.Peer)
-	}
-	for _, n := range c.Nodes {
-		n.Command[slices.Index(n.Command, "--join")+1] = strings.Join(c.seeds, ",")
-	}
-}
-
 // URLs returns each node's HTTP address.
 func (c *Cluster) URLs() []string {
 	urls := make([]string, len(c.Nodes))

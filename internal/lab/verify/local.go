@@ -51,14 +51,6 @@ func (l *local) Add() *rig.Node {
 	return node
 }
 
-func (l *local) Reseed(members []int) {
-	var nodes []*rig.Node
-	for _, i := range members {
-		nodes = append(nodes, l.Node(i))
-	}
-	l.cluster.Reseed(nodes)
-}
-
 func (l *local) crashed() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

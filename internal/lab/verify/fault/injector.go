@@ -29,8 +29,6 @@ const recovery = 3 * time.Minute
 type Machines interface {
 	Node(i int) *rig.Node
 	Add() *rig.Node
-	// Reseed points every node's --join at the given ones.
-	Reseed(members []int)
 }
 
 // Config is what an Injector works with.

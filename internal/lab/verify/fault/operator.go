@@ -123,7 +123,6 @@ func (in *Injector) remove(ctx context.Context, node int, id string) (bool, erro
 		return false, err
 	}
 	in.Nodes.Retire(node)
-	in.Machines.Reseed(in.Nodes.Members())
 	f := record.Fault{ID: int(in.ids.Add(1)), Kind: "remove", Nodes: []int{node}, Retired: true}
 	in.Recorder.Note(record.Event{Fault: &f})
 	in.Machines.Node(node).Stop()

@@ -1,0 +1,58 @@
+# Fault tests that were changed after they failed
+
+When a fault test fails, the system is to be fixed. These tests were changed instead, so each change was reviewed against
+two questions: was the old test really wrong, and is the new one as strict? Four were not as strict, and have been tightened.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| `TestFaults`, paused intake: four times the fleet | Its control was | Now |
+| `TestFaults`, quick rolling restart: 112 s for small tenants | **No** | **Restored**, and the system fixed |
+| Checker: waits for held-back resolutions | Yes | Stricter |
+| Checker: waits ten minutes for a roll call | In part | **Tightened** |
+| Checker: `POST /faults` | Yes | Yes |
+| Checker: 8 s for a health check | Yes | Yes |
+| `verify`: rewrites `--join` after a removal | **No** | **Restored**, and the system fixed |
+| `verify`: a drain's id, a bound on open requests | Yes | Yes |
+| Log simulation: ten minutes for an orphan | In part | **Tightened** |
+| Browser test: what a group waits for | Yes | Yes |
+
+## The heartbeat simulation
+
+**The paused intake.** What failed was the control: so few agents were caught that weaker policies did not page either. That says the run proved little, not that Tidemark
+was wrong, and a larger fleet is the cure. But it replaced the first run. Both are now made, the smaller without the demand on its control.
+
+**The quick rolling restart.** The promise is that it delays no alert by more than one evaluation, which is 47 s here, whatever a tenant's size. The test was right, and small tenants
+waited 110 s. The limit is 47 s for all again, and a partition now [takes the sign of a balancer from other losses](watermarks.md#a-clean-stop). The test's fleet and the next two give 42 s.
+
+The promise is still not kept in every case. Of ten fleets the worst gave 61.5 s, and five large ones gave 48 s. It cannot be, in general: where every series that came through the stopped node
+has just died and none has yet been seen to move, the record is that of senders with one address that are backing off. One promise says to wait for those, and it comes first.
+
+## The checker
+
+**Held-back resolutions.** A late page is left firing on purpose, so the old test asked for something that [the rules page](../docs/rules.md) rules out. The new one still requires every resolution, and adds that a late page is
+not taken back at once. It asks for about half the promised time, which was enough to find two bugs. Excusing an alert that fires again within 2 s is sound, since Alertmanager sees one alert.
+
+**The roll call.** After a node has gone for good, ten minutes are documented, so there the old limit was wrong. But the new limit applied to every run and every cause, and nothing else held Tidemark to catching up within 120 s:
+the figure was only printed. A run at true speed now fails on it, unless a node was removed or the replay is slow on purpose. Faster runs, which are all that CI makes, cannot be judged so, because Tidemark's own waits do not shrink with
+them. There the 120 s rest on `TestFaults`. Releasing the noisy tenant happens only when a roll call is all that holds it, and any window that this let through early would still be caught.
+
+**`POST /faults`.** A partition without a majority owes no answer, and readiness does not show a split in which both sides have work. A split that is announced counts exactly as one that `verify` injects, and only the checks on waiting
+are suspended. In both cases they are suspended for all tenants once more nodes are out than a partition can spare, as the checker does not know the placement.
+
+**The health check.** A node without power owes nothing, even before anyone has noticed. The excuse needs a failed health check within 8 s that would have excused the wait had it come first, and it applies only to clusters elsewhere. A node
+that is cut off takes 6 s to say so, so 8 s is not generous. Forgeries show that another node's failure, or an injected one, excuses nothing.
+
+**`--join`.** A wiped node whose seeds had all been removed never came back, and the test began to rewrite its command. But a node that returns empty at its old address is promised to need no operator, and the others were
+calling that address all along. The change is undone. After 10 s of silence from its seeds, a node now asks whoever has been calling.
+
+**The others.** A drain that names an id just as a wipe changes it is the test's own race. The bound on open requests keeps the test within its own limit on files; a request that waits for it is later, which is harder on Tidemark.
+
+## The log's simulation
+
+A dropped voter that nobody can confirm is out keeps its copy for ten minutes by design. That costs disk and no promise, so 90 s was the wrong limit for it. But the test looked only at the first thing amiss, and moved its deadline while that was an orphan. Any later
+group could be leaderless for eleven minutes unnoticed. Now everything else must heal in 90 s, also while an orphan is waited for, and the orphan must be gone in ten minutes more. 500 seeds pass.
+
+## The browser test
+
+A stall can land after the watermark has passed a window and before its query or write. The group then truly waits for that, so demanding the watermark was a race. The new assertion takes those three reasons and no other, and requires the stalled partition to be named, which the old one did not. The
+page must still show the watermark as held. This one was judged by reading, and not run again.
