@@ -41,4 +41,7 @@ Found by an engineer who had not written the cluster: three nodes, stopped and s
 announces a new address through the catalog, and the catalog had no majority until the addresses were known. A node now greets each seed when it starts, and a member's own word for
 its address stands in for the catalog's until that changes.
 
+A node with a new disk also said that it was ready half a second after its start, while it was still a learner. A rolling restart that went by that killed a second node, and every partition stopped.
+It is now ready once it votes in its old self's place.
+
 The same hunt found that a killed `tidemark cluster` left its nodes running, and that a second one on that folder took their answers for its own, called itself ready, and wrote dead process ids into `cluster.json`.

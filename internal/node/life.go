@@ -159,20 +159,32 @@ func (l *life) ready() error {
 	return nil
 }
 
-// caughtUp reports whether this node's replicas count again, so that a rolling
-// restart may go on to the next node. A partition that is down is not waited for long.
+// caughtUp reports whether this node's replicas count again, so that a rolling restart may go on to the
+// next node. With a new disk they count once they vote in the old one's place.
+// A partition that is down is not waited for long.
 func (l *life) caughtUp() bool {
-	voting, serving := 0, 0
+	voting, serving, overdue := 0, 0, l.machine.clock.Mono()-l.born > catchUpWithin
 	for g, p := range l.catalog.Placements() {
-		if p.Moving || !slices.Contains(p.Voters, l.self.ID) {
-			continue
-		}
-		voting++
-		if s, _ := l.host.Status(g); s.Serving {
-			serving++
+		s, _ := l.host.Status(g)
+		switch {
+		case !slices.Contains(p.Voters, l.self.ID):
+		case !p.Moving:
+			if voting++; s.Serving {
+				serving++
+			}
+		case slices.ContainsFunc(p.Leaving, l.replaced) && (s.Leader != 0 || !overdue):
+			if !s.Serving || !slices.Contains(s.Voters, l.self.ID) || slices.ContainsFunc(s.Voters, l.replaced) {
+				return false
+			}
 		}
 	}
-	return serving == voting || 2*serving >= voting && l.machine.clock.Mono()-l.born > catchUpWithin
+	return serving == voting || 2*serving >= voting && overdue
+}
+
+// replaced reports whether id is an earlier disk at this node's address.
+func (l *life) replaced(id peer.ID) bool {
+	m, _ := l.catalog.Member(id)
+	return m.State == catalog.Replaced && m.Peer == l.self.Peer
 }
 
 func (l *life) report(q survey.Question) survey.Report {

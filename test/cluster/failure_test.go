@@ -119,6 +119,18 @@ func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
 	}
 }
 
+func TestANodeWithANewDiskIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
+	t.Parallel()
+	c, f := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 128}), &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	c.Nodes[0].Kill()
+	require.NoError(t, c.Nodes[0].Wipe())
+	require.NoError(t, c.Nodes[0].Restart(t.Context()))
+	c.Nodes[1].Kill()
+	f.write(t, c.Nodes[0].URL)
+	f.check(t, c.Nodes[0])
+}
+
 func TestExistingTenantsDoWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
 	c, f := rigtest.Start(t, rig.Config{Nodes: 7, Partitions: 1, Replicas: 1}), &feed{tenant: "a"}
