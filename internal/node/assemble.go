@@ -161,15 +161,19 @@ func (l *life) assembleQueries(store *shard.Store, marks *heartbeat.Marks, clerk
 		Replica: func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
 	})
 	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{
-		Engine: engine, Glossary: clerk, Clock: l.machine.clock, Version: l.cfg.Release,
-		Watermark: func(ctx context.Context, id string) int64 {
-			if t, ok := l.catalog.Tenant(id); ok {
-				return marks.Of(ctx, []*tenant.Tenant{t})[0]
-			}
-			return 0
-		},
+		Engine: engine, Glossary: clerk, Clock: l.machine.clock, Version: l.cfg.Release, Watermark: l.watermarkBy(marks),
 	}))
 	return engine
+}
+
+// watermarkBy returns a function that gives a tenant's watermark, or 0.
+func (l *life) watermarkBy(marks *heartbeat.Marks) func(context.Context, string) int64 {
+	return func(ctx context.Context, id string) int64 {
+		if t, ok := l.catalog.Tenant(id); ok {
+			return marks.Of(ctx, []*tenant.Tenant{t})[0]
+		}
+		return 0
+	}
 }
 
 func (l *life) assembleAlerts(marks *heartbeat.Marks, engine *query.Engine, writer *intake.Writer) {
@@ -189,7 +193,7 @@ func (l *life) assembleAlerts(marks *heartbeat.Marks, engine *query.Engine, writ
 		Clock: steadyClock{l.machine.clock, l.beacon}, Logger: l.cfg.Logger, Metrics: l.metrics,
 	})
 	l.tasks = append(l.tasks, scheduler.Run)
-	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler)...)
+	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler, l.watermarkBy(marks))...)
 }
 
 // A steadyClock goes by the intake's time, if the node has that role, because a step of the wall clock does not move it.

@@ -68,7 +68,7 @@ func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses 
 
 func serve(f *fake, method, target, body string) *httptest.ResponseRecorder {
 	mux := http.NewServeMux()
-	for _, route := range Routes(f, f) {
+	for _, route := range Routes(f, f, func(context.Context, string) int64 { return 75_250 }) {
 		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, "acme") })
 	}
 	w := httptest.NewRecorder()

@@ -44,13 +44,14 @@ type Reporter interface {
 }
 
 type api struct {
-	catalog  Catalog
-	reporter Reporter
+	catalog   Catalog
+	reporter  Reporter
+	watermark func(ctx context.Context, tenant string) int64
 }
 
-// Routes returns the endpoints for rules and alerts.
-func Routes(c Catalog, r Reporter) []rest.Route {
-	a := api{c, r}
+// Routes returns the endpoints for rules and alerts. watermark gives a tenant's, or 0.
+func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64) []rest.Route {
+	a := api{c, r, watermark}
 	const root = "/prometheus/config/v1/rules"
 	return []rest.Route{
 		{Pattern: "GET " + root, Scope: rest.Rules, Serve: a.list},

@@ -82,7 +82,7 @@ func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 		}
 	}
 	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
-	answer(w, map[string]any{"alerts": alerts}, statuses)
+	a.answer(w, r, tenant, map[string]any{"alerts": alerts}, statuses)
 }
 
 func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
@@ -115,11 +115,11 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		groups[i] = describe(parsed[status.Source], status, f.excludeAlerts)
 	}
 	data["groups"] = groups
-	answer(w, data, statuses)
+	a.answer(w, r, tenant, data, statuses)
 }
 
 // answer marks the data as incomplete if the state of some group is unknown.
-func answer(w http.ResponseWriter, data any, statuses []alert.GroupStatus) {
+func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, data any, statuses []alert.GroupStatus) {
 	missing := []series.Partition{}
 	for _, g := range statuses {
 		if !g.Known {
@@ -130,7 +130,7 @@ func answer(w http.ResponseWriter, data any, statuses []alert.GroupStatus) {
 	missing = slices.Compact(missing)
 	body := map[string]any{
 		"status": "success", "data": data,
-		"tidemark": map[string]any{"complete": len(missing) == 0, "missing_partitions": missing},
+		"tidemark": map[string]any{"complete": len(missing) == 0, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": missing},
 	}
 	if len(missing) > 0 {
 		body["warnings"] = []string{fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing)}
