@@ -25,6 +25,8 @@ import (
 
 const (
 	defaultMemory = 2 << 30
+	// Most of a query's time is spent waiting for other nodes, so a core serves several.
+	seatsPerCore, leastSeats = 4, 192
 	// syncTimeout leaves time to answer within a second when the catalog has no majority.
 	syncTimeout = 700 * time.Millisecond
 )
@@ -69,7 +71,7 @@ type Engine struct {
 	server  *scan.Server
 	stock   *stock
 	costs   costs
-	seats   budget.Seats
+	seats   *budget.Seats
 	memory  *budget.Memory
 	metrics *metrics
 }
@@ -84,7 +86,7 @@ func New(cfg Config) *Engine {
 	// get to only every ten milliseconds during a large query.
 	cores := max(1, runtime.GOMAXPROCS(0)-1)
 
-	e := &Engine{cfg: cfg, memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e := &Engine{cfg: cfg, seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores)), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory, cores)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})

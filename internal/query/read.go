@@ -91,7 +91,9 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	}
 	if !r.options.Background {
 		stop := r.timed(&r.stats.Queue)
-		if err := r.seats.Take(ctx, r.id, settings.MaxConcurrentQueries); err != nil {
+		if err := r.seats.Take(ctx, r.id, settings.MaxConcurrentQueries); errors.Is(err, budget.ErrFull) {
+			return failure{ErrUnavailable, err}
+		} else if err != nil {
 			return err
 		}
 		stop()

@@ -1,15 +1,17 @@
 // Package budget shares a node's processors and memory between queries.
 //
 // What a tenant asks for decides only how long its own queries wait and which of
-// them are refused. Every refusal wraps ErrExceeded and names the limit.
+// them are refused. Every refusal but ErrFull wraps ErrExceeded and names the limit.
 package budget
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 )
 
 // ErrExceeded is wrapped by the error of every query that is over a limit.
@@ -29,15 +31,27 @@ func Exceeded(limit, format string, args ...any) *Excess {
 func (e *Excess) Error() string { return "query over the limit " + e.Limit + ": " + e.Detail }
 func (e *Excess) Unwrap() error { return ErrExceeded }
 
-// waitingPerSeat bounds a tenant's queue at a multiple of its concurrency. A
-// dashboard that opens asks for all its panels at once, and should see no error.
-const waitingPerSeat = 4
+// ErrFull refuses a query because the node has as many as it can work on.
+var ErrFull = errors.New("this node has more queries than it can answer in time; try again shortly")
 
-// Seats bounds how many queries each tenant runs at once. The zero value is ready.
+// A tenant's queue is bounded in length, as a multiple of its seats, and in time. A
+// dashboard that opens asks for all its panels at once, and should see no error.
+const (
+	waitingPerSeat = 4
+	maxWait        = 5 * time.Second
+)
+
+// Seats bounds how many queries run at once, for each tenant and in all. As with
+// Memory, a tenant may take as many as it leaves free, so overload is shed from
+// those who have most.
 type Seats struct {
 	mu      sync.Mutex
+	free    int
 	tenants map[string]*row
 }
+
+// NewSeats returns so many seats.
+func NewSeats(count int) *Seats { return &Seats{free: count, tenants: map[string]*row{}} }
 
 type row struct {
 	taken   int
@@ -55,30 +69,35 @@ func (s *Seats) Take(ctx context.Context, tenant string, seats int) error {
 	case <-turn:
 		return nil
 	case <-ctx.Done():
-		if !s.withdraw(tenant, turn) {
-			s.Leave(tenant)
-		}
-		return context.Cause(ctx)
+		err = context.Cause(ctx)
+	case <-time.After(maxWait):
+		err = tooMany(seats)
 	}
+	if !s.withdraw(tenant, turn) {
+		s.Leave(tenant)
+	}
+	return err
+}
+
+func tooMany(seats int) error {
+	return Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node, and more are waiting; try again, with fewer at once", seats)
 }
 
 func (s *Seats) join(tenant string, seats int) (turn chan struct{}, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := s.tenants[tenant]
-	if r == nil {
-		if s.tenants == nil {
-			s.tenants = map[string]*row{}
-		}
-		r = &row{}
-		s.tenants[tenant] = r
-	}
+	r := cmp.Or(s.tenants[tenant], &row{})
 	switch {
 	case seats == 0 || r.taken < seats:
+		if r.taken >= s.free {
+			return nil, ErrFull
+		}
+		s.tenants[tenant] = r
+		s.free--
 		r.taken++
 		return nil, nil
 	case len(r.waiting)/waitingPerSeat >= seats:
-		return nil, Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node and %d are waiting; try again, with fewer at once", r.taken, len(r.waiting))
+		return nil, tooMany(seats)
 	}
 	turn = make(chan struct{})
 	r.waiting = append(r.waiting, turn)
@@ -105,7 +124,10 @@ func (s *Seats) Leave(tenant string) {
 	if len(r.waiting) > 0 {
 		close(r.waiting[0])
 		r.waiting = r.waiting[1:]
-	} else if r.taken--; r.taken == 0 {
+		return
+	}
+	s.free++
+	if r.taken--; r.taken == 0 {
 		delete(s.tenants, tenant)
 	}
 }

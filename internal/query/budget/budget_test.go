@@ -110,21 +110,24 @@ func TestAFloodOnASharedNodeIsPacedByWhatTheMachineCanSpare(t *testing.T) {
 	})
 }
 
-func TestOneLongQueryKeepsEveryCore(t *testing.T) {
+func TestOneQueryGetsEveryCoreUntilItHasRunLong(t *testing.T) {
 	withCores(t, 16, func(ctx context.Context, cores *budget.Cores) {
 		cores.Open("neighbour", false).Close()
 		job, began := cores.Open("t", false), time.Now()
 		defer job.Close()
+		var turns atomic.Int64
 		var workers sync.WaitGroup
 		for range cores.Count() {
 			workers.Go(func() {
-				for range 3000 {
+				for turns.Add(1) <= 16*3000 {
 					require.NoError(t, job.Do(ctx, turn))
 				}
 			})
 		}
+		time.Sleep(250 * time.Millisecond)
+		require.InDelta(t, 16*250, turns.Load(), 32)
 		workers.Wait()
-		require.Equal(t, 3000*budget.Turn, time.Since(began))
+		require.InDelta(t, 0.3+2*2.7, time.Since(began).Seconds(), 0.2)
 	})
 }
 
@@ -165,8 +168,22 @@ func TestATenantMayHoldAsMuchMemoryAsItLeaves(t *testing.T) {
 	require.Zero(t, memory.Used())
 }
 
+func TestOverloadIsShedFromTheTenantsThatHaveMost(t *testing.T) {
+	seats := budget.NewSeats(100)
+	fill := func(tenant string) (n int) {
+		for seats.Take(t.Context(), tenant, 0) == nil {
+			n++
+		}
+		return n
+	}
+	require.Equal(t, []int{50, 25, 13}, []int{fill("a"), fill("b"), fill("c")})
+	seats.Leave("a")
+	require.ErrorIs(t, seats.Take(t.Context(), "a", 0), budget.ErrFull)
+	require.NoError(t, seats.Take(t.Context(), "d", 0))
+}
+
 func TestSeatsAreNotLostToQueriesThatGiveUp(t *testing.T) {
-	var seats budget.Seats
+	seats := budget.NewSeats(6)
 	var running atomic.Int64
 	var queries sync.WaitGroup
 	for i := range 2000 {

@@ -212,7 +212,8 @@ func (c *Cores) join(j *Job, now time.Duration) *turn {
 }
 
 func (c *Cores) paces(t *turn, now time.Duration) bool {
-	return t.level > 0 && t.job.account.floods(now) && now < c.sharedUntil
+	j := t.job
+	return t.level > 0 && now < c.sharedUntil && (j.account.floods(now) || j.served > marathon*time.Duration(c.count))
 }
 
 // grant charges a whole turn in advance, so that cores that fall free together

@@ -12,10 +12,12 @@ import (
 const (
 	// A tenant floods once it has used more than an eighth of the cores by what
 	// all of them do in a sprint, and until its jobs have not queued for a while;
-	// but only while more than a few are large, so that one query always gets every core.
+	// but only while more than a few are large. A query by itself gets every
+	// core, until it has had them all for as long as a marathon.
 	few         = 3
 	sustainable = 8
 	sprint      = 150 * time.Millisecond
+	marathon    = 300 * time.Millisecond
 	forgiven    = 2 * time.Second
 	// lately is for how long after another tenant's query a node counts as shared.
 	lately = 30 * time.Second
