@@ -269,7 +269,14 @@ func TestAnOnlyCopyOutlastsAShortageOfDescriptors(t *testing.T) {
 				}
 				short()
 				want := append([]string{"a"}, words(strings.Repeat("x", 1000), 100)...)
-				c.write(0, want[1:]...)
+				for _, entry := range want[1:] {
+					// While the log can't be written, proposals are refused as on a full disk.
+					c.eventually("the entry is taken", func() bool {
+						_, err := c.nodes[1].propose(0, entry)
+						require.True(t, err == nil || errors.Is(err, replog.ErrDiskFull), "%v", err)
+						return err == nil
+					})
+				}
 				time.Sleep(30 * time.Second)
 				memory := c.crash(1)
 				if lacks == "open groups" {
