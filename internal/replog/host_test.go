@@ -1,6 +1,7 @@
 package replog_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
