@@ -15,6 +15,7 @@ two questions: was the old test really wrong, and is the new one as strict? Four
 | `verify`: a drain's id, a bound on open requests | Yes | Yes |
 | Log simulation: ten minutes for an orphan | In part | **Tightened** |
 | Browser test: what a group waits for | Yes | Yes |
+| Log: a shortage of descriptors may refuse | Yes | Yes |
 
 ## The heartbeat simulation
 
@@ -56,3 +57,8 @@ group could be leaderless for eleven minutes unnoticed. Now everything else must
 
 A stall can land after the watermark has passed a window and before its query or write. The group then truly waits for that, so demanding the watermark was a race. The new assertion takes those three reasons and no other, and requires the stalled partition to be named, which the old one did not. The
 page must still show the watermark as held. This one was judged by reading, and not run again.
+
+## A shortage of descriptors
+
+The first version of this test allowed no proposal to be refused while the log could not be written, and passed only by its timing. A refusal that can be retried is what is promised then. It now sends
+an entry again after that error alone, and still requires exactly the right contents after a restart. Without the fix that it guards, it still fails.

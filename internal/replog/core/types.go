@@ -145,7 +145,7 @@ func (e *NotLeader) Error() string {
 // Why a proposal fails. Only after ErrUnknownOutcome may it still be applied.
 var (
 	ErrBusy           = errors.New("the log is taking more than it can store; try again shortly")
-	ErrDiskFull       = errors.New("the disk is full; free some space or add a node")
+	ErrDiskFull       = errors.New("the disk is full, or no more files can be opened; free some space or add a node")
 	ErrEntrySize      = errors.New("a log entry must be neither empty nor over 32 MiB")
 	ErrUnknownOutcome = errors.New("no majority confirmed the entry, which may or may not be stored; try again")
 )
