@@ -13,8 +13,8 @@ together can't outrun the age. This paid twice more. An agent's buffer is a curs
 no memory. And a host dies or breaches by one entry in a list that senders and checker both read.
 
 The values are meant to be unkind. Of a host's 60 series only seven are constant or nearly so, four use all 53 bits, and
-two hosts in three have up to 40 ms of jitter. Tidemark stores them in about 1.8 bytes a point, where real fleets are
-often reported at half of that.
+two hosts in three have up to 40 ms of jitter. Tidemark stores them in about 1.8 bytes a point, where VictoriaMetrics's
+users report 0.75 to 1.75 for their real fleets.
 
 The encoder is written by hand: 245 ns a point for a 60-point request and 60 ns for backfill, compression included
 (`BenchmarkEncode`, on a shared machine). At the stand-in the whole benchmark, with Go's own HTTP client and all checking,
@@ -47,8 +47,8 @@ compared. So we can't say whether VictoriaMetrics gave short dashboard answers, 
 - **A healthy phase with windows 139 s late.** They had ended in its last 15 s, and were held by the fault that came
   next. A window now belongs to the phase in which it is due.
 - **A flood that never landed.** The tenant that flooded with points was the one that had just minted 3 million series, so
-  it was refused for those, cheaply, and the neighbours looked well protected. With a tenant of its own, the same flood
-  took their write p99 to 2.8 s.
+  it was refused for those, cheaply, and the neighbours looked well protected. With a tenant of its own, in a later run, the
+  flood took their write p99 to 2.8 s.
 - **A void comparison.** The first full run of VictoriaMetrics met a load average of 300 from other work, and timed out on
   45% of its queries. We threw it away. Every report now shows the whole machine's busy cores beside the servers'.
 
