@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/alert/rule"
-	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
 // A book is all of a tenant's groups, wherever they are evaluated, at one version

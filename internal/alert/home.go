@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/harborlight/tidemark/internal/notify"
-	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/alert/notify"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 // entryBytes is the size at which an entry takes no more operations.

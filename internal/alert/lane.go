@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/rulestate"
 	"github.com/harborlight/tidemark/internal/series"
 )
 

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/catalog"
-	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/alert/notify"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/catalog"
-	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 

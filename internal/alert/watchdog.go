@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/tidemark/internal/notify"
+	"github.com/harborlight/tidemark/internal/alert/notify"
 	"github.com/harborlight/tidemark/internal/series"
 )
 

@@ -7,13 +7,13 @@ import (
 	"io"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/admit"
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/courier"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake/admit"
+	"github.com/harborlight/tidemark/internal/intake/courier"
+	"github.com/harborlight/tidemark/internal/intake/wire"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/wire"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/harborlight/tidemark/internal/admit"
-	"github.com/harborlight/tidemark/internal/wire"
+	"github.com/harborlight/tidemark/internal/intake/admit"
+	"github.com/harborlight/tidemark/internal/intake/wire"
 )
 
 // An arrival is the memory of a request until it is decoded.

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/harborlight/tidemark/internal/admit"
+	"github.com/harborlight/tidemark/internal/intake/admit"
 )
 
 type metrics struct {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/admit"
-	"github.com/harborlight/tidemark/internal/courier"
-	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/intake/admit"
+	"github.com/harborlight/tidemark/internal/intake/courier"
+	"github.com/harborlight/tidemark/internal/partition/parcel"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )

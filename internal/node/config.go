@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
 const (

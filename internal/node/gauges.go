@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/harborlight/tidemark/internal/footprint"
+	"github.com/harborlight/tidemark/internal/node/footprint"
 )
 
 // exportGauges exports what only the node as a whole knows.

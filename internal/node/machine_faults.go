@@ -6,7 +6,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/fault"
+	"github.com/harborlight/tidemark/internal/node/fault"
 )
 
 func newMachine(data string) machine {

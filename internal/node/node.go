@@ -18,14 +18,14 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
-	"github.com/harborlight/tidemark/internal/catalog"
-	"github.com/harborlight/tidemark/internal/datadir"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/muster"
+	"github.com/harborlight/tidemark/internal/cluster/steward"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/muster"
+	"github.com/harborlight/tidemark/internal/node/datadir"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/steward"
 )
 
 var (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/catalog"
-	"github.com/harborlight/tidemark/internal/datadir"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/node/datadir"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"

@@ -18,7 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/partition/parcel"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/parcel"
+	"github.com/harborlight/tidemark/internal/partition/parcel"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/shard"
 )

@@ -16,8 +16,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 // list is a machine that keeps its entries, each checkpoint's new ones in a file.

@@ -19,8 +19,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/survey"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/survey"
 )
 
 // refreshWithin is how long a read waits for the catalog's latest changes before it does without.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/harborlight/tidemark/internal/glossary"
+	"github.com/harborlight/tidemark/internal/partition/glossary"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/series"
 )

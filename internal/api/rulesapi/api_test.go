@@ -16,8 +16,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/alert"
 	"github.com/harborlight/tidemark/internal/alert/rule"
-	"github.com/harborlight/tidemark/internal/catalog"
-	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/series"
 )
 

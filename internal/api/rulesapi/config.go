@@ -19,7 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/alert"
 	"github.com/harborlight/tidemark/internal/alert/rule"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
 const (

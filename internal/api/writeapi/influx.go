@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/wire"
+	"github.com/harborlight/tidemark/internal/intake/wire"
 )
 
 // influx takes the tenant as every other route does, and passes over the org and bucket that clients insist on.

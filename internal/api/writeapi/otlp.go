@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/wire"
+	"github.com/harborlight/tidemark/internal/intake/wire"
 )
 
 // The codes of google.rpc.Status that OTLP's failures carry.

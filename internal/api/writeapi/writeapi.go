@@ -17,10 +17,10 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborlight/tidemark/internal/admit"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake"
-	"github.com/harborlight/tidemark/internal/wire"
+	"github.com/harborlight/tidemark/internal/intake/admit"
+	"github.com/harborlight/tidemark/internal/intake/wire"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/replog/checkpoint"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 // folderWith commits a checkpoint of files given as name, contents, name, ...

@@ -5,7 +5,7 @@ import (
 	"syscall"
 
 	"github.com/harborlight/tidemark/internal/replog/checkpoint"
-	"github.com/harborlight/tidemark/internal/wal"
+	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 // Node is all of one node's replicas. Only one goroutine at a time may use it,

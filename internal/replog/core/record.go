@@ -9,8 +9,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
-	"github.com/harborlight/tidemark/internal/wal"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
+	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
 // The kinds of record in the write-ahead log; see docs/formats/wal.md.

@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/replog/checkpoint"
-	"github.com/harborlight/tidemark/internal/wal"
+	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
 const (

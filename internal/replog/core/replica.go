@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/replog/checkpoint"
-	"github.com/harborlight/tidemark/internal/wal"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
+	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
 // saveCommitTicks is how often a commit index that no entry has carried to disk is saved.

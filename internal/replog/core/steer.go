@@ -6,7 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 // orphanTicks is how long a dropped voter is kept if nobody confirms that it is out.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/wal"
+	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
 // Group names one replicated log.

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 // Status is one replica's view of its group.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
 	"github.com/harborlight/tidemark/internal/replog/core"
-	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/replog/core"
-	"github.com/harborlight/tidemark/internal/rulestate"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 

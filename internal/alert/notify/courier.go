@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/rulestate"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/quorum"
+	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 func at(commit, config uint64, voters ...peer.ID) quorum.Position {

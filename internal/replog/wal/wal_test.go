@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/wal"
+	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
 // opened is a log, with the records that opening it found.

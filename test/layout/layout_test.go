@@ -1,0 +1,98 @@
+// Package layout keeps the shape of the repository as docs/architecture.md draws it.
+package layout
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	root     = "../.."
+	internal = "github.com/harborlight/tidemark/internal/"
+)
+
+func read(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(text)
+}
+
+func goList(t *testing.T, args ...string) []string {
+	cmd := exec.Command("go", append([]string{"list", "-tags", "faults"}, args...)...)
+	cmd.Dir = root
+	out, err := cmd.Output()
+	require.NoError(t, err)
+	return strings.Split(strings.TrimSpace(string(out)), "\n")
+}
+
+// rows gives each folder's place in the table of docs/architecture.md, from 1 at the top.
+func rows(t *testing.T) map[string]int {
+	_, table, _ := strings.Cut(read(t, root+"/docs/architecture.md"), "| `internal/` |")
+	row := map[string]int{}
+	for i, line := range regexp.MustCompile("(?m)^\\| (`.*?) \\|").FindAllStringSubmatch(table, -1) {
+		for name := range strings.SplitSeq(line[1], ", ") {
+			row[strings.Trim(name, "`")] = i + 1
+		}
+	}
+	return row
+}
+
+func TestImportsRunDownward(t *testing.T) {
+	row := rows(t)
+	folder := func(path string) string {
+		name, _, _ := strings.Cut(strings.TrimPrefix(path, internal), "/")
+		return name
+	}
+	for _, line := range goList(t, "-f", "{{.ImportPath}} {{join .Imports ` `}}", "./internal/...") {
+		paths := strings.Fields(line)
+		from := folder(paths[0])
+		assert.True(t, from == "lab" || row[from] > 0, "%s is not in docs/architecture.md", from)
+		for _, path := range paths[1:] {
+			if to := folder(path); strings.HasPrefix(path, internal) && to != from {
+				assert.True(t, from != "lab" && row[to] > row[from], "%s imports %s", paths[0], path)
+			}
+		}
+	}
+}
+
+func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
+	for _, line := range goList(t, "-f", "{{.ImportPath}} {{.Doc}}", "./internal/...") {
+		assert.Contains(t, line, " Package ")
+	}
+}
+
+func TestTheProgramLeavesOutHeavyAndTestOnlyLibraries(t *testing.T) {
+	unwanted := regexp.MustCompile(`^github.com/prometheus/prometheus/(tsdb|rules|notifier|storage/remote|web/.*)$|aws-sdk|azure-sdk|k8s.io|google.golang.org/grpc$|testify|^testing$`)
+	for _, path := range goList(t, "-deps", "./cmd/tidemark") {
+		assert.NotRegexp(t, unwanted, path)
+	}
+}
+
+func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
+	link, index := regexp.MustCompile(`\]\(([^):#]+)(#[^)]*)?\)`), read(t, root+"/journal/README.md")
+	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git"):
+			return fs.SkipDir
+		case filepath.Ext(path) != ".md":
+			return nil
+		case filepath.Base(filepath.Dir(path)) == "journal" && entry.Name() != "README.md":
+			assert.Contains(t, index, "("+entry.Name()+")")
+		}
+		for _, target := range link.FindAllStringSubmatch(read(t, path), -1) {
+			_, err := os.Stat(filepath.Join(filepath.Dir(path), target[1]))
+			assert.NoError(t, err, "a link in %s", path)
+		}
+		return nil
+	}))
+}
