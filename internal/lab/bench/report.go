@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -68,6 +69,8 @@ const (
 // A rule's window belongs to the phase in which it is due, this long after its end.
 const windowDue = 20 * time.Second
 
+const slowDashboard = 200 * time.Millisecond
+
 func classRow(c panel.Class) string { return "queries: " + string(c) }
 
 func (r *run) report() *report {
@@ -110,6 +113,11 @@ func (r *run) sumUp(p *phase) {
 	if p.fault && r.system.tidemark {
 		writes = filter(writes, func(e event) bool { return int(e.node) != r.victim })
 		p.Figures["writable_seconds"] = untilWritable(writes, p.from)
+	}
+	if slow := filter(queries, func(e event) bool { return e.took > slowDashboard }); len(slow) > 0 && p.Figures != nil {
+		last := slices.MaxFunc(slow, func(a, b event) int { return cmp.Compare(a.at, b.at) })
+		p.Figures["queries_over_200_ms"] = float64(len(slow))
+		p.Figures["last_of_those_at_second"] = round(time.Unix(0, last.at).Sub(p.from).Seconds())
 	}
 	p.Latencies = map[string]latency{
 		allQueries: summarize(queries),
