@@ -54,7 +54,7 @@ func anonymous() int64 {
 // roomyHeap is how much garbage a node with memory to spare lets gather between
 // collections. The shards are outside the heap, which is therefore small and, at
 // the runtime's usual pace, collected several times a second.
-const roomyHeap = 160 << 20
+const roomyHeap = 320 << 20
 
 // recountEvery is how often a node that is short of memory collects, whether or not it allocates.
 const recountEvery = 2 * time.Second
@@ -75,7 +75,7 @@ func Within(limit int64) func() int64 {
 		}
 		// With no headroom at all, the collector would run without pause.
 		debug.SetMemoryLimit(max(limit/10*9-u.Outside, u.Go+u.Go/4))
-		if p := 100 * max(1, min(roomyHeap, limit/32)/max(u.live, 16<<20)); percent.Swap(p) != p {
+		if p := max(100, 100*min(roomyHeap, limit/32)/max(u.live, 16<<20)); percent.Swap(p) != p {
 			debug.SetGCPercent(int(p))
 		}
 		return u.Go + u.Outside
