@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/parcel"
 	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -45,13 +46,39 @@ func resultOf[T any](result any, err error) (T, error) {
 	return value, cmp.Or(malformed, replog.ErrUnknownOutcome)
 }
 
+// warmAtOnce is about how many cache misses a processor can have under way.
+const warmAtOnce = 32
+
+// firsts fills ids with the first series of each parcel. The others mostly lie beside it.
+func firsts(ids []series.ID, parcels [][]byte) []series.ID {
+	for _, data := range parcels[:min(len(parcels), cap(ids))] {
+		if id, ok := parcel.First(data); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Warm makes it quicker to ask the shard which series of these parcels it knows.
+func (r *Replica) Warm(parcels [][]byte) {
+	r.shard.WarmUnknown(firsts(make([]series.ID, 0, warmAtOnce), parcels))
+}
+
 func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
 	p := r.set.parcels.Get().(*parcel.Parcel)
 	defer r.set.parcels.Put(p)
 	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
-	for i := 0; in.Len() > 0; i++ {
-		if err := p.Decode(in.Bytes()); err != nil {
+	parcels := make([][]byte, 0, warmAtOnce)
+	for in.Len() > 0 {
+		parcels = append(parcels, in.Bytes())
+	}
+	for i, data := range parcels {
+		if i%warmAtOnce == 0 {
+			r.shard.WarmAppend(firsts(make([]series.ID, 0, warmAtOnce), parcels[i:]))
+		}
+		if err := p.Decode(data); err != nil {
 			in.Fail("parcel %d: %v", i, err)
+			break
 		} else if r.Stale(p.Tenant, p.Width, p.MaxT) {
 			short = append(short, Shortfall{Parcel: i, Stale: true})
 		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 && !p.Empty() {

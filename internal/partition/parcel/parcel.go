@@ -69,6 +69,16 @@ func Append(dst []byte, tenant string, width int, batch []series.Series) []byte 
 	return dst
 }
 
+// First returns the ID of a parcel's first series, if it has one.
+func First(data []byte) (id series.ID, ok bool) {
+	r := codec.NewReader(data)
+	r.Version(version)
+	_, _ = r.Bytes(), r.Uvarint()
+	count := r.Count(idSize)
+	id = series.ID{Hi: r.Uint64(), Lo: r.Uint64()}
+	return id, count > 0 && r.Err() == nil
+}
+
 // A Parcel is a decoded parcel, and reuses its memory from one to the next.
 // Its labels and histograms point into the encoded bytes.
 type Parcel struct {

@@ -49,6 +49,15 @@ func (t *Table) Find(hash uint32, accept func(value uint32) bool) (uint32, bool)
 	return 0, false
 }
 
+// Touch reads the place where a search for the hash begins. What it returns means nothing.
+func (t *Table) Touch(hash uint32) uint32 {
+	if t.count == 0 {
+		return 0
+	}
+	_, places := t.locate(hash)
+	return places[hash&uint32(len(places)-1)].value
+}
+
 // Insert adds a value. No more than a few hundred may share one hash.
 func (t *Table) Insert(pool *slab.Pool, hash, value uint32) {
 	if t.entries == nil {

@@ -78,6 +78,14 @@ func (h *Head) Append(slot uint32, floats []series.Point, histograms []series.Hi
 	}
 }
 
+// Touch reads what an Append to the slot will change. What it returns means nothing.
+func (h *Head) Touch(slot uint32) uint32 {
+	if int(slot) >= len(h.streams) {
+		return 0
+	}
+	return uint32(h.arena.Touch(h.streams[slot].bytes))
+}
+
 func (s *stream) encode(dst []byte, points []series.Point) []byte {
 	t, integer, step, scale := s.t, s.integer, int64(s.stepScale>>8), decimal.Scale(s.stepScale)
 	for _, p := range points {

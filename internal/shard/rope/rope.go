@@ -64,6 +64,14 @@ func (a *Arena) extend(pool *slab.Pool, r *Rope) {
 	a.bytes = slab.Grow(pool, a.bytes, end)
 }
 
+// Touch reads the byte where r goes on.
+func (a *Arena) Touch(r Rope) byte {
+	if int(r.tail) >= len(a.bytes) {
+		return 0
+	}
+	return a.bytes[r.tail]
+}
+
 // Read appends the contents of r to dst.
 func (a *Arena) Read(dst []byte, r Rope) []byte {
 	if r.Empty() {

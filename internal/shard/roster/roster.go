@@ -8,6 +8,7 @@ package roster
 import (
 	"hash/maphash"
 	"iter"
+	"runtime"
 
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard/hashtab"
@@ -55,6 +56,27 @@ func (r *Roster) Find(tenant uint32, id series.ID, guess uint32) (slot uint32, o
 		return guess, true
 	}
 	return r.byID.Find(r.hash(id), is)
+}
+
+// Likely appends the slots that some series probably have. It reads the table for
+// all of them before it looks at any, so that their cache misses overlap.
+func (r *Roster) Likely(slots []uint32, ids []series.ID) []uint32 {
+	var read uint32
+	for _, id := range ids {
+		read += r.byID.Touch(r.hash(id))
+	}
+	runtime.KeepAlive(read)
+	for _, id := range ids {
+		if slot, ok := r.byID.Find(r.hash(id), func(uint32) bool { return true }); ok {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// Touch reads both ends of a slot's record. What it returns means nothing.
+func (r *Roster) Touch(slot uint32) uint32 {
+	return uint32(r.records[slot].ID.Hi) + r.records[slot].At
 }
 
 // Add gives a record a slot.
