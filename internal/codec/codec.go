@@ -16,6 +16,15 @@ import (
 // ErrMalformed is wrapped by every error of a Reader.
 var ErrMalformed = errors.New("malformed data")
 
+// Double makes room in s for n more elements. Where append would enlarge a long slice by
+// a quarter, and so allocate five times its final size on the way, it doubles it.
+func Double[S ~[]E, E any](s S, n int) S {
+	if n <= cap(s)-len(s) {
+		return s
+	}
+	return append(make(S, 0, max(2*cap(s), len(s)+n)), s...)
+}
+
 // AppendBytes appends b behind its length.
 func AppendBytes(dst, b []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(b))), b...)

@@ -32,7 +32,7 @@ type piece struct {
 }
 
 func (s *sorter) sort(hasher series.Hasher, layout tenant.Layout, batch []series.Series) {
-	s.pieces = s.pieces[:0]
+	s.pieces = slices.Grow(s.pieces[:0], len(batch))
 	for _, whole := range batch {
 		whole.ID = hasher.ID(whole.Labels)
 		s.cut(layout, whole)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/intake/admit"
 	"github.com/harborlight/tidemark/internal/intake/courier"
 	"github.com/harborlight/tidemark/internal/partition/parcel"
@@ -178,8 +179,11 @@ func (job *write) pack(item *courier.Item) {
 	if len(job.scratch) == 0 {
 		return
 	}
-	start := len(job.encoded)
-	job.encoded = parcel.Append(job.encoded, job.tenant.ID, job.tenant.Layout.Width(), job.scratch)
+	start, size := len(job.encoded), 0
+	for i := range job.scratch {
+		size += mostBytes(&job.scratch[i])
+	}
+	job.encoded = parcel.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.Width(), job.scratch)
 	item.Parcel, job.leaving = job.encoded[start:], append(job.leaving, item)
 }
 

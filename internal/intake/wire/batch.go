@@ -25,6 +25,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -164,7 +165,7 @@ func (b *Batch) Point(t int64, v float64) {
 		b.outOfBounds(t)
 		return
 	}
-	b.points = append(b.points, series.Point{T: t, V: v})
+	b.points = append(codec.Double(b.points, 1), series.Point{T: t, V: v})
 }
 
 // Describe adds a metric's metadata, unless it says nothing or repeats the last. A long help is cut short.
@@ -253,6 +254,7 @@ func (b *Batch) End() {
 		return
 	}
 	start := len(b.labels)
+	b.labels = codec.Double(b.labels, b.open.size+2*len(b.open.pairs))
 	if !b.encodeLabels() {
 		b.labels = b.labels[:start]
 		return
@@ -269,7 +271,7 @@ func (b *Batch) End() {
 		b.Oldest, b.Newest = min(b.Oldest, h.T), max(b.Newest, h.T)
 	}
 	if len(s.Points)+len(s.Histograms) > 0 {
-		b.Series = append(b.Series, s)
+		b.Series = append(codec.Double(b.Series, 1), s)
 		b.Points, b.Histograms = b.Points+len(s.Points), b.Histograms+len(s.Histograms)
 	}
 	b.close()

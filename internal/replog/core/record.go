@@ -99,7 +99,7 @@ func appendEntries(b []byte, entries []*pb.Entry) []byte {
 	for _, e := range entries {
 		b = binary.AppendUvarint(b, e.GetTerm())
 		b = codec.AppendBool(b, e.GetType() == pb.EntryConfChange)
-		b = codec.AppendBytes(b, e.Data)
+		b = codec.AppendBytes(codec.Double(b, len(e.Data)), e.Data)
 	}
 	return b
 }
