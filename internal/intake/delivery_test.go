@@ -1,7 +1,9 @@
 package intake_test
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,18 +59,45 @@ func TestRequestsShareMessages(t *testing.T) {
 	})
 }
 
-func TestACrowdedNodeSendsOnEveryOtherBeat(t *testing.T) {
+func TestACrowdedNodeSendsOnEveryThirdBeat(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		post := func(int) response { return c.post("team", hosts("up", 0, 30, time.Now(), 1)) }
 		messages := func(requests int) int64 {
 			before := c.traffic()
 			c.crowd(requests, post)
-			return c.traffic().messages - before.messages
+			const edges = 2 // the first request goes alone, and the last beat is not full
+			return c.traffic().messages - before.messages - int64(edges*len(c.nodes))
 		}
 		messages(2000)
 		crowded := messages(800)
 		time.Sleep(time.Minute)
-		require.InEpsilon(t, 2, float64(messages(800))/float64(crowded), 0.2)
+		require.InEpsilon(t, 3, float64(messages(800))/float64(crowded), 0.2)
+	})
+}
+
+func TestABurstOfSeriesEntersTheLogsByDegrees(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const requests, each = 40, 3000
+		c.configure("burst", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 0, 0 })
+		c.post("burst", hosts("first", 0, 60, time.Now(), 1)).is(t, 204, "")
+		before := map[time.Time]int{} // the series there were as each round began
+		c.change(func() {
+			c.onCommit = func(series.Partition) {
+				if _, seen := before[time.Now()]; !seen {
+					for _, r := range c.nodes[0].set.All() {
+						before[time.Now()] += r.Shard().Active("burst")
+					}
+				}
+			}
+		})
+		for _, r := range c.crowd(requests, func(i int) response { return c.post("burst", hosts("up", i*each, (i+1)*each, time.Now(), 1)) }) {
+			r.is(t, 204, "")
+		}
+		counts := append(slices.Sorted(maps.Values(before)), 60+requests*each)
+		for i := range len(counts) - 1 {
+			require.Less(t, counts[i+1]-counts[i], 25_000)
+		}
+		require.Len(t, c.stored("burst"), 60+requests*each)
 	})
 }
 

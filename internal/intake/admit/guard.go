@@ -16,6 +16,10 @@ const (
 
 	// Each Gate gets this part of the limit.
 	gatesPerLimit = 16
+	// More than this under way stores nothing sooner, however much memory there is.
+	widestGate = 256 << 20
+	// Replicas create this many series in a few tens of milliseconds, for which readers of their logs wait.
+	birthsAtOnce = 16 << 10
 
 	// What a series costs, for judging whether a tenant's growth matters.
 	bytesPerSeries = 1000
@@ -31,6 +35,8 @@ type Guard struct {
 	// An intake holds bodies as they come in under Arrivals, and what it decodes
 	// under Requests. A leader holds entries under Proposals.
 	Arrivals, Requests, Proposals *Gate
+	// Births counts the series that a leader's entries are about to create.
+	Births *Gate
 
 	limit int64
 	clock clock.Clock
@@ -44,19 +50,21 @@ type Guard struct {
 
 // NewGuard returns a Guard for a node that may use limit bytes.
 func NewGuard(limit int64, c clock.Clock) *Guard {
-	capacity := int(limit / gatesPerLimit)
+	capacity := gateCapacity(limit)
 	return &Guard{
-		Arrivals: NewGate(capacity), Requests: NewGate(capacity), Proposals: NewGate(capacity),
+		Arrivals: NewGate(capacity), Requests: NewGate(capacity), Proposals: NewGate(capacity), Births: NewGate(birthsAtOnce),
 		limit: limit, clock: c, growth: map[string]float64{},
 	}
 }
+
+func gateCapacity(limit int64) int { return int(min(limit/gatesPerLimit, widestGate)) }
 
 // Observe tells g how much memory the node is using. It is to be called several times a second.
 func (g *Guard) Observe(used int64) {
 	g.used.Store(used)
 	const narrowest = 1.0 / 16
 	open := min(1, max(narrowest, (critical-g.pressure())/(critical-tight)))
-	capacity := int(float64(g.limit/gatesPerLimit) * open)
+	capacity := int(float64(gateCapacity(g.limit)) * open)
 	g.Arrivals.Limit(capacity)
 	g.Requests.Limit(capacity)
 	g.Proposals.Limit(capacity)

@@ -63,6 +63,7 @@ func NewDesk(cfg DeskConfig) *Desk {
 
 // A reply gathers the receipts of one message.
 type reply struct {
+	via  uint32 // the intake, if the message is live
 	news chan struct{}
 
 	mu      sync.Mutex
@@ -84,12 +85,15 @@ func (d *Desk) serve(ctx context.Context, from peer.ID, body []byte) ([]byte, er
 	}
 	r := &reply{news: make(chan struct{}, 1), answer: newAnswer(m.id, 3*len(m.parcels))}
 	r.told = len(r.answer)
+	if m.class == Live {
+		r.via = uint32(from)
+	}
 	scratch := d.parcels.Get().(*parcel.Parcel)
 	for start, end := 0, 0; start < len(m.parcels); start = end {
 		for end < len(m.parcels) && m.partitions[end] == m.partitions[start] {
 			end++
 		}
-		d.propose(from, &m, start, end, scratch, r)
+		d.propose(ctx, &m, start, end, scratch, r)
 	}
 	d.parcels.Put(scratch)
 	return d.follow(ctx, from, m.id, r)
@@ -131,46 +135,84 @@ func (d *Desk) follow(ctx context.Context, to peer.ID, id uint64, r *reply) ([]b
 // A ticket is one parcel of a proposal.
 type ticket struct {
 	position int
-	pass     admit.Pass
+	tenant   string
+	fresh    int // series that it creates
+	// The room that it holds. It has some among the births only if it has fresh series.
+	memory, births admit.Pass
 }
 
-// propose makes one entry of those parcels from start to end that may enter their partition's log.
-func (d *Desk) propose(from peer.ID, m *message, start, end int, scratch *parcel.Parcel, r *reply) {
+func (t *ticket) leave() {
+	if t.memory.Leave(); t.fresh > 0 {
+		t.births.Leave()
+	}
+}
+
+// propose makes one entry of those parcels from start to end that may enter their partition's log now.
+func (d *Desk) propose(ctx context.Context, m *message, start, end int, scratch *parcel.Parcel, r *reply) {
 	var status replog.Status
 	replica, ok := d.cfg.Replicas.Get(m.partitions[start])
 	if ok {
 		status = replica.Status()
+		replica.Warm(m.parcels[start:end])
 	}
-	parcels, tickets, size := m.parcels[start:start], make([]ticket, 0, end-start), 0
+	parcels, tickets := m.parcels[start:start], make([]ticket, 0, end-start)
 	for i := start; i < end; i++ {
 		if !status.Leading {
 			r.add(i, Receipt{Verdict: elsewhere, leader: status.Leader})
-		} else if pass, receipt := d.check(replica, m.class, m.parcels[i], scratch); receipt != nil {
-			r.add(i, *receipt)
-		} else {
-			size += len(m.parcels[i])
-			parcels, tickets = append(parcels, m.parcels[i]), append(tickets, ticket{i, pass})
+			continue
 		}
+		data := m.parcels[i]
+		t, receipt := d.check(replica, m.class, data, scratch)
+		if t.position = i; receipt != nil {
+			r.add(i, *receipt)
+			continue
+		}
+		if t.fresh > 0 {
+			if t.births, ok = d.cfg.Guard.Births.Try(t.tenant, m.class == Backfill, t.fresh); !ok {
+				r.expect()
+				go d.enterLater(ctx, replica, m.class, data, t, r)
+				continue
+			}
+		}
+		parcels, tickets = append(parcels, data), append(tickets, t)
 	}
-	if len(tickets) == 0 {
+	if len(tickets) > 0 {
+		r.expect()
+		d.enter(replica, parcels, tickets, r)
+	}
+}
+
+// enterLater keeps a parcel out of the log until it is its tenant's turn to create series.
+// Here it delays only its sender; in the log it would delay every reader of the partition.
+func (d *Desk) enterLater(ctx context.Context, replica *partition.Replica, class Class, data []byte, t ticket, r *reply) {
+	var refusal *admit.Refusal
+	if t.births, refusal = d.cfg.Guard.Births.Enter(ctx, t.tenant, class == Backfill, t.fresh); refusal != nil {
+		t.memory.Leave()
+		r.conclude([]ticket{t}, *throttled(t.tenant, replica), nil)
 		return
 	}
-	var via uint32
-	if m.class == Live {
-		via = uint32(from)
+	d.enter(replica, [][]byte{data}, []ticket{t}, r)
+}
+
+func (d *Desk) enter(replica *partition.Replica, parcels [][]byte, tickets []ticket, r *reply) {
+	size := 0
+	for _, data := range parcels {
+		size += len(data)
 	}
 	d.entries.Inc()
 	d.bytes.Add(float64(size))
-	r.mu.Lock()
-	r.waiting++
-	r.mu.Unlock()
-	replica.ProposeWrite(via, parcels, func(short []partition.Shortfall, err error) { r.finish(tickets, short, err) })
+	replica.ProposeWrite(r.via, parcels, func(short []partition.Shortfall, err error) {
+		for i := range tickets {
+			tickets[i].leave()
+		}
+		r.conclude(tickets, receiptFor(err), short)
+	})
 }
 
-// check takes room for a parcel, or says why it can't be proposed as it is.
-func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *parcel.Parcel) (admit.Pass, *Receipt) {
+// check takes memory for a parcel, or says why it can't be proposed as it is.
+func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *parcel.Parcel) (ticket, *Receipt) {
 	if err := p.Peek(data); err != nil {
-		return admit.Pass{}, &Receipt{Verdict: Malformed, Detail: err.Error()}
+		return ticket{}, &Receipt{Verdict: Malformed, Detail: err.Error()}
 	}
 	var unknown []int
 	if !p.Empty() {
@@ -179,20 +221,24 @@ func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *pa
 	fresh := len(unknown)
 	if unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil }); len(unknown) > 0 {
 		if refusal := d.cfg.Guard.MayCreate(p.Tenant, len(unknown)); refusal != nil {
-			return admit.Pass{}, &Receipt{Verdict: NoRoom, Series: unknown, Detail: refusal.Detail}
+			return ticket{}, &Receipt{Verdict: NoRoom, Series: unknown, Detail: refusal.Detail}
 		}
-		return admit.Pass{}, &Receipt{Verdict: Unknown, Series: unknown}
+		return ticket{}, &Receipt{Verdict: Unknown, Series: unknown}
 	}
 	// Creating a series is as much work as storing this many bytes of points.
 	const seriesCost = 512
 	pass, ok := d.cfg.Guard.Proposals.Try(p.Tenant, class == Backfill, len(data)+fresh*seriesCost)
 	if !ok {
-		return admit.Pass{}, &Receipt{Verdict: Throttled, Detail: fmt.Sprintf("tenant %s has its share of the leader of partition %d", p.Tenant, replica.ID())}
+		return ticket{}, throttled(p.Tenant, replica)
 	}
 	if class == Live {
 		d.countLate(replica, data, p)
 	}
-	return pass, nil
+	return ticket{tenant: p.Tenant, fresh: fresh, memory: pass}, nil
+}
+
+func throttled(tenant string, replica *partition.Replica) *Receipt {
+	return &Receipt{Verdict: Throttled, Detail: fmt.Sprintf("tenant %s has its share of the leader of partition %d", tenant, replica.ID())}
 }
 
 func (d *Desk) countLate(replica *partition.Replica, data []byte, p *parcel.Parcel) {
@@ -220,18 +266,20 @@ func (d *Desk) countLate(replica *partition.Replica, data []byte, p *parcel.Parc
 	d.late.Add(float64(late))
 }
 
-// finish turns the outcome of a proposal into receipts.
-func (r *reply) finish(tickets []ticket, short []partition.Shortfall, err error) {
-	for i := range tickets {
-		tickets[i].pass.Leave()
-	}
-	usual := receiptFor(err)
+func (r *reply) expect() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.waiting++
+}
+
+// conclude gives the usual receipt to each parcel of an expected proposal that has no shortfall.
+func (r *reply) conclude(tickets []ticket, usual Receipt, short []partition.Shortfall) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := r.told == len(r.answer)
 	for i, t := range tickets {
 		receipt := usual
-		if err == nil && len(short) > 0 && short[0].Parcel == i {
+		if usual.Verdict == Stored && len(short) > 0 && short[0].Parcel == i {
 			if receipt = (Receipt{Verdict: Unknown, Series: short[0].Unknown}); short[0].Stale {
 				receipt.Verdict = Stale
 			}

@@ -3,10 +3,11 @@ package courier
 import "time"
 
 const (
-	beat = 40 * time.Millisecond
+	// Beats divide the second, so that the watermarks' heartbeats share a round with one.
+	beat = time.Second / 24
 	// A round of replication costs much the same whatever it carries, so a crowded
-	// node sends on every other beat only.
-	crowdedBeat = 2 * beat
+	// node sends on every third beat only.
+	crowdedBeat = 3 * beat
 
 	// Shipments a second at which a node becomes crowded, and calm again.
 	crowdedRate, calmRate = 250, 200
@@ -30,5 +31,5 @@ func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
 	if t.crowded {
 		interval = crowdedBeat
 	}
-	return interval - time.Duration(wall.UnixNano())%interval
+	return interval - time.Duration(wall.Nanosecond())%interval
 }
