@@ -106,7 +106,8 @@ func TestAFloodOnASharedNodeIsPacedByWhatTheMachineCanSpare(t *testing.T) {
 		require.NoError(t, small.Do(ctx, turn))
 		_, waited := small.Close()
 		require.Zero(t, waited, "its own small queries are not held back")
-		require.InDelta(t, 15.75, coresKeptBusy(flood(ctx, cores, "neighbour", false, 64), 0, 100*time.Millisecond), 0.3, "a sprint gets every core")
+		neighbour := flood(ctx, cores, "neighbour", false, 3)
+		require.InDelta(t, 3, coresKeptBusy(neighbour, 0, time.Second), 0.1, "and neither are others' large ones")
 	})
 }
 
@@ -128,6 +129,17 @@ func TestOneQueryGetsEveryCoreUntilItHasRunLong(t *testing.T) {
 		require.InDelta(t, 16*250, turns.Load(), 32)
 		workers.Wait()
 		require.InDelta(t, 0.3+2*2.7, time.Since(began).Seconds(), 0.2)
+	})
+}
+
+func TestLargeJobsUseFewerThreadsOnACrowdedMachine(t *testing.T) {
+	withCores(t, 20, func(ctx context.Context, cores *budget.Cores) {
+		cores.SetThreadTime(func() time.Duration { return 0 })
+		turns := flood(ctx, cores, "t", false, 64)
+		time.Sleep(time.Second)
+		turns.Store(0)
+		time.Sleep(time.Second)
+		require.InDelta(t, 4*1000, turns.Load(), 20)
 	})
 }
 

@@ -37,10 +37,10 @@ type Cores struct {
 	jobs                   uint64
 	dashboards, background class
 
-	lastTenant  string
-	sharedUntil time.Duration
-	pace        pace
-	alarmed     bool // a timer will dispatch when the pace allows
+	lastTenant    string
+	sharedUntil   time.Duration
+	large, floods pace
+	alarmed       bool // a timer will dispatch when the pace allows
 }
 
 type class struct {
@@ -61,7 +61,7 @@ type account struct {
 // NewCores returns a scheduler for count processors.
 func NewCores(c clock.Clock, count int) *Cores {
 	return &Cores{
-		clock: c, threadTime: threadTime, count: count, free: count, pace: newPace(count),
+		clock: c, threadTime: threadTime, count: count, free: count, large: largePace(count), floods: floodPace(count),
 		dashboards: class{cost: 1, accounts: map[string]*account{}},
 		background: class{cost: backgroundCost, accounts: map[string]*account{}},
 	}
@@ -163,14 +163,14 @@ func (j *Job) Begin(ctx context.Context) (done func(), err error) {
 		}
 	}
 	var ran time.Duration
-	if t.paced {
+	if t.level > 0 {
 		runtime.LockOSThread()
 		ran = c.threadTime()
 	}
 	began := c.clock.Mono()
 	return func() {
 		served := c.clock.Mono() - began
-		if t.paced {
+		if t.level > 0 {
 			ran = c.threadTime() - ran
 			runtime.UnlockOSThread()
 		}
@@ -198,7 +198,7 @@ func (c *Cores) join(j *Job, now time.Duration) *turn {
 		t.level = max(t.level, 1)
 		j.enlarge()
 	}
-	if c.free > 0 && !c.paces(t, now) {
+	if c.free > 0 && t.level == 0 {
 		c.grant(t, now)
 		return t
 	}
@@ -220,15 +220,17 @@ func (c *Cores) paces(t *turn, now time.Duration) bool {
 // do not all go to one tenant. leave makes up the difference.
 func (c *Cores) grant(t *turn, now time.Duration) {
 	j := t.job
-	c.free--
+	if c.free--; t.level > 0 {
+		c.large.running++
+	}
 	if t.paced = c.paces(t, now); t.paced {
-		c.pace.running++
+		c.floods.running++
 	}
 	j.class.now = max(j.class.now, j.account.served)
 	j.charge(Turn)
 	// A class saves up nothing while it has no work, or only what the pace holds back.
 	for _, cl := range [...]*class{&c.dashboards, &c.background} {
-		if cl != j.class && c.next(cl, now) == nil {
+		if cl != j.class && !slices.ContainsFunc(cl.waiting, func(a *account) bool { return !c.paces(a.queue[0], now) }) {
 			cl.served = j.class.served
 		}
 	}
@@ -257,8 +259,11 @@ func (c *Cores) leave(t *turn, waited, served, ran time.Duration) {
 	j.waited += waited
 	j.charge(served - Turn)
 	j.account.add(served, len(j.account.queue) > 0, c.count, now)
+	if t.level > 0 {
+		c.large.record(served, ran, now)
+	}
 	if t.paced {
-		c.pace.record(served, ran, now)
+		c.floods.record(served, ran, now)
 	}
 	c.free++
 	c.dispatch(now)
@@ -278,9 +283,9 @@ func (c *Cores) dispatch(now time.Duration) {
 		c.grant(t, now)
 		close(t.granted)
 	}
-	if now < c.pace.next && !c.alarmed {
+	if now < c.floods.next && !c.alarmed {
 		c.alarmed = true
-		time.AfterFunc(c.pace.next-now, func() {
+		time.AfterFunc(c.floods.next-now, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.alarmed = false
@@ -289,10 +294,14 @@ func (c *Cores) dispatch(now time.Duration) {
 	}
 }
 
+func (c *Cores) mayRun(t *turn, now time.Duration) bool {
+	return t.level == 0 || c.large.hasRoom() && (!c.paces(t, now) || c.floods.hasRoom() && now >= c.floods.next)
+}
+
 func (c *Cores) next(cl *class, now time.Duration) (best *turn) {
 	for _, a := range cl.waiting {
 		t := a.queue[0]
-		if (best == nil || a.served < best.job.account.served) && (!c.paces(t, now) || c.pace.hasRoom() && now >= c.pace.next) {
+		if (best == nil || a.served < best.job.account.served) && c.mayRun(t, now) {
 			best = t
 		}
 	}

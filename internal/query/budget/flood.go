@@ -21,11 +21,8 @@ const (
 	forgiven    = 2 * time.Second
 	// lately is for how long after another tenant's query a node counts as shared.
 	lately = 30 * time.Second
-
-	// The pace changes after each sample of paced work, by whether that was kept
-	// off its processor for more than one part in tolerance.
-	sample    = 20 * time.Millisecond
-	tolerance = 16
+	// sample is the work after which a pace is adjusted.
+	sample = 20 * time.Millisecond
 	// maxPause bounds what one long turn can cost those after it.
 	maxPause = 5 * time.Second
 )
@@ -47,18 +44,29 @@ func (d *debt) add(served time.Duration, queued bool, cores int, now time.Durati
 	}
 }
 
-// pace is the number of cores, perhaps a fraction of one, that all floods together may keep busy.
+// pace is the number of cores, perhaps a fraction of one, that some kind of work may
+// keep busy. It falls while that work is kept off its processors for more than one
+// part of its time in tolerance, and rises otherwise.
 type pace struct {
 	cores, least, most float64
+	tolerance          time.Duration
 
 	running     int
 	next        time.Duration // no turn begins before this
 	wall, onCPU time.Duration // of the sample so far
 }
 
-func newPace(cores int) pace {
+// floodPace is for all floods together, which are to use only what nobody else wants.
+func floodPace(cores int) pace {
 	n := float64(cores)
-	return pace{cores: max(n/sustainable, 0.2), least: max(n/64, 0.2), most: max(n/2, 1)}
+	return pace{cores: max(n/sustainable, 0.2), least: max(n/64, 0.2), most: max(n/2, 1), tolerance: 16}
+}
+
+// largePace is for all large jobs. Where the node shares its processors, more
+// threads than it gets finish no sooner, and make everything else wait.
+func largePace(cores int) pace {
+	n := float64(cores)
+	return pace{cores: n, least: max(n/5, 1), most: n, tolerance: 4}
 }
 
 func (p *pace) hasRoom() bool { return float64(p.running) < p.cores }
@@ -71,7 +79,7 @@ func (p *pace) record(wall, onCPU, now time.Duration) {
 	if p.wall, p.onCPU = p.wall+wall, p.onCPU+onCPU; p.wall < sample {
 		return
 	}
-	if p.wall-p.onCPU > p.wall/tolerance {
+	if p.wall-p.onCPU > p.wall/p.tolerance {
 		p.cores = max(p.least, p.cores*0.7)
 	} else {
 		p.cores = min(p.most, p.cores*1.05)
