@@ -23,7 +23,8 @@ type entry struct {
 	flow   func() rule.Flow
 
 	mu sync.Mutex
-	// first and next are the most that is known of the group's progress. They never go back.
+	// first and next are the most that is known of the group's progress. They never go back:
+	// after a wrong date the whole book is dropped.
 	first, next int64
 }
 

@@ -32,6 +32,7 @@ import (
 //	mend WHAT...       the opposite
 //	elect p=P node=N   moves a leadership; with "unaware" the old leader is not told
 //	step node=N by=S   sets a node's wall clock S seconds ahead of the truth
+//	date by=S          does so for every node, and for the partitions' clocks
 //	restart            restarts every node
 //	status             prints what the last node reports of each group
 //	points             prints the stored points of the selector that follows
@@ -67,6 +68,11 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 		w.elect(number("p"), number("node"), d.HasArg("unaware"))
 	case "step":
 		w.nodes[number("node")].clock.step.Store(int64(number("by")) * int64(time.Second))
+	case "date":
+		for _, n := range w.nodes {
+			n.clock.step.Store(int64(number("by")) * int64(time.Second))
+		}
+		w.ahead.Store(int64(number("by")) * 1000)
 	case "restart":
 		for i := range nodes {
 			w.restart(i)

@@ -37,6 +37,9 @@ type Scheduler struct {
 	turns   []*lane
 	running int
 	groups  int
+	// clocks are the replicas' at the last tick, and era counts the times that one went back.
+	clocks map[series.Partition]int64
+	era    int
 
 	held  atomic.Pointer[map[series.Partition]Replica]
 	time  clusterTime
@@ -67,6 +70,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		case event := <-s.events:
 			event()
 		case <-ticker.C:
+			s.followClocks()
 			s.followLeadership(ctx)
 			s.followCatalog()
 			s.followWatermarks(ctx)
@@ -90,7 +94,6 @@ func (s *Scheduler) followLeadership(ctx context.Context) {
 	held := map[series.Partition]Replica{}
 	for _, r := range s.cfg.Replicas() {
 		held[r.ID()] = r
-		s.time.observe(r.Clock())
 		status, h := r.Status(), s.homes[r.ID()]
 		if h != nil && (!status.Leading || status.Term != h.term || r.Rules() != h.Rules()) {
 			s.resign(h)
@@ -105,6 +108,31 @@ func (s *Scheduler) followLeadership(ctx context.Context) {
 		}
 	}
 	s.held.Store(&held)
+}
+
+// followClocks keeps the cluster's time. When a partition's clock is set back, all
+// that was learnt under the wrong date is forgotten, and every group is looked at again.
+func (s *Scheduler) followClocks() {
+	clocks, newest, setBack := make(map[series.Partition]int64, len(s.clocks)), int64(0), false
+	for _, r := range s.cfg.Replicas() {
+		p, t := r.ID(), r.Clock()
+		clocks[p], newest, setBack = t, max(newest, t), setBack || t != 0 && t < s.clocks[p]
+	}
+	s.clocks = clocks
+	if s.time.observe(newest, setBack); !setBack {
+		return
+	}
+	s.era++
+	for _, l := range s.lanes {
+		l.watermark, l.book = 0, nil
+	}
+	for _, h := range s.homes {
+		for _, j := range h.jobs {
+			if j.lane.withdraw(j) {
+				j.lane.enqueue(j, atOnce)
+			}
+		}
+	}
 }
 
 func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
@@ -224,13 +252,14 @@ func (s *Scheduler) ask(ctx context.Context, lanes []*lane) {
 	for i, l := range lanes {
 		tenants[i] = l.known
 	}
+	era := s.era
 	s.background(ctx, func() func() {
 		ctx, cancel := context.WithTimeout(ctx, markTimeout)
 		defer cancel()
 		marks := s.cfg.Marks.Of(ctx, tenants)
 		return func() {
 			for i, l := range lanes {
-				if l.asking, l.troubled = false, marks[i] == 0; marks[i] > l.watermark {
+				if l.asking, l.troubled = false, marks[i] == 0; marks[i] > l.watermark && era == s.era {
 					l.watermark, l.learntAt = marks[i], s.cfg.Clock.Mono()
 				}
 				s.offer(l)
@@ -267,7 +296,7 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 	s.running++
 	st := &step{
 		Scheduler: s, id: j.id, home: j.home, work: &j.work, source: j.source, tenantID: l.tenant,
-		rulesVersion: j.home.rulesVersion, watermark: l.watermark, book: l.bookAt(s.cfg.Catalog),
+		rulesVersion: j.home.rulesVersion, watermark: l.watermark, era: s.era, book: l.bookAt(s.cfg.Catalog),
 	}
 	pause := l.pause(j, s.cfg.Clock.Mono())
 	s.background(ctx, func() func() {
@@ -283,7 +312,7 @@ func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
 	s.running--
 	switch {
 	case j.dismissed:
-	case j.source != st.source:
+	case j.source != st.source, st.era != s.era:
 		l.enqueue(j, atOnce)
 	case err != nil:
 		s.noteWait(j.id, err)
@@ -312,10 +341,10 @@ type clusterTime struct {
 	seenAt time.Duration
 }
 
-func (c *clusterTime) observe(t int64) {
+func (c *clusterTime) observe(t int64, setBack bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t > c.newest {
+	if t > c.newest || setBack {
 		c.newest, c.seenAt = t, c.clock.Mono()
 	}
 }

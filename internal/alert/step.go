@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -18,6 +19,9 @@ import (
 
 // gestation bounds how long a new group puts off its first window for its feeders' sake.
 const gestation = 10 * time.Minute
+
+// farAhead is how far in the future a rule must have been added for the date to have been wrong.
+const farAhead = time.Minute
 
 // work is what a job keeps from one step to the next. All of it could be made again.
 type work struct {
@@ -39,6 +43,7 @@ type step struct {
 	book         *book
 	rulesVersion uint64
 	watermark    int64
+	era          int
 
 	tenant *tenant.Tenant
 	view   *query.View
@@ -63,6 +68,12 @@ func (s *step) take(ctx context.Context) (due int64, err error) {
 	}
 
 	switch state := s.state(); {
+	case state != nil && s.inFuture(state):
+		at := s.home.Clock()
+		err = s.commit(ctx, rulestate.Rewind{Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, s.work.group.WindowFrom(s.id, at))})
+		if err == nil {
+			return atOnce, nil
+		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.watermark:
@@ -79,6 +90,13 @@ func (s *step) take(ctx context.Context) (due int64, err error) {
 }
 
 func (s *step) state() *rulestate.Group { return s.home.Rules().Group(s.id) }
+
+// inFuture reports whether a group has run with a date that has since been set back.
+// Nothing else puts a window that was evaluated ahead of its own partition's clock.
+func (s *step) inFuture(state *rulestate.Group) bool {
+	clock, limit := s.home.Clock(), s.Now()+farAhead.Milliseconds()
+	return clock != 0 && (state.Last > clock || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
+}
 
 // due is the window, or later if the rules read ahead of it or the group's
 // query_offset asks for more time than the tenant's lateness gives anyway.

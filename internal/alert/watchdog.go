@@ -115,8 +115,8 @@ func (w *watchdog) inquire(ctx context.Context, id string, r *raised) {
 	}
 	if r.over = len(late) == 0; r.over {
 		if r.alert.StartsAt != 0 {
-			r.alert.EndsAt = max(now-slack.Milliseconds(), r.alert.StartsAt+1)
-			if r.over = w.post(ctx, id, r.alert) || w.cfg.Clock.Mono()-r.sentAt > delayedLifetime; r.over {
+			resolved := r.alert.Resolved(max(now-slack.Milliseconds(), r.alert.StartsAt+1), now)
+			if r.over = w.post(ctx, id, resolved) || w.cfg.Clock.Mono()-r.sentAt > delayedLifetime; r.over {
 				r.alert = notify.Alert{}
 			}
 		}

@@ -50,6 +50,8 @@ type world struct {
 	failing map[string]bool
 	// outage is when points stopped arriving and the watermark stood still, or 0.
 	outage int64
+	// ahead is how far the partitions' clocks are ahead of the truth.
+	ahead atomic.Int64
 
 	database
 	alertmanagers
@@ -173,7 +175,7 @@ func (w *world) arrived() int64 {
 }
 
 func (w *world) mark() int64 {
-	return (w.arrived()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
+	return (w.arrived()+w.ahead.Load()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
 }
 
 func (w *world) Of(_ context.Context, tenants []*tenant.Tenant) []int64 {
@@ -188,7 +190,7 @@ func (w *world) put(name, text string, home series.Partition) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.version++
-	now := time.Now().UnixMilli()
+	now := time.Now().UnixMilli() + w.ahead.Load()
 	g := &catalog.RuleGroup{
 		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: []byte(text), Home: home,
 		Created: w.version, Revision: w.version, CreatedAt: now, UpdatedAt: now,
@@ -240,7 +242,7 @@ type fakeReplica struct {
 func (r *fakeReplica) ID() series.Partition      { return r.id }
 func (r *fakeReplica) Rules() *rulestate.Ledger  { return r.ledger }
 func (r *fakeReplica) Mark(*tenant.Tenant) int64 { return r.w.mark() }
-func (r *fakeReplica) Clock() int64              { return r.w.arrived() }
+func (r *fakeReplica) Clock() int64              { return r.w.arrived() + r.w.ahead.Load() }
 
 func (r *fakeReplica) Status() replog.Status {
 	r.w.mu.Lock()

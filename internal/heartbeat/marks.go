@@ -37,12 +37,15 @@ type Marks struct {
 	cfg MarksConfig
 
 	mu      sync.Mutex
-	highest map[string]int64 // by tenant
+	highest map[string]peak // by tenant
 }
+
+// A peak is a watermark that was returned, and the wall clock less the monotonic one at that time.
+type peak struct{ mark, offset int64 }
 
 // NewMarks returns a Marks, which also answers other nodes.
 func NewMarks(cfg MarksConfig) *Marks {
-	m := &Marks{cfg: cfg, highest: map[string]int64{}}
+	m := &Marks{cfg: cfg, highest: map[string]peak{}}
 	cfg.Network.Handle(methodMarks, m.serveMarks)
 	cfg.Network.Handle(methodExplain, m.serveExplain)
 	cfg.Network.Handle(methodRelease, m.serveRelease)
@@ -81,7 +84,7 @@ type slot struct {
 }
 
 // Of returns each tenant's watermark: the least among its partitions, and never
-// less than this node has returned before. Zero means that it is not known.
+// less than this node has returned before under the same date. Zero means that it is not known.
 func (m *Marks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
 	var slots []slot
 	for _, t := range tenants {
@@ -104,14 +107,19 @@ func (m *Marks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
 }
 
 // raise keeps a watermark from going back when its readings come from other
-// replicas than last time, or its tenant's lateness has grown.
+// replicas than last time, or its tenant's lateness has grown. A mark from
+// the future, or from before the wall clock was set back, may be of a wrong date, and binds nothing.
 func (m *Marks) raise(tenant string, mark int64) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if highest := m.highest[tenant]; highest > mark && highest < m.cfg.Clock.Now().UnixMilli()+tolerance {
-		return highest
+	now := m.cfg.Clock.Now().UnixMilli()
+	offset := now - m.cfg.Clock.Mono().Milliseconds()
+	switch highest := m.highest[tenant]; {
+	case highest.mark > mark && offset > highest.offset-tolerance:
+		return highest.mark
+	case mark < now+tolerance:
+		m.highest[tenant] = peak{mark, offset}
 	}
-	m.highest[tenant] = mark
 	return mark
 }
 

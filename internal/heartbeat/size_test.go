@@ -116,3 +116,23 @@ func TestMarksOfManyTenants(t *testing.T) {
 		require.Equal(t, 100*time.Millisecond, took, "a paused node costs one hedge")
 	})
 }
+
+func TestMarksForgetAWrongDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const ahead = 15 * time.Minute
+		c := newCluster(t, 1, 4, func(c *cluster) { c.nodes[0].skew.Store(int64(ahead)) })
+		tenants := manyTenants(c, 2)
+		of := func(i int) (mark int64) {
+			c.yield(func() { mark = c.nodes[0].marks.Of(context.Background(), tenants[i:i+1])[0] })
+			return mark
+		}
+		c.run(5 * sec)
+		of(0)
+		c.nodes[0].skew.Store(0)
+		wrong := of(1)
+		c.run(time.Until(time.UnixMilli(wrong)))
+		for i, tenant := range tenants {
+			require.Equal(t, rollCall.mark(c, tenant), of(i))
+		}
+	})
+}

@@ -42,6 +42,15 @@ type Alert struct {
 	StartsAt, EndsAt    int64
 }
 
+// Resolved returns the alert as having ended at a time. If that is in the future, as it is
+// once a wrong date has been set back, the alert ends now: Alertmanager would leave it firing until then.
+func (a Alert) Resolved(at, now int64) Alert {
+	if a.EndsAt = at; at > now+time.Minute.Milliseconds() {
+		a.StartsAt, a.EndsAt = min(a.StartsAt, now-1), now
+	}
+	return a
+}
+
 // Config is what a Client needs.
 type Config struct {
 	// URLs are the cluster's Alertmanagers.

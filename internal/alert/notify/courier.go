@@ -228,7 +228,7 @@ func (c *Courier) send(ctx context.Context, r route, batch []notice, confirmed t
 		case asFiring:
 			receipt.Firing = append(receipt.Firing, n.ID)
 		case asResolved:
-			alerts[i].EndsAt = n.EndsAt
+			alerts[i] = alerts[i].Resolved(n.EndsAt, now)
 			receipt.Resolved = append(receipt.Resolved, n.ID)
 		}
 	}

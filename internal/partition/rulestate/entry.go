@@ -16,6 +16,7 @@ const (
 	opRemove
 	opDeliver
 	opDiscard
+	opRewind
 )
 
 // Entry encodes a log entry. One without operations changes nothing, and is
@@ -46,6 +47,8 @@ func decodeEntry(entry []byte) ([]Op, error) {
 			ops = append(ops, Deliver{Tenant: r.Text(), To: r.Uint64(), At: r.Varint(), Firing: readIDs(r), Resolved: readIDs(r)})
 		case opDiscard:
 			ops = append(ops, Discard{Tenant: r.Text(), Pages: readIDs(r)})
+		case opRewind:
+			ops = append(ops, Rewind{Group: r.Uvarint(), At: r.Varint(), Expect: r.Varint(), Next: r.Varint()})
 		default:
 			r.Fail("unknown rule operation %d", kind)
 		}
@@ -103,6 +106,10 @@ func readChange(r *codec.Reader) Change {
 
 func (r Remove) appendTo(b []byte) []byte {
 	return binary.AppendVarint(appendUvarints(append(b, opRemove), r.Group, r.Catalog), r.Expect)
+}
+
+func (r Rewind) appendTo(b []byte) []byte {
+	return appendVarints(appendUvarints(append(b, opRewind), r.Group), r.At, r.Expect, r.Next)
 }
 
 func (d Deliver) appendTo(b []byte) []byte {

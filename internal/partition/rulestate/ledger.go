@@ -6,6 +6,7 @@
 //
 //   - Every change to a group names the window that it expects to be next, and is
 //     refused otherwise. So each window counts once and in order, whoever led.
+//     Only a Rewind, after a wrong date, has windows evaluated again.
 //   - An alert that starts to fire opens a Page in the same change, and closes it
 //     when it stops. A page outlives its alert, rule and group until it is discarded.
 //   - A group that was removed is never brought back by a leader whose catalog is older.

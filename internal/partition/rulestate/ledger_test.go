@@ -96,7 +96,7 @@ func TestAQuietWindowIsSmall(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	f.Add(Entry(resolve, deliver, Discard{Tenant: "acme", Pages: []uint64{1}}, Remove{Group: 5, Catalog: 9, Expect: 160}))
+	f.Add(Entry(resolve, deliver, Rewind{Group: 5, At: 90, Expect: 160, Next: 100}, Discard{Tenant: "acme", Pages: []uint64{1}}, Remove{Group: 5, Catalog: 9, Expect: 160}))
 	f.Add(Entry(Define{Group: 5, Revision: 6, Expect: 130, Next: 130, Rules: []RuleKey{3}}, fire))
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		l := ledgerAfter(t, define, fire)

@@ -7,7 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/series"
 )
 
-// An Op is one change to a ledger: a Define, Advance, Remove, Deliver or Discard.
+// An Op is one change to a ledger: a Define, Advance, Rewind, Remove, Deliver or Discard.
 type Op interface {
 	appendTo(dst []byte) []byte
 	apply(l *Ledger) bool
@@ -155,6 +155,42 @@ func changeOutputs(old map[string]struct{}, c Change) map[string]struct{} {
 		outputs[string(ls)] = struct{}{}
 	}
 	return outputs
+}
+
+// Rewind brings back to the present a group that has run with a date far ahead.
+// Alerts that began or fired later than At are ended.
+type Rewind struct {
+	Group uint64
+	At    int64
+	// Expect is the group's Next before the change.
+	Expect, Next int64
+}
+
+func (w Rewind) apply(l *Ledger) bool {
+	old := l.groups[w.Group]
+	if old == nil || old.Next != w.Expect {
+		return false
+	}
+	g := *old
+	g.Next, g.Last, g.Rules = w.Next, min(g.Last, w.At-1), slices.Clone(g.Rules)
+	if g.First > g.Last {
+		g.First, g.Last = 0, 0
+	}
+	for i := range g.Rules {
+		r := &g.Rules[i]
+		var c Change
+		for _, a := range r.Alerts {
+			if max(a.ActiveAt, a.FiredAt) > w.At {
+				c.Drop = append(c.Drop, a.Labels)
+			} else if a.KeptSince > w.At {
+				a.KeptSince = 0
+				c.Put = append(c.Put, a)
+			}
+		}
+		r.Since, r.Alerts = min(r.Since, w.At), l.changeAlerts(&g, r.Alerts, c)
+	}
+	l.groups[g.ID] = &g
+	return true
 }
 
 // Remove forgets a group and resolves its alerts.
