@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
 )
 
 // patience is how long a step is tried again, while a node fails over or refuses for load.
@@ -77,10 +79,8 @@ func retry(ctx context.Context, try func(attempt int) error) error {
 		if err == nil || errors.As(err, new(final)) || time.Since(began) > patience {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, min(time.Duration(attempt)*100*time.Millisecond, 2*time.Second)) {
 			return err
-		case <-time.After(min(time.Duration(attempt)*100*time.Millisecond, 2*time.Second)):
 		}
 	}
 }

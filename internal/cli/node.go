@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/clock"
 )
 
 func nodeCommand(c *client) *cobra.Command {
@@ -90,10 +91,8 @@ func (c *client) changeNode(name string, change nodeChange, detach bool) error {
 		if detach || node.State != change.passing {
 			return c.show(node, func(t table) { t.row(node.URL + " is " + node.State + ".") })
 		}
-		select {
-		case <-c.ctx.Done():
+		if !clock.Sleep(c.ctx, time.Second) {
 			return fmt.Errorf("%s is still %s; the cluster carries on by itself", node.URL, node.State)
-		case <-time.After(time.Second):
 		}
 	}
 }

@@ -5,7 +5,10 @@
 // timestamps of points and may jump; every timeout and rate uses monotonic time.
 package clock
 
-import "time"
+import (
+	"context"
+	"time"
+)
 
 // Clock tells wall and monotonic time.
 type Clock interface {
@@ -22,3 +25,13 @@ type system struct{ origin time.Time }
 
 func (system) Now() time.Time        { return time.Now().Round(0) }
 func (s system) Mono() time.Duration { return time.Since(s.origin) }
+
+// Sleep waits for d, and reports false if ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -191,12 +191,7 @@ func (b *Beacon) Drain(ctx context.Context) {
 	b.mu.Lock()
 	waiting := slices.Collect(maps.Keys(b.book.flights))
 	b.mu.Unlock()
-	for len(waiting) > 0 {
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-ctx.Done():
-			return
-		}
+	for len(waiting) > 0 && clock.Sleep(ctx, 20*time.Millisecond) {
 		b.mu.Lock()
 		waiting = slices.DeleteFunc(waiting, func(f *flight) bool {
 			_, flying := b.book.flights[f]

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -201,9 +202,7 @@ func (m *Marks) Release(ctx context.Context, t *tenant.Tenant) error {
 		if len(left) == 0 {
 			return nil
 		}
-		select {
-		case <-time.After(releaseRetry):
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, releaseRetry) {
 			return fmt.Errorf("partitions %v did not record the release; their watermarks cannot move until they have a leader again", slices.Sorted(maps.Keys(left)))
 		}
 	}

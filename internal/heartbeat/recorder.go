@@ -107,16 +107,12 @@ func (r *Recorder) receive(ctx context.Context, from peer.ID, body []byte) ([]by
 // ctx ends. All nodes do so at the same moment, so that the ticks share an fsync.
 func (r *Recorder) Run(ctx context.Context) error {
 	now := r.cfg.Clock.Now().UnixMilli()
-	for {
-		select {
-		case <-time.After(untilPhase(now, tickPhase)):
-		case <-ctx.Done():
-			return nil
-		}
+	for clock.Sleep(ctx, untilPhase(now, tickPhase)) {
 		began := r.mono()
 		now = r.record(ctx)
 		now += r.mono() - began
 	}
+	return nil
 }
 
 // record runs one round, and returns the cluster's time at its start.

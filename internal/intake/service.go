@@ -115,7 +115,7 @@ func (s *Service) Run(ctx context.Context) error {
 // watch tells the guard how short the node is of memory and of processors.
 func (s *Service) watch(ctx context.Context) error {
 	for !s.paces.Load() {
-		if s.guard.Observe(s.cfg.MemoryUsed()); !sleep(ctx, measureEvery) {
+		if s.guard.Observe(s.cfg.MemoryUsed()); !clock.Sleep(ctx, measureEvery) {
 			return nil
 		}
 	}
@@ -123,7 +123,7 @@ func (s *Service) watch(ctx context.Context) error {
 	for {
 		for i := range lags {
 			due := s.cfg.Clock.Mono() + sampleLagEvery
-			if !sleep(ctx, sampleLagEvery) {
+			if !clock.Sleep(ctx, sampleLagEvery) {
 				return nil
 			}
 			// A timer's goroutine jumps the queue. This puts it at the back, where requests wait.
@@ -137,19 +137,10 @@ func (s *Service) watch(ctx context.Context) error {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // forget has the partitions that this node leads let go of their idle series, a few at a time.
 // A proposal that fails is made up for in the next round.
 func (s *Service) forget(ctx context.Context) error {
-	for turn := 0; sleep(ctx, forgetRound/forgetTurns); turn = (turn + 1) % forgetTurns {
+	for turn := 0; clock.Sleep(ctx, forgetRound/forgetTurns); turn = (turn + 1) % forgetTurns {
 		for _, r := range s.cfg.Replicas.All() {
 			if now := r.Watermark().Clock(); int(r.ID())%forgetTurns == turn && now > 0 && r.Status().Leading {
 				r.ProposeForget(now-admit.SeriesIdle.Milliseconds(), func(any, error) {})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
@@ -42,7 +43,7 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 		now := l.catalog.Snapshot()
 		if err := l.dir.SaveCatalog(now); err != nil {
 			l.cfg.Logger.Warn("cannot save the catalog, so no replica moves to or from this node", "error", err)
-			sleep(ctx, retrySaveAfter)
+			clock.Sleep(ctx, retrySaveAfter)
 			continue
 		}
 		l.steer(saved, now)
@@ -58,7 +59,7 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 func (l *life) restAfterSave(ctx context.Context, took time.Duration, arranged uint64) {
 	ctx, cancel := context.WithTimeout(ctx, min(max(restFactor*took, minRest), maxRest))
 	defer cancel()
-	for sleep(ctx, min(max(movingRestFactor*took, minRest), retrySaveAfter)) && l.catalog.Arranged() == arranged {
+	for clock.Sleep(ctx, min(max(movingRestFactor*took, minRest), retrySaveAfter)) && l.catalog.Arranged() == arranged {
 	}
 }
 
@@ -90,7 +91,7 @@ func (l *life) announce(ctx context.Context) error {
 		if self.State = listed.State; reflect.DeepEqual(self, listed) || listed.State.Gone() {
 			return nil
 		}
-		if l.catalog.Apply(ctx, catalog.Change{Join: &self}) == nil || !sleep(ctx, time.Second) {
+		if l.catalog.Apply(ctx, catalog.Change{Join: &self}) == nil || !clock.Sleep(ctx, time.Second) {
 			return nil
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/survey"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -65,7 +66,7 @@ func (l *life) run(ctx context.Context) error {
 	defer l.door.Open(nil)
 
 	tasks.Go(func() error {
-		for l.ready() != nil && sleep(working, 20*time.Millisecond) {
+		for l.ready() != nil && clock.Sleep(working, 20*time.Millisecond) {
 		}
 		if working.Err() == nil {
 			l.cfg.Logger.Info("ready", "url", l.self.URL, "peer", l.self.Peer, "node", l.self.ID, "members", len(l.catalog.Members()))
@@ -218,14 +219,4 @@ func usage(r *partition.Replica, q survey.Question) map[string]survey.Usage {
 		}
 	}
 	return asked
-}
-
-// sleep reports whether it slept for all of d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/node/datadir"
@@ -90,7 +91,7 @@ func (l *life) announceLost(ctx context.Context) error {
 		return err
 	}
 	for l.catalog.Apply(ctx, catalog.Change{Lost: lost}) != nil {
-		if !sleep(ctx, time.Second) {
+		if !clock.Sleep(ctx, time.Second) {
 			return nil
 		}
 	}

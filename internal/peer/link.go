@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
 )
 
 const (
@@ -75,10 +77,7 @@ func (n *Network) openLink(r route) (*link, error) {
 	n.links[r] = l
 	n.running.Go(func() {
 		if connected := l.run(n, address); !connected {
-			select {
-			case <-time.After(redialAfter):
-			case <-n.ctx.Done():
-			}
+			clock.Sleep(n.ctx, redialAfter)
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -8,7 +8,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
-	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
 )
 
 // maxCalls bounds the calls of one connection that are being answered. More get an error.
@@ -21,12 +22,10 @@ func (n *Network) accept() {
 			n.running.Go(func() { n.serve(conn) })
 			continue
 		}
-		select {
-		case <-n.ctx.Done():
+		if !clock.Sleep(n.ctx, redialAfter) {
 			return
-		case <-time.After(redialAfter):
-			n.cfg.Logger.Warn("cannot accept a peer's connection", "error", err)
 		}
+		n.cfg.Logger.Warn("cannot accept a peer's connection", "error", err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
@@ -219,8 +220,8 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.R
 
 		if giveUpAt == 0 {
 			giveUpAt = r.elapsed() + unservedLimit
-		} else if err := sleep(ctx, firstPatience); err != nil {
-			return nil, err
+		} else if !clock.Sleep(ctx, firstPatience) {
+			return nil, context.Cause(ctx)
 		}
 		partitions = slices.DeleteFunc(partitions, func(p series.Partition) bool {
 			_, lost := slices.BinarySearch(r.coverage.Missing, p)
@@ -314,13 +315,4 @@ func (r *read) finish() Stats {
 	stats := r.stats
 	stats.Total, stats.Calls = r.elapsed(), slices.Clone(stats.Calls)
 	return stats
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/core"
@@ -206,10 +207,8 @@ func (h *Host) Resign(ctx context.Context) error {
 		if len(left) == 0 {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, core.TickInterval/5) {
 			return fmt.Errorf("no other node took over %d logs: %w", len(left), ctx.Err())
-		case <-time.After(core.TickInterval / 5):
 		}
 	}
 }

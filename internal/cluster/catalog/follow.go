@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -62,7 +63,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 		}
 		_, err := c.exchange(ctx, sources[turn%len(sources)], request{}, pollFor+time.Second)
 		if err != nil {
-			sleep(ctx, pause)
+			clock.Sleep(ctx, pause)
 			pause = min(2*pause, time.Second)
 		} else {
 			pause = retryAfter
@@ -71,7 +72,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 		if c.Version() == before {
 			turn++
 		} else {
-			sleep(ctx, time.Duration(len(c.Members()))*restPerMember)
+			clock.Sleep(ctx, time.Duration(len(c.Members()))*restPerMember)
 		}
 	}
 	return nil
@@ -139,7 +140,7 @@ func (c *Catalog) askLeader(ctx context.Context, req request) error {
 			c.leader.Store(uint64(nextGuess(sources, asked, rep.Leader)))
 		}
 		if attempt > 0 {
-			sleep(ctx, retryAfter)
+			clock.Sleep(ctx, retryAfter)
 		}
 	}
 	return ErrUnavailable
@@ -211,13 +212,6 @@ func (s *state) applyEntry(entry []byte) error {
 		return invalid("%v", err)
 	}
 	return s.apply(change)
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }
 
 // rounds lets callers share one run of a function, but only a run that has not begun.

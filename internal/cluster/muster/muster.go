@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/peer"
 )
@@ -129,10 +130,8 @@ func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
 		if address, ok := m.cfg.Network.Seeker(); ok && len(met) == 0 && time.Since(began) > seedsFirst {
 			hints = append(hints, address)
 		}
-		select {
-		case <-ctx.Done():
+		if !clock.Sleep(ctx, time.Duration(100+m.cfg.Expect)*time.Millisecond+min(time.Since(began)/10, time.Second)) {
 			return catalog.Snapshot{}, ctx.Err()
-		case <-time.After(time.Duration(100+m.cfg.Expect)*time.Millisecond + min(time.Since(began)/10, time.Second)):
 		}
 	}
 }

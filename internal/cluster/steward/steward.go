@@ -83,12 +83,7 @@ func New(cfg Config) *Steward {
 
 // Run works until ctx ends.
 func (s *Steward) Run(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(tick):
-		}
+	for clock.Sleep(ctx, tick) {
 		switch now := s.cfg.Clock.Mono(); {
 		case !s.cfg.Leading():
 			s.judge = nil
@@ -101,6 +96,7 @@ func (s *Steward) Run(ctx context.Context) error {
 			}
 		}
 	}
+	return nil
 }
 
 func (s *Steward) idle() time.Duration {

@@ -193,14 +193,7 @@ func (s *Shipment) Wait(ctx context.Context) ([]*Item, error) {
 }
 
 // Pause waits a beat, before throttled items are sent again. It is false if ctx ends first.
-func Pause(ctx context.Context) bool {
-	select {
-	case <-time.After(beat):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
+func Pause(ctx context.Context) bool { return clock.Sleep(ctx, beat) }
 
 func (s *Shipment) overdue() error {
 	s.courier.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
 )
@@ -238,10 +239,7 @@ func (c *Courier) awaitReturn(ctx context.Context, node peer.ID) {
 		if _, err := c.network.Call(ctx, node, peer.Write, methodDeliver, appendMessage(nil, 0, Live, nil)); err == nil {
 			break
 		}
-		select {
-		case <-time.After(maxBackoff):
-		case <-ctx.Done():
-		}
+		clock.Sleep(ctx, maxBackoff)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
@@ -149,15 +150,8 @@ func (c *Clerk) Run(ctx context.Context) error {
 			c.mu.Unlock()
 		case <-c.wake:
 			c.fileAll(ctx)
-			pause(ctx)
+			clock.Sleep(ctx, rest)
 		}
-	}
-}
-
-func pause(ctx context.Context) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(rest):
 	}
 }
 
@@ -186,7 +180,7 @@ func (c *Clerk) file(ctx context.Context, tenant string, all []series.Descriptio
 				return
 			}
 		}
-		pause(ctx)
+		clock.Sleep(ctx, rest)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
