@@ -1,5 +1,5 @@
 // Package codec holds the primitives of Tidemark's binary formats: varints,
-// little-endian words and length-prefixed bytes.
+// little-endian words, length-prefixed bytes, lists and the checksum.
 //
 // Writers append to a slice, here or with encoding/binary. A Reader never
 // panics and never reports more items than its input could hold, so a decoder

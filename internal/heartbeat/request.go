@@ -73,9 +73,7 @@ func (r Request) Covers(batch []series.Series, oldest, newest int64) {
 func streamOf(batch []series.Series, from, to int64) uint32 {
 	least := uint64(math.MaxUint64)
 	for i := range batch {
-		s := &batch[i]
-		if slices.ContainsFunc(s.Points, func(p series.Point) bool { return from <= p.T && p.T <= to }) ||
-			slices.ContainsFunc(s.Histograms, func(h series.Histogram) bool { return from <= h.T && h.T <= to }) {
+		if s := &batch[i]; s.HasPointIn(from, to) {
 			least = min(least, xxh3.Hash(s.Labels))
 		}
 	}

@@ -2,7 +2,6 @@ package heartbeat
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -45,7 +44,7 @@ type message struct {
 func (m *message) encode() []byte {
 	b := codec.AppendBytes(m.Append([]byte{wireVersion}), m.vouches)
 	for _, partitions := range m.targets {
-		b = appendPartitions(b, partitions)
+		b = series.AppendPartitions(b, partitions)
 	}
 	return b
 }
@@ -55,7 +54,7 @@ func decodeMessage(body []byte) (*message, error) {
 	r.Version(wireVersion)
 	m := &message{Beat: watermark.ReadBeat(r), vouches: r.Bytes()}
 	for range m.Holds {
-		m.targets = append(m.targets, readPartitions(r))
+		m.targets = append(m.targets, series.ReadPartitions(r))
 	}
 	return m, r.Finish()
 }
@@ -91,7 +90,7 @@ func decodeReceipt(body []byte, beatAt int64) (*receipt, error) {
 	r.Version(wireVersion)
 	rc := &receipt{skew: r.Varint(), released: r.Varint()}
 	for range r.Count(3) {
-		rc.led = append(rc.led, standing{readPartition(r), beatAt - r.Varint(), r.Bool()})
+		rc.led = append(rc.led, standing{series.ReadPartition(r), beatAt - r.Varint(), r.Bool()})
 	}
 	return rc, r.Finish()
 }
@@ -105,7 +104,7 @@ type question struct {
 func encodeQuestions(questions []question) []byte {
 	b := codec.AppendCount([]byte{wireVersion}, len(questions))
 	for _, q := range questions {
-		b = appendPartitions(q.Append(b), q.Partitions)
+		b = series.AppendPartitions(q.Append(b), q.Partitions)
 	}
 	return b
 }
@@ -115,7 +114,7 @@ func decodeQuestions(body []byte) ([]question, error) {
 	r.Version(wireVersion)
 	var questions []question
 	for range r.Count(4) {
-		questions = append(questions, question{watermark.ReadTerms(r), readPartitions(r)})
+		questions = append(questions, question{watermark.ReadTerms(r), series.ReadPartitions(r)})
 	}
 	return questions, r.Finish()
 }
@@ -141,27 +140,4 @@ func decodeReadings(body []byte) ([]reading, error) {
 		readings[i] = reading{tick - r.Varint(), tick}
 	}
 	return readings, r.Finish()
-}
-
-func appendPartitions(b []byte, partitions []series.Partition) []byte {
-	b = codec.AppendCount(b, len(partitions))
-	for _, p := range partitions {
-		b = binary.AppendUvarint(b, uint64(p))
-	}
-	return b
-}
-
-func readPartitions(r *codec.Reader) (partitions []series.Partition) {
-	for range r.Count(1) {
-		partitions = append(partitions, readPartition(r))
-	}
-	return partitions
-}
-
-func readPartition(r *codec.Reader) series.Partition {
-	p := r.Uvarint()
-	if p > math.MaxUint32 {
-		r.Fail("partition %d", p)
-	}
-	return series.Partition(p)
 }

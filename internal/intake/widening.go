@@ -3,7 +3,6 @@ package intake
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/intake/admit"
@@ -40,7 +39,7 @@ func (w *Writer) signOff(ctx context.Context, stored *write) error {
 	for _, span := range layout.Spans[1:] {
 		for i := range stored.pieces {
 			p := &stored.pieces[i]
-			if !hasPointIn(&p.Series, span.From, span.From+signOffSpan.Milliseconds()) {
+			if !p.HasPointIn(span.From, span.From+signOffSpan.Milliseconds()-1) {
 				continue
 			}
 			if old := layout.Route(p.ID, span.From-1); old != p.partition {
@@ -54,9 +53,4 @@ func (w *Writer) signOff(ctx context.Context, stored *write) error {
 	job := &write{sorter: sorter{pieces: moved}}
 	job.arrange()
 	return w.deliver(ctx, job, stored.tenant, courier.Derived, nil)
-}
-
-func hasPointIn(s *series.Series, from, to int64) bool {
-	return slices.ContainsFunc(s.Points, func(p series.Point) bool { return from <= p.T && p.T < to }) ||
-		slices.ContainsFunc(s.Histograms, func(h series.Histogram) bool { return from <= h.T && h.T < to })
 }

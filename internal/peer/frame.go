@@ -5,8 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
+
+	"github.com/harborlight/tidemark/internal/codec"
 )
 
 type frameKind byte
@@ -31,18 +32,14 @@ type frame struct {
 
 var errChecksum = errors.New("a frame failed its checksum: the other side is not Tidemark, or uses another cluster secret, or the network damaged it")
 
-func checksum(sum uint32, b []byte) uint32 {
-	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), b)
-}
-
 // writeTo leaves errors in w, which reports them at its next Flush.
 func (f frame) writeTo(w *bufio.Writer) {
 	h := append(w.AvailableBuffer(), byte(f.kind), byte(len(f.method)))
 	h = binary.LittleEndian.AppendUint64(h, f.call)
 	h = binary.LittleEndian.AppendUint32(h, uint32(len(f.body)))
 	h = append(append(h, make([]byte, 8)...), f.method...)
-	binary.LittleEndian.PutUint32(h[14:], checksum(checksum(0, h[headerSize:]), f.body))
-	binary.LittleEndian.PutUint32(h[18:], checksum(0, h[:18]))
+	binary.LittleEndian.PutUint32(h[14:], codec.Checksum(codec.Checksum(0, h[headerSize:]), f.body))
+	binary.LittleEndian.PutUint32(h[18:], codec.Checksum(0, h[:18]))
 	_, _ = w.Write(h)
 	_, _ = w.Write(f.body)
 }
@@ -52,7 +49,7 @@ func readFrame(r *bufio.Reader, maxBody int) (frame, error) {
 	if err != nil {
 		return frame{}, err
 	}
-	if checksum(0, h[:18]) != binary.LittleEndian.Uint32(h[18:]) {
+	if codec.Checksum(0, h[:18]) != binary.LittleEndian.Uint32(h[18:]) {
 		return frame{}, errChecksum
 	}
 	f := frame{kind: frameKind(h[0]), call: binary.LittleEndian.Uint64(h[2:])}
@@ -65,7 +62,7 @@ func readFrame(r *bufio.Reader, maxBody int) (frame, error) {
 	if _, err := io.ReadFull(r, payload); err != nil {
 		return frame{}, err
 	}
-	if checksum(0, payload) != sum {
+	if codec.Checksum(0, payload) != sum {
 		return frame{}, errChecksum
 	}
 	f.method, f.body = Method(payload[:methodSize]), payload[methodSize:]

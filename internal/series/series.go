@@ -6,18 +6,48 @@
 package series
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/codec"
 )
 
 // Partition numbers one of the cluster's replicated logs, and the shard that it feeds.
 type Partition uint32
 
+// AppendPartitions appends what ReadPartitions reads.
+func AppendPartitions(dst []byte, partitions []Partition) []byte {
+	return codec.AppendList(dst, partitions, func(b []byte, p Partition) []byte { return binary.AppendUvarint(b, uint64(p)) })
+}
+
+// ReadPartitions reads a list of partitions. An empty one is nil.
+func ReadPartitions(r *codec.Reader) []Partition { return codec.ReadList(r, ReadPartition) }
+
+// ReadPartition reads one, which is a uvarint.
+func ReadPartition(r *codec.Reader) Partition {
+	p := r.Uvarint()
+	if p > math.MaxUint32 {
+		r.Fail("partition %d", p)
+	}
+	return Partition(p)
+}
+
 // ID is the 128-bit hash of a series' tenant and labels.
 type ID struct{ Hi, Lo uint64 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x%016x", id.Hi, id.Lo) }
+
+// AppendID appends the sixteen bytes that ReadID reads.
+func AppendID(dst []byte, id ID) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, id.Hi), id.Lo)
+}
+
+// ReadID reads what AppendID wrote.
+func ReadID(r *codec.Reader) ID { return ID{Hi: r.Uint64(), Lo: r.Uint64()} }
 
 // A Hasher gives the IDs of one tenant's series.
 type Hasher struct{ seed uint64 }
@@ -46,4 +76,10 @@ type Series struct {
 	Labels     Labels
 	Points     []Point
 	Histograms []Histogram
+}
+
+// HasPointIn reports whether s has a float or a histogram between two times, both included.
+func (s *Series) HasPointIn(minT, maxT int64) bool {
+	return slices.ContainsFunc(s.Points, func(p Point) bool { return minT <= p.T && p.T <= maxT }) ||
+		slices.ContainsFunc(s.Histograms, func(h Histogram) bool { return minT <= h.T && h.T <= maxT })
 }

@@ -62,7 +62,7 @@ func (c *checkpoint) writeLabels() error {
 		for i := range c.members {
 			if m := &c.members[i]; !m.leaving && fileOf(list, m.Key.Serial()) >= from {
 				key = appendLabelKey(key[:0], m.Tenant, m.Key.Serial())
-				value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(value[:0], m.ID.Hi), m.ID.Lo)
+				value = series.AppendID(value[:0], m.ID)
 				value = append(value, source.labels(m)...)
 				w.Add(key, value)
 				w.Cover(1, 0, 0)
@@ -81,7 +81,7 @@ func readLabels(c *table.Cursor, key []byte) (series.ID, series.Labels, error) {
 		return series.ID{}, nil, c.Err()
 	}
 	r := codec.NewReader(c.Value())
-	id, labels := series.ID{Hi: r.Uint64(), Lo: r.Uint64()}, series.Labels(r.Rest())
+	id, labels := series.ReadID(r), series.Labels(r.Rest())
 	if len(labels) == 0 || !labels.Valid() {
 		c.Fail(errors.New("malformed labels"))
 	}

@@ -141,7 +141,7 @@ func (beat *Beat) Append(b []byte) []byte {
 		if h.Kind != Refused {
 			b = binary.AppendVarint(b, beat.At-h.From)
 			b = binary.AppendVarint(b, h.To-h.From)
-			b = appendList(b, h.Streams, appendStream)
+			b = codec.AppendList(b, h.Streams, appendStream)
 		}
 		for _, s := range [...]string{h.Sender, h.Reason, h.Detail} {
 			b = codec.AppendCount(b, numbers[s])
@@ -172,7 +172,7 @@ func ReadBeat(r *codec.Reader) Beat {
 		if h.Kind != Refused {
 			h.From = beat.At - r.Varint()
 			h.To = h.From + r.Varint()
-			h.Streams = readList(r, readStream)
+			h.Streams = codec.ReadList(r, readStream)
 		}
 		h.Sender, h.Reason, h.Detail = text(), text(), text()
 		beat.Holds = append(beat.Holds, h)

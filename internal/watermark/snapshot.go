@@ -3,8 +3,6 @@ package watermark
 import (
 	"encoding/binary"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -16,10 +14,10 @@ const snapshotVersion = 1
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	b := appendInts([]byte{snapshotVersion}, s.Clock(), s.now, int64(s.version))
-	b = appendList(b, s.roster, appendIntake)
-	b = appendByTenant(b, s.pins, func(b []byte, pins []pin) []byte { return appendList(b, pins, appendPin) })
-	b = appendList(b, s.losses, appendLoss)
+	b := codec.AppendVarints([]byte{snapshotVersion}, s.Clock(), s.now, int64(s.version))
+	b = codec.AppendList(b, s.roster, appendIntake)
+	b = appendByTenant(b, s.pins, func(b []byte, pins []pin) []byte { return codec.AppendList(b, pins, appendPin) })
+	b = codec.AppendList(b, s.losses, appendLoss)
 	b = appendByTenant(b, s.releases, binary.AppendVarint)
 	return appendByTenant(b, s.laggards, appendLaggards)
 }
@@ -31,15 +29,15 @@ func Restore(snapshot []byte) (*State, error) {
 	s := &State{}
 	s.clock.Store(r.Varint())
 	s.now, s.version = r.Varint(), uint64(r.Varint())
-	s.roster = readList(r, readIntake)
+	s.roster = codec.ReadList(r, readIntake)
 	s.pins = readByTenant(r, func(r *codec.Reader) []pin {
-		pins := readList(r, readPin)
+		pins := codec.ReadList(r, readPin)
 		if len(pins) == 0 {
 			r.Fail("a held tenant without holds")
 		}
 		return pins
 	})
-	s.losses = readList(r, readLoss)
+	s.losses = codec.ReadList(r, readLoss)
 	s.releases = readByTenant(r, (*codec.Reader).Varint)
 	s.laggards = readByTenant(r, readLaggards)
 	if err := r.Finish(); err != nil {
@@ -50,19 +48,19 @@ func Restore(snapshot []byte) (*State, error) {
 
 func appendIntake(b []byte, in Intake) []byte {
 	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(in.ID)), in.Name)
-	return codec.AppendBool(codec.AppendBool(appendInts(b, in.Run, in.Joined, in.At), in.Away), in.Leaving)
+	return codec.AppendBool(codec.AppendBool(codec.AppendVarints(b, in.Run, in.Joined, in.At), in.Away), in.Leaving)
 }
 
 func readIntake(r *codec.Reader) Intake {
 	return Intake{ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(), Away: r.Bool(), Leaving: r.Bool()}
 }
 
-func appendCeiling(b []byte, c ceiling) []byte { return appendInts(b, c.mark, c.clock) }
+func appendCeiling(b []byte, c ceiling) []byte { return codec.AppendVarints(b, c.mark, c.clock) }
 
 func readCeiling(r *codec.Reader) ceiling { return ceiling{r.Varint(), r.Varint()} }
 
 func appendPin(b []byte, p pin) []byte {
-	b = appendInts(append(appendCeiling(b, p.ceiling), byte(p.kind)), p.since, p.until)
+	b = codec.AppendVarints(append(appendCeiling(b, p.ceiling), byte(p.kind)), p.since, p.until)
 	b = binary.LittleEndian.AppendUint64(b, uint64(p.intake))
 	return codec.AppendString(codec.AppendString(codec.AppendString(b, p.sender), p.reason), p.detail)
 }
@@ -77,7 +75,7 @@ func readPin(r *codec.Reader) pin {
 func appendLoss(b []byte, l *loss) []byte {
 	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(l.intake)), l.name)
 	b = codec.AppendBool(append(b, byte(l.manner)), l.total)
-	b = codec.AppendBool(appendInts(b, l.clock, l.at, l.back, l.last, l.nextCall, l.deadline), l.moved)
+	b = codec.AppendBool(codec.AppendVarints(b, l.clock, l.at, l.back, l.last, l.nextCall, l.deadline), l.moved)
 	return appendByTenant(appendByTenant(b, l.held, appendCeiling), l.rolls, appendRoll)
 }
 
@@ -100,7 +98,7 @@ func readLoss(r *codec.Reader) *loss {
 }
 
 func appendRoll(b []byte, r *roll) []byte {
-	b = appendInts(b, int64(r.series), int64(r.missing), r.tail, r.early)
+	b = codec.AppendVarints(b, int64(r.series), int64(r.missing), r.tail, r.early)
 	return codec.AppendBool(codec.AppendBool(b, r.stale), r.done)
 }
 
@@ -109,9 +107,8 @@ func readRoll(r *codec.Reader) *roll {
 }
 
 func appendLaggards(b []byte, known map[uint32]laggard) []byte {
-	return appendList(b, slices.Sorted(maps.Keys(known)), func(b []byte, id uint32) []byte {
-		l := known[id]
-		return appendInts(appendStream(b, Stream{id, l.usual}), l.trial, l.since, l.seen)
+	return codec.AppendMap(b, known, func(b []byte, id uint32, l laggard) []byte {
+		return codec.AppendVarints(appendStream(b, Stream{id, l.usual}), l.trial, l.since, l.seen)
 	})
 }
 
@@ -124,32 +121,8 @@ func readLaggards(r *codec.Reader) map[uint32]laggard {
 	return known
 }
 
-func appendInts(b []byte, values ...int64) []byte {
-	for _, v := range values {
-		b = binary.AppendVarint(b, v)
-	}
-	return b
-}
-
-func appendList[T any](b []byte, list []T, appendOne func([]byte, T) []byte) []byte {
-	b = codec.AppendCount(b, len(list))
-	for _, v := range list {
-		b = appendOne(b, v)
-	}
-	return b
-}
-
-func readList[T any](r *codec.Reader, readOne func(*codec.Reader) T) (list []T) {
-	for n := r.Count(1); n > 0 && r.Err() == nil; n-- {
-		list = append(list, readOne(r))
-	}
-	return list
-}
-
 func appendByTenant[T any](b []byte, m map[string]T, appendOne func([]byte, T) []byte) []byte {
-	return appendList(b, slices.Sorted(maps.Keys(m)), func(b []byte, id string) []byte {
-		return appendOne(codec.AppendString(b, id), m[id])
-	})
+	return codec.AppendMap(b, m, func(b []byte, id string, v T) []byte { return appendOne(codec.AppendString(b, id), v) })
 }
 
 func readByTenant[T any](r *codec.Reader, readOne func(*codec.Reader) T) map[string]T {

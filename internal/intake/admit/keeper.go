@@ -186,7 +186,7 @@ func (k *Keeper) countOnce(ctx context.Context, tenant string, partitions []seri
 	var calls sync.WaitGroup
 	for node, asked := range byNode {
 		calls.Go(func() {
-			answer, err := k.network.Call(ctx, node, peer.Control, methodCount, appendPartitions([]byte{version}, tenant, asked))
+			answer, err := k.network.Call(ctx, node, peer.Control, methodCount, series.AppendPartitions(codec.AppendString([]byte{version}, tenant), asked))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -209,7 +209,7 @@ func (k *Keeper) countOnce(ctx context.Context, tenant string, partitions []seri
 func (k *Keeper) serveCount(_ context.Context, _ peer.ID, body []byte) (answer []byte, err error) {
 	r := codec.NewReader(body)
 	r.Version(version)
-	tenant, partitions := readPartitions(r)
+	tenant, partitions := r.Text(), series.ReadPartitions(r)
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}

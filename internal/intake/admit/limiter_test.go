@@ -242,7 +242,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add((&grant{allowed: []byte{1}}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = new(grant).decode(body, 1)
-		readPartitions(codec.NewReader(body))
+		series.ReadPartitions(codec.NewReader(body))
 		var c claim
 		if c.decode(body) == nil {
 			a, g := account{}, grant{}

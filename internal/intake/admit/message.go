@@ -55,7 +55,7 @@ type grant struct {
 }
 
 func (c *claim) encode() []byte {
-	out := appendPartitions([]byte{version}, c.tenant, c.partitions)
+	out := series.AppendPartitions(codec.AppendString([]byte{version}, c.tenant), c.partitions)
 	out = codec.AppendFloat(codec.AppendFloat(codec.AppendCount(out, c.maxSeries), c.seriesRate), c.pointsRate)
 	out = codec.AppendCount(codec.AppendCount(out, c.points), len(c.fresh))
 	for _, id := range c.fresh {
@@ -67,7 +67,7 @@ func (c *claim) encode() []byte {
 func (c *claim) decode(body []byte) error {
 	r := codec.NewReader(body)
 	r.Version(version)
-	c.tenant, c.partitions = readPartitions(r)
+	c.tenant, c.partitions = r.Text(), series.ReadPartitions(r)
 	c.maxSeries, c.seriesRate, c.pointsRate, c.points = readInt(r), r.Float(), r.Float(), readInt(r)
 	c.fresh = make([]uint64, r.Count(8))
 	for i := range c.fresh {
@@ -90,22 +90,6 @@ func (g *grant) decode(body []byte, fresh int) error {
 		r.Fail("%d answers for %d series", len(g.allowed), fresh)
 	}
 	return r.Finish()
-}
-
-func appendPartitions(dst []byte, tenant string, partitions []series.Partition) []byte {
-	dst = codec.AppendCount(codec.AppendString(dst, tenant), len(partitions))
-	for _, p := range partitions {
-		dst = binary.AppendUvarint(dst, uint64(p))
-	}
-	return dst
-}
-
-func readPartitions(r *codec.Reader) (tenant string, partitions []series.Partition) {
-	tenant, partitions = r.Text(), make([]series.Partition, r.Count(1))
-	for i := range partitions {
-		partitions[i] = series.Partition(r.Uvarint())
-	}
-	return tenant, partitions
 }
 
 func readInt(r *codec.Reader) int { return int(min(r.Uvarint(), math.MaxInt>>8)) }

@@ -19,6 +19,7 @@ import (
 	"syscall"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 )
@@ -133,7 +134,7 @@ func (d Dir) save(name string, v any) error {
 		return err
 	}
 	data := append([]byte{formatVersion}, body...)
-	return disk.WriteAtomic(d.FS, name, binary.LittleEndian.AppendUint32(data, checksum(data)))
+	return disk.WriteAtomic(d.FS, name, binary.LittleEndian.AppendUint32(data, codec.Checksum(0, data)))
 }
 
 func (d Dir) load(name string, v any) error {
@@ -142,7 +143,7 @@ func (d Dir) load(name string, v any) error {
 		return err
 	}
 	end := len(data) - crc32.Size
-	if end < 1 || checksum(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+	if end < 1 || codec.Checksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%s is %w: its checksum is wrong", name, ErrDamaged)
 	}
 	if data[0] != formatVersion {
@@ -150,5 +151,3 @@ func (d Dir) load(name string, v any) error {
 	}
 	return json.Unmarshal(data[1:end], v)
 }
-
-func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)) }

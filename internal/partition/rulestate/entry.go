@@ -57,31 +57,31 @@ func decodeEntry(entry []byte) ([]Op, error) {
 }
 
 func (d Define) appendTo(b []byte) []byte {
-	b = appendUvarints(append(b, opDefine), d.Group, d.Catalog, d.Revision)
+	b = codec.AppendUvarints(append(b, opDefine), d.Group, d.Catalog, d.Revision)
 	b = codec.AppendString(b, d.Tenant)
-	b = appendVarints(b, d.At, d.Expect, d.Next, d.Delay)
-	return appendList(b, d.Rules, appendKey)
+	b = codec.AppendVarints(b, d.At, d.Expect, d.Next, d.Delay)
+	return codec.AppendList(b, d.Rules, appendKey)
 }
 
 func readDefine(r *codec.Reader) Define {
 	return Define{
 		Group: r.Uvarint(), Catalog: r.Uvarint(), Revision: r.Uvarint(), Tenant: r.Text(),
 		At: r.Varint(), Expect: r.Varint(), Next: r.Varint(), Delay: r.Varint(),
-		Rules: readList(r, 8, readKey),
+		Rules: codec.ReadList(r, readKey),
 	}
 }
 
 func (a Advance) appendTo(b []byte) []byte {
-	b = appendUvarints(append(b, opAdvance), a.Group, a.Revision-a.Group)
-	b = appendVarints(b, a.Window, a.Next-a.Window)
+	b = codec.AppendUvarints(append(b, opAdvance), a.Group, a.Revision-a.Group)
+	b = codec.AppendVarints(b, a.Window, a.Next-a.Window)
 	b = codec.AppendBool(b, a.Unborn)
-	return appendList(b, a.Changes, appendChange)
+	return codec.AppendList(b, a.Changes, appendChange)
 }
 
 func readAdvance(r *codec.Reader) Advance {
 	a := Advance{
 		Group: r.Uvarint(), Revision: r.Uvarint(), Window: r.Varint(), Next: r.Varint(),
-		Unborn: r.Bool(), Changes: readList(r, 13, readChange),
+		Unborn: r.Bool(), Changes: codec.ReadList(r, readChange),
 	}
 	a.Revision += a.Group
 	a.Next += a.Window
@@ -90,22 +90,22 @@ func readAdvance(r *codec.Reader) Advance {
 
 func appendChange(b []byte, c Change) []byte {
 	b = codec.AppendString(appendKey(b, c.Rule), c.Error)
-	b = appendList(b, c.Put, appendAlert)
-	b = appendList(b, c.Drop, appendLabels)
-	b = appendList(b, c.Appeared, appendLabels)
-	return appendList(b, c.Vanished, appendLabels)
+	b = codec.AppendList(b, c.Put, appendAlert)
+	b = codec.AppendList(b, c.Drop, appendLabels)
+	b = codec.AppendList(b, c.Appeared, appendLabels)
+	return codec.AppendList(b, c.Vanished, appendLabels)
 }
 
 func readChange(r *codec.Reader) Change {
 	return Change{
 		Rule: readKey(r), Error: r.Text(),
-		Put: readList(r, minAlertSize, readAlert), Drop: readList(r, 1, readLabels),
-		Appeared: readList(r, 1, readLabels), Vanished: readList(r, 1, readLabels),
+		Put: codec.ReadList(r, readAlert), Drop: codec.ReadList(r, readLabels),
+		Appeared: codec.ReadList(r, readLabels), Vanished: codec.ReadList(r, readLabels),
 	}
 }
 
 func (r Remove) appendTo(b []byte) []byte {
-	return binary.AppendVarint(appendUvarints(append(b, opRemove), r.Group, r.Catalog), r.Expect)
+	return binary.AppendVarint(codec.AppendUvarints(append(b, opRemove), r.Group, r.Catalog), r.Expect)
 }
 
 func (r Rewind) appendTo(b []byte) []byte {
@@ -115,18 +115,18 @@ func (r Rewind) appendTo(b []byte) []byte {
 func (d Deliver) appendTo(b []byte) []byte {
 	b = codec.AppendString(append(b, opDeliver), d.Tenant)
 	b = binary.AppendVarint(binary.LittleEndian.AppendUint64(b, d.To), d.At)
-	return appendList(appendList(b, d.Firing, binary.AppendUvarint), d.Resolved, binary.AppendUvarint)
+	return codec.AppendList(codec.AppendList(b, d.Firing, binary.AppendUvarint), d.Resolved, binary.AppendUvarint)
 }
 
 func (d Discard) appendTo(b []byte) []byte {
-	return appendList(codec.AppendString(append(b, opDiscard), d.Tenant), d.Pages, binary.AppendUvarint)
+	return codec.AppendList(codec.AppendString(append(b, opDiscard), d.Tenant), d.Pages, binary.AppendUvarint)
 }
 
 const minAlertSize = 13
 
 func appendAlert(b []byte, a Alert) []byte {
 	b = appendLabels(appendLabels(b, a.Labels), a.Annotations)
-	return appendVarints(codec.AppendFloat(b, a.Value), a.ActiveAt, a.FiredAt, a.KeptSince)
+	return codec.AppendVarints(codec.AppendFloat(b, a.Value), a.ActiveAt, a.FiredAt, a.KeptSince)
 }
 
 func readAlert(r *codec.Reader) Alert {
@@ -153,38 +153,4 @@ func appendKey(b []byte, k RuleKey) []byte { return binary.LittleEndian.AppendUi
 
 func readKey(r *codec.Reader) RuleKey { return RuleKey(r.Uint64()) }
 
-func readIDs(r *codec.Reader) []uint64 { return readList(r, 1, (*codec.Reader).Uvarint) }
-
-func appendUvarints(b []byte, vs ...uint64) []byte {
-	for _, v := range vs {
-		b = binary.AppendUvarint(b, v)
-	}
-	return b
-}
-
-func appendVarints(b []byte, vs ...int64) []byte {
-	for _, v := range vs {
-		b = binary.AppendVarint(b, v)
-	}
-	return b
-}
-
-func appendList[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
-	b = codec.AppendCount(b, len(items))
-	for _, item := range items {
-		b = appendItem(b, item)
-	}
-	return b
-}
-
-func readList[T any](r *codec.Reader, minSize int, readItem func(*codec.Reader) T) []T {
-	n := r.Count(minSize)
-	if n == 0 {
-		return nil
-	}
-	items := make([]T, n)
-	for i := range items {
-		items[i] = readItem(r)
-	}
-	return items
-}
+func readIDs(r *codec.Reader) []uint64 { return codec.ReadList(r, (*codec.Reader).Uvarint) }

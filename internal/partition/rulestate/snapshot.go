@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -16,10 +15,10 @@ const snapshotVersion = 1
 func (l *Ledger) Snapshot() []byte {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	b := appendUvarints([]byte{snapshotVersion}, l.removedAt, l.outbox.lastID)
-	b = appendMap(b, l.groups, appendGroup)
-	return appendMap(b, l.outbox.pages, func(b []byte, tenant string, pages map[uint64]*Page) []byte {
-		return appendMap(codec.AppendString(b, tenant), pages, appendPage)
+	b := codec.AppendUvarints([]byte{snapshotVersion}, l.removedAt, l.outbox.lastID)
+	b = codec.AppendMap(b, l.groups, appendGroup)
+	return codec.AppendMap(b, l.outbox.pages, func(b []byte, tenant string, pages map[uint64]*Page) []byte {
+		return codec.AppendMap(codec.AppendString(b, tenant), pages, appendPage)
 	})
 }
 
@@ -32,12 +31,12 @@ func Restore(snapshot []byte) (*Ledger, error) {
 	r := codec.NewReader(snapshot)
 	r.Version(snapshotVersion)
 	l.removedAt, l.outbox.lastID = r.Uvarint(), r.Uvarint()
-	for _, g := range readList(r, 8, readGroup) {
+	for _, g := range codec.ReadList(r, readGroup) {
 		l.groups[g.ID] = g
 	}
 	for range r.Count(2) {
 		tenant := r.Text()
-		for _, p := range readList(r, 6, readPage) {
+		for _, p := range codec.ReadList(r, readPage) {
 			l.outbox.put(tenant, p)
 		}
 	}
@@ -48,15 +47,15 @@ func Restore(snapshot []byte) (*Ledger, error) {
 }
 
 func appendGroup(b []byte, id uint64, g *Group) []byte {
-	b = codec.AppendString(appendUvarints(b, id, g.Revision), g.Tenant)
-	return appendList(appendVarints(b, g.First, g.Last, g.Next, g.Delay), g.Rules, appendRule)
+	b = codec.AppendString(codec.AppendUvarints(b, id, g.Revision), g.Tenant)
+	return codec.AppendList(codec.AppendVarints(b, g.First, g.Last, g.Next, g.Delay), g.Rules, appendRule)
 }
 
 func readGroup(r *codec.Reader) *Group {
 	g := &Group{
 		ID: r.Uvarint(), Revision: r.Uvarint(), Tenant: r.Text(),
 		First: r.Varint(), Last: r.Varint(), Next: r.Varint(), Delay: r.Varint(),
-		Rules: readList(r, 13, readRule),
+		Rules: codec.ReadList(r, readRule),
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
 		r.Fail("the rules of group %d are out of order", g.ID)
@@ -69,10 +68,10 @@ func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
 func appendRule(b []byte, r Rule) []byte {
 	b = binary.AppendVarint(appendKey(b, r.Key), r.Since)
 	b = codec.AppendString(codec.AppendBool(b, r.Retired), r.Error)
-	b = appendMap(b, r.Alerts, func(b []byte, _ string, a Alert) []byte {
+	b = codec.AppendMap(b, r.Alerts, func(b []byte, _ string, a Alert) []byte {
 		return binary.AppendUvarint(appendAlert(b, a), a.page)
 	})
-	return appendMap(b, r.Outputs, func(b []byte, ls string, _ struct{}) []byte { return codec.AppendString(b, ls) })
+	return codec.AppendMap(b, r.Outputs, func(b []byte, ls string, _ struct{}) []byte { return codec.AppendString(b, ls) })
 }
 
 func readRule(r *codec.Reader) Rule {
@@ -85,13 +84,13 @@ func readRule(r *codec.Reader) Rule {
 			rule.Alerts[string(a.Labels)] = a
 		}
 	}
-	rule.Outputs = changeOutputs(nil, Change{Appeared: readList(r, 1, readLabels)})
+	rule.Outputs = changeOutputs(nil, Change{Appeared: codec.ReadList(r, readLabels)})
 	return rule
 }
 
 func appendPage(b []byte, id uint64, p *Page) []byte {
 	b = appendLabels(appendLabels(binary.AppendUvarint(b, id), p.Labels), p.Annotations)
-	return appendList(appendVarints(b, p.StartsAt, p.EndsAt), p.Receipts, func(b []byte, r Receipt) []byte {
+	return codec.AppendList(codec.AppendVarints(b, p.StartsAt, p.EndsAt), p.Receipts, func(b []byte, r Receipt) []byte {
 		return codec.AppendBool(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, r.To), r.At), r.Resolved)
 	})
 }
@@ -99,19 +98,8 @@ func appendPage(b []byte, id uint64, p *Page) []byte {
 func readPage(r *codec.Reader) *Page {
 	return &Page{
 		ID: r.Uvarint(), Labels: readLabels(r), Annotations: readLabels(r), StartsAt: r.Varint(), EndsAt: r.Varint(),
-		Receipts: readList(r, 10, func(r *codec.Reader) Receipt {
+		Receipts: codec.ReadList(r, func(r *codec.Reader) Receipt {
 			return Receipt{To: r.Uint64(), At: r.Varint(), Resolved: r.Bool()}
 		}),
 	}
-}
-
-func appendMap[K cmp.Ordered, V any](b []byte, m map[K]V, appendItem func([]byte, K, V) []byte) []byte {
-	b = codec.AppendCount(b, len(m))
-	if len(m) == 0 {
-		return b
-	}
-	for _, k := range slices.Sorted(maps.Keys(m)) {
-		b = appendItem(b, k, m[k])
-	}
-	return b
 }

@@ -24,24 +24,15 @@ func (p *Pipeline) KeepsName() bool {
 
 // AppendPipeline appends what ReadPipeline reads.
 func AppendPipeline(dst []byte, p *Pipeline) []byte {
-	for _, n := range [...]int64{p.Grid.Start, p.Grid.Step, int64(p.Grid.Count), p.Window.Range, p.Window.Offset} {
-		dst = binary.AppendVarint(dst, n)
-	}
-	dst = codec.AppendCount(codec.AppendString(dst, p.Window.Func), len(p.Window.Args))
-	for _, arg := range p.Window.Args {
-		dst = codec.AppendFloat(dst, arg)
-	}
+	dst = codec.AppendVarints(dst, p.Grid.Start, p.Grid.Step, int64(p.Grid.Count), p.Window.Range, p.Window.Offset)
+	dst = codec.AppendList(codec.AppendString(dst, p.Window.Func), p.Window.Args, codec.AppendFloat)
 	dst = codec.AppendCount(dst, len(p.Ops))
 	for _, o := range p.Ops {
 		dst = codec.AppendFloat(codec.AppendString(dst, o.Func), o.Arg)
 		dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, o.Time), o.Swap), o.Bool)
 	}
 	dst = binary.AppendVarint(codec.AppendString(dst, p.Fold.Op), int64(p.Fold.K))
-	dst = codec.AppendCount(codec.AppendBool(dst, p.Fold.Without), len(p.Fold.Labels))
-	for _, name := range p.Fold.Labels {
-		dst = codec.AppendString(dst, name)
-	}
-	return dst
+	return codec.AppendList(codec.AppendBool(dst, p.Fold.Without), p.Fold.Labels, codec.AppendString)
 }
 
 // ReadPipeline reads a pipeline, and fails the reader unless it can be run.

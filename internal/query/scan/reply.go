@@ -48,10 +48,7 @@ func (p *Reply) encode(results []pieces) []byte {
 	for _, result := range results {
 		size += binary.MaxVarintLen64 + result.size()
 	}
-	b := codec.AppendCount(append(make([]byte, 0, size), wireVersion), len(p.Refused))
-	for _, partition := range p.Refused {
-		b = binary.AppendUvarint(b, uint64(partition))
-	}
+	b := series.AppendPartitions(append(make([]byte, 0, size), wireVersion), p.Refused)
 	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Widened)
 	switch excess, ok := errors.AsType[*budget.Excess](p.Err); {
 	case ok:
@@ -79,11 +76,7 @@ func (p *Reply) encode(results []pieces) []byte {
 func DecodeReply(body []byte) (*Reply, error) {
 	r := codec.NewReader(body)
 	r.Version(wireVersion)
-	p := &Reply{Refused: make([]series.Partition, r.Count(1))}
-	for i := range p.Refused {
-		p.Refused[i] = series.Partition(r.Uvarint())
-	}
-	p.Watermark, p.Widened = r.Varint(), r.Bool()
+	p := &Reply{Refused: series.ReadPartitions(r), Watermark: r.Varint(), Widened: r.Bool()}
 	switch outcome := r.Byte(); outcome {
 	case succeeded:
 	case overLimit:

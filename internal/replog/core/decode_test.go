@@ -20,7 +20,7 @@ func sampleEntries() []*pb.Entry {
 func FuzzEnvelope(f *testing.F) {
 	sample := header{condition: full, life: 1, startProgress: 2, progress: 3, yourLife: 4, asks: true}.append(nil)
 	sample = appendMessage(sample, 7, &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: sampleEntries()})
-	f.Add(appendUvarints(appendNote(appendNote(sample, 7, kindKnows, 9, true), 7, kindCommitted, 9, false), 3))
+	f.Add(codec.AppendUvarints(appendNote(appendNote(sample, 7, kindKnows, 9, true), 7, kindCommitted, 9, false), 3))
 	f.Fuzz(func(t *testing.T, envelope []byte) {
 		r, id := codec.NewReader(envelope), new(uint64(1))
 		h := readHeader(r)

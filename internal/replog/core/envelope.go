@@ -56,12 +56,12 @@ const (
 )
 
 func appendNote(b []byte, g Group, kind byte, index uint64, flag bool) []byte {
-	return codec.AppendBool(appendUvarints(append(b, kind), uint64(g), index), flag)
+	return codec.AppendBool(codec.AppendUvarints(append(b, kind), uint64(g), index), flag)
 }
 
 func appendMessage(b []byte, g Group, m *pb.Message) []byte {
 	b = appendNote(b, g, byte(m.GetType()), m.GetIndex(), m.GetReject())
-	b = appendUvarints(b, m.GetTerm(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint())
+	b = codec.AppendUvarints(b, m.GetTerm(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint())
 	return appendEntries(codec.AppendBytes(b, m.Context), m.Entries)
 }
 

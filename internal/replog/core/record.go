@@ -29,7 +29,7 @@ type entriesRecord struct {
 }
 
 func (e entriesRecord) append(b []byte, entries []*pb.Entry) []byte {
-	b = appendUvarints(append(b, recordEntries), uint64(e.group), e.commit, uint64(e.previous.At), uint64(e.previous.Size), e.first, e.prevTerm)
+	b = codec.AppendUvarints(append(b, recordEntries), uint64(e.group), e.commit, uint64(e.previous.At), uint64(e.previous.Size), e.first, e.prevTerm)
 	return appendEntries(b, entries)
 }
 
@@ -58,7 +58,7 @@ type stateRecord struct {
 }
 
 func (s stateRecord) append(b []byte) []byte {
-	b = appendUvarints(append(b, recordState), uint64(s.group), s.term, uint64(s.vote), s.commit, s.last, s.lastTerm)
+	b = codec.AppendUvarints(append(b, recordState), uint64(s.group), s.term, uint64(s.vote), s.commit, s.last, s.lastTerm)
 	return quorum.AppendMembers(b, s.members)
 }
 
@@ -80,18 +80,11 @@ type progressRecord struct {
 }
 
 func (p progressRecord) append(b []byte) []byte {
-	return appendUvarints(append(b, recordProgress), uint64(p.node), p.life, p.progress)
+	return codec.AppendUvarints(append(b, recordProgress), uint64(p.node), p.life, p.progress)
 }
 
 func readProgressRecord(r *codec.Reader) progressRecord {
 	return progressRecord{node: peer.ID(r.Uvarint()), life: r.Uvarint(), progress: r.Uvarint()}
-}
-
-func appendUvarints(b []byte, values ...uint64) []byte {
-	for _, v := range values {
-		b = binary.AppendUvarint(b, v)
-	}
-	return b
 }
 
 func appendEntries(b []byte, entries []*pb.Entry) []byte {

@@ -31,7 +31,7 @@ type shipment struct {
 
 func (s shipment) encode() []byte {
 	b := append(make([]byte, 0, 48+len(s.data)), shipmentVersion, s.kind)
-	return append(appendUvarints(b, uint64(s.group), s.fetch, s.file, s.offset), s.data...)
+	return append(codec.AppendUvarints(b, uint64(s.group), s.fetch, s.file, s.offset), s.data...)
 }
 
 func decodeShipment(body []byte) (shipment, error) {

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
@@ -44,7 +45,7 @@ func (r *replica) tellMembership(to *neighbour) {
 	if r.existed && !r.members.Has(to.id) {
 		to.out = appendNote(to.out, r.group, kindRemoved, r.members.Index, false)
 	} else if index := max(r.members.Index, r.log.base); r.raft != nil && r.leader == 0 {
-		to.out = appendUvarints(appendNote(to.out, r.group, kindCommitted, index, false), r.log.termAt(index))
+		to.out = codec.AppendUvarints(appendNote(to.out, r.group, kindCommitted, index, false), r.log.termAt(index))
 	}
 }
 

@@ -2,8 +2,9 @@ package wal
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 
 // checksum is seeded with the place of the bytes, so that they are bad anywhere else.
 func checksum(at Offset, data []byte) uint32 {
-	return crc32.Update(uint32(at)^uint32(at>>32), crc32.MakeTable(crc32.Castagnoli), data)
+	return codec.Checksum(uint32(at)^uint32(at>>32), data)
 }
 
 // Batch is a run of records that become durable together.

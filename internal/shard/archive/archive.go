@@ -55,7 +55,7 @@ func (w *Writer) Add(tenant uint32, s Series) {
 		w.tenant = tenant
 	}
 	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), seriesRow), s.Key)
-	v := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.value[:0], s.ID.Hi), s.ID.Lo)
+	v := series.AppendID(w.value[:0], s.ID)
 	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Life.First)), int64(s.Life.Last))
 	w.value = append(v, s.Labels...)
 	w.table.Add(w.key, w.value)

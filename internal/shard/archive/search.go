@@ -85,7 +85,7 @@ func (s *Search) try(ctx context.Context, q Query, key roster.Key, found func(Se
 	r := codec.NewReader(s.cursor.Value())
 	row := Series{
 		Key:    key,
-		ID:     series.ID{Hi: r.Uint64(), Lo: r.Uint64()},
+		ID:     series.ReadID(r),
 		Life:   roster.Life{First: int32(r.Varint()), Last: int32(r.Varint())},
 		Labels: r.Rest(),
 	}

@@ -14,7 +14,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -33,11 +32,9 @@ const (
 	trailerBytes = 4 + 4 + 4 // the footer's length and checksum, then the magic
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // checksum depends on the offset too, so that good bytes in the wrong place fail it.
 func checksum(data []byte, offset int64) uint32 {
-	return crc32.Checksum(data, castagnoli) ^ uint32(offset)
+	return codec.Checksum(0, data) ^ uint32(offset)
 }
 
 // AppendTenant begins a key.
