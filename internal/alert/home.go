@@ -14,10 +14,10 @@ const entryBytes = 256 << 10
 // A home is a partition during one term of this node's leadership.
 type home struct {
 	Replica
-	term    uint64
-	ctx     context.Context
-	resign  context.CancelFunc
-	courier *notify.Courier
+	term       uint64
+	ctx        context.Context
+	resign     context.CancelFunc
+	dispatcher *notify.Dispatcher
 
 	// Only the scheduler's loop uses these.
 	jobs         map[uint64]*job
@@ -26,7 +26,7 @@ type home struct {
 
 	mu sync.Mutex
 	// queue holds the entries to propose, one at a time. It is bounded, as each
-	// job and each of the courier's errands waits for its one operation.
+	// job and each of the dispatcher's errands waits for its one operation.
 	queue     []*proposal
 	proposing bool
 	news      uint64
@@ -87,7 +87,7 @@ func (h *home) nextProposal() *proposal {
 	defer h.mu.Unlock()
 	if news != h.news {
 		h.news = news
-		h.courier.Wake()
+		h.dispatcher.Wake()
 	}
 	if len(h.queue) == 0 {
 		h.queue, h.proposing = nil, false

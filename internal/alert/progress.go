@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	progressMethod peer.Method = "alert.progress"
+	methodProgress peer.Method = "alert.progress"
 	// leaderGrace is how long followers' answers wait for the leader's.
 	leaderGrace     = 250 * time.Millisecond
 	progressTimeout = 2 * time.Second
@@ -148,7 +148,7 @@ func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, wi
 	for node, groups := range requests {
 		go func() {
 			// A node that fails is one that knows nothing; the others may.
-			answer, _ := peer.CallJSON[[]progress](ctx, s.cfg.Network, node, peer.Read, progressMethod, progressRequest{groups, withRules})
+			answer, _ := peer.CallJSON[[]progress](ctx, s.cfg.Network, node, peer.Read, methodProgress, progressRequest{groups, withRules})
 			answers <- answer
 		}()
 	}

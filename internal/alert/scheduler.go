@@ -53,7 +53,7 @@ func NewScheduler(cfg Config) *Scheduler {
 		homes: map[series.Partition]*home{}, lanes: map[string]*lane{}, time: clusterTime{clock: cfg.Clock},
 	}
 	s.held.Store(&map[series.Partition]Replica{})
-	peer.HandleJSON(cfg.Network, progressMethod, s.serveProgress)
+	peer.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
 	return s
 }
 
@@ -138,10 +138,10 @@ func (s *Scheduler) followClocks() {
 func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h := &home{Replica: r, term: term, jobs: map[uint64]*job{}}
 	h.ctx, h.resign = context.WithCancel(ctx)
-	h.courier = notify.NewCourier(notify.CourierConfig{
+	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, Ledger: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
 	})
-	s.tasks.Go(func() { h.courier.Run(h.ctx) })
+	s.tasks.Go(func() { h.dispatcher.Run(h.ctx) })
 	s.homes[r.ID()] = h
 }
 

@@ -98,29 +98,29 @@ func (c *client) showTenant(id string) error {
 	if shown.Tenant, err = get[adminapi.Tenant](c, "/api/v1/status/tenant"); err != nil {
 		return err
 	}
-	census, err := get[struct {
+	counted, err := get[struct {
 		Data     cardinality
 		Warnings []string
 	}](c, "/api/v1/status/tsdb")
 	if err != nil {
 		return err
 	}
-	shown.Cardinality = census.Data
+	shown.Cardinality = counted.Data
 	err = c.show(shown, func(t table) {
 		u := shown.Usage
 		t.row(fmt.Sprintf("%s has %s series and %s rules, in %s.", shown.ID, against(u.Series, shown.MaxSeries), against(u.Rules, shown.MaxRules), humanize.IBytes(uint64(u.Bytes))))
-		printCounts(t, "GROWING METRIC", "NEW SERIES", census.Data.NewSeriesByMetric)
-		printCounts(t, "GROWING LABEL", "NEW VALUES", census.Data.NewValuesByLabel)
-		printCounts(t, "METRIC", "SERIES", census.Data.SeriesByMetric)
-		printCounts(t, "LABEL", "VALUES", census.Data.ValuesByLabel)
+		printCounts(t, "GROWING METRIC", "NEW SERIES", counted.Data.NewSeriesByMetric)
+		printCounts(t, "GROWING LABEL", "NEW VALUES", counted.Data.NewValuesByLabel)
+		printCounts(t, "METRIC", "SERIES", counted.Data.SeriesByMetric)
+		printCounts(t, "LABEL", "VALUES", counted.Data.ValuesByLabel)
 		t.row()
 		printSettings(t, shown.Tenant)
 	})
 	if !shown.Usage.Complete {
-		census.Warnings = append(census.Warnings, shortUsage)
+		counted.Warnings = append(counted.Warnings, shortUsage)
 	}
-	if err == nil && len(census.Warnings) > 0 {
-		return attention("%s", strings.Join(census.Warnings, "; "))
+	if err == nil && len(counted.Warnings) > 0 {
+		return attention("%s", strings.Join(counted.Warnings, "; "))
 	}
 	return err
 }

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// pause is the gap between two beats in which a sender may have given up
+	// longPause is the gap between two beats in which a sender may have given up
 	// unseen. The least patient of them wait five seconds.
-	pause = 4500
+	longPause = 4500
 	// unheard is how long an intake stays ready when no partition commits its beats.
 	unheard = 6 * second
 	// patience is how long a starting intake waits for the last partitions before it is ready without them.
@@ -278,7 +278,7 @@ func (b *Beacon) checkContinuity() {
 	case jumped:
 		why = "its clock was set"
 		b.forgetOldTime()
-	case gap > pause:
+	case gap > longPause:
 		why = "it was paused"
 	case wasReady && !b.ready:
 		why = "no partition records its heartbeats"

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// drain is the longest that a late request holds after it was accepted.
-	drain = 10 * second
+	// backlogHold is the longest that a late request holds after it was accepted.
+	backlogHold = 10 * second
 	// stuck is how long a request is in flight before all its timestamps count, however old.
 	stuck = 5 * second
 	// A refusal's hold is rounded up to one of so many steps of the retry horizon.
@@ -103,7 +103,7 @@ func newBook(partitions int) *book {
 }
 
 // accept holds the watermark for as long again as the request was late, up to
-// drain. A request less than half its tenant's lateness old therefore holds nothing.
+// backlogHold. A request less than half its tenant's lateness old therefore holds nothing.
 //
 // An oldest point far from the newest has a hold of its own, since a relay mixes
 // one sender's backlog with the fresh points of others.
@@ -112,7 +112,7 @@ func (b *book) accept(f *flight, now int64) {
 		return
 	}
 	hold := func(t int64, streams []watermark.Stream) {
-		if until := now + min(now-t, drain); t <= until-f.terms.Lateness && until > now {
+		if until := now + min(now-t, backlogHold); t <= until-f.terms.Lateness && until > now {
 			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: until}, now)
 		}
 	}

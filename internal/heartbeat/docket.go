@@ -12,8 +12,8 @@ const (
 	// An intake is lost at lostAt strikes. A tick without its beat gives it two,
 	// or one if it is beating but has yet to learn who leads.
 	lostAt = 8
-	// muster is how many rounds a leader waits for intakes that the roster does not make it wait for.
-	muster = 5
+	// graceRounds is how many rounds a leader waits for intakes that the roster does not make it wait for.
+	graceRounds = 5
 	// absence is how long a partition must have been down for an intake to have
 	// come and refused senders without any replica hearing of it.
 	absence = 10 * second
@@ -83,7 +83,7 @@ func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[pe
 		in, _ := line(id)
 		return in.Away && !r.arrivals[id].vouches.has(d.partition)
 	})
-	if d.waited < muster && (unawaited || returning && len(r.absent) > 0) {
+	if d.waited < graceRounds && (unawaited || returning && len(r.absent) > 0) {
 		d.waited++
 		return nil, nil
 	}

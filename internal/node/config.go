@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/url"
 	"os"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -62,8 +62,8 @@ func (c Config) check() error {
 		}
 	}
 	for _, address := range c.Alertmanagers {
-		if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-			return fmt.Errorf("--alertmanager: %q is not like http://alertmanager:9093", address)
+		if err := tenant.CheckAlertmanagerURL(address); err != nil {
+			return fmt.Errorf("--alertmanager: %w", err)
 		}
 	}
 	for flag, addresses := range map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join} {

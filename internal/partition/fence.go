@@ -16,23 +16,9 @@ import (
 // touches that time or a later one is Stale. A second call for the same width
 // returns the same time.
 func (r *Replica) Fence(ctx context.Context, tenant string, width int, notBefore int64) (from int64, err error) {
-	type outcome struct {
-		from int64
-		err  error
-	}
 	entry := codec.AppendString(newEntry(kindFence, len(tenant)+3*binary.MaxVarintLen64), tenant)
 	entry = binary.AppendVarint(codec.AppendCount(entry, width), notBefore)
-	done := make(chan outcome, 1)
-	r.propose(entry, func(result any, err error) {
-		from, err := resultOf[int64](result, err)
-		done <- outcome{from, err}
-	})
-	select {
-	case o := <-done:
-		return o.from, o.err
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
+	return resultOf[int64](r.commit(ctx, entry))
 }
 
 // Stale reports whether a read or write that reaches up to maxT must be turned

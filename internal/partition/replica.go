@@ -42,6 +42,9 @@ type Replica struct {
 	glossary  glossary.Book
 }
 
+// The log looks for Unsaved at run time, and would not miss it.
+var _ replog.Hoarder = (*Replica)(nil)
+
 // ID names the partition.
 func (r *Replica) ID() series.Partition { return r.id }
 
@@ -87,14 +90,8 @@ func (r *Replica) ProposeForget(before int64, done func(result any, err error)) 
 
 // AddToGlossary proposes a page for glossary.Book.Apply, and waits until it is applied.
 func (r *Replica) AddToGlossary(ctx context.Context, page []byte) error {
-	done := make(chan error, 1)
-	r.propose(append(newEntry(kindGlossary, len(page)), page...), func(_ any, err error) { done <- err })
-	select {
-	case err := <-done:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	_, err := r.commit(ctx, append(newEntry(kindGlossary, len(page)), page...))
+	return err
 }
 
 func newEntry(kind byte, room int) []byte {
@@ -108,6 +105,22 @@ func (r *Replica) propose(entry []byte, done func(result any, err error)) {
 		return
 	}
 	(*host).Propose(replog.Group(r.id), entry, done)
+}
+
+// commit proposes an entry, and waits for what Apply makes of it.
+func (r *Replica) commit(ctx context.Context, entry []byte) (any, error) {
+	type outcome struct {
+		result any
+		err    error
+	}
+	done := make(chan outcome, 1)
+	r.propose(entry, func(result any, err error) { done <- outcome{result, err} })
+	select {
+	case o := <-done:
+		return o.result, o.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // Apply implements replog.Machine. The result of a malformed entry is an error.

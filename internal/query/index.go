@@ -89,16 +89,16 @@ func list[T string | series.Labels](ctx context.Context, e *Engine, tenant strin
 	return l, nil
 }
 
-// Census describes a tenant's active series. Counts of series are sums over the
+// Cardinality describes a tenant's active series. Counts of series are sums over the
 // nodes. Counts of distinct values are the largest that one node saw, and so lower bounds.
-type Census struct {
+type Cardinality struct {
 	Coverage
 	shard.Cardinality
 }
 
-// Cardinality takes a tenant's Census, with at most rows in each table.
-func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Options) (*Census, error) {
-	c := &Census{}
+// Cardinality counts a tenant's series and labels, with at most rows in each table.
+func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Options) (*Cardinality, error) {
+	c := &Cardinality{}
 	var err error
 	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
 		results, err := r.fetch(ctx, []scan.Task{{Kind: scan.Cardinality, MinT: math.MinInt64, MaxT: math.MaxInt64}})
@@ -128,7 +128,7 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 	return c, nil
 }
 
-func (c *Census) add(part shard.Cardinality) {
+func (c *Cardinality) add(part shard.Cardinality) {
 	c.Series += part.Series
 	c.Pairs = max(c.Pairs, part.Pairs)
 	c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)

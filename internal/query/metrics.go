@@ -17,22 +17,22 @@ type metrics struct {
 }
 
 func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
-	with := promauto.With(r)
-	with.NewGaugeFunc(prometheus.GaugeOpts{
+	auto := promauto.With(r)
+	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_query_memory_bytes", Help: "Memory held by large queries on this node.",
 	}, func() float64 { return float64(memory.Used()) })
 	return &metrics{
-		queries: with.NewCounterVec(prometheus.CounterOpts{
+		queries: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_queries_total", Help: "Queries that this node was asked, by class and outcome.",
 		}, []string{"class", "outcome"}),
-		duration: with.NewHistogramVec(prometheus.HistogramOpts{
+		duration: auto.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tidemark_query_duration_seconds", Help: "Time to answer a query, by class.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .2, .5, 1, 2.5, 10},
 		}, []string{"class"}),
-		calls: with.NewCounterVec(prometheus.CounterOpts{
+		calls: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_query_calls_total", Help: "Calls made to nodes for their part in a query, by why they were made.",
 		}, []string{"why"}),
-		points: with.NewCounter(prometheus.CounterOpts{
+		points: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
 		}),
 	}

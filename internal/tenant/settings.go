@@ -146,9 +146,17 @@ func (s Settings) check() error {
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
 	}
 	for _, address := range s.AlertmanagerURLs {
-		if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-			return fmt.Errorf("alertmanager_urls: %q is not like http://alertmanager:9093", address)
+		if err := CheckAlertmanagerURL(address); err != nil {
+			return fmt.Errorf("alertmanager_urls: %w", err)
 		}
+	}
+	return nil
+}
+
+// CheckAlertmanagerURL returns an error unless alerts could be posted to address.
+func CheckAlertmanagerURL(address string) error {
+	if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return fmt.Errorf("%q is not like http://alertmanager:9093", address)
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 // Package notify tells Alertmanager of alerts.
 //
-// A Client posts them. A Courier works off the outbox of a partition that this
+// A Client posts them. A Dispatcher works off the outbox of a partition that this
 // node leads, and keeps these promises for each destination on its own:
 //
 //   - It sends only committed state, and only just after the log has confirmed

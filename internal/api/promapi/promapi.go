@@ -27,7 +27,7 @@ type Engine interface {
 	Series(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[series.Labels], error)
 	LabelNames(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[string], error)
 	LabelValues(ctx context.Context, tenant, name string, s query.Search, o query.Options) (*query.List[string], error)
-	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Census, error)
+	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Cardinality, error)
 }
 
 // Config configures the routes.

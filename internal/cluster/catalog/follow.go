@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	exchangeMethod peer.Method = "catalog.exchange"
-	snapshotMethod peer.Method = "catalog.snapshot"
+	methodExchange peer.Method = "catalog.exchange"
+	methodSnapshot peer.Method = "catalog.snapshot"
 
 	// pollFor is how long a replica holds a follower's request when it has no news.
 	pollFor = 2 * time.Second
@@ -150,7 +150,7 @@ func (c *Catalog) exchange(ctx context.Context, with peer.ID, req request, timeo
 	attempt, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req.After = c.Version()
-	rep, err := peer.CallJSON[reply](attempt, c.cfg.Network, with, peer.Control, exchangeMethod, req)
+	rep, err := peer.CallJSON[reply](attempt, c.cfg.Network, with, peer.Control, methodExchange, req)
 	if err != nil {
 		return reply{}, err
 	}
@@ -164,7 +164,7 @@ func (c *Catalog) exchange(ctx context.Context, with peer.ID, req request, timeo
 func (c *Catalog) fetch(ctx context.Context, from peer.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchFor)
 	defer cancel()
-	data, err := c.cfg.Network.Call(ctx, from, peer.Bulk, snapshotMethod, nil)
+	data, err := c.cfg.Network.Call(ctx, from, peer.Bulk, methodSnapshot, nil)
 	if err != nil {
 		return err
 	}

@@ -94,10 +94,10 @@ func (r *Replica) snapshot() (Snapshot, error) {
 
 // Serve answers other nodes' copies, and this node's.
 func (r *Replica) Serve(network *peer.Network, log Log) {
-	peer.HandleJSON(network, exchangeMethod, func(ctx context.Context, _ peer.ID, req request) (reply, error) {
+	peer.HandleJSON(network, methodExchange, func(ctx context.Context, _ peer.ID, req request) (reply, error) {
 		return r.exchange(ctx, log, req)
 	})
-	network.Handle(snapshotMethod, func(context.Context, peer.ID, []byte) ([]byte, error) {
+	network.Handle(methodSnapshot, func(context.Context, peer.ID, []byte) ([]byte, error) {
 		s, err := r.snapshot()
 		if err != nil {
 			return nil, err

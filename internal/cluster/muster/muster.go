@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	meetMethod peer.Method = peer.Open + "meet"
-	joinMethod peer.Method = peer.Open + "join"
+	methodMeet peer.Method = peer.Open + "meet"
+	methodJoin peer.Method = peer.Open + "join"
 
 	meetWithin = 2 * time.Second
 	joinWithin = 30 * time.Second
@@ -91,8 +91,8 @@ type meeting struct {
 // New starts to answer other nodes.
 func New(cfg Config) *Muster {
 	m := &Muster{cfg: cfg, convener: cfg.Self.Peer, reports: map[string]report{}}
-	peer.HandleJSON(cfg.Network, meetMethod, m.greet)
-	peer.HandleJSON(cfg.Network, joinMethod, m.admit)
+	peer.HandleJSON(cfg.Network, methodMeet, m.greet)
+	peer.HandleJSON(cfg.Network, methodJoin, m.admit)
 	return m
 }
 
@@ -169,7 +169,7 @@ func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]m
 	var all sync.WaitGroup
 	for i, address := range addresses {
 		all.Go(func() {
-			met[i], errs[i] = peer.AskJSON[meeting](ctx, m.cfg.Network, address, meetMethod, g)
+			met[i], errs[i] = peer.AskJSON[meeting](ctx, m.cfg.Network, address, methodMeet, g)
 			if met[i].Formed && met[i].Member.ID != m.cfg.Self.ID {
 				cancel()
 			}
@@ -257,7 +257,7 @@ func (m *Muster) pledge(to string) bool {
 func (m *Muster) join(ctx context.Context, through string) (catalog.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinWithin)
 	defer cancel()
-	return peer.AskJSON[catalog.Snapshot](ctx, m.cfg.Network, through, joinMethod, m.cfg.Self)
+	return peer.AskJSON[catalog.Snapshot](ctx, m.cfg.Network, through, methodJoin, m.cfg.Self)
 }
 
 func (m *Muster) greet(_ context.Context, _ peer.ID, g greeting) (meeting, error) {

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	fenceMethod peer.Method = "steward.fence"
+	methodFence peer.Method = "steward.fence"
 
 	tick = 500 * time.Millisecond
 	// idleRound is the time between rounds while nothing is rearranged and nothing moves.
@@ -75,7 +75,7 @@ type fence struct {
 
 // New returns a steward, which starts to answer the acting one.
 func New(cfg Config) *Steward {
-	peer.HandleJSON(cfg.Network, fenceMethod, func(ctx context.Context, _ peer.ID, f fence) (int64, error) {
+	peer.HandleJSON(cfg.Network, methodFence, func(ctx context.Context, _ peer.ID, f fence) (int64, error) {
 		return cfg.Fence(ctx, f.Partition, f.Tenant, f.Width, f.NotBefore)
 	})
 	return &Steward{cfg: cfg, health: newHealth(cfg.Metrics)}
@@ -162,7 +162,7 @@ func (s *Steward) widen(ctx context.Context, v view, t *tenant.Tenant) error {
 	for i, p := range partitions {
 		fences.Go(func() (err error) {
 			from[i], err = peer.CallJSON[int64](fencing, s.cfg.Network, v.groups[replog.Group(p)].Leader, peer.Control,
-				fenceMethod, fence{Partition: p, Tenant: t.ID, Width: t.Settings.Partitions, NotBefore: notBefore})
+				methodFence, fence{Partition: p, Tenant: t.ID, Width: t.Settings.Partitions, NotBefore: notBefore})
 			return err
 		})
 	}

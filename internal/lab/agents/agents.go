@@ -86,9 +86,6 @@ func New(cfg Config) *Agents {
 	return a
 }
 
-// Senders returns those of a tenant.
-func (a *Agents) Senders(t *fleet.Tenant) []*Sender { return a.byTenant[t.Index] }
-
 // Run sends until ctx ends, and returns once no request is under way.
 func (a *Agents) Run(ctx context.Context) error {
 	defer a.workers.Wait()

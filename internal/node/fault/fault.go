@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	stallMethod peer.Method = "fault.stall"
+	methodStall peer.Method = "fault.stall"
 	slowSync                = 200 * time.Millisecond
 )
 
@@ -87,7 +87,7 @@ type Cluster struct {
 
 // Routes returns POST /admin/faults, and starts to take stalls from other nodes.
 func (in *Injector) Routes(c Cluster) []rest.Route {
-	peer.HandleJSON(c.Network, stallMethod, func(_ context.Context, _ peer.ID, r request) (bool, error) {
+	peer.HandleJSON(c.Network, methodStall, func(_ context.Context, _ peer.ID, r request) (bool, error) {
 		in.stall(c, *r.StallPartition, seconds(r.Seconds))
 		return true, nil
 	})
@@ -143,7 +143,7 @@ func stallEverywhere(ctx context.Context, c Cluster, r request) error {
 	var all sync.WaitGroup
 	for _, id := range holders {
 		// A replica that cannot be reached is as good as stalled.
-		all.Go(func() { _, _ = peer.CallJSON[bool](ctx, c.Network, id, peer.Control, stallMethod, r) })
+		all.Go(func() { _, _ = peer.CallJSON[bool](ctx, c.Network, id, peer.Control, methodStall, r) })
 	}
 	all.Wait()
 	return nil

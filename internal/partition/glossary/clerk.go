@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	fileMethod   peer.Method = "glossary.file"
-	lookupMethod peer.Method = "glossary.lookup"
+	methodFile   peer.Method = "glossary.file"
+	methodLookup peer.Method = "glossary.lookup"
 
 	// These bound the descriptions that wait to be filed. Others are passed over until they are sent again.
 	maxWaitingBytes       = 8 << 20
@@ -85,8 +85,8 @@ type pile struct {
 // NewClerk returns a Clerk, which answers its peers from now on, and files while Run runs.
 func NewClerk(cfg Config) *Clerk {
 	c := &Clerk{cfg: cfg, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), noted: map[uint64]struct{}{}, waiting: map[string]*pile{}}
-	cfg.Network.Handle(fileMethod, c.serveFile)
-	cfg.Network.Handle(lookupMethod, c.serveLookup)
+	cfg.Network.Handle(methodFile, c.serveFile)
+	cfg.Network.Handle(methodLookup, c.serveLookup)
 	return c
 }
 
@@ -176,7 +176,7 @@ func (c *Clerk) file(ctx context.Context, tenant string, all []series.Descriptio
 	page := encode(tenant, all)
 	for range filingTries {
 		if t, ok := c.cfg.Catalog.Tenant(tenant); ok {
-			if _, err := c.ask(ctx, home(t), fileMethod, page); err == nil {
+			if _, err := c.ask(ctx, home(t), methodFile, page); err == nil {
 				return
 			}
 		}
@@ -239,7 +239,7 @@ func (c *Clerk) Lookup(ctx context.Context, tenant, metric string) Answer {
 			return Answer{Complete: err == nil}
 		}
 	}
-	page, err := c.ask(ctx, home(t), lookupMethod, codec.AppendString(codec.AppendString(nil, tenant), metric))
+	page, err := c.ask(ctx, home(t), methodLookup, codec.AppendString(codec.AppendString(nil, tenant), metric))
 	if _, all, malformed := decode(page); err == nil && malformed == nil {
 		return Answer{Descriptions: all, Complete: true}
 	}

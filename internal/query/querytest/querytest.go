@@ -1,7 +1,7 @@
 // Package querytest runs the read path of a cluster inside one process.
 //
 // The networks, shards and engines are the real ones. The replicated log is a
-// stand-in that a test can make lag, stall or lose its majority exactly when it
+// fake that a test can make lag, stall or lose its majority exactly when it
 // likes. There are no sockets, so it also works under testing/synctest.
 package querytest
 

@@ -31,8 +31,8 @@ type Log interface {
 	Commit(ctx context.Context, ops ...rulestate.Op) error
 }
 
-// CourierConfig is what a Courier needs.
-type CourierConfig struct {
+// DispatcherConfig is what a Dispatcher needs.
+type DispatcherConfig struct {
 	Client *Client
 	Ledger *rulestate.Ledger
 	Log    Log
@@ -42,9 +42,9 @@ type CourierConfig struct {
 	Logger *slog.Logger
 }
 
-// A Courier delivers the pages of one partition for as long as this node leads it.
-type Courier struct {
-	CourierConfig
+// A Dispatcher delivers the pages of one partition for as long as this node leads it.
+type Dispatcher struct {
+	DispatcherConfig
 	wake     chan struct{}
 	finished chan func()
 	errands  sync.WaitGroup
@@ -64,45 +64,45 @@ type line struct {
 	backoff           time.Duration
 }
 
-// NewCourier returns a Courier that is not yet running.
-func NewCourier(cfg CourierConfig) *Courier {
-	return &Courier{CourierConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), lines: map[route]*line{}}
+// NewDispatcher returns a Dispatcher that is not yet running.
+func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
+	return &Dispatcher{DispatcherConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), lines: map[route]*line{}}
 }
 
 // Wake says that the ledger has news. It never blocks.
-func (c *Courier) Wake() {
+func (d *Dispatcher) Wake() {
 	select {
-	case c.wake <- struct{}{}:
+	case d.wake <- struct{}{}:
 	default:
 	}
 }
 
 // Run delivers until ctx ends.
-func (c *Courier) Run(ctx context.Context) {
-	defer c.errands.Wait()
+func (d *Dispatcher) Run(ctx context.Context) {
+	defer d.errands.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case settle := <-c.finished:
+		case settle := <-d.finished:
 			settle()
-		case <-c.wake:
+		case <-d.wake:
 		case <-timer.C:
 		}
-		timer.Reset(c.dispatch(ctx))
+		timer.Reset(d.dispatch(ctx))
 	}
 }
 
 // dispatch starts the errands that are due, and returns when to look again.
-func (c *Courier) dispatch(ctx context.Context) time.Duration {
-	now, mono, next := c.Now(), c.Clock.Mono(), lastRetry
+func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
+	now, mono, next := d.Now(), d.Clock.Mono(), lastRetry
 	idle := func(r route) (*line, bool) {
-		l := c.lines[r]
+		l := d.lines[r]
 		if l == nil {
 			l = &line{repeatAt: mono + rand.N(repeatEvery)}
-			c.lines[r] = l
+			d.lines[r] = l
 		}
 		l.wanted = true
 		if l.retryAt > mono {
@@ -110,8 +110,8 @@ func (c *Courier) dispatch(ctx context.Context) time.Duration {
 		}
 		return l, !l.busy && l.retryAt <= mono
 	}
-	for _, tenant := range c.Ledger.Paging() {
-		pages, destinations := c.Ledger.Pages(tenant), c.Client.Destinations(tenant)
+	for _, tenant := range d.Ledger.Paging() {
+		pages, destinations := d.Ledger.Pages(tenant), d.Client.Destinations(tenant)
 		for _, destination := range destinations {
 			r := route{tenant, destination}
 			l, ok := idle(r)
@@ -121,73 +121,73 @@ func (c *Courier) dispatch(ctx context.Context) time.Duration {
 			p := l.planFor(pages, address(destination), now, mono)
 			repeat := l.repeatAt <= mono && len(p.repeats) > 0
 			if repeat || len(p.firing)+len(p.resolved) > 0 {
-				c.start(ctx, r, l, repeat, func() error { return c.deliver(ctx, r, l, repeat) })
+				d.start(ctx, r, l, repeat, func() error { return d.deliver(ctx, r, l, repeat) })
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
 			}
 		}
 		if l, ok := idle(route{tenant: tenant}); ok {
 			if ids, lost := spent(pages, destinations, now); len(ids) > 0 {
-				c.start(ctx, route{tenant: tenant}, l, false, func() error { return c.discard(ctx, tenant, ids, lost) })
+				d.start(ctx, route{tenant: tenant}, l, false, func() error { return d.discard(ctx, tenant, ids, lost) })
 			}
 		}
 	}
-	for r, l := range c.lines {
+	for r, l := range d.lines {
 		if !l.wanted && !l.busy {
-			delete(c.lines, r)
+			delete(d.lines, r)
 		}
 		l.wanted = false
 	}
 	return next
 }
 
-func (c *Courier) start(ctx context.Context, r route, l *line, repeat bool, errand func() error) {
+func (d *Dispatcher) start(ctx context.Context, r route, l *line, repeat bool, errand func() error) {
 	l.busy = true
-	c.errands.Go(func() {
+	d.errands.Go(func() {
 		err := errand()
 		select {
-		case c.finished <- func() { c.settle(r, l, repeat, err) }:
+		case d.finished <- func() { d.settle(r, l, repeat, err) }:
 		case <-ctx.Done():
 		}
 	})
 }
 
-func (c *Courier) settle(r route, l *line, repeated bool, err error) {
+func (d *Dispatcher) settle(r route, l *line, repeated bool, err error) {
 	l.busy = false
 	if err == nil {
 		l.backoff = 0
 		if repeated {
-			l.repeatAt = c.Clock.Mono() + repeatEvery
+			l.repeatAt = d.Clock.Mono() + repeatEvery
 		}
 		return
 	}
 	if l.backoff < lastRetry && 2*l.backoff >= lastRetry {
-		c.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "err", err)
+		d.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "err", err)
 	}
 	l.backoff = min(max(2*l.backoff, firstRetry), lastRetry)
-	l.retryAt = c.Clock.Mono() + l.backoff
+	l.retryAt = d.Clock.Mono() + l.backoff
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a
 // commit: a deposed leader would otherwise send as firing what its successor has
 // already resolved, and so page again.
-func (c *Courier) deliver(ctx context.Context, r route, l *line, repeat bool) error {
-	confirmed := c.Clock.Mono()
-	if err := c.Log.Commit(ctx); err != nil {
+func (d *Dispatcher) deliver(ctx context.Context, r route, l *line, repeat bool) error {
+	confirmed := d.Clock.Mono()
+	if err := d.Log.Commit(ctx); err != nil {
 		return err
 	}
-	p := l.planFor(c.Ledger.Pages(r.tenant), address(r.destination), c.Now(), c.Clock.Mono())
+	p := l.planFor(d.Ledger.Pages(r.tenant), address(r.destination), d.Now(), d.Clock.Mono())
 	notices := slices.Concat(noticesOf(p.firing, asFiring), noticesOf(p.resolved, asResolved))
 	if repeat {
 		notices = append(notices, noticesOf(p.repeats, asRepeat)...)
 	}
 	for batch := range slices.Chunk(notices, batchSize) {
-		receipt, err := c.send(ctx, r, batch, confirmed)
+		receipt, err := d.send(ctx, r, batch, confirmed)
 		if err != nil {
 			return err
 		}
-		confirmed = c.Clock.Mono()
-		if err := c.Log.Commit(ctx, receipt); err != nil {
+		confirmed = d.Clock.Mono()
+		if err := d.Log.Commit(ctx, receipt); err != nil {
 			return err
 		}
 	}
@@ -216,11 +216,11 @@ func noticesOf(pages []*rulestate.Page, p purpose) []notice {
 }
 
 // send posts one batch, unless the node was held up for long since it was last known to lead.
-func (c *Courier) send(ctx context.Context, r route, batch []notice, confirmed time.Duration) (rulestate.Deliver, error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmed+postTimeout-c.Clock.Mono())
+func (d *Dispatcher) send(ctx context.Context, r route, batch []notice, confirmed time.Duration) (rulestate.Deliver, error) {
+	ctx, cancel := context.WithTimeout(ctx, confirmed+postTimeout-d.Clock.Mono())
 	defer cancel()
 	receipt := rulestate.Deliver{Tenant: r.tenant, To: address(r.destination)}
-	now := c.latest()
+	now := d.latest()
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {
 		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: max(now, n.StartsAt) + lifetime.Milliseconds()}
@@ -232,17 +232,17 @@ func (c *Courier) send(ctx context.Context, r route, batch []notice, confirmed t
 			receipt.Resolved = append(receipt.Resolved, n.ID)
 		}
 	}
-	err := c.Client.Post(ctx, r.destination, r.tenant, alerts)
-	receipt.At = c.latest()
+	err := d.Client.Post(ctx, r.destination, r.tenant, alerts)
+	receipt.At = d.latest()
 	return receipt, err
 }
 
 // latest is for where a time that is too early would do harm.
-func (c *Courier) latest() int64 { return max(c.Clock.Now().UnixMilli(), c.Now()) }
+func (d *Dispatcher) latest() int64 { return max(d.Clock.Now().UnixMilli(), d.Now()) }
 
-func (c *Courier) discard(ctx context.Context, tenant string, ids []uint64, lost int) error {
+func (d *Dispatcher) discard(ctx context.Context, tenant string, ids []uint64, lost int) error {
 	if lost > 0 {
-		c.Logger.Error("giving up resolved alerts that no Alertmanager has taken: the outbox is full", "tenant", tenant, "alerts", lost)
+		d.Logger.Error("giving up resolved alerts that no Alertmanager has taken: the outbox is full", "tenant", tenant, "alerts", lost)
 	}
-	return c.Log.Commit(ctx, rulestate.Discard{Tenant: tenant, Pages: ids})
+	return d.Log.Commit(ctx, rulestate.Discard{Tenant: tenant, Pages: ids})
 }
