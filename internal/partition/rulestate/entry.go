@@ -109,7 +109,7 @@ func (r Remove) appendTo(b []byte) []byte {
 }
 
 func (r Rewind) appendTo(b []byte) []byte {
-	return appendVarints(appendUvarints(append(b, opRewind), r.Group), r.At, r.Expect, r.Next)
+	return codec.AppendVarints(codec.AppendUvarints(append(b, opRewind), r.Group), r.At, r.Expect, r.Next)
 }
 
 func (d Deliver) appendTo(b []byte) []byte {
