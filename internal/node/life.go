@@ -192,7 +192,7 @@ func (l *life) report(q survey.Question) survey.Report {
 	report := survey.Report{Ready: l.ready() == nil, Release: l.cfg.Release, Steered: l.steered.Load()}
 	report.DiskFreeBytes, _ = l.machine.disk.Free()
 	typical := &tenant.Tenant{ID: tenant.Template, Settings: l.catalog.Template()}
-	for _, g := range l.host.Groups() {
+	for _, g := range l.surveyed(q) {
 		s, ok := l.host.Status(g)
 		if !ok {
 			continue
@@ -209,6 +209,18 @@ func (l *life) report(q survey.Question) survey.Report {
 		report.Replicas = append(report.Replicas, r)
 	}
 	return report
+}
+
+// surveyed returns the groups that a question is about.
+func (l *life) surveyed(q survey.Question) (groups []replog.Group) {
+	t, ok := l.catalog.Tenant(q.Tenant)
+	if !ok {
+		return l.host.Groups()
+	}
+	for _, p := range t.Layout.Partitions() {
+		groups = append(groups, replog.Group(p))
+	}
+	return groups
 }
 
 func usage(r *partition.Replica, q survey.Question) map[string]survey.Usage {

@@ -24,7 +24,7 @@ const (
 
 // Question says what to report beyond the node and its replicas.
 type Question struct {
-	// Tenant, if set, asks for that tenant's usage.
+	// Tenant, if set, asks for that tenant's usage, and only about its partitions.
 	Tenant string `json:"tenant,omitempty"`
 	// AllTenants asks for every tenant's usage.
 	AllTenants bool `json:"all_tenants,omitempty"`
