@@ -6,9 +6,10 @@ const (
 	// A node is busy once it has flushed busyProposals in a loadWindow.
 	loadWindow    = 100 * time.Millisecond
 	busyProposals = 64
-	// So is one that leads too few groups for that, once busyOverlaps have come while their
-	// group had others under way. Each intake's would otherwise get a round to itself.
-	busyOverlaps = 3
+	// So is one that leads too few groups for that, for companyLasts after busyOverlaps have come in a
+	// window while their group had others under way. Each intake's would otherwise get a round to itself.
+	busyOverlaps = 2
+	companyLasts = time.Second
 	// burstProposals mark the arrival of an intake's batch. The other intakes'
 	// are due at the same moment, and get burstLinger to join it.
 	burstProposals = 32
@@ -21,27 +22,25 @@ const (
 // whatever it carries, so a busy node gathers proposals, and an idle one doesn't.
 type beat struct {
 	windowEnd    time.Duration
-	load, before load // flushed in this window, and in the last
+	load, before int // proposals flushed in this window, and in the last
+	overlaps     int // flushed in this window
+	companyUntil time.Duration
 	deadline     time.Duration
 	waiting      bool
 }
-
-type load struct{ proposals, overlaps int }
-
-func (l load) busy() bool { return l.proposals >= busyProposals || l.overlaps >= busyOverlaps }
 
 // wait returns how much longer the queued proposals should wait. If that is
 // zero, it takes them to have been flushed.
 func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
 	if now >= b.windowEnd {
 		if b.before = b.load; now >= b.windowEnd+loadWindow {
-			b.before = load{}
+			b.before = 0
 		}
-		b.load, b.windowEnd = load{}, now+loadWindow
+		b.load, b.overlaps, b.windowEnd = 0, 0, now+loadWindow
 	}
 	if !b.waiting {
 		b.waiting, b.deadline = true, now
-		if b.load.busy() || b.before.busy() {
+		if max(b.load, b.before) >= busyProposals || now < b.companyUntil {
 			b.deadline += strayLinger
 		}
 	}
@@ -51,6 +50,9 @@ func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
 	if now < b.deadline {
 		return b.deadline - now
 	}
-	b.load, b.waiting = load{b.load.proposals + queued, b.load.overlaps + overlaps}, false
+	b.load, b.waiting = b.load+queued, false
+	if b.overlaps += overlaps; b.overlaps >= busyOverlaps {
+		b.companyUntil = now + companyLasts
+	}
 	return 0
 }

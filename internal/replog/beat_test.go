@@ -30,8 +30,9 @@ func TestALeaderOfOneGroupGathersTheIntakesButKeepsNoLoneWriterWaiting(t *testin
 	for i := range time.Duration(busyOverlaps) {
 		require.Zero(t, b.wait(2000*ms+i*ms, 1, 1))
 	}
-	for at := 2080 * ms; at < 3000*ms; at += 80 * ms {
+	for at := 2240 * ms; at < 5000*ms; at += 240 * ms {
 		require.Equal(t, strayLinger, b.wait(at, 1, 0), "the first intake waits for the others")
 		require.Zero(t, b.wait(at+strayLinger, 8, 7))
 	}
+	require.Zero(t, b.wait(7000*ms, 1, 0), "the intakes have gone quiet")
 }

@@ -78,6 +78,9 @@ func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
 		clear(items)
 	}
 	c.prompt = ready[:0]
+	if onBeat {
+		c.tempo.sent(len(loading), now)
+	}
 	for _, f := range loading {
 		if f != nil {
 			c.launch(ctx, f)
