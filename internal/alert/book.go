@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 
@@ -20,7 +21,9 @@ type book struct {
 // An entry is one revision of a group. Books share it.
 type entry struct {
 	source *catalog.RuleGroup
-	flow   func() rule.Flow
+
+	flowKnown sync.Once
+	flow      rule.Flow
 
 	mu sync.Mutex
 	// first and next are the most that is known of the group's progress. They never go back:
@@ -29,19 +32,19 @@ type entry struct {
 }
 
 // bookAt returns the tenant's book as the catalog has it now.
-func (l *lane) bookAt(c Catalog) *book {
+func (l *lane) bookAt(c Catalog, r reader) *book {
 	version := c.RulesVersion()
 	if l.book != nil && l.book.rulesVersion == version {
 		return l.book
 	}
 	if sources := c.RuleGroups(l.tenant); l.book == nil || !slices.Equal(sources, l.book.sources) {
-		l.book = newBook(sources, l.book)
+		l.book = newBook(sources, l.book, r)
 	}
 	l.book.rulesVersion = version
 	return l.book
 }
 
-func newBook(sources []*catalog.RuleGroup, previous *book) *book {
+func newBook(sources []*catalog.RuleGroup, previous *book, r reader) *book {
 	b := &book{sources: sources, entries: make(map[uint64]*entry, len(sources))}
 	for _, source := range sources {
 		var e *entry
@@ -49,23 +52,45 @@ func newBook(sources []*catalog.RuleGroup, previous *book) *book {
 			e = previous.entries[source.Created]
 		}
 		if e == nil || e.source.Revision != source.Revision {
-			e = &entry{source: source, flow: sync.OnceValue(func() rule.Flow { return flowOf(source) })}
+			e = &entry{source: source}
 		}
 		b.entries[source.Created] = e
 	}
 	b.graph = sync.OnceValue(func() *rule.Graph {
 		flows := make(map[uint64]rule.Flow, len(b.entries))
 		for id, e := range b.entries {
-			flows[id] = e.flow()
+			e.flowKnown.Do(func() { e.flow = r.flowOf(e.source) })
+			flows[id] = e.flow
 		}
 		return rule.NewGraph(flows)
 	})
 	return b
 }
 
+// offer spares the graph the parsing of a group that its own job has parsed.
+func (b *book) offer(source *catalog.RuleGroup, g *rule.Group) {
+	if e := b.entries[source.Created]; e != nil && e.source.Revision == source.Revision {
+		e.flowKnown.Do(func() { e.flow = g.Flow() })
+	}
+}
+
+// A reader parses groups, on half the processors at most. A node that comes to lead thousands
+// of groups at once would otherwise leave none for its logs.
+type reader chan struct{}
+
+func newReader() reader { return make(reader, max(1, runtime.GOMAXPROCS(0)/2)) }
+
+func (r reader) parse(source *catalog.RuleGroup) (*rule.Group, error) {
+	r <- struct{}{}
+	defer func() { <-r }()
+	// Without this the turn would pass from one parse to the next, ahead of all other work.
+	defer runtime.Gosched()
+	return rule.Parse(source.YAML)
+}
+
 // flowOf is empty for a group that can't be parsed. That group itself waits, and says why.
-func flowOf(source *catalog.RuleGroup) rule.Flow {
-	g, err := rule.Parse(source.YAML)
+func (r reader) flowOf(source *catalog.RuleGroup) rule.Flow {
+	g, err := r.parse(source)
 	if err != nil {
 		return rule.Flow{}
 	}

@@ -29,6 +29,7 @@ const (
 type Scheduler struct {
 	cfg     Config
 	metrics *metrics
+	reader  reader
 	tasks   sync.WaitGroup
 	// events run on the loop, which alone uses the fields after it.
 	events  chan func()
@@ -49,7 +50,7 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
 func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
-		cfg: cfg, metrics: newMetrics(cfg.Metrics), events: make(chan func(), maxRunning),
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), reader: newReader(), events: make(chan func(), maxRunning),
 		homes: map[series.Partition]*home{}, lanes: map[string]*lane{}, time: clusterTime{clock: cfg.Clock},
 	}
 	s.held.Store(&map[series.Partition]Replica{})
@@ -296,7 +297,7 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 	s.running++
 	st := &step{
 		Scheduler: s, id: j.id, home: j.home, work: &j.work, source: j.source, tenantID: l.tenant,
-		rulesVersion: j.home.rulesVersion, watermark: l.watermark, era: s.era, book: l.bookAt(s.cfg.Catalog),
+		rulesVersion: j.home.rulesVersion, watermark: l.watermark, era: s.era, book: l.bookAt(s.cfg.Catalog, s.reader),
 	}
 	pause := l.pause(j, s.cfg.Clock.Mono())
 	s.background(ctx, func() func() {

@@ -60,12 +60,13 @@ func (s *step) take(ctx context.Context) (due int64, err error) {
 		return 0, s.remove(ctx)
 	}
 	if s.work.revision != s.source.Revision {
-		g, err := rule.Parse(s.source.YAML)
+		g, err := s.reader.parse(s.source)
 		if err != nil {
 			return 0, waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
 		}
 		*s.work = work{group: g, revision: s.source.Revision}
 	}
+	s.book.offer(s.source, s.work.group)
 
 	switch state := s.state(); {
 	case state != nil && s.inFuture(state):
