@@ -27,7 +27,8 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 
 **Never answer short**
 
-- [Reads that ask a majority, not a leader](leaderless-reads.md)
+- [Reads that need no leader](leaderless-reads.md)
+- [Reads that ask a majority, not a leader](probe-or-read-index.md)
 - [Hedging on silence](hedging.md)
 - [PromQL where the data is](push-down.md)
 - [Fair turns were not enough](query-floods.md)

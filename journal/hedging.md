@@ -9,7 +9,7 @@ never seen before still finds its entry. Each kind of hedge is held to a tenth o
 
 A reply may be a sum over partitions, and the hedge for one call is several calls, since no other node holds the same set. So the race is between one reply and one whole cover, recursively, and counting anything twice is impossible by construction.
 
-**Against always asking two** (ad7a933), which needs no timers or estimates. Same runs as in [the journal of reads](leaderless-reads.md): alternately, three each, a shared and busy machine. Query p99 in ms:
+**Against always asking two** (ad7a933), which needs no timers or estimates. Same runs as in [the journal of reads](probe-or-read-index.md): alternately, three each, a shared and busy machine. Query p99 in ms:
 
 | | Healthy | A node paused | Frozen 300 ms of each second | Killed | Server cores, healthy |
 |---|---|---|---|---|---|
