@@ -4,6 +4,9 @@ One page for each key decision: the problem and how we knew, what was tried and 
 A design that lost was committed before it was removed, and its page gives the hash. Most figures here were taken on a shared machine, to choose between
 two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md).
 
+*The stand-in* is the load that stands in for a production fleet, and that `tidemark bench` makes by default: 1,000 tenants, 5 million series,
+300,000 points a second, 15,000 rules and 50 queries a second.
+
 **The shape**
 
 - [One program, one Raft log for each partition](shape.md)

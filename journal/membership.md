@@ -37,7 +37,7 @@ node's loss would fall on two neighbours instead of five. Latency while a node f
 
 ## When every address changes
 
-Found by an engineer who had not written the cluster: three nodes, stopped and started again with their disks at new peer addresses, never found each other, although `--join` named the new ones. A node
+Found by trying the cluster from outside: three nodes, stopped and started again with their disks at new peer addresses, never found each other, although `--join` named the new ones. A node
 announces a new address through the catalog, and the catalog had no majority until the addresses were known. A node now greets each seed when it starts, and a member's own word for
 its address stands in for the catalog's until that changes.
 

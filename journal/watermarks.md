@@ -1,6 +1,6 @@
 # Watermarks: waiting for data that is still in the agents
 
-The brief suggests heartbeats: inject one at each intake, and a partition that has seen it has seen all that came before. A model written before
+The obvious way is heartbeats: inject one at each intake, and a partition that has seen it has seen all that came before. A model written before
 the system showed why that is not enough. During an outage the late data is not in the log or on the wire. It is in agents that are backing off, and
 heartbeats resume up to a minute before they do. So a watermark is also kept behind holds, the freeze and the roll call, which
 [the page for people on call](../docs/on-call.md) describes. This entry is about what it took to make those work outside a model.

@@ -42,7 +42,7 @@ type Replica struct {
 	glossary  glossary.Book
 }
 
-// The log looks for Unsaved at run time, and would not miss it.
+// The log finds Unsaved by a type assertion, which would fail in silence.
 var _ replog.Hoarder = (*Replica)(nil)
 
 // ID names the partition.

@@ -76,6 +76,15 @@ func TestTheProgramLeavesOutHeavyAndTestOnlyLibraries(t *testing.T) {
 	}
 }
 
+func TestEveryDependencyHasItsReason(t *testing.T) {
+	reasons := read(t, root+"/CONTRIBUTING.md")
+	for file, direct := range map[string]string{"go.mod": `(?m)^\t(\S+) v\S+$`, "web/package.json": `"(\S+)": "\^`} {
+		for _, name := range regexp.MustCompile(direct).FindAllStringSubmatch(read(t, root+"/"+file), -1) {
+			assert.True(t, strings.Contains(reasons, "`"+name[1]+"`"), "CONTRIBUTING.md gives no reason for %s", name[1])
+		}
+	}
+}
+
 func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
 	link, index := regexp.MustCompile(`\]\(([^):#]+)(#[^)]*)?\)`), read(t, root+"/journal/README.md")
 	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {

@@ -68,8 +68,9 @@ func Command() *cobra.Command {
 		Use:   "bench",
 		Short: "Measure a cluster under ingest, alert rules and dashboards, checking every answer",
 		Long: `Starts a cluster, fills its last hour, and then runs agents, alert rules and dashboard readers
-together. At --scale 1 that is 5 million series, 300,000 points a second, 15,000 rules and 50
-queries a second. It fails if an answer was wrong, or a page false or missed.
+together. At --scale 1 that is the stand-in for a production fleet: 5 million series, 300,000
+points a second, 15,000 rules and 50 queries a second. It fails if an answer was wrong, or a page
+false or missed.
 
 Scenarios, for --scenario:
 ` + describeScenarios(),
