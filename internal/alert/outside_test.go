@@ -124,11 +124,20 @@ type alertmanagers struct {
 	desk   sync.Mutex
 	firing map[string]time.Time
 	heard  []event
+	// stragglers are requests that were given up, but are still on their way.
+	stragglers []*http.Request
 }
 
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if w.fails("posts") {
+		w.desk.Lock()
+		w.stragglers = append(w.stragglers, r)
+		w.desk.Unlock()
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
 	var alerts []struct {
 		Labels, Annotations map[string]string
 		StartsAt, EndsAt    time.Time
@@ -167,6 +176,16 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func (w *world) arrive() {
+	w.desk.Lock()
+	stragglers := w.stragglers
+	w.stragglers = nil
+	w.desk.Unlock()
+	for _, r := range stragglers {
+		_, _ = w.RoundTrip(r)
+	}
 }
 
 // format gives whole seconds since the world began.

@@ -28,8 +28,9 @@ import (
 //	put home=P         creates or replaces the group that follows
 //	delete NAME        deletes a group
 //	run to=T           lets time pass, and prints what changed at the Alertmanagers, a and b
-//	fail WHAT...       puts out of order: agents, queries, answers, writes, log, acks, a, b
+//	fail WHAT...       puts out of order: agents, queries, answers, writes, log, acks, posts, a, b
 //	mend WHAT...       the opposite
+//	arrive             lets the requests through that hung while posts failed
 //	elect p=P node=N   moves a leadership; with "unaware" the old leader is not told
 //	step node=N by=S   sets a node's wall clock S seconds ahead of the truth
 //	date by=S          does so for every node, and for the partitions' clocks
@@ -64,6 +65,8 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 		for _, arg := range d.CmdArgs {
 			w.fail(arg.Key, d.Cmd == "fail")
 		}
+	case "arrive":
+		w.arrive()
 	case "elect":
 		w.elect(number("p"), number("node"), d.HasArg("unaware"))
 	case "step":

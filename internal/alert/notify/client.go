@@ -9,6 +9,7 @@
 //     for long enough that Alertmanager passes it on.
 //   - A page keeps its startsAt, so sending it again never pages again.
 //   - It tries until the destination's answer is recorded in the log.
+//   - It repeats for a while a resolution that an earlier request may yet undo.
 package notify
 
 import (

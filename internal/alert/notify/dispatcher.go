@@ -2,6 +2,7 @@ package notify
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -48,6 +49,7 @@ type Dispatcher struct {
 	wake     chan struct{}
 	finished chan func()
 	errands  sync.WaitGroup
+	doubts   doubts
 
 	lines map[route]*line
 }
@@ -66,7 +68,9 @@ type line struct {
 
 // NewDispatcher returns a Dispatcher that is not yet running.
 func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
-	return &Dispatcher{DispatcherConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), lines: map[route]*line{}}
+	d := &Dispatcher{DispatcherConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), lines: map[route]*line{}}
+	d.doubts = doubts{takeover: d.latest(), ledFrom: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
+	return d
 }
 
 // Wake says that the ledger has news. It never blocks.
@@ -98,6 +102,7 @@ func (d *Dispatcher) Run(ctx context.Context) {
 // dispatch starts the errands that are due, and returns when to look again.
 func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	now, mono, next := d.Now(), d.Clock.Mono(), lastRetry
+	inDoubt := d.doubts.at(mono)
 	idle := func(r route) (*line, bool) {
 		l := d.lines[r]
 		if l == nil {
@@ -119,7 +124,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 				continue
 			}
 			p := l.planFor(pages, address(destination), now, mono)
-			repeat := l.repeatAt <= mono && len(p.repeats) > 0
+			repeat := l.repeatAt <= mono && (len(p.repeats) > 0 || slices.ContainsFunc(p.over, inDoubt))
 			if repeat || len(p.firing)+len(p.resolved) > 0 {
 				d.start(ctx, r, l, repeat, func() error { return d.deliver(ctx, r, l, repeat) })
 			} else if p.wait > 0 {
@@ -127,7 +132,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 		if l, ok := idle(route{tenant: tenant}); ok {
-			if ids, lost := spent(pages, destinations, now); len(ids) > 0 {
+			if ids, lost := spent(pages, destinations, now, inDoubt); len(ids) > 0 {
 				d.start(ctx, route{tenant: tenant}, l, false, func() error { return d.discard(ctx, tenant, ids, lost) })
 			}
 		}
@@ -180,6 +185,12 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, l *line, repeat bool)
 	notices := slices.Concat(noticesOf(p.firing, asFiring), noticesOf(p.resolved, asResolved))
 	if repeat {
 		notices = append(notices, noticesOf(p.repeats, asRepeat)...)
+		inDoubt := d.doubts.at(d.Clock.Mono())
+		for _, page := range p.over {
+			if inDoubt(page) {
+				notices = append(notices, notice{page, asResolved})
+			}
+		}
 	}
 	for batch := range slices.Chunk(notices, batchSize) {
 		receipt, err := d.send(ctx, r, batch, confirmed)
@@ -233,6 +244,9 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notice, confirme
 		}
 	}
 	err := d.Client.Post(ctx, r.destination, r.tenant, alerts)
+	if errors.Is(err, context.DeadlineExceeded) {
+		d.doubts.add(batch, d.Clock.Mono())
+	}
 	receipt.At = d.latest()
 	return receipt, err
 }

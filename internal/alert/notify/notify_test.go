@@ -83,18 +83,19 @@ func TestTheOutboxIsBounded(t *testing.T) {
 		{ID: 4, EndsAt: 2},
 		{ID: 5},
 	}
-	ids, _ := spent(pages, both, 1000)
+	sure := func(*rulestate.Page) bool { return false }
+	ids, _ := spent(pages, both, 1000, sure)
 	require.Equal(t, []uint64{1}, ids)
-	ids, _ = spent(pages, both, 2*patience.Milliseconds())
+	ids, _ = spent(pages, both, 2*patience.Milliseconds(), sure)
 	require.Equal(t, []uint64{2, 1}, ids, "only a page that b never heard of, and a did, may be given up")
-	ids, _ = spent(pages, nil, 1000)
+	ids, _ = spent(pages, nil, 1000, sure)
 	require.Equal(t, []uint64{4, 3, 2, 1}, ids)
 
 	pages = pages[3:]
 	for i := range uint64(maxResolved) {
 		pages = append(pages, &rulestate.Page{ID: 6 + i, EndsAt: 2})
 	}
-	ids, lost := spent(pages, both, 1000)
+	ids, lost := spent(pages, both, 1000, sure)
 	require.Equal(t, []uint64{4}, ids)
 	require.Equal(t, 1, lost)
 }

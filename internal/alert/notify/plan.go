@@ -27,6 +27,8 @@ func address(destination string) uint64 { return xxh3.HashString(destination) }
 type plan struct {
 	// firing have not been taken yet, and repeats have.
 	firing, resolved, repeats []*rulestate.Page
+	// over have been taken as resolved, and their alerts have not fired since.
+	over []*rulestate.Page
 	// wait is the time until a held resolution is due, or 0 if none is held.
 	wait time.Duration
 }
@@ -53,6 +55,9 @@ func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 	unfinished := map[string]bool{}
 	for _, page := range pages {
 		receipt, taken := page.Receipt(to)
+		if receipt.Resolved && newest[string(page.Labels)] == page.ID {
+			p.over = append(p.over, page)
+		}
 		if receipt.Resolved || unfinished[string(page.Labels)] {
 			continue
 		}
@@ -82,7 +87,7 @@ func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 }
 
 // spent returns the pages that can be discarded, and how many of them no destination has heard of.
-func spent(pages []*rulestate.Page, destinations []string, now int64) (ids []uint64, lost int) {
+func spent(pages []*rulestate.Page, destinations []string, now int64, inDoubt func(*rulestate.Page) bool) (ids []uint64, lost int) {
 	waiting := 0
 	for _, page := range slices.Backward(pages) {
 		if page.EndsAt == 0 {
@@ -98,7 +103,7 @@ func spent(pages []*rulestate.Page, destinations []string, now int64) (ids []uin
 				unaware++
 			}
 		}
-		if finished == len(destinations) || old && finished+unaware == len(destinations) {
+		if (finished == len(destinations) || old && finished+unaware == len(destinations)) && !inDoubt(page) {
 			ids = append(ids, page.ID)
 		} else if waiting++; waiting > maxResolved {
 			ids = append(ids, page.ID)
