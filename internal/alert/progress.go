@@ -32,6 +32,9 @@ type progress struct {
 	Note     note   `json:"note,omitzero"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
+
+	// confirmed is set by gather if a majority of the replicas answered.
+	confirmed bool
 }
 
 type ruleProgress struct {
@@ -121,11 +124,12 @@ func (p *poll) add(answer progress) progress {
 		p.best = answer
 	}
 	p.led = p.led || answer.Leading
+	p.best.confirmed = p.answers > p.asked/2
 	return p.best
 }
 
 // settled needs a majority beside the leader, who may be deposed without knowing it.
-func (p *poll) settled() bool { return p.led && p.answers > p.asked/2 }
+func (p *poll) settled() bool { return p.led && p.best.confirmed }
 
 // gather asks every replica of the groups' homes, with one call to each node, and
 // keeps the furthest answer for each group. A group that none answers for is left out.

@@ -21,6 +21,8 @@ type GroupStatus struct {
 	Source *catalog.RuleGroup
 	// Known is false if no replica answered. Only Source and Wait are set then.
 	Known bool
+	// Confirmed is true if a majority did. Otherwise the group may be further than this node knows.
+	Confirmed bool
 	// Last is the latest window evaluated, and Next the one to come. Either may be 0.
 	Last, Next int64
 	// Took is the time of the latest evaluation by the present leader, if any.
@@ -62,11 +64,14 @@ func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, wi
 			continue
 		}
 		g := GroupStatus{
-			Source: source, Known: true, Last: p.Last, Next: p.Next, Took: p.Note.Took,
+			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Note.Took,
 			Behind: behind(source, p, now), Wait: p.Note.Wait, Rules: ruleStatuses(p),
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, cause := explain(); {
+			case !p.Leading && !p.confirmed:
+				g.Wait = waitf(WaitLog, "node %s reaches no majority of partition %d. If it is the one that is cut off, the others may be evaluating on time",
+					s.cfg.Network.Self(), source.Home)
 			case !p.Leading:
 				g.Wait = waitf(WaitLog, "partition %d has no leader that this node can reach", source.Home)
 			case watermark <= p.Next+p.Delay:

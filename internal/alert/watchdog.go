@@ -129,10 +129,14 @@ func (w *watchdog) inquire(ctx context.Context, id string, r *raised) {
 		r.alert.StartsAt = now - (worst.Behind - limit).Milliseconds()
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
+	outlook := "Their alerts will be late."
+	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
+		outlook = fmt.Sprintf("Their alerts will be late, unless node %s, which says this, is only cut off from the others.", w.cfg.Network.Self())
+	}
 	r.alert.Labels = series.FromStrings("alertname", delayedAlert, "severity", "critical")
 	r.alert.Annotations = series.FromStrings(
-		"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. Their alerts will be late.",
-			len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second)),
+		"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
+			len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second), outlook),
 		"cause", worst.Wait.Error(),
 	)
 	r.alert.EndsAt, r.sentAt = now+delayedLifetime.Milliseconds(), w.cfg.Clock.Mono()

@@ -108,6 +108,13 @@ func (w *world) start(i int) {
 			return []Replica{n.replicas[0], n.replicas[1]}
 		},
 	})
+	serve := n.scheduler.serveProgress
+	peer.HandleJSON(n.network, progressMethod, func(ctx context.Context, from peer.ID, request progressRequest) ([]progress, error) {
+		if w.fails("cut") && (from == nodes) != (i == nodes-1) {
+			return nil, errors.New("cut off")
+		}
+		return serve(ctx, from, request)
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = n.scheduler.Run(ctx) })
@@ -265,7 +272,7 @@ func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
 	}
 	var result any
 	for _, n := range w.nodes {
-		if other := n.replicas[r.id]; other.deposed != 0 {
+		if other := n.replicas[r.id]; other.deposed != 0 || w.failing["cut"] && other.node == nodes-1 {
 			other.missed = append(other.missed, entry)
 		} else {
 			result = other.ledger.Apply(entry)
