@@ -103,7 +103,7 @@ func (s *step) inFuture(state *rulestate.Group) bool {
 // query_offset asks for more time than the tenant's lateness gives anyway.
 func (s *step) due(state *rulestate.Group) int64 {
 	g := s.work.group
-	return state.Next + max(g.Ahead, g.QueryOffset-s.tenant.Settings.Lateness()).Milliseconds()
+	return max(g.Pinned, state.Next+max(g.Ahead, g.QueryOffset-s.tenant.Settings.Lateness()).Milliseconds())
 }
 
 func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
@@ -199,7 +199,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 // it reports whether the window comes before a feeder had recorded anything.
 func (s *step) awaitFeeders(ctx context.Context, state *rulestate.Group) (unborn bool, err error) {
 	graph, window := s.book.graph(), state.Next
-	horizon := window + s.work.group.Ahead.Milliseconds()
+	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
 	owing := func() (sources []*catalog.RuleGroup) {
 		for _, f := range graph.Feeders(s.id) {
 			e := s.book.entries[f.ID]

@@ -65,6 +65,27 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 	return reads, ahead
 }
 
+// pinned returns the latest time that an expression reads by an @ with a number, or 0.
+func pinned(expr parser.Expr) (latest int64) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		v, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		at, offset := v.Timestamp, v.OriginalOffset
+		for _, outer := range slices.Backward(path) {
+			if sub, ok := outer.(*parser.SubqueryExpr); ok && at == nil {
+				at, offset = sub.Timestamp, offset+sub.OriginalOffset
+			}
+		}
+		if at != nil {
+			latest = max(latest, *at-offset.Milliseconds())
+		}
+		return nil
+	})
+	return latest
+}
+
 // A Flow is what a group reads and writes: all that other groups need to know of it.
 type Flow struct {
 	Interval        time.Duration

@@ -45,6 +45,8 @@ type Group struct {
 	Rules                 []*Rule
 	// Ahead is how far past a window the rules read, by negative offsets.
 	Ahead time.Duration
+	// Pinned is the latest fixed time that they read, by @, or 0.
+	Pinned int64
 }
 
 // A Rule is a recording or an alerting rule.
@@ -60,6 +62,8 @@ type Rule struct {
 
 	labels, annotations []field
 	reads               []selector
+	pinned              int64
+	line                int // of the expression
 }
 
 // Parse reads one group in Prometheus's YAML. An error names the line at fault.
@@ -184,13 +188,25 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	}
 	var ahead time.Duration
 	r.reads, ahead = inspect(expr)
-	g.Ahead = max(g.Ahead, ahead)
+	r.pinned, r.line = pinned(expr), places.Expr.Line
+	g.Ahead, g.Pinned = max(g.Ahead, ahead), max(g.Pinned, r.pinned)
 
 	identity := fmt.Sprintf("%t %q %s ", r.Recording, r.Name, r.Labels)
 	kin := rulestate.RuleKey(xxh3.HashString(identity))
 	r.Key = rulestate.RuleKey(xxh3.HashString(identity + strconv.Itoa(twins[kin])))
 	twins[kin]++
 	g.Rules = append(g.Rules, r)
+	return nil
+}
+
+// CheckPinned refuses a group that reads a fixed time later than now.
+func (g *Group) CheckPinned(now int64) error {
+	for i, r := range g.Rules {
+		if r.pinned > now {
+			return fmt.Errorf("line %d: rule %d (%s): its @ modifier reads up to %s, which is in the future; all the group's windows would have to wait for that",
+				r.line, i+1, r.Name, time.UnixMilli(r.pinned).UTC().Format(time.RFC3339))
+		}
+	}
 	return nil
 }
 

@@ -135,13 +135,17 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "reading the rule group: %v", err)
 		return
 	}
+	now := a.reporter.Now()
 	g, err := rule.Parse(text)
+	if err == nil {
+		err = g.CheckPinned(now)
+	}
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)
 		return
 	}
 	accepted(w, a.catalog.PutRuleGroup(r.Context(), catalog.RuleGroup{
-		Tenant: tenant, Namespace: namespace, Name: g.Name, YAML: text, Rules: len(g.Rules), UpdatedAt: a.reporter.Now(),
+		Tenant: tenant, Namespace: namespace, Name: g.Name, YAML: text, Rules: len(g.Rules), UpdatedAt: now,
 	}))
 }
 
