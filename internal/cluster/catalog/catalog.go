@@ -11,7 +11,8 @@
 //   - A copy may be behind. After Sync or Apply it has every change that was
 //     complete when the call began.
 //   - Making a change twice has the effect of making it once, so a change is
-//     simply sent again when its outcome is unknown.
+//     simply sent again when its outcome is unknown. The next change that the
+//     node sends voids the earlier attempts, so none can arrive late and undo it.
 //   - Whatever a copy hands out is immutable.
 package catalog
 

@@ -117,6 +117,9 @@ type soleLog struct {
 	mu      sync.Mutex
 	replica *Replica
 	down    atomic.Bool
+	// While it is slow, entries are set aside and get no answer.
+	slow       atomic.Bool
+	stragglers [][]byte
 }
 
 func (l *soleLog) Propose(_ replog.Group, entry []byte, done func(any, error)) {
@@ -126,6 +129,10 @@ func (l *soleLog) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.slow.Load() {
+		l.stragglers = append(l.stragglers, entry)
+		return
+	}
 	done(l.replica.Apply(0, entry), nil)
 }
 
@@ -171,6 +178,35 @@ func TestCopiesCatchUpAndOutliveTheLog(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.ErrorIs(t, nodes[2].Sync(t.Context()), ErrUnavailable)
 	})
+}
+
+func TestAnAttemptThatWasGivenUpCannotUndoALaterChange(t *testing.T) {
+	for name, c := range map[string]struct {
+		slowFor time.Duration
+		outcome error
+		revoker int
+	}{
+		"a retry succeeds":       {slowFor: attemptFor / 2, revoker: 2},
+		"every attempt is stuck": {slowFor: changeFor + time.Second, outcome: ErrUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			nodes, log := copies(t)
+			log.slow.Store(true)
+			time.AfterFunc(c.slowFor, func() { log.slow.Store(false) })
+			require.Equal(t, c.outcome, nodes[0].Apply(t.Context(), Change{Grant: &Token{ID: "t"}}), name)
+			time.Sleep(c.slowFor)
+			require.NoError(t, nodes[c.revoker].Apply(t.Context(), Change{Revoke: "t"}), name)
+
+			log.mu.Lock()
+			defer log.mu.Unlock()
+			require.NotEmpty(t, log.stragglers, name)
+			for _, entry := range log.stragglers {
+				log.replica.Apply(0, entry)
+			}
+			require.NoError(t, nodes[1].Sync(t.Context()), name)
+			require.Empty(t, nodes[1].Snapshot().Tokens, name)
+		})
+	}
 }
 
 func TestACopyFarBehindTakesASnapshot(t *testing.T) {

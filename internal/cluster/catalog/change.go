@@ -3,6 +3,8 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 
@@ -13,7 +15,33 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Change is one entry of the catalog's log. Exactly one field is set.
+// An attempt is one entry of the catalog's log.
+type attempt struct {
+	Change
+	// After is the version of the sender's copy. The attempt is void if that is before the catalog's Fence.
+	After uint64 `json:"after,omitempty"`
+	// Fence voids every attempt that was sent before this one is applied.
+	Fence bool `json:"fence,omitempty"`
+}
+
+var errVoid = errors.New("the change was sent before the catalog's fence")
+
+func (s *state) applyEntry(entry []byte) error {
+	var a attempt
+	if err := json.Unmarshal(entry, &a); err != nil {
+		return invalid("%v", err)
+	}
+	if a.After < s.Fence {
+		return errVoid
+	}
+	err := s.apply(a.Change)
+	if err == nil && a.Fence {
+		s.Fence = s.Version
+	}
+	return err
+}
+
+// Change is one change of the catalog. Exactly one field is set.
 type Change struct {
 	// Join adds a member, or updates the addresses, zone and roles of a known one.
 	// A new member at the peer address of an old one inherits its replicas.

@@ -30,6 +30,8 @@ type Catalog struct {
 	mu      sync.RWMutex
 	state   *state
 	changed chan struct{}
+	// unsettled is the least Fence that voids all of this node's attempts whose outcome is unknown.
+	unsettled uint64
 }
 
 // New returns a copy that starts from a snapshot. Run keeps it current.

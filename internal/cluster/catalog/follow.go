@@ -46,6 +46,8 @@ type reply struct {
 	Redirected bool    `json:"redirected,omitempty"`
 	Leader     peer.ID `json:"leader,omitempty"`
 	Invalid    string  `json:"invalid,omitempty"`
+	// Void says that the change was not made, and may be sent again once the caller has caught up.
+	Void bool `json:"void,omitempty"`
 
 	// Changes bring the caller up to Version. If they are too many to be at hand, there are none.
 	Version uint64            `json:"version"`
@@ -82,16 +84,29 @@ func (c *Catalog) sources() []peer.ID { return c.Holders(Group) }
 
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid or ErrUnavailable.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
-	entry, err := json.Marshal(change)
-	if err != nil {
-		return invalid("%v", err)
-	}
-	return c.askLeader(ctx, request{Change: entry})
+	return c.askLeader(ctx, func(ctx context.Context, leader peer.ID) (reply, error) {
+		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.unsettled} })
+		entry, err := json.Marshal(a)
+		if err != nil {
+			return reply{Invalid: err.Error()}, nil
+		}
+		rep, err := c.exchange(ctx, leader, request{Change: entry}, attemptFor)
+		if err != nil {
+			c.mu.Lock()
+			c.unsettled = max(c.unsettled, a.After+1)
+			c.mu.Unlock()
+		}
+		return rep, err
+	})
 }
 
 // Sync returns once this copy has every change that was complete when it was called.
 func (c *Catalog) Sync(ctx context.Context) error {
-	return c.syncs.join(ctx, func() error { return c.askLeader(context.WithoutCancel(ctx), request{Sync: true}) })
+	return c.syncs.join(ctx, func() error {
+		return c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader peer.ID) (reply, error) {
+			return c.exchange(ctx, leader, request{Sync: true}, attemptFor)
+		})
+	})
 }
 
 // EnsureTenant returns a tenant, which it creates if there is none.
@@ -122,24 +137,25 @@ func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name 
 	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name}})
 }
 
-func (c *Catalog) askLeader(ctx context.Context, req request) error {
+func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, peer.ID) (reply, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, changeFor)
 	defer cancel()
-	for attempt := 0; ctx.Err() == nil; attempt++ {
+	for tries := 0; ctx.Err() == nil; tries++ {
 		sources, asked := c.sources(), peer.ID(c.leader.Load())
 		if asked == 0 {
 			asked = sources[0]
 		}
-		rep, err := c.exchange(ctx, asked, req, attemptFor)
+		rep, err := ask(ctx, asked)
 		switch {
 		case err == nil && rep.Invalid != "":
 			return &Invalid{rep.Invalid}
+		case err == nil && rep.Void:
 		case err == nil && !rep.Redirected:
 			return nil
 		case ctx.Err() == nil:
 			c.leader.Store(uint64(nextGuess(sources, asked, rep.Leader)))
 		}
-		if attempt > 0 {
+		if tries > 0 {
 			clock.Sleep(ctx, retryAfter)
 		}
 	}
@@ -147,10 +163,10 @@ func (c *Catalog) askLeader(ctx context.Context, req request) error {
 }
 
 func (c *Catalog) exchange(ctx context.Context, with peer.ID, req request, timeout time.Duration) (reply, error) {
-	attempt, cancel := context.WithTimeout(ctx, timeout)
+	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req.After = c.Version()
-	rep, err := peer.CallJSON[reply](attempt, c.cfg.Network, with, peer.Control, methodExchange, req)
+	rep, err := peer.CallJSON[reply](call, c.cfg.Network, with, peer.Control, methodExchange, req)
 	if err != nil {
 		return reply{}, err
 	}
@@ -204,14 +220,6 @@ func (c *Catalog) absorb(rep reply) error {
 func (c *Catalog) announce() {
 	close(c.changed)
 	c.changed = make(chan struct{})
-}
-
-func (s *state) applyEntry(entry []byte) error {
-	var change Change
-	if err := json.Unmarshal(entry, &change); err != nil {
-		return invalid("%v", err)
-	}
-	return s.apply(change)
 }
 
 // rounds lets callers share one run of a function, but only a run that has not begun.

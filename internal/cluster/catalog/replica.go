@@ -51,7 +51,7 @@ func (r *Replica) Open(_ replog.Group, _ disk.FS, from replog.Checkpoint) (replo
 	return r, nil
 }
 
-// Apply makes a change. Its result is an *Invalid or nil.
+// Apply makes a change. Its result is an *Invalid, errVoid or nil.
 func (r *Replica) Apply(_ uint64, entry []byte) any {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -122,10 +122,13 @@ func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, er
 	if other, ok := errors.AsType[*replog.NotLeader](err); ok {
 		return reply{Redirected: true, Leader: other.Leader}, nil
 	}
-	if err != nil {
+	void := errors.Is(err, errVoid)
+	if err != nil && !void {
 		return reply{}, err
 	}
-	return r.since(req.After)
+	rep, err := r.since(req.After)
+	rep.Void = void
+	return rep, err
 }
 
 func propose(ctx context.Context, log Log, entry []byte) error {

@@ -29,6 +29,8 @@ type Snapshot struct {
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
 	Tokens       map[string]Token        `json:"tokens"`
+	// Fence is the Version of the last change that voided those sent before it.
+	Fence uint64 `json:"fence,omitempty"`
 }
 
 // TenantRecord is what has been decided about a tenant.
