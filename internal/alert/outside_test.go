@@ -31,7 +31,7 @@ type database struct {
 func (d *database) init() {
 	d.sent, d.recorded = map[string][]promql.FPoint{}, map[string][]promql.FPoint{}
 	d.engine = promql.NewEngine(promql.EngineOpts{
-		MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser(), EnableNegativeOffset: true,
+		MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser(), EnableNegativeOffset: true, EnableAtModifier: true,
 	})
 }
 

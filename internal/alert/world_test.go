@@ -109,7 +109,7 @@ func (w *world) start(i int) {
 		},
 	})
 	serve := n.scheduler.serveProgress
-	peer.HandleJSON(n.network, progressMethod, func(ctx context.Context, from peer.ID, request progressRequest) ([]progress, error) {
+	peer.HandleJSON(n.network, methodProgress, func(ctx context.Context, from peer.ID, request progressRequest) ([]progress, error) {
 		if w.fails("cut") && (from == nodes) != (i == nodes-1) {
 			return nil, errors.New("cut off")
 		}
