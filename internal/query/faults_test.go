@@ -165,6 +165,7 @@ func TestAHedgeIsMadeOnlyWhenANodeStalls(t *testing.T) {
 		w.Nodes[1].Set(querytest.Unaware)
 		w.Nodes[3].Set(querytest.Behind)
 		w.writeAll("up", epoch+1, 2)
+		w.Nodes[1].Set(querytest.Killed) // Or the probe may find a majority without node 2, and never ask it.
 		w.Nodes[2].Set(querytest.PausesOnRead)
 		time.AfterFunc(10*time.Millisecond, func() { w.Nodes[3].Set(querytest.Healthy) })
 		a := w.ask("sum(up)")
