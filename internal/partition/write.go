@@ -46,9 +46,6 @@ func resultOf[T any](result any, err error) (T, error) {
 	return value, cmp.Or(malformed, replog.ErrUnknownOutcome)
 }
 
-// warmAtOnce is about how many cache misses a processor can have under way.
-const warmAtOnce = 32
-
 // firsts fills ids with the first series of each parcel. The others mostly lie beside it.
 func firsts(ids []series.ID, parcels [][]byte) []series.ID {
 	for _, data := range parcels[:min(len(parcels), cap(ids))] {
@@ -61,20 +58,20 @@ func firsts(ids []series.ID, parcels [][]byte) []series.ID {
 
 // Warm makes it quicker to ask the shard which series of these parcels it knows.
 func (r *Replica) Warm(parcels [][]byte) {
-	r.shard.WarmUnknown(firsts(make([]series.ID, 0, warmAtOnce), parcels))
+	r.shard.WarmUnknown(firsts(make([]series.ID, 0, shard.WarmAtOnce), parcels))
 }
 
 func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
 	p := r.set.parcels.Get().(*parcel.Parcel)
 	defer r.set.parcels.Put(p)
 	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
-	parcels := make([][]byte, 0, warmAtOnce)
+	parcels := make([][]byte, 0, shard.WarmAtOnce)
 	for in.Len() > 0 {
 		parcels = append(parcels, in.Bytes())
 	}
 	for i, data := range parcels {
-		if i%warmAtOnce == 0 {
-			r.shard.WarmAppend(firsts(make([]series.ID, 0, warmAtOnce), parcels[i:]))
+		if i%shard.WarmAtOnce == 0 {
+			r.shard.WarmAppend(firsts(make([]series.ID, 0, shard.WarmAtOnce), parcels[i:]))
 		}
 		if err := p.Decode(data); err != nil {
 			in.Fail("parcel %d: %v", i, err)

@@ -142,12 +142,12 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 		sh.newGeneration()
 	}
 	g := sh.heads[len(sh.heads)-1]
-	at, guess := seconds(from.At), uint32(math.MaxUint32)
+	at, find := seconds(from.At), sh.newLookup(t.number, batch, g.Head)
 	for spent := 0; spent < budget && next < len(batch); next++ {
 		s := &batch[next]
 		points := len(s.Points) + len(s.Histograms)
 		spent += seriesCost + points
-		slot, ok := sh.roster.Find(t.number, s.ID, guess)
+		slot, ok := find.slot(next)
 		if !ok {
 			if len(s.Labels) == 0 || !s.Labels.Valid() {
 				unknown = append(unknown, next)
@@ -156,7 +156,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 			slot = sh.addSeries(t, s)
 		}
 		rec := sh.roster.Get(slot)
-		rec.Via, rec.At, guess = from.Via, at, slot+1
+		rec.Via, rec.At = from.Via, at
 		if points > 0 {
 			minT, maxT := bounds(s)
 			rec.Life = rec.Life.Join(roster.Between(minT, maxT))
@@ -201,17 +201,15 @@ func (sh *Shard) advance(now int64) {
 
 // Unknown appends to dst the positions of the series in batch that are not known, with labels or without.
 func (sh *Shard) Unknown(tenant string, batch []series.Series, dst []int) []int {
-	guess := uint32(math.MaxUint32)
 	for i := 0; i < len(batch); {
 		sh.mu.RLock()
 		number := uint32(math.MaxUint32)
 		if t := sh.tenants[tenant]; t != nil {
 			number = t.number
 		}
+		find := sh.newLookup(number, batch, nil)
 		for end := min(i+stride, len(batch)); i < end; i++ {
-			if slot, ok := sh.roster.Find(number, batch[i].ID, guess); ok {
-				guess = slot + 1
-			} else {
+			if _, ok := find.slot(i); !ok {
 				dst = append(dst, i)
 			}
 		}

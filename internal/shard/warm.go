@@ -1,33 +1,77 @@
 package shard
 
 import (
+	"math"
 	"runtime"
 
 	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/head"
+	"github.com/harborlight/tidemark/internal/shard/roster"
 )
 
 // A series is written every few seconds, by when it has left every cache. Appending to
 // it misses four times in a row: the hash table, its record, its stream, the stream's
 // end. Merely reading those for many series at once lets the misses overlap.
 
-// WarmUnknown makes Unknown quicker for a few dozen series. It changes nothing.
-func (sh *Shard) WarmUnknown(ids []series.ID) { sh.warm(ids, false) }
+// WarmAtOnce is about how many cache misses a processor can have under way.
+const WarmAtOnce = 32
 
-// WarmAppend makes Append quicker for a few dozen series. It changes nothing.
-func (sh *Shard) WarmAppend(ids []series.ID) { sh.warm(ids, true) }
-
-func (sh *Shard) warm(ids []series.ID, points bool) {
+// WarmUnknown makes Unknown quicker for up to WarmAtOnce series. It changes nothing.
+func (sh *Shard) WarmUnknown(ids []series.ID) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	if sh.closed {
-		return
+	warm(sh.roster, nil, ids)
+}
+
+// WarmAppend does the same for Append.
+func (sh *Shard) WarmAppend(ids []series.ID) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if !sh.closed {
+		warm(sh.roster, sh.heads[len(sh.heads)-1].Head, ids)
 	}
+}
+
+func warm(r *roster.Roster, h *head.Head, ids []series.ID) {
 	var read uint32
-	head := sh.heads[len(sh.heads)-1]
-	for _, slot := range sh.roster.Likely(make([]uint32, 0, 32), ids) {
-		if read += sh.roster.Touch(slot); points {
-			read += head.Touch(slot)
+	for _, slot := range r.Likely(make([]uint32, 0, WarmAtOnce), ids) {
+		if read += r.Touch(slot); h != nil {
+			read += h.Touch(slot)
 		}
 	}
 	runtime.KeepAlive(read)
+}
+
+// A lookup finds the series of a batch in turn, within one hold of the shard's lock.
+// Most senders repeat their series in one order, so it guesses the slot after the last.
+// Where that fails, it reads ahead.
+type lookup struct {
+	roster *roster.Roster
+	head   *head.Head // nil if nothing will be appended
+	tenant uint32
+	batch  []series.Series
+	guess  uint32
+	warmed int // the series before this need no more reading ahead
+}
+
+const noGuess = math.MaxUint32
+
+func (sh *Shard) newLookup(tenant uint32, batch []series.Series, h *head.Head) lookup {
+	return lookup{roster: sh.roster, head: h, tenant: tenant, batch: batch, guess: noGuess}
+}
+
+func (l *lookup) slot(i int) (slot uint32, ok bool) {
+	if slot, ok = l.roster.Find(l.tenant, l.batch[i].ID, l.guess); !ok {
+		return 0, false
+	}
+	if slot != l.guess && l.guess != noGuess && i >= l.warmed {
+		l.warmed = min(i+1+WarmAtOnce, len(l.batch))
+		ids := make([]series.ID, 0, WarmAtOnce)
+		for j := i + 1; j < l.warmed; j++ {
+			ids = append(ids, l.batch[j].ID)
+		}
+		warm(l.roster, l.head, ids)
+	}
+	l.guess = slot + 1
+	return slot, true
 }
