@@ -106,15 +106,22 @@ func (s *seriesSet) Next() bool {
 	return true
 }
 
-func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []series.Series) error {
+func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []series.Series, vital func(series.Labels) bool) (leftOut []series.Labels, _ error) {
 	time.Sleep(commitTime)
 	if w.fails("writes") {
-		return errors.New("no majority")
+		return nil, errors.New("no majority")
 	}
 	for _, s := range batch {
-		w.store(w.recorded, s.Labels, s.Points[0].T, s.Points[0].V)
+		w.lock.Lock()
+		known := w.recorded[string(s.Labels)] != nil
+		w.lock.Unlock()
+		if w.fails("room") && !known && !vital(s.Labels) {
+			leftOut = append(leftOut, s.Labels)
+		} else {
+			w.store(w.recorded, s.Labels, s.Points[0].T, s.Points[0].V)
+		}
 	}
-	return nil
+	return leftOut, nil
 }
 
 // alertmanagers remember each alert's latest word, as the real one does, and note what changes.

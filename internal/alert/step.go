@@ -258,12 +258,13 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ par
 }
 
 // Write implements rule.Store.
-func (s *step) Write(ctx context.Context, batch []series.Series) error {
+func (s *step) Write(ctx context.Context, batch []series.Series) ([]series.Labels, error) {
 	s.view, s.wrote = nil, true
-	if err := s.cfg.Writer.Write(ctx, s.tenant, batch); err != nil {
-		return waitf(WaitWrite, "%v", err)
+	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, rule.IsAlertState)
+	if err != nil {
+		return nil, waitf(WaitWrite, "%v", err)
 	}
-	return nil
+	return leftOut, nil
 }
 
 // The reasons for which a group waits.

@@ -143,6 +143,26 @@ func TestOverMaxSeriesExistingSeriesAreStillStored(t *testing.T) {
 	}
 }
 
+func TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		team := c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 2, 0.1 })
+		named := func(name string) series.Labels { return series.FromStrings("__name__", name) }
+		write := func(names ...string) []series.Labels {
+			var batch []series.Series
+			for _, name := range names {
+				batch = append(batch, series.Series{Labels: named(name), Points: []series.Point{{T: time.Now().UnixMilli(), V: 1}}})
+			}
+			leftOut, err := c.nodes[1].service.Writer().Write(t.Context(), team, batch, func(ls series.Labels) bool { return bytes.Equal(ls, named("vital")) })
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+			return leftOut
+		}
+		require.Empty(t, write("a", "b"), "the limit on the rate of new series does not apply")
+		require.Equal(t, []series.Labels{named("c")}, write("a", "c", "vital"))
+		require.Equal(t, map[string][]float64{`{__name__="a"}`: {1, 1}, `{__name__="b"}`: {1}, `{__name__="vital"}`: {1}}, c.stored("team"))
+	})
+}
+
 func TestAFloodIsRefusedWithoutReachingALeader(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
@@ -197,7 +217,8 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 		c.expect("team", 60, 1, 2)
 
 		derived := []series.Series{{Labels: series.FromStrings("__name__", "job:up:sum"), Points: []series.Point{{T: now.UnixMilli(), V: 3}, {T: 5000, V: 4}}}}
-		require.NoError(t, c.nodes[1].service.Writer().Write(t.Context(), narrow, derived))
+		_, err := c.nodes[1].service.Writer().Write(t.Context(), narrow, derived, func(series.Labels) bool { return false })
+		require.NoError(t, err)
 		require.ElementsMatch(t, []float64{3, 4}, c.stored("team")[`{__name__="job:up:sum"}`])
 	})
 }

@@ -81,7 +81,7 @@ func New(cfg Config) *Service {
 	})
 	s.limiter = admit.NewLimiter(admit.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.active, Clock: cfg.Clock})
 	s.writer = &Writer{
-		seed: cfg.Seed, catalog: cfg.Catalog,
+		limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog,
 		courier: courier.New(courier.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics}),
 	}
 	courier.NewDesk(courier.DeskConfig{

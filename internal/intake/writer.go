@@ -29,33 +29,65 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 }
 
-// A Writer stores series that are made inside the cluster. It applies none of
-// the tenant's limits and holds no watermark.
+// A Writer stores series that are made inside the cluster. Of the tenant's limits
+// it applies only max_series, and it holds no watermark.
 type Writer struct {
 	seed    uint64
 	catalog Catalog
 	courier *courier.Courier
+	limiter *admit.Limiter
 	writes  pools[write]
 }
 
-// Write stores a batch whose Labels are set, and does not change it. It returns
-// nil once every point is acknowledged. After an error some may be stored, and
-// it is safe to write them all again.
-func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series) error {
+// Write stores a batch whose Labels are set, and does not change it. New series
+// beyond max_series are left out, unless they are vital. It returns those once every other
+// point is acknowledged. After an error some may be stored, and it is safe to write them all again.
+func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, vital func(series.Labels) bool) (leftOut []series.Labels, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
 	defer cancel()
 	const bytesPerSeries = 256
 	job := w.writes.get(len(batch) * bytesPerSeries)
-	err := w.write(ctx, job, t, courier.Derived, batch, nil)
+	quota := &derivedQuota{limiter: w.limiter, vital: vital}
+	err := w.write(ctx, job, t, courier.Derived, batch, quota)
 	for errors.Is(err, errStale) {
 		if t, err = w.widened(ctx, t); err == nil {
-			err = w.write(ctx, job, t, courier.Derived, batch, nil)
+			quota.leftOut = nil
+			err = w.write(ctx, job, t, courier.Derived, batch, quota)
 		}
 	}
 	if !job.lent {
 		w.writes.put(job, cap(job.sorted)*bytesPerSeries)
 	}
-	return err
+	if errors.Is(err, &quota.refusal) {
+		err = nil
+	}
+	return quota.leftOut, err
+}
+
+// A seriesLimiter decides which new series may be created, as admit.Limiter does.
+type seriesLimiter interface {
+	Series(ctx context.Context, t *tenant.Tenant, fresh []series.Series) (allowed []byte, _ *admit.Refusal)
+}
+
+// A derivedQuota is the seriesLimiter of one Write.
+type derivedQuota struct {
+	limiter *admit.Limiter
+	vital   func(series.Labels) bool
+	leftOut []series.Labels
+	refusal admit.Refusal
+}
+
+func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []series.Series) ([]byte, *admit.Refusal) {
+	allowed := q.limiter.Room(ctx, t, fresh)
+	for i, yes := range allowed {
+		if yes == 0 && q.vital(fresh[i].Labels) {
+			allowed[i] = 1
+		} else if yes == 0 {
+			q.leftOut = append(q.leftOut, slices.Clone(fresh[i].Labels))
+		}
+	}
+	q.refusal = admit.Refusal{Reason: admit.MaxSeries, Final: true}
+	return allowed, &q.refusal
 }
 
 // A write is one batch on its way, and the memory for the next.
@@ -94,13 +126,13 @@ const (
 
 // write delivers a batch. New series need the limiter's consent, if there is one.
 // The error is an *admit.Refusal if writing again may help.
-func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, batch []series.Series, limiter *admit.Limiter) error {
+func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, batch []series.Series, limiter seriesLimiter) error {
 	job.sort(series.NewHasher(w.seed, t.ID), t.Layout, batch)
 	return w.deliver(ctx, job, t, class, limiter)
 }
 
 // deliver is write for series that are sorted already.
-func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, limiter *admit.Limiter) error {
+func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, limiter seriesLimiter) error {
 	job.begin(t)
 	w.courier.Open(&job.shipment, class)
 	defer func() { job.lent = !job.shipment.Close() }()
@@ -188,7 +220,7 @@ func (job *write) pack(item *courier.Item) {
 }
 
 // introduce answers the leaders that did not know some series: each gets its labels, or is left out.
-func (job *write) introduce(ctx context.Context, returned []*courier.Item, limiter *admit.Limiter) {
+func (job *write) introduce(ctx context.Context, returned []*courier.Item, limiter seriesLimiter) {
 	job.asked = job.asked[:0]
 	for _, item := range returned {
 		first := len(job.asked)

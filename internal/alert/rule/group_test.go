@@ -99,9 +99,9 @@ func (s *cannedStore) Query(context.Context, *query.Prepared, int64) (parser.Val
 	return s.vector, nil
 }
 
-func (s *cannedStore) Write(_ context.Context, batch []series.Series) error {
+func (s *cannedStore) Write(_ context.Context, batch []series.Series) ([]series.Labels, error) {
 	s.written = append(s.written, batch...)
-	return nil
+	return nil, nil
 }
 
 func hosts(n int) (v promql.Vector) {

@@ -20,6 +20,8 @@ type output struct {
 	points  []series.Series
 	markers []series.Labels
 	names   map[string]struct{}
+	// leftOut are the series that the flushes so far had no room for.
+	leftOut []series.Labels
 }
 
 func (o *output) note(ls series.Labels) {
@@ -98,10 +100,11 @@ func (o *output) flush(ctx context.Context, store Store) error {
 	if len(o.names) == 0 {
 		return nil
 	}
-	if err := store.Write(ctx, o.batch()); err != nil {
+	leftOut, err := store.Write(ctx, o.batch())
+	if err != nil {
 		return err
 	}
-	*o = output{at: o.at}
+	*o = output{at: o.at, leftOut: append(o.leftOut, leftOut...)}
 	return nil
 }
 

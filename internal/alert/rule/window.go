@@ -37,8 +37,9 @@ type Store interface {
 	// error. Errors of package query that blame the expression fail the rule;
 	// any other makes the window wait.
 	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
-	// Write returns nil once the points are acknowledged.
-	Write(ctx context.Context, batch []series.Series) error
+	// Write returns once the points are acknowledged, but for those of the new
+	// series that the tenant has no room for. It never leaves out an alert's state.
+	Write(ctx context.Context, batch []series.Series) (leftOut []series.Labels, _ error)
 }
 
 // A fault is a rule's own failure, which waiting would not cure.
@@ -105,6 +106,7 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 	if err := w.out.flush(ctx, store); err != nil {
 		return rulestate.Advance{}, err
 	}
+	w.blame(w.out.leftOut)
 	return rulestate.Advance{
 		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
 		Window: w.state.Next, Next: w.state.Next + w.group.Interval.Milliseconds(),
@@ -141,6 +143,39 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		w.keep(change)
 	}
 	return nil
+}
+
+// blame gives an error to each recording rule that has series among those left out.
+// Its other series are stored, since a gap in them could page.
+func (w *Window) blame(leftOut []series.Labels) {
+	if len(leftOut) == 0 {
+		return
+	}
+	for _, r := range w.group.Rules {
+		c := rulestate.Change{Rule: r.Key}
+		i := slices.IndexFunc(w.changes, func(c rulestate.Change) bool { return c.Rule == r.Key })
+		if i >= 0 {
+			c = w.changes[i]
+		}
+		before, n := w.state.Rule(r.Key), 0
+		for _, ls := range leftOut {
+			_, had := before.Outputs[string(ls)]
+			_, appeared := slices.BinarySearchFunc(c.Appeared, ls, slices.Compare)
+			_, vanished := slices.BinarySearchFunc(c.Vanished, ls, slices.Compare)
+			if appeared || had && !vanished {
+				n++
+			}
+		}
+		if n == 0 {
+			continue
+		}
+		c.Error = fmt.Sprintf("max_series: the tenant is at its limit, so %d new series of this rule were not recorded; its others were", n)
+		if i >= 0 {
+			w.changes[i] = c
+		} else {
+			w.keep(c)
+		}
+	}
 }
 
 func (w *Window) keep(c rulestate.Change) {

@@ -134,7 +134,12 @@ func (a *account) needsCount(c *claim, now time.Duration) bool {
 }
 
 func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
-	a.series.fill(c.seriesRate, now)
+	// A claim without a rate must neither use up the tenant's bucket nor start it afresh.
+	tokens := &bucket{}
+	if c.seriesRate > 0 {
+		tokens = &a.series
+		tokens.fill(c.seriesRate, now)
+	}
 	a.seriesUsage.add(float64(len(c.fresh)), now)
 	g.allowed = make([]byte, len(c.fresh))
 	for i, id := range c.fresh {
@@ -144,11 +149,11 @@ func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
 		case recent || older:
 		case c.maxSeries > 0 && a.estimate >= c.maxSeries:
 			continue
-		case c.seriesRate > 0 && a.series.level < 1:
+		case c.seriesRate > 0 && tokens.level < 1:
 			g.byRate = true
 			continue
 		default:
-			a.series.level--
+			tokens.level--
 			a.estimate++
 			a.recent[id] = struct{}{}
 		}

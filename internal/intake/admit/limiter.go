@@ -178,10 +178,7 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []series.S
 	if repeat {
 		return make([]byte, len(fresh)), refusal
 	}
-	c.fresh = make([]uint64, len(fresh))
-	for i := range fresh {
-		c.fresh[i] = fresh[i].ID.Lo
-	}
+	c.fresh = idsOf(fresh)
 	g := l.ask(ctx, t, &c)
 	first := bytes.IndexByte(g.allowed, 0)
 	if first < 0 {
@@ -196,6 +193,24 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []series.S
 		y.refusal, y.refusedAt, y.refusedUnder = refusal, now, t
 	}
 	return g.allowed, refusal
+}
+
+// Room is Series by max_series alone. It returns nil if the tenant has no such limit.
+func (l *Limiter) Room(ctx context.Context, t *tenant.Tenant, fresh []series.Series) (allowed []byte) {
+	c := l.seriesClaim(t)
+	if c.maxSeries == 0 {
+		return nil
+	}
+	c.seriesRate, c.fresh = 0, idsOf(fresh)
+	return l.ask(ctx, t, &c).allowed
+}
+
+func idsOf(fresh []series.Series) []uint64 {
+	ids := make([]uint64, len(fresh))
+	for i := range fresh {
+		ids[i] = fresh[i].ID.Lo
+	}
+	return ids
 }
 
 // seriesClaim relaxes the limits just after a widening, when old series turn up as new in other partitions.
