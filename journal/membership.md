@@ -44,4 +44,4 @@ its address stands in for the catalog's until that changes.
 A node with a new disk also said that it was ready half a second after its start, while it was still a learner. A rolling restart that went by that killed a second node, and every partition stopped.
 It is now ready once it votes in its old self's place.
 
-The same hunt found that a killed `tidemark cluster` left its nodes running, and that a second one on that folder took their answers for its own, called itself ready, and wrote dead process ids into `cluster.json`.
+Trying it from outside also showed that a killed `tidemark cluster` left its nodes running, and that a second one on that folder took their answers for its own, called itself ready, and wrote dead process ids into `cluster.json`.

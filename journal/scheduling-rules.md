@@ -31,7 +31,7 @@ Three pairs of runs, the two of each pair at the same time on five cores each: t
 
 It costs 12 to 19% more CPU, presumably because fewer windows share a probe or an entry. Both binaries were built just before a group's small rules began to share their reads.
 
-## At Harborlight's rules per node
+## At 67,000 rules a node
 
 200,000 rules on three nodes, but over only 150,000 series and with 64 partitions, one run each:
 
