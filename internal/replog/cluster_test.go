@@ -89,6 +89,7 @@ type cluster struct {
 	mu     sync.Mutex
 	nodes  map[peer.ID]*node
 	cut    map[[2]peer.ID]bool
+	lag    map[peer.ID]time.Duration // of all that a node sends
 	// lacks names a call to the file system, and the start of a path for which it finds no descriptor.
 	lacks atomic.Pointer[string]
 }
@@ -138,7 +139,7 @@ type node struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, limits: replog.DefaultLimits(), nodes: map[peer.ID]*node{}, cut: map[[2]peer.ID]bool{}}
+	c := &cluster{t: t, limits: replog.DefaultLimits(), nodes: map[peer.ID]*node{}, cut: map[[2]peer.ID]bool{}, lag: map[peer.ID]time.Duration{}}
 	t.Cleanup(func() {
 		for id := range c.nodes {
 			c.crash(id)
@@ -203,15 +204,28 @@ func (c *cluster) sever(from, to peer.ID) {
 	c.cut[[2]peer.ID{from, to}] = true
 }
 
+func (c *cluster) delay(lag time.Duration, from ...peer.ID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range from {
+		c.lag[id] = lag
+	}
+}
+
 func (n *node) Send(to peer.ID, _ peer.Lane, m peer.Method, body []byte) bool {
 	n.c.mu.Lock()
 	target, reachable := n.c.nodes[to], n.c.nodes[n.id] == n && !n.c.cut[[2]peer.ID{n.id, to}]
+	lag := n.c.lag[n.id]
 	n.c.mu.Unlock()
 	if target == nil || !reachable {
 		return false
 	}
 	receive, _ := target.handlers.Load(m)
-	receive.(func(peer.ID, []byte))(n.id, body)
+	if deliver := func() { receive.(func(peer.ID, []byte))(n.id, body) }; lag > 0 {
+		time.AfterFunc(lag, deliver)
+	} else {
+		deliver()
+	}
 	return true
 }
 

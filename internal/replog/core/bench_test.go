@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,6 +78,7 @@ func newLockstep(tb testing.TB) *lockstep {
 	c := &lockstep{}
 	for id := peer.ID(1); id <= benchNodes; id++ {
 		n, err := Open(Config{
+			Now:  func() time.Duration { return 0 },
 			Self: id, FS: sink{disk.NewMemory()}, Env: lockstepEnv{c, id}, Limits: DefaultLimits(),
 			Rand: rand.New(rand.NewPCG(uint64(id), 0)), Logger: slog.New(slog.DiscardHandler),
 			Open:  func(Group, disk.FS, Checkpoint) (Machine, error) { return sink{}, nil },

@@ -79,7 +79,7 @@ func (r *replica) patience() ticks {
 	if r.seasoned || turn > 0 {
 		patience += electionTicks
 	}
-	if m := &r.machine; r.n.condition&unfit != 0 || m.state != machineOpen || r.seasoned && !m.current {
+	if m := &r.machine; r.n.condition&unfit != 0 || m.state != machineOpen || r.seasoned && !m.current || r.remote() {
 		patience += reluctanceTicks
 	}
 	return patience

@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -11,8 +12,8 @@ import (
 // An envelope is a header and then the messages of any number of groups; see
 // docs/formats/log-messages.md.
 const (
-	envelopeVersion = 1
-	headerBytes     = 4 + 4*8
+	envelopeVersion = 2
+	headerBytes     = 4 + 7*8
 )
 
 type header struct {
@@ -26,11 +27,14 @@ type header struct {
 	youStale bool
 	// asks says that the receiver has yet to vouch for the sender, and should answer.
 	asks bool
+	// The sender's uptime, and the receiver's: see stopwatch.
+	time, echo time.Duration
+	distance   distance
 }
 
 func (h header) append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(append(b, envelopeVersion, byte(h.condition)), h.youStale), h.asks)
-	for _, word := range [...]uint64{h.life, h.startProgress, h.progress, h.yourLife} {
+	for _, word := range [...]uint64{h.life, h.startProgress, h.progress, h.yourLife, uint64(h.time), uint64(h.echo), uint64(h.distance)} {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
 	return b
@@ -41,6 +45,7 @@ func readHeader(r *codec.Reader) header {
 	return header{
 		condition: condition(r.Byte()), youStale: r.Bool(), asks: r.Bool(),
 		life: r.Uint64(), startProgress: r.Uint64(), progress: r.Uint64(), yourLife: r.Uint64(),
+		time: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), distance: distance(r.Uint64()),
 	}
 }
 

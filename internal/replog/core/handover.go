@@ -1,19 +1,23 @@
 package core
 
 import (
+	"math"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/peer"
 )
 
 const (
-	// handoverTicks is how long proposals are held for a handover, and
-	// handoverPauseTicks how long a leader stays after one has failed.
+	// handoverTicks is how long proposals are held for a handover, besides its
+	// handoverRoundTrips, and handoverPauseTicks how long a leader stays after one has failed.
 	handoverTicks      ticks = 10
 	handoverPauseTicks ticks = 30
 	// wellTicks is how long a preferred leader must have been well to get its groups back.
 	wellTicks ticks = 50
 )
+
+// handoverRoundTrips finish the proposals under way, and tell the successor.
+const handoverRoundTrips = 4
 
 // handBacksPerTick paces a returning node's load.
 const handBacksPerTick = 3
@@ -22,7 +26,7 @@ const handBacksPerTick = 3
 // those under way are finished, and only then is the successor told to stand.
 type handover struct {
 	to    peer.ID
-	since ticks
+	until ticks
 	told  bool
 }
 
@@ -30,7 +34,7 @@ type handover struct {
 func (l *leadership) tickHandover() {
 	r, n := l.r, l.r.n
 	if h := l.handover; h != nil {
-		if n.now-h.since >= handoverTicks {
+		if n.now >= h.until {
 			n.note(HandoverAbandoned)
 			r.raft.TransferLeader(n.raftID)
 			l.handover, l.stayUntil = nil, n.now+handoverPauseTicks
@@ -44,8 +48,10 @@ func (l *leadership) tickHandover() {
 		return
 	}
 	if n.condition&unfit != 0 || !r.machine.replayed || r.machine.state != machineOpen {
-		l.abdicate(0)
-	} else if n.condition&sluggish != 0 && l.abdicate(tardy) {
+		l.abdicate(anyone)
+	} else if r.remote() && l.abdicate(n.muchNearer) {
+		n.note(TooFarToLead)
+	} else if n.condition&sluggish != 0 && l.abdicate(n.brisker) {
 		n.note(TooSlowToLead)
 	} else if len(r.wanted) > 0 && r.wanted[0] != n.cfg.Self && n.handBacks > 0 {
 		if f := l.follower(r.wanted[0]); f != nil && l.couldLead(f) && n.now-f.node.wellSince >= wellTicks {
@@ -61,17 +67,31 @@ func (l *leadership) couldLead(f *follower) bool {
 }
 
 // keepsUp reports whether a follower's log and machine are both close behind.
+// Over slow links all are a round trip behind, so it is enough to be as far on as a majority.
 func (l *leadership) keepsUp(f *follower) bool {
-	return f.ready && l.r.n.now-f.heard <= heartbeatTicks+1 && f.knows >= l.r.machine.earlierCommit
+	return f.ready && l.r.n.now-f.heard <= heartbeatTicks+1 && (f.knows >= l.r.machine.earlierCommit || f.knows >= l.known())
 }
 
-// abdicate hands over to any voter that could lead and is not in the given
-// condition, a wanted one if possible. It reports whether there is one.
-func (l *leadership) abdicate(avoid condition) bool {
+func anyone(*neighbour) bool { return true }
+
+func (n *Node) muchNearer(nb *neighbour) bool { return n.distance.muchOver(nb.distance) }
+
+func (n *Node) brisker(nb *neighbour) bool {
+	return nb.condition&tardy == 0 && !nb.distance.over(n.distance)
+}
+
+// abdicate hands over to any voter that could lead and is suitable, if possible
+// a wanted one that is not remote. It reports whether there is one.
+func (l *leadership) abdicate(suitable func(*neighbour) bool) bool {
 	var best *follower
-	rank := func(f *follower) uint { return uint(slices.Index(l.r.wanted, f.node.id)) }
+	rank := func(f *follower) uint {
+		if f.node.distance.muchOver(l.r.n.distance) {
+			return math.MaxUint
+		}
+		return min(uint(slices.Index(l.r.wanted, f.node.id)), math.MaxUint-1)
+	}
 	for _, f := range l.followers {
-		if l.couldLead(f) && f.node.condition&avoid == 0 && (best == nil || rank(f) < rank(best)) {
+		if l.couldLead(f) && suitable(f.node) && (best == nil || rank(f) < rank(best)) {
 			best = f
 		}
 	}
@@ -83,7 +103,7 @@ func (l *leadership) abdicate(avoid condition) bool {
 }
 
 func (l *leadership) handOver(to *follower) {
-	l.handover = &handover{to: to.node.id, since: l.r.n.now}
+	l.handover = &handover{to: to.node.id, until: l.r.n.now + handoverTicks + ticksIn(handoverRoundTrips*max(to.node.sample, to.node.roundTrip))}
 	l.r.touch()
 }
 

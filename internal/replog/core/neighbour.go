@@ -61,6 +61,9 @@ type neighbour struct {
 	heard     ticks
 	wellSince ticks
 	related   bool // shares a group
+	distance  distance
+	overdue   ticks // for which round trips have been at their limit, to it but not to all
+	stopwatch
 
 	out    []byte
 	sent   ticks
@@ -109,12 +112,13 @@ func (n *Node) admit(nb *neighbour, h header) bool {
 		n.seal(nb, header{yourLife: h.life, youStale: true}, nil)
 		return false
 	}
-	if h.life != nb.life || h.condition&unwell != 0 || !n.hears(nb) {
+	if h.life != nb.life || h.condition&unwell != 0 || !n.hears(nb) || nb.overdue > 0 {
 		nb.wellSince = n.now
 	}
-	if h.condition&sluggish != 0 && n.condition&tardy == 0 {
+	if h.condition&sluggish != 0 && n.condition&tardy == 0 || h.distance.over(n.distance) {
 		nb.wellSince = n.now
 	}
+	n.timeEnvelope(nb, h)
 	nb.life, nb.progress, nb.condition, nb.heard = h.life, max(nb.progress, h.progress), h.condition, n.now
 	nb.vouches, nb.answer = nb.vouches || h.yourLife == n.life, nb.answer || h.asks
 	return true
@@ -210,6 +214,8 @@ func (n *Node) sendEnvelope(nb *neighbour) {
 func (n *Node) seal(nb *neighbour, h header, messages []byte) {
 	if n.err == nil {
 		h.condition, h.life, h.startProgress, h.progress = n.condition, n.life, n.startProgress, n.syncedProgress
+		h.time, h.distance = n.uptime(), n.distance
+		h.echo = nb.echo(h.time)
 		n.cfg.Env.Send(nb.id, peer.Log, append(h.append(make([]byte, 0, headerBytes)), messages...))
 	}
 }

@@ -18,6 +18,8 @@ type Node struct {
 	views    *Views
 	now      ticks
 	lateness time.Duration
+	began    time.Duration
+	distance distance
 
 	replicas map[Group]*replica
 	order    []*replica // maps would make the order of events random
@@ -108,6 +110,7 @@ func (n *Node) Tick(late time.Duration) {
 	n.assess()
 	n.tickJournal()
 	n.tickNeighbours()
+	n.tickDistance()
 	n.trim()
 	for _, r := range n.order {
 		r.tick()

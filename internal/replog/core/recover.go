@@ -25,6 +25,7 @@ func folderOf(fsys disk.FS, g Group) checkpoint.Folder {
 // Settle on.
 func Open(cfg Config) (*Node, error) {
 	n := newNode(cfg)
+	n.began = cfg.Now()
 	if err := errors.Join(cfg.FS.MkdirAll(walDir), cfg.FS.MkdirAll(groupsDir), cfg.FS.SyncDir("."), cfg.FS.SyncDir(groupsDir)); err != nil {
 		return nil, err
 	}

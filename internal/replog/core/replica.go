@@ -139,8 +139,13 @@ func (r *replica) receive(from *neighbour, n note, m *pb.Message) {
 func (r *replica) admit(from *neighbour, m *pb.Message) bool {
 	t := m.GetType()
 	if (t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap) && (m.GetTerm() >= r.term || r.raft == nil) {
-		if r.quiet, r.failures = 0, 0; r.raft == nil {
+		if r.raft == nil {
 			r.leader = from.id
+		}
+		if r.failures = 0; r.raft != nil && r.wouldDepose(from) {
+			r.quiet = max(r.quiet, leaseTicks)
+		} else {
+			r.quiet = 0
 		}
 		// A leader speaks for its majority, which an outdated membership may not name.
 		r.vouched = r.vouched || from.vouches && r.n.now >= vouchTicks

@@ -150,7 +150,7 @@ func (l *leadership) shrink() bool {
 		}
 	}
 	if leaving == nil {
-		return r.n.now >= l.stayUntil && l.abdicate(0)
+		return r.n.now >= l.stayUntil && l.abdicate(anyone)
 	}
 	if l.keepsUp(leaving) {
 		live--

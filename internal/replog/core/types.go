@@ -70,7 +70,8 @@ type Config struct {
 	Self   peer.ID
 	FS     disk.FS
 	Env    Env
-	Rand   *rand.Rand // must differ from one start to the next
+	Rand   *rand.Rand           // must differ from one start to the next
+	Now    func() time.Duration // monotonic; it times round trips and nothing else
 	Logger *slog.Logger
 	Limits Limits
 	Open   func(g Group, dir disk.FS, from Checkpoint) (Machine, error)
@@ -174,6 +175,7 @@ const (
 	HandedBack          Event = "handed_back"
 	Abdicated           Event = "abdicated"
 	TooSlowToLead       Event = "too_slow_to_lead"
+	TooFarToLead        Event = "too_far_to_lead"
 	HandoverAbandoned   Event = "handover_abandoned"
 	EntriesOverwritten  Event = "entries_overwritten"
 	EntriesReread       Event = "entries_reread"
@@ -202,7 +204,7 @@ const (
 // Events lists every Event.
 func Events() []Event {
 	return []Event{
-		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, TooSlowToLead, HandoverAbandoned,
+		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, TooSlowToLead, TooFarToLead, HandoverAbandoned,
 		EntriesOverwritten, EntriesReread, EntriesWithheld, TailRewritten, TailTorn, LogTrimmed, LogOutOfRoom,
 		CheckpointTaken, CheckpointFailed, CheckpointAhead, CheckpointLent, CheckpointInstalled, FetchAbandoned, FilesReused,
 		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted, VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,

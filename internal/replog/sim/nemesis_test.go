@@ -41,7 +41,7 @@ func (w *world) storm(length time.Duration) {
 	var faults []func(*world)
 	for range 2 + w.rng.IntN(5) {
 		faults = append(faults, pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stutter, stallDisk, fillDisk,
-			failSync, partition, partition, cutOneWay, garble, move, move, move, suspend, rumour))
+			failSync, partition, partition, cutOneWay, garble, lag, move, move, move, suspend, rumour))
 	}
 	gap := pick(w, 400*ms, 1500*ms, 4*time.Second)
 	for end := w.now + length; w.now < end; w.pass(w.upTo(2 * gap)) {
@@ -156,6 +156,10 @@ func cutOneWay(w *world) {
 func garble(w *world) {
 	w.tell("fault: garble")
 	w.net.garbleUntil, w.net.lossPercent = w.now+w.aWhile(), pick(w, 0, 5, 30)
+}
+
+func lag(w *world) {
+	w.victim("lag", func(l *life) { w.net.lagUntil[l.id] = w.now + w.aWhile() })
 }
 
 func move(w *world) {

@@ -55,7 +55,7 @@ func (n *node) start() {
 	l := &life{node: n, fuse: &fuse{FS: n.disk}, machines: map[core.Group]*machine{}, closedAt: map[core.Group]uint64{}}
 	var err error
 	l.core, err = core.Open(core.Config{
-		Self: n.id, FS: l.fuse, Env: l, Limits: w.limits, Open: l.open,
+		Self: n.id, FS: l.fuse, Env: l, Now: func() time.Duration { return w.now }, Limits: w.limits, Open: l.open,
 		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		Vital: func(g core.Group) bool { return g == 3 },
 		Observe: func(e core.Event) {

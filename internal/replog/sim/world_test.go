@@ -132,7 +132,7 @@ func (w *world) found() {
 	}
 	// A checkpoint must take less time to fetch than the log takes to turn over, or nothing can heal.
 	w.limits.LogBytes = max(w.limits.LogBytes, (128<<10)*128/w.limits.MessageBytes)
-	w.net = network{latency: pick(w, ms/5, 2*ms, 20*ms), cut: map[link]time.Duration{}, last: map[link]time.Duration{}}
+	w.net = network{latency: pick(w, ms/5, 2*ms, 20*ms), cut: map[link]time.Duration{}, last: map[link]time.Duration{}, lagUntil: map[peer.ID]time.Duration{}}
 	for range pick(w, 1, 3, 3, 4, 5, 5, 6) {
 		w.nodes = append(w.nodes, w.newNode())
 	}
@@ -186,7 +186,8 @@ func (w *world) describe() (text string) {
 // network delivers in order, like TCP, unless it is garbling.
 type network struct {
 	latency     time.Duration
-	cut, last   map[link]time.Duration // until when; of the last arrival
+	cut, last   map[link]time.Duration    // until when; of the last arrival
+	lagUntil    map[peer.ID]time.Duration // of all that a node sends
 	garbleUntil time.Duration
 	lossPercent int
 }
@@ -196,6 +197,9 @@ type link struct{ from, to peer.ID }
 func (w *world) send(l link, deliver func()) {
 	net := &w.net
 	delay := net.latency/2 + w.upTo(net.latency)
+	if w.now < net.lagUntil[l.from] {
+		delay += 200*ms + w.upTo(400*ms)
+	}
 	switch {
 	case w.now < net.cut[l]:
 	case w.now >= net.garbleUntil:
