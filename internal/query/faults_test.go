@@ -152,10 +152,26 @@ func TestAPartitionThatNoReplicaCanServeIsNamedInTheEnd(t *testing.T) {
 		}
 		w.writeAll("up", epoch+1, 2)
 		a := w.ask("count(up)")
-		require.Equal(w, query.Coverage{Missing: []series.Partition{1, 7}, Watermark: 1000}, a.Coverage)
+		require.Equal(w, query.Coverage{Missing: []series.Partition{1, 7}, Unreadable: []series.Partition{1, 7}, Watermark: 1000}, a.Coverage)
 		require.EqualValues(w, hosts, sumOf(a))
 		require.InDelta(w, 11, a.Stats.Total.Seconds(), 1)
 	})
+}
+
+func TestADamagedReplicaCostsOnlyItsPartitionAndNoTime(t *testing.T) {
+	for nodes, missing := range map[int][]series.Partition{1: {1}, 3: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			w := world{Cluster: querytest.New(t, querytest.Config{Nodes: nodes, Partitions: 4}), T: t}
+			w.tenant = w.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
+			w.writeAll("up", epoch, 1)
+			w.Nodes[0].Damage(1)
+			a := w.ask("sum(up)")
+			require.Equal(t, query.Coverage{Complete: missing == nil, Missing: missing, Unreadable: missing}, a.Coverage)
+			require.Equal(t, missing == nil, sumOf(a) == hosts)
+			require.Greater(t, sumOf(a), float64(hosts/2))
+			require.Zero(t, a.Stats.Total)
+		})
+	}
 }
 
 func TestAHedgeIsMadeOnlyWhenANodeStalls(t *testing.T) {

@@ -72,6 +72,8 @@ type Coverage struct {
 	// order. It is empty in an incomplete answer if the tenant's partitions
 	// could not be learned from the catalog.
 	Missing []series.Partition
+	// Unreadable are those of them that have a majority, but no replica that could serve the read.
+	Unreadable []series.Partition
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known.
 	Watermark int64

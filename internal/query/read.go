@@ -49,6 +49,8 @@ type read struct {
 
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
+	// ruined are the partitions whose only replica has met a damaged file.
+	ruined []series.Partition
 }
 
 func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
@@ -105,7 +107,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	}
 	// A query that selects nothing can miss nothing, but has a watermark too.
 	_, err = r.fetch(ctx, nil)
-	r.coverage.Complete, r.coverage.Missing = true, nil
+	r.coverage.Complete, r.coverage.Missing, r.coverage.Unreadable = true, nil, nil
 	return err
 }
 
@@ -225,18 +227,42 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.R
 		}
 		partitions = slices.DeleteFunc(partitions, func(p series.Partition) bool {
 			_, lost := slices.BinarySearch(r.coverage.Missing, p)
-			if lost {
-				r.coverage.Watermark = 0
-			} else if r.elapsed() > giveUpAt {
+			ruined := r.isRuined(p)
+			if !lost && (ruined || r.elapsed() > giveUpAt) {
 				r.miss(p)
+				r.coverage.Unreadable = append(r.coverage.Unreadable, p)
+				slices.Sort(r.coverage.Unreadable)
 			}
-			return lost
+			if lost || ruined {
+				r.coverage.Watermark = 0
+			}
+			return lost || ruined
 		})
+		if len(partitions) == 0 {
+			return replies, nil
+		}
 		// The first survey's needs still hold. This one only says who is left.
 		if alive, err = r.prober.Survey(ctx, partitions); err != nil {
 			return nil, err
 		}
 		patience = laterPatience
+	}
+}
+
+func (r *read) isRuined(p series.Partition) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Contains(r.ruined, p)
+}
+
+// noteDamage remembers the partitions that have no other replica to wait for.
+func (r *read) noteDamage(partitions []series.Partition) {
+	for _, p := range partitions {
+		if len(r.cfg.Catalog.Replicas(p)) == 1 {
+			r.mu.Lock()
+			r.ruined = append(r.ruined, p)
+			r.mu.Unlock()
+		}
 	}
 }
 
@@ -300,6 +326,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	}
 	stats.Outcome, stats.Bytes, stats.Work = "answered", len(body), reply.Work
 	if len(reply.Refused) > 0 {
+		r.noteDamage(reply.Damaged)
 		stats.Outcome = fmt.Sprintf("refused %d partitions", len(reply.Refused))
 	}
 	if reply.Err != nil {

@@ -357,5 +357,14 @@ func (sh *Shard) report(err error) error {
 		sh.store.cfg.Logger.Error("a shard's file is damaged; reads that need it fail until the replica is repaired", "partition", sh.partition, "err", err)
 	}
 	sh.store.cfg.Damaged(sh.partition, err)
-	return fmt.Errorf("partition %d: %w", sh.partition, err)
+	return &Damage{Partition: sh.partition, err: err}
 }
+
+// Damage is an ErrDamaged that says whose file it is.
+type Damage struct {
+	Partition series.Partition
+	err       error
+}
+
+func (d *Damage) Error() string { return fmt.Sprintf("partition %d: %v", d.Partition, d.err) }
+func (d *Damage) Unwrap() error { return d.err }

@@ -123,10 +123,16 @@ func incomplete(c *query.Coverage) string {
 	if len(c.Missing) > named {
 		list += fmt.Sprintf(" and %d more", len(c.Missing)-named)
 	}
-	if len(c.Missing) == 1 {
-		return "incomplete: partition " + list + " has no working majority of replicas; its points may be missing"
+	lack := "no working majority of replicas"
+	if unreadable := "no replica that can be read (a file is damaged, or all are far behind)"; len(c.Unreadable) == len(c.Missing) {
+		lack = unreadable
+	} else if len(c.Unreadable) > 0 {
+		lack += ", or " + unreadable
 	}
-	return "incomplete: partitions " + list + " have no working majority of replicas; their points may be missing"
+	if len(c.Missing) == 1 {
+		return "incomplete: partition " + list + " has " + lack + "; its points may be missing"
+	}
+	return "incomplete: partitions " + list + " have " + lack + "; their points may be missing"
 }
 
 func (a api) buildInfo(q *request) (*response, error) {

@@ -2,8 +2,12 @@ package querytest
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/scan"
@@ -58,6 +62,22 @@ func (n *Node) Set(f Fault) {
 	})
 }
 
+// Damage writes the node's replica of a partition to a block, flips a bit of that, and opens the replica again.
+func (n *Node) Damage(p series.Partition) {
+	t, r := n.cluster.t, n.replicas[p]
+	state, names, err := r.shard.Capture()()
+	require.NoError(t, err)
+	r.shard.Close()
+	for _, name := range names {
+		if strings.HasSuffix(name, "block") {
+			require.NoError(t, r.dir.Corrupt(name, 20))
+		}
+	}
+	r.shard, err = n.store.Open(p, r.dir, state)
+	require.NoError(t, err)
+	t.Cleanup(r.shard.Close)
+}
+
 // follow takes a replica as far along its log as the node's fault allows.
 func (n *Node) follow(r *replica) {
 	entries := n.cluster.logs[r.partition]
@@ -73,6 +93,7 @@ type replica struct {
 	cluster   *Cluster
 	partition series.Partition
 	shard     *shard.Shard
+	dir       *disk.Memory
 
 	commit, applied int // guarded by cluster.mu
 }

@@ -65,10 +65,11 @@ func New(t testing.TB, cfg Config) *Cluster {
 	}
 	for p := range series.Partition(cfg.Partitions) {
 		for _, n := range c.Holders(p) {
-			sh, err := n.store.Open(p, disk.NewMemory(), nil)
+			dir := disk.NewMemory()
+			sh, err := n.store.Open(p, dir, nil)
 			require.NoError(t, err)
 			t.Cleanup(sh.Close)
-			n.replicas[p] = &replica{cluster: c, partition: p, shard: sh}
+			n.replicas[p] = &replica{cluster: c, partition: p, shard: sh, dir: dir}
 		}
 	}
 	for _, n := range c.Nodes {

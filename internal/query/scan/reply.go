@@ -14,6 +14,8 @@ import (
 // Reply is a node's answer for the partitions that it did not refuse.
 type Reply struct {
 	Refused []series.Partition
+	// Damaged are those of them that were refused for a damaged file.
+	Damaged []series.Partition
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
 	// Widened says that the tenant may have more partitions than the request assumed.
@@ -44,11 +46,12 @@ type Work struct {
 
 // encode takes each result in pieces, to copy them only once.
 func (p *Reply) encode(results []pieces) []byte {
-	size := 128 + 3*len(p.Refused)
+	size := 128 + 3*(len(p.Refused)+len(p.Damaged))
 	for _, result := range results {
 		size += binary.MaxVarintLen64 + result.size()
 	}
 	b := series.AppendPartitions(append(make([]byte, 0, size), wireVersion), p.Refused)
+	b = series.AppendPartitions(b, p.Damaged)
 	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Widened)
 	switch excess, ok := errors.AsType[*budget.Excess](p.Err); {
 	case ok:
@@ -76,7 +79,7 @@ func (p *Reply) encode(results []pieces) []byte {
 func DecodeReply(body []byte) (*Reply, error) {
 	r := codec.NewReader(body)
 	r.Version(wireVersion)
-	p := &Reply{Refused: series.ReadPartitions(r), Watermark: r.Varint(), Widened: r.Bool()}
+	p := &Reply{Refused: series.ReadPartitions(r), Damaged: series.ReadPartitions(r), Watermark: r.Varint(), Widened: r.Bool()}
 	switch outcome := r.Byte(); outcome {
 	case succeeded:
 	case overLimit:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -55,6 +56,20 @@ func (s *Server) Serve(ctx context.Context, _ peer.ID, body []byte) ([]byte, err
 	began := s.cfg.Clock.Mono()
 	partitions, replicas := s.await(ctx, q, reply)
 	behind := s.cfg.Clock.Mono() - began
+	for {
+		answer, err := s.read(ctx, q, partitions, replicas, reply, behind)
+		damage, ok := errors.AsType[*shard.Damage](err)
+		if !ok || !slices.Contains(partitions, damage.Partition) {
+			return answer, err
+		}
+		i := slices.Index(partitions, damage.Partition)
+		partitions, replicas = slices.Concat(partitions[:i], partitions[i+1:]), slices.Delete(replicas, i, i+1)
+		reply = &Reply{Refused: append(reply.Refused, damage.Partition), Damaged: append(reply.Damaged, damage.Partition)}
+	}
+}
+
+// read completes a reply from the partitions that have not been refused.
+func (s *Server) read(ctx context.Context, q *Request, partitions []series.Partition, replicas []Replica, reply *Reply, behind time.Duration) ([]byte, error) {
 	if len(partitions) == 0 {
 		return reply.encode(nil), nil
 	}
