@@ -132,8 +132,12 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Parcel
+		id, named := First(data)
 		if first.Decode(data) != nil {
 			return
+		}
+		if require.Equal(t, len(first.Series) > 0, named); named {
+			require.Equal(t, first.Series[0].ID, id)
 		}
 		require.NoError(t, second.Peek(data))
 		require.NoError(t, second.Decode(Append(nil, first.Tenant, first.Width, first.Series)))
