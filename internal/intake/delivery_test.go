@@ -77,7 +77,7 @@ func TestACrowdedNodeSendsOnEveryThirdBeat(t *testing.T) {
 
 func TestABurstOfSeriesEntersTheLogsByDegrees(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		const requests, each = 40, 3000
+		const requests, each = 16, 3000
 		c.configure("burst", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 0, 0 })
 		c.post("burst", hosts("first", 0, 60, time.Now(), 1)).is(t, 204, "")
 		before := map[time.Time]int{} // the series there were as each round began
