@@ -12,6 +12,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [One program, one Raft log for each partition](shape.md)
 - [The baseline](baseline.md), which all later figures are measured against
 - [A transport of our own](transport.md)
+- [Fewer cores at the stand-in](cores.md)
 
 **Never page on late data**
 
@@ -27,6 +28,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [From a request to a log entry](batching.md)
 - [Limits and fair shares before the log](limits.md)
+- [What a surge of writes does to readers](peak-ingest.md)
 
 **Never answer short**
 
