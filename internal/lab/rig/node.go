@@ -123,7 +123,9 @@ func (n *Node) Start() error {
 		defer close(exited)
 		defer log.Close()
 		n.relay(io.TeeReader(lines, log))
-		_ = cmd.Wait() // The log says why it ended.
+		if err := cmd.Wait(); err != nil {
+			fmt.Fprintln(log, "the process ended:", err)
+		}
 	}()
 	return nil
 }
