@@ -13,8 +13,19 @@ The log's byte offset was the first candidate for that number. It won't do: a st
 
 The same number settles what the log can't. A bad last batch is normally a torn write. If it had been synced and was damaged later, the peers have heard of it.
 
-The limits: if the only peer that knew is down too, nobody can object. And a copy from the days when the node was a group's only voter names nobody to ask; it is found out only when a peer reaches it.
-The simulation ran into that second case, and the node now also waits for the voters that the catalog names.
+The limit: if the only peer that knew is down too, nobody can object.
+
+## A disk from before the cluster grew
+
+A copy from the days when the node was a group's only voter names nobody to ask. The simulation ran into that, and the node was made to wait for the voters that the catalog names. But the catalog is on the same old disk.
+A test with real processes (one node, a copy, two more nodes, some writes, the copy put back) got a short answer that called itself complete, with the others up and calling all the while.
+
+So a node whose saved catalog makes it an only voter now looks around before it opens its logs. It asks its seeds and up to 16 members, and listens for a second, in which any node that shares a group with it will call.
+If one of its own cluster has a newer catalog, it starts from that. The voters named there refuse to vouch for the old log, and it rejoins empty. Two races went with it: the host could run before it had been told whom to wait for,
+and a caller that the old log did not know was not waited for. The price is a second more at each restart of a single node, or of a whole cluster with one replica.
+
+Waiting until somebody answers would close the gap altogether, but a node that really is alone would never start. So this remains: if no other node can be reached in that second, or none of the present voters in the 1.5 s after it,
+the node serves its old data as complete, and takes writes that will be thrown away. It goes on until a peer reaches it, and then stops. Nothing on its disk can tell it better.
 
 ## Checkpoints are pulled
 

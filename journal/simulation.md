@@ -6,7 +6,7 @@
 segments roll and checkpoints ship every few seconds. It then plays four storms, each followed by a calm in which everything must heal. A seed covers about two simulated minutes in a fifth of a core-second.
 
 Storms mix kills, power cuts (also between any two changes to the disk, and aimed at the moment after an acknowledgement, an election or a change of members), pauses, stutters, stalled and full disks, failed syncs, partitions,
-one-way cuts, lost, late and repeated messages, moves, and wrong orders to drop a replica. Between storms one node may get an empty disk, an old one, or a flipped byte.
+one-way cuts, lost, late and repeated messages, a node whose messages all lag, moves, and wrong orders to drop a replica. Between storms one node may get an empty disk, an old one, or a flipped byte.
 
 It does not cover the goroutines of `replog` (they have tests on a fake clock), the shard, the heartbeat package or the rule scheduler: its intake and scheduler are a few lines each, driving the real state machines.
 
@@ -21,7 +21,7 @@ The host had passed all its scenario tests before the first seed ran.
 |---|---|---|---|
 | **Lost data** | 1 of some 8,000 seeds | A process was killed between renaming a manifest and syncing its folder. The next one read that manifest and trimmed the log behind it. A power cut then brought back the older manifest, with no log to join it to. | Sync the folder before trusting what is in it. |
 | **Wrong answer** | 1 of 1,000 | A leader's damaged machine was replaced by a checkpoint that held its pending proposals. They were acknowledged with no result, and a write's result is what tells the intake to send labels again. | Their outcome is unknown. |
-| **Short read** | 3 of 200 | A node came back with a disk from when it had been a group's only voter, had nobody to ask, and elected itself. | Narrowed, not closed: it also waits for the voters that the catalog names. [The limit is stated](forgetful-disks.md), and the simulation no longer deals that fault. |
+| **Short read** | 3 of 200 | A node came back with a disk from when it had been a group's only voter, had nobody to ask, and elected itself. | It waits for the voters that the catalog names, and [first asks around for a newer catalog](forgetful-disks.md). That step is outside the simulation, which no longer deals the fault; `test/cluster` does. |
 | Stuck | first 200 | A follower that fetched a checkpoint and restarted was never asked again: the leader judged by its commit index that it needed nothing, while raft still had it before the start of the log. | Go by raft's own progress. |
 | Stuck | first 200 | The log was trimmed while a replica was fetching, so it fetched again, for ever. | The lender keeps its log while there is room. |
 | Stuck | a few of 1,500 | Of two voters, one knew that it had been demoted, and had the longer log. It would not stand, and the other could not win. | A replica without a leader tells a candidate what is committed. |

@@ -18,11 +18,8 @@ const (
 	retrySaveAfter               = 5 * time.Second
 )
 
-// followCatalog keeps the catalog on the disk, and the host's replicas where the catalog says.
-//
-// A placement is on the disk before the host hears of it. Otherwise a node could
-// start from an older one, and drop a replica that it has since been given.
-func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error {
+// place gives the host its replicas. It comes before the host runs, which must know from the first whom to wait for.
+func (l *life) place(saved catalog.Snapshot) error {
 	for g, voters := range saved.Charter.Voters {
 		if slices.Contains(voters, l.self.ID) {
 			if err := l.host.Found(g, voters); err != nil {
@@ -31,6 +28,14 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 		}
 	}
 	l.steer(catalog.Snapshot{}, saved)
+	return nil
+}
+
+// followCatalog keeps the catalog on the disk, and the host's replicas where the catalog says.
+//
+// A placement is on the disk before the host hears of it. Otherwise a node could
+// start from an older one, and drop a replica that it has since been given.
+func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error {
 	for ctx.Err() == nil {
 		if changed := l.catalog.Changed(); l.catalog.Version() == saved.Version {
 			select {

@@ -156,6 +156,9 @@ func (p *process) live(ctx context.Context) error {
 	if err := l.assemble(); err != nil {
 		return err
 	}
+	if err := l.place(snapshot); err != nil {
+		return err
+	}
 	l.tasks = append(l.tasks, m.CheckSeeds, func(ctx context.Context) error { return l.followCatalog(ctx, snapshot) })
 	return l.run(ctx)
 }
@@ -176,7 +179,12 @@ func (p *process) gather(ctx context.Context, network *peer.Network, self catalo
 	if saved != nil {
 		cfg.Expect = 0
 		if _, member := saved.Members[self.ID]; member {
-			return muster.New(cfg), *saved, nil
+			m := muster.New(cfg)
+			snapshot := m.Recall(ctx, *saved)
+			if snapshot.Version != saved.Version {
+				err = p.dir.SaveCatalog(snapshot)
+			}
+			return m, snapshot, errors.Join(err, ctx.Err())
 		}
 		for _, id := range saved.Placements[catalog.Group].Holders() {
 			cfg.Seeds = append(slices.Clip(cfg.Seeds), saved.Members[id].Peer)

@@ -126,7 +126,12 @@ func (f *feed) ask(base, params string) answer {
 // read reports whether the answer is complete. If so, it must hold each acknowledged point once, in order.
 func (f *feed) read(t *testing.T, base string) bool {
 	t.Helper()
-	r := decode[reading](t, f.ask(base, ""))
+	return f.judge(t, f.ask(base, ""))
+}
+
+func (f *feed) judge(t *testing.T, a answer) bool {
+	t.Helper()
+	r := decode[reading](t, a)
 	if !r.Tidemark.Complete {
 		return false
 	}

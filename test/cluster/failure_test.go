@@ -13,8 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/lab/rig"
 	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/node/datadir"
 )
 
 func TestOneThenTwoThenAllNodesAreKilled(t *testing.T) {
@@ -115,6 +118,58 @@ func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
 			c.Nodes[1].Kill()
 			f.write(t, n.URL)
 			f.check(t, n)
+		})
+	}
+}
+
+func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	// The first node's --join names only itself, so with that the others must find it.
+	for name, prepare := range map[string]func(first, other *rig.Node){
+		"the others call": func(_, _ *rig.Node) {},
+		"it asks its seeds": func(first, other *rig.Node) {
+			first.Command = append(first.Command, "--join", other.Peer, "--peer-listen", rig.FreeAddress())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, f := start(t, 1), &feed{tenant: "a"}
+			n, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
+			f.write(t, n.URL)
+			n.Kill()
+			require.NoError(t, n.SaveDisk(old))
+			require.NoError(t, n.Restart(t.Context()))
+			for range 2 {
+				_, err := c.Add(t.Context())
+				require.NoError(t, err)
+			}
+			settle(t, 3, c.Nodes...)
+			eventually(t, func(t *assert.CollectT) {
+				saved, err := datadir.Dir{FS: disk.OS(c.Nodes[1].Data)}.Catalog()
+				require.NoError(t, err)
+				p := saved.Placements[catalog.Group]
+				require.True(t, len(p.Voters) == 3 && !p.Moving, "the catalog's own log has yet to grow")
+			})
+			f.write(t, n.URL)
+
+			ctx, before := patiently(t), n.ID()
+			n.Kill()
+			require.NoError(t, n.RestoreDisk(old))
+			prepare(n, c.Nodes[1])
+			require.NoError(t, n.Start())
+			// It is asked from its first moment, ready or not.
+			for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+				if a := f.ask(n.URL, ""); a.status == http.StatusOK && f.judge(t, a) {
+					break
+				}
+				require.True(t, n.Running() && time.Now().Before(deadline), "the node gives no complete answer")
+			}
+			eventually(t, func(t *assert.CollectT) {
+				require.NoError(t, n.WaitReady(ctx))
+				require.NotEqual(t, before, n.ID())
+			})
+			f.write(t, n.URL)
+			f.check(t, c.Nodes...)
 		})
 	}
 }

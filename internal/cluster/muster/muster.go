@@ -86,6 +86,9 @@ type meeting struct {
 	Formed   bool           `json:"formed,omitempty"`
 	Convener string         `json:"convener,omitempty"`
 	Pledged  bool           `json:"pledged,omitempty"`
+	// Cluster and Version are those of the node's catalog, if it is Formed.
+	Cluster uint64 `json:"cluster,omitempty"`
+	Version uint64 `json:"version,omitempty"`
 }
 
 // New starts to answer other nodes.
@@ -270,8 +273,10 @@ func (m *Muster) note(g greeting) (meeting, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch mine := m.terms(); {
-	case m.catalog != nil || mine.Expect == 0 || g.Terms.Expect == 0:
-		return meeting{Member: m.cfg.Self, Formed: m.catalog != nil}, nil
+	case m.catalog != nil:
+		return meeting{Member: m.cfg.Self, Formed: true, Cluster: m.catalog.Cluster().ID, Version: m.catalog.Version()}, nil
+	case mine.Expect == 0 || g.Terms.Expect == 0:
+		return meeting{Member: m.cfg.Self}, nil
 	case g.Terms != mine:
 		return meeting{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v", g.From.Peer, g.Terms, m.cfg.Self.Peer, mine)
 	}

@@ -127,3 +127,30 @@ func TestANodeOfAnotherClusterIsTurnedAway(t *testing.T) {
 		require.NoError(t, member.CheckSeeds(t.Context()))
 	})
 }
+
+func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
+	onField(t, func(t *testing.T, f *field) {
+		snapshot := func(cluster, version uint64) catalog.Snapshot {
+			charter, _ := f.charter([]catalog.Member{{ID: 1, Peer: peer.ID(1).String()}})
+			charter.Cluster.ID = cluster
+			s := catalog.Genesis(charter)
+			s.Version = version
+			return s
+		}
+		serve := func(id peer.ID, s catalog.Snapshot) {
+			m := f.node(id, Config{})
+			c, err := catalog.New(catalog.Config{Network: m.cfg.Network}, s)
+			require.NoError(t, err)
+			m.cfg.Network.Join(c.Cluster().ID)
+			m.Serve(c)
+		}
+		m, saved := f.node(1, Config{}, 2), snapshot(7, 5)
+		require.EqualValues(t, 5, m.Recall(t.Context(), saved).Version, "nobody answers")
+		serve(2, snapshot(8, 9))
+		require.EqualValues(t, 5, m.Recall(t.Context(), saved).Version, "a stranger answers")
+		serve(2, snapshot(7, 4))
+		require.EqualValues(t, 5, m.Recall(t.Context(), saved).Version, "a member is behind")
+		serve(2, snapshot(7, 9))
+		require.EqualValues(t, 9, m.Recall(t.Context(), saved).Version)
+	})
+}

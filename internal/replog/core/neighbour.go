@@ -121,6 +121,8 @@ func (n *Node) admit(nb *neighbour, h header) bool {
 	n.timeEnvelope(nb, h)
 	nb.life, nb.progress, nb.condition, nb.heard = h.life, max(nb.progress, h.progress), h.condition, n.now
 	nb.vouches, nb.answer = nb.vouches || h.yourLife == n.life, nb.answer || h.asks
+	// An old disk may not know that it shares a group with the caller.
+	nb.related = nb.related || n.now < vouchTicks
 	return true
 }
 
