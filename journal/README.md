@@ -25,6 +25,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 **Never lose a point**
 
 - [One host for 512 logs](log-host.md)
+- [A leader on a bad link](slow-links.md)
 - [Disks that forget, and replicas that start over](forgetful-disks.md)
 - [From a request to a log entry](batching.md)
 - [Limits and fair shares before the log](limits.md)

@@ -46,7 +46,7 @@ sends twice what is only slow. So it is both: a call, whose failure is exact, an
 
 - **The 503 came too late to be read.** Without a majority a write was refused after 10.01 s, just as a sender with the common timeout of 10 s had hung up. A write now waits 8 s.
 - **A distant leader never got a write.** A node that says nothing for 750 ms is given up. The fault test gave one node 352 ms of delay and heavy loss, and a write hung for its full 10 s. Reading the code showed that
-  with a round trip over 550 ms *every* try is given up just before its first note. A node now gets longer on each try. A leader on a bad link is still slow: it keeps its partitions.
+  with a round trip over 550 ms *every* try is given up just before its first note. A node now gets longer on each try. That was not enough, and such a leader now [gives up its partitions](slow-links.md).
 - **A moved series stayed on its old partition's roll call**, and held a widened tenant for ten minutes after any intake left; the fault test found it in 7 runs of 9. A series is now signed off there, by a parcel without points.
 - Message numbers first began at 1, so a late note for a node's previous life could have acknowledged a new message. That was found by reading; they begin at random.
 - A proposal that came back with neither error nor result counted as stored. The log could once do that; now both sides refuse to.

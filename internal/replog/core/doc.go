@@ -8,7 +8,8 @@
 // goroutines; package sim runs the same Node from a seed.
 //
 // Consensus is go.etcd.io/raft's. Timers are ours: the library is never ticked,
-// so that its one source of randomness is never used.
+// so that its one source of randomness is never used. A leader that is short of
+// disk, CPU or network makes way for another (handover.go, distance.go).
 //
 // The invariants, and the files that keep them:
 //
