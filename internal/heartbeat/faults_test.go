@@ -29,6 +29,7 @@ const (
 	noDataFor  = 45_000 // the rule pages for an agent without a point for this long
 	sec        = time.Second
 	healthy    = 17 * sec
+	slowAtMost = 10 * sec
 	oneRuleRun = healthy + 30*sec
 )
 
@@ -102,9 +103,9 @@ func (w *trial) evaluate(i int) {
 			w.evaluated[p][i] = end
 			short := false
 			for _, a := range w.agents[i] {
-				// A slow clock's newest points miss their windows in good health too.
+				// A clock that is slow by more than slowAtMost misses its newest points in good health too.
 				from, _ := slices.BinarySearch(a.scraped, end-noDataFor+1)
-				to, _ := slices.BinarySearch(a.scraped, end+1+min(a.skew, 0).Milliseconds())
+				to, _ := slices.BinarySearch(a.scraped, end+1+min(a.skew+slowAtMost, 0).Milliseconds())
 				to = max(from, to)
 				there := len(slices.DeleteFunc(slices.Clone(a.scraped[from:to]), func(t int64) bool { return !a.acknowledged[t] }))
 				short = short || there < to-from
@@ -395,6 +396,7 @@ func clockFaults() []fault {
 		})},
 		{name: "half of agents 60 s behind", needs: holds, script: slow(60*sec, func(w *trial) { w.stallFor(90 * sec) })},
 		{name: "half of agents 20 s behind", needs: holds, script: slow(20*sec, func(w *trial) { w.stallFor(90 * sec) })},
+		{name: "half of agents 5 s behind", needs: holds, script: slow(5*sec, func(w *trial) { w.stallFor(90 * sec) })},
 		{name: "a tenth of agents 3 min ahead", needs: holds, script: func(w *trial) {
 			w.oneAgentIn(10, func(a *agent) { a.skew = 3 * time.Minute })
 			w.stallFor(90 * sec)

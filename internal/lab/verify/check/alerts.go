@@ -36,6 +36,7 @@ type alerts struct {
 	cut        map[world.Alert]*page         // the newest, if it was cut short
 
 	calm, lastRefusal time.Duration
+	slowToCatchUp     bool // has been reported
 }
 
 // rack is the progress of one group of rules.
@@ -43,6 +44,7 @@ type rack struct {
 	first, last int64         // windows that the Metronome has announced
 	settled     int64         // the first that was on time after the faults
 	delivered   bool          // all pages before it have come
+	outlived    int           // how many nodes had been removed when it was last on time in a lull
 	control     []world.Alert // what the fixed-delay evaluator has firing
 }
 
@@ -166,10 +168,15 @@ func (c *Checker) window(n *record.Notice) {
 	if !c.faults.allTouched && !c.faults.touched[n.Tenant] {
 		c.report.UntouchedDelay = max(c.report.UntouchedDelay, delay)
 	}
-	switch late := delay > c.w.Lateness+c.w.Interval; {
-	case late && len(c.faults.active) == 0:
+	late, lull := delay > c.w.Lateness+c.w.Interval, len(c.faults.active) == 0
+	if !late && lull && c.w.Offset(n.Window) > c.faults.changed+c.w.Interval {
+		r.outlived = len(c.faults.retired)
+	}
+	switch {
+	case late && lull:
 		took := c.now - max(c.faults.changed, c.alerts.lastRefusal)
-		if c.report.CatchUp <= catchUpWithin && took > catchUpWithin && c.catchUpIsOwed() {
+		if !c.alerts.slowToCatchUp && took > catchUpWithin && c.catchUpIsOwed(r) {
+			c.alerts.slowToCatchUp = true
 			c.broke(AlertsStalled, "%s was still %s behind, %s after the last fault and refusal", c.name(n.Alert), seconds(delay), seconds(took))
 		}
 		c.report.CatchUp = max(c.report.CatchUp, took)
@@ -180,8 +187,8 @@ func (c *Checker) window(n *record.Notice) {
 
 // catchUpIsOwed leaves out a replay that is slow on purpose, a roll call for a node that has gone
 // for good, and a run faster than life, in which Tidemark's own waits do not shrink with the rest.
-func (c *Checker) catchUpIsOwed() bool {
-	return c.w.Speed == 1 && !c.w.SlowReplay && len(c.faults.retired) == 0
+func (c *Checker) catchUpIsOwed(r *rack) bool {
+	return c.w.Speed == 1 && !c.w.SlowReplay && r.outlived == len(c.faults.retired)
 }
 
 // countPending counts the alerts that are in the middle of their `for`.

@@ -264,6 +264,23 @@ func TestTheControlCountsEachFalsePageOnce(t *testing.T) {
 	require.True(t, report.Passed())
 }
 
+func TestARemovalExcusesOnlyItsOwnRollCall(t *testing.T) {
+	for removedAt, broken := range map[time.Duration]bool{time.Second: true, 3 * time.Minute: false} {
+		s := flawlessAt(1)
+		s.add(removedAt, record.Event{Fault: &record.Fault{Retired: true, Nodes: []int{3}}})
+		s.add(3*time.Minute, record.Event{Fault: &record.Fault{ID: 1, Kind: "pause"}})
+		s.add(4*time.Minute, record.Event{Fault: &record.Fault{ID: 1, Over: true}})
+		const caughtUp = 4*time.Minute + 130*time.Second
+		for i, e := range s.events {
+			if e.Notice != nil && e.Notice.Rule == world.Metronome && e.At > 3*time.Minute {
+				s.events[i].At = max(e.At, caughtUp)
+			}
+		}
+		slow := func(v check.Violation) bool { return v.Check == check.AlertsStalled && v.At == caughtUp }
+		require.Equal(t, broken, slices.ContainsFunc(s.judge().Violations, slow), removedAt)
+	}
+}
+
 func TestCatchingUpIsTimedAtTrueSpeed(t *testing.T) {
 	for until, broken := range map[time.Duration]bool{110 * time.Second: false, 130 * time.Second: true} {
 		s := flawlessAt(1)
