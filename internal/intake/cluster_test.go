@@ -47,6 +47,7 @@ type cluster struct {
 	nodes []*node
 	write func(w http.ResponseWriter, r *http.Request, tenant string)
 	used  atomic.Int64
+	clock steppedClock
 
 	mu       sync.Mutex
 	leaders  [partitions]peer.ID
@@ -55,6 +56,13 @@ type cluster struct {
 	tenants  map[string]*tenant.Tenant
 	unsynced *tenant.Tenant
 }
+
+type steppedClock struct {
+	clock.Clock
+	step atomic.Int64
+}
+
+func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.step.Load())) }
 
 type node struct {
 	*peer.Network
@@ -71,7 +79,7 @@ type node struct {
 // simulate runs a test on a simulated clock, once the intake is ready.
 func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, tenants: map[string]*tenant.Tenant{}}
+		c := &cluster{t: t, clock: steppedClock{Clock: clock.System()}, tenants: map[string]*tenant.Tenant{}}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer time.Sleep(time.Second)
@@ -84,7 +92,7 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 		for p := range c.leaders {
 			c.leaders[p] = c.Replicas(series.Partition(p))[0]
 		}
-		beacon := heartbeat.NewBeacon(heartbeat.BeaconConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: clock.System()})
+		beacon := heartbeat.NewBeacon(heartbeat.BeaconConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
 		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(beacon, unread{}))[0].Serve
 		for _, run := range append(runs, beacon.Run) {
 			running.Go(func() { _ = run(ctx) })
@@ -106,7 +114,7 @@ func (c *cluster) addNode(network *peer.Network) (runs []func(context.Context) e
 	}
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
-		Memory: memory, MemoryUsed: c.used.Load, Clock: clock.System(),
+		Memory: memory, MemoryUsed: c.used.Load, Clock: &c.clock,
 	})
 	recorder := heartbeat.NewRecorder(heartbeat.RecorderConfig{
 		Replicas: heartbeat.Local(n.set), Intakes: func() []peer.ID { return []peer.ID{1} }, Network: n, Clock: clock.System(),

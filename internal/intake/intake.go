@@ -204,8 +204,10 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.beside = len(plain)
 	now, s := in.beacon.Now(), &r.tenant.Settings
+	// A step of the wall clock may be a correction, which only the points that agree with it can prove.
+	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
 	err := j.batch.Decode(r.Decoder, plain, wire.Rules{
-		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: now.Add(maxAhead).UnixMilli(), Now: now.UnixMilli(),
+		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Room: j.room,
 	})
 	if j.largest = max(j.largest, j.batch.Size()/4); err != nil {

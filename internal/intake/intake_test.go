@@ -163,6 +163,16 @@ func TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed(t *testing.T) {
 	})
 }
 
+func TestPointsAreTakenByEitherTimeWhileAStepOfTheClockIsOnTrial(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.clock.step.Store(int64(step))
+			c.post("team", hosts("up", 0, 1, time.Now(), 1), hosts("up", 1, 2, time.Now().Add(step), 1)).is(t, 204, "")
+			c.post("team", hosts("up", 0, 1, time.Now().Add(2*time.Hour), 1)).is(t, 400, "too far in the future")
+		})
+	}
+}
+
 func TestAFloodIsRefusedWithoutReachingALeader(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
