@@ -5,7 +5,7 @@ Nothing was lost, but one failed node had stopped everyone.
 
     tidemark verify --seed 167 --duration 1m --faults lossy --nodes 4 --partitions 512 --scale 0.01
 
-All runs were on a shared machine, at load averages between 45 and 480.
+All runs were on a shared machine, at load averages between 45 and 900.
 
 ## The wrong guesses
 
@@ -42,10 +42,12 @@ The first version had followers go by the distance that the leader reports, but 
 | Handing over alone | 0 | 4.9 s |
 | With deposing, as kept | 0 | 3.2 s |
 
-The bad node led nothing 2 to 3 s after the fault began, and had its groups back 8 s after it ended. With a build that deposed 0.8 s later, the same seed at ten times the load passed, and so did seeds 1 and 2 on three and five nodes.
+The bad node led nothing 2 to 3 s after the fault began, and had its groups back 8 s after it ended. With a build that deposed 0.8 s later, the same seed at ten times the load passed, and so did seeds 1 and 2 on three and five nodes. Seed 5 passed on the last build, as did 2,000 seeds of the [simulation](simulation.md), which now has this fault too.
 
-With 100 ms added to all that each of three nodes sent, for 45 s, no leader changed and the slowest write took 1.05 s. Nor did one change in 80 s with four nodes confined to one core, at 17,000 points a second.
-With twice that load and the load generator on the same core, the run broke down within seconds. One node there gave up its groups, once, and was not handed them back in the 20 s that we watched.
+With 100 ms added to all that each of three nodes sent, for 45 s, no leader changed and the slowest write took 1.05 s.
+
+Four nodes confined to one core, which other programs also used, took 80,000 points a second for 95 s without a change of leader. Then one of them stopped answering for some seconds, and lost two thirds of its groups. Within 20 s all were back, and stayed.
+Some writes took over 10 s meanwhile; the old code was not run that way, so we don't know whether it would have done better. With twice that load and the load generator on the same core, the run broke down at once, and says nothing but that one node gave up its groups once.
 
 ## What remains
 
