@@ -47,7 +47,7 @@ The bad node led nothing 2 to 3 s after the fault began, and had its groups back
 With 100 ms added to all that each of three nodes sent, for 45 s, no leader changed and the slowest write took 1.05 s.
 
 Four nodes confined to one core, which other programs also used, took 80,000 points a second for 95 s without a change of leader. Then one of them stopped answering for some seconds, and lost two thirds of its groups. Within 20 s all were back, and stayed.
-Some writes took over 10 s meanwhile; the old code was not run that way, so we don't know whether it would have done better. With twice that load and the load generator on the same core, the run broke down at once, and says nothing but that one node gave up its groups once.
+Two writes took over 10 s meanwhile and alerts fell a minute behind, so that run failed its checks; the old code was not run that way, so we don't know whether it would have done better. With twice that load and the load generator on the same core, the run broke down at once, and says nothing but that one node gave up its groups once.
 
 ## What remains
 
