@@ -230,8 +230,14 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	return os.Rename(c.file()+".new", c.file())
 }
 
-// Add starts one more node, which joins the others, and waits until it is ready.
+// Add starts one more node, which joins those that are running, and waits until it is ready.
 func (c *Cluster) Add(ctx context.Context) (*Node, error) {
+	c.seeds = nil
+	for _, n := range c.Nodes {
+		if n.Running() && len(c.seeds) < maxSeeds {
+			c.seeds = append(c.seeds, n.Peer)
+		}
+	}
 	n := c.newNode()
 	n.Command = c.command(len(c.Nodes) - 1)
 	if err := n.Start(); err != nil {
