@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"bufio"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,6 +24,31 @@ type markStatus struct {
 
 func markOf(t require.TestingT, n *rig.Node, tenant string) markStatus {
 	return decode[markStatus](t, call("GET", n.URL+"/api/v1/watermark", "", "X-Scope-OrgID", tenant))
+}
+
+// A sender whose connection is closed as it writes is turned away unseen, while heartbeats still vouch for it.
+func TestAStoppingNodeKeepsIdleConnectionsDuringItsNotice(t *testing.T) {
+	t.Parallel()
+	stopping := start(t, 3).Nodes[0]
+	conn, err := net.Dial("tcp", strings.TrimPrefix(stopping.URL, "http://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	ask := func() *http.Response {
+		_, err := io.WriteString(conn, "HEAD /-/ready HTTP/1.1\r\nHost: tidemark\r\n\r\n")
+		require.NoError(t, err)
+		answer, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodHead})
+		require.NoError(t, err)
+		return answer
+	}
+	require.False(t, ask().Close)
+
+	var stop sync.WaitGroup
+	defer stop.Wait()
+	stop.Go(func() { stopping.Stop() })
+	for call("GET", stopping.URL+"/-/ready", "").status == http.StatusOK {
+		time.Sleep(20 * time.Millisecond)
+	}
+	require.True(t, ask().Close)
 }
 
 func TestAStoppingNodeDoesNotVouchForSendersThatCannotConnect(t *testing.T) {
