@@ -62,4 +62,5 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
 - [The simulation, and what it found](simulation.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
+- [Races and limits, mended late](late-fixes.md)
 - [A benchmark that checks every answer](benchmarking.md)

@@ -1,7 +1,7 @@
 # Fault tests that were changed after they failed
 
 When a fault test fails, the system is to be fixed. These tests were changed instead, so each change was reviewed against
-two questions: was the old test really wrong, and is the new one as strict? Four were not as strict, and have been tightened.
+two questions: was the old test really wrong, and is the new one as strict? Seven were not as strict, and have been tightened. One remains weaker than it was.
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
@@ -16,6 +16,12 @@ two questions: was the old test really wrong, and is the new one as strict? Four
 | Log simulation: ten minutes for an orphan | In part | **Tightened** |
 | Browser test: what a group waits for | Yes | Yes |
 | Log: a shortage of descriptors may refuse | Yes | Yes |
+| `freeze` scenario: waits 24 s, not 10 | Its rule was | **Tightened** |
+| `TestFaults`: a slow clock's newest points | Yes | **Tightened** |
+| Log simulation: slower clients in a calm, a larger log | Probably | **No** |
+| Checker: 120 s to catch up, and its exemptions | It had no limit | **Tightened** |
+| Query: the hedge test kills the third replica | Yes | Yes |
+| Query: the silences in the test that each partition is read once | Can't be told | Yes |
 
 ## The heartbeat simulation
 
@@ -62,3 +68,29 @@ page must still show the watermark as held. This one was judged by reading, and 
 
 The first version of this test allowed no proposal to be refused while the log could not be written, and passed only by its timing. A refusal that can be retried is what is promised then. It now sends
 an entry again after that error alone, and still requires exactly the right contents after a restart. Without the fix that it guards, it still fails.
+
+## A second review
+
+The rest were judged by someone who had written neither the tests nor the reviews above.
+
+**The freeze.** The rule changed: an intake that is cut off may refuse a waiting sender for 14 s more, so a short horizon is that much longer while it is away. The old 10 s were therefore wrong. But 24 s
+would also have passed a freeze that was 4 s too long, or had no extension at all. The scenario now has both sides of the edge, at 19 and 20 s, and shows that a restart still costs only the horizon.
+
+**Slow clocks.** The judge had never met one, and would have demanded points that are late in good health too, which the promise excludes. But it then excused as much as the clock was slow, even within the lateness,
+where everything is owed. It now excuses only what lies beyond 10 s, and a fleet 5 s behind has been added. Both pass unchanged code. Agents that are a minute or more behind are still not judged at all,
+as nothing is promised them: those runs show that their neighbours do not page, and that the watermark gets past them.
+
+**The calms.** With clients at full pace throughout, 10 of 150 seeds did not heal, and every failure was of that kind: none broke a rule of safety. Two narrower excuses were tried. Slowing only for the smallest messages failed 8 of 500 seeds,
+and only when both log and messages are small, 11 of 463. All but one of these failures had messages of 1 KiB or less, and that one had a log of 48 KiB, which fits the explanation that such limits carry less than the clients send.
+The seeds were not traced one by one, so it is not proved. What is lost is that healing under full load is shown for only one combination of limits in nine, the roomiest; storms are at full pace in all.
+The larger log matters little: without it 1,200 seeds passed, and 1 of 900 failed when all had the smallest log and messages. It stays.
+
+**Catching up.** The limit is new, so nothing was lost. A slow replay can't meet it by construction, and a faster run does not shrink Tidemark's own waits; both exemptions stand. But one removed node excused every
+later fault of the run, however long. It now excuses a group only until that has been on time again with no fault going on. A forgery shows the difference. The 120 s start again at any tenant's refusal, as the promise has it,
+so a run in which some tenant is always being refused judges nothing here.
+
+**The hedge.** If the probe found its majority without the node that was to stall, that node was never asked, and no hedge was due. The test failed one run in ten for that. With the third replica dead the node must be asked.
+The assertions are the same, 200 runs pass, and it fails when hedges for stalls are switched off.
+
+**Each partition once.** The silences were changed before the test was first committed, so the two can't be compared. As it stands it requires that failovers and both kinds of hedge occur, its silences reach past the point at which
+a node is given up, and it fails when a call's reply is kept beside its hedge's.
