@@ -74,6 +74,14 @@ func wrongAnswers() []forgery {
 			without(r, 2)
 		}, breaks(check.EarlyWatermark)},
 		{"the watermark passes a point in its agent", func(s *story) { raw(s); s.delay(10, 2*time.Minute, 2*time.Minute) }, breaks(check.EarlyWatermark)},
+		{"the watermark passes the hosts' last scrapes", func(s *story) {
+			r := s.ask(auditAt, world.Raw)
+			r.Watermark, r.End, r.Window = s.w.Clock(auditAt), r.End+30_000, r.Window+30_000
+			if last, next := s.w.Scrapes(0, r.End-30_000, s.w.Clock(drainAt)); last < next {
+				p := &r.Series[0]
+				p.Times, p.Values = append(p.Times, s.w.Timestamp(0, last)), append(p.Values, s.w.Value(0, world.LoadSlot, last))
+			}
+		}, nil},
 		{"the test itself took that point late", func(s *story) {
 			raw(s)
 			s.delay(10, 2*time.Minute, 2*time.Minute)

@@ -27,8 +27,11 @@ func (c *Checker) state(host, scrape int) state {
 	return unsent
 }
 
-// awaited reports whether a watermark must wait for the scrape.
+// awaited reports whether a watermark must wait for the scrape. What a host has not sent when it is stopped never comes.
 func (c *Checker) awaited(host, scrape int) bool {
+	if !c.judgingAlerts() && c.state(host, scrape) == unsent {
+		return false
+	}
 	return c.w.Hosts[host].Role == world.Steady && c.w.Alive(host, scrape) &&
 		!c.tardy[record.Batch{Host: host, From: scrape, To: scrape + 1}]
 }
