@@ -284,7 +284,11 @@ func (r *run) profile(ctx context.Context, phase string, d time.Duration) (wait 
 
 // conclude waits for the pages that are due, and then audits a sample of the tenants.
 func (r *run) conclude(ctx context.Context) {
-	const patience = 4 * time.Minute
+	patience := 4 * time.Minute
+	if r.system.lost.Load() != 0 {
+		// A tenant whose host died while an intake was gone waits for that intake's roll call.
+		patience += 10 * time.Minute
+	}
 	began := time.Now()
 	defer showProgress(r.log, "last checks", func() (float64, string) {
 		v := r.pager.Verdict()
