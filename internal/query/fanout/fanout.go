@@ -85,8 +85,9 @@ func (r *Result[R]) whole() bool { return r.Err == nil && len(r.Unserved) == 0 }
 
 // Run reads the partitions, trying each of a partition's candidates at most once.
 func Run[R any](ctx context.Context, f *Fanout, job Job[R], partitions []series.Partition) Result[R] {
-	r := &run[R]{f, job, len(partitions)}
+	r := &run[R]{Fanout: f, job: job, partitions: len(partitions)}
 	calls, unserved := r.assign(partitions, nil, First)
+	r.crush = time.Duration(max(0, len(calls)-fewCalls)) * perCall
 	f.stalls.earn(len(calls))
 	f.delays.earn(len(calls))
 	return r.cover(ctx, calls, unserved, nil)
@@ -96,6 +97,8 @@ type run[R any] struct {
 	*Fanout
 	job        Job[R]
 	partitions int
+	// crush is how long a call may wait behind the job's others. That is no sign of a stall.
+	crush time.Duration
 }
 
 func (r *run[R]) assign(partitions []series.Partition, tried []peer.ID, why Why) (calls []Call, unserved []series.Partition) {
@@ -157,7 +160,7 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
 	var rival chan Result[R]
-	look := time.NewTimer(nextLook(0, r.job.Patient))
+	look := time.NewTimer(nextLook(0, r.job.Patient) + r.crush)
 	defer look.Stop()
 	for {
 		select {
@@ -174,8 +177,8 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 			if silence > lostAfter {
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
-			look.Reset(nextLook(elapsed, r.job.Patient))
-			if why, payer := r.reasonToHedge(cost, elapsed, silence, r.job.Patient); payer != nil && hedge == nil {
+			look.Reset(nextLook(elapsed, r.job.Patient) + r.crush)
+			if why, payer := r.reasonToHedge(cost, elapsed-r.crush, silence-r.crush, r.job.Patient); payer != nil && hedge == nil {
 				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && payer.take() {
 					rival = make(chan Result[R], 1)
 					go func() { rival <- r.cover(ctx, calls, nil, tried) }()

@@ -14,6 +14,9 @@ const (
 	lateAfter    = 25 * time.Millisecond
 	// lostAfter is the silence after which a call is given up, whatever the budget.
 	lostAfter = 400 * time.Millisecond
+	// perCall is about what it takes to send a call and take in its answer. The waits
+	// above allow for fewCalls side by side.
+	perCall, fewCalls = 100 * time.Microsecond, 16
 	// patientFactor stretches the waits of a job that nobody is watching.
 	patientFactor = 10
 )
