@@ -12,10 +12,10 @@ const (
 	// Shipments a second at which a node becomes crowded, and calm again.
 	crowdedRate, calmRate = 250, 200
 
-	// Where each leader has only a few partitions, they no longer share their rounds. So once a
-	// beat has sent wideMessages, the beat is wideBeat, until none has sent narrowMessages for a second.
-	wideBeat                     = 6 * beat
-	wideMessages, narrowMessages = 128, 96
+	// The more leaders there are, the fewer partitions share each round. A beat that has sent
+	// broadMessages is followed by crowded ones, and one that has sent wideMessages by wide ones.
+	wideBeat                    = 6 * beat
+	broadMessages, wideMessages = 16, 128
 )
 
 // A tempo chooses the beat. Beats fall on multiples of the wall clock, so that
@@ -24,24 +24,30 @@ type tempo struct {
 	crowded   bool
 	shipments int
 	since     time.Duration
-	wideUntil time.Duration
+
+	broadUntil, wideUntil time.Duration
 }
 
-// sent takes note of how many messages have left together.
+// sent takes note of how many messages have left together. A longer beat lasts
+// until none has come to three quarters of its number for a second.
 func (t *tempo) sent(messages int, mono time.Duration) {
-	if messages >= wideMessages || messages >= narrowMessages && mono < t.wideUntil {
-		t.wideUntil = mono + time.Second
+	prolong := func(until *time.Duration, least int) {
+		if messages >= least || messages >= least*3/4 && mono < *until {
+			*until = mono + time.Second
+		}
 	}
+	prolong(&t.broadUntil, broadMessages)
+	prolong(&t.wideUntil, wideMessages)
 }
 
 // untilBeat returns the time from now to the next beat.
 func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
 	if span := mono - t.since; span >= time.Second {
 		rate := float64(t.shipments) / span.Seconds()
-		*t = tempo{crowded: rate >= crowdedRate || t.crowded && rate > calmRate, since: mono, wideUntil: t.wideUntil}
+		t.crowded, t.shipments, t.since = rate >= crowdedRate || t.crowded && rate > calmRate, 0, mono
 	}
 	interval := beat
-	if t.crowded {
+	if t.crowded || mono < t.broadUntil {
 		interval = crowdedBeat
 	}
 	if mono < t.wideUntil {
