@@ -15,7 +15,9 @@ const (
 	// within bounds. Moves wait for the save, so they cut the rest short.
 	restFactor, movingRestFactor = 200, 5
 	minRest, maxRest             = 200 * time.Millisecond, time.Minute
-	retrySaveAfter               = 5 * time.Second
+	// Every node saves every change, so the least rest grows with their number.
+	restPerMember  = 20 * time.Millisecond
+	retrySaveAfter = 5 * time.Second
 )
 
 // place gives the host its replicas. It comes before the host runs, which must know from the first whom to wait for.
@@ -62,7 +64,8 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 }
 
 func (l *life) restAfterSave(ctx context.Context, took time.Duration, arranged uint64) {
-	ctx, cancel := context.WithTimeout(ctx, min(max(restFactor*took, minRest), maxRest))
+	least := max(minRest, time.Duration(len(l.catalog.Members()))*restPerMember)
+	ctx, cancel := context.WithTimeout(ctx, min(max(restFactor*took, least), maxRest))
 	defer cancel()
 	for clock.Sleep(ctx, min(max(movingRestFactor*took, minRest), retrySaveAfter)) && l.catalog.Arranged() == arranged {
 	}
