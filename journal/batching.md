@@ -22,7 +22,7 @@ The self-clocked variant is the textbook adaptive one, and it lost: it spends wh
 parcels and not six. The beats are multiples of the wall clock for that reason.
 
 What won adapts to the *load* and keeps the common phase. A request that has the node to itself leaves at once. Otherwise the beat is 40 ms, and from 250 requests a second it is 80,
-which falls on the same instants. That gives up the aim of a 50 ms p99, which not even 20 ms reached here, for a fifth of the write path's cores. 120 ms saved little more, and leaves too little room under 250 ms.
+which falls on the same instants. That gives up the aim of a 50 ms p99, which not even 20 ms reached here, for a fifth of the write path's cores. 120 ms saved little more, and leaves too little room under 250 ms. (We [went there later](cores.md) all the same, when cores were short.)
 
 ## Labels or hashes
 

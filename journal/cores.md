@@ -4,7 +4,7 @@
 they are paid for each round, each parcel or each collection, and not for each point.
 
 **How it was measured.** `tidemark bench --fill 5m --warmup 15s --duration 20s`, six nodes on a quiet 32-core machine, with a profile of one node. So short a run still pays for
-parsing rules and for its fill, and reads higher than a full one. Each row is **one run**, except the third.
+parsing rules and for its fill, and reads higher than a full one. Each row is **one run**, except that the third has two.
 
 | | Cores | One node's CPU, seconds in 19 | Write p50, ms | p99, ms |
 |---|---|---|---|---|
@@ -39,6 +39,9 @@ With 2.5 million series in 256 shards and 48 to a batch, one thread's CPU time, 
 
 A node was meant to let 160 MiB of garbage gather. The percentage for that was worked out in whole multiples of the live heap, so with more than 80 MiB alive it was the default, and marking still took 6 to 7%.
 It is now 320 MiB, and not rounded. That spends memory, of which there was some to spare.
+
+With all of this (72e524a), and a warm-up of 35 s, one run took **5.5 cores and 6.6 GiB**, with writes at 90 ms and a p99 of 213 (149 later in the same run). It had five minutes of history and not an hour, so it flatters the queries,
+and it can't be set against the table. [docs/benchmarks.md](../docs/benchmarks.md) has the full runs.
 
 ## What we left
 

@@ -62,7 +62,7 @@ At first "the flood" was whoever held most at that instant. One relay's large re
 | 12.9 | 5.3 | 8.4 | 8.4 GiB | 2.2 s | 0.5 s |
 
 Throughput did not fall under overload, nothing was wrong or falsely paged, and in the next 15 s the median write was as before. These senders wait for each answer, so they were slowed and never refused. But dashboards were
-far over 200 ms at every rate, so **no highest ingest is established**. Fifty tenants at the floor of 8 MiB each are a long queue, and pacing them does not free a processor for queries: that is the thing to try next.
+far over 200 ms at every rate, so **no highest ingest is established**. Fifty tenants at the floor of 8 MiB each are a long queue, and pacing them does not free a processor for queries: that seemed the thing to try next. [Most of it was something else](peak-ingest.md).
 
 **Not measured here:** a ten-minute overload, and the neighbours' figures at full size on a quiet machine. A full-size run of both bursts lost nothing, answered nothing wrongly and paged nobody falsely, but the servers
 got only half of their cores, so its latencies (seconds, with 740 writes timed out) say nothing about isolation either way.

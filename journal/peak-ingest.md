@@ -25,9 +25,23 @@ A gate at the intake sends nothing twice, but a request holds its place there un
 
 ## Where it stands
 
-The stand-in's load and the surge together, six nodes on a quiet 32-core machine, five minutes of history, one run each. The first rows are all onset.
+Six nodes on a quiet 32-core machine, one run each, with five minutes of history. Rates include the stand-in's own 0.3 million. The 90 s rows are one run of 72e524a, one phase after the other, so the second creates no series:
+`tidemark bench --fill 5m --warmup 35s --duration 25s --scenario ingest=3e6,ingest=3e7 --scenario-duration 90s --recovery 20s`. The 15 s rows are from just before f15b0cb's larger heap.
 
-| Offered, million a second | For | Accepted | Cores | GiB | Query p99, ms | Over 200 ms | The last, at | Fleet's write p99, ms |
+| Offered, million a second | For | Accepted | Cores | GiB | Query p99, ms | Over 200 ms | The last, at | The stand-in's write p99, ms |
 |---|---|---|---|---|---|---|---|---|
 | 3.3 | 15 s | 3.2 | 21.6 | 16.0 | 408 | 38 of 729 | 6.6 s | 1,734 |
+| 3.3 | 90 s | 3.3 | 17.9 | 16.9 | 383 | 105 of 4,534 | 15.3 s | 3,764 |
 | 40 | 15 s | 8.9 | 25.5 | 17.2 | 1,048 | 261 of 741 | the end | 3,615 |
+| 30 | 90 s | 13.3 | 26.6 | 15.5 | 713 | 567 of 4,547 | the end | 2,429 |
+
+No answer was wrong, and no page false or missed.
+
+**At 3.3 million**, no dashboard took 200 ms in the last 75 s. If that went on, the onset would be a third of a percent of ten minutes, and the p99 under 200 ms. **We have not run the ten minutes since the fixes**, so that is arithmetic and not a result.
+Before them (31e318e), ten minutes were all accepted, but the onset left a backlog of 89 s, took 36 GiB, and made the p99 1.5 s.
+
+**The onset still hurts.** For 4 to 15 s the neighbours' writes take seconds, and in the longer run 196 of them timed out. The machine is full then, and a gate that is fair to 50 tenants gives away a great deal. Requests
+that follow a series' first also find it unknown, and send its labels again. Stopping that is what we would try next.
+
+**Under overload** throughput rose and memory did not: senders that are behind put several points of a series in one request, which is far cheaper. These senders wait for each answer, so most were slowed, and 3% of their requests got 503.
+None of the stand-in's did. In the 20 s after it, query p99 was 72 ms and write p99 294. Ten minutes of overload were not run, and neither was any rate between 3.3 and 30 million for longer than its onset.

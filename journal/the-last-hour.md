@@ -58,4 +58,4 @@ of its stream. Within a request the next series is guessed to be in the next slo
 
 A profile blamed a quarter of it on the map of tenants, so we found the tenant by way of the series instead. Side by side
 in two clusters, three times, that took 2.08, 2.06 and 1.71 s of CPU against 1.97, 2.33 and 1.81: nothing. The map's misses had
-been overlapping the others. What would help is to look up all the series of several log entries at once, which we have not tried.
+been overlapping the others. What would help is to look up all the series of several log entries at once. [Doing so for one entry](cores.md#reading-ahead) later helped a little.
