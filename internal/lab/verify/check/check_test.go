@@ -127,6 +127,14 @@ func wrongService() []forgery {
 			fault(s, 0, record.Fault{Tenants: []int{1}})
 			s.refuse(midway, since(time.Minute), 5)
 		}, breaks(check.WritesStalled)},
+		{"a write sent before a node was back is reset", func(s *story) {
+			fault(s, 0, record.Fault{Nodes: []int{0}})
+			fault(s, midway-20*time.Second, record.Fault{Over: true})
+			s.refuse(midway, record.Attempt{Start: midway - 21*time.Second, Error: "connection reset"}, 0)
+		}, nil},
+		{"a write sent after that is reset", func(s *story) {
+			s.refuse(midway, record.Attempt{Start: midway - 19*time.Second, Error: "connection reset"}, 0)
+		}, breaks(check.WritesStalled)},
 		{"a write is never taken", func(s *story) { s.delay(10, 0, time.Hour) }, breaks(check.WritesStalled)},
 		{"a refusal is a 429", func(s *story) { s.refuse(midway, record.Attempt{Since: midway, Status: 429}, 5) }, breaks(check.WrongRefusal)},
 		{"a refusal lacks Retry-After", func(s *story) { s.refuse(midway, since(0), -1) }, breaks(check.WrongRefusal)},

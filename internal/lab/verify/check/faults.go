@@ -89,6 +89,9 @@ func (fs *faults) owed(node, tenant int) bool {
 
 // overdue reports whether a failed attempt ended a longer wait than the faults can excuse.
 func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool {
+	if a.Status == 0 && a.Start < fs.changed && strings.Contains(a.Error, "connection reset") {
+		return false // it was sent to a machine that was off, and TCP took this long to find out
+	}
 	return now-max(a.Since, fs.changed) >= patience && fs.owed(a.Node, tenant)
 }
 
