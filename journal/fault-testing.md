@@ -36,14 +36,16 @@ Each of these changed the test after a failure, so each is listed.
 
 - It called an alert stuck if its resolution had not come once evaluation had caught up. Tidemark leaves a late alert firing for as long as it really fired, or
   Alertmanager would never page for it. The checker now waits for those resolutions, and also *requires* that a late alert is left firing. That new check first failed
-  alerts that were resolved only to fire again at once, which Alertmanager can't see. Corrected, it found bugs 2 and 3 below.
+  alerts that were resolved only to fire again at once, which Alertmanager can't see. Corrected, it found bug 2 below.
 - It gave alerts a few minutes to catch up, where the documents allow a roll call ten. It now allows that. If all that holds the noisy tenant is a roll call for
   the series of its rolled-back burst, the test releases it, as an operator would.
 - On other machines it took a node's `/-/ready` for the state of the network. In a split of two from three every node stays ready, and it blamed Tidemark for partitions
   that had no majority. It is now told of such a split beforehand. It also blamed 18 writes that met a node in the second between its power cut and the health check.
-- Clusters side by side picked the same free port, and a drain used a node's id just as a wipe changed it.
+- It blamed 46 writes that were sent to a machine as it was cut off and lost power, and that TCP reset 11 s after it was back.
+- In an audit that lasts longer than the lateness, it wanted the watermark to wait for scrapes that its own agents, by then stopped, had never sent.
+- Clusters side by side picked the same free port; a drain used a node's id just as a wipe changed it; and a new node was told to join three founders that had all been removed.
 
-[A review of these changes](changed-fault-tests.md) found two of them too lenient.
+[A review of these changes](changed-fault-tests.md) found two of them too lenient. It was made before the changes for the reset writes, the long audit and the new node's `--join`.
 
 ## Breaking Tidemark on purpose
 
@@ -65,3 +67,74 @@ Each part's author wrote a patch that breaks it in one way. They were applied un
 The old disk taught something. Seed 5 caught it, but lost no data, since a forgetful voter does harm only beside a lagging one. The `relapse` fault, and seed 8,
 were added to arrange that, and then acknowledged points vanished as they should. (A wiped node returns under a new id, so an old disk is the form that this breakage takes.)
 Also, `kill -9` can't show a missing fsync, since the page cache survives it. What caught that breakage was stalling every disk and seeing writes acknowledged anyway.
+
+## Bugs found
+
+None lost a point, shortened an answer or paged falsely.
+
+1. **A widened tenant's alerts waited ten minutes** after any node left for good. Its series had moved to new partitions, so they never turned up in the old ones' roll call. Seven of nine mixed runs ended so.
+   They passed, since ten minutes is the documented limit; it showed as runs that would not end. Series that move now sign off.
+2. **A late page was taken back within seconds**, too soon for Alertmanager to send it, if a node's clock was stepped meanwhile: the time for which it stays firing was kept by the wall clock. `missed-page`, in 6 of 23 mixed runs.
+   The first guess, that Alertmanager's being down was the cause, was wrong. Fixed in f97a80b.
+3. **Three hosts with slow clocks held their tenant 3 minutes behind for good.** They were harmless until an outage put the watermark behind them, and from then on they looked like a backlog. Only the run at true speed showed it,
+   since the compressed outage is shorter than the skew. Fixed in d8261e3.
+4. **One node with a bad link stalled writes at all the others.** It stayed just well enough to keep leading. Small runs showed one or two stalled writes now and then; at the stand-in's load there were 16,259 in 26 s, and
+   12,856 with only 143 ms and 12% loss. A first fix, at the intake, was not enough. Since e4dad6d such a node hands its partitions over.
+5. **A wiped node never came back** if every node in its `--join` had since been removed. The test was first changed to suit; a review undid that, and the node now asks whoever calls it (408dbd0).
+
+Three things are left open.
+
+- In one run of seed 7 a node vanished during `stutter`, with nothing in its log. Two more runs of that seed and eight minutes of `stutter` did not repeat it. Process ids were being reused within minutes on that machine,
+  so a stray signal is possible, but that is a guess. A node's log now ends with the signal that killed it.
+- With the test and four nodes all confined to one busy core, the watermark passed requests that had been started up to 6 s before. The record can't say whether they waited in the client or, unread, in a node's socket. With the
+  test on cores of its own it did not happen in three short runs. Those showed something else: a core that held 50,000 points a second acknowledged about 6,000 when offered 100,000, with the clients' timeouts cut to a fifth.
+- Faults less than a retry horizon apart can stop alerts for as long as they go on, if each makes a write fail: four pauses of 30 s, 50 s apart, delayed a window by 341 s. That is by design, and `TidemarkAlertsDelayed` says so.
+
+## The scenarios at true speed
+
+Three nodes, 2,000 series, 12 tenants with nine rules each, default lateness and retry horizon; b0e17e8, seed 3, one run each. **Every run had no false page, false resolution, double page or missed page.**
+The control waits 15 s, and the figure in brackets is its false pages from answers that were complete, which refusing partial answers would not have stopped. With no fault a window's page came after 16 s.
+Catching up counts from the end of the fault or the last refusal.
+
+| Scenario | Real pages | Control's false pages | Longest delay | Caught up in |
+|---|---|---|---|---|
+| `healthy` | 26 | 0 | 73 s (Alertmanager down) | 4 s |
+| `partition-down` | 28 | 30 (9) | 192 s | 95 s |
+| `lagging-partition` | 29 | 9 (6) | 185 s | 95 s |
+| the same with 500,000 series and 100 tenants (ffd4578) | 401 | 17 (0) | 197 s | 92 s |
+| `slow-replay` | 51 | 51 (2) | 397 s | 283 s |
+| `tenant-refused` | 40 | 19 (19) | 283 s | 97 s |
+| `intake-paused` | 39 | 2 (2) | 217 s | 97 s |
+| `pauses-in-a-row` | 51 | 8 (8) | 341 s | 93 s |
+| `cluster-down` | 40 | 49 (49) | 224 s | 92 s |
+| `cluster-shattered` | 39 | 45 (45) | 220 s | 92 s |
+| `pinned-down` | 50 | 80 (80) | 407 s | 92 s |
+| `pinned-cut-off` | 50 | 80 (80) | 405 s | 96 s |
+| `pinned-clean-stop` | 40 | 71 (71) | 223 s | 92 s |
+| `partial-reach` | 40 | 104 (104) | 225 s | 97 s |
+| `late-intake` | 39 | 40 (0) | 219 s | 97 s |
+| `skewed-agents` | failed: bug 3 | | | never |
+| the same after the fix (ffd4578) | 30 | 48 (9) | 199 s | 100 s |
+| `stepped-clock` | 44 | 0 | 16 s | 0 s |
+| `evaluator-killed` (9 alerts pending at a kill) | 48 | 0 | 186 s | 91 s |
+| `recording-chain` | 50 | 29 (0) | 351 s | 91 s |
+| `burst` | 26 | 0 | 134 s | 92 s |
+| `overload` | 40 | 0 | 233 s | 97 s |
+
+One partition of 512 fools the control so little because few tenants use any one partition, and because the control watches one rack of each tenant.
+
+## Runs on one machine
+
+At five times real speed unless it says otherwise. A mix is 2 to 8 minutes of faults on 3 to 6 nodes.
+
+| Commit | Runs | Failed | Why |
+|---|---|---|---|
+| 30c8d20 | 3 | 2 | The test: held-back resolutions. |
+| 446f633 | 20 scenarios, 7 mixes | 16 | The test: 14 by its new check on late pages, and clean when their records were judged again; a port. One stopped in bug 1. |
+| 74c74b5, 8af0fe3 | 12 mixes | 1 | Bug 2. |
+| b0e17e8 | 20 scenarios at true speed | 1 | Bug 3. |
+| 142f412 | 11 mixes | 6 | Bug 2 in five, with bug 4 in one of them; the test's drain. |
+| 526d3fa | 9 mixes | 2 | Bugs 4 and 5. |
+| 5c1bc1b | 9 mixes | 1 | Bug 4. |
+| ffd4578 | 18 mixes, 2 scenarios at true speed | 3 | Bug 4; the node that vanished; the test's `--join`. |
+| 16a88fc | 14 scenarios, new seed | 0 | |
