@@ -49,6 +49,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 
 - [Who is a node, and where replicas go](membership.md)
 - [Widening a tenant without moving data](widening.md)
+- [What grows with the cluster](scale.md)
 - [A backup is files, a restore is writes](backups.md)
 
 **Adoption**
