@@ -138,3 +138,17 @@ At five times real speed unless it says otherwise. A mix is 2 to 8 minutes of fa
 | 5c1bc1b | 9 mixes | 1 | Bug 4. |
 | ffd4578 | 18 mixes, 2 scenarios at true speed | 3 | Bug 4; the node that vanished; the test's `--join`. |
 | 16a88fc | 14 scenarios, new seed | 0 | |
+| 410893c | 20 scenarios and 8 mixes, new seeds but for bug 4's; CI's 8 seeds and 4 of its scenarios | 0 | |
+
+## Runs on separate machines
+
+Five virtual machines of 8 cores, 512 partitions, and a sixth machine for the test. A power cut there drops whatever was not synced, and a partition is a real one.
+
+**Power cuts** (b0e17e8; 750,000 series, 150,000 points a second, three times real speed, 7 minutes). Four cuts of all five machines, two of them 12 s apart; three of one or two machines; four partitions.
+86 million points acknowledged and 3,746 real pages: none lost, short, false or missed. The control raised 2,611 false pages. The run failed on waiting times during the split that it had not been told of, and
+passed when the record was judged again with the split written in.
+
+**The same on later code** (3d8f3e0; 400,000 series, 53,000 points a second, twice real speed, 18 minutes). Two power cuts of all and two of one, a split, a pause, and 47 injected faults, ten of them `lossy`.
+63 million points and 3,168 real pages, **every promise kept**, and no write refused while a majority lived. The control raised 505 false pages. It shared the machines with the run below.
+
+**The hour** was begun three times with seed 202. The first was stopped after 5 minutes, for the test's own mistake about health checks. The second (5ba263a) was stopped after 20, having met bug 4.
