@@ -61,3 +61,22 @@ compared. So we can't say whether VictoriaMetrics gave short dashboard answers, 
   measuring the health check. Agents do go on sending to it until their balancer notices, in a second or two.
 - Canary rules put the window's time in a label, so each window raises a new alert. That gives the evaluation delay and
   finds skipped windows on any system, without reading its metrics.
+
+## The rivals
+
+**VictoriaMetrics cluster v1.150.0**, built from its tag, each process with `GOMAXPROCS=16`, and a tenant of its own for each of ours:
+
+- six `vmstorage`: `-retentionPeriod=15d -dedup.minScrapeInterval=1ms -memory.allowedBytes=6GiB`
+- two `vminsert`: `-replicationFactor=3 -memory.allowedBytes=2GiB`
+- two `vmselect`: `-replicationFactor=3 -dedup.minScrapeInterval=1ms -memory.allowedBytes=4GiB -search.maxUniqueTimeseries=2000000
+  -search.maxSamplesPerQuery=0 -search.logSlowQueryDuration=0`, with its cache of results on, and without `-search.skipSlowReplicas`
+- one `vmalert`: `-rule.updateEntriesLimit=0`, the default delay of 30 s, and no remote write of its state
+
+The benchmark had `--dialect --visible-after 35s`. We did not try other memory sizes at full scale; smaller caches might
+lower its memory, at a cost in processor time. The Go module proxy refused the cluster's version, so it could not be
+installed on the idle machine that most runs used. It ran on the development machine while all other work stood still, and
+there was time for only one such pair of runs.
+
+**Prometheus 3.16** (module v0.316.0): `--web.enable-remote-write-receiver --web.max-connections=15000
+--query.max-samples=500000000 --query.max-concurrency=32`, an out-of-order window of 30 minutes and a
+`rule_query_offset` of 15 s. Tenants were a label (`--tenant-label`).
