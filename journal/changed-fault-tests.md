@@ -94,3 +94,11 @@ The assertions are the same, 200 runs pass, and it fails when hedges for stalls 
 
 **Each partition once.** The silences were changed before the test was first committed, so the two can't be compared. As it stands it requires that failovers and both kinds of hedge occur, its silences reach past the point at which
 a node is given up, and it fails when a call's reply is kept beside its hedge's.
+
+## The last few
+
+Each was judged by reading, by someone who had not made the change.
+
+- **The freeze's edges, slow clocks and removals** (`916a232`) only take excuses away.
+- **Scrapes that were never sent** (`3d8f3e0`). Once the test has stopped its hosts, a scrape that they never tried to send is never coming, so a watermark may pass it. Before that moment nothing is excused.
+- **A reset from a machine that was off** (`e7ad127`). It excuses only an attempt that began before the last change of faults and ended in a reset. A node that hangs or refuses is still caught, and so is the sender's next attempt.
