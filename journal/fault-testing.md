@@ -152,3 +152,22 @@ passed when the record was judged again with the split written in.
 63 million points and 3,168 real pages, **every promise kept**, and no write refused while a majority lived. The control raised 505 false pages. It shared the machines with the run below.
 
 **The hour** was begun three times with seed 202. The first was stopped after 5 minutes, for the test's own mistake about health checks. The second (5ba263a) was stopped after 20, having met bug 4.
+The third (5c1bc1b) ran to its end at the stand-in's load and true speed: 5 million series, 333,000 points a second, 15,000 rules. It had 87 injected faults, among them two bursts of 3 million series with no limits and a flood.
+From outside came four power cuts of all machines and seven of one or two, four partitions, two pauses, a kill, a clean restart, a wiped disk and an old one. It had no joins or drains. **It did not pass.**
+
+| | |
+|---|---|
+| Points acknowledged; queries | 1,386,276,120; 449,638 |
+| Lost, duplicated, wrong or out of order; silently short answers; points not visible in 10 s | 0; 0; 0 |
+| Windows; real pages | 219,412; 64,932 |
+| False pages, false resolutions, double pages, missed pages, wrong windows | 0 |
+| The control's false pages, on 128 of the 1,667 groups | 3,248 |
+| Longest delay; time to catch up | 17 min 23 s; 112 s |
+| `writes-stalled` | **65,932** |
+| `early-watermark`; `stuck-alert` | 156,403; 16 |
+
+The stalled writes are bug 4, fixed only after this build: they came in the minutes of the four `lossy` faults, apart from the 46 resets above. The last row is the test's own. The early watermarks all came in the audit, from the mistake about
+unsent scrapes. And a run that has already failed waits only six minutes for its alerts, which cut short some late pages' five minutes of firing: the ten stuck alerts that the report names
+were all resolved within 36 s of that moment, and the other six were not looked at. The record was not judged again by the corrected checker, and **no hour has been run on code with bug 4 fixed**.
+
+The 17 minutes are the open point above at full size. With a fault about every minute, there was seldom a retry horizon without a refusal.
