@@ -102,3 +102,4 @@ Each was judged by reading, by someone who had not made the change.
 - **The freeze's edges, slow clocks and removals** (`916a232`) only take excuses away.
 - **Scrapes that were never sent** (`3d8f3e0`). Once the test has stopped its hosts, a scrape that they never tried to send is never coming, so a watermark may pass it. Before that moment nothing is excused.
 - **A reset from a machine that was off** (`e7ad127`). It excuses only an attempt that began before the last change of faults and ended in a reset. A node that hangs or refuses is still caught, and so is the sender's next attempt.
+- **The benchmark waits ten minutes more for pages after a node is lost for good.** A run had been cut off with 12 of 87 pages missing, and the roll call was only assumed to be why. A run at a tenth of the load confirmed it: 9 of 80 pages waited, and all came, the last after 740 s. None is missed, but that is a long delay for a small tenant.

@@ -37,8 +37,9 @@ Six nodes on a quiet 32-core machine, one run each, with five minutes of history
 
 No answer was wrong, and no page false or missed.
 
-**At 3.3 million**, no dashboard took 200 ms in the last 75 s. If that went on, the onset would be a third of a percent of ten minutes, and the p99 under 200 ms. **We have not run the ten minutes since the fixes**, so that is arithmetic and not a result.
-Before them (31e318e), ten minutes were all accepted, but the onset left a backlog of 89 s, took 36 GiB, and made the p99 1.5 s.
+**At 3.3 million**, no dashboard took 200 ms in the last 75 s. We reckoned that the onset would then be a third of a percent of ten minutes, and the p99 under 200 ms. **That guess was wrong.** Ten minutes on 7cf3fd0, with a full hour of history, kept the backlog under 4 s
+and the p99 at 92 ms for the first minute, but ended with 388 ms: 1,100 of 29,905 queries were slow, the last at second 596. We have not found what sets in later. Checkpoints and merges, which 90 s hardly reach, are the first suspects.
+Before the fixes (31e318e), ten minutes were all accepted, but the onset left a backlog of 89 s, took 36 GiB, and made the p99 1.5 s.
 
 **The onset still hurts.** For 4 to 15 s the neighbours' writes take seconds, and in the longer run 196 of them timed out. The machine is full then, and a gate that is fair to 50 tenants gives away a great deal. Requests
 that follow a series' first also find it unknown, and send its labels again. Stopping that is what we would try next.
