@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/alert/rule"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/series"
 )
@@ -39,7 +40,7 @@ import (
 //	points             prints the stored points of the selector that follows
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			destinations := []string{"http://a"}
 			if strings.Contains(path, "alertmanagers") {
 				destinations = append(destinations, "http://b")
@@ -173,7 +174,7 @@ func (w *world) points(selector string) string {
 // points are recorded as when nothing does.
 func TestFaultsChangeOnlyWhenThingsHappen(t *testing.T) {
 	history := func(t *testing.T, faults *rand.Rand) (text string) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a", "http://b")
 			w.send(`load{host="x"} 0-40=1 40-70=9 70-100=1 100-108=9 108-150=1 150-400=9` + "\n" + `load{host="y"} 0-90=2 90-120=8`)
 			w.load("{name: sums, interval: 3s, rules: [{record: total, expr: sum(load)}, {record: both, expr: total + sum(tally)}]}", 0)

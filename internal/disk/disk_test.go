@@ -5,11 +5,11 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/disk"
 )
 
@@ -92,7 +92,7 @@ func TestAFailedAtomicWriteLeavesTheOldFileAndNothingElse(t *testing.T) {
 }
 
 func TestFaultsLastAsLongAsAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := disk.NewFaulty(disk.NewMemory())
 		write := func() (time.Duration, error) {
 			began := time.Now()

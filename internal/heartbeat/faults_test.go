@@ -7,11 +7,11 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -438,7 +438,7 @@ func TestFaults(t *testing.T) {
 			t.Parallel()
 			var sum verdict
 			for seed := range uint64(*seeds) {
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					v := f.try(t, seed)
 					for p := range policies {
 						sum.falsePages[p] += v.falsePages[p]

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -32,7 +32,7 @@ func (c *cluster) traffic(seconds int, f func(second int)) (beat, entry int) {
 }
 
 func TestHealthyBeatsAreNearlyEmpty(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 24, 512)
 		tenants := manyTenants(c, 100)
 		c.run(5 * sec)
@@ -62,7 +62,7 @@ func refuseAll(c *cluster, tenants []*tenant.Tenant) func(second int) {
 }
 
 func TestLastingRefusalsStaySmall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 512)
 		tenants := manyTenants(c, *refused)
 		c.run(5 * sec)
@@ -85,7 +85,7 @@ func TestLastingRefusalsStaySmall(t *testing.T) {
 }
 
 func TestMarksOfManyTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 9, 32)
 		tenants := manyTenants(c, 20)
 		of := func() (marks []int64, took time.Duration) {
@@ -118,7 +118,7 @@ func TestMarksOfManyTenants(t *testing.T) {
 }
 
 func TestMarksForgetAWrongDate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const ahead = 15 * time.Minute
 		c := newCluster(t, 1, 4, func(c *cluster) { c.nodes[0].skew.Store(int64(ahead)) })
 		tenants := manyTenants(c, 2)

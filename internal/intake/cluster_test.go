@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/heartbeat"
@@ -78,7 +78,7 @@ type node struct {
 
 // simulate runs a test on a simulated clock, once the intake is ready.
 func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, clock: steppedClock{Clock: clock.System()}, tenants: map[string]*tenant.Tenant{}}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup

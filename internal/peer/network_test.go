@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
 )
@@ -35,7 +36,7 @@ func TestCallsBehaveAlikeNearAndFar(t *testing.T) {
 }
 
 func TestGivingUpStopsTheHandler(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		nodes := peertest.New(t, 2)
 		stopped := make(chan struct{})
 		nodes[1].Handle("wait", func(ctx context.Context, _ peer.ID, _ []byte) ([]byte, error) {
@@ -57,7 +58,7 @@ func TestGivingUpStopsTheHandler(t *testing.T) {
 }
 
 func TestAStuckPeerFillsOneLaneOnly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		nodes := peertest.New(t, 2)
 		nodes[1].Handle("echo", echo)
 		unstick := make(chan struct{})
@@ -84,7 +85,7 @@ func TestAStuckPeerFillsOneLaneOnly(t *testing.T) {
 }
 
 func TestAPeerThatReturnsIsReachedAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var wires peertest.Wires
 		start := func(id peer.ID) *peer.Network {
 			n := wires.Start(t, peer.Config{Self: id})
@@ -121,7 +122,7 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 		"another cluster": {"salt", 8, 2, "belongs to cluster 0000000000000008"},
 		"another node":    {"salt", 7, 3, "is now node 0000000000000002"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var wires peertest.Wires
 			host := wires.Start(t, peer.Config{Self: 2, Address: "host", Secret: "salt"})
 			host.Join(7)

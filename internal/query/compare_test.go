@@ -38,19 +38,26 @@ func (q question) String() string {
 	return fmt.Sprintf("%s from %d to %d by %v", q.expr, q.start.UnixMilli(), q.end.UnixMilli(), q.step)
 }
 
+// askCluster asks until the answer is complete. On a busy machine a majority can take longer
+// to answer than a query waits for it; when to mark is for the tests on fake time to check.
 func (q question) askCluster(t testing.TB, n *querytest.Node, tenant string) (*promql.Result, query.Path) {
-	var a *query.Answer
-	var err error
+	for tries := 1; ; tries++ {
+		a, err := q.askOnce(t.Context(), n, tenant)
+		if err != nil {
+			return &promql.Result{Err: err}, ""
+		}
+		if a.Complete {
+			return &promql.Result{Value: a.Value, Warnings: a.Warnings}, a.Stats.Path
+		}
+		require.Less(t, tries, 30, "never complete: %v", q)
+	}
+}
+
+func (q question) askOnce(ctx context.Context, n *querytest.Node, tenant string) (*query.Answer, error) {
 	if q.step == 0 {
-		a, err = n.Instant(t.Context(), tenant, q.expr, q.start, query.Options{})
-	} else {
-		a, err = n.Range(t.Context(), tenant, q.expr, q.start, q.end, q.step, query.Options{})
+		return n.Instant(ctx, tenant, q.expr, q.start, query.Options{})
 	}
-	if err != nil {
-		return &promql.Result{Err: err}, ""
-	}
-	require.True(t, a.Complete, q)
-	return &promql.Result{Value: a.Value, Warnings: a.Warnings}, a.Stats.Path
+	return n.Range(ctx, tenant, q.expr, q.start, q.end, q.step, query.Options{})
 }
 
 func (q question) askPrometheus(ctx context.Context, e *promql.Engine, s storage.Queryable) *promql.Result {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -42,7 +43,7 @@ func simulate(t *testing.T, test func(w world)) {
 }
 
 func simulateWith(t *testing.T, memory int64, adjust func(*tenant.Settings), test func(w world)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := world{Cluster: querytest.New(t, querytest.Config{Nodes: 6, Partitions: partitions, Memory: memory}), T: t}
 		w.tenant = w.AddTenant("t", func(s *tenant.Settings) {
 			s.Partitions = partitions
@@ -160,7 +161,7 @@ func TestAPartitionThatNoReplicaCanServeIsNamedInTheEnd(t *testing.T) {
 
 func TestADamagedReplicaCostsOnlyItsPartitionAndNoTime(t *testing.T) {
 	for nodes, missing := range map[int][]series.Partition{1: {1}, 3: nil} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := world{Cluster: querytest.New(t, querytest.Config{Nodes: nodes, Partitions: 4}), T: t}
 			w.tenant = w.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
 			w.writeAll("up", epoch, 1)

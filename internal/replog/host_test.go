@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
@@ -19,7 +20,7 @@ import (
 // scenario runs on a bubble's clock, so the durations that it checks are exact.
 func scenario(t *testing.T, run func(t *testing.T, c *cluster)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { run(t, newCluster(t)) })
+	bubble.Test(t, func(t *testing.T) { run(t, newCluster(t)) })
 }
 
 func (c *cluster) withShortMemory() *cluster {

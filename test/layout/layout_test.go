@@ -105,3 +105,11 @@ func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestBubblesAreStartedInTheWayThatTheRaceDetectorSurvives(t *testing.T) {
+	for _, line := range goList(t, "-f", "{{range .TestGoFiles}}{{$.Dir}}/{{.}} {{end}}{{range .XTestGoFiles}}{{$.Dir}}/{{.}} {{end}}", "./internal/...") {
+		for path := range strings.FieldsSeq(line) {
+			assert.False(t, strings.Contains(read(t, path), "synctest.Test("), "%s must use bubble.Test", path)
+		}
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/prometheus/common/model"
@@ -21,6 +20,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -55,7 +55,7 @@ func (s server) call(method, path string, form url.Values) *httptest.ResponseRec
 
 // TestAPI runs testdata/api. Each command is a path, with a parameter on each line below it.
 func TestAPI(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := start(t)
 		native := series.AppendHistogram(nil, &histogram.FloatHistogram{
 			Count: 6, Sum: 1.5, ZeroThreshold: 0.25, ZeroCount: 1,

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
 	"github.com/harborlight/tidemark/internal/replog"
@@ -159,7 +159,7 @@ func copies(t *testing.T) ([]*Catalog, *soleLog) {
 }
 
 func TestCopiesCatchUpAndOutliveTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		nodes, log := copies(t)
 		go func() { _ = nodes[1].Run(t.Context()) }()
 		created, err := nodes[0].EnsureTenant(t.Context(), "a")
@@ -189,7 +189,7 @@ func TestAnAttemptThatWasGivenUpCannotUndoALaterChange(t *testing.T) {
 		"a retry succeeds":       {slowFor: attemptFor / 2, revoker: 2},
 		"every attempt is stuck": {slowFor: changeFor + time.Second, outcome: ErrUnavailable},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			nodes, log := copies(t)
 			log.slow.Store(true)
 			time.AfterFunc(c.slowFor, func() { log.slow.Store(false) })
@@ -224,7 +224,7 @@ func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 }
 
 func TestASyncNeverJoinsOneThatHasBegun(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var r rounds
 		var begun atomic.Int64
 		var callers sync.WaitGroup

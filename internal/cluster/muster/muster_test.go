@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
@@ -70,7 +70,7 @@ func (f *field) node(id peer.ID, cfg Config, seeds ...peer.ID) *Muster {
 }
 
 func onField(t *testing.T, test func(*testing.T, *field)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &field{t: t, clusters: map[peer.ID]uint64{}}) })
+	bubble.Test(t, func(t *testing.T) { test(t, &field{t: t, clusters: map[peer.ID]uint64{}}) })
 }
 
 func TestNodesThatEachKnowOneOtherFoundOneCluster(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
 // grab takes passes of 10 bytes for as long as the gate gives them.
@@ -51,7 +52,7 @@ func TestBackfillLeavesHalfToLiveData(t *testing.T) {
 }
 
 func TestWaitersTakeTurnsByTenant(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := NewGate(40)
 		var holders []Pass
 		for _, tenant := range []string{"x", "y", "z"} {
@@ -78,7 +79,7 @@ func TestWaitersTakeTurnsByTenant(t *testing.T) {
 }
 
 func TestWaitingIsBounded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := NewGate(100)
 		grab(g, "flood", false)
 		refusals := make(chan *Refusal, maxWaitersPerTenant+1)
@@ -161,7 +162,7 @@ func TestOneLargeRequestDoesNotMakeATenantDominant(t *testing.T) {
 }
 
 func TestAllRoomComesBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := NewGate(1000)
 		var senders sync.WaitGroup
 		for i := range 60 {

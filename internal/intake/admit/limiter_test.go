@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
@@ -83,7 +84,7 @@ func (w *world) create(intake int, batch []series.Series) *Refusal {
 
 func TestMaxSeriesIsExactAtAnyWidth(t *testing.T) {
 	for _, width := range []int{1, 8, 512} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.Partitions = 100, width })
 			for i := range 9 {
 				require.Nil(t, w.create(i, numbered("steady", 10*i, 10*i+10)))
@@ -109,7 +110,7 @@ func TestMaxSeriesIsExactAtAnyWidth(t *testing.T) {
 }
 
 func TestASeriesAskedForTwiceCountsOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.OverSeriesLimit = 100, tenant.Reject })
 		refusals := make(chan *Refusal)
 		for i := range 8 {
@@ -125,7 +126,7 @@ func TestASeriesAskedForTwiceCountsOnce(t *testing.T) {
 }
 
 func TestSeriesOnTheirWayToTheLogCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
 		_, refusal := w.limiters[0].Series(t.Context(), w.tenant, numbered("slow", 0, 100))
 		require.Nil(t, refusal)
@@ -135,7 +136,7 @@ func TestSeriesOnTheirWayToTheLogCount(t *testing.T) {
 }
 
 func TestRoomReturnsWhenSeriesAreForgotten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
 		require.NotNil(t, w.create(0, numbered("old", 0, 150)))
 		time.Sleep(2 * settleTime)
@@ -145,7 +146,7 @@ func TestRoomReturnsWhenSeriesAreForgotten(t *testing.T) {
 }
 
 func TestAnotherKeeperTakesOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
 		require.Nil(t, w.create(3, numbered("m", 0, 70)))
 		w.networks[0].Close()
@@ -156,7 +157,7 @@ func TestAnotherKeeperTakesOver(t *testing.T) {
 }
 
 func TestNewSeriesRateHoldsAcrossIntakes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxNewSeriesPerSecond = 10 })
 		var last *Refusal
 		for i, start := 0, time.Now(); time.Since(start) < 30*time.Second; i++ {
@@ -168,7 +169,7 @@ func TestNewSeriesRateHoldsAcrossIntakes(t *testing.T) {
 }
 
 func TestAWideningIsNotMistakenForABurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 100, 10 })
 		require.Nil(t, w.create(0, numbered("m", 0, 100)))
 		w.tenant.Layout = tenant.NewLayout("team", 1, 512, tenant.FirstSpan(8), tenant.Span{From: time.Now().UnixMilli(), Width: 64})
@@ -201,7 +202,7 @@ func (w *world) offer(intakes int, every time.Duration, backfill bool) (accepted
 
 func TestPointsRateHoldsHoweverTheTrafficIsSpread(t *testing.T) {
 	for _, intakes := range []int{1, 4} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = 1000 })
 			_, refused := w.offer(intakes, time.Duration(intakes)*50*time.Millisecond, false)
 			require.Zero(t, refused, "at its limit")
@@ -214,7 +215,7 @@ func TestPointsRateHoldsHoweverTheTrafficIsSpread(t *testing.T) {
 }
 
 func TestBackfillLeavesTokensForLiveData(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = 1000 })
 		history := make(chan int64)
 		go func() { accepted, _ := w.offer(4, 5*time.Millisecond, true); history <- accepted }()
@@ -225,7 +226,7 @@ func TestBackfillLeavesTokensForLiveData(t *testing.T) {
 }
 
 func TestARequestLargerThanTheBurstPassesInTheEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
 		l := w.limiters[3]
 		require.Nil(t, l.Points(w.tenant, nil, 300, false))

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/lab/agents"
 	"github.com/harborlight/tidemark/internal/lab/fleet"
 )
@@ -93,7 +93,7 @@ func run(a *agents.Agents, d time.Duration) {
 }
 
 func TestEveryPointArrivesAfterAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := fleet.New(fleet.Config{Tenants: 3, Hosts: 30, Lifetime: time.Minute, TenantLabel: true})
 		began := time.Now()
 		from, to := began.UnixMilli(), began.UnixMilli()+120_000
@@ -119,7 +119,7 @@ func TestEveryPointArrivesAfterAnOutage(t *testing.T) {
 }
 
 func TestADroppedBatchIsNeverSettled(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := fleet.New(fleet.Config{})
 		var attempts []agents.Attempt
 		_, client := newSink(t, func(*http.Request) int {
@@ -139,7 +139,7 @@ func TestADroppedBatchIsNeverSettled(t *testing.T) {
 }
 
 func TestPinnedSendersWithFastClocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		_, client := newSink(t, accept)
 		seen := make(chan agents.Attempt, 100)
 		run(agents.New(agents.Config{

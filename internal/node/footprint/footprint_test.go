@@ -3,14 +3,15 @@ package footprint
 import (
 	"runtime"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
 func TestWhatWasLetGoStopsCountingInAnIdleProcess(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const burst = 256 << 20
 		used := Within(burst)
 		held := make([]byte, burst)

@@ -5,12 +5,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/query/budget"
 )
 
@@ -35,7 +35,7 @@ func turn() error {
 }
 
 func withCores(t *testing.T, count int, test func(ctx context.Context, cores *budget.Cores)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		cores, ideal := budget.NewCores(clock.System(), count), clock.System()
 		cores.SetThreadTime(ideal.Mono)

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/series"
@@ -54,7 +54,7 @@ func wait(ctx context.Context, d time.Duration) {
 }
 
 func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		random := rand.New(rand.NewPCG(1, 2))
 		roll := func(n int) int {
@@ -105,7 +105,7 @@ func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
 }
 
 func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const jobs = 3000
 		f := newFanout(alive)
 		var calls atomic.Int64

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
@@ -46,7 +47,7 @@ func survey(t *testing.T, p *Prober) *Survey {
 }
 
 func TestAnAnswerOnItsWayDoesNotCountForALaterSurvey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p, replicas := start(t, 2, 3, 4)
 		for _, r := range replicas {
 			r.delay.Store(int64(10 * time.Millisecond))
@@ -62,7 +63,7 @@ func TestAnAnswerOnItsWayDoesNotCountForALaterSurvey(t *testing.T) {
 }
 
 func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p, _ := start(t, 2, 8, 9)
 		_, ok := survey(t, p).Need(0)
 		require.True(t, ok)
@@ -70,7 +71,7 @@ func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
 }
 
 func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p, replicas := start(t, 2, 3, 4)
 		prime := func() []peer.ID {
 			s := survey(t, p)
