@@ -26,7 +26,7 @@ test-e2e: tools raced
 ## test-sim: the log under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500
 test-sim:
-	go test -timeout 0 ./internal/replog/sim -v -seeds $(SEEDS)
+	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
 
 ## test-faults: a fixed set of runs of tidemark verify.
 test-faults:

@@ -2,7 +2,7 @@
 
 **Problem.** The log's worst bugs need three or four things to go wrong in a certain order. A real cluster under faults tries few of those orders, and can't repeat the one that failed.
 
-`internal/replog/sim` runs the production core, write-ahead log, checkpoint store, tally, watermark and rule ledger on one goroutine, from a seed. A seed picks one to six nodes, up to four groups, and limits so small that
+`test/sim/logs` runs the production core, write-ahead log, checkpoint store, tally, watermark and rule ledger on one goroutine, from a seed. A seed picks one to six nodes, up to four groups, and limits so small that
 segments roll and checkpoints ship every few seconds. It then plays four storms, each followed by a calm in which everything must heal. A seed covers about two simulated minutes in a fifth of a core-second.
 
 Storms mix kills, power cuts (also between any two changes to the disk, and aimed at the moment after an acknowledgement, an election or a change of members), pauses, stutters, stalled and full disks, failed syncs, partitions,
@@ -11,7 +11,7 @@ one-way cuts, lost, late and repeated messages, a node whose messages all lag, m
 It does not cover the goroutines of `replog` (they have tests on a fake clock), the shard, the heartbeat package or the rule scheduler: its intake and scheduler are a few lines each, driving the real state machines.
 
     make test-sim                                    # 500 seeds, and the rare paths that they reached
-    go test ./internal/replog/sim -seed 1234 -v      # one seed's story
+    go test ./test/sim/logs -seed 1234 -v      # one seed's story
 
 ## Bugs found
 

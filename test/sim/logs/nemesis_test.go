@@ -1,4 +1,4 @@
-package sim
+package logs
 
 import (
 	"fmt"
@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/test/sim"
 )
 
 const (
@@ -20,14 +21,14 @@ const (
 
 // moment counts something that has just happened, and cuts the power if the nemesis was waiting for it.
 func (w *world) moment(name string) {
-	if w.reached[name]++; w.cutPowerAt != name {
+	if w.Reached[name]++; w.cutPowerAt != name {
 		return
 	}
 	w.cutPowerAt = ""
-	w.after(w.upTo(pick(w, 0, 2*ms, 30*ms)), func() {
-		all := w.oneIn(2)
+	w.After(w.UpTo(sim.Pick(w, 0, 2*ms, 30*ms)), func() {
+		all := w.OneIn(2)
 		for _, n := range w.nodes {
-			if n.life != nil && (all || w.oneIn(2)) {
+			if n.life != nil && (all || w.OneIn(2)) {
 				n.kill(true)
 			}
 		}
@@ -36,86 +37,86 @@ func (w *world) moment(name string) {
 
 // storm overlaps faults of a few kinds. None of them destroys synced data.
 func (w *world) storm(length time.Duration) {
-	w.tell("a storm begins")
+	w.Tell("a storm begins")
 	w.stormy = true
 	var faults []func(*world)
-	for range 2 + w.rng.IntN(5) {
-		faults = append(faults, pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stutter, stallDisk, fillDisk,
+	for range 2 + w.Rand.IntN(5) {
+		faults = append(faults, sim.Pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stutter, stallDisk, fillDisk,
 			failSync, partition, partition, cutOneWay, garble, lag, move, move, move, suspend, rumour))
 	}
-	gap := pick(w, 400*ms, 1500*ms, 4*time.Second)
-	for end := w.now + length; w.now < end; w.pass(w.upTo(2 * gap)) {
-		pick(w, faults...)(w)
+	gap := sim.Pick(w, 400*ms, 1500*ms, 4*time.Second)
+	for end := w.Now + length; w.Now < end; w.Pass(w.UpTo(2 * gap)) {
+		sim.Pick(w, faults...)(w)
 	}
 	w.stormy, w.cutPowerAt = false, ""
 }
 
 func (w *world) aWhile() time.Duration {
-	return w.upTo(pick(w, time.Second, 4*time.Second, 10*time.Second))
+	return w.UpTo(sim.Pick(w, time.Second, 4*time.Second, 10*time.Second))
 }
 
 // victim calls strike with a running node, often a leader.
 func (w *world) victim(fault string, strike func(*life)) {
-	if l := pick(w, pick(w, w.nodes...).life, w.someLeader(pick(w, w.groups...))); l != nil {
-		w.tell("node %d: fault: %s", l.id, fault)
+	if l := sim.Pick(w, sim.Pick(w, w.nodes...).life, w.someLeader(sim.Pick(w, w.groups...))); l != nil {
+		w.Tell("node %d: fault: %s", l.id, fault)
 		strike(l)
 	}
 }
 
-func crash(w *world)       { w.victim("crash", func(l *life) { l.kill(!w.oneIn(3)) }) }
-func dieInMidJob(w *world) { w.victim("fuse", func(l *life) { l.fuse.left = 1 + w.rng.IntN(30) }) }
+func crash(w *world)       { w.victim("crash", func(l *life) { l.kill(!w.OneIn(3)) }) }
+func dieInMidJob(w *world) { w.victim("fuse", func(l *life) { l.fuse.left = 1 + w.Rand.IntN(30) }) }
 func failSync(w *world)    { w.victim("failed sync", func(l *life) { l.fuse.failsSync = true }) }
 func pause(w *world) {
-	w.victim("pause", func(l *life) { l.pausedUntil = max(l.pausedUntil, w.now+w.aWhile()) })
+	w.victim("pause", func(l *life) { l.pausedUntil = max(l.pausedUntil, w.Now+w.aWhile()) })
 }
-func stallDisk(w *world) { w.victim("stall", func(l *life) { l.stalledUntil = w.now + w.aWhile() }) }
+func stallDisk(w *world) { w.victim("stall", func(l *life) { l.stalledUntil = w.Now + w.aWhile() }) }
 
 func stutter(w *world) {
 	w.victim("stutter", func(l *life) {
 		for at := w.aWhile(); at > 0; at -= 70 * ms {
-			w.after(at, func() { l.pausedUntil = max(l.pausedUntil, w.now+65*ms) })
+			w.After(at, func() { l.pausedUntil = max(l.pausedUntil, w.Now+65*ms) })
 		}
 	})
 }
 
 func ambush(w *world) {
-	w.cutPowerAt = string(pick(w, "acknowledged", "acknowledged", core.Elected, core.LearnerPromoted, core.VoterDemoted, core.LearnerRemoved,
+	w.cutPowerAt = string(sim.Pick(w, "acknowledged", "acknowledged", core.Elected, core.LearnerPromoted, core.VoterDemoted, core.LearnerRemoved,
 		core.CheckpointInstalled, core.CheckpointTaken, core.LogTrimmed, core.ReplicaDeleted, core.TailRewritten))
 }
 
 func stopCleanly(w *world) {
 	w.victim("clean stop", func(l *life) {
 		l.input(l.core.Resign)
-		w.after(w.upTo(time.Second), func() { l.input(l.core.Stop) })
+		w.After(w.UpTo(time.Second), func() { l.input(l.core.Stop) })
 	})
 }
 
 func fillDisk(w *world) {
 	w.victim("full disk", func(l *life) {
-		l.disk.SetFree(pick[int64](w, 0, 500, 8<<10, 32<<10))
-		w.after(w.aWhile(), func() { l.disk.SetFree(1 << 40) })
+		l.disk.SetFree(sim.Pick[int64](w, 0, 500, 8<<10, 32<<10))
+		w.After(w.aWhile(), func() { l.disk.SetFree(1 << 40) })
 	})
 }
 
 func suspend(w *world) {
-	g := pick(w, w.groups...)
+	g := sim.Pick(w, w.groups...)
 	w.victim("suspend", func(l *life) {
 		l.input(func() { l.core.Suspend(g.id, true) })
-		w.after(w.aWhile(), func() { l.input(func() { l.core.Suspend(g.id, false) }) })
+		w.After(w.aWhile(), func() { l.input(func() { l.core.Suspend(g.id, false) }) })
 	})
 }
 
 // rumour tells a group's learners, wrongly, that they are no longer wanted.
 func rumour(w *world) {
-	g := pick(w, w.groups...)
+	g := sim.Pick(w, w.groups...)
 	for i := range time.Duration(20) {
-		w.after(i*50*ms, func() {
+		w.After(i*50*ms, func() {
 			leader := w.someLeader(g)
 			if leader == nil {
 				return
 			}
 			if s, _ := leader.status(g); len(s.Voters) >= 3 && len(s.Learners) > 0 && !w.frail {
-				if n := w.node(s.Learners[0]); n.life != nil && w.oneIn(4) {
+				if n := w.node(s.Learners[0]); n.life != nil && w.OneIn(4) {
 					l := n.life
 					l.input(func() { l.core.Drop(g.id) })
 					l.place(g)
@@ -128,7 +129,7 @@ func rumour(w *world) {
 
 func partition(w *world) {
 	w.victim("partition", func(l *life) {
-		side, until := []*node{l.node, pick(w, w.nodes...)}, w.now+w.aWhile()
+		side, until := []*node{l.node, sim.Pick(w, w.nodes...)}, w.Now+w.aWhile()
 		for _, a := range side {
 			for _, b := range w.nodes {
 				if !slices.Contains(side, b) {
@@ -141,9 +142,9 @@ func partition(w *world) {
 
 func cutOneWay(w *world) {
 	w.victim("one-way cut", func(l *life) {
-		deaf, until := w.oneIn(2), w.now+w.aWhile()
+		deaf, until := w.OneIn(2), w.Now+w.aWhile()
 		for _, n := range w.nodes {
-			if cut := (link{l.id, n.id}); !w.oneIn(4) {
+			if cut := (link{l.id, n.id}); !w.OneIn(4) {
 				if deaf {
 					cut = link{n.id, l.id}
 				}
@@ -154,24 +155,24 @@ func cutOneWay(w *world) {
 }
 
 func garble(w *world) {
-	w.tell("fault: garble")
-	w.net.garbleUntil, w.net.lossPercent = w.now+w.aWhile(), pick(w, 0, 5, 30)
+	w.Tell("fault: garble")
+	w.net.garbleUntil, w.net.lossPercent = w.Now+w.aWhile(), sim.Pick(w, 0, 5, 30)
 }
 
 func lag(w *world) {
-	w.victim("lag", func(l *life) { w.net.lagUntil[l.id] = w.now + w.aWhile() })
+	w.victim("lag", func(l *life) { w.net.lagUntil[l.id] = w.Now + w.aWhile() })
 }
 
 func move(w *world) {
 	// Until a spoilt disk is found out, the nodes that remember it must stay around it.
 	if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoilt }) {
-		w.want(pick(w, w.groups...), w.someVoters())
+		w.want(sim.Pick(w, w.groups...), w.someVoters())
 	}
 }
 
 // want acts as the catalog.
 func (w *world) want(g *group, voters []peer.ID) {
-	w.tell("group %d is to be on %d", g.id, voters)
+	w.Tell("group %d is to be on %d", g.id, voters)
 	g.wanted, g.holders = voters, slices.Concat(g.holders, voters)
 	w.announce(g)
 }
@@ -187,30 +188,31 @@ func (w *world) announce(g *group) {
 // replace gives a node an empty disk, and with it a new ID.
 func (w *world) replace(old *node) {
 	n := w.newNode()
-	w.tell("node %d is replaced by node %d", old.id, n.id)
+	w.Tell("node %d is replaced by node %d", old.id, n.id)
 	old.life, w.nodes[slices.Index(w.nodes, old)] = nil, n
 	for _, g := range w.groups {
 		if i := slices.Index(g.wanted, old.id); i >= 0 {
 			w.want(g, slices.Replace(slices.Clone(g.wanted), i, i+1, n.id))
 		}
 	}
-	w.after(w.aWhile(), n.start)
+	w.After(w.aWhile(), n.start)
 }
 
 // calm ends all faults. Every group must then get to where it is wanted, and take all that waits.
 func (w *world) calm() {
-	w.tell("a calm begins")
+	w.Tell("a calm begins")
 	for _, n := range w.nodes {
 		if l := n.life; l != nil {
 			l.fuse.left, l.fuse.failsSync = 0, false
 		}
 	}
-	w.pass(12 * time.Second)
-	began := w.now
+	w.Pass(12 * time.Second)
+	began := w.Now
 	w.heal()
+	w.Reached[map[bool]string{true: "calm_at_full_pace", false: "calm_held_to_the_limits"}[w.capacity() >= 1/w.pace.Seconds()]]++
 	for slices.ContainsFunc(w.groups, w.hasOrphan) {
-		w.require(w.now-began < healingTime+orphanTime, "no healing: a dropped replica is still there")
-		w.pass(time.Second)
+		w.Require(w.Now-began < healingTime+orphanTime, "no healing: a dropped replica is still there")
+		w.Pass(time.Second)
 		w.heal()
 	}
 	for _, n := range w.nodes {
@@ -220,7 +222,7 @@ func (w *world) calm() {
 
 // heal waits for all but orphans.
 func (w *world) heal() {
-	for began := w.now; ; w.pass(time.Second) {
+	for began := w.Now; ; w.Pass(time.Second) {
 		var amiss string
 		for _, g := range w.groups {
 			if amiss == "" {
@@ -230,7 +232,7 @@ func (w *world) heal() {
 		if amiss == "" {
 			return
 		}
-		w.require(w.now-began < healingTime, "no healing: %s", amiss)
+		w.Require(w.Now-began < healingTime, "no healing: %s", amiss)
 	}
 }
 
@@ -274,29 +276,29 @@ func (w *world) amiss(g *group) string {
 
 // loseData harms one node's disk, if its groups can all spare a replica.
 func (w *world) loseData() {
-	n := pick(w, w.nodes...)
+	n := sim.Pick(w, w.nodes...)
 	groups := slices.DeleteFunc(slices.Clone(w.groups), func(g *group) bool { return !slices.Contains(g.wanted, n.id) })
 	if len(groups) == 0 || slices.ContainsFunc(groups, func(g *group) bool { return len(g.wanted) < 3 }) {
 		return
 	}
 	w.frail = true
-	switch w.rng.IntN(5) {
+	switch w.Rand.IntN(5) {
 	case 0:
 		w.replace(n)
 	case 1:
 		// A node that founded a group alone would have nobody to ask.
 		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.founders, []peer.ID{n.id}) }) {
-			w.spoil(n, pick(w, groups...), disk.NewMemory())
+			w.spoil(n, sim.Pick(w, groups...), disk.NewMemory())
 		}
 	case 2:
-		w.spoil(n, pick(w, groups...), n.disk.Crash(nil))
+		w.spoil(n, sim.Pick(w, groups...), n.disk.Crash(nil))
 	case 3:
 		// Even the last batch is covered, once the peers have saved how far the node had got.
 		n.kill(true)
 		n.spoilt = true
 		w.corrupt(n, "wal")
 	case 4:
-		w.damageCheckpoint(n, pick(w, groups...))
+		w.damageCheckpoint(n, sim.Pick(w, groups...))
 	}
 }
 
@@ -304,22 +306,22 @@ func (w *world) loseData() {
 // to commit entries that only the leader shares, and the leader is cut off.
 func (w *world) spoil(n *node, g *group, old *disk.Memory) {
 	for _, g := range w.groups {
-		for deadline, before := w.now+10*time.Second, g.acknowledged; g.acknowledged < before+2; w.pass(100 * ms) {
-			w.require(w.now < deadline, "no healing: group %d takes no writes", g.id)
+		for deadline, before := w.Now+10*time.Second, g.acknowledged; g.acknowledged < before+2; w.Pass(100 * ms) {
+			w.Require(w.Now < deadline, "no healing: group %d takes no writes", g.id)
 		}
 	}
-	w.pass(2 * time.Second)
+	w.Pass(2 * time.Second)
 	leader := w.someLeader(g)
 	for _, id := range g.wanted[len(g.wanted)/2+1:] {
 		if id != n.id {
-			w.net.cut[link{leader.id, id}] = w.now + 700*ms
+			w.net.cut[link{leader.id, id}] = w.Now + 700*ms
 		}
 	}
-	w.pass(700 * ms)
-	w.tell("node %d gets an old disk", n.id)
+	w.Pass(700 * ms)
+	w.Tell("node %d gets an old disk", n.id)
 	n.life, n.disk, n.spoilt = nil, old, true
 	for _, other := range w.nodes {
-		w.net.cut[link{leader.id, other.id}] = w.now + 5*time.Second
+		w.net.cut[link{leader.id, other.id}] = w.Now + 5*time.Second
 	}
 	n.start()
 }
@@ -329,13 +331,13 @@ func (w *world) corrupt(n *node, dir string) {
 	if len(names) == 0 {
 		return
 	}
-	name := path.Join(dir, pick(w, names...))
+	name := path.Join(dir, sim.Pick(w, names...))
 	size, err := disk.Size(n.disk, name)
 	if err != nil {
 		w.corrupt(n, name)
 	} else if size > 0 {
-		w.tell("node %d: %s is corrupted", n.id, name)
-		w.require(n.disk.Corrupt(name, w.rng.Int64N(size)) == nil, "nemesis: %s is no file", name)
+		w.Tell("node %d: %s is corrupted", n.id, name)
+		w.Require(n.disk.Corrupt(name, w.Rand.Int64N(size)) == nil, "nemesis: %s is no file", name)
 	}
 }
 
@@ -344,11 +346,11 @@ func (w *world) corrupt(n *node, dir string) {
 func (w *world) damageCheckpoint(n *node, g *group) {
 	w.corrupt(n, fmt.Sprint("groups/", g.id))
 	// One of those who could lend a good copy falls behind.
-	w.net.cut[link{g.wanted[0], g.wanted[len(g.wanted)-1]}] = w.now + 8*time.Second
-	if w.oneIn(2) {
+	w.net.cut[link{g.wanted[0], g.wanted[len(g.wanted)-1]}] = w.Now + 8*time.Second
+	if w.OneIn(2) {
 		n.kill(false)
 		return
 	}
 	l := n.life
-	w.after(w.upTo(15*time.Second), func() { l.input(func() { l.core.Repair(g.id) }) })
+	w.After(w.UpTo(15*time.Second), func() { l.input(func() { l.core.Repair(g.id) }) })
 }

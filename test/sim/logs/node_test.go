@@ -1,4 +1,4 @@
-package sim
+package logs
 
 import (
 	"bytes"
@@ -9,11 +9,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/test/sim"
 )
 
 // node is a machine with its disk.
@@ -43,7 +42,7 @@ type life struct {
 
 func (w *world) newNode() *node {
 	w.lastID++
-	return &node{w: w, id: w.lastID, disk: disk.NewMemory(), syncTime: pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
+	return &node{w: w, id: w.lastID, disk: disk.NewMemory(), syncTime: sim.Pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
 }
 
 func (n *node) start() {
@@ -51,15 +50,15 @@ func (n *node) start() {
 	if n.life != nil || w.node(n.id) != n {
 		return
 	}
-	w.tell("node %d starts", n.id)
+	w.Tell("node %d starts", n.id)
 	l := &life{node: n, fuse: &fuse{FS: n.disk}, machines: map[core.Group]*machine{}, closedAt: map[core.Group]uint64{}}
 	var err error
 	l.core, err = core.Open(core.Config{
-		Self: n.id, FS: l.fuse, Env: l, Now: func() time.Duration { return w.now }, Limits: w.limits, Open: l.open,
-		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
+		Self: n.id, FS: l.fuse, Env: l, Now: func() time.Duration { return w.Now }, Limits: w.limits, Open: l.open,
+		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		Vital: func(g core.Group) bool { return g == 3 },
 		Observe: func(e core.Event) {
-			w.tell("node %d: %s", n.id, e)
+			w.Tell("node %d: %s", n.id, e)
 			w.moment(string(e))
 		},
 	})
@@ -75,12 +74,12 @@ func (n *node) start() {
 		l.place(g)
 	}
 	l.core.Settle()
-	l.tick(core.TickInterval*9/10 + w.upTo(core.TickInterval/5))
+	l.tick(core.TickInterval*9/10 + w.UpTo(core.TickInterval/5))
 }
 
 // place tells the node where a group should be, a little later.
 func (l *life) place(g *group) {
-	l.w.after(l.w.upTo(time.Second), func() {
+	l.w.After(l.w.UpTo(time.Second), func() {
 		l.input(func() {
 			if slices.Contains(g.holders, l.id) {
 				l.core.Steer(g.id, g.wanted)
@@ -92,10 +91,10 @@ func (l *life) place(g *group) {
 }
 
 func (l *life) tick(interval time.Duration) {
-	due := l.w.now + interval
-	l.w.after(interval, func() {
+	due := l.w.Now + interval
+	l.w.After(interval, func() {
 		l.input(func() {
-			l.core.Tick(l.w.now - due)
+			l.core.Tick(l.w.Now - due)
 			l.tick(interval)
 		})
 	})
@@ -107,7 +106,7 @@ func (l *life) alive() bool { return l.node.life == l }
 func (l *life) run(f func()) {
 	switch w := l.w; {
 	case !l.alive():
-	case w.now < l.pausedUntil || len(l.backlog) > 0:
+	case w.Now < l.pausedUntil || len(l.backlog) > 0:
 		if l.backlog = append(l.backlog, f); len(l.backlog) == 1 {
 			l.resume()
 		}
@@ -117,8 +116,8 @@ func (l *life) run(f func()) {
 }
 
 func (l *life) resume() {
-	if wait := l.pausedUntil - l.w.now; wait > 0 && l.alive() {
-		l.w.after(wait, l.resume)
+	if wait := l.pausedUntil - l.w.Now; wait > 0 && l.alive() {
+		l.w.After(wait, l.resume)
 		return
 	}
 	backlog := l.backlog
@@ -133,7 +132,7 @@ func (l *life) input(feed func()) {
 	l.run(func() {
 		if feed(); !l.settling {
 			l.settling = true
-			l.w.after(l.w.upTo(pick(l.w, 0, ms)), func() { l.run(l.settle) })
+			l.w.After(l.w.UpTo(sim.Pick(l.w, 0, ms)), func() { l.run(l.settle) })
 		}
 	})
 }
@@ -141,14 +140,14 @@ func (l *life) input(feed func()) {
 func (l *life) settle() {
 	l.settling = false
 	if l.core.Settle(); l.core.Done() {
-		l.w.require(len(l.machines) == 0, "machine contract: node %d stopped without closing its machines", l.id)
+		l.w.Require(len(l.machines) == 0, "machine contract: node %d stopped without closing its machines", l.id)
 		l.node.life = nil
 		l.failed(l.core.Err())
 		return
 	}
 	if l.core.Queued() > 0 && !l.flushing {
 		l.flushing = true
-		l.w.after(l.w.upTo(10*ms), func() {
+		l.w.After(l.w.UpTo(10*ms), func() {
 			l.input(func() {
 				l.flushing = false
 				l.core.Flush()
@@ -160,35 +159,35 @@ func (l *life) settle() {
 // failed does what an operator would when a process ends by itself.
 func (n *node) failed(err error) {
 	w := n.w
-	w.tell("node %d ends: %v", n.id, err)
+	w.Tell("node %d ends: %v", n.id, err)
 	switch {
 	case errors.Is(err, core.ErrStaleDisk) || errors.Is(err, core.ErrDamaged):
-		w.require(n.spoilt, "false alarm: node %d has a good disk, yet: %v", n.id, err)
+		w.Require(n.spoilt, "false alarm: node %d has a good disk, yet: %v", n.id, err)
 		w.moment(map[bool]string{true: "stale_disk_refused", false: "damaged_log_refused"}[errors.Is(err, core.ErrStaleDisk)])
 		w.replace(n)
 		return
 	case errors.Is(err, syscall.EIO):
 		w.moment("stopped_by_failed_sync")
-		n.disk = n.disk.Crash(w.rng)
+		n.disk = n.disk.Crash(w.Rand)
 	default:
-		w.require(err == nil, "node failure: node %d: %v", n.id, err)
+		w.Require(err == nil, "node failure: node %d: %v", n.id, err)
 	}
-	w.after(w.upTo(2*time.Second), n.start)
+	w.After(w.UpTo(2*time.Second), n.start)
 }
 
 // kill ends the process, and with the power what it had not synced.
 func (n *node) kill(power bool) {
-	n.w.tell("node %d is killed (power cut: %v)", n.id, power)
+	n.w.Tell("node %d is killed (power cut: %v)", n.id, power)
 	n.life, n.pausedUntil = nil, 0
 	if power {
-		n.disk = n.disk.Crash(pick(n.w, nil, n.w.rng))
+		n.disk = n.disk.Crash(sim.Pick(n.w, nil, n.w.Rand))
 	}
-	n.w.after(n.w.upTo(pick(n.w, 100*ms, 2*time.Second, 10*time.Second)), n.start)
+	n.w.After(n.w.UpTo(sim.Pick(n.w, 100*ms, 2*time.Second, 10*time.Second)), n.start)
 }
 
 func (l *life) Send(to peer.ID, lane peer.Lane, body []byte) {
 	w, from := l.w, l.id
-	w.digest = xxh3.HashSeed(body, w.digest^uint64(w.now))
+	w.Trace(body)
 	w.send(link{from, to}, func() {
 		if n := w.node(to); n != nil && n.life != nil {
 			receive := n.life.core.Receive
@@ -202,26 +201,26 @@ func (l *life) Send(to peer.ID, lane peer.Lane, body []byte) {
 
 func (l *life) Go(q core.Queue, work, then func()) {
 	w := l.w
-	wait := w.upTo(2 * l.syncTime)
+	wait := w.UpTo(2 * l.syncTime)
 	switch {
 	case q == core.QueueApply:
-		wait = w.upTo(ms)
-	case w.now < l.stalledUntil:
-		wait += l.stalledUntil - w.now
+		wait = w.UpTo(ms)
+	case w.Now < l.stalledUntil:
+		wait += l.stalledUntil - w.Now
 	case q != core.QueueLog:
 		wait *= 3
 	}
-	if w.stormy && w.oneIn(50) {
-		wait += w.upTo(time.Second)
+	if w.stormy && w.OneIn(50) {
+		wait += w.UpTo(time.Second)
 	}
-	w.after(wait, func() {
+	w.After(wait, func() {
 		l.run(func() {
 			if work(); l.fuse.blown {
 				w.moment("killed_in_mid_job")
-				l.kill(!w.oneIn(4))
+				l.kill(!w.OneIn(4))
 				return
 			}
-			w.after(w.upTo(ms), func() { l.input(then) })
+			w.After(w.UpTo(ms), func() { l.input(then) })
 		})
 	})
 }

@@ -1,4 +1,4 @@
-// Package sim tests the replicated log by deterministic simulation. It consists
+// Package logs tests the replicated log by deterministic simulation. It consists
 // of tests only.
 //
 // A seed decides everything: the cluster's size and limits, the workload, every
@@ -6,7 +6,4 @@
 // checkpoint and quorum, feeding watermark and rulestate) on a simulated clock,
 // network and disk. A run alternates between spells of faults and of calm.
 // Safety is checked at every step, and in each calm the cluster must heal.
-//
-//	go test ./internal/replog/sim -seeds 10000 -v    # and report the rare paths reached
-//	go test ./internal/replog/sim -seed 1234 -v      # replay one, with its story
-package sim
+package logs

@@ -1,4 +1,4 @@
-package sim
+package logs
 
 import (
 	"encoding/binary"
@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/replog/core"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
 	"github.com/harborlight/tidemark/internal/watermark"
+	"github.com/harborlight/tidemark/test/sim"
 )
 
 const (
@@ -51,35 +52,59 @@ func agrees[K, V comparable](record map[K]V, key K, value V) bool {
 }
 
 func (g *group) applied(w *world, m *machine, proposal uint64) {
-	w.require(agrees(g.history, m.index, m.state()), "divergence: node %d has another history of group %d at %d", m.life.id, g.id, m.index)
-	w.require(agrees(g.indexOf, proposal, m.index), "duplicate: a proposal to group %d is applied at %d and %d", g.id, g.indexOf[proposal], m.index)
-	w.require(!g.refused[proposal], "refusal: a refused proposal to group %d is applied at %d", g.id, m.index)
+	w.Require(agrees(g.history, m.index, m.state()), "divergence: node %d has another history of group %d at %d", m.life.id, g.id, m.index)
+	w.Require(agrees(g.indexOf, proposal, m.index), "duplicate: a proposal to group %d is applied at %d and %d", g.id, g.indexOf[proposal], m.index)
+	w.Require(!g.refused[proposal], "refusal: a refused proposal to group %d is applied at %d", g.id, m.index)
 }
 
 func (g *group) evaluated(w *world, next int64, index uint64) {
 	_, follows := g.windows[next-window]
-	w.require((follows || next == epoch) && agrees(g.windows, next, index), "rules: group %d skips or repeats window %d", g.id, next)
-	w.reached["window_evaluated"]++
+	w.Require((follows || next == epoch) && agrees(g.windows, next, index), "rules: group %d skips or repeats window %d", g.id, next)
+	w.Reached["window_evaluated"]++
 }
 
-func (w *world) clock() int64 { return epoch + w.now.Milliseconds() }
+func (w *world) clock() int64 { return epoch + w.Now.Milliseconds() }
 
 func (w *world) startClients() {
-	pace := pick(w, 20*ms, 100*ms, 400*ms)
-	// The tightest limits carry less than the fastest pace, so nobody could catch up under it.
-	roomy := w.limits.LogBytes >= 1<<20 && w.limits.MessageBytes >= 16<<10
+	w.pace = sim.Pick(w, 20*ms, 100*ms, 400*ms)
+	w.Tell("a point every %v", w.pace)
 	for _, g := range w.groups {
-		w.every(pace, func() {
-			if w.stormy || roomy || w.upTo(400*ms) <= pace {
+		w.Every(w.pace, func() {
+			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < w.capacity() {
 				w.sendPoint(g)
 			}
 		})
-		w.every(500*ms, func() { w.sendTick(g) })
-		w.every(300*ms, func() { w.evaluate(g) })
-		w.every(150*ms, func() { w.read(g) })
-		w.every(500*ms, func() { w.barrier(g) })
-		w.every(50*ms, func() { w.checkEveryQuorum(g) })
+		w.Every(500*ms, func() { w.sendTick(g) })
+		w.Every(300*ms, func() { w.evaluate(g) })
+		w.Every(150*ms, func() { w.read(g) })
+		w.Every(500*ms, func() { w.barrier(g) })
+		w.Every(50*ms, func() { w.checkEveryQuorum(g) })
 	}
+}
+
+// capacity is the most points a second that a group may get if a replica is to catch up with it.
+// Beyond that the seed's limits and disks carry less than is written, and no protocol could heal.
+func (w *world) capacity() float64 {
+	const (
+		pointBytes = 220 // on average, in the log
+		otherBytes = 250 // each second, of ticks and windows
+	)
+	var sync time.Duration
+	for _, n := range w.nodes {
+		sync = max(sync, n.syncTime)
+	}
+	points := 0
+	for _, g := range w.groups {
+		points = max(points, g.history[g.acknowledged].points)
+	}
+	// Reading or writing a file takes three syncs' time.
+	message, trip := float64(w.limits.MessageBytes), 2*w.net.latency+3*ms
+	// A replica that is behind gets one message for each read of the log, sync and round trip.
+	resent := max(message, pointBytes) / (3*sync + sync + trip).Seconds()
+	// The log must not turn over while a checkpoint is fetched, two messages' worth at a time.
+	fetch := (4 + float64(8*points)/(2*message)) * (3*sync + 3*sync + trip).Seconds()
+	kept := float64(w.limits.LogBytes*3/4-w.limits.SegmentBytes) / fetch / float64(len(w.groups))
+	return (1/(1/resent+1/kept) - otherBytes) / pointBytes
 }
 
 // someLeader returns a node that thinks it leads, or else any that is up.
@@ -87,14 +112,14 @@ func (w *world) someLeader(g *group) *life {
 	var leaders, others []*life
 	for _, n := range w.nodes {
 		if s, _ := n.status(g); s.Leader == n.id {
-			w.require(agrees(g.leaders, s.Term, n.id), "two leaders: nodes %d and %d in term %d of group %d", n.id, g.leaders[s.Term], s.Term, g.id)
+			w.Require(agrees(g.leaders, s.Term, n.id), "two leaders: nodes %d and %d in term %d of group %d", n.id, g.leaders[s.Term], s.Term, g.id)
 			leaders = append(leaders, n.life)
 		} else if n.life != nil {
 			others = append(others, n.life)
 		}
 	}
 	if len(leaders) > 1 {
-		w.reached["deposed_leader_in_use"]++
+		w.Reached["deposed_leader_in_use"]++
 	}
 	if len(leaders) == 0 {
 		leaders = others
@@ -102,7 +127,7 @@ func (w *world) someLeader(g *group) *life {
 	if len(leaders) == 0 {
 		return nil
 	}
-	return pick(w, leaders...)
+	return sim.Pick(w, leaders...)
 }
 
 func (w *world) propose(l *life, g *group, kind byte, body []byte, acknowledged func()) {
@@ -114,21 +139,21 @@ func (w *world) propose(l *life, g *group, kind byte, body []byte, acknowledged 
 	entry := append(binary.LittleEndian.AppendUint64([]byte{kind}, number), body...)
 	l.input(func() {
 		l.core.Propose(g.id, entry, func(result any, err error) {
-			w.require(!answered, "answer: a proposal is answered twice")
+			w.Require(!answered, "answer: a proposal is answered twice")
 			switch answered = true; {
 			case err == nil:
 				index := g.indexOf[number]
-				w.require(result == index && index != 0, "answer: a proposal that is entry %d gets the result %v", index, result)
+				w.Require(result == index && index != 0, "answer: a proposal that is entry %d gets the result %v", index, result)
 				g.acknowledged = max(g.acknowledged, index)
 				acknowledged()
 				w.checkEveryQuorum(g)
 				w.moment("acknowledged")
 			case errors.Is(err, core.ErrUnknownOutcome):
-				w.reached["outcome_unknown"]++
+				w.Reached["outcome_unknown"]++
 			default:
 				g.refused[number] = true
-				w.require(g.indexOf[number] == 0, "refusal: an applied proposal is refused: %v", err)
-				w.reached[map[error]string{core.ErrBusy: "refused_busy", core.ErrDiskFull: "refused_disk_full"}[err]]++
+				w.Require(g.indexOf[number] == 0, "refusal: an applied proposal is refused: %v", err)
+				w.Reached[map[error]string{core.ErrBusy: "refused_busy", core.ErrDiskFull: "refused_disk_full"}[err]]++
 			}
 		})
 	})
@@ -141,14 +166,14 @@ func (w *world) sendPoint(g *group) {
 	}
 	at := max(uint64(w.clock()), g.lastPoint) + 1
 	g.unsent, g.lastPoint = append(g.unsent, at), at
-	body := append(binary.LittleEndian.AppendUint64(nil, at), make([]byte, pick(w, 0, 10, 100, 600))...)
+	body := append(binary.LittleEndian.AppendUint64(nil, at), make([]byte, sim.Pick(w, 0, 10, 100, 600))...)
 	var try func()
 	try = func() {
 		if slices.Contains(g.unsent, at) {
 			w.propose(w.someLeader(g), g, kindPoint, body, func() {
 				g.unsent = slices.DeleteFunc(g.unsent, func(u uint64) bool { return u == at })
 			})
-			w.after(500*ms+w.upTo(time.Second), try)
+			w.After(500*ms+w.UpTo(time.Second), try)
 		}
 	}
 	try()
@@ -205,13 +230,13 @@ func (w *world) checkEveryQuorum(g *group) {
 	}
 	// Only the answers of those that are behind can mislead.
 	tally := quorum.NewTally([]uint32{uint32(g.id)})
-	for _, i := range w.rng.Perm(len(answers)) {
+	for _, i := range w.Rand.Perm(len(answers)) {
 		if answers[i].Commit < g.acknowledged {
 			tally.Add(ids[i], answers[i])
 		}
 	}
 	need, decided := tally.Need(uint32(g.id))
-	w.require(!decided, "short quorum: a read of group %d could stop at %d, but %d is acknowledged", g.id, need.Index, g.acknowledged)
+	w.Require(!decided, "short quorum: a read of group %d could stop at %d, but %d is acknowledged", g.id, need.Index, g.acknowledged)
 }
 
 // read probes the nodes, some of which answer late, and reads from one.
@@ -219,9 +244,9 @@ func (w *world) read(g *group) {
 	tally, owed, served := quorum.NewTally([]uint32{uint32(g.id)}), g.acknowledged, false
 	configs := map[uint64]bool{}
 	for _, n := range w.nodes {
-		w.after(w.upTo(pick(w, ms, ms, 100*ms, 3*time.Second)), func() {
+		w.After(w.UpTo(sim.Pick(w, ms, ms, 100*ms, 3*time.Second)), func() {
 			positions, err := quorum.DecodePositions(quorum.AppendPositions(nil, n.positions(g)))
-			w.require(err == nil, "probe: %v", err)
+			w.Require(err == nil, "probe: %v", err)
 			for _, p := range positions {
 				configs[p.Config] = true
 			}
@@ -229,12 +254,12 @@ func (w *world) read(g *group) {
 				return
 			}
 			if served = true; len(configs) > 1 {
-				w.reached["read_across_memberships"]++
+				w.Reached["read_across_memberships"]++
 			}
 			need, _ := tally.Need(uint32(g.id))
 			servers, _ := tally.Servers(nil, uint32(g.id))
-			if server := w.node(pick(w, servers...)); server != nil && server.life != nil {
-				w.readFrom(server.life, g, need.Index, owed, w.now+2*time.Second)
+			if server := w.node(sim.Pick(w, servers...)); server != nil && server.life != nil {
+				w.readFrom(server.life, g, need.Index, owed, w.Now+2*time.Second)
 			}
 		})
 	}
@@ -243,25 +268,25 @@ func (w *world) read(g *group) {
 func (w *world) readFrom(l *life, g *group, need, owed uint64, deadline time.Duration) {
 	pending, err := l.core.Views().Applied(g.id, need)
 	switch {
-	case err != nil || !l.alive() || w.now > deadline:
+	case err != nil || !l.alive() || w.Now > deadline:
 	case pending != nil:
-		w.after(20*ms, func() { w.readFrom(l, g, need, owed, deadline) })
+		w.After(20*ms, func() { w.readFrom(l, g, need, owed, deadline) })
 	default:
 		// The machine may be replaced between the wait and the read.
-		w.after(w.upTo(pick(w, 0, time.Second)), func() {
+		w.After(w.UpTo(sim.Pick(w, 0, time.Second)), func() {
 			if m := l.machines[g.id]; m != nil {
-				w.require(m.index >= owed, "short read: node %d serves group %d as of %d, but %d was acknowledged", l.id, g.id, m.index, owed)
-				w.reached["read"]++
+				w.Require(m.index >= owed, "short read: node %d serves group %d as of %d, but %d was acknowledged", l.id, g.id, m.index, owed)
+				w.Reached["read"]++
 			}
 		})
 	}
 }
 
 func (w *world) barrier(g *group) {
-	if l, owed := pick(w, w.nodes...).life, g.acknowledged; l != nil {
+	if l, owed := sim.Pick(w, w.nodes...).life, g.acknowledged; l != nil {
 		l.input(func() {
 			l.core.Barrier(g.id, func(index uint64, err error) {
-				w.require(err != nil || index >= owed, "short barrier: node %d gets %d for group %d, but %d was acknowledged", l.id, index, g.id, owed)
+				w.Require(err != nil || index >= owed, "short barrier: node %d gets %d for group %d, but %d was acknowledged", l.id, index, g.id, owed)
 			})
 		})
 	}

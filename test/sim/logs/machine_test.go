@@ -1,4 +1,4 @@
-package sim
+package logs
 
 import (
 	"encoding/binary"
@@ -43,7 +43,7 @@ type machine struct {
 
 func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Machine, error) {
 	w := l.w
-	w.require(l.machines[id] == nil, "machine contract: node %d opens group %d twice", l.id, id)
+	w.Require(l.machines[id] == nil, "machine contract: node %d opens group %d twice", l.id, id)
 	m := &machine{life: l, g: w.groups[id], dir: dir, marks: watermark.New(), rules: rulestate.New(), files: from.Files}
 	for _, name := range from.Files {
 		data, err := disk.ReadFile(dir, name)
@@ -51,7 +51,7 @@ func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Mach
 			return nil, err
 		}
 		if len(data) < 8 || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {
-			w.require(w.frail, "checkpoint: node %d has a bad file %s, though none was damaged", l.id, name)
+			w.Require(w.frail, "checkpoint: node %d has a bad file %s, though none was damaged", l.id, name)
 			return nil, errors.New("bad checksum")
 		}
 		for r := codec.NewReader(data[8:]); r.Len() > 0; {
@@ -64,10 +64,10 @@ func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Mach
 		m.index, m.chain = r.Uint64(), r.Uint64()
 		m.marks, marksErr = watermark.Restore(r.Bytes())
 		m.rules, rulesErr = rulestate.Restore(r.Bytes())
-		w.require(errors.Join(marksErr, rulesErr, r.Finish()) == nil, "checkpoint: node %d can't restore group %d", l.id, id)
-		w.require(m.g.history[m.index] == m.state(), "checkpoint: node %d restores group %d at %d to a state it never had", l.id, id, m.index)
+		w.Require(errors.Join(marksErr, rulesErr, r.Finish()) == nil, "checkpoint: node %d can't restore group %d", l.id, id)
+		w.Require(m.g.history[m.index] == m.state(), "checkpoint: node %d restores group %d at %d to a state it never had", l.id, id, m.index)
 	}
-	w.require(m.index >= l.closedAt[id], "machine goes back: node %d had group %d at %d, and opens it at %d", l.id, id, l.closedAt[id], m.index)
+	w.Require(m.index >= l.closedAt[id], "machine goes back: node %d had group %d at %d, and opens it at %d", l.id, id, l.closedAt[id], m.index)
 	l.machines[id] = m
 	return m, nil
 }
@@ -81,19 +81,19 @@ func (m *machine) state() state { return state{m.chain, len(m.points)} }
 
 func (m *machine) Apply(index uint64, entry []byte) any {
 	w, g := m.life.w, m.g
-	w.require(m.life.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.life.id, index)
+	w.Require(m.life.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.life.id, index)
 	r := codec.NewReader(entry)
 	kind, number := r.Byte(), r.Uint64()
 	m.index, m.chain = index, xxh3.HashSeed(entry, m.chain)
 	switch before := m.marks.MarkOn(terms); kind {
 	case kindPoint:
 		if at := r.Uint64(); !slices.Contains(m.points, at) {
-			w.require(int64(at) > before, "watermark: the point at %d reaches group %d behind its watermark %d", at, g.id, before)
+			w.Require(int64(at) > before, "watermark: the point at %d reaches group %d behind its watermark %d", at, g.id, before)
 			m.points = append(m.points, at)
 		}
 	case kindTick:
 		m.marks.Apply(r.Rest(), func(uint32, int64) map[string]int { return nil })
-		w.require(m.marks.MarkOn(terms) >= before, "watermark: it goes back in group %d", g.id)
+		w.Require(m.marks.MarkOn(terms) >= before, "watermark: it goes back in group %d", g.id)
 		m.chain = xxh3.HashSeed(m.marks.Snapshot(), m.chain)
 	case kindRules:
 		if slices.Equal(m.rules.Apply(r.Rest()).([]bool), []bool{true}) {
@@ -108,7 +108,7 @@ func (m *machine) Apply(index uint64, entry []byte) any {
 // Capture writes new points to a file of their own, or merges all into one.
 func (m *machine) Capture() func() (core.Checkpoint, error) {
 	w := m.life.w
-	w.require(!m.writing, "machine contract: node %d captures during a write", m.life.id)
+	w.Require(!m.writing, "machine contract: node %d captures during a write", m.life.id)
 	m.writing = true
 	points := slices.Clip(m.points)
 	state := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.index), m.chain)
@@ -143,7 +143,7 @@ func (m *machine) Unsaved() int64 { return 8 * int64(len(m.points)-m.filed) }
 
 func (m *machine) Close() {
 	l := m.life
-	l.w.require(l.machines[m.g.id] == m && !m.writing, "machine contract: node %d closes twice, or during a write", l.id)
+	l.w.Require(l.machines[m.g.id] == m && !m.writing, "machine contract: node %d closes twice, or during a write", l.id)
 	delete(l.machines, m.g.id)
 	l.closedAt[m.g.id] = m.index
 }
