@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/canvass"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -113,66 +114,54 @@ func (s *Scheduler) serveProgress(_ context.Context, _ peer.ID, request progress
 
 // A poll is the replicas' answers about one group.
 type poll struct {
-	best           progress
-	asked, answers int
-	led            bool
+	source   *catalog.RuleGroup
+	replicas []peer.ID
+	best     progress
+	answers  int
+	led      bool
 }
 
-// add returns the furthest answer so far.
-func (p *poll) add(answer progress) progress {
+func (p *poll) add(answer progress) {
 	if p.answers++; p.answers == 1 || answer.after(p.best) {
 		p.best = answer
 	}
 	p.led = p.led || answer.Leading
-	p.best.confirmed = p.answers > p.asked/2
-	return p.best
+	p.best.confirmed = p.answers > len(p.replicas)/2
 }
 
-// settled needs a majority beside the leader, who may be deposed without knowing it.
-func (p *poll) settled() bool { return p.led && p.best.confirmed }
+// standing needs a majority beside the leader, who may be deposed without knowing it.
+func (p *poll) standing() canvass.Standing {
+	return canvass.Of(p.answers > 0, p.led && p.best.confirmed)
+}
 
-// gather asks every replica of the groups' homes, with one call to each node, and
-// keeps the furthest answer for each group. A group that none answers for is left out.
+// gather asks every replica of the groups' homes, and keeps the furthest answer
+// for each group. A group that none answers for is left out.
 func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
-	requests := map[peer.ID]map[series.Partition][]uint64{}
-	polls := make(map[uint64]*poll, len(sources))
+	polls, best := make(map[uint64]*poll, len(sources)), make(map[uint64]progress, len(sources))
 	for _, source := range sources {
-		nodes := s.cfg.Catalog.Replicas(source.Home)
-		polls[source.Created] = &poll{asked: len(nodes)}
-		for _, node := range nodes {
-			if requests[node] == nil {
-				requests[node] = map[series.Partition][]uint64{}
+		polls[source.Created] = &poll{source: source, replicas: s.cfg.Catalog.Replicas(source.Home)}
+	}
+	canvass.Canvass[*poll, []progress]{
+		Replicas: func(p *poll) []peer.ID { return p.replicas },
+		Ask: func(ctx context.Context, node peer.ID, asked []*poll) ([]progress, error) {
+			request := progressRequest{map[series.Partition][]uint64{}, withRules}
+			for _, p := range asked {
+				request.Groups[p.source.Home] = append(request.Groups[p.source.Home], p.source.Created)
 			}
-			requests[node][source.Home] = append(requests[node][source.Home], source.Created)
-		}
-	}
-	answers := make(chan []progress, len(requests))
-	for node, groups := range requests {
-		go func() {
-			// A node that fails is one that knows nothing; the others may.
-			answer, _ := peer.CallJSON[[]progress](ctx, s.cfg.Network, node, peer.Read, methodProgress, progressRequest{groups, withRules})
-			answers <- answer
-		}()
-	}
-
-	best := make(map[uint64]progress, len(sources))
-	grace, patient := time.After(leaderGrace), true
-	for open := len(requests); open > 0 && len(polls) > 0 && (patient || len(best) < len(sources)); {
-		select {
-		case <-grace:
-			patient = false
-		case answer := <-answers:
-			open--
-			for _, p := range answer {
-				if poll := polls[p.ID]; poll != nil {
-					if best[p.ID] = poll.add(p); poll.settled() {
-						delete(polls, p.ID)
-					}
+			return peer.CallJSON[[]progress](ctx, s.cfg.Network, node, peer.Read, methodProgress, request)
+		},
+		Take: func(_ []*poll, answers []progress) {
+			for _, answer := range answers {
+				if p := polls[answer.ID]; p != nil {
+					p.add(answer)
+					best[answer.ID] = p.best
 				}
 			}
-		}
-	}
+		},
+		Standing: (*poll).standing,
+		Patience: leaderGrace,
+	}.Run(ctx, slices.Collect(maps.Values(polls)))
 	return best
 }

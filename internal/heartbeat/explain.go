@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/canvass"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -117,47 +118,34 @@ func (m *Marks) accounts(ctx context.Context, q question) map[series.Partition]a
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	best := map[series.Partition]account{}
-	answers, pending := broadcast[account](ctx, m.cfg, methodExplain, q)
-	for settle := time.After(settleAfter); pending > 0 && (settle != nil || len(best) < len(q.Partitions)); {
-		select {
-		case accounts := <-answers:
-			pending--
+	canvass.Canvass[series.Partition, []account]{
+		Replicas: m.cfg.Placement.Replicas,
+		Ask:      askAbout[[]account](m.cfg.Network, methodExplain, q.Terms),
+		Take: func(_ []series.Partition, accounts []account) {
 			for _, a := range accounts {
 				if b := best[a.Partition].Reading; cmp.Or(cmp.Compare(a.Reading.Mark, b.Mark), cmp.Compare(a.Reading.Tick, b.Tick)) > 0 {
 					best[a.Partition] = a
 				}
 			}
-		case <-settle:
-			settle = nil
-		}
-	}
+		},
+		Standing: func(p series.Partition) canvass.Standing { return canvass.Of(best[p].Reading != reading{}, false) },
+		Patience: settleAfter,
+	}.Run(ctx, q.Partitions)
 	return best
 }
 
-// broadcast puts a question to every replica of its partitions. Each node gives
-// one answer, which is empty if the call failed.
-func broadcast[T any](ctx context.Context, cfg MarksConfig, method peer.Method, q question) (answers <-chan []T, nodes int) {
-	byNode := map[peer.ID][]series.Partition{}
-	for _, p := range q.Partitions {
-		for _, id := range cfg.Placement.Replicas(p) {
-			byNode[id] = append(byNode[id], p)
+// askAbout returns a function that asks a node about one tenant, by a method that answers in JSON.
+func askAbout[Answer any](n Network, method peer.Method, terms watermark.Terms) func(context.Context, peer.ID, []series.Partition) (Answer, error) {
+	return func(ctx context.Context, node peer.ID, partitions []series.Partition) (answer Answer, err error) {
+		body, err := n.Call(ctx, node, peer.Control, method, encodeQuestions([]question{{terms, partitions}}))
+		if err == nil {
+			err = json.Unmarshal(body, &answer)
 		}
+		return answer, err
 	}
-	out := make(chan []T, len(byNode))
-	for id, partitions := range byNode {
-		go func() {
-			var answer []T
-			body, err := cfg.Network.Call(ctx, id, peer.Control, method, encodeQuestions([]question{{q.Terms, partitions}}))
-			if err != nil || json.Unmarshal(body, &answer) != nil {
-				answer = nil
-			}
-			out <- answer
-		}()
-	}
-	return out, len(byNode)
 }
 
-// each calls f for every replica here that a broadcast names.
+// each calls f for every replica here that the questions name.
 func (m *Marks) each(body []byte, f func(Replica, watermark.Terms)) error {
 	questions, err := decodeQuestions(body)
 	if err != nil {
@@ -190,14 +178,19 @@ func (m *Marks) Release(ctx context.Context, t *tenant.Tenant) error {
 	for _, p := range t.Layout.Partitions() {
 		left[p] = true
 	}
-	for {
-		attempt, cancel := context.WithTimeout(ctx, giveUpAfter)
-		answers, pending := broadcast[series.Partition](attempt, m.cfg, methodRelease, question{watermark.TermsOf(t), slices.Sorted(maps.Keys(left))})
-		for ; pending > 0 && len(left) > 0; pending-- {
-			for _, p := range <-answers {
+	release := canvass.Canvass[series.Partition, []series.Partition]{
+		Replicas: m.cfg.Placement.Replicas,
+		Ask:      askAbout[[]series.Partition](m.cfg.Network, methodRelease, watermark.TermsOf(t)),
+		Take: func(_, released []series.Partition) {
+			for _, p := range released {
 				delete(left, p)
 			}
-		}
+		},
+		Standing: func(p series.Partition) canvass.Standing { return canvass.Of(false, !left[p]) },
+	}
+	for {
+		attempt, cancel := context.WithTimeout(ctx, giveUpAfter)
+		release.Run(attempt, t.Layout.Partitions())
 		cancel()
 		if len(left) == 0 {
 			return nil

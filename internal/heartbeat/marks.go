@@ -2,6 +2,7 @@ package heartbeat
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/canvass"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -79,7 +81,6 @@ func (m *Marks) serveMarks(_ context.Context, _ peer.ID, body []byte) ([]byte, e
 type slot struct {
 	terms     watermark.Terms
 	partition series.Partition
-	asked     peer.ID
 	reading
 }
 
@@ -123,88 +124,52 @@ func (m *Marks) raise(tenant string, mark int64) int64 {
 	return mark
 }
 
-type answer struct {
-	slots    []*slot
-	readings []reading
-}
-
-// improve asks about the slots that this node cannot fill: one replica of each
-// at first, and all the others if that one is slow, gone or behind.
+// improve asks other replicas about the slots for which this node has no recent reading.
 func (m *Marks) improve(ctx context.Context, slots []slot) {
 	recent := m.cfg.Clock.Now().UnixMilli() - current
-	stale := func(s slot) bool { return s.Tick < recent }
-	if !slices.ContainsFunc(slots, stale) {
+	var stale []*slot
+	for i := range slots {
+		if slots[i].Tick < recent {
+			stale = append(stale, &slots[i])
+		}
+	}
+	if len(stale) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	answers := make(chan answer)
-	pending := m.ask(ctx, slots, stale, false, answers)
-	hedge, settle := time.After(hedgeAfter), time.After(settleAfter)
-	for slices.ContainsFunc(slots, stale) {
-		if pending == 0 && hedge == nil || settle == nil && !slices.ContainsFunc(slots, func(s slot) bool { return s.Tick == 0 }) {
-			return
-		}
-		if pending == 0 {
-			hedge = time.After(0)
-		}
-		select {
-		case a := <-answers:
-			pending--
-			for i, r := range a.readings {
-				s := a.slots[i]
-				s.Mark, s.Tick = max(s.Mark, r.Mark), max(s.Tick, r.Tick)
+	canvass.Canvass[*slot, []reading]{
+		Replicas: func(s *slot) []peer.ID {
+			return slices.DeleteFunc(slices.Clone(m.cfg.Placement.Replicas(s.partition)), func(id peer.ID) bool { return id == m.cfg.Network.Self() })
+		},
+		Ask: m.askReadings,
+		Take: func(asked []*slot, readings []reading) {
+			for i, s := range asked {
+				s.Mark, s.Tick = max(s.Mark, readings[i].Mark), max(s.Tick, readings[i].Tick)
 			}
-		case <-hedge:
-			hedge, pending = nil, pending+m.ask(ctx, slots, stale, true, answers)
-		case <-settle:
-			settle = nil
-		case <-ctx.Done():
-			return
-		}
-	}
+		},
+		Standing: func(s *slot) canvass.Standing { return canvass.Of(s.Tick != 0, s.Tick >= recent) },
+		Hedge:    hedgeAfter, Patience: settleAfter,
+	}.Run(ctx, stale)
 }
 
-// ask makes one call to each node concerned, and returns how many.
-func (m *Marks) ask(ctx context.Context, slots []slot, wanted func(slot) bool, everyReplica bool, answers chan<- answer) int {
-	byNode := map[peer.ID][]*slot{}
-	for i := range slots {
-		s := &slots[i]
-		if !wanted(*s) {
-			continue
+// askReadings returns one reading for each slot.
+func (m *Marks) askReadings(ctx context.Context, node peer.ID, slots []*slot) ([]reading, error) {
+	var questions []question
+	for _, s := range slots {
+		if n := len(questions); n == 0 || questions[n-1].Terms != s.terms {
+			questions = append(questions, question{Terms: s.terms})
 		}
-		for _, id := range m.cfg.Placement.Replicas(s.partition) {
-			if id == m.cfg.Network.Self() || id == s.asked {
-				continue
-			}
-			byNode[id] = append(byNode[id], s)
-			if !everyReplica {
-				s.asked = id
-				break
-			}
-		}
+		q := &questions[len(questions)-1]
+		q.Partitions = append(q.Partitions, s.partition)
 	}
-	for id, slots := range byNode {
-		var questions []question
-		for _, s := range slots {
-			if n := len(questions); n == 0 || questions[n-1].Terms != s.terms {
-				questions = append(questions, question{Terms: s.terms})
-			}
-			q := &questions[len(questions)-1]
-			q.Partitions = append(q.Partitions, s.partition)
-		}
-		go func() {
-			a := answer{slots: slots}
-			if body, err := m.cfg.Network.Call(ctx, id, peer.Control, methodMarks, encodeQuestions(questions)); err == nil {
-				if readings, err := decodeReadings(body); err == nil && len(readings) == len(slots) {
-					a.readings = readings
-				}
-			}
-			select {
-			case answers <- a:
-			case <-ctx.Done():
-			}
-		}()
+	body, err := m.cfg.Network.Call(ctx, node, peer.Control, methodMarks, encodeQuestions(questions))
+	if err != nil {
+		return nil, err
 	}
-	return len(byNode)
+	readings, err := decodeReadings(body)
+	if err == nil && len(readings) != len(slots) {
+		err = fmt.Errorf("node %s gave %d readings where %d were asked for", node, len(readings), len(slots))
+	}
+	return readings, err
 }

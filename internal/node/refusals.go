@@ -7,11 +7,13 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/canvass"
 )
 
 const (
 	methodRefused peer.Method = "node.refused"
-	relayWithin               = time.Second
+	relayHedge                = 100 * time.Millisecond
+	relayWithin               = 3 * time.Second
 )
 
 // missed reports a client that was turned away before it had named its tenant.
@@ -37,15 +39,13 @@ func (l *life) relayRefusals(routes []rest.Route) {
 }
 
 func (l *life) relay(r refusal) {
-	const attempts = 3
+	const most = 3
+	ctx, cancel := context.WithTimeout(context.Background(), relayWithin)
+	defer cancel()
 	intakes := l.intakes()
-	for _, id := range intakes[:min(len(intakes), attempts)] {
-		ctx, cancel := context.WithTimeout(context.Background(), relayWithin)
-		_, err := peer.CallJSON[struct{}](ctx, l.network, id, peer.Write, methodRefused, r)
-		if cancel(); err == nil {
-			return
-		}
-	}
+	canvass.First(ctx, intakes[:min(len(intakes), most)], relayHedge, func(ctx context.Context, id peer.ID) (struct{}, error) {
+		return peer.CallJSON[struct{}](ctx, l.network, id, peer.Write, methodRefused, r)
+	})
 }
 
 func (l *life) serveRefused(_ context.Context, _ peer.ID, r refusal) (struct{}, error) {

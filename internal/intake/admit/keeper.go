@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/canvass"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -20,7 +21,8 @@ const (
 
 	recountNear  = time.Second
 	recountFar   = time.Minute
-	countTimeout = 200 * time.Millisecond
+	countHedge   = 25 * time.Millisecond
+	countTimeout = 400 * time.Millisecond
 )
 
 // A Keeper holds the cluster-wide accounts of some tenants: those whose first
@@ -34,7 +36,6 @@ type Keeper struct {
 	placement Placement
 	active    func(p series.Partition, tenant string) (int, bool)
 	clock     clock.Clock
-	absent    absentees
 
 	mu       sync.Mutex
 	accounts map[string]*account
@@ -162,13 +163,27 @@ func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
 	g.active, g.seriesUsage = a.estimate, a.seriesUsage.perSecond()
 }
 
-// count asks one replica of each of the tenant's partitions. One that does not answer keeps its last count.
+// count asks for the series in each of the tenant's partitions. One that does not answer keeps its last count.
 func (k *Keeper) count(ctx context.Context, c *claim, a *account) {
 	if a.counts == nil {
 		a.counts = map[series.Partition]int{}
 	}
-	missed := k.countOnce(ctx, c.tenant, c.partitions, a.counts)
-	k.countOnce(ctx, c.tenant, missed, a.counts)
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+	defer cancel()
+	counted := map[series.Partition]int{}
+	canvass.Canvass[series.Partition, map[series.Partition]int]{
+		Replicas: k.placement.Replicas,
+		Ask: func(ctx context.Context, node peer.ID, asked []series.Partition) (map[series.Partition]int, error) {
+			return k.askCounts(ctx, node, c.tenant, asked)
+		},
+		Take: func(_ []series.Partition, counts map[series.Partition]int) { maps.Copy(counted, counts) },
+		Standing: func(p series.Partition) canvass.Standing {
+			_, ok := counted[p]
+			return canvass.Of(ok, ok)
+		},
+		Hedge: countHedge,
+	}.Run(ctx, c.partitions)
+	maps.Copy(a.counts, counted)
 	total := 0
 	for _, n := range a.counts {
 		total += n
@@ -177,38 +192,19 @@ func (k *Keeper) count(ctx context.Context, c *claim, a *account) {
 	a.countedAt, a.countedFor = k.clock.Mono(), c.maxSeries
 }
 
-// countOnce returns the partitions whose node failed to answer.
-func (k *Keeper) countOnce(ctx context.Context, tenant string, partitions []series.Partition, counts map[series.Partition]int) (missed []series.Partition) {
-	byNode, now := map[peer.ID][]series.Partition{}, k.clock.Mono()
+// askCounts leaves out the partitions of which the node has no replica.
+func (k *Keeper) askCounts(ctx context.Context, node peer.ID, tenant string, partitions []series.Partition) (map[series.Partition]int, error) {
+	answer, err := k.network.Call(ctx, node, peer.Control, methodCount, series.AppendPartitions(codec.AppendString([]byte{version}, tenant), partitions))
+	if err != nil {
+		return nil, err
+	}
+	counts, r := map[series.Partition]int{}, codec.NewReader(answer)
 	for _, p := range partitions {
-		if node := k.absent.firstPresent(k.placement.Replicas(p), now); node != 0 {
-			byNode[node] = append(byNode[node], p)
+		if held, n := r.Bool(), readInt(r); held {
+			counts[p] = n
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, countTimeout)
-	defer cancel()
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for node, asked := range byNode {
-		calls.Go(func() {
-			answer, err := k.network.Call(ctx, node, peer.Control, methodCount, series.AppendPartitions(codec.AppendString([]byte{version}, tenant), asked))
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				k.absent.add(node, now)
-				missed = append(missed, asked...)
-				return
-			}
-			r := codec.NewReader(answer)
-			for _, p := range asked {
-				if held, n := r.Bool(), readInt(r); held && r.Err() == nil {
-					counts[p] = n
-				}
-			}
-		})
-	}
-	calls.Wait()
-	return missed
+	return counts, r.Finish()
 }
 
 func (k *Keeper) serveCount(_ context.Context, _ peer.ID, body []byte) (answer []byte, err error) {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	claimTimeout = 3 * countTimeout
+	claimTimeout = countTimeout + 200*time.Millisecond
 	// A refusal of new series is repeated for this long without asking the keeper again.
 	refusalMemory = 250 * time.Millisecond
 

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/peer/canvass"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -29,6 +30,7 @@ const (
 	forgetEvery   = time.Hour
 
 	rest        = 500 * time.Millisecond
+	hedgeAfter  = 100 * time.Millisecond
 	callWithin  = 2 * time.Second
 	filingTries = 3
 	sideBySide  = 32
@@ -176,7 +178,7 @@ func (c *Clerk) file(ctx context.Context, tenant string, all []series.Descriptio
 	page := encode(tenant, all)
 	for range filingTries {
 		if t, ok := c.cfg.Catalog.Tenant(tenant); ok {
-			if _, err := c.ask(ctx, home(t), methodFile, page); err == nil {
+			if _, filed := c.ask(ctx, home(t), methodFile, page); filed {
 				return
 			}
 		}
@@ -192,17 +194,13 @@ func (c *Clerk) file(ctx context.Context, tenant string, all []series.Descriptio
 // home stays the same when a tenant is widened.
 func home(t *tenant.Tenant) series.Partition { return t.Layout.Partitions()[0] }
 
-func (c *Clerk) ask(ctx context.Context, p series.Partition, m peer.Method, body []byte) (answer []byte, err error) {
+func (c *Clerk) ask(ctx context.Context, p series.Partition, m peer.Method, body []byte) (answer []byte, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	defer cancel()
 	body = append(codec.AppendCount(nil, int(p)), body...)
-	err = errNoReplica
-	for _, id := range c.cfg.Catalog.Replicas(p) {
-		ctx, cancel := context.WithTimeout(ctx, callWithin)
-		answer, err = c.cfg.Network.Call(ctx, id, peer.Read, m, body)
-		if cancel(); err == nil {
-			break
-		}
-	}
-	return answer, err
+	return canvass.First(ctx, c.cfg.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node peer.ID) ([]byte, error) {
+		return c.cfg.Network.Call(ctx, node, peer.Read, m, body)
+	})
 }
 
 // serveFile proposes only what the book lacks, so that nodes that start or forget cost the log nothing.
@@ -239,8 +237,8 @@ func (c *Clerk) Lookup(ctx context.Context, tenant, metric string) Answer {
 			return Answer{Complete: err == nil}
 		}
 	}
-	page, err := c.ask(ctx, home(t), methodLookup, codec.AppendString(codec.AppendString(nil, tenant), metric))
-	if _, all, malformed := decode(page); err == nil && malformed == nil {
+	page, ok := c.ask(ctx, home(t), methodLookup, codec.AppendString(codec.AppendString(nil, tenant), metric))
+	if _, all, malformed := decode(page); ok && malformed == nil {
 		return Answer{Descriptions: all, Complete: true}
 	}
 	return Answer{Missing: []series.Partition{home(t)}}
