@@ -106,8 +106,7 @@ func ReplicasOf(set *partition.Set) func() []Replica {
 
 type replica struct{ *partition.Replica }
 
-func (r replica) Mark(t *tenant.Tenant) int64 { return r.Watermark().Mark(t) }
-func (r replica) Clock() int64                { return r.Watermark().Clock() }
+func (r replica) Clock() int64 { return r.Watermark().Clock() }
 
 type metrics struct {
 	delay, duration       prometheus.Histogram

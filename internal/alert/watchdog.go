@@ -53,7 +53,7 @@ func (w *watchdog) run(ctx context.Context) {
 }
 
 func (w *watchdog) watch(ctx context.Context) {
-	suspects, mono := w.survey(), w.cfg.Clock.Mono()
+	suspects, mono := w.suspects(), w.cfg.Clock.Mono()
 	for id, suspect := range suspects {
 		if suspect && w.raised[id] == nil {
 			w.raised[id] = &raised{lookedAt: mono - delayedRepeat}
@@ -75,8 +75,8 @@ func (w *watchdog) watch(ctx context.Context) {
 	}
 }
 
-// survey returns the tenants that look delayed from this node's replicas, and sets the gauges.
-func (w *watchdog) survey() (suspects map[string]bool) {
+// suspects returns the tenants that look delayed from this node's replicas, and sets the gauges.
+func (w *watchdog) suspects() (suspects map[string]bool) {
 	suspects = map[string]bool{}
 	now, oldest, waiting := w.time.now(), time.Duration(0), 0
 	for home, r := range *w.held.Load() {

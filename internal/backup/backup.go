@@ -29,6 +29,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
@@ -65,7 +66,7 @@ type sealed struct {
 type Progress func(of int)
 
 // Take backs a cluster up into a vault that holds no backup yet.
-func Take(ctx context.Context, from Cluster, to Vault, progress Progress) (m Manifest, err error) {
+func Take(ctx context.Context, from client.Cluster, to Vault, progress Progress) (m Manifest, err error) {
 	if r, err := to.Open(ctx, manifestName); err == nil {
 		_ = r.Close()
 		return m, errors.New("there is a backup there already; give each backup a place of its own")
@@ -74,7 +75,7 @@ func Take(ctx context.Context, from Cluster, to Vault, progress Progress) (m Man
 	}
 	var partitions []struct{ Replicas []string }
 	var nodes []struct{ ID, URL string }
-	if err := errors.Join(from.get(ctx, "/admin/partitions", &partitions), from.get(ctx, "/admin/nodes", &nodes)); err != nil {
+	if err := errors.Join(from.Get(ctx, "/admin/partitions", &partitions), from.Get(ctx, "/admin/nodes", &nodes)); err != nil {
 		return m, err
 	}
 	urls := map[string]string{}
@@ -101,14 +102,15 @@ func Take(ctx context.Context, from Cluster, to Vault, progress Progress) (m Man
 		return m, err
 	}
 	// The catalog comes last, so that it knows every tenant and partition that the archives do.
-	if err := from.get(ctx, "/admin/backup/catalog", &m.Catalog); err != nil {
+	if err := from.Get(ctx, "/admin/backup/catalog", &m.Catalog); err != nil {
 		return m, err
 	}
 	return m, m.save(ctx, to)
 }
 
-func copyArchive(ctx context.Context, node Cluster, p int, to Vault) (Archive, error) {
-	body, err := node.open(ctx, http.MethodGet, fmt.Sprint("/admin/backup/partitions/", p), nil)
+func copyArchive(ctx context.Context, node client.Cluster, p int, to Vault) (Archive, error) {
+	// The files are compressed already.
+	body, err := node.Open(ctx, http.MethodGet, fmt.Sprint("/admin/backup/partitions/", p), nil, "Accept-Encoding", "identity")
 	if err != nil {
 		return Archive{}, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -29,7 +30,7 @@ const (
 
 // A sender builds remote write requests. It encodes samples itself, because the generated code turns -0 into 0.
 type sender struct {
-	to     Cluster
+	to     client.Cluster
 	tenant *tenant.Tenant
 	// oldest leaves out points that would expire on their way, and be refused.
 	oldest int64
@@ -39,7 +40,7 @@ type sender struct {
 }
 
 // resend sends a set's points as backfill, and returns how many.
-func resend(ctx context.Context, set *shard.Set, to Cluster, t *tenant.Tenant) (int64, error) {
+func resend(ctx context.Context, set *shard.Set, to client.Cluster, t *tenant.Tenant) (int64, error) {
 	s := sender{to: to, tenant: t}
 	var samples shard.Samples
 	err := s.flush(ctx)
@@ -106,8 +107,8 @@ func (s *sender) endSeries() {
 
 func (s *sender) flush(ctx context.Context) (err error) {
 	if len(s.request) > 0 {
-		err = s.to.send(ctx, http.MethodPost, "/api/v1/write", snappy.Encode(nil, s.request),
-			"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Scope-OrgID", s.tenant.ID, "X-Tidemark-Backfill", "true")
+		err = send(ctx, s.to.As(s.tenant.ID), http.MethodPost, "/api/v1/write", snappy.Encode(nil, s.request),
+			"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
 	}
 	retention := s.tenant.Settings.Retention()
 	s.request, s.oldest = s.request[:0], time.Now().Add(min(patience, retention/10)-retention).UnixMilli()

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -37,7 +38,7 @@ type restore struct {
 	Manifest
 	catalog *catalog.Catalog
 	from    Vault
-	to      Cluster
+	to      client.Cluster
 	tenants []*tenant.Tenant
 	points  atomic.Int64
 }
@@ -46,7 +47,7 @@ type restore struct {
 //
 // A tenant's limits are lifted while its history comes in. Its rules come last
 // and start from the present, so they do not page for the time since the backup.
-func Restore(ctx context.Context, from Vault, to Cluster, only []string, progress Progress) (done Restored, err error) {
+func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, progress Progress) (done Restored, err error) {
 	r := &restore{from: from, to: to}
 	if err := r.plan(ctx, only); err != nil {
 		return done, err
@@ -114,7 +115,7 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 	if err != nil {
 		return err
 	}
-	return r.to.send(ctx, http.MethodPut, "/admin/tenants/"+url.PathEscape(id), body)
+	return send(ctx, r.to, http.MethodPut, "/admin/tenants/"+url.PathEscape(id), body)
 }
 
 func writeLimits() []string {
@@ -128,8 +129,8 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
 	}
 	// What the tenant is given here already stays if it is more: a tenant is never narrowed.
 	var here tenant.Settings
-	if r.to.get(ctx, "/admin/tenants/"+url.PathEscape(t.ID), &here) != nil {
-		_ = r.to.get(ctx, "/admin/tenants/"+tenant.Template, &here) // The change below reports a failure.
+	if r.to.Get(ctx, "/admin/tenants/"+url.PathEscape(t.ID), &here) != nil {
+		_ = r.to.Get(ctx, "/admin/tenants/"+tenant.Template, &here) // The change below reports a failure.
 	}
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
@@ -142,7 +143,7 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
 
 func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	for _, g := range r.catalog.RuleGroups(t.ID) {
-		if err := r.to.send(ctx, http.MethodPost, "/prometheus/config/v1/rules/"+url.PathEscape(g.Namespace), g.YAML, "X-Scope-OrgID", t.ID); err != nil {
+		if err := send(ctx, r.to.As(t.ID), http.MethodPost, "/prometheus/config/v1/rules/"+url.PathEscape(g.Namespace), g.YAML); err != nil {
 			return err
 		}
 	}

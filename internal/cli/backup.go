@@ -17,13 +17,13 @@ const vaultHelp = `
 PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
 AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
-func backupCommand(c *client) *cobra.Command {
+func backupCommand(c *invocation) *cobra.Command {
 	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules", 1, 1, func(args []string) error {
 		vault, err := backup.OpenVault(args[0])
 		if err != nil {
 			return err
 		}
-		m, err := backup.Take(c.ctx, backup.Cluster{URL: c.url, Token: c.token}, vault, c.progress())
+		m, err := backup.Take(c.ctx, c.cluster.As(""), vault, c.progress())
 		if err != nil {
 			return err
 		}
@@ -39,13 +39,13 @@ func backupCommand(c *client) *cobra.Command {
 	return cmd
 }
 
-func restoreCommand(c *client) *cobra.Command {
+func restoreCommand(c *invocation) *cobra.Command {
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant", 1, 1, func(args []string) error {
 		vault, err := backup.OpenVault(args[0])
 		if err != nil {
 			return err
 		}
-		done, err := backup.Restore(c.ctx, vault, backup.Cluster{URL: c.url, Token: c.token}, strings.Fields(c.tenant), c.progress())
+		done, err := backup.Restore(c.ctx, vault, c.cluster.As(""), strings.Fields(c.cluster.Tenant), c.progress())
 		if err != nil {
 			return err
 		}
@@ -57,7 +57,7 @@ func restoreCommand(c *client) *cobra.Command {
 	return cmd
 }
 
-func (c *client) progress() backup.Progress {
+func (c *invocation) progress() backup.Progress {
 	var mu sync.Mutex
 	done, told := 0, time.Now()
 	return func(of int) {

@@ -5,11 +5,9 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +17,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/client"
 )
 
 // The exit codes of the program, beside 0.
@@ -47,8 +47,8 @@ func misuse(format string, args ...any) error { return &Exit{Misuse, fmt.Errorf(
 // Commands returns the commands.
 func Commands() []*cobra.Command {
 	var commands []*cobra.Command
-	for _, build := range []func(*client) *cobra.Command{statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand} {
-		c := &client{}
+	for _, build := range []func(*invocation) *cobra.Command{statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand} {
+		c := &invocation{}
 		cmd := build(c)
 		c.bind(cmd)
 		commands = append(commands, cmd)
@@ -56,26 +56,29 @@ func Commands() []*cobra.Command {
 	return commands
 }
 
-// A client is one run of a command.
-type client struct {
-	url, tenant, token string
-	json               bool
+// patience is how long a node may take over one request.
+const patience = 5 * time.Minute
+
+// An invocation is one run of a command.
+type invocation struct {
+	cluster client.Cluster
+	json    bool
 
 	ctx      context.Context
 	out, log io.Writer
 }
 
-func (c *client) bind(cmd *cobra.Command) {
+func (c *invocation) bind(cmd *cobra.Command) {
 	f := cmd.PersistentFlags()
-	f.StringVar(&c.url, "url", cmp.Or(os.Getenv("TIDEMARK_URL"), "http://127.0.0.1:9400"), "any node (TIDEMARK_URL)")
-	f.StringVar(&c.tenant, "tenant", os.Getenv("TIDEMARK_TENANT"), "the tenant, unless the token names one (TIDEMARK_TENANT)")
-	f.StringVar(&c.token, "token", "", "the credential (TIDEMARK_TOKEN)")
+	f.StringVar(&c.cluster.URL, "url", cmp.Or(os.Getenv("TIDEMARK_URL"), "http://127.0.0.1:9400"), "any node (TIDEMARK_URL)")
+	f.StringVar(&c.cluster.Tenant, "tenant", os.Getenv("TIDEMARK_TENANT"), "the tenant, unless the token names one (TIDEMARK_TENANT)")
+	f.StringVar(&c.cluster.Token, "token", "", "the credential (TIDEMARK_TOKEN)")
 	f.BoolVar(&c.json, "json", false, "print JSON")
 	cmd.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
 		c.ctx, c.out, c.log = cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()
-		c.token = cmp.Or(c.token, os.Getenv("TIDEMARK_TOKEN"))
-		if c.url = strings.TrimSuffix(c.url, "/"); !strings.Contains(c.url, "://") {
-			c.url = "http://" + c.url
+		c.cluster.Token = cmp.Or(c.cluster.Token, os.Getenv("TIDEMARK_TOKEN"))
+		if c.cluster.URL = strings.TrimSuffix(c.cluster.URL, "/"); !strings.Contains(c.cluster.URL, "://") {
+			c.cluster.URL = "http://" + c.cluster.URL
 		}
 	}
 }
@@ -94,67 +97,25 @@ func action(use, short string, least, most int, run func(args []string) error) *
 	}
 }
 
-// A refusal is an answer other than 2xx.
-type refusal struct {
-	status  int
-	message string
+func (c *invocation) send(method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	return c.cluster.Send(ctx, method, path, body)
 }
 
-func (r *refusal) Error() string { return fmt.Sprintf("%s (HTTP %d)", r.message, r.status) }
-
-func refusedWith(err error, status int) bool {
-	r, ok := errors.AsType[*refusal](err)
-	return ok && r.status == status
+func call[Answer any](c *invocation, method, path string, request any) (answer Answer, err error) {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	err = c.cluster.Call(ctx, method, path, request, &answer)
+	return answer, err
 }
 
-func (c *client) send(method, path string, body []byte) ([]byte, error) {
-	req, err := http.NewRequestWithContext(c.ctx, method, c.url+path, bytes.NewReader(body))
-	if err != nil {
-		return nil, misuse("--url: %v", err)
-	}
-	if c.tenant != "" {
-		req.Header.Set("X-Scope-OrgID", c.tenant)
-	}
-	if c.token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.token)
-	}
-	resp, err := (&http.Client{Timeout: 5 * time.Minute}).Do(req)
-	if err != nil {
-		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)
-	}
-	defer resp.Body.Close()
-	answer, err := io.ReadAll(resp.Body)
-	if err != nil || resp.StatusCode/100 == 2 {
-		return answer, err
-	}
-	var envelope struct{ Error string }
-	_ = json.Unmarshal(answer, &envelope) // A proxy may answer in plain text.
-	return nil, &refusal{resp.StatusCode, cmp.Or(envelope.Error, strings.TrimSpace(string(answer)))}
-}
-
-// call sends a body, if any, as JSON and decodes the answer.
-func call[Answer any](c *client, method, path string, body any) (answer Answer, err error) {
-	var data []byte
-	if body != nil {
-		if data, err = json.Marshal(body); err != nil {
-			return answer, err
-		}
-	}
-	if data, err = c.send(method, path, data); err != nil {
-		return answer, err
-	}
-	if err := json.Unmarshal(data, &answer); err != nil {
-		return answer, fmt.Errorf("%s does not answer as Tidemark does: %w", c.url, err)
-	}
-	return answer, nil
-}
-
-func get[Answer any](c *client, path string) (Answer, error) {
+func get[Answer any](c *invocation, path string) (Answer, error) {
 	return call[Answer](c, http.MethodGet, path, nil)
 }
 
 // show prints v with --json, and otherwise what forPeople writes.
-func (c *client) show(v any, forPeople func(t table)) error {
+func (c *invocation) show(v any, forPeople func(t table)) error {
 	if c.json {
 		encoder := json.NewEncoder(c.out)
 		encoder.SetIndent("", "  ")

@@ -14,7 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 )
 
-func nodeCommand(c *client) *cobra.Command {
+func nodeCommand(c *invocation) *cobra.Command {
 	list := func([]string) error {
 		nodes, err := get[[]adminapi.Node](c, "/admin/nodes")
 		if err != nil {
@@ -58,7 +58,7 @@ func printNodes(t table, nodes []adminapi.Node) {
 	}
 }
 
-func (c *client) changeNode(name string, change nodeChange, detach bool) error {
+func (c *invocation) changeNode(name string, change nodeChange, detach bool) error {
 	nodes, err := get[[]adminapi.Node](c, "/admin/nodes")
 	if err != nil {
 		return err
@@ -69,8 +69,8 @@ func (c *client) changeNode(name string, change nodeChange, detach bool) error {
 	}
 	node := named[0]
 	// A node that is removed stops, so another must report on it.
-	if other := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.State == "up" && n.ID != node.ID }); c.url == node.URL && other >= 0 {
-		c.url = nodes[other].URL
+	if other := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.State == "up" && n.ID != node.ID }); c.cluster.URL == node.URL && other >= 0 {
+		c.cluster.URL = nodes[other].URL
 	}
 	if _, err := c.send(change.method, "/admin/nodes/"+node.ID.String()+change.suffix, nil); err != nil {
 		return err

@@ -28,7 +28,7 @@ type queryAnswer struct {
 	}
 }
 
-func queryCommand(c *client) *cobra.Command {
+func queryCommand(c *invocation) *cobra.Command {
 	var at string
 	var span, step model.Duration
 	cmd := action("query PROMQL", "Run a PromQL query", 1, 1, func(args []string) error {
@@ -68,7 +68,7 @@ func parseTime(text string) (time.Time, error) {
 	return t, nil
 }
 
-func (c *client) query(path string) error {
+func (c *invocation) query(path string) error {
 	whole, err := get[json.RawMessage](c, path)
 	if err != nil {
 		return err

@@ -16,7 +16,7 @@ import (
 
 const rulesPath = "/prometheus/config/v1/rules"
 
-func rulesCommand(c *client) *cobra.Command {
+func rulesCommand(c *invocation) *cobra.Command {
 	list := func([]string) error { return c.listRules() }
 	cmd := action("rules", "Check, compare and load Prometheus rule files, and show the rules' state", 0, 0, list)
 	cmd.Long = cmd.Short + `.
@@ -33,7 +33,7 @@ like it, deleting the groups that it lacks, and leaves other namespaces alone.`
 	return cmd
 }
 
-func (c *client) checkRules(paths []string) error {
+func (c *invocation) checkRules(paths []string) error {
 	set, err := readRuleFiles(paths)
 	if err != nil {
 		return err
@@ -45,7 +45,7 @@ func (c *client) checkRules(paths []string) error {
 	return c.show(map[string]int{"groups": groups}, func(t table) { t.row(fmt.Sprintf("All %d groups are valid.", groups)) })
 }
 
-func (c *client) ruleChanges(paths []string) ([]ruleChange, error) {
+func (c *invocation) ruleChanges(paths []string) ([]ruleChange, error) {
 	wanted, err := readRuleFiles(paths)
 	if err != nil {
 		return nil, err
@@ -69,7 +69,7 @@ func (c *client) ruleChanges(paths []string) ([]ruleChange, error) {
 	return wanted.changesFrom(running), nil
 }
 
-func (c *client) diffRules(paths []string) error {
+func (c *invocation) diffRules(paths []string) error {
 	changes, err := c.ruleChanges(paths)
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (c *client) diffRules(paths []string) error {
 	return err
 }
 
-func (c *client) applyRules(paths []string) error {
+func (c *invocation) applyRules(paths []string) error {
 	changes, err := c.ruleChanges(paths)
 	if err != nil {
 		return err
@@ -130,7 +130,7 @@ type groupState struct {
 	}
 }
 
-func (c *client) listRules() error {
+func (c *invocation) listRules() error {
 	answer, err := get[struct{ Data json.RawMessage }](c, "/api/v1/rules")
 	if err != nil {
 		return err

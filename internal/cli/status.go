@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/markapi"
+	"github.com/harborlight/tidemark/internal/client"
 )
 
 const (
@@ -27,14 +28,14 @@ type status struct {
 	Problems   []string             `json:"problems"`
 }
 
-func statusCommand(c *client) *cobra.Command {
+func statusCommand(c *invocation) *cobra.Command {
 	cmd := action("status", "Show the nodes, the partitions, and how far behind a tenant is and why", 0, 0, func([]string) error { return c.status() })
 	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down, a partition lags, or the tenant's watermark is held."
 	cmd.Example = "  tidemark status --tenant team-a"
 	return cmd
 }
 
-func (c *client) status() (err error) {
+func (c *invocation) status() (err error) {
 	s := status{Problems: []string{}}
 	if s.Tenant, err = get[markapi.Status](c, "/api/v1/watermark"); err != nil {
 		return err
@@ -42,7 +43,7 @@ func (c *client) status() (err error) {
 	if s.Nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err == nil {
 		s.Partitions, err = get[[]adminapi.Partition](c, "/admin/partitions")
 	}
-	if err != nil && !refusedWith(err, http.StatusForbidden) {
+	if err != nil && client.StatusOf(err) != http.StatusForbidden {
 		return err
 	}
 	for _, n := range s.Nodes {
@@ -57,7 +58,7 @@ func (c *client) status() (err error) {
 	if len(s.Tenant.HeldBy) > 0 {
 		s.Problems = append(s.Problems, "the watermark is held")
 	}
-	if err := c.show(s, func(t table) { s.print(t, c.tenant, lagging) }); err != nil || len(s.Problems) == 0 {
+	if err := c.show(s, func(t table) { s.print(t, c.cluster.Tenant, lagging) }); err != nil || len(s.Problems) == 0 {
 		return err
 	}
 	return attention("%s", strings.Join(s.Problems, "; "))

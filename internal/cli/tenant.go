@@ -19,10 +19,10 @@ import (
 
 const shortUsage = "usage leaves out the partitions that have no leader"
 
-func tenantCommand(c *client) *cobra.Command {
-	show := func(args []string) error { return c.showTenant(cmp.Or(append(args, c.tenant)...)) }
+func tenantCommand(c *invocation) *cobra.Command {
+	show := func(args []string) error { return c.showTenant(cmp.Or(append(args, c.cluster.Tenant)...)) }
 	cmd := action("tenant [TENANT]", "List tenants, find what fills one, and change its settings", 0, 1, func(args []string) error {
-		if len(args) == 0 && c.tenant == "" {
+		if len(args) == 0 && c.cluster.Tenant == "" {
 			return c.listTenants()
 		}
 		return show(args)
@@ -45,7 +45,7 @@ func tenantCommand(c *client) *cobra.Command {
 	return cmd
 }
 
-func (c *client) listTenants() error {
+func (c *invocation) listTenants() error {
 	tenants, err := get[[]adminapi.Tenant](c, "/admin/tenants")
 	if err != nil {
 		return err
@@ -82,7 +82,7 @@ type cardinality struct {
 	NewValuesByLabel  []count `json:"newValueCountByLabelName"`
 }
 
-func (c *client) showTenant(id string) error {
+func (c *invocation) showTenant(id string) error {
 	var shown struct {
 		adminapi.Tenant
 		Cardinality cardinality `json:"cardinality"`
@@ -94,7 +94,7 @@ func (c *client) showTenant(id string) error {
 		}
 		return c.show(shown.Tenant, func(t table) { printSettings(t, shown.Tenant) })
 	}
-	c.tenant = id
+	c.cluster.Tenant = id
 	if shown.Tenant, err = get[adminapi.Tenant](c, "/api/v1/status/tenant"); err != nil {
 		return err
 	}
@@ -149,7 +149,7 @@ func printSettings(t table, x adminapi.Tenant) {
 	}
 }
 
-func (c *client) setTenant(args []string) error {
+func (c *invocation) setTenant(args []string) error {
 	overrides := map[string]any{}
 	for _, arg := range args[1:] {
 		switch name, value, ok := strings.Cut(arg, "="); {

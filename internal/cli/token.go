@@ -13,7 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
-func tokenCommand(c *client) *cobra.Command {
+func tokenCommand(c *invocation) *cobra.Command {
 	list := func([]string) error {
 		tokens, err := get[[]catalog.Token](c, "/admin/tokens")
 		if err != nil {
@@ -28,7 +28,7 @@ func tokenCommand(c *client) *cobra.Command {
 	}
 	var grant access.Grant
 	create := action("create", "Create a token, and print it this once", 0, 0, func([]string) error {
-		grant.Tenant = c.tenant
+		grant.Tenant = c.cluster.Tenant
 		issued, err := call[access.Issued](c, http.MethodPost, "/admin/tokens", grant)
 		if err != nil {
 			return err

@@ -119,7 +119,7 @@ func (r *Recorder) Run(ctx context.Context) error {
 func (r *Recorder) record(ctx context.Context) int64 {
 	members := r.cfg.Intakes()
 	r.mu.Lock()
-	round, result := r.survey(members), r.next
+	round, result := r.convene(members), r.next
 	r.next = &outcome{done: make(chan struct{})}
 	r.mu.Unlock()
 	defer close(result.done)
@@ -187,9 +187,9 @@ func (r *Recorder) propose(replica Replica, d *docket, round *round, finished ch
 	return tick
 }
 
-// survey finds the cluster's time, which is the median of the clocks that this
+// convene finds the cluster's time, which is the median of the clocks that this
 // node hears, and sets aside the intakes that a majority of them contradict.
-func (r *Recorder) survey(members []peer.ID) *round {
+func (r *Recorder) convene(members []peer.ID) *round {
 	mono := r.mono()
 	maps.DeleteFunc(r.arrivals, func(_ peer.ID, a *arrival) bool { return mono-a.received > fresh })
 	reads := func(a *arrival) int64 { return a.beat.At + mono - a.received }

@@ -39,7 +39,7 @@ func Append(dst []byte, tenant string, width int, batch []series.Series) []byte 
 		for _, h := range s.Histograms {
 			base = min(base, h.T)
 		}
-		dst = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.ID.Hi), s.ID.Lo)
+		dst = series.AppendID(dst, s.ID)
 		if s.Labels != nil {
 			labelled++
 		}
@@ -75,7 +75,7 @@ func First(data []byte) (id series.ID, ok bool) {
 	r.Version(version)
 	_, _ = r.Bytes(), r.Uvarint()
 	count := r.Count(idSize)
-	id = series.ID{Hi: r.Uint64(), Lo: r.Uint64()}
+	id = series.ReadID(r)
 	return id, count > 0 && r.Err() == nil
 }
 

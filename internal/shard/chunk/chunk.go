@@ -15,7 +15,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/shard/decimal"
+	"github.com/harborlight/tidemark/internal/codec/decimal"
 )
 
 const (

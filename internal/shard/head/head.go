@@ -12,9 +12,9 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/codec/decimal"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
-	"github.com/harborlight/tidemark/internal/shard/decimal"
 	"github.com/harborlight/tidemark/internal/shard/rope"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )

@@ -1,0 +1,102 @@
+// Package client calls a cluster's HTTP API, for the commands that are clients like any other.
+//
+// Every answer but 2xx becomes a [Refusal] in the node's own words. Nothing is tried again here.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+)
+
+// Cluster is any node of a cluster, and who is calling it. Only URL is needed.
+type Cluster struct{ URL, Tenant, Token string }
+
+// As returns c for another tenant.
+func (c Cluster) As(tenant string) Cluster {
+	c.Tenant = tenant
+	return c
+}
+
+// A Refusal is an answer other than 2xx.
+type Refusal struct {
+	Status  int
+	Message string
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("%s (HTTP %d)", r.Message, r.Status) }
+
+// StatusOf returns the status of the Refusal in err, or 0.
+func StatusOf(err error) int {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		return r.Status
+	}
+	return 0
+}
+
+// Open sends a request with alternating header names and values, and returns the body of the answer.
+func (c Cluster) Open(ctx context.Context, method, path string, body []byte, headers ...string) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	for pair := range slices.Chunk(headers, 2) {
+		req.Header.Set(pair[0], pair[1])
+	}
+	if c.Tenant != "" {
+		req.Header.Set("X-Scope-OrgID", c.Tenant)
+	}
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)
+	}
+	if resp.StatusCode/100 == 2 {
+		return resp.Body, nil
+	}
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
+	var envelope struct{ Error string }
+	_ = json.Unmarshal(text, &envelope) // A proxy may answer in plain text.
+	return nil, &Refusal{resp.StatusCode, cmp.Or(envelope.Error, string(bytes.TrimSpace(text)))}
+}
+
+// Send is Open for an answer that is read whole.
+func (c Cluster) Send(ctx context.Context, method, path string, body []byte, headers ...string) ([]byte, error) {
+	answer, err := c.Open(ctx, method, path, body, headers...)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	return io.ReadAll(answer)
+}
+
+// Call sends a request, if there is one, as JSON, and decodes the answer.
+func (c Cluster) Call(ctx context.Context, method, path string, request, answer any) (err error) {
+	var data []byte
+	if request != nil {
+		if data, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	if data, err = c.Send(ctx, method, path, data); err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, answer); err != nil {
+		return fmt.Errorf("%s does not answer as Tidemark does: %w", c.URL, err)
+	}
+	return nil
+}
+
+// Get is Call for a GET.
+func (c Cluster) Get(ctx context.Context, path string, answer any) error {
+	return c.Call(ctx, http.MethodGet, path, nil, answer)
+}
