@@ -12,6 +12,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [One program, one Raft log for each partition](shape.md)
 - [The baseline](baseline.md), which all later figures are measured against
 - [A transport of our own](transport.md)
+- [Six ways to ask several replicas, and then one](asking-replicas.md)
 - [Fewer cores at the stand-in](cores.md)
 
 **Never page on late data**
@@ -64,4 +65,5 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [The simulation, and what it found](simulation.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
 - [Races and limits, mended late](late-fixes.md)
+- [A crash in the race detector that was not bad luck](fake-time-and-races.md)
 - [A benchmark that checks every answer](benchmarking.md)
