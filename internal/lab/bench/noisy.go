@@ -134,12 +134,12 @@ func (a *act) floodPoints() error {
 	if err := a.system.configure(a.ctx, f.Tenants[0].ID, ingestLimits(nil)); err != nil {
 		return err
 	}
-	a.pour(f)
+	a.pour(a.during, f)
 	return nil
 }
 
 // surge finds the highest ingest, or exceeds it.
-func (a *act) surge() error {
+func (a *act) surge(sending context.Context) error {
 	f := a.intruders("surge", len(a.plan)+1, 50, len(a.fleet.Hosts)/5, a.rate)
 	err := forEach(a.ctx, f.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
 		wide := ingestLimits(0)
@@ -147,14 +147,14 @@ func (a *act) surge() error {
 		return a.system.configure(ctx, t.ID, wide)
 	})
 	if err == nil {
-		a.pour(f)
+		a.pour(sending, f)
 	}
 	return err
 }
 
-// pour sends a fleet through relays until the scenario ends, when they leave with their
-// backlog. It then audits what was acknowledged.
-func (a *act) pour(f *fleet.Fleet) {
+// pour has relays send what a fleet scrapes during the scenario. If sending ends
+// before they are done, they leave with their backlog. It then audits what was acknowledged.
+func (a *act) pour(sending context.Context, f *fleet.Fleet) {
 	origin := time.Now().UnixMilli()
 	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Token: a.token, Connections: 4000})
 	defer client.Close()
@@ -162,9 +162,18 @@ func (a *act) pour(f *fleet.Fleet) {
 		Fleet: f, Client: client, From: origin, Relayed: 1, RelayHosts: 50,
 		Styles: []agents.Style{agents.VMAgent()}, Observe: a.observer(&a.noise),
 	})
-	_ = relays.Run(a.during)
+	end, _ := a.during.Deadline()
+	relays.StopAt(end.UnixMilli())
+	sending, stop := context.WithCancel(sending)
+	var running sync.WaitGroup
+	running.Go(func() { _ = relays.Run(sending) })
+	<-a.during.Done()
 	a.phase.Figures["offered_points_per_second"] = round(fleet.PointsPerSecond(f.Hosts))
 	a.phase.Figures["flood_backlog_seconds"] = round(backlogOf(relays, f).Seconds())
+	for backlogOf(relays, f) > time.Since(end)+time.Second && agents.Sleep(sending, time.Second) {
+	}
+	stop()
+	running.Wait()
 
 	agents.Sleep(a.ctx, a.visibleLag)
 	for _, t := range f.Tenants[max(0, len(f.Tenants)-5):] {

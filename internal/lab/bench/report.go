@@ -49,10 +49,18 @@ type phase struct {
 	resources
 	Latencies map[string]latency `json:"latencies,omitempty"`
 	Figures   map[string]float64 `json:"figures,omitempty"` // that only its scenario has
+	Course    []second           `json:"course,omitempty"`
 
 	from, to time.Time
 	fault    bool
 	sharing  []bool // by tenant: it has a partition in common with the noisy one
+}
+
+// A second is what ended in one second of a phase.
+type second struct {
+	Points   int     `json:"points"` // acknowledged, a flood's included
+	WriteP99 float64 `json:"write_p99_ms"`
+	QueryMax float64 `json:"query_max_ms"`
 }
 
 // The names of latencies, besides one for each class of query.
@@ -63,7 +71,10 @@ const (
 	evaluation     = "evaluation delay"
 	sharingQueries = "queries, sharing"
 	sharingWrites  = "writes, sharing"
-	flood          = "flood's requests"
+	// Before is what the same tenants had in the steady phase.
+	sharingQueriesBefore = "their queries, before"
+	sharingWritesBefore  = "their writes, before"
+	flood                = "flood's requests"
 )
 
 // A rule's window belongs to the phase in which it is due, this long after its end.
@@ -105,11 +116,7 @@ func (r *run) report() *report {
 
 func (r *run) sumUp(p *phase) {
 	queries, writes, noise := r.queries.during(p.from, p.to), r.writes.during(p.from, p.to), r.noise.during(p.from, p.to)
-	points := 0
-	for _, e := range slices.Concat(writes, noise) {
-		points += int(e.points)
-	}
-	p.PointsPerSecond = int(float64(points) / p.Seconds)
+	p.PointsPerSecond = int(float64(pointsOf(writes)+pointsOf(noise)) / p.Seconds)
 	if p.fault && r.system.tidemark {
 		writes = filter(writes, func(e event) bool { return int(e.node) != r.victim })
 		p.Figures["writable_seconds"] = untilWritable(writes, p.from)
@@ -133,8 +140,55 @@ func (r *run) sumUp(p *phase) {
 		shares := func(e event) bool { return p.sharing[e.tenant] }
 		p.Latencies[sharingQueries] = summarize(filter(queries, shares))
 		p.Latencies[sharingWrites] = summarize(filter(writes, shares))
+		steady := r.phases[1]
+		p.Latencies[sharingQueriesBefore] = summarize(filter(r.queries.during(steady.from, steady.to), shares))
+		p.Latencies[sharingWritesBefore] = summarize(filter(r.writes.during(steady.from, steady.to), shares))
+	}
+	if p.Course = r.course(p); len(noise) > 0 && len(p.Course) >= 2*stretch && p.Figures != nil {
+		p.Figures["worst_30_s_points_per_second"], p.Figures["best_30_s_points_per_second"] = extremes(p.Course)
 	}
 	maps.DeleteFunc(p.Latencies, func(_ string, l latency) bool { return l.Count == 0 })
+}
+
+func (r *run) course(p *phase) []second {
+	course := make([]second, p.to.Sub(p.from)/time.Second)
+	byEnd := func(of *record) [][]event {
+		ended := make([][]event, len(course))
+		for _, e := range of.during(p.from.Add(-time.Minute), p.to) {
+			if at := time.Unix(0, e.at).Add(e.took).Sub(p.from); at >= 0 && int(at/time.Second) < len(ended) {
+				ended[at/time.Second] = append(ended[at/time.Second], e)
+			}
+		}
+		return ended
+	}
+	writes, noise, queries := byEnd(&r.writes), byEnd(&r.noise), byEnd(&r.queries)
+	for i := range course {
+		course[i] = second{Points: pointsOf(writes[i]) + pointsOf(noise[i]), WriteP99: summarize(writes[i]).P99, QueryMax: summarize(queries[i]).Max}
+	}
+	return course
+}
+
+func pointsOf(writes []event) (points int) {
+	for _, e := range writes {
+		points += int(e.points)
+	}
+	return points
+}
+
+// A flood's throughput is judged over this many seconds.
+const stretch = 30
+
+// extremes gives the points a second of the worst and the best stretch.
+func extremes(course []second) (worst, best float64) {
+	var rates []float64
+	for ; len(course) >= stretch; course = course[1:] {
+		points := 0
+		for _, s := range course[:stretch] {
+			points += s.Points
+		}
+		rates = append(rates, float64(points/stretch))
+	}
+	return slices.Min(rates), slices.Max(rates)
 }
 
 // untilWritable is how long after a fault the last of the writes that it held up had ended.
@@ -191,9 +245,9 @@ func (p *phase) print(w io.Writer) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "\tcount\tp50 ms\tp99 ms\tmax ms\trefused or marked\tfailed\twrong\t")
-	for _, name := range append(rows, sharingQueries, allWrites, sharingWrites, flood, visibility, evaluation) {
+	for _, name := range append(rows, sharingQueries, sharingQueriesBefore, allWrites, sharingWrites, sharingWritesBefore, flood, visibility, evaluation) {
 		if l, ok := p.Latencies[name]; ok {
-			fmt.Fprintf(table, "%-16s\t%d\t%.1f\t%.1f\t%.1f\t%d\t%d\t%d\t\n", name, l.Count, l.P50, l.P99, l.Max, l.Refused, l.Failed, l.Wrong)
+			fmt.Fprintf(table, "%-21s\t%d\t%.1f\t%.1f\t%.1f\t%d\t%d\t%d\t\n", name, l.Count, l.P50, l.P99, l.Max, l.Refused, l.Failed, l.Wrong)
 		}
 	}
 	table.Flush()

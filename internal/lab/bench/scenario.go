@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/harborlight/tidemark/internal/lab/agents"
 	"github.com/harborlight/tidemark/internal/lab/panel"
 )
@@ -29,7 +31,8 @@ const (
 	noisy                     // it is the noisy tenant's doing
 	history                   // of the noisy tenant
 	rulesAPI
-	rate // it takes one, after "="
+	rate    // it takes one, after "="
+	backlog // it leaves one, and is over only when that has been sent
 )
 
 func scenarios() []scenario {
@@ -49,7 +52,8 @@ func scenarios() []scenario {
 		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*act).floodPoints},
 		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*act).floodQueries},
 		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | rulesAPI, (*act).floodRules},
-		{"ingest", "50 more tenants without limits offer RATE points a second", rate, (*act).surge},
+		{"ingest", "50 more tenants without limits offer RATE points a second", rate, func(a *act) error { return a.surge(a.during) }},
+		{"overload", "the same, and afterwards they send all their backlog", rate | backlog, func(a *act) error { return a.surge(a.ctx) }},
 		{"queries", "readers ask RATE queries a second in all", rate, func(a *act) error {
 			a.read(a.during, a.rate-a.qps, a.deck)
 			return nil
@@ -143,16 +147,23 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	}
 	during, cancel := context.WithTimeout(ctx, r.upset)
 	defer cancel()
-	done := make(chan error, 1)
-	go func() {
-		done <- s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
-	}()
+	acting, done := context.WithCancel(ctx)
+	var actor errgroup.Group
+	actor.Go(func() error {
+		defer done()
+		return s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+	})
 
-	r.pass(ctx, p, r.upset)
+	r.phases = append(r.phases, r.pass(ctx, p, r.upset))
+	if s.needs&backlog != 0 {
+		catchingUp := &phase{Name: "backlog of " + s.name, from: p.to, Figures: map[string]float64{}}
+		<-acting.Done()
+		catchingUp.to, r.phases = time.Now(), append(r.phases, catchingUp)
+	}
 	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing}, r.recovery)
-	err = <-done
+	err = actor.Wait()
 	after.to = time.Now()
-	r.phases = append(r.phases, p, after)
+	r.phases = append(r.phases, after)
 	return err
 }
 
