@@ -18,6 +18,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 **Never page on late data**
 
 - [Watermarks: waiting for data that is still in the agents](watermarks.md)
+- [Requests that a starved node has not read](unread-requests.md)
 - [Paging for a breach that is already over](paging-after-an-outage.md)
 - [Rules that read rules](rules-that-read-rules.md)
 - [Scheduling 400,000 rules](scheduling-rules.md)

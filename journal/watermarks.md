@@ -106,7 +106,7 @@ every node's watermark with the oldest point not yet acknowledged. One run each,
 |---|---|---|---|
 | A node cut off for 25 s, behind a balancer | 8.2 s | Requests waited there for 10 s, unknown to any partition, and the freeze was over first. | 0. A short horizon's freeze allows for that wait. |
 | The same, senders taking nodes in turn | 19.7 s | Each went back to wait there again. | 0. An intake that nobody hears refuses at once. |
-| A single node paused for 2.8 s | 1.8 s | Too short for a loss, and the beat left before the sockets were read. | 0. A late beat waits 250 ms more. |
+| A single node paused for 2.8 s | 1.8 s | Too short for a loss, and the beat left before the sockets were read. | 0. A beat [waits until they are](unread-requests.md). |
 | All nodes stopped together, behind a balancer | 0.5 s, and 1.6 s in another run | They vouched through their 3 s of notice. | 0. The clock stops when all have given notice. |
 | No file descriptors for 15 s | 13 s | Nobody could connect, and the beats went on. | 0. A failed accept starts a freeze. |
 | A node stopping with a request stuck (`test/cluster`) | 10.7 s | Its listener closed 12 s before its goodbye. | 0. It waits with the listener open, and falls silent before it closes it. |

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
@@ -54,6 +55,9 @@ func withIndex(routes []rest.Route) []rest.Route {
 
 func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if route.Scope != rest.Write {
+			inbox.Seen(r.Context())
+		}
 		tenant, denial := guard.Admit(r, route.Scope)
 		if denial == nil {
 			route.Serve(w, r, tenant)

@@ -31,7 +31,8 @@ const (
 	// missedEvery is how often senders that are turned away unidentified start a new run.
 	missedEvery = 3 * second
 
-	listenFirst    = 250 * time.Millisecond
+	// catchUpWithin keeps the age of a beat within the tolerance for clocks.
+	catchUpWithin  = 3 * time.Second
 	beatTimeout    = 2500 * time.Millisecond
 	goodbyeTimeout = 2500 * time.Millisecond
 )
@@ -47,10 +48,13 @@ type BeaconConfig struct {
 	Placement  Placement
 	// Template gives the settings to assume for a tenant that cannot be looked up. Nil means the defaults.
 	Template func() tenant.Settings
-	Network  Network
-	Clock    clock.Clock
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// CatchUp waits until Begin has been called for every write that has reached
+	// the machine, or reports false. Nil means that requests never lie unread.
+	CatchUp func(context.Context) bool
+	Network Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Beacon is an intake's source of heartbeats. It is safe for concurrent use.
@@ -64,6 +68,7 @@ type Beacon struct {
 	time            steady
 	book            *book
 	run, last       int64 // the time of the run's first beat, and of its last
+	vouched         int64 // the time of the last beat that was sent
 	goodbye         int64 // the time from which beats say so, or zero
 	leaving, hushed bool
 	missed          string // how senders were turned away unidentified in this run
@@ -89,6 +94,9 @@ func NewBeacon(cfg BeaconConfig) *Beacon {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Template == nil {
 		cfg.Template = tenant.Defaults
+	}
+	if cfg.CatchUp == nil {
+		cfg.CatchUp = func(context.Context) bool { return true }
 	}
 	b := &Beacon{
 		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
@@ -141,11 +149,10 @@ func (b *Beacon) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
-		if b.overslept() {
-			time.Sleep(listenFirst)
-		}
-		for to, m := range b.beat() {
-			calls.Go(func() { b.send(ctx, to, m) })
+		if beat, ok := b.next(); ok && b.catchUp(ctx) {
+			for to, m := range b.vouch(beat) {
+				calls.Go(func() { b.send(ctx, to, m) })
+			}
 		}
 		select {
 		case <-time.After(untilPhase(b.Now().UnixMilli(), 0)):
@@ -156,12 +163,20 @@ func (b *Beacon) Run(ctx context.Context) error {
 	}
 }
 
-// overslept reports whether the process was stopped for a while. Requests may then
-// be waiting in its sockets, and a beat sent before they are read would vouch for them.
-func (b *Beacon) overslept() bool {
+// catchUp comes between a beat's time and its holds. An intake that cannot read
+// its requests sends no beat, and so fares like one that is cut off.
+func (b *Beacon) catchUp(ctx context.Context) bool {
+	within, cancel := context.WithTimeout(ctx, catchUpWithin)
+	defer cancel()
+	if b.cfg.CatchUp(within) {
+		return true
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !b.hushed && b.mono()-b.time.followed > 3*second/2
+	if b.unanswered += int(catchUpWithin / time.Second); b.ready && ctx.Err() == nil {
+		b.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
+	}
+	return false
 }
 
 // untilPhase returns the time until a clock next reads phase past a whole
@@ -248,16 +263,22 @@ func (b *Beacon) announce() {
 	b.changed = make(chan struct{})
 }
 
-// beat returns the next message for every node that holds a replica.
-func (b *Beacon) beat() map[peer.ID]*message {
+// next returns the next beat, without its holds, unless the intake has fallen silent.
+func (b *Beacon) next() (watermark.Beat, bool) {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.hushed && b.goodbye == 0 {
-		b.mu.Unlock()
-		return nil
+		return watermark.Beat{}, false
 	}
 	b.checkContinuity()
 	b.unanswered++
-	beat := watermark.Beat{Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name, Leaving: b.leaving, Goodbye: b.goodbye != 0}
+	return watermark.Beat{Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name, Leaving: b.leaving, Goodbye: b.goodbye != 0}, true
+}
+
+// vouch returns a beat's message for every node that holds a replica.
+func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
+	b.mu.Lock()
+	b.vouched = beat.At
 	holds := b.book.holds(beat.At)
 	leads := make(map[peer.ID]partitionSet, len(b.listeners))
 	for id, l := range b.listeners {
@@ -300,10 +321,10 @@ func (b *Beacon) checkContinuity() {
 // forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.
 func (b *Beacon) forgetOldTime() {
 	flights := b.book.flights
-	b.book, b.last, b.skew = newBook(b.cfg.Partitions), 0, 0
+	b.book, b.last, b.vouched, b.skew = newBook(b.cfg.Partitions), 0, 0, 0
 	b.book.flights = flights
 	for f := range flights {
-		f.began = b.now()
+		f.began, f.arrived = b.now(), b.now()
 	}
 	clear(b.listeners)
 }

@@ -36,6 +36,8 @@ type flight struct {
 	partitions []series.Partition
 	sender     string
 	began      int64
+	// arrived is earlier if beats are late: it may have lain unread since the last.
+	arrived int64
 
 	covered        bool // its timestamps are known
 	oldest, newest int64
@@ -240,7 +242,7 @@ func (b *book) inFlight(now int64) spans {
 			hold(oldest, newest, nil)
 			continue
 		}
-		timely := min(max(f.began-f.terms.Lateness+1, oldest), newest)
+		timely := min(max(f.arrived-f.terms.Lateness+1, oldest), newest)
 		hold(timely, newest, f.last)
 		if f.covered && oldest < timely {
 			hold(oldest, oldest, f.first)

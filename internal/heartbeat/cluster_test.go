@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
@@ -45,6 +46,7 @@ type node struct {
 	down     bool
 	paused   bool
 	draining bool
+	unread   atomic.Bool  // requests lie in its sockets
 	skew     atomic.Int64 // of the wall clock
 
 	handlers map[peer.Method]peer.Handler
@@ -174,8 +176,15 @@ func (n *node) start() {
 	n.marks = heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n})
 	n.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
+		CatchUp: n.catchUp,
 	})
 	n.resume()
+}
+
+func (n *node) catchUp(ctx context.Context) bool {
+	for n.unread.Load() && clock.Sleep(ctx, 20*time.Millisecond) {
+	}
+	return !n.unread.Load()
 }
 
 func (n *node) resume() {

@@ -9,6 +9,8 @@
 //   - A beat vouches only for requests that were acknowledged; the others are
 //     under its holds. So a query begun after a watermark was seen holds all that
 //     the watermark vouches for, whichever replica it was read from.
+//   - A beat's time is taken first, and its holds once every request that had
+//     reached the machine by then has been read.
 //   - A beat vouches for a partition only if it carries every hold that the
 //     partition is not known to have committed. Any beat may therefore be lost.
 //   - Whenever an intake may have missed senders without a record, its next beat

@@ -36,6 +36,7 @@ func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	f.began = b.now()
+	f.arrived = min(f.began, b.vouched+min(second, f.terms.Lateness/2))
 	b.book.flights[f] = struct{}{}
 	return Request{b, f, f.began}
 }

@@ -25,6 +25,7 @@ import (
 //	every 1s for 20s LINE          repeat a line
 //	refuse [N], stranger N         a 503; one before the tenant is known
 //	miss N                         node N turns away it knows not whom
+//	starve N, read N               requests lie unread at node N, and no longer do
 //	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
 //	set lateness=2 horizon=4, release N
 //	mark N                         print the watermark that node N gives, and its causes
@@ -104,6 +105,8 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		n.beacon.TurnedAway(s.acme.ID, "10.0.0.7", "unavailable", "the catalog is down")
 	case "miss":
 		n.beacon.Missed("it closed a connection")
+	case "starve", "read":
+		n.unread.Store(verb == "starve")
 	case "isolate":
 		n.isolate(true)
 	case "notice":

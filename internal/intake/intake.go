@@ -32,6 +32,8 @@ type Request struct {
 	Sender string
 	// Backfill says that the points are history: they hold no watermark, and give way to live ones.
 	Backfill bool
+	// Seen, unless nil, is called with the request's context once heartbeats need not wait for it, before it waits for anything.
+	Seen func(context.Context)
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
@@ -92,6 +94,7 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	in.begin(r)
+	r.seen(ctx)
 	written, err := in.run(ctx, r)
 	return written, r.report(ctx, err)
 }
@@ -101,6 +104,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	if r.tenant, known = in.writer.catalog.Tenant(r.Tenant); known {
 		return nil
 	}
+	r.seen(ctx) // A new tenant has no rules to mislead, and the catalog may be down.
 	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
 	defer cancel()
 	if r.tenant, err = in.writer.catalog.EnsureTenant(ctx, r.Tenant); err == nil {
@@ -116,6 +120,12 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.beacon.Begin(r.tenant, r.Sender)
+	}
+}
+
+func (r *request) seen(ctx context.Context) {
+	if r.Seen != nil {
+		r.Seen(ctx)
 	}
 }
 

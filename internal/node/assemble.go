@@ -143,7 +143,7 @@ func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 	var accept writeapi.Intake
 	if l.self.Has(catalog.Intake) {
 		l.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
-			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog, Template: l.catalog.Template,
+			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog, Template: l.catalog.Template, CatchUp: l.inbox.CatchUp,
 			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		})
 		l.tasks = append(l.tasks, l.beacon.Run)

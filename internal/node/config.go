@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -104,23 +105,24 @@ func (c Config) founders() int {
 	return c.Expect
 }
 
-func (c Config) listenForClients() (net.Listener, error) {
+// listenForClients returns the port, and the listener to serve, which is the same unless there is TLS.
+func (c Config) listenForClients() (*inbox.Inbox, net.Listener, error) {
 	var secure *tls.Config
 	if c.TLSCert != "" {
 		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
 		if err != nil {
-			return nil, fmt.Errorf("--tls-cert and --tls-key must be a matching pair of PEM files: %w", err)
+			return nil, nil, fmt.Errorf("--tls-cert and --tls-key must be a matching pair of PEM files: %w", err)
 		}
-		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"h2", "http/1.1"}}
+		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
 	}
-	l, err := net.Listen("tcp", c.Listen)
+	port, err := inbox.Listen(c.Listen)
 	if err != nil {
-		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+		return nil, nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	if secure != nil {
-		l = tls.NewListener(l, secure)
+		return port, tls.NewListener(port, secure), nil
 	}
-	return l, nil
+	return port, port, nil
 }
 
 // listenForPeers opens the peer port. A node that was given none and looks for

@@ -11,13 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/muster"
 	"github.com/harborlight/tidemark/internal/cluster/steward"
@@ -40,7 +40,7 @@ type process struct {
 	dir     datadir.Dir
 	door    api.Door
 	server  *http.Server
-	address net.Addr
+	inbox   *inbox.Inbox
 	// listening is the present life's beacon, if it has one.
 	listening atomic.Pointer[heartbeat.Beacon]
 }
@@ -55,11 +55,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	listener, err := cfg.listenForClients()
+	port, listener, err := cfg.listenForClients()
 	if err != nil {
 		return err
 	}
-	p := &process{cfg: cfg, machine: newMachine(cfg.Data), address: listener.Addr()}
+	p := &process{cfg: cfg, machine: newMachine(cfg.Data), inbox: port}
 	files := &disk.Counted{FS: p.machine.disk}
 	p.machine.disk = files
 	p.dir = datadir.Dir{FS: p.machine.disk}
@@ -72,6 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxHeaderBytes:    256 << 10,
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
+	inbox.Equip(p.server)
 	go func() { _ = api.ConnectionsFor(cfg.MemoryBytes, files.OpenFiles, p.missed).Serve(p.server, listener) }() // Returns only when closed.
 	defer p.server.Close()
 
@@ -115,11 +116,11 @@ func (p *process) live(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := p.cfg.listenForPeers(p.address)
+	listener, err := p.cfg.listenForPeers(p.inbox.Addr())
 	if err != nil {
 		return err
 	}
-	self := p.cfg.member(p.address, listener.Addr())
+	self := p.cfg.member(p.inbox.Addr(), listener.Addr())
 	self.ID = id
 
 	var known atomic.Pointer[catalog.Catalog]

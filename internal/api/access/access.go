@@ -21,6 +21,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -124,6 +125,7 @@ func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
 }
 
 func (g *Guard) sync(ctx context.Context) error {
+	inbox.Seen(ctx) // Or anyone could delay heartbeats with made-up tokens.
 	ctx, cancel := context.WithTimeout(ctx, syncWithin)
 	defer cancel()
 	return g.catalog.Sync(ctx)

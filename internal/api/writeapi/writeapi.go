@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/admit"
@@ -90,7 +91,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder wire.Decoder, u
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), Backfill: rest.IsBackfill(r),
-		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder,
+		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: inbox.Seen,
 	})
 }
 
@@ -110,6 +111,7 @@ func fail(w http.ResponseWriter, r *http.Request, err error) {
 
 // prepareFailure does all that an answer with err needs but its body, and returns its status.
 func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status int) {
+	inbox.Seen(r.Context())
 	// A sender whose body is left unread sees a broken connection, and not why.
 	const mostDrained = 4 * wire.MaxBodyBytes
 	if r.ContentLength <= mostDrained {
