@@ -29,7 +29,12 @@ program's --listen address. You may kill its nodes or cut its network meanwhile:
 a node counts as failed for as long as /-/ready does not say otherwise. Nodes can
 stay ready on both sides of a split, so before one, name the smaller side:
 
-  curl LISTEN/faults -d '{"nodes": [0, 1], "seconds": 30}'`
+  curl LISTEN/faults -d '{"nodes": [0, 1], "seconds": 30}'
+
+Say so too when a node has joined, and before you remove one that is drained:
+
+  curl LISTEN/nodes -d '{"url": "http://d:9400"}'
+  curl -X DELETE LISTEN/nodes/1`
 
 const examples = `  tidemark verify
   tidemark verify --seed 7 --faults kill,pause,wipe --duration 5m

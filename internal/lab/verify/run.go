@@ -126,7 +126,7 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("POST /api/v2/alerts", &r.receiver)
-	routes.Handle("POST /faults", &r.outside)
+	r.outside.register(routes)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends with Close
 	defer server.Close()
@@ -172,7 +172,7 @@ func (r *run) record(ctx context.Context) (check.Report, error) {
 		return check.Report{}, err
 	}
 	r.receiver.Record(r.world, r.tape)
-	r.outside.tape.Store(r.tape)
+	r.outside.begin(r.tape, r.nodes)
 	err = errors.Join(r.writeJSON("run.json", map[string]any{"Config": r.Config, "Plan": r.plan}), r.perform(ctx))
 	report, closeErr := r.tape.close()
 	return report, errors.Join(err, closeErr, r.writeJSON("report.json", report))
@@ -250,13 +250,12 @@ func (r *run) injectFaults(ctx context.Context) error {
 
 // settle waits until agents and alerts have caught up. The limit allows for a
 // roll call, for a backlog that drains at twice real time, and for the holds that follow.
+// A run that has failed already waits as long, or alerts that are merely due would be reported beside the real fault.
 func (r *run) settle(ctx context.Context, senders *client.Senders) {
 	const rollCall = 10 * time.Minute
 	calm, holds := r.tape.Now(), 4*r.world.Horizon
 	for r.tape.Now() < calm+rollCall+holds+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
 		switch {
-		case r.tape.Now() > calm+holds && len(r.tape.report().Broken) > 0:
-			return // it has failed already
 		case senders.Failing() > 0:
 		case r.tape.caughtUp():
 			return
@@ -293,7 +292,7 @@ func (r *run) watchNodes(ctx context.Context) {
 	r.nodes.Watch(ctx, max(time.Second/time.Duration(r.Speed), 200*time.Millisecond), func(node int, ready bool) {
 		r.log.Info("node", "at", r.tape.Now().Round(time.Second/10), "node", node, "ready", ready)
 		if r.machines == nil {
-			r.tape.Note(record.Event{Fault: &record.Fault{ID: -1 - node, Kind: record.NotReady, Nodes: []int{node}, Over: ready}})
+			r.outside.health(node, ready)
 		}
 	})
 }
