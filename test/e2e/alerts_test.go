@@ -3,13 +3,16 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,16 +22,21 @@ import (
 	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
 )
 
-// gapRules fire on any gap in the exporter's points, and on nothing else.
-var gapRules = fmt.Sprintf(`
-name: gaps
-interval: 2s
-rules:
-  - {alert: NoData, expr: "absent_over_time(load[8s])"}
-  - {alert: Count, expr: "count(count_over_time(load[8s])) < %[1]d"}
-  - {alert: Sum, expr: "sum(last_over_time(load[8s])) < %[1]d"}
-  - {alert: Ratio, expr: "count(last_over_time(load[8s])) / count(load) < 1"}
-`, hosts)
+// gaps are conditions that hold on any gap in the exporter's points, and on nothing else.
+var gaps = map[string]string{
+	"NoData": "absent_over_time(load[8s])",
+	"Count":  fmt.Sprintf("count(count_over_time(load[8s])) < %d", hosts),
+	"Sum":    fmt.Sprintf("sum(last_over_time(load[8s])) < %d", hosts),
+	"Ratio":  "count(last_over_time(load[8s])) / count(load) < 1",
+}
+
+func gapRules() string {
+	group := "name: gaps\ninterval: 2s\nrules:\n"
+	for name, expr := range gaps {
+		group += fmt.Sprintf("  - {alert: %s, expr: %q}\n", name, expr)
+	}
+	return group
+}
 
 // A site is a stock Prometheus that writes through HAProxy into three nodes, which page through Alertmanager.
 type site struct {
@@ -131,6 +139,32 @@ func (s *site) stall(partition int, d time.Duration) {
 	require.Equal(s.t, 2, status/100, answer)
 }
 
+// startControl evaluates the gaps as other systems do, a fixed delay behind the clock on whatever a node has.
+// The delay is the default lateness. The function that it returns stops it, and names the rules that fired.
+func (s *site) startControl() (stop func() []string) {
+	const delay = 15 * time.Second
+	ctx, cancel := context.WithCancel(s.t.Context())
+	fired, from := map[string]bool{}, time.Now()
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			window := time.Now().Add(-delay)
+			for name, expr := range gaps {
+				var answer struct{ Data struct{ Result []result } }
+				_, text := call("GET", fmt.Sprintf("%s/api/v1/query?time=%d&query=%s", s.Nodes[0].URL, window.Unix(), url.QueryEscape(expr)), "")
+				if json.Unmarshal([]byte(text), &answer) == nil && len(answer.Data.Result) > 0 && window.After(from) {
+					fired[name] = true
+				}
+			}
+		}
+	})
+	return func() []string {
+		cancel()
+		running.Wait()
+		return slices.Sorted(maps.Keys(fired))
+	}
+}
+
 func TestFromPrometheusToAPage(t *testing.T) {
 	t.Parallel()
 	pager, exporter := startPager(t, time.Second), startExporter(t)
@@ -181,9 +215,10 @@ func TestAnOutagePagesOnlyForARealBreach(t *testing.T) {
 			t.Parallel()
 			// Always keeps Alertmanager's group open, so that a new alert has to last until the group's next turn.
 			s := startSite(t, 15*time.Second)
-			putRules(t, s.url, gapRules)
+			putRules(t, s.url, gapRules())
 			putRules(t, s.url, "{name: real, interval: 2s, rules: [{alert: Always, expr: vector(1)}, {alert: High, expr: load > 5}]}")
 			s.pager.await(t, "Always firing")
+			control := s.startControl()
 
 			end := begin(s)
 			time.Sleep(outage / 3)
@@ -201,6 +236,11 @@ func TestAnOutagePagesOnlyForARealBreach(t *testing.T) {
 			s.pager.await(t, "High resolved")
 			s.catchUp("gaps", "real")
 			require.Equal(t, []string{"Always firing", "High firing", "High resolved"}, s.pager.history())
+			falsePages := control()
+			t.Logf("a fixed delay would have paged falsely for %v", falsePages)
+			if name == "one partition stalls" { // A control that was down too races with the sender's next retry.
+				require.NotEmpty(t, falsePages, "the outage would not have fooled a fixed delay, so it proves nothing")
+			}
 		})
 	}
 }
@@ -209,7 +249,7 @@ func TestAnAlertOutlivesItsNodeAndItsCluster(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, time.Second)
 	s.exporter.extra.Store(9)
-	putRules(t, s.url, gapRules)
+	putRules(t, s.url, gapRules())
 	putRules(t, s.url, "{name: slow, interval: 2s, rules: [{alert: High, expr: load > 5, for: 40s}]}")
 	pending := s.awaitGroup("slow", "pending", func(g group) bool { return len(g.Rules[0].Alerts) > 0 })
 	require.Equal(t, "pending", pending.Rules[0].Alerts[0].State)

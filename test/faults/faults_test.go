@@ -64,6 +64,8 @@ func TestPromises(t *testing.T) {
 			switch s.Name {
 			case "evaluator-killed":
 				require.Positive(t, report.PendingAtFault)
+			case "backup":
+				require.Positive(t, report.Faults[string(fault.Backup)])
 			case "partition-down":
 				require.Less(t, report.UntouchedDelay, report.LongestDelay, "tenants waited for a partition that they don't use")
 			}

@@ -73,9 +73,10 @@ func Command() *cobra.Command {
 	f.DurationVar(&cfg.Duration, "duration", time.Minute, "for how long to mix faults")
 	f.IntVar(&cfg.Speed, "speed", 5, "divides scrape and rule intervals, lateness, retry horizon and backoff; 1 is real life")
 	f.Float64Var(&scale, "scale", 0, "load as a fraction of 5 million series and 15,000 rules (default: 2,000 series)")
-	f.IntVar(&cfg.Nodes, "nodes", 3, "nodes to start")
+	f.IntVar(&cfg.Nodes, "nodes", 0, "nodes to start (default: 3, or the scenario's)")
 	f.IntVar(&cfg.Partitions, "partitions", 0, "partitions of the cluster to start (default: 16, or the scenario's)")
-	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition")
+	f.IntVar(&cfg.Replicas, "replicas", 0, "replicas of each partition (default: 3, or the scenario's)")
+	f.IntVar(&cfg.Zones, "zones", 0, "zones to deal the nodes into (default: none, or the scenario's)")
 	f.StringSliceVar(&cfg.URLs, "url", nil, "every node of a running cluster")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:0", "where to take alerts, as Alertmanager would")
 	f.StringVar(&cfg.Dir, "dir", "", "where to keep the evidence (default: a temporary directory, removed if all is well)")
@@ -135,6 +136,7 @@ func listCommand() *cobra.Command {
 				fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Story)
 			}
 			fmt.Fprintln(w, "\nKinds of fault:", fault.Kinds(true, true))
+			fmt.Fprintln(w, "Only if named:", fault.OnRequest(true))
 			return w.Flush()
 		},
 	}

@@ -15,7 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/lab/verify/world"
 )
 
-// setupCalls is how many tenants or rule groups are set up at once.
+// setupCalls is how many tenants are set up at once.
 const setupCalls = 32
 
 // prepare draws the plan, creates the tenants, and fixes the moment at which the world starts.
@@ -45,17 +45,16 @@ func (r *run) prepare(ctx context.Context) error {
 }
 
 func (r *run) drawPlan(ctx context.Context) error {
-	possible := fault.Kinds(r.machines != nil, fault.HasEndpoint(ctx, r.nodes))
+	usual := fault.Kinds(r.machines != nil, fault.HasEndpoint(ctx, r.nodes))
+	possible := slices.Concat(usual, fault.OnRequest(r.machines != nil))
 	wanted := r.Faults
 	switch {
 	case r.Scenario != "":
 		r.plan = r.scenario.plan(r.Speed)
 		r.Duration = r.plan.Length() + 30*time.Second/time.Duration(r.Speed)
-		for _, step := range slices.Concat(r.plan...) {
-			wanted = append(wanted, step.Kind)
-		}
+		wanted = r.plan.Kinds()
 	case wanted == nil:
-		r.plan = fault.Mixed(r.Seed, possible, r.Duration, r.Speed)
+		r.plan = fault.Mixed(r.Seed, usual, r.Duration, r.Speed)
 		if !slices.Contains(possible, fault.Isolate) {
 			r.log.Warn("no faults of network, disk or clock: they need `make build TAGS=faults`")
 		}
@@ -87,7 +86,7 @@ func (r *run) spec() world.Spec {
 func (r *run) createTenants(ctx context.Context, w *world.World) error {
 	var calls errgroup.Group
 	calls.SetLimit(setupCalls)
-	for _, t := range w.Tenants {
+	for i, t := range w.Tenants {
 		settings := map[string]int{
 			"partitions":                min(max(min(r.Partitions/4, 8), t.Series/15_000, 1), r.Partitions),
 			"lateness_seconds":          int(w.Lateness.Seconds()),
@@ -95,6 +94,9 @@ func (r *run) createTenants(ctx context.Context, w *world.World) error {
 			"max_series":                0,
 			"max_new_series_per_second": 0,
 			"max_points_per_second":     0,
+		}
+		if i == 0 && r.scenario.wide {
+			settings["partitions"] = r.Partitions
 		}
 		// With an odd seed the surges meet limits, in proportion to the default ones; with an even seed, none.
 		if series := r.Load.Hosts * r.Load.SeriesPerHost; t.Noisy && r.Seed%2 == 1 {
@@ -116,20 +118,5 @@ func (r *run) loadRules(ctx context.Context) error {
 	w := r.world
 	ctx, cancel := context.WithTimeout(ctx, w.Warmup-w.Interval-r.tape.Now())
 	defer cancel()
-	var calls errgroup.Group
-	calls.SetLimit(setupCalls)
-	for i, rack := range w.Racks {
-		if !rack.Ruled {
-			continue
-		}
-		calls.Go(func() error {
-			for _, group := range w.RuleGroups(i) {
-				if _, err := r.nodes.Insist(ctx, http.MethodPost, "/prometheus/config/v1/rules/verify", w.Tenants[rack.Tenant].Name, []byte(group)); err != nil {
-					return fmt.Errorf("loading the rules: %w", err)
-				}
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
+	return r.nodes.PutRules(ctx, w, "")
 }

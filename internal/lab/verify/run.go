@@ -43,9 +43,9 @@ type Config struct {
 	Speed    int
 	Load     Load
 
-	// Binary, Nodes and Partitions describe a cluster to start on this machine.
-	Binary                      string
-	Nodes, Partitions, Replicas int
+	// These describe a cluster to start on this machine.
+	Binary                             string
+	Nodes, Partitions, Replicas, Zones int
 	// URLs are instead the nodes of a running cluster, which must send its alerts to Listen.
 	URLs   []string
 	Listen string
@@ -91,8 +91,7 @@ type run struct {
 	receiver client.Receiver
 	outside  outside
 	nodes    *client.Nodes
-	machines fault.Machines // nil for a cluster elsewhere
-	crashed  func() error
+	machines *local // nil for a cluster elsewhere
 	plan     fault.Plan
 	world    *world.World
 	tape     *tape
@@ -105,8 +104,7 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	if err != nil {
 		return check.Report{}, err
 	}
-	cfg.Partitions = cmp.Or(cfg.Partitions, scenario.partitions)
-	r := &run{Config: cfg.withDefaults(), scenario: scenario, crashed: func() error { return nil }}
+	r := &run{Config: scenario.shape(cfg).withDefaults(), scenario: scenario}
 	if err := r.validate(); err != nil {
 		return check.Report{}, err
 	}
@@ -133,12 +131,11 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 
 	urls := r.URLs
 	if len(urls) == 0 {
-		local, err := startLocal(ctx, r.Config, "http://"+listener.Addr().String())
-		if err != nil {
+		if r.machines, err = startLocal(ctx, r.Config, r.outstays(), "http://"+listener.Addr().String()); err != nil {
 			return check.Report{}, err
 		}
-		defer local.cluster.Kill()
-		urls, r.machines, r.crashed = local.cluster.URLs(), local, local.crashed
+		defer r.machines.cluster.Kill()
+		urls = r.machines.cluster.URLs()
 	}
 	r.nodes = client.NewNodes(urls)
 	defer r.nodes.Close()
@@ -148,12 +145,19 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	return r.record(ctx)
 }
 
+// outstays reports whether a node is to stay dead until it is replaced.
+func (r *run) outstays() bool {
+	return slices.Contains(r.Faults, fault.Outstay) || slices.Contains(r.scenario.plan(r.Speed).Kinds(), fault.Outstay)
+}
+
 func (c Config) validate() error {
 	switch {
 	case c.Speed < 1 || c.Speed > 10:
 		return errors.New("the speed must be from 1 to 10")
-	case c.Nodes < 3 || c.Replicas < 3 || c.Replicas > c.Nodes:
-		return errors.New("a fault test needs at least 3 replicas, and as many nodes")
+	case c.Replicas > c.Nodes || c.Replicas < 3 && c.Scenario != "single-node":
+		return errors.New("a fault test needs at least 3 replicas, and as many nodes, unless it is the scenario single-node")
+	case c.Zones != 0 && c.Zones < c.Replicas:
+		return errors.New("there must be as many zones as replicas")
 	case c.Load.Tenants < 2 || c.Load.SeriesPerHost < 2 || c.Load.QueriesPerSecond < 1:
 		return errors.New("the load needs at least 2 tenants, 2 series a host and 1 query a second")
 	}
@@ -218,8 +222,29 @@ func (r *run) perform(ctx context.Context) error {
 	_ = clients.Wait() // no client returns an error
 	r.enter(ctx, record.Audit)
 	readers.Audit(ctx, senders)
+	if err == nil && ctx.Err() == nil && r.machines != nil && r.machines.backedUp {
+		err = r.auditBackup(ctx, senders)
+	}
 	r.enter(ctx, record.Done)
 	return err
+}
+
+// auditBackup restores the last backup onto a cluster of another shape, and reads everything back from there.
+func (r *run) auditBackup(ctx context.Context, senders *client.Senders) error {
+	spare, err := r.machines.startSpare(ctx)
+	if err != nil {
+		return err
+	}
+	defer spare.Kill()
+	if err := r.machines.restore(ctx, spare.Nodes[0].URL); err != nil {
+		r.tape.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
+		return nil
+	}
+	r.enter(ctx, record.Restored)
+	nodes := client.NewNodes(spare.URLs())
+	defer nodes.Close()
+	client.NewReaders(r.world, nodes, r.tape).Audit(ctx, senders)
+	return nil
 }
 
 func (r *run) enter(ctx context.Context, p record.Phase) {
@@ -239,9 +264,11 @@ func (r *run) injectFaults(ctx context.Context) error {
 	if r.Scenario != "" {
 		startBy += time.Hour // none of its steps may be left out
 	}
-	err := fault.NewInjector(fault.Config{
-		World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.tape, Log: r.log, Replicas: r.Replicas, Machines: r.machines,
-	}).Run(ctx, r.plan, startBy)
+	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.tape, Log: r.log, Replicas: r.Replicas}
+	if r.machines != nil {
+		cfg.Machines = r.machines
+	}
+	err := fault.NewInjector(cfg).Run(ctx, r.plan, startBy)
 	if err == nil {
 		agents.Sleep(ctx, end-r.tape.Now())
 	}
@@ -300,7 +327,7 @@ func (r *run) watchNodes(ctx context.Context) {
 // supervise ends the run if a node dies unbidden, and says now and then how it is going.
 func (r *run) supervise(ctx context.Context, abort func()) {
 	for tick := 1; agents.Sleep(ctx, time.Second); tick++ {
-		if err := r.crashed(); err != nil {
+		if err := r.machines.crashed(); err != nil {
 			r.tape.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
 			abort()
 		}

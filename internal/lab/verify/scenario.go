@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,9 +16,10 @@ type Scenario struct {
 	// Trap says that an evaluator with a fixed delay is bound to page falsely.
 	Trap bool
 
-	world      world.Spec
-	partitions int
-	lanes      [][]beat
+	world                              world.Spec
+	nodes, partitions, replicas, zones int
+	wide                               bool // the largest tenant is on every partition
+	lanes                              [][]beat
 }
 
 // A beat is a step, in seconds at true speed.
@@ -65,6 +67,18 @@ func Scenarios() []Scenario {
 			lanes: [][]beat{{{fault.Burst, 45, 60, 0}}, {{fault.Kill, 65, 30, 0}}}},
 		{Name: "overload", Story: "a tenant floods for 120 s while one node is paused and another killed; an odd seed gives it limits",
 			lanes: [][]beat{{{fault.Flood, 45, 120, 0}}, {{fault.Pause, 50, 20, 0}, {fault.Kill, 20, 30, 1}}}},
+		{Name: "fan-out", Story: "a tenant is on all 512 partitions, and one node's disk stalls, another is deaf and a third mute, for 40 s each",
+			partitions: 512, wide: true, lanes: [][]beat{{{fault.StalledDisk, 45, 40, 0}, {fault.Deaf, 20, 40, 1}, {fault.Mute, 20, 40, 2}}}},
+		{Name: "rolling-restart", Story: "behind a load balancer, every node is restarted as soon as the last is ready", lanes: one(fault.RollingRestart, 0)},
+		{Name: "zone-down", Story: "two of six nodes, a whole zone, are dead for 240 s", nodes: 6, zones: 3, lanes: one(fault.ZoneDown, 240)},
+		{Name: "catalog-down", Story: "three of five nodes, the catalog's majority, are dead for 240 s, and some partitions keep theirs",
+			nodes: 5, partitions: 7, lanes: one(fault.CatalogDown, 240)},
+		{Name: "rebuilt", Story: "one of four nodes is dead until it has been replaced, a second dies for 60 s, and both return",
+			nodes: 4, lanes: one(fault.Outstay, 60)},
+		{Name: "backup", Story: "a backup is taken while a node is dead and every rule group is edited, and restored onto a single node",
+			lanes: [][]beat{{{fault.Kill, 90, 60, 0}}, {{fault.EditRules, 80, 0, 1}, {fault.Backup, 15, 0, 0}, {fault.EditRules, 15, 0, 2}}}},
+		{Name: "single-node", Story: "the only node is killed, paused, out of disk and restarted, for 40 s each", nodes: 1, replicas: 1,
+			lanes: [][]beat{{{fault.Kill, 45, 40, 0}, {fault.Pause, 40, 40, 0}, {fault.FullDisk, 40, 40, 0}, {fault.Restart, 40, 40, 0}}}},
 	}
 }
 
@@ -79,6 +93,13 @@ func findScenario(name string) (Scenario, error) {
 		return Scenario{}, fmt.Errorf("there is no scenario called %q; `tidemark verify list` shows them", name)
 	}
 	return all[i], nil
+}
+
+// shape fills in what the configuration leaves open about the cluster.
+func (s Scenario) shape(c Config) Config {
+	c.Nodes, c.Partitions = cmp.Or(c.Nodes, s.nodes), cmp.Or(c.Partitions, s.partitions)
+	c.Replicas, c.Zones = cmp.Or(c.Replicas, s.replicas), cmp.Or(c.Zones, s.zones)
+	return c
 }
 
 func (s Scenario) plan(speed int) fault.Plan {

@@ -25,6 +25,9 @@ const groupInterval = 5 * time.Minute
 // catchUpWithin is how soon after a fault and its last refusal windows must be on time again.
 const catchUpWithin = 2 * time.Minute
 
+// beatAndDelivery is what a window waits beyond the lateness in good health.
+const beatAndDelivery = 2 * time.Second
+
 // blink is a gap between two episodes of an alert that Alertmanager is unlikely to see.
 const blink = 2 * time.Second
 
@@ -169,6 +172,12 @@ func (c *Checker) window(n *record.Notice) {
 		c.report.UntouchedDelay = max(c.report.UntouchedDelay, delay)
 	}
 	late, lull := delay > c.w.Lateness+c.w.Interval, len(c.faults.active) == 0
+	if !late && c.faults.outFor(2*c.w.Horizon, c.now) {
+		c.report.OnTimeInOutage++
+	}
+	if c.unnoticed() && delay > c.w.Lateness+c.w.Interval+beatAndDelivery {
+		c.broke(Disturbed, "%s was %s late for the window ending at %s", c.name(n.Alert), seconds(delay), c.stamp(n.Window))
+	}
 	if !late && lull && c.w.Offset(n.Window) > c.faults.changed+c.w.Interval {
 		r.outlived = len(c.faults.retired)
 	}

@@ -26,7 +26,8 @@ type Checker struct {
 	tenants []tenant
 	alerts  alerts
 
-	tardy map[record.Batch]bool // of one scrape each
+	tardy  map[record.Batch]bool // of one scrape each
+	backup time.Duration         // when the last began
 }
 
 type tenant struct {
@@ -42,7 +43,7 @@ func New(b record.Begin) *Checker {
 	return &Checker{
 		w:       w,
 		report:  Report{Broken: map[Check]int{}, Faults: map[string]int{}},
-		faults:  faults{tolerated: (b.Replicas - 1) / 2, active: map[int]record.Fault{}, touched: map[int]bool{}},
+		faults:  faults{tolerated: (b.Replicas - 1) / 2, active: map[int]fault{}, touched: map[int]bool{}},
 		hosts:   make([][]state, len(w.Hosts)),
 		tenants: make([]tenant, len(w.Tenants)),
 		alerts: alerts{
@@ -75,6 +76,9 @@ func (c *Checker) Observe(e record.Event) []Violation {
 		c.fault(*e.Fault)
 	case e.NoQuorum != nil:
 		c.faults.noQuorumSince, c.faults.noQuorumUntil = c.now, e.NoQuorum.Until
+	case e.Backup != nil:
+		c.backup = e.Backup.Began
+		c.report.Faults["backup"]++
 	case e.Failure != nil:
 		c.broke(NoRecovery, "%s", e.Failure.What)
 	case e.Phase != "":

@@ -58,6 +58,10 @@ func wrongAnswers() []forgery {
 			p.Times, p.Values = append(p.Times, p.Times[len(p.Times)-1]+1), append(p.Values, 1)
 		}, breaks(check.PhantomPoint)},
 		{"a series is another's", func(s *story) { r := raw(s); r.Series = append(r.Series, record.Series{Key: 20}) }, breaks(check.PhantomPoint)},
+		{"a listing is whole", func(s *story) { r := raw(s); r.Shape, r.Series[0].Times = world.List, nil }, nil},
+		{"a listing lacks a series", func(s *story) { r := raw(s); r.Shape, r.Series = world.List, nil }, breaks(check.ShortAnswer)},
+		{"a backup lacks a point from before it", func(s *story) { without(s.restored(drainAt), 2) }, breaks(check.LostFromBackup)},
+		{"a backup lacks a point from after it", func(s *story) { without(s.restored(midway), 2) }, nil},
 		{"a short answer says so", func(s *story) { r := raw(s); without(r, 2); r.Complete, r.Warned = false, true }, nil},
 		{"a short answer has no warning", func(s *story) { raw(s).Complete = false }, breaks(check.Unmarked)},
 		{"a partial answer was not wanted", func(s *story) { r := raw(s); r.Complete, r.Warned, r.Strict = false, true, true }, breaks(check.Unmarked)},
@@ -103,6 +107,19 @@ func wrongService() []forgery {
 			fault(s, 0, record.Fault{ID: 2, Nodes: []int{2}})
 			s.fail(midway, time.Minute, 0)
 		}, nil},
+		{"with a zone down", func(s *story) {
+			fault(s, 0, record.Fault{Nodes: []int{1, 2}, Spares: true})
+			s.fail(midway, time.Minute, 0)
+		}, breaks(check.NotVisible)},
+		{"with a zone and one more down", func(s *story) {
+			fault(s, 0, record.Fault{ID: 1, Nodes: []int{1, 2}, Spares: true})
+			fault(s, 0, record.Fault{ID: 2, Nodes: []int{3}})
+			s.fail(midway, time.Minute, 0)
+		}, nil},
+		{"with its own tenant not spared", func(s *story) {
+			fault(s, 0, record.Fault{Nodes: []int{1, 2}, Tenants: []int{0}, Spares: true})
+			s.fail(midway, time.Minute, 0)
+		}, nil},
 		{"just after a majority is back", func(s *story) {
 			fault(s, 0, record.Fault{Nodes: []int{1, 2}})
 			fault(s, midway-5*time.Second, record.Fault{Over: true})
@@ -143,6 +160,39 @@ func wrongService() []forgery {
 			s.add(midway, record.Event{NoQuorum: &record.NoQuorum{Until: midway + 5*time.Second}})
 		}, breaks(check.AckWithoutQuorum)},
 		{"a node stays away", func(s *story) { s.add(midway, record.Event{Failure: &record.Failure{What: "gone"}}) }, breaks(check.NoRecovery)},
+	}
+}
+
+// wrongRestarts are at true speed, where alone a rolling restart must go unnoticed.
+func wrongRestarts() []forgery {
+	rolling := func(then func(*story)) func(*story) {
+		return func(s *story) {
+			*s = *flawlessAt(1)
+			s.add(time.Second, record.Event{Fault: &record.Fault{Nodes: []int{1}, Gentle: true}})
+			s.add(5*time.Minute, record.Event{Fault: &record.Fault{Over: true}})
+			calm := slices.IndexFunc(s.events, func(e record.Event) bool { return e.Phase == record.Calm })
+			s.events[calm].At -= time.Minute // windows are further apart at this speed
+			then(s)
+		}
+	}
+	late := func(d time.Duration) func(*story) {
+		return func(s *story) {
+			for _, e := range s.episode(world.Metronome) {
+				e.At += d
+			}
+		}
+	}
+	return []forgery{
+		{"a restarting node fails a query", rolling(func(s *story) { s.fail(midway, 0, 1) }), nil},
+		{"another fails one meanwhile", rolling(func(s *story) { s.fail(midway, 0, 0) }), breaks(check.Disturbed)},
+		{"another refuses a write", rolling(func(s *story) { s.refuse(midway, record.Attempt{Since: midway, Status: 503}, 5) }), breaks(check.Disturbed)},
+		{"another fails a query after a crash", rolling(func(s *story) {
+			s.add(time.Minute, record.Event{Fault: &record.Fault{ID: 1, Nodes: []int{1}}})
+			s.add(2*time.Minute, record.Event{Fault: &record.Fault{ID: 1, Over: true}})
+			s.fail(midway, 0, 0)
+		}), nil},
+		{"a restart costs one evaluation", rolling(late(30 * time.Second)), nil},
+		{"a restart costs more", rolling(late(35 * time.Second)), breaks(check.Disturbed)},
 	}
 }
 
@@ -230,7 +280,7 @@ func (s *story) hold() {
 
 func TestEachForgeryBreaksItsCheck(t *testing.T) {
 	tripped := map[check.Check]bool{}
-	for _, f := range slices.Concat(wrongAnswers(), wrongService(), wrongAlerts()) {
+	for _, f := range slices.Concat(wrongAnswers(), wrongService(), wrongRestarts(), wrongAlerts()) {
 		t.Run(f.name, func(t *testing.T) {
 			s := flawless()
 			f.doctor(s)

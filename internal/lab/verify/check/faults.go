@@ -22,15 +22,21 @@ type suspicion struct {
 	node, tenant int
 }
 
+type fault struct {
+	record.Fault
+	since time.Duration
+}
+
 // faults knows what is in force, and so what the cluster owes its clients.
 type faults struct {
 	tolerated int // nodes that may fail while every partition keeps a majority
-	active    map[int]record.Fault
+	active    map[int]fault
 	changed   time.Duration
 	last      record.Fault
 
 	touched    map[int]bool // tenants that some fault has been aimed at
 	allTouched bool
+	gentle     bool // there have been faults, and none but Gentle ones
 
 	retired    []int
 	suspicions []suspicion // oldest first
@@ -44,10 +50,11 @@ func (c *Checker) fault(f record.Fault) {
 	case f.Retired:
 		fs.retired, fs.last = append(fs.retired, f.Nodes...), f
 	case f.Over:
-		fs.last = fs.active[f.ID]
+		fs.last = fs.active[f.ID].Fault
 		delete(fs.active, f.ID)
 	default:
-		fs.active[f.ID] = f
+		fs.active[f.ID] = fault{f, c.now}
+		fs.gentle = f.Gentle && (fs.gentle || fs.changed == 0)
 		c.report.Faults[f.Kind]++
 		c.countPending()
 		fs.allTouched = fs.allTouched || len(f.Tenants) == 0 || len(f.Nodes) > 0
@@ -81,10 +88,27 @@ func (fs *faults) owed(node, tenant int) bool {
 		if slices.Contains(f.Nodes, node) || slices.Contains(f.Tenants, tenant) {
 			return false
 		}
+		if f.Spares {
+			f.Nodes = f.Nodes[:min(len(f.Nodes), fs.tolerated)]
+		}
 		down = append(down, f.Nodes...)
 	}
 	slices.Sort(down)
 	return len(slices.Compact(down)) <= fs.tolerated && !slices.Contains(fs.retired, node)
+}
+
+// unnoticed reports whether clients must see nothing of what has happened so far. A faster run
+// is not held to that, since Tidemark's own waits do not shrink with its clients' patience.
+func (c *Checker) unnoticed() bool { return c.faults.gentle && c.w.Speed == 1 }
+
+// outFor reports whether a fault has kept nodes out for so long.
+func (fs *faults) outFor(d, now time.Duration) bool {
+	for _, f := range fs.active {
+		if len(f.Nodes) > 0 && now-f.since > d {
+			return true
+		}
+	}
+	return false
 }
 
 // overdue reports whether a failed attempt ended a longer wait than the faults can excuse.
@@ -104,7 +128,7 @@ func (fs *faults) describe(now time.Duration) string {
 	}
 	var names []string
 	for _, id := range slices.Sorted(maps.Keys(fs.active)) {
-		names = append(names, name(fs.active[id]))
+		names = append(names, name(fs.active[id].Fault))
 	}
 	switch {
 	case len(names) > 0:

@@ -19,6 +19,8 @@ func (c *Checker) read(r *record.Read) {
 	c.report.Reads++
 	if !r.OK() || !r.Complete {
 		c.fellShort(r)
+	} else if c.judgingAlerts() && !c.w.Tenants[r.Tenant].Noisy && c.faults.owed(r.Node, r.Tenant) {
+		c.report.SlowestRead = max(c.report.SlowestRead, c.now-max(r.Start, c.faults.changed))
 	}
 	if !r.OK() {
 		return
@@ -26,7 +28,7 @@ func (c *Checker) read(r *record.Read) {
 	t := &c.tenants[r.Tenant]
 	t.watermark = max(t.watermark, r.Watermark)
 	got := c.index(r)
-	if r.Shape == world.Raw {
+	if r.Shape == world.Raw || r.Shape == world.List {
 		c.judgeRaw(r, got)
 	} else {
 		c.judgeTotals(r, got)
@@ -40,6 +42,9 @@ func (c *Checker) fellShort(r *record.Read) {
 	c.report.Incomplete++
 	if c.faults.owed(r.Node, r.Tenant) && r.Start > c.faults.changed {
 		c.report.IncompleteWithMajority++
+		if c.unnoticed() {
+			c.broke(Disturbed, "an answer was marked or failed (%d %s); %s", r.Status, r.Error, c.asked(r))
+		}
 	}
 	switch {
 	case r.OK() && r.Strict:
@@ -93,16 +98,26 @@ func (c *Checker) index(r *record.Read) map[seriesKey]map[int64]float64 {
 
 // due says whether an answer must hold a scrape, and which check breaks if it doesn't.
 func (c *Checker) due(r *record.Read, host, scrape int) (Check, bool) {
-	acked := c.state(host, scrape).ackedBefore(r.Start)
-	switch {
+	switch state := c.state(host, scrape); {
 	case !r.Complete:
 		return "", false
-	case acked && c.phase == record.Audit:
-		return LostPoint, true
-	case acked:
-		return ShortAnswer, true
+	case c.phase == record.Restored:
+		return c.lacking(), state.ackedBefore(c.backup)
+	case state.ackedBefore(r.Start):
+		return c.lacking(), true
 	}
 	return EarlyWatermark, c.w.Timestamp(host, scrape) < r.Watermark && c.awaited(host, scrape)
+}
+
+// lacking is the check that breaks if an answer lacks an acknowledged point now.
+func (c *Checker) lacking() Check {
+	switch c.phase {
+	case record.Audit:
+		return LostPoint
+	case record.Restored:
+		return LostFromBackup
+	}
+	return ShortAnswer
 }
 
 func (c *Checker) judgeRaw(r *record.Read, got map[seriesKey]map[int64]float64) {
@@ -110,7 +125,9 @@ func (c *Checker) judgeRaw(r *record.Read, got map[seriesKey]map[int64]float64) 
 	for _, host := range c.w.Covered(r.Question) {
 		for slot := first; slot < last; slot++ {
 			key := seriesKey{host, slot}
-			c.judgeSeries(r, host, slot, got[key])
+			if points, listed := got[key]; r.Shape == world.Raw || !listed {
+				c.judgeSeries(r, host, slot, points)
+			}
 			delete(got, key)
 		}
 	}
@@ -164,10 +181,6 @@ func (c *Checker) judgeTotals(r *record.Read, got map[seriesKey]map[int64]float6
 		}
 		c.addBounds(r, host, all[key])
 	}
-	short := ShortAnswer
-	if c.phase == record.Audit {
-		short = LostPoint
-	}
 	for _, key := range slices.Sorted(maps.Keys(all)) {
 		points := got[seriesKey{key: key}]
 		delete(got, seriesKey{key: key})
@@ -180,7 +193,7 @@ func (c *Checker) judgeTotals(r *record.Read, got map[seriesKey]map[int64]float6
 			}
 			switch {
 			case v < b.acked-rounding:
-				complain(short, "acknowledged", b.acked)
+				complain(c.lacking(), "acknowledged", b.acked)
 			case v < b.behindWatermark-rounding:
 				complain(EarlyWatermark, "acknowledged or behind the watermark "+c.stamp(r.Watermark), b.behindWatermark)
 			case v > b.sent+rounding:

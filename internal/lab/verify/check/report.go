@@ -20,6 +20,7 @@ const (
 	Duplicate        Check = "duplicate"
 	WrongValue       Check = "wrong-value"
 	PhantomPoint     Check = "phantom-point"
+	LostFromBackup   Check = "lost-from-backup"
 
 	ShortAnswer Check = "short-answer"
 	OutOfOrder  Check = "out-of-order"
@@ -39,6 +40,7 @@ const (
 
 	WrongRefusal  Check = "wrong-refusal"
 	WritesStalled Check = "writes-stalled"
+	Disturbed     Check = "disturbed"
 	NoRecovery    Check = "no-recovery"
 )
 
@@ -51,12 +53,12 @@ type Promise struct {
 // Promises lists them in the order of docs/guarantees.md.
 func Promises() []Promise {
 	return []Promise{
-		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint}},
+		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup}},
 		{"An answer is in order, and whole or marked", []Check{ShortAnswer, OutOfOrder, Unmarked, NotVisible}},
 		{"Late data never pages; a real page is never missed", []Check{EarlyWatermark, WrongWindow, FalsePage, FalseResolution,
 			DoublePage, MissedPage, StuckAlert, LostState, AlertsStalled, SilentDelay}},
 		{"A refusal can be retried", []Check{WrongRefusal}},
-		{"A neighbour or a failed node stops no one", []Check{WritesStalled}},
+		{"A neighbour or a failed node stops no one", []Check{WritesStalled, Disturbed}},
 		{"A node comes back by itself", []Check{NoRecovery}},
 	}
 }
@@ -91,11 +93,13 @@ type Report struct {
 	RefusedWithMajority         int
 	SlowestWrite                time.Duration // of those acknowledged with majority
 	Reads                       int
-	Incomplete                  int // marked, refused or unanswered
+	SlowestRead                 time.Duration // of those answered completely with majority
+	Incomplete                  int           // marked, refused or unanswered
 	IncompleteWithMajority      int
 	Notices, Windows, Pages     int
 	TenantsWarned               int           // that got TidemarkAlertsDelayed
 	PendingAtFault              int           // alerts that were in the middle of their `for` when a fault began
+	OnTimeInOutage              int           // windows that were on time though nodes had been out for two retry horizons
 	LongestDelay                time.Duration // from a window's end to its page
 	UntouchedDelay              time.Duration // the same, for tenants that no fault had yet touched
 	CatchUp                     time.Duration // from the last fault or refusal until every group was on time again
@@ -125,8 +129,8 @@ func (r Report) Print(out io.Writer) error {
 	fmt.Fprintf(w, "Faults\t%s\n", counts(r.Faults, slices.Sorted(maps.Keys(r.Faults)), "none"))
 	fmt.Fprintf(w, "Writes\t%d, with %d points acknowledged; %d refused (%d with a live majority), %d unanswered; slowest with a majority %s\n",
 		r.Writes, r.Points, r.Refused, r.RefusedWithMajority, r.Unanswered, short(r.SlowestWrite))
-	fmt.Fprintf(w, "Queries\t%d, covering %d points; %d marked or failed (%d with a live majority)\n",
-		r.Reads, r.PointsChecked, r.Incomplete, r.IncompleteWithMajority)
+	fmt.Fprintf(w, "Queries\t%d, covering %d points; %d marked or failed (%d with a live majority); slowest with a majority %s\n",
+		r.Reads, r.PointsChecked, r.Incomplete, r.IncompleteWithMajority, short(r.SlowestRead))
 	fmt.Fprintf(w, "Alerts\t%d windows, %d real pages; delay %s where no fault was, %s at most; caught up in %s; %d tenants told of a long wait\n",
 		r.Windows, r.Pages, short(r.UntouchedDelay), short(r.LongestDelay), short(r.CatchUp), r.TenantsWarned)
 	fmt.Fprintf(w, "Control\ta fixed delay would have raised %d false pages, %d of them from complete answers\n",

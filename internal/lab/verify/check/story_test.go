@@ -111,6 +111,13 @@ func (s *story) ask(at time.Duration, shape world.Shape) *record.Read {
 	return r
 }
 
+// restored adds a backup, and a right answer about the run's last half minute from where that was restored.
+func (s *story) restored(began time.Duration) *record.Read {
+	s.add(began+time.Second, record.Event{Backup: &record.Backup{Began: began}})
+	s.add(auditAt+time.Second, record.Event{Phase: record.Restored})
+	return s.ask(auditAt+2*time.Second, world.Raw)
+}
+
 // fail adds a query that got no answer after trying for so long.
 func (s *story) fail(at, tried time.Duration, node int) {
 	r := s.ask(at, world.Raw)

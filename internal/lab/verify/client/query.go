@@ -22,18 +22,34 @@ const queryTimeout = 12 * time.Second
 
 // reply is the body of a Prometheus query's answer.
 type reply struct {
-	Data struct {
-		Result []struct {
-			Metric map[string]string
-			Value  *sample
-			Values []sample
-		}
-	}
+	Data     data
 	Warnings []string
 	Tidemark struct {
 		Complete  bool
 		Watermark float64
 	}
+}
+
+type data struct{ Result []result }
+
+type result struct {
+	Metric map[string]string
+	Value  *sample
+	Values []sample
+}
+
+// UnmarshalJSON reads a listing as a result without points.
+func (d *data) UnmarshalJSON(b []byte) error {
+	type plain data
+	if b[0] != '[' {
+		return json.Unmarshal(b, (*plain)(d))
+	}
+	var listed []map[string]string
+	err := json.Unmarshal(b, &listed)
+	for _, ls := range listed {
+		d.Result = append(d.Result, result{Metric: ls})
+	}
+	return err
 }
 
 type sample struct {
@@ -80,10 +96,17 @@ func (n *Nodes) query(ctx context.Context, node int, tenant, path string, params
 
 // request is the API call that asks a question.
 func request(q world.Question, strict bool) (path string, params url.Values) {
-	params = url.Values{"query": {q.PromQL()}}
+	params = url.Values{}
 	if strict {
 		params.Set("partial_response", "false")
 	}
+	if q.Shape == world.List {
+		params.Set("match[]", q.PromQL())
+		params.Set("start", unix(q.Begin()+1))
+		params.Set("end", unix(q.End))
+		return "/api/v1/series", params
+	}
+	params.Set("query", q.PromQL())
 	if q.Steps == 1 {
 		params.Set("time", unix(q.End))
 		return "/api/v1/query", params
@@ -118,7 +141,7 @@ func answer(w *world.World, q world.Question, r *reply) record.Answer {
 }
 
 func identify(w *world.World, q world.Question, ls map[string]string) (record.Series, bool) {
-	if q.Shape != world.Raw {
+	if q.Shape == world.Count || q.Shape == world.Sum {
 		key, ok := number(ls["host"]+ls["rack"], len(w.Hosts))
 		return record.Series{Key: key}, ok && len(ls) == 1
 	}

@@ -16,6 +16,7 @@ import (
 
 const (
 	maxReaders = 1024
+	listEvery  = 10 // one look for a fresh point in so many comes with a listing of its series
 
 	auditPoints    = 200_000   // covered by one of the audit's queries
 	rawAuditPoints = 1_000_000 // a larger run is audited by counts and sums
@@ -55,19 +56,33 @@ func (r *Readers) Run(ctx context.Context, perSecond int) {
 	gap := time.Second / time.Duration(perSecond)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		for agents.Sleep(ctx, gap) {
+		for beat := time.Tick(gap); tick(ctx, beat); {
 			select {
 			case b := <-r.fresh:
-				ask(r.about(b))
+				q := r.about(b)
+				if ask(q); rand.IntN(listEvery) == 0 {
+					q.Shape = world.List
+					ask(q)
+				}
 			case <-ctx.Done():
 			}
 		}
 	})
-	for rnd := rand.New(rand.NewPCG(r.w.Seed, 2)); agents.Sleep(ctx, gap); {
+	for rnd, beat := rand.New(rand.NewPCG(r.w.Seed, 2)), time.Tick(gap); tick(ctx, beat); {
 		ask(r.dashboard(rnd))
 	}
 	wg.Wait()
 	_ = asking.Wait() // no reader returns an error
+}
+
+// tick keeps a rate, which sleeping between questions would fall short of on a busy machine.
+func tick(ctx context.Context, beat <-chan time.Time) bool {
+	select {
+	case <-beat:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (r *Readers) about(b record.Batch) world.Question {

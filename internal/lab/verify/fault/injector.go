@@ -29,6 +29,8 @@ const recovery = 3 * time.Minute
 type Machines interface {
 	Node(i int) *rig.Node
 	Add() *rig.Node
+	// Backup takes one through the given node, in place of the last.
+	Backup(ctx context.Context, url string) error
 }
 
 // Config is what an Injector works with.
@@ -102,6 +104,10 @@ func (in *Injector) inflict(ctx context.Context, s Step) error {
 		return in.widen(ctx, s)
 	case Refuse:
 		return in.refuse(ctx, s)
+	case EditRules:
+		return in.editRules(ctx, s)
+	case Backup:
+		return in.backup(ctx)
 	case StallPartition, Failover:
 		return in.stallPartition(ctx, s)
 	case ReceiverDown:

@@ -16,6 +16,14 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 	switch s.Kind {
 	case Kill, KillMajority, KillAll, Restart, RestartAll, Pause, Stutter:
 		return in.onProcesses(ctx, s, victims)
+	case RollingRestart:
+		return in.roll(ctx, s, victims)
+	case ZoneDown:
+		return in.zoneDown(ctx, s, victims)
+	case CatalogDown:
+		return in.catalogDown(ctx, s, victims)
+	case Outstay:
+		return in.outstay(ctx, s, victims)
 	case Wipe, Amnesia, OldDisk, Relapse, BitRot:
 		return in.onDisk(ctx, s, victims)
 	}

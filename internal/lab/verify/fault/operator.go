@@ -11,7 +11,7 @@ import (
 )
 
 // member and partition are rows of the admin API.
-type member struct{ ID, URL, State string }
+type member struct{ ID, URL, State, Zone string }
 
 type partition struct {
 	ID       int
@@ -162,6 +162,37 @@ func (in *Injector) refuse(ctx context.Context, s Step) error {
 		}
 	}
 	return in.during(ctx, s, record.Fault{Tenants: []int{tenant}}, limit(1), wait(ctx, s.For), limit(0))
+}
+
+// editRules sends every group again with one more rule, which never fires. No other rule may notice.
+func (in *Injector) editRules(ctx context.Context, s Step) error {
+	idle := fmt.Sprintf("- alert: Idle\n  expr: vector(%d) < 0\n", s.Pick%1e6)
+	return in.during(ctx, s, record.Fault{}, func() error {
+		ctx, cancel := context.WithTimeout(ctx, recovery)
+		defer cancel()
+		err := in.Nodes.PutRules(ctx, in.World, idle)
+		if ctx.Err() != nil {
+			return stuck{fmt.Sprint(err)}
+		}
+		return err
+	})
+}
+
+// backup takes one while other faults go on. It may fail while a majority is out, and is then tried again.
+func (in *Injector) backup(ctx context.Context) error {
+	return in.await(ctx, func() string {
+		node, began := in.Nodes.Pick(), in.Recorder.Now()
+		if node == record.NoNode {
+			return "no node is ready for a backup"
+		}
+		err := in.Machines.Backup(ctx, in.Nodes.URL(node))
+		in.Log.Info("backup", "at", began.Round(time.Second/10), "err", err)
+		if err != nil {
+			return err.Error()
+		}
+		in.Recorder.Note(record.Event{Backup: &record.Backup{Began: began}})
+		return ""
+	})
 }
 
 // stallPartition stops one of the largest tenant's partitions. In a Failover its leader dies as well.

@@ -52,6 +52,13 @@ const (
 	StallPartition Kind = "stall-partition"
 	Failover       Kind = "failover"
 
+	RollingRestart Kind = "rolling-restart"
+	ZoneDown       Kind = "zone-down"
+	CatalogDown    Kind = "catalog-down"
+	Outstay        Kind = "outstay"
+
+	EditRules    Kind = "edit-rules"
+	Backup       Kind = "backup"
 	Join         Kind = "join"
 	Drain        Kind = "drain"
 	Widen        Kind = "widen"
@@ -78,6 +85,14 @@ func Kinds(machines, endpoint bool) []Kind {
 	return kinds
 }
 
+// OnRequest lists the kinds that a mix has only if they are named. Some need a cluster of a certain shape.
+func OnRequest(machines bool) []Kind {
+	if machines {
+		return []Kind{EditRules, Backup, RollingRestart, ZoneDown, CatalogDown, Outstay}
+	}
+	return []Kind{EditRules}
+}
+
 // A Step is one fault.
 type Step struct {
 	Kind       Kind
@@ -100,6 +115,14 @@ func (p Plan) Length() (longest time.Duration) {
 		longest = max(longest, length)
 	}
 	return longest
+}
+
+// Kinds lists the kind of each step.
+func (p Plan) Kinds() (kinds []Kind) {
+	for _, s := range slices.Concat(p...) {
+		kinds = append(kinds, s.Kind)
+	}
+	return kinds
 }
 
 // Surges says when the plan's bursts and floods happen, in a world of so many hosts.
@@ -129,7 +152,7 @@ func Mixed(seed uint64, kinds []Kind, length time.Duration, speed int) Plan {
 	var onNodes, changes, surges []Kind
 	for _, k := range kinds {
 		switch k {
-		case Join, Drain, Widen, Refuse, ReceiverDown:
+		case Join, Drain, Widen, Refuse, ReceiverDown, EditRules, Backup:
 			changes = append(changes, k)
 		case Burst, Flood:
 			surges = append(surges, k)

@@ -30,6 +30,7 @@ type Event struct {
 	Control  *Control  `json:",omitempty"`
 	Fault    *Fault    `json:",omitempty"`
 	NoQuorum *NoQuorum `json:",omitempty"`
+	Backup   *Backup   `json:",omitempty"`
 	Failure  *Failure  `json:",omitempty"`
 	Phase    Phase     `json:",omitempty"`
 }
@@ -48,7 +49,9 @@ const (
 	Calm  Phase = "calm"  // every fault is over; clients carry on until alerts have caught up
 	Drain Phase = "drain" // alerts are judged as they stand; hosts send what they still have
 	Audit Phase = "audit" // nothing is written any more; everything is read back
-	Done  Phase = "done"
+	// Restored comes only after a Backup: everything is read from another cluster, which was given the last one.
+	Restored Phase = "restored"
+	Done     Phase = "done"
 )
 
 // A Batch is a host's scrapes [From, To), each with all of the host's series.
@@ -133,6 +136,11 @@ type Fault struct {
 	Nodes   []int `json:",omitempty"` // that can't be counted on
 	Tenants []int `json:",omitempty"` // that may be refused
 	Retired bool  `json:",omitempty"` // the Nodes hold nothing and leave for good; it is never Over
+
+	// Spares says that however many the Nodes are, every tenant but the Tenants keeps a majority in all its partitions.
+	Spares bool `json:",omitempty"`
+	// Gentle says that clients are promised not to notice.
+	Gentle bool `json:",omitempty"`
 }
 
 // NotReady is the kind of fault that is inferred from a node's health check. It is noted late, not early.
@@ -140,6 +148,9 @@ const NotReady = "not-ready"
 
 // NoQuorum says that from now until the given time no majority can put a new point on disk.
 type NoQuorum struct{ Until time.Duration }
+
+// Backup says that a backup has been taken, and when it began.
+type Backup struct{ Began time.Duration }
 
 // Failure is something that the cluster failed to do by itself, such as bring a node back.
 type Failure struct{ What string }

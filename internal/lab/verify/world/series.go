@@ -96,10 +96,11 @@ const (
 	Raw   Shape = "raw"   // the points themselves
 	Count Shape = "count" // how many, for each host of a rack or each rack of a tenant
 	Sum   Shape = "sum"   // their sum, grouped as Count
+	List  Shape = "list"  // only the labels of the series that have any
 )
 
 // A Question is a query whose right answer is known. It covers Steps windows
-// laid end to end, the last of which is (End-Window, End]. A Raw one has one step.
+// laid end to end, the last of which is (End-Window, End]. A Raw one and a List have one step.
 type Question struct {
 	Shape                      Shape
 	Tenant, Rack, Host, Metric int
@@ -110,7 +111,7 @@ type Question struct {
 // Begin is the time just before the first that the question covers.
 func (q Question) Begin() int64 { return q.End - int64(q.Steps)*q.Window }
 
-// PromQL is the question's expression.
+// PromQL is the question's expression, or a List's selector.
 func (q Question) PromQL() string {
 	matchers, by := `__name__=~"verify_.+"`, "rack"
 	if q.Metric != Any {
@@ -121,6 +122,9 @@ func (q Question) PromQL() string {
 	}
 	if q.Host != Any {
 		matchers = fmt.Sprintf(`%s,host="%d"`, matchers, q.Host)
+	}
+	if q.Shape == List {
+		return "{" + matchers + "}"
 	}
 	points := fmt.Sprintf("{%s}[%dms]", matchers, q.Window)
 	if q.Shape == Raw {
