@@ -24,8 +24,11 @@ So a node whose saved catalog makes it an only voter now looks around before it 
 If one of its own cluster has a newer catalog, it starts from that. The voters named there refuse to vouch for the old log, and it rejoins empty. Two races went with it: the host could run before it had been told whom to wait for,
 and a caller that the old log did not know was not waited for. The price is a second more at each restart of a single node, or of a whole cluster with one replica.
 
-Waiting until somebody answers would close the gap altogether, but a node that really is alone would never start. So this remains: if no other node can be reached in that second, or none of the present voters in the 1.5 s after it,
-the node serves its old data as complete, and takes writes that will be thrown away. It goes on until a peer reaches it, and then stops. Nothing on its disk can tell it better.
+That left two gaps, both of a node that is cut off: it gave up on its seeds after that second, and on the present voters after 1.5 s more. Waiting until somebody answers would close them, but a node that really is alone,
+with a `--join` that names nodes yet to come, would never start. What tells the two apart is how the call fails. A refused connection or an unknown name proves that nothing runs there, and silence proves nothing, so the node now waits out
+silence only. And a log that names one voter now waits for a majority of the voters that the catalog wants, less those that are gone. That costs little: a moment later the group would have needed them anyway.
+
+This remains: a copy that knows no other address, and that nobody calls in its first second, serves its old data as complete until a peer reaches it. Nothing on its disk can tell it better.
 
 ## Checkpoints are pulled
 
@@ -42,7 +45,9 @@ Segments go once this node's own checkpoints cover them and they are two minutes
 spread out at any load. An uncommitted tail would pin a segment for as long as its group had no majority, and in the end stop every other group; it is copied forward instead.
 
 The first version trimmed regardless of who was catching up. In the simulation a slow replica fetched a checkpoint, found that the log had moved past it, and fetched another, for ever. The lender now keeps its log while it is
-being read, up to three quarters of the limit. A replica that can't fetch what has changed in the time the log takes to turn over still never catches up. With the defaults that time is about twelve minutes at the stand-in's load, and half a minute at 100 MB/s.
+being read, up to three quarters of the limit. Beyond that a fetch is overtaken, but not wasted: the next keeps its files and asks only for what has changed, so each is shorter than the last.
+In `TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches` the log lasts five seconds and the first fetch takes twenty. Only a replica that takes in files more slowly than they are written never catches up, and it could not follow the log either.
+Holding the log for it would in the end refuse everybody's writes for one slow node's sake.
 
 ## A full disk
 

@@ -14,8 +14,10 @@ The steward sends each old partition a fence. Applying it, the partition answers
 read that assumes the old width and reaches that time. The new span starts at the latest of the answers. It rests on the logs' order alone, not on clocks or on how fast the
 catalog spreads, and as a bonus it takes about five seconds instead of ten minutes.
 
-**What it costs.** Between the fence and the catalog's commit, points past the fence are refused. If the catalog loses its majority in just that gap, the tenant's writes stop until it is back. The steward
-starts only when all the old partitions have leaders, which keeps the gap to milliseconds.
+**Who finishes it.** At first only the steward could, by entering the span in the catalog. Points past the fence were refused until then, so a catalog that lost its majority in that gap stopped
+the tenant's writes. But the span follows from the fences alone, provided that all agree on the width. So the tenant's first partition now decides the width, a fence never changes, and any node that is
+turned back asks the partitions, sets the fences that are missing, and keeps the answer. The catalog only spreads the news. A query has to do the same, since it can no longer assume that nothing is written
+under a width that the catalog lacks. `TestAWideningThatLosesTheCatalogHalfwayStopsNoWrite` kills the catalog's followers just after the setting is changed.
 
 A series that straddles the boundary lives in two partitions, so queries across it join the halves before any function sees them, and it counts twice towards `max_series` until the old half falls idle.
 

@@ -193,13 +193,14 @@ func (c *cluster) EnsureTenant(_ context.Context, id string) (*tenant.Tenant, er
 	return c.configure(id, func(*tenant.Settings) {}), nil
 }
 
-func (c *cluster) Sync(context.Context) error {
-	c.change(func() {
-		if c.unsynced != nil {
-			c.tenants[c.unsynced.ID] = c.unsynced
-		}
-	})
-	return nil
+func (c *cluster) Widened(context.Context, *tenant.Tenant) (*tenant.Tenant, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.unsynced == nil {
+		return nil, context.DeadlineExceeded
+	}
+	c.tenants[c.unsynced.ID] = c.unsynced
+	return c.unsynced, nil
 }
 
 func (c *cluster) change(f func()) {

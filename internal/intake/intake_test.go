@@ -216,7 +216,7 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		narrow, now := c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 }), time.Now()
 		for _, p := range narrow.Layout.Partitions() {
-			_, err := c.leader(p).Fence(t.Context(), "team", 9, now.UnixMilli())
+			_, err := c.leader(p).Fence(t.Context(), "team", 2, 9, now.UnixMilli())
 			require.NoError(t, err)
 		}
 		wide := *narrow

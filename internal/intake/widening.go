@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -14,15 +13,15 @@ import (
 // signOffSpan is the stretch of timestamps after a widening in which every live series has a point.
 const signOffSpan = 2 * time.Minute
 
-// widened waits for the catalog to have the layout for which a partition turned t's back.
+// widened finds the layout for which a partition turned t's back.
 func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	for {
-		err := w.catalog.Sync(ctx)
-		if now, ok := w.catalog.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
-			return now, nil
+		wider, err := w.catalog.Widened(ctx, t)
+		if err == nil {
+			return wider, nil
 		}
 		if !courier.Pause(ctx) {
-			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and the catalog does not say so yet: %v", errStale, cmp.Or(err, ctx.Err()))
+			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and %v", errStale, err)
 		}
 	}
 }

@@ -26,7 +26,7 @@ type Catalog interface {
 	admit.Placement
 	Tenant(id string) (*tenant.Tenant, bool)
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
-	Sync(ctx context.Context) error
+	Widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
 
 // A Writer stores series that are made inside the cluster. Of the tenant's limits

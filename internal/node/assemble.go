@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -82,6 +83,10 @@ func (l *life) assembleStorage() (*shard.Store, error) {
 	}
 	l.host, err = replog.Open(replog.Config{
 		Self: l.self.ID, FS: logs, Clock: l.machine.clock, Network: l.network, Logger: l.cfg.Logger, Metrics: l.metrics,
+		Gone: func(id peer.ID) bool {
+			m, _ := l.catalog.Member(id)
+			return m.State.Gone() || slices.Contains(l.lost, id)
+		},
 		Vital: func(g replog.Group) bool { return g == catalog.Group },
 		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
 			if g == catalog.Group {
@@ -212,18 +217,18 @@ func (c steadyClock) Now() time.Time {
 func (l *life) assembleUpkeep() {
 	l.exportGauges()
 	survey.Serve(l.network, l.report)
+	catalog.ServeFences(l.network, func(ctx context.Context, f catalog.Fence) (tenant.Span, error) {
+		r, ok := l.replicas.Get(f.Partition)
+		if !ok {
+			return tenant.Span{}, fmt.Errorf("partition %d: %w", f.Partition, replog.ErrNoReplica)
+		}
+		return r.Fence(ctx, f.Tenant, f.Narrow, f.Width, f.NotBefore)
+	})
 	upkeep := steward.New(steward.Config{
 		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		Leading: func() bool {
 			status, _ := l.host.Status(catalog.Group)
 			return status.Leading
-		},
-		Fence: func(ctx context.Context, p series.Partition, tenant string, width int, notBefore int64) (int64, error) {
-			r, ok := l.replicas.Get(p)
-			if !ok {
-				return 0, fmt.Errorf("partition %d: %w", p, replog.ErrNoReplica)
-			}
-			return r.Fence(ctx, tenant, width, notBefore)
 		},
 	})
 	l.tasks = append(l.tasks, upkeep.Run)

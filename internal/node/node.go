@@ -41,6 +41,8 @@ type process struct {
 	door    api.Door
 	server  *http.Server
 	inbox   *inbox.Inbox
+	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
+	lost []peer.ID
 	// listening is the present life's beacon, if it has one.
 	listening atomic.Pointer[heartbeat.Beacon]
 }
@@ -116,6 +118,9 @@ func (p *process) live(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if p.lost, err = p.dir.Lost(); err != nil {
+		return err
+	}
 	listener, err := p.cfg.listenForPeers(p.inbox.Addr())
 	if err != nil {
 		return err
@@ -145,7 +150,7 @@ func (p *process) live(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cat, err := catalog.New(catalog.Config{Network: network, Logger: p.cfg.Logger}, snapshot)
+	cat, err := catalog.New(catalog.Config{Network: network, Clock: p.machine.clock, Logger: p.cfg.Logger}, snapshot)
 	if err != nil {
 		return err
 	}
@@ -181,7 +186,7 @@ func (p *process) gather(ctx context.Context, network *peer.Network, self catalo
 		cfg.Expect = 0
 		if _, member := saved.Members[self.ID]; member {
 			m := muster.New(cfg)
-			snapshot := m.Recall(ctx, *saved)
+			snapshot := m.Recall(ctx, *saved, p.lost)
 			if snapshot.Version != saved.Version {
 				err = p.dir.SaveCatalog(snapshot)
 			}

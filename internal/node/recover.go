@@ -86,11 +86,10 @@ func assess(s catalog.Snapshot, lost []peer.ID, survivors []replog.Survivor) (r 
 
 // announceLost tells the catalog of a recovery, so that the lost nodes' replicas are rebuilt.
 func (l *life) announceLost(ctx context.Context) error {
-	lost, err := l.dir.Lost()
-	if len(lost) == 0 {
-		return err
+	if len(l.lost) == 0 {
+		return nil
 	}
-	for l.catalog.Apply(ctx, catalog.Change{Lost: lost}) != nil {
+	for l.catalog.Apply(ctx, catalog.Change{Lost: l.lost}) != nil {
 		if !clock.Sleep(ctx, time.Second) {
 			return nil
 		}

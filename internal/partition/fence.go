@@ -3,79 +3,87 @@ package partition
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Fence prepares the partition for a tenant's widening, and must be called on its leader.
-// It returns a time, no earlier than notBefore, that is after every point the
-// tenant has stored here. From then on whatever assumes a smaller width and
-// touches that time or a later one is Stale. A second call for the same width
-// returns the same time.
-func (r *Replica) Fence(ctx context.Context, tenant string, width int, notBefore int64) (from int64, err error) {
-	entry := codec.AppendString(newEntry(kindFence, len(tenant)+3*binary.MaxVarintLen64), tenant)
-	entry = binary.AppendVarint(codec.AppendCount(entry, width), notBefore)
-	return resultOf[int64](r.commit(ctx, entry))
+// Fence returns the fence by which a tenant grows beyond the width narrow. If there
+// is none yet, the leader sets one for width, at a time no earlier than notBefore that
+// is after every point the tenant has stored here. From then on whatever assumes
+// a smaller width and touches that time or a later one is Stale.
+func (r *Replica) Fence(ctx context.Context, id string, narrow, width int, notBefore int64) (tenant.Span, error) {
+	if standing, ok := r.fences.beyond(id, narrow); ok {
+		return standing, nil
+	}
+	if width <= narrow {
+		return tenant.Span{}, fmt.Errorf("tenant %s is not being widened beyond %d partitions", id, narrow)
+	}
+	entry := codec.AppendString(newEntry(kindFence, len(id)+4*binary.MaxVarintLen64), id)
+	entry = binary.AppendVarint(codec.AppendCount(codec.AppendCount(entry, narrow), width), notBefore)
+	return resultOf[tenant.Span](r.commit(ctx, entry))
 }
 
 // Stale reports whether a read or write that reaches up to maxT must be turned
 // back, because the tenant may by then be wider than its sender assumed.
-func (r *Replica) Stale(tenant string, assumedWidth int, maxT int64) bool {
+func (r *Replica) Stale(id string, assumedWidth int, maxT int64) bool {
 	r.fences.mu.RLock()
 	defer r.fences.mu.RUnlock()
-	for _, f := range r.fences.byTenant[tenant] {
-		if assumedWidth < f.width && maxT >= f.from {
+	for _, f := range r.fences.byTenant[id] {
+		if assumedWidth < f.Width && maxT >= f.From {
 			return true
 		}
 	}
 	return false
 }
 
-func (r *Replica) applyFence(in *codec.Reader) (from int64) {
-	tenant, width, notBefore := in.Text(), int(in.Uvarint()), in.Varint()
-	if in.Finish() != nil {
-		return 0
+func (r *Replica) applyFence(in *codec.Reader) tenant.Span {
+	id, narrow, width, notBefore := in.Text(), int(in.Uvarint()), int(in.Uvarint()), in.Varint()
+	fence, ok := r.fences.beyond(id, narrow)
+	if !ok && in.Finish() == nil {
+		fence = tenant.Span{Width: width, From: max(notBefore, r.shard.Newest(id)+1)}
+		r.fences.add(id, fence)
 	}
-	return r.fences.add(tenant, fence{width: width, from: max(notBefore, r.shard.Newest(tenant)+1)})
-}
-
-type fence struct {
-	width int
-	from  int64
+	return fence
 }
 
 type fences struct {
 	mu       sync.RWMutex
-	byTenant map[string][]fence
+	byTenant map[string][]tenant.Span // oldest first
 }
 
-// add records f unless its width has a fence already, and returns the time of the one that stands.
-func (fs *fences) add(tenant string, f fence) (from int64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	for _, old := range fs.byTenant[tenant] {
-		if old.width == f.width {
-			return old.from
+func (fs *fences) beyond(id string, narrow int) (tenant.Span, bool) {
+	fs.mu.RLock()
+	defer fs.mu.RUnlock()
+	for _, f := range fs.byTenant[id] {
+		if f.Width > narrow {
+			return f, true
 		}
 	}
+	return tenant.Span{}, false
+}
+
+func (fs *fences) add(id string, f tenant.Span) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
 	if fs.byTenant == nil {
-		fs.byTenant = map[string][]fence{}
+		fs.byTenant = map[string][]tenant.Span{}
 	}
-	fs.byTenant[tenant] = append(fs.byTenant[tenant], f)
-	return f.from
+	fs.byTenant[id] = append(fs.byTenant[id], f)
 }
 
 func (fs *fences) append(dst []byte) []byte {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
 	dst = codec.AppendCount(dst, len(fs.byTenant))
-	for _, tenant := range slices.Sorted(maps.Keys(fs.byTenant)) {
-		dst = codec.AppendCount(codec.AppendString(dst, tenant), len(fs.byTenant[tenant]))
-		for _, f := range fs.byTenant[tenant] {
-			dst = binary.AppendVarint(codec.AppendCount(dst, f.width), f.from)
+	for _, id := range slices.Sorted(maps.Keys(fs.byTenant)) {
+		dst = codec.AppendCount(codec.AppendString(dst, id), len(fs.byTenant[id]))
+		for _, f := range fs.byTenant[id] {
+			dst = binary.AppendVarint(codec.AppendCount(dst, f.Width), f.From)
 		}
 	}
 	return dst
@@ -83,9 +91,9 @@ func (fs *fences) append(dst []byte) []byte {
 
 func (fs *fences) read(in *codec.Reader) {
 	for range in.Count(2) {
-		tenant := in.Text()
+		id := in.Text()
 		for range in.Count(2) {
-			fs.add(tenant, fence{width: int(in.Uvarint()), from: in.Varint()})
+			fs.add(id, tenant.Span{Width: int(in.Uvarint()), From: in.Varint()})
 		}
 	}
 }

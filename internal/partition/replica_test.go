@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -83,11 +84,14 @@ func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	s := empty(t)
 	s.write(t, point(8, "a", true, 500))
-	for _, notBefore := range []int64{100, 900} {
-		from, err := s.Fence(t.Context(), "team", 16, notBefore)
+	_, err := s.Fence(t.Context(), "team", 8, 8, 100)
+	require.ErrorContains(t, err, "not being widened")
+	for i, notBefore := range []int64{100, 900} {
+		fence, err := s.Fence(t.Context(), "team", 8, 16<<i, notBefore)
 		require.NoError(t, err)
-		require.EqualValues(t, 501, from, "after the newest point, and the same when asked again")
+		require.Equal(t, tenant.Span{From: 501, Width: 16}, fence, "after the newest point, and the same when asked for another")
 	}
+	require.Equal(t, tenant.Span{From: 501, Width: 16}, s.Apply(9, s.entries[1]), "or when two proposals race")
 	require.Equal(t, []Shortfall{{Parcel: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
 	require.EqualValues(t, 600, s.Shard().Newest("team"))
 	require.False(t, s.Stale("another", 8, 700))
@@ -100,7 +104,7 @@ func busy(t testing.TB) (*solo, replog.Checkpoint) {
 	s := empty(t)
 	s.tick(1_000_000)
 	s.write(t, point(8, "a", true, 500))
-	_, err := s.Fence(t.Context(), "team", 16, 700)
+	_, err := s.Fence(t.Context(), "team", 8, 16, 700)
 	require.NoError(t, err)
 	require.NoError(t, s.AddToGlossary(t.Context(), []byte(onePage)))
 	write := s.Capture()

@@ -37,6 +37,8 @@ type Catalog interface {
 	Replicas(p series.Partition) []peer.ID
 	// Sync catches up with every change made before the call.
 	Sync(ctx context.Context) error
+	// Widened finds the layout for which a partition turned t's back.
+	Widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
 
 // Log is this node's replicas of the partitions' logs.
@@ -118,11 +120,6 @@ func (e *Engine) lookUp(ctx context.Context, id string, patience time.Duration) 
 	if t, ok := e.cfg.Catalog.Tenant(id); ok {
 		return t, true
 	}
-	return e.latest(ctx, id, patience)
-}
-
-// latest is lookUp without trust in the cache.
-func (e *Engine) latest(ctx context.Context, id string, patience time.Duration) (t *tenant.Tenant, sure bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	err := e.cfg.Catalog.Sync(ctx)

@@ -316,7 +316,7 @@ func TestAWideningThatThisNodeHasNotHeardOf(t *testing.T) {
 	simulateWith(t, 0, func(s *tenant.Settings) { s.Partitions = 2 }, func(w world) {
 		span := tenant.Span{From: epoch + 500, Width: partitions}
 		w.Fence("t", span)
-		require.True(w, w.ask("up").Complete, "nothing is written under a width that the catalog lacks")
+		require.False(w, w.ask("up").Complete, "another node may have learnt the new width, and written under it")
 
 		w.Widen("t", span)
 		w.writeAll("up", epoch+600, 5)

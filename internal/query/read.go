@@ -190,13 +190,13 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	case r.maxPoints > 0 && r.stats.Points > r.maxPoints:
 		return nil, scan.TooManyPoints(r.maxPoints)
 	case widened:
-		// Until the catalog has the new width, nothing is written under it.
-		t, sure := r.latest(ctx, r.tenant.ID, syncTimeout)
-		if t != nil && t.Layout.Width() > r.tenant.Layout.Width() {
+		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+		defer cancel()
+		if _, err := r.cfg.Catalog.Widened(ctx, r.tenant); err == nil {
 			r.stats.Series, r.stats.Points = 0, 0
 			return nil, errWidened
 		}
-		r.coverage.Complete = r.coverage.Complete && sure
+		r.coverage.Complete = false
 	}
 	return results, nil
 }

@@ -66,6 +66,8 @@ type Config struct {
 	Limits  Limits
 	// Vital names the small groups that go on when the disk is nearly full.
 	Vital func(Group) bool
+	// Gone names the nodes that will never come back, and that a starting node does not wait for.
+	Gone func(peer.ID) bool
 }
 
 func (c Config) withDefaults() Config {

@@ -127,6 +127,28 @@ func TestAStragglerCatchesUpWhenTheMajorityNeedsIt(t *testing.T) {
 	})
 }
 
+// Each fetch keeps the files of the last, so it takes less time, until one ends before the log has moved on.
+func TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		// The log lasts five seconds, and the first fetch takes twenty.
+		const entry, perSecond = 2 << 10, 20
+		c.limits.LogBytes, c.limits.SegmentBytes, c.limits.MessageBytes = 256<<10, 16<<10, 4<<10
+		c.limits.FetchBytesPerSecond = 2 * entry * perSecond
+		memory := c.founded(1, 1, 2, 3).crash(3)
+		write := func() {
+			c.leader(0).Propose(0, []byte(strings.Repeat("x", entry)), func(any, error) {})
+			time.Sleep(time.Second / perSecond)
+		}
+		for range 40 * perSecond {
+			write()
+		}
+		c.start(3, memory)
+		for began := time.Now(); c.status(3, 0).Applied+perSecond < c.status(1, 0).Applied; write() {
+			require.Less(t, time.Since(began), 2*time.Minute)
+		}
+	})
+}
+
 func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.limits.LogBytes, c.limits.SegmentBytes = 256<<10, 16<<10
@@ -240,6 +262,29 @@ func TestAnOldOrEmptyDiskIsTurnedAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADiskFromWhenItWasTheOnlyVoterWaitsForThoseThatAreWantedNow(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.founded(1, 1).write(0, "a")
+		old := c.nodes[1].memory.Crash(nil)
+		c.start(2, disk.NewMemory())
+		c.start(3, disk.NewMemory())
+		c.steer(0, 1, 2, 3)
+		c.eventually("the group has grown", func() bool { return len(c.status(2, 0).Voters) == 3 })
+		c.write(0, "b")
+		time.Sleep(2 * time.Second)
+		c.crash(1)
+		second, _ := c.crash(2), c.crash(3)
+
+		n := c.start(1, old)
+		c.steer(0, 1, 2, 3)
+		time.Sleep(time.Minute)
+		require.False(t, c.status(1, 0).Serving || c.status(1, 0).Leading)
+		c.start(2, second)
+		<-n.done
+		require.ErrorIs(t, n.err, replog.ErrStaleDisk)
+	})
 }
 
 func TestAFullDiskRefusesAndRecovers(t *testing.T) {

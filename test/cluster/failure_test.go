@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/lab/rig"
 	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
 	"github.com/harborlight/tidemark/internal/node/datadir"
+	"github.com/harborlight/tidemark/internal/peer"
 )
 
 func TestOneThenTwoThenAllNodesAreKilled(t *testing.T) {
@@ -125,10 +127,17 @@ func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
 func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
 	// The first node's --join names only itself, so with that the others must find it.
-	for name, prepare := range map[string]func(first, other *rig.Node){
-		"the others call": func(_, _ *rig.Node) {},
-		"it asks its seeds": func(first, other *rig.Node) {
-			first.Command = append(first.Command, "--join", other.Peer, "--peer-listen", rig.FreeAddress())
+	for name, prepare := range map[string]func(first *rig.Node, others []*rig.Node){
+		"the others call": func(*rig.Node, []*rig.Node) {},
+		"it asks its seeds": func(first *rig.Node, others []*rig.Node) {
+			first.Command = append(first.Command, "--join", others[0].Peer, "--peer-listen", rig.FreeAddress())
+		},
+		"its seeds are silent at first": func(first *rig.Node, others []*rig.Node) {
+			first.Command = append(first.Command, "--join", others[0].Peer)
+			for _, n := range others {
+				n.Pause()
+				time.AfterFunc(10*time.Second, n.Resume)
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -155,7 +164,7 @@ func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 			ctx, before := patiently(t), n.ID()
 			n.Kill()
 			require.NoError(t, n.RestoreDisk(old))
-			prepare(n, c.Nodes[1])
+			prepare(n, c.Nodes[1:])
 			require.NoError(t, n.Start())
 			// It is asked from its first moment, ready or not.
 			for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
@@ -172,6 +181,16 @@ func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 			f.check(t, c.Nodes...)
 		})
 	}
+}
+
+func TestASingleNodeDoesNotWaitForSeedsThatDoNotRun(t *testing.T) {
+	t.Parallel()
+	n, f := start(t, 1).Nodes[0], &feed{tenant: "a"}
+	f.write(t, n.URL)
+	n.Kill()
+	n.Command = append(n.Command, "--join", rig.FreeAddress())
+	require.NoError(t, n.Restart(patiently(t)))
+	f.check(t, n)
 }
 
 func TestANodeWithANewDiskIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
@@ -210,6 +229,39 @@ func TestExistingTenantsDoWithoutTheCatalog(t *testing.T) {
 	newcomer := &feed{tenant: "b"}
 	require.Equal(t, http.StatusServiceUnavailable, newcomer.send(survivor.URL, time.Now().UnixMilli()).status)
 	require.False(t, newcomer.read(t, survivor.URL))
+}
+
+// The catalog's leader takes a second or two to notice that it is alone, and in that time it sets the fences.
+func TestAWideningThatLosesTheCatalogHalfwayStopsNoWrite(t *testing.T) {
+	t.Parallel()
+	c, f := rigtest.Start(t, rig.Config{Nodes: 7, Partitions: 2, Replicas: 1}), &feed{tenant: "a"}
+	saved, err := datadir.Dir{FS: disk.OS(c.Nodes[0].Data)}.Catalog()
+	require.NoError(t, err)
+	voters := saved.Placements[catalog.Group].Voters
+	doomed := slices.DeleteFunc(slices.Clone(voters[1:]), func(id peer.ID) bool {
+		return id == saved.Placements[0].Voters[0] || id == saved.Placements[1].Voters[0]
+	})
+	spared := func(n *rig.Node) bool {
+		return !slices.ContainsFunc(doomed, func(id peer.ID) bool { return id.String() == n.ID() })
+	}
+	left := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *rig.Node) bool { return !spared(n) })
+	settings := left[0].URL + "/admin/tenants/a"
+	require.Equal(t, http.StatusOK, call("PUT", settings, `{"partitions": 1}`).status)
+	for _, n := range left {
+		f.write(t, n.URL)
+	}
+	go call("PUT", settings, `{"partitions": 2}`) // It answers only once the tenant is wide.
+	time.Sleep(50 * time.Millisecond)
+	for _, n := range slices.DeleteFunc(slices.Clone(c.Nodes), spared) {
+		n.Kill()
+	}
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		f.write(t, left[0].URL)
+	}
+	for _, at := range slices.Clone(f.acked) {
+		eventually(t, func(t *assert.CollectT) { require.Equal(t, 2, f.send(left[1].URL, at).status/100) })
+	}
+	f.check(t, left...)
 }
 
 func TestANodeOfAnotherClusterSaysSoAndStops(t *testing.T) {

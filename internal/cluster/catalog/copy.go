@@ -8,6 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
@@ -17,19 +20,23 @@ import (
 // Config is what a node's copy of the catalog needs to stay current.
 type Config struct {
 	Network *peer.Network
+	Clock   clock.Clock // nil means the machine's
 	Logger  *slog.Logger
 }
 
 // Catalog is a node's copy. It is safe for concurrent use.
 type Catalog struct {
-	cfg     Config
-	cluster Cluster
-	leader  atomic.Uint64
-	syncs   rounds
+	cfg       Config
+	cluster   Cluster
+	leader    atomic.Uint64
+	syncs     rounds
+	widenings singleflight.Group
 
 	mu      sync.RWMutex
 	state   *state
 	changed chan struct{}
+	// ahead are the layouts that this node has had from tenants' partitions.
+	ahead map[string]tenant.Layout
 	// unsettled is the least Fence that voids all of this node's attempts whose outcome is unknown.
 	unsettled uint64
 }
@@ -40,7 +47,10 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Catalog{cfg: cfg, cluster: from.Charter.Cluster, state: s, changed: make(chan struct{})}, nil
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System()
+	}
+	return &Catalog{cfg: cfg, ahead: map[string]tenant.Layout{}, cluster: from.Charter.Cluster, state: s, changed: make(chan struct{})}, nil
 }
 
 func read[T any](c *Catalog, f func(*state) T) T {
@@ -94,11 +104,16 @@ func (c *Catalog) Holders(g replog.Group) []peer.ID {
 
 // Tenant finds a tenant. One that is not found may still exist, unless Sync has just succeeded.
 func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
-	t := read(c, func(s *state) *tenant.Tenant { return s.tenants[id] })
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	t := c.state.tenants[id]
+	if ahead, ok := c.ahead[id]; ok && t != nil && ahead.Width() > t.Layout.Width() {
+		t = &tenant.Tenant{ID: id, Settings: t.Settings, Layout: ahead}
+	}
 	return t, t != nil
 }
 
-// Tenants returns all tenants, sorted by ID.
+// Tenants returns all tenants, sorted by ID, each with the layout that the catalog's log gives it.
 func (c *Catalog) Tenants() []*tenant.Tenant {
 	all := read(c, func(s *state) []*tenant.Tenant { return slices.Collect(maps.Values(s.tenants)) })
 	slices.SortFunc(all, func(a, b *tenant.Tenant) int { return cmp.Compare(a.ID, b.ID) })

@@ -162,6 +162,11 @@ func (m *Muster) CheckSeeds(ctx context.Context) error {
 
 // meet greets all addresses at once, and returns the answers of those that are not this node.
 func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]meeting, error) {
+	met, errs := m.meetEach(ctx, addresses, pledge)
+	return met, errors.Join(errs...)
+}
+
+func (m *Muster) meetEach(ctx context.Context, addresses []string, pledge bool) ([]meeting, []error) {
 	ctx, cancel := context.WithTimeout(ctx, meetWithin+time.Duration(len(addresses))*10*time.Millisecond)
 	defer cancel()
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
@@ -179,7 +184,7 @@ func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]m
 		})
 	}
 	all.Wait()
-	return slices.DeleteFunc(met, func(x meeting) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID }), errors.Join(errs...)
+	return slices.DeleteFunc(met, func(x meeting) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID }), errs
 }
 
 func (m *Muster) terms() terms { return terms{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas} }

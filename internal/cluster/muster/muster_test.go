@@ -145,12 +145,12 @@ func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
 			m.Serve(c)
 		}
 		m, saved := f.node(1, Config{}, 2), snapshot(7, 5)
-		require.EqualValues(t, 5, m.Recall(t.Context(), saved).Version, "nobody answers")
+		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "nobody answers")
 		serve(2, snapshot(8, 9))
-		require.EqualValues(t, 5, m.Recall(t.Context(), saved).Version, "a stranger answers")
+		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "a stranger answers")
 		serve(2, snapshot(7, 4))
-		require.EqualValues(t, 5, m.Recall(t.Context(), saved).Version, "a member is behind")
+		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "a member is behind")
 		serve(2, snapshot(7, 9))
-		require.EqualValues(t, 9, m.Recall(t.Context(), saved).Version)
+		require.EqualValues(t, 9, m.Recall(t.Context(), saved, nil).Version)
 	})
 }

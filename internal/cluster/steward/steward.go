@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -28,16 +27,11 @@ import (
 )
 
 const (
-	methodFence peer.Method = "steward.fence"
-
 	tick = 500 * time.Millisecond
 	// idleRound is the time between rounds while nothing is rearranged and nothing moves.
 	// It is longer in a cluster so large that surveying it is work.
 	idleRound, idlePerMember = 3 * time.Second, 20 * time.Millisecond
 	weighEvery               = time.Minute
-	// widenAhead gives the nodes time to hear of a new width before it applies.
-	widenAhead  = 5 * time.Second
-	fenceWithin = 5 * time.Second
 )
 
 // Config connects a steward to its node.
@@ -46,8 +40,6 @@ type Config struct {
 	Network *peer.Network
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
-	// Fence fences a partition that this node leads, and returns the timestamp from which the fence holds.
-	Fence func(ctx context.Context, p series.Partition, tenant string, width int, notBefore int64) (int64, error)
 	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
 	Clock     clock.Clock
@@ -66,18 +58,8 @@ type Steward struct {
 	settled uint64
 }
 
-type fence struct {
-	Partition series.Partition `json:"partition"`
-	Tenant    string           `json:"tenant"`
-	Width     int              `json:"width"`
-	NotBefore int64            `json:"not_before"`
-}
-
-// New returns a steward, which starts to answer the acting one.
+// New returns a steward, which does nothing until Run.
 func New(cfg Config) *Steward {
-	peer.HandleJSON(cfg.Network, methodFence, func(ctx context.Context, _ peer.ID, f fence) (int64, error) {
-		return cfg.Fence(ctx, f.Partition, f.Tenant, f.Width, f.NotBefore)
-	})
 	return &Steward{cfg: cfg, health: newHealth(cfg.Metrics)}
 }
 
@@ -145,31 +127,17 @@ func (s *Steward) round(ctx context.Context, now time.Duration) error {
 	return errors.Join(errs...)
 }
 
-// widen fences each of a tenant's partitions, and starts the new span where the last fence stands.
-// No point at or after that is stored under the old width, so no retry can be stored twice.
+// widen enters a tenant's next span in the catalog. A fence turns writes back, so it sets none unless all can be set.
 func (s *Steward) widen(ctx context.Context, v view, t *tenant.Tenant) error {
 	partitions := t.Layout.Partitions()
 	if slices.ContainsFunc(partitions, func(p series.Partition) bool { return v.groups[replog.Group(p)].Leader == 0 }) {
 		return nil
 	}
-	last := t.Layout.Spans[len(t.Layout.Spans)-1]
-	notBefore := max(s.cfg.Clock.Now().Add(widenAhead).UnixMilli(), last.From+1)
-
-	fencing, cancel := context.WithTimeout(ctx, fenceWithin)
-	defer cancel()
-	var fences errgroup.Group
-	from := make([]int64, len(partitions))
-	for i, p := range partitions {
-		fences.Go(func() (err error) {
-			from[i], err = peer.CallJSON[int64](fencing, s.cfg.Network, v.groups[replog.Group(p)].Leader, peer.Control,
-				methodFence, fence{Partition: p, Tenant: t.ID, Width: t.Settings.Partitions, NotBefore: notBefore})
-			return err
-		})
-	}
-	if err := fences.Wait(); err != nil {
+	wider, err := s.cfg.Catalog.Widened(ctx, t)
+	if err != nil {
 		return fmt.Errorf("widening tenant %s: %w", t.ID, err)
 	}
-	span := tenant.Span{From: max(slices.Max(from), notBefore), Width: t.Settings.Partitions}
+	span := wider.Layout.Spans[len(t.Layout.Spans)]
 	s.cfg.Logger.Info("widening a tenant", "tenant", t.ID, "partitions", span.Width, "from", time.UnixMilli(span.From))
 	return s.cfg.Catalog.Apply(ctx, catalog.Change{Widen: &catalog.Widen{Tenant: t.ID, Span: span}})
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/harborlight/tidemark/internal/peer"
@@ -49,7 +50,7 @@ func (w *Wires) Start(t testing.TB, cfg peer.Config) *peer.Network {
 func (w *Wires) dial(ctx context.Context, address string) (net.Conn, error) {
 	found, ok := w.listeners.Load(address)
 	if !ok {
-		return nil, net.ErrClosed
+		return nil, syscall.ECONNREFUSED
 	}
 	l := found.(*listener)
 	near, far := net.Pipe()
@@ -57,7 +58,7 @@ func (w *Wires) dial(ctx context.Context, address string) (net.Conn, error) {
 	case l.conns <- far:
 		return near, nil
 	case <-l.closed:
-		return nil, net.ErrClosed
+		return nil, syscall.ECONNREFUSED
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -205,4 +205,13 @@ func (c cache) Sync(ctx context.Context) error {
 	})
 }
 
+func (c cache) Widened(ctx context.Context, t *tenant.Tenant) (wider *tenant.Tenant, _ error) {
+	err := c.cluster.await(ctx, func() bool {
+		wider = c.cluster.tenants[t.ID]
+		c.tenants[t.ID] = wider
+		return wider.Layout.Width() > t.Layout.Width()
+	})
+	return wider, err
+}
+
 var errFault = errors.New("injected fault")

@@ -131,18 +131,28 @@ func (r *replica) vouchedFor() bool {
 	if r.vouched {
 		return true
 	}
-	n, vouching := r.n, 0
+	n := r.n
 	if n.now < vouchTicks && slices.ContainsFunc(n.neighbours, func(nb *neighbour) bool { return nb.related && !nb.vouches }) {
 		return false
 	}
-	for _, id := range r.members.Voters {
+	jury := r.members.Voters
+	// An only voter needs nobody's vote, but this may be its disk from before the group grew.
+	if len(jury) == 1 && jury[0] == n.cfg.Self {
+		if wanted := slices.DeleteFunc(slices.Clone(r.wanted), n.gone); len(wanted) > 0 {
+			jury = wanted
+		}
+	}
+	vouching := 0
+	for _, id := range jury {
 		if id == n.cfg.Self || n.neighbour(id).vouches {
 			vouching++
 		}
 	}
-	r.vouched = vouching >= r.members.Majority()
+	r.vouched = 2*vouching > len(jury)
 	return r.vouched
 }
+
+func (n *Node) gone(id peer.ID) bool { return n.cfg.Gone != nil && n.cfg.Gone(id) }
 
 // relate counts the wanted voters too: an old disk may know none of the present ones.
 func (n *Node) relate(r *replica) {

@@ -77,6 +77,8 @@ type Config struct {
 	Open   func(g Group, dir disk.FS, from Checkpoint) (Machine, error)
 	// Vital names the small groups that go on when the disk is nearly full.
 	Vital func(Group) bool
+	// Gone, unless nil, names the nodes that will never come back.
+	Gone func(peer.ID) bool
 	// Observe is told of every Event.
 	Observe func(Event)
 }

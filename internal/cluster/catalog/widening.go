@@ -1,0 +1,130 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	methodFence peer.Method = "catalog.fence"
+
+	// widenAhead gives the nodes time to hear of a new width before it applies.
+	widenAhead  = 5 * time.Second
+	fenceWithin = 5 * time.Second
+	fenceRetry  = 100 * time.Millisecond
+)
+
+// A Fence asks a partition for the span that follows a tenant's present width, Narrow.
+// Width and NotBefore are a proposal, in case the partition has no fence for that yet.
+type Fence struct {
+	Partition series.Partition `json:"partition"`
+	Tenant    string           `json:"tenant"`
+	Narrow    int              `json:"narrow"`
+	Width     int              `json:"width"`
+	NotBefore int64            `json:"not_before"`
+}
+
+// A Fencer returns the fence that stands in a partition.
+type Fencer func(context.Context, Fence) (tenant.Span, error)
+
+// ServeFences answers other nodes from this node's replicas.
+func ServeFences(network *peer.Network, fence Fencer) {
+	peer.HandleJSON(network, methodFence, func(ctx context.Context, _ peer.ID, f Fence) (tenant.Span, error) { return fence(ctx, f) })
+}
+
+// NextSpan fences each of a tenant's partitions, and returns the span that starts where the last fence stands.
+// No point at or after that is stored under the old width, so no retry can be stored twice.
+//
+// The first partition decides the width, and a fence never changes. So all callers get
+// the same span, whatever they propose, and the catalog merely spreads the news.
+func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer) (tenant.Span, error) {
+	partitions, last := t.Layout.Partitions(), t.Layout.Spans[len(t.Layout.Spans)-1]
+	notBefore := max(now.Add(widenAhead).UnixMilli(), last.From+1)
+	first, err := fence(ctx, Fence{partitions[0], t.ID, last.Width, t.Settings.Partitions, notBefore})
+	if err != nil {
+		return tenant.Span{}, err
+	}
+	fences, ctx := errgroup.WithContext(ctx)
+	from := slices.Repeat([]int64{first.From}, len(partitions))
+	for i, p := range partitions[1:] {
+		fences.Go(func() error {
+			span, err := fence(ctx, Fence{p, t.ID, last.Width, first.Width, first.From})
+			from[i] = span.From
+			return err
+		})
+	}
+	err = fences.Wait()
+	return tenant.Span{From: slices.Max(from), Width: first.Width}, err
+}
+
+// Widened returns the tenant under a wider layout than t's. If this copy has none,
+// it is worked out with the tenant's partitions, which takes no majority of the catalog.
+func (c *Catalog) Widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+	if now, ok := c.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
+		return now, nil
+	}
+	select {
+	case r := <-c.widenings.DoChan(fmt.Sprintln(t.ID, t.Layout.Width()), func() (any, error) { return c.widen(t) }):
+		return r.Val.(*tenant.Tenant), r.Err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("its partitions have yet to agree on the new width: %w", context.Cause(ctx))
+	}
+}
+
+func (c *Catalog) widen(t *tenant.Tenant) (*tenant.Tenant, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), fenceWithin)
+	defer cancel()
+	span, err := NextSpan(ctx, t, c.cfg.Clock.Now(), c.fence)
+	if err != nil {
+		return nil, err
+	}
+	layout := tenant.NewLayout(t.ID, c.cluster.Seed, c.cluster.Partitions, append(slices.Clip(t.Layout.Spans), span)...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if ahead, ok := c.ahead[t.ID]; !ok || ahead.Width() < layout.Width() {
+		c.ahead[t.ID] = layout
+	}
+	return &tenant.Tenant{ID: t.ID, Settings: t.Settings, Layout: layout}, nil
+}
+
+// fence asks every replica. Any that has the fence can tell it, and the leader can set it.
+func (c *Catalog) fence(ctx context.Context, f Fence) (tenant.Span, error) {
+	type answer struct {
+		span tenant.Span
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := c.Replicas(f.Partition)
+	answers := make(chan answer, len(replicas))
+	for _, id := range replicas {
+		go func() {
+			for {
+				span, err := peer.CallJSON[tenant.Span](ctx, c.cfg.Network, id, peer.Control, methodFence, f)
+				if err == nil || !clock.Sleep(ctx, fenceRetry) {
+					answers <- answer{span, err}
+					return
+				}
+			}
+		}()
+	}
+	var errs []error
+	for range replicas {
+		a := <-answers
+		if a.err == nil {
+			return a.span, nil
+		}
+		errs = append(errs, a.err)
+	}
+	return tenant.Span{}, fmt.Errorf("partition %d cannot be fenced: %w", f.Partition, errors.Join(errs...))
+}
