@@ -10,24 +10,29 @@ import (
 
 	"github.com/harborlight/tidemark/internal/node"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
 )
 
 func recoverCommand() *cobra.Command {
 	var data string
 	var ids []string
+	var numbers []uint
 	var accept, asJSON bool
 	cmd := &cobra.Command{
-		Use:   "recover --data FOLDER --lost ID,ID",
+		Use:   "recover --data FOLDER [--lost ID,ID] [--reset PARTITION,PARTITION]",
 		Short: "Go on without nodes that took a majority with them",
 		Long: `Revive the partitions that have lost their majority for good, from the replica that is left.
 
 Stop every surviving node, run this on each with the same --lost, and start them
 again. It only says what is at stake until --accept-loss is given. The lost nodes
-must never be started with their disks again.`,
+must never be started with their disks again.
+
+A partition that has no replica left, or whose only replica is damaged, can start
+again empty. Give --reset for it on one node only.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if len(ids) == 0 {
-				return misuse(errors.New("--lost must give the ids of the lost nodes; tidemark node list shows them"))
+			if len(ids)+len(numbers) == 0 {
+				return misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 			}
 			lost := make([]peer.ID, len(ids))
 			for i, id := range ids {
@@ -35,7 +40,13 @@ must never be started with their disks again.`,
 					return misuse(err)
 				}
 			}
-			r, err := node.Recover(data, lost, !accept)
+			reset := make([]series.Partition, len(numbers))
+			for i, n := range numbers {
+				if reset[i] = series.Partition(n); uint(reset[i]) != n {
+					return misuse(fmt.Errorf("--reset: there is no partition %d", n))
+				}
+			}
+			r, err := node.Recover(data, lost, reset, !accept)
 			switch {
 			case err != nil:
 				return err
@@ -49,6 +60,7 @@ must never be started with their disks again.`,
 	f := cmd.Flags()
 	f.StringVar(&data, "data", "./data", "the `folder` of a surviving node, which must be stopped")
 	f.StringSliceVar(&ids, "lost", nil, "the `ids` of the nodes that are gone for good")
+	f.UintSliceVar(&numbers, "reset", nil, "the `partitions` to start again empty, on this node")
 	f.BoolVar(&accept, "accept-loss", false, "do it")
 	f.BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
@@ -63,8 +75,11 @@ func printRecovery(out io.Writer, r node.Recovery, done bool) {
 	if r.Catalog {
 		fmt.Fprintln(out, "The catalog has no majority either, so the latest changes to tenants, rules and tokens may be gone.")
 	}
+	if len(r.Reset) > 0 {
+		fmt.Fprintf(out, "%d partitions start again empty, and all their points and alert state are gone: %v\n", len(r.Reset), r.Reset)
+	}
 	if len(r.Beyond) > 0 {
-		fmt.Fprintf(out, "%d partitions have no replica left, and stay down; restore a backup into a new cluster: %v\n", len(r.Beyond), r.Beyond)
+		fmt.Fprintf(out, "%d partitions have no replica left, and stay down until --reset empties them on one node: %v\n", len(r.Beyond), r.Beyond)
 	}
 	fmt.Fprintf(out, "Tenants concerned: %v\n", r.Tenants)
 	if done {

@@ -22,14 +22,17 @@ type Recovery struct {
 	Partitions []series.Partition `json:"partitions"`
 	// Catalog says the same of the catalog.
 	Catalog bool `json:"catalog"`
-	// Beyond had all their replicas on the lost nodes.
+	// Reset start again, empty.
+	Reset []series.Partition `json:"reset"`
+	// Beyond had all their replicas on the lost nodes, and stay down.
 	Beyond []series.Partition `json:"beyond_recovery"`
-	// Tenants use any of Partitions or Beyond.
+	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
 }
 
-// Recover revives the groups on a stopped node that have no majority without the lost nodes. A rehearsal changes nothing.
-func Recover(data string, lost []peer.ID, rehearse bool) (r Recovery, err error) {
+// Recover revives the groups on a stopped node that have no majority without the lost nodes.
+// It empties the partitions in reset, of which no other surviving node may hold a replica. A rehearsal changes nothing.
+func Recover(data string, lost []peer.ID, reset []series.Partition, rehearse bool) (r Recovery, err error) {
 	dir := datadir.Dir{FS: disk.OS(data)}
 	if !dir.HasLogs() {
 		return r, fmt.Errorf("%s is not the data folder of a node", data)
@@ -47,26 +50,55 @@ func Recover(data string, lost []peer.ID, rehearse bool) (r Recovery, err error)
 	if err != nil {
 		return r, err
 	}
-	for _, id := range lost {
-		if _, member := saved.Members[id]; !member || id == self {
-			return r, fmt.Errorf("%s is not another node of this cluster; this one is %s", id, self)
-		}
+	if saved == nil {
+		return r, fmt.Errorf("%s has no catalog", data)
+	}
+	if err := checkRecovery(*saved, self, lost, reset); err != nil {
+		return r, err
 	}
 	logs, err := dir.Logs()
-	if err == nil && !rehearse {
+	if err == nil && !rehearse && len(lost) > 0 {
 		err = dir.SaveLost(lost)
 	}
 	if err != nil {
 		return r, err
 	}
 	survivors, err := replog.Force(self, logs, lost, rehearse)
-	return assess(*saved, lost, survivors), err
+	if err == nil && !rehearse {
+		groups := make([]replog.Group, len(reset))
+		for i, p := range reset {
+			groups[i] = replog.Group(p)
+		}
+		err = replog.Reset(self, logs, groups)
+	}
+	return assess(*saved, lost, reset, survivors), err
 }
 
-func assess(s catalog.Snapshot, lost []peer.ID, survivors []replog.Survivor) (r Recovery) {
+func checkRecovery(s catalog.Snapshot, self peer.ID, lost []peer.ID, reset []series.Partition) error {
+	for _, id := range lost {
+		if _, member := s.Members[id]; !member || id == self {
+			return fmt.Errorf("%s is not another node of this cluster; this one is %s", id, self)
+		}
+	}
+	for _, p := range reset {
+		if int(p) >= s.Charter.Cluster.Partitions {
+			return fmt.Errorf("there is no partition %d; the cluster has %d", p, s.Charter.Cluster.Partitions)
+		}
+		for _, id := range s.Placements[replog.Group(p)].Holders() {
+			if id != self && !slices.Contains(lost, id) {
+				return fmt.Errorf("partition %d cannot be reset here, as node %s has a replica of it; if that node is gone for good, name it in --lost", p, id)
+			}
+		}
+	}
+	return nil
+}
+
+func assess(s catalog.Snapshot, lost []peer.ID, reset []series.Partition, survivors []replog.Survivor) (r Recovery) {
 	cluster, hit := s.Charter.Cluster, map[series.Partition]bool{}
 	for p := range series.Partition(cluster.Partitions) {
 		switch g := replog.Group(p); {
+		case slices.Contains(reset, p):
+			r.Reset, hit[p] = append(r.Reset, p), true
 		case slices.ContainsFunc(survivors, func(x replog.Survivor) bool { return x.Group == g }):
 			r.Partitions, hit[p] = append(r.Partitions, p), true
 		case !slices.ContainsFunc(s.Placements[g].Holders(), func(id peer.ID) bool { return !slices.Contains(lost, id) }):
@@ -89,10 +121,30 @@ func (l *life) announceLost(ctx context.Context) error {
 	if len(l.lost) == 0 {
 		return nil
 	}
-	for l.catalog.Apply(ctx, catalog.Change{Lost: l.lost}) != nil {
+	for l.claimReset(ctx) != nil || l.catalog.Apply(ctx, catalog.Change{Lost: l.lost}) != nil {
 		if !clock.Sleep(ctx, time.Second) {
 			return nil
 		}
 	}
 	return l.dir.SaveLost(nil)
+}
+
+// claimReset has the catalog place here the partitions that were reset here, and that it has on lost nodes alone.
+func (l *life) claimReset(ctx context.Context) error {
+	for {
+		var moves []catalog.Move
+		for g, p := range l.catalog.Placements() {
+			status, _ := l.host.Status(g)
+			orphaned := !slices.ContainsFunc(p.Holders(), func(id peer.ID) bool { return !slices.Contains(l.lost, id) })
+			if orphaned && slices.Equal(status.Voters, []peer.ID{l.self.ID}) {
+				moves = append(moves, catalog.Move{Group: g, Version: p.Version, Voters: status.Voters})
+			}
+		}
+		if moves == nil {
+			return nil
+		}
+		if err := l.catalog.Apply(ctx, catalog.Change{Moves: moves}); err != nil {
+			return err
+		}
+	}
 }

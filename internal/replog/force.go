@@ -24,27 +24,52 @@ type Survivor struct {
 // It is the last resort: whatever was acknowledged without the heir is gone, and
 // the lost nodes must never come back with their disks.
 func Force(self peer.ID, fsys disk.FS, lost []peer.ID, rehearse bool) ([]Survivor, error) {
+	var forced []Survivor
+	err := operate(self, fsys, func(node *core.Node) {
+		for _, g := range node.Views().Groups() {
+			status, _ := node.Views().Status(g)
+			left := slices.DeleteFunc(slices.Clone(status.Voters), func(id peer.ID) bool { return slices.Contains(lost, id) })
+			if 2*len(left) > len(status.Voters) || !slices.Contains(left, self) {
+				continue
+			}
+			s := Survivor{Group: g, Heir: slices.Min(left)}
+			switch forced = append(forced, s); {
+			case rehearse:
+			case s.Heir == self:
+				node.Force(g)
+			default:
+				node.Discard(g)
+			}
+		}
+	})
+	return forced, err
+}
+
+// Reset deletes all that a stopped node has of some groups, and starts them anew
+// with it as their only voter. No other node may have a replica of them.
+func Reset(self peer.ID, fsys disk.FS, groups []Group) error {
+	// Opening the node again is what deletes the discarded files.
+	for _, step := range []func(*core.Node, Group){(*core.Node).Discard, (*core.Node).Refound} {
+		err := operate(self, fsys, func(node *core.Node) {
+			for _, g := range groups {
+				step(node, g)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// operate opens a stopped node, and makes durable what change does to it.
+func operate(self peer.ID, fsys disk.FS, change func(*core.Node)) error {
 	var env offline
 	node, err := core.Open(Config{Self: self, FS: fsys}.withDefaults().core(&env, func(core.Event) {}))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var forced []Survivor
-	for _, g := range node.Views().Groups() {
-		status, _ := node.Views().Status(g)
-		left := slices.DeleteFunc(slices.Clone(status.Voters), func(id peer.ID) bool { return slices.Contains(lost, id) })
-		if 2*len(left) > len(status.Voters) || !slices.Contains(left, self) {
-			continue
-		}
-		s := Survivor{Group: g, Heir: slices.Min(left)}
-		switch forced = append(forced, s); {
-		case rehearse:
-		case s.Heir == self:
-			node.Force(g)
-		default:
-			node.Discard(g)
-		}
-	}
+	change(node)
 	node.Stop()
 	for node.Settle(); !node.Done(); node.Settle() {
 		j := env.jobs[0]
@@ -55,7 +80,7 @@ func Force(self peer.ID, fsys disk.FS, lost []peer.ID, rehearse bool) ([]Survivo
 	if node.Stats().Unwritten {
 		err = ErrDiskFull
 	}
-	return forced, errors.Join(err, node.Err(), node.Close())
+	return errors.Join(err, node.Err(), node.Close())
 }
 
 // offline is a world without peers, whose jobs wait to be run.

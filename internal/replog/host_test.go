@@ -363,6 +363,26 @@ func TestADamagedCheckpointIsFetchedAgain(t *testing.T) {
 	}
 }
 
+func TestADamagedOnlyCopyIsReset(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().founded(2, 1).write(0, "a")
+		c.write(1, "kept")
+		time.Sleep(30 * time.Second)
+		memory := c.crash(1)
+		require.NoError(t, memory.Corrupt("groups/0/manifest", 0))
+		c.start(1, memory)
+		time.Sleep(30 * time.Second)
+		require.False(t, c.status(1, 0).Serving)
+
+		memory = c.crash(1)
+		require.NoError(t, replog.Reset(1, memory, []replog.Group{0}))
+		c.start(1, memory.Crash(nil))
+		c.write(0, "b")
+		c.start(1, c.crash(1))
+		require.Equal(t, [][]string{{"b"}, {"kept"}}, [][]string{c.read(0, 1), c.read(1, 1)})
+	})
+}
+
 func TestALeaderUnderRepairHandsOver(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.founded(1, 1, 2, 3).write(0, "a")

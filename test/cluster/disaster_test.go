@@ -16,6 +16,7 @@ import (
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/lab/rig"
@@ -108,4 +109,54 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 			f.check(t, lost...)
 		})
 	}
+}
+
+func TestAnOnlyReplicaIsReset(t *testing.T) {
+	t.Parallel()
+	n := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	(&feed{tenant: "old"}).write(t, n.URL)
+	n.Stop()
+	command := "recover --data " + n.Data + " --reset "
+	shell{node: n}.run(t, command+"1", 1, "no partition 1")
+	shell{node: n}.run(t, command+"0", 0, "start again empty", "[old]", "Nothing has been changed")
+	shell{node: n}.run(t, command+"0 --accept-loss", 0, "Done")
+
+	f := &feed{tenant: "a"}
+	for range 2 {
+		require.NoError(t, n.Restart(patiently(t)))
+		f.write(t, n.URL)
+		f.check(t, n)
+		n.Kill()
+	}
+}
+
+func TestAPartitionWithNoReplicaLeftIsReset(t *testing.T) {
+	t.Parallel()
+	c := rigtest.Start(t, rig.Config{Nodes: 5, Replicas: 2, Partitions: 1})
+	(&feed{tenant: "a"}).write(t, c.Nodes[0].URL)
+	lost := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Replicas
+	var left []*rig.Node
+	for _, n := range c.Nodes {
+		if slices.Contains(lost, n.ID()) {
+			n.Kill()
+		} else {
+			left = append(left, n)
+		}
+	}
+	heir := left[0]
+	heir.Kill()
+	command := "recover --data " + heir.Data + " --accept-loss --reset 0 --lost " + lost[0]
+	shell{node: heir}.run(t, command, 1, lost[1]+" has a replica")
+	shell{node: heir}.run(t, command+","+lost[1], 0, "start again empty", "Done")
+	require.NoError(t, heir.Restart(patiently(t)))
+
+	f := &feed{tenant: "a"}
+	f.write(t, left[1].URL)
+	eventually(t, func(t *assert.CollectT) {
+		p := decode[[]partitionStatus](t, call("GET", left[1].URL+"/admin/partitions", ""))[0]
+		require.Len(t, p.Replicas, 2)
+		require.NotContains(t, p.Replicas, lost[0])
+		require.Empty(t, p.MovingTo)
+	})
+	f.check(t, left...)
 }

@@ -262,7 +262,7 @@ func (r *replica) adopt(opened Machine, manifest checkpoint.Manifest, err error)
 func (r *replica) damaged(cause error) {
 	if m := &r.machine; r.raft != nil && m.state != machineDamaged {
 		r.n.note(MachineDamaged)
-		r.n.cfg.Logger.Error("a replica is damaged, and will be fetched again from another node if there is one", "group", r.group, "err", cause)
+		r.n.cfg.Logger.Error("a replica is damaged, and will be fetched again from another node; if there is none, see tidemark recover --reset", "group", r.group, "err", cause)
 		m.state, m.current = machineDamaged, false
 		r.touch()
 	}

@@ -133,7 +133,11 @@ func (n *Node) Found(g Group, voters []peer.ID) {
 	if r.wanted == nil {
 		r.wanted = voters
 	}
-	r.term, r.commit, r.members, r.machine.state = 1, emptyIndex, founders(voters), machineUnopened
+	r.found(voters)
+}
+
+func (r *replica) found(voters []peer.ID) {
+	r.term, r.vote, r.commit, r.members, r.machine.state = max(r.term, 1), 0, emptyIndex, founders(voters), machineUnopened
 	r.log.reset(emptyIndex, 1)
 	r.saveState()
 	r.promise()

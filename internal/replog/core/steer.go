@@ -196,3 +196,11 @@ func (n *Node) Discard(g Group) {
 		r.delete()
 	}
 }
+
+// Refound starts a group anew, empty and with this node as its only voter. Its replica
+// must have been discarded before the node was opened. Like Force, it must come first.
+func (n *Node) Refound(g Group) {
+	if r := n.replica(g); r.raft == nil {
+		r.found([]peer.ID{n.cfg.Self})
+	}
+}
