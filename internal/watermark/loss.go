@@ -48,6 +48,11 @@ type loss struct {
 	rollCall
 }
 
+// concerns knows a wiped node by its name, as its senders do.
+func (l *loss) concerns(in *Intake) bool {
+	return l.intake == in.ID || l.name != "" && l.name == in.Name
+}
+
 func (l *loss) ceiling(tenant string) ceiling {
 	c := clockCeiling(l.clock)
 	if held, ok := l.held[tenant]; ok {
@@ -106,10 +111,14 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	if s.Clock() == 0 {
 		return
 	}
+	succeeded := how == silent && s.succeeded(in)
+	if !succeeded {
+		s.reopenRolls(in, census)
+	}
 	l := s.record(how)
 	l.intake, l.name = in.ID, in.Name
 	// For an intake that is back already, the freeze lasts as long as a roll call would.
-	if back := how == restarted || how == silent && s.succeeded(in); !back {
+	if how != restarted && !succeeded {
 		l.open(census, s.refused)
 	}
 }

@@ -40,9 +40,14 @@ type roll struct {
 	done  bool
 	// The roll holds for one retry horizon from tail, but not beyond early.
 	tail, early int64
+	// gap is the longest that it was left closed before it was reopened. For a
+	// shorter horizon it had run out, and the watermark has gone on.
+	gap int64
 }
 
-func (r *roll) holds(t Terms, clock int64) bool { return clock < r.early && clock-t.Horizon < r.tail }
+func (r *roll) holds(t Terms, clock int64) bool {
+	return clock < r.early && clock-t.Horizon < r.tail && (r.gap == 0 || r.gap < t.Horizon)
+}
 
 func (c *rollCall) calling() bool { return c.unanswered > 0 }
 
@@ -76,7 +81,7 @@ func (l *loss) call(now int64, others company, census Census) {
 	lately := census(via, l.clock-recent)
 	var all, anew map[string]int
 	if l.back != 0 {
-		anew = census(via, (l.clock/second+1)*second)
+		anew = l.writtenSince(census)
 	}
 	for tenant, r := range l.rolls {
 		l.moved = l.moved || others != alone && !r.stale && lately[tenant] != r.series
@@ -152,6 +157,50 @@ func (l *loss) welcome(now int64, others company, census Census) {
 			l.finish(r, now)
 		}
 	}
+}
+
+// reopenRolls is for an intake that is lost once more. Senders that know only its
+// address, and have not got through since an earlier loss, still owe what they owed then.
+func (s *State) reopenRolls(in *Intake, census Census) {
+	var previous int64
+	for _, l := range slices.Backward(s.losses) {
+		if !l.concerns(in) {
+			continue
+		}
+		// A roll that the previous loss did not reopen has been answered.
+		if previous = max(previous, l.at); l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestCall {
+			l.reopen(s.now, s.Clock(), census)
+		}
+	}
+}
+
+func (l *loss) reopen(now, clock int64, census Census) {
+	anew := l.writtenSince(census)
+	for tenant, series := range census(uint32(l.intake), l.clock-recent) {
+		r := l.rolls[tenant]
+		if r == nil && l.manner != saidGoodbye {
+			r = &roll{series: series, done: true, tail: l.at, early: never}
+		}
+		missing := series - anew[tenant]
+		if r == nil || clock >= r.early || missing*10 <= r.series {
+			continue
+		}
+		if r.done {
+			l.unanswered++
+		}
+		if l.rolls == nil {
+			l.rolls = map[string]*roll{}
+		}
+		l.rolls[tenant] = &roll{series: series, missing: missing, tail: never, early: never, gap: max(r.gap, clock-r.tail)}
+		l.back, l.nextCall, l.deadline = 0, now+second, l.at+longestCall
+	}
+	if l.back == 0 && l.manner == silent {
+		l.manner = restarted // Its freeze is not to grow again.
+	}
+}
+
+func (l *loss) writtenSince(census Census) map[string]int {
+	return census(uint32(l.intake), (l.clock/second+1)*second)
 }
 
 // company is what a partition knows of where else a lost intake's senders may go.

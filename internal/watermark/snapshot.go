@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 )
 
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 // Snapshot returns the whole state. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
@@ -98,12 +98,12 @@ func readLoss(r *codec.Reader) *loss {
 }
 
 func appendRoll(b []byte, r *roll) []byte {
-	b = codec.AppendVarints(b, int64(r.series), int64(r.missing), r.tail, r.early)
+	b = codec.AppendVarints(b, int64(r.series), int64(r.missing), r.tail, r.early, r.gap)
 	return codec.AppendBool(codec.AppendBool(b, r.stale), r.done)
 }
 
 func readRoll(r *codec.Reader) *roll {
-	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), stale: r.Bool(), done: r.Bool()}
+	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), gap: r.Varint(), stale: r.Bool(), done: r.Bool()}
 }
 
 func appendLaggards(b []byte, known map[uint32]laggard) []byte {

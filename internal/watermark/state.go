@@ -229,8 +229,7 @@ func (s *State) arrive(in *Intake, census Census) {
 		s.recordOutage()
 	}
 	for _, l := range s.losses {
-		// A wiped node returns under a new ID, but its senders know it by its name.
-		if l.back == 0 && (l.intake == in.ID || l.name != "" && l.name == in.Name) {
+		if l.back == 0 && l.concerns(in) {
 			l.welcome(s.now, s.company(), census)
 		}
 	}
