@@ -44,7 +44,7 @@ type Config struct {
 	Marks    Marks
 	Engine   Engine
 	Writer   Writer
-	Network  *peer.Network
+	Network  peer.Caller
 	Notifier *notify.Client
 	// ExternalURL is what templates know as $externalURL.
 	ExternalURL url.URL

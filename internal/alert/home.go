@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/alert/notify"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -10,6 +11,9 @@ import (
 
 // entryBytes is the size at which an entry takes no more operations.
 const entryBytes = 256 << 10
+
+// linger lets the operations that one event has set off share an entry, whichever comes first.
+const linger = 100 * time.Microsecond
 
 // A home is a partition during one term of this node's leadership.
 type home struct {
@@ -82,6 +86,7 @@ func (h *home) propose() {
 }
 
 func (h *home) nextProposal() *proposal {
+	time.Sleep(linger)
 	news := h.Rules().News()
 	h.mu.Lock()
 	defer h.mu.Unlock()

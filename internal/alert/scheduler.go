@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	tick = 200 * time.Millisecond
+	// tick divides no timeout, so none that begins on one tick races with another.
+	tick = 200*time.Millisecond - time.Nanosecond
 	// Groups under way, on a node and for one tenant there. They spend most of that
 	// time waiting for the log; the query engine decides how much CPU they get.
 	maxRunning          = 512

@@ -148,8 +148,15 @@ func (n *Network) Ask(ctx context.Context, address string, m Method, body []byte
 // Open is the prefix of the methods that a node may call before it has joined the cluster.
 const Open = "open."
 
+// A Caller is the part of a Network that makes and serves calls.
+type Caller interface {
+	Self() ID
+	Handle(Method, Handler)
+	Call(ctx context.Context, to ID, lane Lane, m Method, body []byte) ([]byte, error)
+}
+
 // HandleJSON is Handle for calls that are rare enough to travel as JSON.
-func HandleJSON[Request, Answer any](n *Network, m Method, h func(ctx context.Context, from ID, r Request) (Answer, error)) {
+func HandleJSON[Request, Answer any](n Caller, m Method, h func(ctx context.Context, from ID, r Request) (Answer, error)) {
 	n.Handle(m, func(ctx context.Context, from ID, body []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(body, &request); err != nil {
@@ -164,7 +171,7 @@ func HandleJSON[Request, Answer any](n *Network, m Method, h func(ctx context.Co
 }
 
 // CallJSON calls a method that the peer serves with HandleJSON.
-func CallJSON[Answer any](ctx context.Context, n *Network, to ID, lane Lane, m Method, request any) (Answer, error) {
+func CallJSON[Answer any](ctx context.Context, n Caller, to ID, lane Lane, m Method, request any) (Answer, error) {
 	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.Call(ctx, to, lane, m, body) })
 }
 

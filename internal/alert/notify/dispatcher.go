@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -106,7 +105,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	idle := func(r route) (*line, bool) {
 		l := d.lines[r]
 		if l == nil {
-			l = &line{repeatAt: mono + rand.N(repeatEvery)}
+			l = &line{repeatAt: mono + time.Duration(address(r.tenant+r.destination)%uint64(repeatEvery))}
 			d.lines[r] = l
 		}
 		l.wanted = true
