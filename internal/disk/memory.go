@@ -269,6 +269,8 @@ func (f memoryFile) Sync() error {
 	return nil
 }
 
+func (memoryFile) Evict(int64) {}
+
 func (f memoryFile) Size() (int64, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
