@@ -143,6 +143,8 @@ func (n *node) Handle(m peer.Method, h peer.Handler) {
 	})
 }
 
+func (*node) Hurry() {}
+
 func (n *node) Status(g replog.Group) (replog.Status, bool) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()

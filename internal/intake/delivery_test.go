@@ -59,6 +59,23 @@ func TestRequestsShareMessages(t *testing.T) {
 	})
 }
 
+func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheBeat(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const senders, each = 8, 200
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		began, before := time.Now(), c.traffic()
+		c.crowd(senders, func(i int) (last response) {
+			for range each {
+				time.Sleep(time.Duration(i) * 100 * time.Microsecond)
+				last = c.post("team", hosts("up", 0, 60, time.Now(), 1))
+			}
+			return last
+		})
+		require.Less(t, time.Since(began)/each, 2*commitTime)
+		require.Less(t, c.traffic().messages-before.messages, int64(senders/2*each*len(c.nodes)), "they still share messages")
+	})
+}
+
 func TestACrowdedNodeSendsOnEveryThirdBeat(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		post := func(int) response { return c.post("team", hosts("up", 0, 30, time.Now(), 1)) }

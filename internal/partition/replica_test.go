@@ -42,6 +42,8 @@ type host struct{ *solo }
 
 func (h host) Status(replog.Group) (replog.Status, bool) { return replog.Status{Leading: true}, true }
 
+func (host) Hurry() {}
+
 func (h host) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 	h.entries = append(h.entries, entry)
 	done(h.Apply(uint64(len(h.entries)), entry), nil)

@@ -27,6 +27,7 @@ import (
 // Host is what replicas need of the node's replog.Host.
 type Host interface {
 	Propose(g replog.Group, entry []byte, done func(result any, err error))
+	Hurry()
 	Status(g replog.Group) (replog.Status, bool)
 }
 
@@ -59,6 +60,13 @@ func NewSet(cfg Config) *Set {
 
 // Attach gives the Set its host, which cannot be made before the Set is. Until then no replica leads.
 func (s *Set) Attach(host Host) { s.host.Store(&host) }
+
+// Hurry is replog.Host.Hurry.
+func (s *Set) Hurry() {
+	if host := s.host.Load(); host != nil {
+		(*host).Hurry()
+	}
+}
 
 // Open is replog.Config.Open for the groups that are partitions.
 func (s *Set) Open(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {

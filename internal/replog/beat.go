@@ -27,6 +27,7 @@ type beat struct {
 	companyUntil time.Duration
 	deadline     time.Duration
 	waiting      bool
+	hurried      bool // whoever queued them knows that no more are coming
 }
 
 // wait returns how much longer the queued proposals should wait. If that is
@@ -47,10 +48,10 @@ func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
 	if queued >= burstProposals {
 		b.deadline = min(b.deadline, now+burstLinger)
 	}
-	if now < b.deadline {
+	if now < b.deadline && !b.hurried {
 		return b.deadline - now
 	}
-	b.load, b.waiting = b.load+queued, false
+	b.load, b.waiting, b.hurried = b.load+queued, false, false
 	if b.overlaps += overlaps; b.overlaps >= busyOverlaps {
 		b.companyUntil = now + companyLasts
 	}

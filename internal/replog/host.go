@@ -33,6 +33,7 @@ const (
 type Host struct {
 	cfg     Config
 	node    *core.Node // belongs to Run
+	beat    beat       // likewise
 	views   *core.Views
 	inbox   *inbox
 	pools   [core.Queues]*pool
@@ -119,6 +120,9 @@ func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) 
 		done(nil, err)
 	}
 }
+
+// Hurry keeps the proposals so far from waiting for others to share their round.
+func (h *Host) Hurry() { h.inbox.post(func() { h.beat.hurried = h.node.Queued() > 0 }) }
 
 // Status describes this node's replica of a group, if it has one.
 func (h *Host) Status(g Group) (Status, bool) { return h.views.Status(g) }

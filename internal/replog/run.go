@@ -34,7 +34,6 @@ func (h *Host) loop(ctx context.Context) {
 		ticker, alarm = time.NewTicker(core.TickInterval), time.NewTimer(0)
 		stop          = ctx.Done()
 		inputs        []input
-		beat          beat
 	)
 	defer ticker.Stop()
 	defer alarm.Stop()
@@ -52,7 +51,7 @@ func (h *Host) loop(ctx context.Context) {
 		inputs = h.inbox.swap(inputs)
 		h.feed(inputs)
 		if queued := h.node.Queued(); queued > 0 {
-			if wait := beat.wait(h.cfg.Clock.Mono(), queued, h.node.Overlaps()); wait > 0 {
+			if wait := h.beat.wait(h.cfg.Clock.Mono(), queued, h.node.Overlaps()); wait > 0 {
 				alarm.Reset(wait)
 			} else {
 				h.metrics.flushed.Observe(float64(queued))

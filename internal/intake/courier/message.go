@@ -13,7 +13,7 @@ const (
 	methodDeliver  peer.Method = "courier.deliver"
 	methodProgress peer.Method = "courier.progress"
 
-	version = 1
+	version = 2
 )
 
 // Class says what kind of points a parcel holds. Classes travel in separate messages.
@@ -75,8 +75,9 @@ type Receipt struct {
 }
 
 // appendMessage writes items, of which those for one partition must be next to each other.
-func appendMessage(dst []byte, id uint64, class Class, items []*Item) []byte {
-	dst = codec.AppendCount(binary.AppendUvarint(append(dst, version, byte(class)), id), len(items))
+func appendMessage(dst []byte, id uint64, class Class, hurry bool, items []*Item) []byte {
+	dst = codec.AppendBool(append(dst, version, byte(class)), hurry)
+	dst = codec.AppendCount(binary.AppendUvarint(dst, id), len(items))
 	for _, item := range items {
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(item.Partition)), item.Parcel)
 	}
@@ -86,6 +87,7 @@ func appendMessage(dst []byte, id uint64, class Class, items []*Item) []byte {
 type message struct {
 	id         uint64
 	class      Class
+	hurry      bool // no other message is worth waiting for
 	partitions []series.Partition
 	parcels    [][]byte
 }
@@ -93,7 +95,7 @@ type message struct {
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
 	r.Version(version)
-	if m.class, m.id = Class(r.Byte()), r.Uvarint(); m.class >= classes {
+	if m.class, m.hurry, m.id = Class(r.Byte()), r.Bool(), r.Uvarint(); m.class >= classes {
 		r.Fail("unknown class %d", m.class)
 	}
 	n := r.Count(2)

@@ -9,7 +9,7 @@ const (
 	// node sends on every third beat only.
 	crowdedBeat = 3 * beat
 
-	// Shipments a second at which a node becomes crowded, and calm again.
+	// Shipments that leave on the beat, a second, at which a node becomes crowded, and calm again.
 	crowdedRate, calmRate = 250, 200
 
 	// The more leaders there are, the fewer partitions share each round. A beat that has sent
