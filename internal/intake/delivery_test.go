@@ -63,7 +63,7 @@ func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheBeat(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const senders, each = 8, 200
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
-		began, before := time.Now(), c.traffic()
+		began := time.Now()
 		c.crowd(senders, func(i int) (last response) {
 			for range each {
 				time.Sleep(time.Duration(i) * 100 * time.Microsecond)
@@ -72,7 +72,6 @@ func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheBeat(t *testing.T) {
 			return last
 		})
 		require.Less(t, time.Since(began)/each, 2*commitTime)
-		require.Less(t, c.traffic().messages-before.messages, int64(senders/2*each*len(c.nodes)), "they still share messages")
 	})
 }
 

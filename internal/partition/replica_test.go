@@ -2,6 +2,7 @@ package partition
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +43,7 @@ type host struct{ *solo }
 
 func (h host) Status(replog.Group) (replog.Status, bool) { return replog.Status{Leading: true}, true }
 
-func (host) Hurry() {}
+func (host) Hurry(time.Duration) {}
 
 func (h host) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 	h.entries = append(h.entries, entry)

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/partition/parcel"
@@ -27,7 +28,7 @@ import (
 // Host is what replicas need of the node's replog.Host.
 type Host interface {
 	Propose(g replog.Group, entry []byte, done func(result any, err error))
-	Hurry()
+	Hurry(within time.Duration)
 	Status(g replog.Group) (replog.Status, bool)
 }
 
@@ -62,9 +63,9 @@ func NewSet(cfg Config) *Set {
 func (s *Set) Attach(host Host) { s.host.Store(&host) }
 
 // Hurry is replog.Host.Hurry.
-func (s *Set) Hurry() {
+func (s *Set) Hurry(within time.Duration) {
 	if host := s.host.Load(); host != nil {
-		(*host).Hurry()
+		(*host).Hurry(within)
 	}
 }
 

@@ -27,12 +27,16 @@ type beat struct {
 	companyUntil time.Duration
 	deadline     time.Duration
 	waiting      bool
-	hurried      bool // whoever queued them knows that no more are coming
 }
 
-// wait returns how much longer the queued proposals should wait. If that is
-// zero, it takes them to have been flushed.
-func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
+// hurry brings the flush of the queued proposals forward.
+func (b *beat) hurry(now, within time.Duration) {
+	b.begin(now)
+	b.deadline = min(b.deadline, now+within)
+}
+
+// begin sets a deadline, unless there is one.
+func (b *beat) begin(now time.Duration) {
 	if now >= b.windowEnd {
 		if b.before = b.load; now >= b.windowEnd+loadWindow {
 			b.before = 0
@@ -45,13 +49,19 @@ func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
 			b.deadline += strayLinger
 		}
 	}
+}
+
+// wait returns how much longer the queued proposals should wait. If that is
+// zero, it takes them to have been flushed.
+func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
+	b.begin(now)
 	if queued >= burstProposals {
-		b.deadline = min(b.deadline, now+burstLinger)
+		b.hurry(now, burstLinger)
 	}
-	if now < b.deadline && !b.hurried {
+	if now < b.deadline {
 		return b.deadline - now
 	}
-	b.load, b.waiting, b.hurried = b.load+queued, false, false
+	b.load, b.waiting = b.load+queued, false
 	if b.overlaps += overlaps; b.overlaps >= busyOverlaps {
 		b.companyUntil = now + companyLasts
 	}

@@ -18,10 +18,9 @@ func TestTheBeatWaitsOnlyWhileTheNodeIsBusy(t *testing.T) {
 	require.Equal(t, burstLinger-ms, b.wait(1041*ms, 160, 0), "but no longer as they come")
 	require.Zero(t, b.wait(1040*ms+burstLinger, 240, 0))
 
-	require.Positive(t, b.wait(1050*ms, 1, 0))
-	b.hurried = true
-	require.Zero(t, b.wait(1050*ms, 2, 0), "its sender knows that nothing else is coming")
-	require.Positive(t, b.wait(1051*ms, 1, 0))
+	b.hurry(1050*ms, 2*ms)
+	require.Equal(t, 2*ms, b.wait(1050*ms, 1, 0), "its sender knows when the others are due")
+	require.Zero(t, b.wait(1052*ms, 2, 0))
 
 	require.Zero(t, b.wait(2000*ms, 1, 0), "the node is idle again")
 }

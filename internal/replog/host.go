@@ -121,8 +121,16 @@ func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) 
 	}
 }
 
-// Hurry keeps the proposals so far from waiting for others to share their round.
-func (h *Host) Hurry() { h.inbox.post(func() { h.beat.hurried = h.node.Queued() > 0 }) }
+// Hurry keeps the proposals so far from waiting any longer than this for others to share their round.
+func (h *Host) Hurry(within time.Duration) {
+	if within < strayLinger {
+		h.inbox.post(func() {
+			if h.node.Queued() > 0 {
+				h.beat.hurry(h.cfg.Clock.Mono(), within)
+			}
+		})
+	}
+}
 
 // Status describes this node's replica of a group, if it has one.
 func (h *Host) Status(g Group) (Status, bool) { return h.views.Status(g) }

@@ -3,7 +3,7 @@
 // A [Courier] gathers the parcels of all its node's requests and, on a beat that
 // the whole cluster shares, sends one message to each leading node. There a
 // [Desk] proposes one entry for each partition. A request that has the node to
-// itself does not wait for the beat, and nor do a few once no more are coming.
+// itself does not wait for the beat, and nor do those of a few senders that it would hold back.
 //
 // Storing a parcel twice is harmless, so the courier sends again whenever it is
 // in doubt. Invariants:
@@ -72,13 +72,10 @@ type Courier struct {
 	messages prometheus.Counter
 	retries  prometheus.Counter
 	kick     chan struct{}
-	lulled   *time.Timer
 
 	mu        sync.Mutex
 	open      int // shipments
-	gathered  int // shipments that wait for the beat
 	tempo     tempo
-	lull      lull
 	beating   bool
 	queues    []*queue // by partition and class
 	due       []*queue // to be sent on the next beat
@@ -127,6 +124,7 @@ type Shipment struct {
 	// Guarded by the Courier's lock.
 	out       int
 	sent      bool
+	hurry     bool
 	returned  []*Item
 	failing   *queue
 	abandoned bool
@@ -144,7 +142,6 @@ func New(cfg Config) *Courier {
 		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_messages_total", Help: "Messages of parcels sent to leaders."}),
 		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_retries_total", Help: "Parcels sent again because a leader had moved, failed or fallen silent."}),
 	}
-	c.lulled = time.AfterFunc(0, func() { signal(c.kick) })
 	c.network.Receive(methodProgress, c.progress)
 	return c
 }
@@ -154,7 +151,7 @@ func (c *Courier) Open(s *Shipment, class Class) {
 	if s.wake == nil {
 		s.wake = make(chan struct{}, 1)
 	}
-	s.courier, s.class, s.sent, s.failing = c, class, false, nil
+	s.courier, s.class, s.sent, s.hurry, s.failing = c, class, false, false, nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open++
@@ -165,26 +162,15 @@ func (s *Shipment) Send(items []*Item) {
 	c := s.courier
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	prompt := s.sent || s.class == Backfill || c.open == 1
-	if !s.sent && s.class != Backfill {
-		c.gather(prompt)
+	prompt := s.sent || s.class == Backfill
+	if !prompt {
+		s.hurry = c.tempo.departs(c.clock.Now(), c.clock.Mono(), c.open)
+		prompt = s.hurry
 	}
 	s.out, s.sent = s.out+len(items), true
 	for _, item := range items {
 		item.shipment, item.queue = s, c.queueOf(item.Partition, s.class)
 		c.enqueue(item, prompt)
-	}
-}
-
-func (c *Courier) gather(alone bool) {
-	now := c.clock.Mono()
-	if c.lull.arrive(now, c.open); alone {
-		c.lull.leave()
-		return
-	}
-	c.gathered++
-	if length, ok := c.lull.length(now); ok {
-		c.lulled.Reset(length)
 	}
 }
 
@@ -227,7 +213,6 @@ func (s *Shipment) Close() (reusable bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open--
-	c.lull.answer()
 	s.returned, s.abandoned = s.returned[:0], s.out > 0
 	return !s.abandoned
 }

@@ -96,9 +96,7 @@ func (d *Desk) serve(ctx context.Context, from peer.ID, body []byte) ([]byte, er
 		d.propose(ctx, &m, start, end, scratch, r)
 	}
 	d.parcels.Put(scratch)
-	if m.hurry {
-		d.cfg.Replicas.Hurry()
-	}
+	d.cfg.Replicas.Hurry(m.company)
 	return d.follow(ctx, from, m.id, r)
 }
 

@@ -34,30 +34,27 @@ type route struct {
 // A flight is one message that has not been answered in full.
 type flight struct {
 	route
-	id     uint64
-	items  []*Item // nil once settled
-	bytes  int
-	hurry  bool
-	sentAt time.Duration
-	cancel context.CancelCauseFunc
+	id      uint64
+	items   []*Item // nil once settled
+	bytes   int
+	company time.Duration
+	sentAt  time.Duration
+	cancel  context.CancelCauseFunc
 }
 
-// dispatch sends the prompt queues, and on a beat or in a lull the due ones too.
+// dispatch sends the prompt queues, and on a beat the due ones too.
 func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
-	now, loading := c.clock.Mono(), map[route]*flight{}
-	length, hurry := c.lull.length(now)
-	all := onBeat || hurry && c.lull.gathering && now-c.lull.last >= length
 	ready := c.prompt
 	for _, q := range c.prompt {
 		q.prompt = false
 	}
-	if all {
-		c.lull.leave()
+	if onBeat {
 		for _, q := range c.due {
 			q.due = false
 		}
 		ready, c.due = append(ready, c.due...), c.due[:0]
 	}
+	now, loading := c.clock.Mono(), map[route]*flight{}
 	for _, q := range ready {
 		items := q.leaving(now)
 		if len(q.items) > 0 {
@@ -70,9 +67,12 @@ func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
 		f := loading[to]
 		for _, item := range items {
 			if f == nil {
-				f = &flight{route: to, sentAt: now, hurry: hurry && !onBeat}
+				f = &flight{route: to, sentAt: now, company: c.tempo.company(now, onBeat)}
 			}
 			f.items, f.bytes = append(f.items, item), f.bytes+len(item.Parcel)
+			if item.shipment.hurry && !onBeat {
+				f.company = 0
+			}
 			if f.bytes >= maxMessageBytes {
 				c.launch(ctx, f)
 				f = nil
@@ -83,11 +83,7 @@ func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
 	}
 	c.prompt = ready[:0]
 	if onBeat {
-		c.tempo.shipments += c.gathered
 		c.tempo.sent(len(loading), now)
-	}
-	if all {
-		c.gathered = 0
 	}
 	for _, f := range loading {
 		if f != nil {
@@ -130,7 +126,7 @@ func (c *Courier) launch(ctx context.Context, f *flight) {
 	c.messages.Inc()
 	c.goroutine.Go(func() {
 		// No receipt can touch f.items before the message has been sent.
-		body := appendMessage(make([]byte, 0, f.bytes+(len(f.items)+4)*binary.MaxVarintLen32), f.id, f.class, f.hurry, f.items)
+		body := appendMessage(make([]byte, 0, f.bytes+(len(f.items)+4)*binary.MaxVarintLen32), f.id, f.class, f.company, f.items)
 		answer, err := c.network.Call(call, f.node, f.class.lane(), methodDeliver, body)
 		if call.Err() != nil && err != nil {
 			err = context.Cause(call)
@@ -247,7 +243,7 @@ func (c *Courier) awaitReturn(ctx context.Context, node peer.ID) {
 	ctx, cancel := context.WithTimeout(ctx, 3*Patience)
 	defer cancel()
 	for ctx.Err() == nil {
-		if _, err := c.network.Call(ctx, node, peer.Write, methodDeliver, appendMessage(nil, 0, Live, false, nil)); err == nil {
+		if _, err := c.network.Call(ctx, node, peer.Write, methodDeliver, appendMessage(nil, 0, Live, 0, nil)); err == nil {
 			break
 		}
 		clock.Sleep(ctx, maxBackoff)

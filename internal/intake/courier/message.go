@@ -3,6 +3,7 @@ package courier
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -75,8 +76,8 @@ type Receipt struct {
 }
 
 // appendMessage writes items, of which those for one partition must be next to each other.
-func appendMessage(dst []byte, id uint64, class Class, hurry bool, items []*Item) []byte {
-	dst = codec.AppendBool(append(dst, version, byte(class)), hurry)
+func appendMessage(dst []byte, id uint64, class Class, company time.Duration, items []*Item) []byte {
+	dst = append(dst, version, byte(class), byte(company.Milliseconds()))
 	dst = codec.AppendCount(binary.AppendUvarint(dst, id), len(items))
 	for _, item := range items {
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(item.Partition)), item.Parcel)
@@ -87,7 +88,7 @@ func appendMessage(dst []byte, id uint64, class Class, hurry bool, items []*Item
 type message struct {
 	id         uint64
 	class      Class
-	hurry      bool // no other message is worth waiting for
+	company    time.Duration // how long others are worth waiting for
 	partitions []series.Partition
 	parcels    [][]byte
 }
@@ -95,7 +96,7 @@ type message struct {
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
 	r.Version(version)
-	if m.class, m.hurry, m.id = Class(r.Byte()), r.Bool(), r.Uvarint(); m.class >= classes {
+	if m.class, m.company, m.id = Class(r.Byte()), time.Duration(r.Byte())*time.Millisecond, r.Uvarint(); m.class >= classes {
 		r.Fail("unknown class %d", m.class)
 	}
 	n := r.Count(2)

@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzMessage(f *testing.F) {
-	f.Add(appendMessage(nil, 99, Backfill, true, []*Item{{Partition: 511, Parcel: []byte("one")}, {Partition: 3}}))
+	f.Add(appendMessage(nil, 99, Backfill, beatSpread, []*Item{{Partition: 511, Parcel: []byte("one")}, {Partition: 3}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var first, second message
 		if first.decode(body) != nil {
@@ -17,7 +17,7 @@ func FuzzMessage(f *testing.F) {
 		for i, p := range first.partitions {
 			items = append(items, &Item{Partition: p, Parcel: first.parcels[i]})
 		}
-		require.NoError(t, second.decode(appendMessage(nil, first.id, first.class, first.hurry, items)))
+		require.NoError(t, second.decode(appendMessage(nil, first.id, first.class, first.company, items)))
 		require.Equal(t, first, second)
 	})
 }

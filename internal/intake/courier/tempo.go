@@ -9,18 +9,36 @@ const (
 	// node sends on every third beat only.
 	crowdedBeat = 3 * beat
 
-	// Shipments that leave on the beat, a second, at which a node becomes crowded, and calm again.
+	// Shipments a second that wait for the beat, at which a node becomes crowded, and calm again.
 	crowdedRate, calmRate = 250, 200
 
 	// The more leaders there are, the fewer partitions share each round. A beat that has sent
 	// broadMessages is followed by crowded ones, and one that has sent wideMessages by wide ones.
 	wideBeat                    = 6 * beat
 	broadMessages, wideMessages = 16, 128
+
+	// beatSpread is how far apart the messages of one beat reach a leader. anyCompany leaves the wait to the leader.
+	beatSpread, anyCompany = 3 * time.Millisecond, 255 * time.Millisecond
+
+	// A shipment that comes in the first two thirds of a beat scores a point, and a later one loses lateCost.
+	// Shipments that come at random hardly ever get to eagerScore.
+	lateCost, eagerScore, topScore = 6, 24, 32
+	// With more shipments open than this, the beat is worth keeping however they come.
+	fewShipments = 64
 )
 
 // A tempo chooses the beat. Beats fall on multiples of the wall clock, so that
 // all intakes' parcels for a partition reach its leader together.
+//
+// A fleet's requests trickle in all the time, and each moment of waiting adds to the round. But
+// a few senders that each wait for their answer are all back early in the beat, and then nobody is
+// left to come. For them it is a limit on their rate, so the tempo turns eager, and sends at once.
+// It still keeps the last beat of each second, since only waiting shows which is the case.
 type tempo struct {
+	score        int
+	eagerUntil   time.Duration
+	companyUntil time.Duration // shipments have lately overlapped
+
 	crowded   bool
 	shipments int
 	since     time.Duration
@@ -28,13 +46,38 @@ type tempo struct {
 	broadUntil, wideUntil time.Duration
 }
 
-// sent takes note of how many messages have left together. A longer beat lasts
+// departs takes note of a shipment that is one of so many open ones. It says whether that leaves at once.
+func (t *tempo) departs(wall time.Time, mono time.Duration, open int) bool {
+	interval, phase := t.interval(mono), time.Duration(wall.Nanosecond())
+	if open > 1 {
+		t.companyUntil = mono + time.Second
+	}
+	switch {
+	case mono >= t.companyUntil:
+		return true
+	case open > fewShipments || mono < t.broadUntil:
+		t.score, t.eagerUntil = 0, 0
+	case mono < t.eagerUntil && phase < time.Second-interval:
+		return true
+	case phase%interval < interval*2/3:
+		t.score = min(t.score+1, topScore)
+	default:
+		t.score = max(t.score-lateCost, 0)
+	}
+	t.shipments++
+	return false
+}
+
+// sent takes note of a beat, and of how many messages have left on it. A longer beat lasts
 // until none has come to three quarters of its number for a second.
 func (t *tempo) sent(messages int, mono time.Duration) {
 	prolong := func(until *time.Duration, least int) {
 		if messages >= least || messages >= least*3/4 && mono < *until {
 			*until = mono + time.Second
 		}
+	}
+	if t.eagerUntil = 0; t.score >= eagerScore {
+		t.eagerUntil = mono + time.Second
 	}
 	prolong(&t.broadUntil, broadMessages)
 	prolong(&t.wideUntil, wideMessages)
@@ -46,12 +89,25 @@ func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
 		rate := float64(t.shipments) / span.Seconds()
 		t.crowded, t.shipments, t.since = rate >= crowdedRate || t.crowded && rate > calmRate, 0, mono
 	}
-	interval := beat
-	if t.crowded || mono < t.broadUntil {
-		interval = crowdedBeat
-	}
-	if mono < t.wideUntil {
-		interval = wideBeat
-	}
+	interval := t.interval(mono)
 	return interval - time.Duration(wall.Nanosecond())%interval
+}
+
+// company returns how long a leader should at most wait for other messages to share a round with one.
+// A round of the short beat is too small for the leader to tell from stray proposals, which wait longer.
+func (t *tempo) company(mono time.Duration, onBeat bool) time.Duration {
+	if onBeat && t.interval(mono) == beat {
+		return beatSpread
+	}
+	return anyCompany
+}
+
+func (t *tempo) interval(mono time.Duration) time.Duration {
+	switch {
+	case mono < t.wideUntil:
+		return wideBeat
+	case t.crowded || mono < t.broadUntil:
+		return crowdedBeat
+	}
+	return beat
 }
