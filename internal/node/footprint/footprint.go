@@ -56,6 +56,9 @@ func anonymous() int64 {
 // the runtime's usual pace, collected several times a second.
 const roomyHeap = 320 << 20
 
+// hugeHeap is how much of such a node's heap is to be in huge pages. It has room for a surge.
+const hugeHeap = 2 << 30
+
 // recountEvery is how often a node that is short of memory collects, whether or not it allocates.
 const recountEvery = 2 * time.Second
 
@@ -63,6 +66,9 @@ const recountEvery = 2 * time.Second
 // tells the garbage collector how much of limit is left for it, so that garbage
 // is never what takes the process beyond. It is for one node in a process of its own.
 func Within(limit int64) func() int64 {
+	if limit/32 >= roomyHeap {
+		preferHugePages(hugeHeap)
+	}
 	var percent, collectedAt atomic.Int64
 	began := time.Now()
 	return func() int64 {
