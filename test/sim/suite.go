@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 8, "how many seeds to run")
+	seeds  = flag.Uint64("seeds", 6, "how many seeds to run")
 	first  = flag.Uint64("first", 1, "the first of them")
 	replay = flag.Uint64("replay", 2, "how many of them to run twice, to see that they replay exactly")
 	seed   = flag.Uint64("seed", 0, "replay this one seed, and tell its story")

@@ -1,0 +1,111 @@
+package alerts
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+const (
+	scrapeEvery = 5 * sec
+	sendTimeout = 10 * sec
+)
+
+// An agent scrapes one host and sends its points, oldest first, until they are acknowledged.
+// It keeps to its tenant's settings, with little to spare.
+type agent struct {
+	*team
+	host  string
+	cores []series.Labels
+	home  *node
+
+	deadUntil, busyUntil time.Duration
+	scraped              []series.Point
+	acknowledged         int
+
+	batch                           int
+	sending                         bool
+	backoff, minBackoff, maxBackoff time.Duration
+}
+
+func (t *team) newAgent(host string) *agent {
+	w, settings := t.w, t.widest.Settings
+	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), batch: sim.Pick(w, 1, 2, 10), minBackoff: sim.Pick(w, 250*ms, sec, 4*sec)}
+	a.maxBackoff = sim.Pick(w, 5*sec, settings.RetryHorizon()-sendTimeout-sec)
+	for core := range 1 + w.Rand.IntN(3) {
+		a.cores = append(a.cores, series.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", host))
+	}
+	var scrape func()
+	scrape = func() {
+		if w.After(scrapeEvery, scrape); w.Now < a.deadUntil {
+			return
+		}
+		p := series.Point{T: w.clock()}
+		if w.Now < a.busyUntil {
+			p.V = 1
+		}
+		a.scraped = append(a.scraped, p)
+		w.After(w.UpTo(settings.Lateness()/3), a.send)
+	}
+	w.After(2*sec+w.UpTo(scrapeEvery), scrape)
+	return a
+}
+
+func (a *agent) unsent() []series.Point { return a.scraped[a.acknowledged:] }
+
+// address is where the next attempt goes, or nil if the load balancer has nowhere to send it.
+func (a *agent) address() *life {
+	w := a.w
+	if w.pinned {
+		return a.home.life
+	}
+	if healthy := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.healthy }); len(healthy) > 0 {
+		return sim.Pick(w, healthy...).life
+	}
+	return nil
+}
+
+// A request is one attempt.
+type request struct {
+	*agent
+	points []series.Point
+	over   bool
+}
+
+func (a *agent) send() {
+	w := a.w
+	if a.sending || len(a.unsent()) == 0 {
+		return
+	}
+	a.sending = true
+	r := &request{agent: a, points: slices.Clone(a.unsent()[:min(a.batch, len(a.unsent()))])}
+	l := a.address()
+	if l == nil || l.closed {
+		r.fail("no connection")
+		return
+	}
+	l.connections = append(l.connections, func() { r.fail("reset") })
+	w.After(sendTimeout, func() { r.fail("timeout") })
+	l.after(w.UpTo(w.latency), func() { l.after(max(l.starvedUntil-w.Now, 0), func() { l.accept(r) }) })
+}
+
+func (r *request) succeed() {
+	r.over, r.sending, r.backoff = true, false, 0
+	r.acknowledged += len(r.points)
+	r.w.After(r.w.UpTo(sim.Pick(r.w, 10*ms, sec)), r.send)
+}
+
+func (r *request) fail(why string) {
+	if r.over {
+		return
+	}
+	r.over, r.backoff = true, min(max(2*r.backoff, r.minBackoff), r.maxBackoff)
+	r.w.Tell("%s fails to send %v (%s), and waits %v", r.host, r.w.when(r.points[0].T), why, r.backoff)
+	r.w.After(r.backoff, func() {
+		r.sending = false
+		r.send()
+	})
+}

@@ -1,0 +1,176 @@
+package alerts
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake/courier"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/parcel"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+var (
+	errFenced  = errors.New("the tenant is being widened")
+	errTimeout = errors.New("no majority")
+	errLimit   = errors.New("over the limit")
+)
+
+// accept takes a request as intake.Intake does.
+func (l *life) accept(r *request) {
+	w, deadline := l.w, l.w.Now+courier.Patience
+	var batch []series.Series
+	for _, labels := range r.cores {
+		batch = append(batch, series.Series{Labels: labels, Points: r.points})
+	}
+	var (
+		watch heartbeat.Request
+		t     *tenant.Tenant
+		try   func()
+	)
+	finish := func(err error) {
+		switch {
+		case r.over:
+			w.Reached["sender_gave_up"]++
+			watch.Refused("unavailable", "the sender went away")
+		case err != nil:
+			w.Reached["write_refused"]++
+			watch.Refused("unavailable", err.Error())
+			r.fail(fmt.Sprintf("node %d: %v", l.id, err))
+		default:
+			watch.Accepted()
+			r.succeed()
+			return
+		}
+		w.trouble(0)
+	}
+	try = func() {
+		if now, _ := l.Tenant(r.id); t == nil || now.Layout.Width() > t.Layout.Width() {
+			old := watch
+			t, watch = now, l.beacon.Begin(now, "the balancer")
+			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
+			old.Rejected()
+		}
+		atOnce, cancel := context.WithCancel(context.Background())
+		cancel()
+		switch err := watch.Await(atOnce); {
+		case w.Now < r.limitedUntil:
+			finish(errLimit)
+		case w.Now >= deadline || r.over:
+			finish(errTimeout)
+		case errors.Is(err, context.Canceled):
+			l.after(w.UpTo(400*ms), try)
+		case err != nil:
+			finish(err)
+		default:
+			l.ship(t, uint32(l.id), route(t, batch), deadline, func(err error) {
+				switch {
+				case errors.Is(err, errFenced):
+					l.widened(r.team, t)
+					l.after(w.UpTo(sec), try)
+				case err == nil:
+					l.ship(t, 0, w.signOff(t, batch), deadline, finish)
+				default:
+					finish(err)
+				}
+			})
+		}
+	}
+	try()
+}
+
+// Write stores the output of rules.
+func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, _ func(series.Labels) bool) ([]series.Labels, error) {
+	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]series.Labels, error)) {
+		l.ship(t, 0, route(t, batch), l.w.Now+courier.Patience, func(err error) {
+			if errors.Is(err, errFenced) {
+				l.widened(l.w.team(t.ID), t)
+			}
+			answer(nil, err)
+		})
+	})
+}
+
+type shipment [partitions][]series.Series
+
+func route(t *tenant.Tenant, batch []series.Series) (s shipment) {
+	for _, whole := range batch {
+		id := series.NewHasher(0, t.ID).ID(whole.Labels)
+		for rest := whole.Points; len(rest) > 0; {
+			p, n := t.Layout.Route(id, rest[0].T), 1
+			for n < len(rest) && t.Layout.Route(id, rest[n].T) == p {
+				n++
+			}
+			s[p], rest = append(s[p], series.Series{ID: id, Labels: whole.Labels, Points: rest[:n]}), rest[n:]
+		}
+	}
+	return s
+}
+
+// ship acts as the courier and the desks: it sends each parcel to whoever may lead, again and again.
+func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Duration, done func(error)) {
+	w := l.w
+	var parcels [partitions][]byte
+	for p, batch := range s {
+		if len(batch) > 0 {
+			parcels[p] = parcel.Append(nil, t.ID, t.Layout.Width(), batch)
+		}
+	}
+	over := false
+	conclude := func(err error) {
+		if !over && (err != nil || !slices.ContainsFunc(parcels[:], func(p []byte) bool { return p != nil })) {
+			over = true
+			done(err)
+		}
+	}
+	var send func()
+	send = func() {
+		if w.Now >= deadline {
+			conclude(errTimeout)
+		}
+		if conclude(nil); over {
+			return
+		}
+		l.after(min(750*ms, deadline-w.Now), send)
+		for p, data := range parcels {
+			r := w.logs[p].someLeader()
+			if data == nil || r == nil {
+				continue
+			}
+			l.send(r.life, func() {
+				r.machine.ProposeWrite(via, [][]byte{data}, func(short []partition.Shortfall, err error) {
+					r.send(l, func() {
+						if len(short) > 0 {
+							w.Reached["write_met_fence"]++
+							conclude(errFenced)
+						} else if err == nil {
+							parcels[p] = nil
+							conclude(nil)
+						}
+					})
+				})
+			})
+		}
+	}
+	send()
+}
+
+// someLeader returns a replica that thinks it leads, if any does.
+func (g *log) someLeader() *replica {
+	var leaders []*replica
+	for _, n := range g.voters {
+		if n.life != nil && n.life.replicas[g.id].leading() {
+			leaders = append(leaders, n.life.replicas[g.id])
+		}
+	}
+	if len(leaders) == 0 {
+		return nil
+	}
+	return sim.Pick(g.w, leaders...)
+}

@@ -1,0 +1,302 @@
+package alerts
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/alert"
+	"github.com/harborlight/tidemark/internal/alert/notify"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+// node is a machine with its disk.
+type node struct {
+	w     *world
+	name  string
+	id    peer.ID
+	skew  time.Duration
+	saved [partitions]checkpoint
+	life  *life // nil while it is down
+
+	// healthy is the load balancer's opinion.
+	healthy, retired bool
+	uninformedUntil  time.Duration
+}
+
+// life is one process, and all that its parts are handed. Its exported methods are for their goroutines.
+type life struct {
+	*node
+	id   peer.ID
+	ctx  context.Context
+	end  context.CancelFunc
+	view atomic.Pointer[view]
+	// terms are those in which it believes that it leads, or 0.
+	terms [partitions]atomic.Uint64
+	step  atomic.Int64 // of its wall clock
+	// While it is starved, requests lie unread in its sockets.
+	starved      atomic.Bool
+	starvedUntil time.Duration
+
+	handlers map[peer.Method]peer.Handler
+	store    *shard.Store
+	set      *partition.Set
+	beacon   *heartbeat.Beacon
+	recorder *heartbeat.Recorder
+	replicas [partitions]*replica
+
+	stopBeating      context.CancelFunc
+	paused           bool
+	backlog          []func() // while it is paused
+	stopping, closed bool
+	connections      []func() // each resets one
+}
+
+func (w *world) addNode() *node {
+	n := &node{w: w, name: fmt.Sprint("http://node", w.lastID+1), skew: w.UpTo(sec) / sim.Pick[time.Duration](w, -100, -1, 1, 100)}
+	w.nodes = append(w.nodes, n)
+	n.format()
+	return n
+}
+
+// format gives the node an empty disk, and with it a new ID.
+func (n *node) format() {
+	w, old := n.w, n.id
+	w.lastID++
+	n.id, n.saved = w.lastID, [partitions]checkpoint{}
+	w.amend(func(v *view) {
+		v.members = append(slices.DeleteFunc(v.members, func(id peer.ID) bool { return id == old }), n.id)
+	})
+}
+
+func (n *node) start() {
+	w := n.w
+	if n.life != nil || n.retired {
+		return
+	}
+	w.Tell("node %d starts", n.id)
+	l := &life{node: n, id: n.id, handlers: map[peer.Method]peer.Handler{}, store: shard.New(shard.Config{})}
+	l.ctx, l.end = context.WithCancel(context.Background())
+	l.view.Store(w.catalog)
+	l.set = partition.NewSet(partition.Config{Store: l.store})
+	l.set.Attach(l)
+	local := heartbeat.Local(l.set)
+	l.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp})
+	l.recorder = heartbeat.NewRecorder(heartbeat.RecorderConfig{
+		Replicas: local, Intakes: func() []peer.ID { return l.view.Load().members }, Network: l, Clock: l,
+	})
+	scheduler := alert.NewScheduler(alert.Config{
+		Catalog: l, Replicas: alert.ReplicasOf(l.set), Engine: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
+		Marks:    heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l, Network: l, Clock: l}),
+		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l}),
+	})
+	n.life = l
+	l.launch(l.ctx, scheduler.Run)
+	l.beat()
+}
+
+// launch gives each task a nanosecond of its own, so that no two have timers in common.
+func (l *life) launch(ctx context.Context, task func(context.Context) error) {
+	l.w.After(ms+l.w.UpTo(ms), func() { go func() { _ = task(ctx) }() })
+}
+
+func (l *life) beat() {
+	var ctx context.Context
+	ctx, l.stopBeating = context.WithCancel(l.ctx)
+	l.launch(ctx, l.beacon.Run)
+	l.launch(ctx, l.recorder.Run)
+}
+
+func (l *life) alive() bool   { return l.node.life == l }
+func (n *node) running() bool { return n.life != nil && !n.life.paused }
+
+// run does something in the process, once it is not paused.
+func (l *life) run(f func()) {
+	switch {
+	case !l.alive():
+	case l.paused:
+		l.backlog = append(l.backlog, f)
+	default:
+		f()
+	}
+}
+
+func (l *life) after(d time.Duration, f func()) { l.w.After(d, func() { l.run(f) }) }
+
+// block runs a call that blocks on a goroutine, and then goes on.
+func (l *life) block(name string, within time.Duration, call func(context.Context), then func()) {
+	go func() {
+		ctx, cancel := context.WithTimeout(l.ctx, within)
+		defer cancel()
+		call(ctx)
+		l.post(name, then)
+	}()
+}
+
+// pause leaves the scheduler's timers running, but nothing that it does gets out.
+func (l *life) pause(d time.Duration) {
+	if l.paused || l.stopping {
+		return
+	}
+	l.paused = true
+	l.stopBeating()
+	l.w.After(d, func() {
+		backlog := l.backlog
+		l.paused, l.backlog = false, nil
+		for i, f := range backlog {
+			l.after(time.Duration(i), f)
+		}
+		l.beat()
+	})
+}
+
+// leave stops the process in the order of package node.
+func (l *life) leave(then func()) {
+	if l.stopping {
+		return
+	}
+	l.stopping = true
+	l.beacon.GiveNotice()
+	l.after(3*sec, func() {
+		l.block("drain", 12*sec, l.beacon.Drain, func() {
+			l.beacon.Hush()
+			l.closed = true
+			l.after(l.w.UpTo(heartbeat.LongestHush), func() {
+				l.block("goodbye", 3*sec, l.beacon.Goodbye, func() {
+					l.w.Reached["goodbye"]++
+					l.kill(false)
+					then()
+				})
+			})
+		})
+	})
+}
+
+// kill ends the process. Without power, its senders are left to time out.
+func (n *node) kill(power bool) {
+	if l := n.life; l != nil {
+		n.w.Tell("node %d ends (power cut: %v)", n.id, power)
+		if n.halt(); !power {
+			for _, reset := range l.connections {
+				reset()
+			}
+		}
+	}
+}
+
+func (n *node) halt() {
+	if l := n.life; l != nil {
+		n.life = nil
+		l.end()
+		for _, r := range l.replicas {
+			if r != nil {
+				r.machine.Close()
+			}
+		}
+	}
+}
+
+// await has the world do something for a goroutine, and waits for the answer. Even a
+// timeout comes from the world, so that calls that share one don't return together.
+func await[T any](ctx context.Context, l *life, key string, do func(answer func(T, error))) (none T, _ error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	done := make(chan outcome, 1)
+	answer := func(value T, err error) {
+		l.after(l.w.UpTo(ms/10), func() {
+			select {
+			case done <- outcome{value, err}:
+			default:
+			}
+		})
+	}
+	l.post(key, func() {
+		if ctx.Err() == nil {
+			do(answer)
+		}
+	})
+	select {
+	case o := <-done:
+		return o.value, o.err
+	case <-ctx.Done():
+		l.post(key, func() { answer(*new(T), ctx.Err()) })
+	}
+	select {
+	case o := <-done:
+		return o.value, o.err
+	case <-l.ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func (l *life) catchUp(ctx context.Context) bool {
+	if !l.starved.Load() {
+		return true
+	}
+	read, _ := await(ctx, l, "catch up", func(answer func(bool, error)) {
+		l.w.Reached["beat_waited_for_requests"]++
+		l.after(max(l.starvedUntil-l.w.Now, 0)+ms, func() { answer(true, nil) })
+	})
+	return read
+}
+
+// steady is the scheduler's clock, as in package node.
+type steady struct{ *life }
+
+func (s steady) Now() time.Time { return s.beacon.Now() }
+
+func (l *life) Now() time.Time                       { return time.Now().Add(l.skew + time.Duration(l.step.Load())) }
+func (l *life) Mono() time.Duration                  { return time.Since(l.w.began) }
+func (l *life) Self() peer.ID                        { return l.id }
+func (l *life) Handle(m peer.Method, h peer.Handler) { l.handlers[m] = h }
+
+func (l *life) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+	key := string(m) + " " + id.String() + string(body)
+	return await(ctx, l, key, func(answer func([]byte, error)) {
+		w := l.w
+		i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == id && n.life != nil })
+		if i < 0 {
+			answer(nil, peer.ErrUnreachable)
+			return
+		}
+		callee := w.nodes[i].life
+		l.send(callee, func() {
+			go func() {
+				reply, err := callee.handlers[m](callee.ctx, l.id, body)
+				callee.post("reply "+l.id.String()+key, func() { callee.send(l, func() { answer(reply, err) }) })
+			}()
+		})
+	})
+}
+
+// send delivers a message, unless it is lost.
+func (l *life) send(to *life, deliver func()) {
+	w := l.w
+	delay := w.latency/2 + w.UpTo(w.latency)
+	switch {
+	case to == l:
+		delay /= 100
+	case w.Now < w.cut[[2]*node{l.node, to.node}]:
+		return
+	case w.Now < w.lossyUntil:
+		if delay += w.UpTo(sim.Pick(w, 0, 400*ms, 3*sec)); w.OneIn(5) {
+			return
+		}
+	}
+	to.after(delay, deliver)
+}
+
+// reaches reports whether two nodes can talk both ways.
+func (n *node) reaches(other *node) bool {
+	w := n.w
+	return n.running() && other.running() && (n == other || w.Now >= max(w.cut[[2]*node{n, other}], w.cut[[2]*node{other, n}]))
+}

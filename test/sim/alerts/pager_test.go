@@ -1,0 +1,150 @@
+package alerts
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+// A spell is the windows at which an alert should start and stop firing. end is 0 if it has not stopped.
+type spell struct{ start, end int64 }
+
+// spells works out an alert's history from what its host really measured.
+func (a *agent) spells(alert string) (spells []spell) {
+	some := func(from, to int64, least float64) bool {
+		return slices.ContainsFunc(a.scraped, func(p series.Point) bool { return from < p.T && p.T <= to && p.V >= least })
+	}
+	busy := func(window int64) bool {
+		recorded := window - (window-a.hosts.state.First)%interval
+		return some(recorded-interval, recorded, 1)
+	}
+	g, holds := a.hosts, func(window int64) bool { return some(window-90_000, window, 0) && !some(window-7_000, window, 0) }
+	if alert == "Busy" {
+		g, holds = a.peaks, func(window int64) bool { return busy(window) && busy(window-interval) }
+	}
+	firing := false
+	for window := g.state.First; window != 0 && window <= a.w.clock(); window += interval {
+		if holds(window) == firing {
+			continue
+		}
+		if firing = !firing; firing {
+			spells = append(spells, spell{start: window})
+		} else {
+			spells[len(spells)-1].end = window
+		}
+	}
+	return spells
+}
+
+// A pager is the Alertmanager.
+type pager struct {
+	downUntil, slowUntil time.Duration
+	// stragglersUntil is the time until which a request may come after ones that were sent later.
+	stragglersUntil time.Duration
+
+	paged, resolved map[page]bool
+	firing          map[alertOn]int64 // since when
+}
+
+type alertOn struct{ alert, host string }
+
+type page struct {
+	alertOn
+	start int64
+}
+
+func newPager() pager {
+	return pager{paged: map[page]bool{}, resolved: map[page]bool{}, firing: map[alertOn]int64{}}
+}
+
+type notice struct {
+	Labels           map[string]string
+	StartsAt, EndsAt time.Time
+}
+
+func (l *life) RoundTrip(r *http.Request) (*http.Response, error) {
+	body, _ := io.ReadAll(r.Body)
+	return await(r.Context(), l, "post "+string(body), func(answer func(*http.Response, error)) {
+		w, delay := l.w, l.w.latency
+		if w.Now < w.pager.downUntil {
+			answer(&http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil)
+			return
+		}
+		if w.Now < w.pager.slowUntil {
+			delay = sim.Pick(w, 5*sec, straggling)
+		}
+		w.After(w.UpTo(delay), func() {
+			var notices []notice
+			w.Require(json.Unmarshal(body, &notices) == nil, "notification: %s", body)
+			for _, n := range notices {
+				w.hear(n)
+			}
+			answer(&http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil)
+		})
+	})
+}
+
+// straggling is the longest that a request to the pager is on its way.
+const straggling = 30 * sec
+
+func (w *world) hear(n notice) {
+	p, pager := page{alertOn{n.Labels["alertname"], n.Labels["host"]}, n.StartsAt.UnixMilli()}, &w.pager
+	if p.alert == "TidemarkAlertsDelayed" {
+		return
+	}
+	var due spell
+	for _, t := range w.teams {
+		for _, a := range t.agents {
+			if a.host == p.host {
+				spells := append(a.spells(p.alert), spell{})
+				due = spells[slices.IndexFunc(spells, func(s spell) bool { return s.start == p.start || s.start == 0 })]
+			}
+		}
+	}
+	w.Tell("the pager hears of %v from %v to %v", p.alertOn, w.when(p.start), w.when(n.EndsAt.UnixMilli()))
+	w.Require(due.start != 0, "false page: %v", p)
+	inOrder := w.Now >= pager.stragglersUntil
+	if end := n.EndsAt.UnixMilli(); end > w.clock()+time.Hour.Milliseconds() {
+		w.Require(!pager.resolved[p] || !inOrder, "double page: %v", p)
+		w.count("straggler_paged_again", pager.resolved[p])
+		w.count("paged", !pager.paged[p])
+		pager.paged[p], pager.firing[p.alertOn] = true, p.start
+	} else {
+		w.Require(end == due.end && (pager.firing[p.alertOn] <= p.start || !inOrder), "false resolution: %v at %d, which ends at %d", p, end, due.end)
+		w.Require(pager.paged[p], "missed page: %v is resolved first", p)
+		w.count("resolved", !pager.resolved[p])
+		pager.resolved[p] = true
+		delete(pager.firing, p.alertOn)
+	}
+}
+
+func (w *world) count(path string, reached bool) {
+	if reached {
+		w.Reached[path]++
+	}
+}
+
+// owed names something that the pager has yet to hear, once all hosts are well.
+func (w *world) owed() string {
+	for _, t := range w.teams {
+		for _, a := range t.agents {
+			for _, on := range []alertOn{{"Silent", a.host}, {"Busy", a.host}} {
+				for _, s := range a.spells(on.alert) {
+					if !w.pager.paged[page{on, s.start}] {
+						return fmt.Sprintf("missed page: %v from %d", on, s.start)
+					}
+				}
+				if start, firing := w.pager.firing[on]; firing {
+					return fmt.Sprintf("stuck alert: %v from %d", on, start)
+				}
+			}
+		}
+	}
+	return ""
+}

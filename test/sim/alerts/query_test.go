@@ -1,0 +1,119 @@
+package alerts
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+func (l *life) View(context.Context, string, time.Time, []*query.Prepared) (*query.View, error) {
+	return nil, nil
+}
+
+// Evaluate has Prometheus's engine read one replica of each partition, which has all that was committed.
+func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
+	key := fmt.Sprint("query ", id, expr, at.UnixMilli())
+	return await(ctx, l, key, func(answer func(*query.Answer, error)) {
+		w := l.w
+		t := w.team(id)
+		t.judgeQuery(key, at.UnixMilli())
+		known, _ := l.Tenant(id)
+		var (
+			sources  []*replica
+			coverage query.Coverage
+		)
+		for _, p := range known.Layout.Partitions() {
+			g := w.logs[p]
+			current := slices.DeleteFunc(g.open(), func(r *replica) bool { return !l.reaches(r.node) || !r.follow() })
+			if len(current) == 0 || !g.hasMajority(l.node) {
+				w.Reached["query_incomplete"]++
+				coverage.Missing = append(coverage.Missing, p)
+				continue
+			}
+			r := sim.Pick(w, current...)
+			if sources = append(sources, r); r.machine.Stale(id, known.Layout.Width(), at.UnixMilli()) {
+				w.Reached["read_met_fence"]++
+				l.widened(t, known)
+				answer(nil, query.ErrUnavailable)
+				return
+			}
+		}
+		coverage.Complete = coverage.Missing == nil
+		found := t.read(sources, at.Add(-2*time.Minute).UnixMilli(), at.UnixMilli())
+		q, err := t.engine.NewInstantQuery(ctx, queryable(found), nil, expr.String(), at)
+		w.Require(err == nil, "query: %v", err)
+		result := q.Exec(context.Background())
+		w.Require(result.Err == nil, "query: %v", result.Err)
+		l.after(w.UpTo(sim.Pick(w, 5*ms, 5*ms, 500*ms)), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
+	})
+}
+
+// read returns a tenant's points by series, and sees that none is there twice.
+func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoint {
+	w, found := t.w, map[string][]promql.FPoint{}
+	var samples shard.Samples
+	for _, r := range sources {
+		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []series.Partition{r.log.id}, MinT: from, MaxT: to})
+		w.Require(err == nil, "query: %v", err)
+		for i := range set.Len() {
+			err := set.Read(i, &samples)
+			w.Require(err == nil, "query: %v", err)
+			key := string(set.Labels(i, nil))
+			for j, at := range samples.T {
+				found[key] = append(found[key], promql.FPoint{T: at, F: samples.V[j]})
+			}
+		}
+		set.Close()
+	}
+	for key, points := range found {
+		slices.SortFunc(points, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+		for i := 1; i < len(points); i++ {
+			if points[i-1].T == points[i].T {
+				w.Require(false, "duplicate: %v is stored twice at %d", series.Labels(key), points[i].T)
+			}
+		}
+	}
+	return found
+}
+
+func queryable(found map[string][]promql.FPoint) storage.Queryable {
+	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
+		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+			set := &seriesSet{SeriesSet: storage.EmptySeriesSet()}
+			for _, key := range slices.Sorted(maps.Keys(found)) {
+				if ls := series.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
+					set.rest = append(set.rest, promql.Series{Metric: ls, Floats: found[key]})
+				}
+			}
+			return set
+		},
+	}}
+}
+
+type seriesSet struct {
+	storage.SeriesSet
+	at   promql.Series
+	rest promql.Matrix
+}
+
+func (s *seriesSet) At() storage.Series { return promql.NewStorageSeries(s.at) }
+
+func (s *seriesSet) Next() bool {
+	if len(s.rest) == 0 {
+		return false
+	}
+	s.at, s.rest = s.rest[0], s.rest[1:]
+	return true
+}

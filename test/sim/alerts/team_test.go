@@ -1,0 +1,174 @@
+package alerts
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+// Every tenant has these two groups, of which the first feeds the second.
+const (
+	interval = 10_000
+
+	hostRules = `
+name: hosts
+interval: 10s
+rules:
+- {record: peak, expr: 'max by (host) (max_over_time(load[10s]))'}
+- {alert: Silent, expr: 'present_over_time(load{core="0"}[90s]) unless present_over_time(load[7s])'}`
+	peakRules = `
+name: peaks
+interval: 10s
+rules:
+- {alert: Busy, expr: peak > 0, for: 10s}`
+)
+
+// A team is a tenant, and all that the checks know of it.
+type team struct {
+	w            *world
+	id           string
+	seed         uint64
+	widest       *tenant.Tenant // that any node knows of
+	agents       []*agent
+	hosts, peaks *group
+	engine       *promql.Engine
+
+	limitedUntil time.Duration
+	marks        [partitions]int64
+	queried      map[string]bool
+}
+
+type group struct {
+	id    uint64
+	home  series.Partition
+	state rulestate.Group // as committed
+}
+
+func (w *world) newTeam(id string) *team {
+	settings := tenant.Defaults()
+	settings.Partitions, settings.LatenessSeconds = sim.Pick(w, 1, 2), sim.Pick(w, 5.0, 15)
+	settings.RetryHorizonSeconds = sim.Pick(w, 20.0, 20, 30, 45, 90)
+	seed := w.Rand.Uint64()
+	created := tenant.New(id, settings, seed, partitions)
+	w.amend(func(v *view) { v.tenants[id] = created })
+	t := &team{w: w, id: id, seed: seed, widest: created, queried: map[string]bool{}}
+	t.engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
+	t.hosts, t.peaks = t.newGroup(hostRules), t.newGroup(peakRules)
+	for _, n := range w.nodes {
+		n.life.sync()
+	}
+	for i := range 1 + w.Rand.IntN(4) {
+		t.agents = append(t.agents, t.newAgent(fmt.Sprint(id, i)))
+	}
+	w.Tell("tenant %s: partitions %v, lateness %v, horizon %v", id, created.Layout.Partitions(), settings.Lateness(), settings.RetryHorizon())
+	return t
+}
+
+func (t *team) newGroup(text string) *group {
+	w := t.w
+	g := &group{id: w.catalog.rules + 1, home: sim.Pick(w, t.widest.Layout.Partitions()...)}
+	w.amend(func(v *view) {
+		v.rules++
+		v.groups = append(v.groups, &catalog.RuleGroup{
+			Tenant: t.id, YAML: []byte(text), Home: g.home, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
+		})
+	})
+	return g
+}
+
+// judgeWatermark sees each state of a partition once, in order.
+func (t *team) judgeWatermark(m *partition.Replica) {
+	w, p := t.w, m.ID()
+	mark := m.Mark(t.widest)
+	w.Require(mark >= t.marks[p], "watermark goes back: that of %s in partition %d, by %d ms", t.id, p, t.marks[p]-mark)
+	if mark == t.marks[p] {
+		return
+	}
+	t.marks[p] = mark
+	mark = t.watermark()
+	w.Require(mark <= w.clock(), "early watermark: that of %s is in the future", t.id)
+	for _, a := range t.agents {
+		if unsent := a.unsent(); len(unsent) > 0 {
+			w.Require(unsent[0].T > mark, "early watermark: that of %s is %v, but %s is still to deliver %v", t.id, w.when(mark), a.host, w.when(unsent[0].T))
+		}
+	}
+}
+
+// watermark is the highest that any node could find, by its own copy of the catalog.
+func (t *team) watermark() int64 {
+	used := t.widest.Layout.Partitions()
+	for _, n := range t.w.nodes {
+		if n.life != nil {
+			known, _ := n.life.Tenant(t.id)
+			used = used[:min(len(used), known.Layout.Width())]
+		}
+	}
+	mark := int64(math.MaxInt64)
+	for _, p := range used {
+		mark = min(mark, t.marks[p])
+	}
+	return mark
+}
+
+// judgeWindows sees each state of a partition once, in order.
+func (t *team) judgeWindows(m *partition.Replica) {
+	w := t.w
+	for _, g := range []*group{t.hosts, t.peaks} {
+		now := m.Rules().Group(g.id)
+		if g.home != m.ID() || now == nil {
+			continue
+		}
+		switch before := g.state; {
+		case before.Next == 0, now.Next == before.Next && now.Revision == before.Revision:
+		case now.Revision != before.Revision && now.Next == before.Next:
+			w.Reached["group_redefined"]++
+		default:
+			w.Require(now.Next == before.Next+interval && (now.Last == before.Next || now.First == 0),
+				"window order: group %d goes from window %d to %d", g.id, before.Next, now.Next)
+			w.Reached["window_evaluated"]++
+		}
+		g.state = *now
+	}
+}
+
+func (t *team) judgeQuery(key string, window int64) {
+	w := t.w
+	for _, a := range t.agents {
+		if unsent := a.unsent(); len(unsent) > 0 {
+			w.Require(unsent[0].T > window, "early window: %v is evaluated, but %s is still to deliver %v", w.when(window), a.host, w.when(unsent[0].T))
+		}
+	}
+	w.Require(window <= w.clock(), "early window: %d is in the future", window)
+	if t.queried[key] {
+		w.Reached["window_computed_again"]++
+	}
+	t.queried[key] = true
+}
+
+// audit reads everything back.
+func (t *team) audit() {
+	w := t.w
+	var sources []*replica
+	for _, g := range w.logs {
+		sources = append(sources, g.furthest())
+	}
+	found := t.read(sources, 0, math.MaxInt64)
+	for _, a := range t.agents {
+		for _, labels := range a.cores {
+			stored, sent := found[string(labels)], a.scraped[:a.acknowledged]
+			same := slices.EqualFunc(stored[:min(len(stored), len(sent))], sent, func(p promql.FPoint, q series.Point) bool { return p.T == q.T && p.F == q.V })
+			w.Require(same, "lost point: %v has %v, but sent %v", labels, stored, sent)
+		}
+	}
+}
