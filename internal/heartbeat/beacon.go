@@ -73,6 +73,7 @@ type Beacon struct {
 	leaving, hushed bool
 	missed          string // how senders were turned away unidentified in this run
 	listeners       map[peer.ID]*listener
+	detours         detours
 	waitedFor       []bool // by partition
 	skew            int64  // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a beat, in monotonic time.
@@ -100,7 +101,7 @@ func NewBeacon(cfg BeaconConfig) *Beacon {
 	}
 	b := &Beacon{
 		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
-		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, waitedFor: make([]bool, cfg.Partitions),
+		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, detours: detours{}, waitedFor: make([]bool, cfg.Partitions),
 	}
 	b.time.adopt(cfg.Clock.Now().UnixMilli(), b.mono())
 	metrics := promauto.With(cfg.Metrics)
@@ -150,8 +151,14 @@ func (b *Beacon) Run(ctx context.Context) error {
 	defer calls.Wait()
 	for {
 		if beat, ok := b.next(); ok && b.catchUp(ctx) {
-			for to, m := range b.vouch(beat) {
-				calls.Go(func() { b.send(ctx, to, m) })
+			messages := b.vouch(beat)
+			for to, via := range b.detoursFor(messages) {
+				if via != 0 {
+					calls.Go(func() { b.send(ctx, to, via, messages[to]) })
+				}
+			}
+			for to, m := range messages {
+				calls.Go(func() { b.send(ctx, to, 0, m) })
 			}
 		}
 		select {
@@ -383,12 +390,12 @@ func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSe
 	return messages
 }
 
-func (b *Beacon) send(ctx context.Context, to peer.ID, m *message) {
+func (b *Beacon) send(ctx context.Context, to, via peer.ID, m *message) {
 	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
 	defer cancel()
 	body := m.encode()
 	b.sentBytes.Add(float64(len(body)))
-	answer, err := b.cfg.Network.Call(ctx, to, peer.Control, methodBeat, body)
+	answer, err := b.call(ctx, to, via, body)
 	var rc *receipt
 	if err == nil {
 		rc, err = decodeReceipt(answer, m.At)
@@ -396,13 +403,14 @@ func (b *Beacon) send(ctx context.Context, to peer.ID, m *message) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.noteRoute(to, via, err)
 	l := b.listeners[to]
 	switch {
-	case m.Run != b.run, l != nil && l.answered > m.At:
+	case m.Run != b.run, l != nil && (l.answered > m.At || l.answered == m.At && err != nil):
 	case err != nil:
 		delete(b.listeners, to)
 	default:
-		b.listeners[to] = b.acknowledge(rc, m.At)
+		b.listeners[to] = b.acknowledge(rc, m.At, via == 0)
 		if rc.skew != 0 || b.skew != 0 {
 			b.checkSkew()
 		}
@@ -410,7 +418,8 @@ func (b *Beacon) send(ctx context.Context, to peer.ID, m *message) {
 	}
 }
 
-func (b *Beacon) acknowledge(rc *receipt, beatAt int64) *listener {
+// acknowledge counts a receipt towards readiness only if it came directly, as writes take no detour.
+func (b *Beacon) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 	l := &listener{answered: beatAt, skew: rc.skew}
 	mono, progress := b.mono(), false
 	for _, s := range rc.led {
@@ -424,7 +433,7 @@ func (b *Beacon) acknowledge(rc *receipt, beatAt int64) *listener {
 			*committed, b.waitedFor[s.partition] = s.at, s.awaited
 		}
 	}
-	if progress {
+	if progress && direct {
 		if !b.heard {
 			b.heard, b.firstHeard = true, mono
 		}

@@ -65,19 +65,19 @@ func NewRecorder(cfg RecorderConfig) *Recorder {
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
 	cfg.Network.Handle(methodBeat, r.receive)
+	cfg.Network.Handle(methodRelay, r.relay)
 	return r
 }
 
 func (r *Recorder) mono() int64 { return r.cfg.Clock.Mono().Milliseconds() }
 
 // receive answers after the next round, when it can say that the beat is committed.
-func (r *Recorder) receive(ctx context.Context, from peer.ID, body []byte) ([]byte, error) {
+func (r *Recorder) receive(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
 	m, err := decodeMessage(body)
 	if err != nil {
 		return nil, err
 	}
-	m.Intake = from
-	a := newArrival(m, r.mono())
+	from, a := m.Intake, newArrival(m, r.mono())
 	r.mu.Lock()
 	if last := r.arrivals[from]; last == nil || last.beat.Run != m.Run || last.beat.At < m.At {
 		r.arrivals[from] = a

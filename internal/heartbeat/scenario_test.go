@@ -27,6 +27,7 @@ import (
 //	miss N                         node N turns away it knows not whom
 //	starve N, read N               requests lie unread at node N, and no longer do
 //	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
+//	cut N M...                     node N loses its links to those
 //	set lateness=2 horizon=4, release N
 //	mark N                         print the watermark that node N gives, and its causes
 //	ready N                        print whether node N takes writes
@@ -107,6 +108,10 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		n.beacon.Missed("it closed a connection")
 	case "starve", "read":
 		n.unread.Store(verb == "starve")
+	case "cut":
+		for _, other := range args {
+			s.cut(n, s.nodes[other[0]-'0'], true)
+		}
 	case "isolate":
 		n.isolate(true)
 	case "notice":

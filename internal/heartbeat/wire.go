@@ -11,6 +11,7 @@ import (
 
 const (
 	methodBeat    peer.Method = "heartbeat.beat"
+	methodRelay   peer.Method = "heartbeat.relay"
 	methodMarks   peer.Method = "heartbeat.marks"
 	methodExplain peer.Method = "heartbeat.explain"
 	methodRelease peer.Method = "heartbeat.release"
