@@ -21,7 +21,7 @@ func (w *world) trouble(d time.Duration) { w.troubledUntil = max(w.troubledUntil
 
 // aWhile returns the length of a fault that begins now.
 func (w *world) aWhile() time.Duration {
-	d := w.UpTo(sim.Pick(w, 5*sec, 15*sec, 50*sec))
+	d := w.UpTo(sim.Pick(w, 5*sec, 5*sec, 15*sec, 15*sec, 50*sec, 50*sec, 120*sec))
 	w.trouble(d)
 	return d
 }
@@ -31,9 +31,9 @@ func (w *world) storm(length time.Duration) {
 	faults := []func(*world){incident, incident}
 	for range 2 + w.Rand.IntN(4) {
 		faults = append(faults, sim.Pick(w, crash, crash, blackout, restart, restart, pause, starve, stepClock, isolate, cutOneWay, lossy, stall, lag, failOver,
-			uninform, limit, pagerDown, pagerSlow, join, drain, wipe, widen, widen, redefine))
+			uninform, limit, pagerDown, pagerSlow, join, drain, drain, lose, wipe, widen, widen, redefine))
 	}
-	gap := sim.Pick(w, 2*sec, 5*sec, 10*sec)
+	gap := sim.Pick(w, 2*sec, 4*sec, 8*sec)
 	for end := w.Now + length; w.Now < end; w.watch(w.UpTo(2 * gap)) {
 		sim.Pick(w, faults...)(w)
 	}
@@ -249,14 +249,17 @@ func join(w *world) {
 	}
 }
 
-// drain moves a node's replicas and agents elsewhere, and stops it for good.
-func drain(w *world) {
-	w.victim("drain", func(l *life) {
+func drain(w *world) { w.retire("drained", func(l *life) { l.leave(func() {}) }) }
+func lose(w *world)  { w.retire("lost_for_good", func(l *life) { l.kill(true) }) }
+
+// retire moves a node's replicas and agents elsewhere, and ends it for good.
+func (w *world) retire(how string, end func(*life)) {
+	w.victim(how, func(l *life) {
 		others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == l.node || n.retired })
 		if len(others) < 3 || l.stopping || !others[0].healthy {
 			return
 		}
-		w.Reached["drained"]++
+		w.Reached[how]++
 		l.retired = true
 		for _, g := range w.logs {
 			for _, n := range others {
@@ -272,7 +275,7 @@ func drain(w *world) {
 		}
 		w.trouble(20 * sec)
 		w.amend(func(v *view) { v.members = slices.DeleteFunc(v.members, func(id peer.ID) bool { return id == l.id }) })
-		l.leave(func() {})
+		end(l)
 	})
 }
 

@@ -269,6 +269,7 @@ func (l *life) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method,
 			return
 		}
 		callee := w.nodes[i].life
+		w.count("beat_relayed", m == "heartbeat.relay")
 		l.send(callee, func() {
 			go func() {
 				reply, err := callee.handlers[m](callee.ctx, l.id, body)

@@ -29,9 +29,9 @@ const (
 func TestSimulation(t *testing.T) {
 	paths := []string{
 		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "checkpoint_restored", "replica_moved",
-		"joined", "drained", "wiped", "goodbye", "widened", "widened_without_catalog",
+		"joined", "drained", "lost_for_good", "wiped", "goodbye", "widened", "widened_without_catalog",
 		"write_met_fence", "read_met_fence", "series_signed_off",
-		"beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
+		"beat_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved", "straggler_paged_again",
 	}
@@ -144,7 +144,7 @@ func (w *world) found() {
 	w.latency, w.pinned, w.cut = sim.Pick(w, ms/5, 2*ms, 20*ms), w.OneIn(3), map[[2]*node]time.Duration{}
 	w.catalog = &view{tenants: map[string]*tenant.Tenant{}}
 	w.pager = newPager()
-	for range sim.Pick(w, 1, 3, 3, 3, 4, 4, 5) {
+	for range sim.Pick(w, 1, 3, 3, 4, 4, 5) {
 		w.After(w.UpTo(sec), w.addNode().start)
 	}
 	for p := range series.Partition(partitions) {
