@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,7 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/lab/rig"
 	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
 )
 
@@ -47,6 +50,25 @@ func TestAWholeRun(t *testing.T) {
 	require.True(t, strings.HasSuffix(table.String(), "wrong=0 false=0 missed=0\n"))
 }
 
+func TestPartsShareARunningClusterInStep(t *testing.T) {
+	c := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 8, Replicas: 1})
+	var (
+		reports [2]report
+		parts   errgroup.Group
+	)
+	for i, fill := range []string{"2m", "30m"} {
+		parts.Go(func() (err error) {
+			time.Sleep(time.Duration(i) * 3 * time.Second)
+			reports[i], err = execute(t, fmt.Sprintf("--url %s --partitions 8 --fill %s --part %d/2", c.Nodes[0].URL, fill, i+1))
+			return err
+		})
+	}
+	require.NoError(t, parts.Wait())
+	require.True(t, reports[0].Phases[1].Began.After(reports[1].Phases[0].Began), "the first is measured only once the second has come")
+	require.Positive(t, reports[0].Checked)
+	require.Positive(t, reports[1].Checked)
+}
+
 func TestASystemThatForgetsFails(t *testing.T) {
 	for answer, broken := range map[string]bool{
 		`{"status":"success","data":{"result":[]}}`:                              true,
@@ -67,6 +89,8 @@ func TestBadFlagsAreExplained(t *testing.T) {
 		"--scenario ingest":              "takes a rate",
 		"--scenario kill --url http://a": "starts itself",
 		"--scenario pause --nodes 1":     "--victim",
+		"--part 3/2":                     "1/3, 2/3 and 3/3",
+		"--part 1/2":                     "give --url",
 		"--mix galaxy=1":                 "--mix takes",
 		"--write-url http://a/write":     "go together",
 		"--fill 10s":                     "longer --fill",

@@ -51,6 +51,7 @@ type options struct {
 
 	// Or a system that is running.
 	urls, writeURLs, queryURLs []string
+	part                       part
 	token                      string
 	pids                       []int
 	processes, dataDirs        []string
@@ -72,11 +73,15 @@ together. At --scale 1 that is the stand-in for a production fleet: 5 million se
 points a second, 15,000 rules and 50 queries a second. It fails if an answer was wrong, or a page
 false or missed.
 
+On other machines, which it cannot reach, the scenarios lose, add and pause leave the harm to you:
+do it when their phase begins.
+
 Scenarios, for --scenario:
 ` + describeScenarios(),
 		Example: `  tidemark bench --scale 0.05 --nodes 3 --duration 30s
   tidemark bench --scenario kill,pause,burst --cpus 0-7
   tidemark bench --url http://a:9400,http://b:9400 --receiver 10.0.0.9:9093
+  tidemark bench --url http://a:9400,http://b:9400 --receiver 10.0.0.8:9093 --part 2/4
   tidemark bench --write-url http://127.0.0.1:9090/api/v1/write --query-url http://127.0.0.1:9090 \
       --tenant-label --process prometheus --rules 0`,
 		Args: cobra.NoArgs,
@@ -117,7 +122,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.scenarios, "scenario", nil, "what happens after the steady phase, one after another")
 	f.DurationVar(&o.upset, "scenario-duration", time.Minute, "length of each scenario")
 	f.DurationVar(&o.recovery, "recovery", 30*time.Second, "length of the phase after each scenario")
-	f.IntVar(&o.victim, "victim", 1, "the node, or the place in --pids, that suffers faults")
+	f.IntVar(&o.victim, "victim", 1, "the node that suffers faults, or its place in --pids or --url; -1 if it is in neither")
 	f.StringVar(&o.cpus, "cpus", "", "after the fill, confine the servers to these cores, such as 0-7 (needs taskset)")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON, not a table")
 	f.StringVar(&o.jsonFile, "output", "", "also write the JSON to this file")
@@ -137,6 +142,7 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.urls, "url", nil, "measure these running Tidemark nodes, which must not hold the fleet yet")
 	f.StringSliceVar(&o.writeURLs, "write-url", nil, "or another system's remote write URLs; {tenant} and {n} become a tenant's ID and number")
 	f.StringSliceVar(&o.queryURLs, "query-url", nil, "and what precedes its /api/v1/query_range, likewise")
+	f.Var(&o.part, "part", "be one of N benchmarks that load it in step, each with its own tenants, --scale and report")
 	f.StringVar(&o.token, "token", "", "bearer token (default $TIDEMARK_TOKEN)")
 	f.IntSliceVar(&o.pids, "pids", nil, "the running system's processes, to meter")
 	f.StringSliceVar(&o.processes, "process", nil, "or their names")
@@ -153,6 +159,7 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 func (o *options) complete(flags *pflag.FlagSet) error {
 	size := fleet.StandIn(o.scale)
 	o.fleet.Hosts, o.fleet.Tenants = size.Hosts, cmp.Or(o.fleet.Tenants, size.Tenants)
+	o.fleet.Prefix, o.fleet.Seed = o.part.prefix("team"), o.fleet.Seed+uint64(max(o.part.number-1, 0))<<32
 	o.token = cmp.Or(o.token, os.Getenv("TIDEMARK_TOKEN"))
 	if !flags.Changed("rules") {
 		o.rules = int(15000 * o.scale)
@@ -166,6 +173,8 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	switch {
 	case (len(o.writeURLs) == 0) != (len(o.queryURLs) == 0):
 		return errors.New("--write-url and --query-url go together")
+	case o.part.of > 0 && !o.running():
+		return errors.New("--part needs a system that is running: give --url")
 	case o.rules > 0 && len(o.writeURLs) > 0 && o.rulesDir == "":
 		return errors.New("another system needs --rules-dir, or --rules 0")
 	case o.rules > 0 && o.fill < time.Minute+3*o.fleet.Interval:
@@ -175,6 +184,9 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	}
 	return nil
 }
+
+// running reports whether the system was started by somebody else.
+func (o *options) running() bool { return len(o.urls)+len(o.writeURLs) > 0 }
 
 func (o *options) publish(cmd *cobra.Command, r *report) error {
 	text, err := json.MarshalIndent(r, "", "  ")

@@ -28,16 +28,20 @@ func (m member) moving() bool { return m.Arriving+m.Leaving > 0 }
 
 // lose kills a node for good, and times the rebuilding of its replicas from when it is given up.
 func (a *act) lose() error {
-	id := a.servers.nodes()[a.victim].ID()
-	if err := a.servers.kill(a.victim, false); err != nil {
-		return err
+	if !a.running() {
+		if err := a.servers.kill(a.victim, false); err != nil {
+			return err
+		}
 	}
 	a.system.lost.Store(int64(a.victim) + 1)
-	givenUp, _, err := a.await(id, func(m member, _ []member) bool { return m.State == "dead" })
+	dead := func(m member) bool { return m.State == "dead" }
+	givenUp, _, err := a.await(func(all []member) bool { return slices.ContainsFunc(all, dead) })
 	if err != nil {
 		return err
 	}
-	rebuilt, _, err := a.await(id, func(m member, all []member) bool { return m.Replicas == 0 && !slices.ContainsFunc(all, member.moving) })
+	rebuilt, _, err := a.await(func(all []member) bool {
+		return !slices.ContainsFunc(all, func(m member) bool { return m.moving() || dead(m) && m.Replicas > 0 })
+	})
 	a.phase.Figures["rebuild_seconds"] = round(rebuilt.Sub(givenUp).Seconds())
 	return err
 }
@@ -45,44 +49,54 @@ func (a *act) lose() error {
 // add starts one more node, and times how long it takes to be given its share.
 func (a *act) add() error {
 	began := time.Now()
-	id, err := a.servers.add(a.ctx)
+	before, err := a.members(a.ctx)
+	if err == nil && !a.running() {
+		err = a.servers.add(a.ctx)
+	}
 	if err != nil {
 		return err
 	}
-	filled, m, err := a.await(id, func(m member, all []member) bool { return m.Replicas > 0 && !slices.ContainsFunc(all, member.moving) })
+	newcomer := func(m member) bool {
+		return m.Replicas > 0 && !slices.ContainsFunc(before, func(old member) bool { return old.ID == m.ID })
+	}
+	filled, all, err := a.await(func(all []member) bool {
+		return slices.ContainsFunc(all, newcomer) && !slices.ContainsFunc(all, member.moving)
+	})
+	if err != nil {
+		return err
+	}
+	m := all[slices.IndexFunc(all, newcomer)]
 	a.phase.Figures["rebalance_seconds"] = round(filled.Sub(began).Seconds())
 	a.phase.Figures["replicas_moved"], a.phase.Figures["gib_moved"] = float64(m.Replicas), round(m.DiskBytes/(1<<30))
-	return err
+	return nil
 }
 
-// await returns when a node and its cluster came to be as wanted. They must stay
-// so for a few seconds, since moves come in waves.
-func (a *act) await(id string, wanted func(m member, all []member) bool) (since time.Time, m member, err error) {
+func (a *act) members(ctx context.Context) (all []member, err error) {
+	body, err := a.system.operate(ctx, http.MethodGet, "/admin/nodes", "", "")
+	if err == nil {
+		err = json.Unmarshal(body, &all)
+	}
+	return all, err
+}
+
+// await returns when the cluster came to be as wanted. It must stay so for a few seconds, since moves come in waves.
+func (a *act) await(wanted func([]member) bool) (since time.Time, all []member, err error) {
 	const stable = 3 * time.Second
 	ctx, cancel := context.WithTimeout(a.ctx, settleWithin)
 	defer cancel()
 	for agents.Sleep(ctx, time.Second/2) {
-		body, err := a.system.operate(ctx, http.MethodGet, "/admin/nodes", "", "")
-		var all []member
-		if err == nil {
-			err = json.Unmarshal(body, &all)
-		}
-		if err != nil {
-			return since, m, err
-		}
-		if i := slices.IndexFunc(all, func(m member) bool { return m.ID == id }); i >= 0 {
-			m = all[i]
-		}
-		switch {
-		case !wanted(m, all):
+		switch all, err = a.members(ctx); {
+		case err != nil:
+			return since, all, err
+		case !wanted(all):
 			since = time.Time{}
 		case since.IsZero():
 			since = time.Now()
 		case time.Since(since) >= stable:
-			return since, m, nil
+			return since, all, nil
 		}
 	}
-	return since, m, fmt.Errorf("the replicas have not settled after %v: node %s is %+v", settleWithin, id, m)
+	return since, all, fmt.Errorf("the replicas have not settled after %v: see `tidemark status`", settleWithin)
 }
 
 // stall stops one of the largest tenant's partitions on all its replicas.

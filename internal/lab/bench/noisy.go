@@ -18,7 +18,7 @@ import (
 
 // intruders is a fleet beside the main one. Its tenants are numbered after that one's.
 func (r *run) intruders(prefix string, first, tenants, hosts int, pointsPerSecond float64) *fleet.Fleet {
-	cfg := fleet.Config{Seed: r.fleet.Config.Seed + 1, Prefix: prefix, Tenants: tenants, Hosts: max(hosts, tenants), TenantLabel: r.fleet.Config.TenantLabel}
+	cfg := fleet.Config{Seed: r.fleet.Config.Seed + 1, Prefix: r.part.prefix(prefix), Tenants: tenants, Hosts: max(hosts, tenants), TenantLabel: r.fleet.Config.TenantLabel}
 	if pointsPerSecond > 0 {
 		atOneSecond := 0.9 * float64(cfg.Hosts*fleet.SeriesPerHost)
 		cfg.Interval = max(time.Millisecond, time.Duration(atOneSecond/pointsPerSecond*float64(time.Second)))

@@ -43,12 +43,13 @@ type report struct {
 
 // A phase is a stretch of the run, and what was measured in it.
 type phase struct {
-	Name            string  `json:"name"`
-	Seconds         float64 `json:"seconds"`
-	PointsPerSecond int     `json:"points_per_second"` // acknowledged, a flood's included
+	Name            string    `json:"name"`
+	Began           time.Time `json:"began"`
+	Seconds         float64   `json:"seconds"`
+	PointsPerSecond int       `json:"points_per_second"` // acknowledged, a flood's included
 	resources
 	Latencies map[string]latency `json:"latencies,omitempty"`
-	Figures   map[string]float64 `json:"figures,omitempty"` // that only its scenario has
+	Figures   map[string]float64 `json:"figures,omitempty"` // that not every phase has
 	Course    []second           `json:"course,omitempty"`
 
 	from, to time.Time
@@ -89,7 +90,7 @@ func (r *run) report() *report {
 	rep.Load.Tenants, rep.Load.Series, rep.Load.Rules, rep.Load.QPS = len(r.fleet.Tenants), r.fleet.Series(), r.rules, r.qps
 	rep.Load.PointsPerSecond = int(fleet.PointsPerSecond(r.fleet.Hosts))
 	for i, p := range r.phases {
-		p.Seconds, p.resources = round(p.to.Sub(p.from).Seconds()), r.meter.during(p.from, p.to)
+		p.Began, p.Seconds, p.resources = p.from, round(p.to.Sub(p.from).Seconds()), r.meter.during(p.from, p.to)
 		if i > 0 {
 			r.sumUp(p)
 		}
@@ -121,7 +122,7 @@ func (r *run) sumUp(p *phase) {
 		writes = filter(writes, func(e event) bool { return int(e.node) != r.victim })
 		p.Figures["writable_seconds"] = untilWritable(writes, p.from)
 	}
-	if slow := filter(queries, func(e event) bool { return e.took > slowDashboard }); len(slow) > 0 && p.Figures != nil {
+	if slow := filter(queries, func(e event) bool { return e.took > slowDashboard }); len(slow) > 0 {
 		last := slices.MaxFunc(slow, func(a, b event) int { return cmp.Compare(a.at, b.at) })
 		p.Figures["queries_over_200_ms"] = float64(len(slow))
 		p.Figures["last_of_those_at_second"] = round(time.Unix(0, last.at).Sub(p.from).Seconds())

@@ -86,6 +86,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err := r.createTenants(ctx, receiverURL); err != nil {
 		return err
 	}
+	r.meet(ctx, "created")
 	filled, err := r.fillHistory(ctx)
 	if err != nil {
 		return err
@@ -99,6 +100,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err := r.loadRules(ctx); err != nil {
 		return err
 	}
+	r.meet(ctx, "loaded")
 	// With a shorter interval the point is to exceed what the default limits allow.
 	if r.fleet.Config.Interval >= 15*time.Second && r.scale <= 1 {
 		if err := r.system.configure(ctx, "_default", ingestLimits(nil)); err != nil {
@@ -118,9 +120,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 // createTenants does what an operator would: it lifts the limits for the fill, and gives large
 // tenants a partition for every 2,000 series or so, which puts the largest on all 512.
 func (r *run) createTenants(ctx context.Context, receiverURL string) error {
-	defaults := ingestLimits(0)
-	defaults["alertmanager_urls"] = []string{receiverURL}
-	if err := r.system.configure(ctx, "_default", defaults); err != nil {
+	if err := r.system.configure(ctx, "_default", ingestLimits(0)); err != nil {
 		return err
 	}
 	largest := len(r.fleet.Tenants[0].Hosts)
@@ -129,7 +129,7 @@ func (r *run) createTenants(ctx context.Context, receiverURL string) error {
 		for width*2*largest <= r.partitions*len(t.Hosts) {
 			width *= 2
 		}
-		return r.system.configure(ctx, t.ID, settings{"partitions": min(width, r.partitions)})
+		return r.system.configure(ctx, t.ID, settings{"partitions": min(width, r.partitions), "alertmanager_urls": []string{receiverURL}})
 	})
 }
 
@@ -233,7 +233,7 @@ func (r *run) measure(ctx context.Context) error {
 	r.cueIncidents(r.warmup + r.duration + time.Duration(len(r.plan))*(r.upset+r.recovery))
 
 	r.pass(ctx, &phase{Name: "warm-up"}, r.warmup)
-	r.phases = append(r.phases, r.pass(ctx, &phase{Name: "steady"}, r.duration))
+	r.phases = append(r.phases, r.pass(ctx, &phase{Name: "steady", Figures: map[string]float64{}}, r.duration))
 	for _, s := range r.plan {
 		if err := errors.Join(r.play(ctx, s), ctx.Err()); err != nil {
 			return fmt.Errorf("scenario %s: %w", s.name, err)

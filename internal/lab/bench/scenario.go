@@ -30,9 +30,10 @@ const (
 	restarts                  // the benchmark must have started the nodes
 	noisy                     // it is the noisy tenant's doing
 	history                   // of the noisy tenant
-	rulesAPI
-	rate    // it takes one, after "="
-	backlog // it leaves one, and is over only when that has been sent
+	byHand                    // where the benchmark cannot reach the nodes, whoever runs it does the harm
+	ownAPI                    // Tidemark's, for rules or for its members
+	rate                      // it takes one, after "="
+	backlog                   // it leaves one, and is over only when that has been sent
 )
 
 func scenarios() []scenario {
@@ -40,18 +41,18 @@ func scenarios() []scenario {
 		{"kill", "a node is killed, and started again afterwards", fault | restarts, func(a *act) error { return a.crash(a.upset, false) }},
 		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *act) error { return a.crash(10*time.Second, false) }},
 		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *act) error { return a.crash(10*time.Second, true) }},
-		{"lose", "a node is killed for good, and given up after 10 s", fault | restarts, (*act).lose},
-		{"add", "one more node joins", restarts, (*act).add},
+		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*act).lose},
+		{"add", "one more node joins", byHand | ownAPI, (*act).add},
 		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*act).stall},
 		{"refuse", "every tenant is over its limit of points", 0, (*act).refuse},
-		{"pause", "a node is frozen", fault, func(a *act) error { return a.freeze(a.upset, time.Second) }},
+		{"pause", "a node is frozen", fault | byHand, func(a *act) error { return a.freeze(a.upset, time.Second) }},
 		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *act) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
 		{"slow", "a node runs for only 5 ms of every 50", fault, func(a *act) error { return a.freeze(45*time.Millisecond, 5*time.Millisecond) }},
 		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *act) error { return a.burst(ingestLimits(nil)) }},
 		{"burst-unlimited", "the same with no limits", noisy, func(a *act) error { return a.burst(ingestLimits(0)) }},
 		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*act).floodPoints},
 		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*act).floodQueries},
-		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | rulesAPI, (*act).floodRules},
+		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | ownAPI, (*act).floodRules},
 		{"ingest", "50 more tenants without limits offer RATE points a second", rate, func(a *act) error { return a.surge(a.during) }},
 		{"overload", "the same, and afterwards they send all their backlog", rate | backlog, func(a *act) error { return a.surge(a.ctx) }},
 		{"queries", "readers ask RATE queries a second in all", rate, func(a *act) error {
@@ -103,19 +104,20 @@ func planScenarios(o options) (plan []step, err error) {
 			s.culprit = len(plan) + 1
 		}
 		s.rate, _ = strconv.ParseFloat(arg, 64)
-		running, victims := len(o.urls)+len(o.writeURLs) > 0, o.nodes
-		if running {
+		victims := o.nodes
+		if o.running() {
 			victims = len(o.pids)
 		}
+		remote := s.needs&byHand != 0 && len(o.urls) > 0 && len(o.pids) == 0
 		switch {
 		case s.needs&rate != 0 && !(s.rate > 0):
 			return nil, fmt.Errorf("the scenario %s takes a rate, as in %[1]s=1000", name)
-		case s.needs&restarts != 0 && running:
+		case s.needs&restarts != 0 && o.running():
 			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
-		case s.needs&fault != 0 && (o.victim < 0 || o.victim >= victims):
+		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):
 			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
-		case s.needs&rulesAPI != 0 && len(o.writeURLs) > 0:
-			return nil, fmt.Errorf("the scenario %s needs Tidemark's rules API", name)
+		case s.needs&ownAPI != 0 && len(o.writeURLs) > 0:
+			return nil, fmt.Errorf("the scenario %s needs Tidemark's own API", name)
 		}
 		plan = append(plan, s)
 	}
@@ -160,7 +162,7 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 		<-acting.Done()
 		catchingUp.to, r.phases = time.Now(), append(r.phases, catchingUp)
 	}
-	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing}, r.recovery)
+	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing, Figures: map[string]float64{}}, r.recovery)
 	err = actor.Wait()
 	after.to = time.Now()
 	r.phases = append(r.phases, after)
@@ -183,7 +185,7 @@ func (a *act) crash(down time.Duration, wipe bool) error {
 }
 
 func (a *act) freeze(frozen, running time.Duration) error {
-	for a.during.Err() == nil {
+	for a.during.Err() == nil && len(a.servers.pids()) > 0 {
 		if err := a.servers.signal(a.victim, syscall.SIGSTOP); err != nil {
 			return err
 		}

@@ -26,7 +26,7 @@ type servers struct {
 
 func startServers(ctx context.Context, o options) (s *servers, err error) {
 	s = &servers{options: o}
-	if len(o.urls)+len(o.writeURLs) > 0 {
+	if o.running() {
 		s.options.pids = slices.Concat(o.pids, pidsNamed(o.processes))
 		return s, nil
 	}
@@ -49,14 +49,13 @@ func startServers(ctx context.Context, o options) (s *servers, err error) {
 
 func (s *servers) nodes() []*rig.Node { return *s.started.Load() }
 
-// add starts one more node, which takes no clients, and returns its id.
-func (s *servers) add(ctx context.Context) (string, error) {
-	n, err := s.cluster.Add(ctx)
-	if err != nil {
-		return "", err
+// add starts one more node, which takes no clients.
+func (s *servers) add(ctx context.Context) error {
+	if _, err := s.cluster.Add(ctx); err != nil {
+		return err
 	}
 	s.started.Store(new(slices.Clone(s.cluster.Nodes)))
-	return n.ID(), s.confine()
+	return s.confine()
 }
 
 // stop ends a cluster of the benchmark's own. Its data goes, and its logs too if all was well.
