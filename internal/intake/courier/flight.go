@@ -49,10 +49,13 @@ func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
 		q.prompt = false
 	}
 	if onBeat {
-		for _, q := range c.due {
-			q.due = false
-		}
-		ready, c.due = append(ready, c.due...), c.due[:0]
+		c.tempo.strike(c.clock.Now(), c.clock.Mono())
+		c.due = slices.DeleteFunc(c.due, func(q *queue) bool {
+			if q.due = !c.tempo.serves(c.leaders.Leader(q.partition)); !q.due {
+				ready = append(ready, q)
+			}
+			return !q.due
+		})
 	}
 	now, loading := c.clock.Mono(), map[route]*flight{}
 	for _, q := range ready {

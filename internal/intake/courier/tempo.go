@@ -1,6 +1,10 @@
 package courier
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborlight/tidemark/internal/peer"
+)
 
 const (
 	// Beats divide the second, so that the watermarks' heartbeats share a round with one.
@@ -13,9 +17,10 @@ const (
 	crowdedRate, calmRate = 250, 200
 
 	// The more leaders there are, the fewer partitions share each round. A beat that has sent
-	// broadMessages is followed by crowded ones, and one that has sent wideMessages by wide ones.
-	wideBeat                    = 6 * beat
-	broadMessages, wideMessages = 16, 128
+	// broadMessages is followed by crowded ones. From wideMessages on, the leaders take turns, and
+	// each has one beat in wideTurns: all at once, they would keep every query waiting.
+	wideTurns                   = 12
+	broadMessages, wideMessages = 16, 256
 
 	// beatSpread is how far apart the messages of one beat reach a leader. anyCompany leaves the wait to the leader.
 	beatSpread, anyCompany = 3 * time.Millisecond, 255 * time.Millisecond
@@ -44,6 +49,22 @@ type tempo struct {
 	since     time.Duration
 
 	broadUntil, wideUntil time.Duration
+	// wide says that leaders take turns. The last two beats are counted from 1970.
+	wide         bool
+	last, before uint64
+}
+
+// strike begins a beat.
+func (t *tempo) strike(wall time.Time, mono time.Duration) {
+	const perSecond = uint64(time.Second / beat)
+	t.wide, t.before = mono < t.wideUntil, t.last
+	t.last = uint64(wall.Unix())*perSecond + uint64((time.Duration(wall.Nanosecond())+beat/4)/beat)
+}
+
+// serves reports whether a leader's turn has come since the beat before.
+func (t *tempo) serves(leader peer.ID) bool {
+	turn := uint64(leader) % wideTurns
+	return !t.wide || (t.last+turn)/wideTurns != (t.before+turn)/wideTurns
 }
 
 // departs takes note of a shipment that is one of so many open ones. It says whether that leaves at once.
@@ -71,6 +92,9 @@ func (t *tempo) departs(wall time.Time, mono time.Duration, open int) bool {
 // sent takes note of a beat, and of how many messages have left on it. A longer beat lasts
 // until none has come to three quarters of its number for a second.
 func (t *tempo) sent(messages int, mono time.Duration) {
+	if t.wide {
+		messages *= wideTurns
+	}
 	prolong := func(until *time.Duration, least int) {
 		if messages >= least || messages >= least*3/4 && mono < *until {
 			*until = mono + time.Second
@@ -96,17 +120,14 @@ func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
 // company returns how long a leader should at most wait for other messages to share a round with one.
 // A round of the short beat is too small for the leader to tell from stray proposals, which wait longer.
 func (t *tempo) company(mono time.Duration, onBeat bool) time.Duration {
-	if onBeat && t.interval(mono) == beat {
+	if onBeat && !t.wide && t.interval(mono) == beat {
 		return beatSpread
 	}
 	return anyCompany
 }
 
 func (t *tempo) interval(mono time.Duration) time.Duration {
-	switch {
-	case mono < t.wideUntil:
-		return wideBeat
-	case t.crowded || mono < t.broadUntil:
+	if (t.crowded || mono < t.broadUntil) && mono >= t.wideUntil {
 		return crowdedBeat
 	}
 	return beat

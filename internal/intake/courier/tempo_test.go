@@ -6,21 +6,60 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/peer"
 )
 
-func TestTheBeatIsLongWhileItGoesToManyLeaders(t *testing.T) {
+// drive beats from one time to another, every fifth time late by the given amount. For the last
+// second it returns when each leader was sent to, and the most that were on one beat.
+func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[peer.ID][]time.Duration, most int) {
+	sent = map[peer.ID][]time.Duration{}
+	for n, now := 0, from; now < to; n++ {
+		t.strike(time.Unix(0, 0).Add(now), now)
+		messages := 0
+		for leader := range peer.ID(leaders) {
+			if t.serves(leader) {
+				messages++
+				if now >= to-time.Second {
+					sent[leader], most = append(sent[leader], now), max(most, messages)
+				}
+			}
+		}
+		t.sent(messages, now)
+		if now += t.untilBeat(time.Unix(0, 0).Add(now+time.Millisecond), now) + time.Millisecond; n%5 == 0 {
+			now += late
+		}
+	}
+	return sent, most
+}
+
+func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
 	var tempo tempo
-	after := func(messages int, at time.Duration) time.Duration {
-		tempo.sent(messages, at)
-		return tempo.untilBeat(time.Unix(0, 0), at)
+	for i, step := range []struct{ leaders, perSecond, together int }{
+		{broadMessages - 1, 24, broadMessages - 1},
+		{wideMessages - 1, 8, wideMessages - 1},
+		{480, 2, 480 / wideTurns},
+		{wideMessages * 3 / 4, 2, wideMessages * 3 / 4 / wideTurns},
+		{6, 24, 6},
+	} {
+		from := time.Duration(i) * 4 * time.Second
+		sent, most := drive(&tempo, step.leaders, from, from+4*time.Second, 0)
+		require.Equal(t, step.together, most, step)
+		require.Len(t, sent, step.leaders)
+		for _, times := range sent {
+			require.InDelta(t, step.perSecond, len(times), 1, step)
+		}
 	}
-	require.Equal(t, beat, after(broadMessages-1, 0))
-	require.Equal(t, crowdedBeat, after(wideMessages-1, beat))
-	require.Equal(t, wideBeat, after(wideMessages, wideBeat))
-	for i := range time.Duration(10) {
-		require.Equal(t, wideBeat, after(wideMessages*3/4, (i+2)*wideBeat))
+}
+
+func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
+	sent, _ := drive(new(tempo), 480, 0, 4*time.Second, 2*beat)
+	require.Len(t, sent, 480)
+	for _, times := range sent {
+		for i := 1; i < len(times); i++ {
+			require.LessOrEqual(t, times[i]-times[i-1], (wideTurns+2)*beat+time.Millisecond)
+		}
 	}
-	require.Equal(t, beat, after(broadMessages-1, 20*wideBeat))
 }
 
 func TestShipmentsThatComeAtRandomAreBackOnTheBeatWithinSeconds(t *testing.T) {
