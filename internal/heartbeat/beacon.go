@@ -31,6 +31,9 @@ const (
 	// missedEvery is how often senders that are turned away unidentified start a new run.
 	missedEvery = 3 * second
 
+	// manyListeners is the number of nodes from which beating to them all is most of what an idle intake does.
+	manyListeners = 100
+
 	// catchUpWithin keeps the age of a beat within the tolerance for clocks.
 	catchUpWithin  = 3 * time.Second
 	beatTimeout    = 2500 * time.Millisecond
@@ -291,8 +294,34 @@ func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
 	for id, l := range b.listeners {
 		leads[id] = l.leads
 	}
+	var abreast partitionSet
+	for p, at := range b.book.committed {
+		if beat.At-at < 3*second/2 {
+			abreast.add(series.Partition(p))
+		}
+	}
 	b.mu.Unlock()
-	return address(beat, holds, leads, b.cfg.Partitions, b.cfg.Placement)
+	messages := address(beat, holds, leads, b.cfg.Partitions, b.cfg.Placement)
+	if len(messages) > manyListeners && !beat.Goodbye {
+		spareFollowers(messages, leads, abreast, b.cfg.Partitions, b.cfg.Placement)
+	}
+	return messages
+}
+
+// spareFollowers drops the messages to nodes that only follow, in partitions whose leader has committed the
+// last beat. When one fails, the next beat but one goes to all its replicas, about as soon as they have elected another.
+func spareFollowers(messages map[peer.ID]*message, leads map[peer.ID]partitionSet, abreast partitionSet, partitions int, placement Placement) {
+	needed := map[peer.ID]bool{}
+	for p := range series.Partition(partitions) {
+		replicas := placement.Replicas(p)
+		led := abreast.has(p) && slices.ContainsFunc(replicas, func(id peer.ID) bool { return leads[id].has(p) })
+		for _, id := range replicas {
+			if !led || leads[id].has(p) {
+				needed[id] = true
+			}
+		}
+	}
+	maps.DeleteFunc(messages, func(id peer.ID, _ *message) bool { return !needed[id] })
 }
 
 // checkContinuity sets the time of the next beat, and starts a new run if

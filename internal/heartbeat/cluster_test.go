@@ -35,7 +35,8 @@ type cluster struct {
 	mu                  sync.Mutex
 	cuts                map[[2]*node]bool
 	lose                func() bool // a call
-	sent, logged, ticks int         // bytes, bytes, entries
+	calls               int
+	sent, logged, ticks int // bytes, bytes, entries
 }
 
 type node struct {
@@ -224,7 +225,7 @@ func (n *node) Handle(m peer.Method, h peer.Handler) { n.handlers[m] = h }
 
 func (n *node) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
 	n.mu.Lock()
-	n.sent += len(body)
+	n.calls, n.sent = n.calls+1, n.sent+len(body)
 	to := n.nodes[slices.IndexFunc(n.nodes, func(n *node) bool { return n.id == id })]
 	handler, dead, reached := to.handlers[m], to.down, n.reaches(to)
 	requestLost, answerLost := n.lose != nil && n.lose(), n.lose != nil && n.lose()

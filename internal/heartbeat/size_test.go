@@ -136,3 +136,32 @@ func TestMarksForgetAWrongDate(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeClusterSparesFollowersAndStillFailsOverWithoutAFreeze(t *testing.T) {
+	for fault, harm := range map[string]func(*node){
+		"killed": (*node).kill, "paused": (*node).pause, "resigned": func(n *node) { n.draining = true },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			const partitions = 40
+			c := newCluster(t, 1+3*partitions, partitions, func(c *cluster) {
+				for i, p := range c.partitions {
+					p.replicas = c.nodes[1+3*i:][:3]
+				}
+				for _, n := range c.nodes[1:] {
+					n.intake = false
+				}
+			})
+			team := c.tenant("team", func(s *tenant.Settings) { s.Partitions = partitions })
+			c.run(10 * sec)
+			c.calls = 0
+			c.run(2 * sec)
+			require.Equal(t, 2*partitions, c.calls)
+
+			harm(c.partitions[0].leader)
+			c.run(8 * sec)
+			var mark int64
+			c.yield(func() { mark = c.nodes[0].marks.Of(t.Context(), []*tenant.Tenant{team})[0] })
+			require.InDelta(t, time.Now().Add(-team.Settings.Lateness()).UnixMilli(), mark, 2500, fault)
+		})
+	}
+}
