@@ -51,6 +51,8 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
+	giveUpSoon(conn)
+	resendSoon(conn)
 	if n.tls != nil {
 		conn = tls.Client(conn, n.tls)
 	}

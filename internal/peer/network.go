@@ -53,9 +53,8 @@ type correction struct{ resolved, actual string }
 // Start accepts connections until Close. Until Join, it takes only calls made with Ask.
 func Start(cfg Config) (*Network, error) {
 	if cfg.Dial == nil {
-		dialer := net.Dialer{Control: tuneSocket}
 		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", address)
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
 	if cfg.Wrap == nil {

@@ -30,6 +30,7 @@ func (n *Network) accept() {
 }
 
 func (n *Network) serve(conn net.Conn) {
+	resendSoon(conn)
 	if n.tls != nil {
 		conn = tls.Server(conn, n.tls)
 	}
