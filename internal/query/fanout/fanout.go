@@ -17,8 +17,8 @@ import (
 	"github.com/harborlight/tidemark/internal/series"
 )
 
-// spreadAbove is the cost from which more nodes' cores gain more than their calls cost.
-const spreadAbove = 3 * time.Millisecond
+// More nodes' cores gain more than their calls cost if a job costs over spreadAbove, and each call over worthACall.
+const spreadAbove, worthACall = 3 * time.Millisecond, 500 * time.Microsecond
 
 // Config configures a Fanout.
 type Config struct {
@@ -105,7 +105,8 @@ func (r *run[R]) assign(partitions []series.Partition, tried []peer.ID, why Why)
 	choices, unserved := choose(r.job.Survey, partitions, tried)
 	if r.job.Cost > spreadAbove {
 		calls = evenly(choices)
-	} else {
+	}
+	if calls == nil || r.job.Cost < time.Duration(len(calls))*worthACall {
 		calls = fewest(choices, r.cfg.Self)
 	}
 	for i := range calls {

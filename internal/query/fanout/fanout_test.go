@@ -18,14 +18,12 @@ import (
 	"github.com/harborlight/tidemark/internal/series"
 )
 
-const nodes = 6
+// A ring of so many nodes puts each partition on three neighbours.
+type ring series.Partition
 
-// ring puts each partition on three neighbouring nodes.
-type ring struct{}
-
-func (ring) Candidates(dst []peer.ID, p series.Partition) ([]peer.ID, int) {
+func (r ring) Candidates(dst []peer.ID, p series.Partition) ([]peer.ID, int) {
 	for i := range series.Partition(3) {
-		dst = append(dst, peer.ID(1+(p+i)%nodes))
+		dst = append(dst, peer.ID(1+(p+i)%series.Partition(r)))
 	}
 	return dst, 3
 }
@@ -68,7 +66,7 @@ func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
 				return time.Duration(roll(2)*roll(2)*roll(25)*roll(25)) * time.Millisecond
 			})
 			result := fanout.Run(t.Context(), f, job{
-				Survey: ring{}, Cost: time.Duration(roll(8)) * time.Millisecond,
+				Survey: ring(6), Cost: time.Duration(roll(8)) * time.Millisecond,
 				Do: func(ctx context.Context, c fanout.Call) (served, refused []series.Partition, err error) {
 					made.Store(c.Why, true)
 					wait(ctx, time.Duration(roll(8)*roll(8))*time.Millisecond)
@@ -91,7 +89,7 @@ func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
 func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
 	for cost, want := range map[time.Duration][]int{0: {30, 30}, time.Second: {10, 10, 10, 10, 10, 10}} {
 		result := fanout.Run(t.Context(), newFanout(alive), job{
-			Survey: ring{}, Cost: cost,
+			Survey: ring(6), Cost: cost,
 			Do: func(_ context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
 				return c.Partitions, nil, nil
 			},
@@ -104,6 +102,18 @@ func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
 	}
 }
 
+func TestAJobIsNotSpreadThinnerThanACallIsWorth(t *testing.T) {
+	for cost, calls := range map[time.Duration]int{50 * time.Millisecond: 200, time.Second: 600} {
+		result := fanout.Run(t.Context(), newFanout(alive), job{
+			Survey: ring(600), Cost: cost,
+			Do: func(_ context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+				return c.Partitions, nil, nil
+			},
+		}, upTo(600))
+		require.InEpsilon(t, calls, len(result.Replies), 0.05)
+	}
+}
+
 func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const jobs = 3000
@@ -111,7 +121,7 @@ func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 		var calls atomic.Int64
 		for range jobs {
 			fanout.Run(t.Context(), f, job{
-				Survey: ring{},
+				Survey: ring(6),
 				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
 					calls.Add(1)
 					wait(ctx, 100*time.Millisecond)

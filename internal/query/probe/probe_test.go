@@ -94,6 +94,61 @@ func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
 	})
 }
 
+// A crowd is a cluster in which each partition has three nodes to itself.
+type crowd struct {
+	slow  peer.ID // up to this one, the first node of each partition does not answer
+	calls atomic.Int64
+}
+
+func (c *crowd) Self() peer.ID                    { return 1 }
+func (c *crowd) Handle(peer.Method, peer.Handler) {}
+
+func (c *crowd) replicas(p series.Partition) []peer.ID {
+	return []peer.ID{3*peer.ID(p) + 3, 3*peer.ID(p) + 4, 3*peer.ID(p) + 5}
+}
+
+func (c *crowd) Call(ctx context.Context, to peer.ID, _ peer.Lane, _ peer.Method, _ []byte) ([]byte, error) {
+	c.calls.Add(1)
+	if to%3 == 0 && to <= c.slow {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	time.Sleep(time.Duration(to) * time.Microsecond)
+	p := series.Partition(to/3 - 1)
+	return quorum.AppendPositions(nil, []quorum.Position{{Group: uint32(p), Voters: c.replicas(p)}}), nil
+}
+
+func TestAWideSurveyAsksMajoritiesFirst(t *testing.T) {
+	const width = 160
+	for _, test := range []struct {
+		stalled   int
+		mostCalls int64
+		within    time.Duration
+	}{
+		{0, 2*width + width/stragglers, time.Millisecond},
+		{width / stragglers / 2, 2*width + width/stragglers, time.Millisecond},
+		{width, 3 * width, retryInterval + time.Millisecond},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			c := &crowd{slow: 3 * peer.ID(test.stalled)}
+			partitions := make([]series.Partition, width)
+			for p := range partitions {
+				partitions[p] = series.Partition(p)
+			}
+			began := time.Now()
+			s, err := New(Config{Clock: clock.System(), Network: c, Replicas: c.replicas}).Survey(t.Context(), partitions)
+			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(began), test.within)
+			for _, p := range partitions {
+				_, ok := s.Need(p)
+				require.True(t, ok)
+			}
+			time.Sleep(2 * callTimeout)
+			require.LessOrEqual(t, c.calls.Load(), test.mostCalls)
+		})
+	}
+}
+
 func FuzzDecodeGroups(f *testing.F) {
 	f.Add(encodeGroups([]uint32{0, 511, 1 << 31}))
 	f.Fuzz(func(t *testing.T, body []byte) {

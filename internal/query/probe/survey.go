@@ -20,17 +20,24 @@ const (
 	rounds        = 14
 )
 
+// A survey of more than manyNodes asks bare majorities first, since it takes as long as its probes
+// are many. It asks the others once only one partition in stragglers is left.
+const manyNodes, stragglers = 64, 8
+
 // Survey is what the replicas of some partitions have said since it began. It
 // goes on taking in late answers, and is safe for concurrent use.
 type Survey struct {
 	replicas func(series.Partition) []peer.ID
 	suspects map[peer.ID]bool
 	decided  chan struct{} // closed once every partition has a majority
+	nearly   chan struct{} // rung once stragglers are all that a sparing survey lacks
 
 	mu      sync.Mutex
 	tally   *quorum.Tally
 	pending map[peer.ID]bool
 	answers []answer
+	// askAgainAt is the number of partitions without a majority at which to ring nearly, or 0.
+	askAgainAt int
 }
 
 type answer struct {
@@ -46,7 +53,7 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 		groups[i] = uint32(partition)
 	}
 	s := &Survey{
-		replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}),
+		replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}), nearly: make(chan struct{}, 1),
 		tally: quorum.NewTally(groups), pending: map[peer.ID]bool{},
 	}
 	if len(groups) == 0 {
@@ -54,9 +61,10 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 	}
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
-	for range rounds {
-		p.enqueue(s, s.questions())
+	for round := range rounds {
+		p.enqueue(s, s.questions(round == 0))
 		select {
+		case <-s.nearly:
 		case <-s.decided:
 			return s, nil
 		case <-ctx.Done():
@@ -69,28 +77,58 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 }
 
 // questions lists what to ask of whom, leaving out nodes that still owe an answer.
-func (s *Survey) questions() map[peer.ID][]uint32 {
+func (s *Survey) questions(first bool) map[peer.ID][]uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	asks := map[peer.ID][]uint32{}
 	for _, g := range s.tally.Missing() {
-		placed := s.replicas(series.Partition(g))
-		for _, node := range placed {
-			asks[node] = append(asks[node], g)
-		}
-		for _, node := range s.tally.Voters(g) {
-			if !slices.Contains(placed, node) {
+		ask := func(node peer.ID) {
+			if !s.pending[node] && !s.tally.Heard(node, g) {
 				asks[node] = append(asks[node], g)
 			}
 		}
+		placed := s.replicas(series.Partition(g))
+		for _, node := range placed {
+			ask(node)
+		}
+		for _, node := range s.tally.Voters(g) {
+			if !slices.Contains(placed, node) {
+				ask(node)
+			}
+		}
 	}
-	for node := range s.pending {
-		delete(asks, node)
+	if s.askAgainAt = 0; first && len(asks) > manyNodes {
+		s.spare(asks)
+		s.askAgainAt = s.tally.Open() / stragglers
 	}
 	for node := range asks {
 		s.pending[node] = true
 	}
 	return asks
+}
+
+// spare leaves out the nodes that no majority needs: first the suspects, then those that hold least.
+func (s *Survey) spare(asks map[peer.ID][]uint32) {
+	var ranks [4][]peer.ID
+	surplus := make(map[uint32]int, s.tally.Open())
+	for _, g := range s.tally.Missing() {
+		surplus[g] = (len(s.replicas(series.Partition(g))) - 1) / 2
+	}
+	for node, groups := range asks {
+		rank := min(len(groups), len(ranks)-1)
+		if s.suspects[node] {
+			rank = 0
+		}
+		ranks[rank] = append(ranks[rank], node)
+	}
+	for _, node := range slices.Concat(ranks[:]...) {
+		if !slices.ContainsFunc(asks[node], func(g uint32) bool { return surplus[g] == 0 }) {
+			for _, g := range asks[node] {
+				surplus[g]--
+			}
+			delete(asks, node)
+		}
+	}
 }
 
 func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position) {
@@ -106,6 +144,9 @@ func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position
 	}
 	if !before && s.tally.Done() {
 		close(s.decided)
+	} else if open := s.tally.Open(); open > 0 && open <= s.askAgainAt {
+		s.askAgainAt = 0
+		s.nearly <- struct{}{}
 	}
 }
 

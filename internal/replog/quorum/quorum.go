@@ -124,6 +124,12 @@ func (b *ballot) answerOf(node peer.ID) *answer {
 // Done reports whether every group has its Need.
 func (t *Tally) Done() bool { return t.open == 0 }
 
+// Open counts the groups that have no Need yet.
+func (t *Tally) Open() int { return t.open }
+
+// Heard reports whether a node's position for a group has been counted.
+func (t *Tally) Heard(node peer.ID, group uint32) bool { return t.ballots[group].answerOf(node) != nil }
+
 // Need returns what a read of the group needs, once a majority has answered.
 // Later answers can only lower it. It holds at any replica, even one that has
 // not answered.
