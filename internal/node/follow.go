@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/replog"
 )
 
 const (
@@ -46,6 +48,7 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 			}
 			continue
 		}
+		l.awaitTurnToSave(ctx, saved)
 		began, arranged := time.Now(), l.catalog.Arranged()
 		now := l.catalog.Snapshot()
 		if err := l.dir.SaveCatalog(now); err != nil {
@@ -61,6 +64,30 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 		_ = l.dir.SaveCatalog(l.catalog.Snapshot()) // Only saves the next start some catching up.
 	}
 	return nil
+}
+
+// awaitTurnToSave keeps a large cluster from saving one change on all its nodes at the
+// same moment, which every wide query would feel. A node whose own replicas move does not wait.
+func (l *life) awaitTurnToSave(ctx context.Context, saved catalog.Snapshot) {
+	ctx, cancel := context.WithTimeout(ctx, rand.N(time.Duration(len(saved.Members))*restPerMember))
+	defer cancel()
+	for seen := uint64(0); ctx.Err() == nil; clock.Sleep(ctx, minRest) {
+		if arranged := l.catalog.Arranged(); arranged != seen {
+			if seen = arranged; l.concerned(saved.Placements, l.catalog.Placements()) {
+				return
+			}
+		}
+	}
+}
+
+func (l *life) concerned(before, now map[replog.Group]catalog.Placement) bool {
+	holds := func(p catalog.Placement) bool { return slices.Contains(p.Holders(), l.self.ID) }
+	for g, p := range now {
+		if (holds(p) || holds(before[g])) && !reflect.DeepEqual(p, before[g]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *life) restAfterSave(ctx context.Context, took time.Duration, arranged uint64) {

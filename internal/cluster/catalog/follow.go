@@ -19,7 +19,8 @@ const (
 	methodSnapshot peer.Method = "catalog.snapshot"
 
 	// pollFor is how long a replica holds a follower's request when it has no news.
-	pollFor = 2 * time.Second
+	// In a large cluster it is longer, so that the replicas answer 100 idle polls a second at most.
+	pollFor, pollPerMember = 2 * time.Second, 10 * time.Millisecond
 	// attemptFor is how long a change waits on one replica before it tries another.
 	attemptFor = 1500 * time.Millisecond
 	// changeFor is how long a change or a Sync is tried in all.
@@ -63,7 +64,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 			// A copy that was away for long may know none of today's replicas, so it looks for them.
 			sources = []peer.ID{members[rand.IntN(len(members))].ID}
 		}
-		_, err := c.exchange(ctx, sources[turn%len(sources)], request{}, pollFor+time.Second)
+		_, err := c.exchange(ctx, sources[turn%len(sources)], request{}, longPoll(len(c.Members()))+time.Second)
 		if err != nil {
 			clock.Sleep(ctx, pause)
 			pause = min(2*pause, time.Second)
@@ -79,6 +80,8 @@ func (c *Catalog) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+func longPoll(members int) time.Duration { return max(pollFor, time.Duration(members)*pollPerMember) }
 
 func (c *Catalog) sources() []peer.ID { return c.Holders(Group) }
 

@@ -149,14 +149,16 @@ func propose(ctx context.Context, log Log, entry []byte) error {
 
 func (r *Replica) await(ctx context.Context, after uint64) {
 	r.mu.Lock()
-	current, changed := r.state != nil && r.state.Version <= after, r.changed
+	if r.state == nil || r.state.Version > after {
+		r.mu.Unlock()
+		return
+	}
+	changed, patience := r.changed, longPoll(len(r.state.members))
 	r.mu.Unlock()
-	if current {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		case <-time.After(pollFor):
-		}
+	select {
+	case <-changed:
+	case <-ctx.Done():
+	case <-time.After(patience):
 	}
 }
 
