@@ -71,7 +71,7 @@ type Beacon struct {
 	time            steady
 	book            *book
 	run, last       int64 // the time of the run's first beat, and of its last
-	vouched         int64 // the time of the last beat that was sent
+	vouched, woke   int64 // the time of the last beat that was sent, and of the last to end a long silence
 	goodbye         int64 // the time from which beats say so, or zero
 	leaving, hushed bool
 	missed          string // how senders were turned away unidentified in this run
@@ -288,6 +288,9 @@ func (b *Beacon) next() (watermark.Beat, bool) {
 // vouch returns a beat's message for every node that holds a replica.
 func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
 	b.mu.Lock()
+	if b.asleep(beat.At) {
+		b.woke = beat.At
+	}
 	b.vouched = beat.At
 	holds := b.book.holds(beat.At)
 	leads := make(map[peer.ID]partitionSet, len(b.listeners))
@@ -324,6 +327,8 @@ func spareFollowers(messages map[peer.ID]*message, leads map[peer.ID]partitionSe
 	maps.DeleteFunc(messages, func(id peer.ID, _ *message) bool { return !needed[id] })
 }
 
+func (b *Beacon) asleep(now int64) bool { return b.vouched != 0 && now-b.vouched > longPause }
+
 // checkContinuity sets the time of the next beat, and starts a new run if
 // senders may have been missed since the last.
 func (b *Beacon) checkContinuity() {
@@ -357,7 +362,7 @@ func (b *Beacon) checkContinuity() {
 // forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.
 func (b *Beacon) forgetOldTime() {
 	flights := b.book.flights
-	b.book, b.last, b.vouched, b.skew = newBook(b.cfg.Partitions), 0, 0, 0
+	b.book, b.last, b.vouched, b.woke, b.skew = newBook(b.cfg.Partitions), 0, 0, 0, 0
 	b.book.flights = flights
 	for f := range flights {
 		f.began, f.arrived = b.now(), b.now()

@@ -124,6 +124,18 @@ func (b *book) accept(f *flight, now int64) {
 	}
 }
 
+// mislay is refuse for a request that failed because the intake stood still. The freeze
+// answers for what came before its points. If it held the watermark where it stands, it would
+// hand the ceiling of one freeze on to the next, and pauses in a row would stop alerts for good.
+func (b *book) mislay(f *flight, reason, detail string, now int64) {
+	if r := b.refusals[f.terms.Tenant]; !f.covered || r != nil && r.Until > f.arrived {
+		b.refuse(f, reason, detail, now)
+		return
+	}
+	from := min(f.oldest, f.arrived) - f.terms.Lateness
+	b.late.add(f, watermark.Hold{Kind: watermark.InFlight, From: from, To: now, Seen: now, Until: now + f.terms.Horizon}, now)
+}
+
 func (b *book) refuse(f *flight, reason, detail string, now int64) {
 	r := b.refusals[f.terms.Tenant]
 	if r == nil {

@@ -282,6 +282,18 @@ func intakeFaults() []fault {
 				w.nodes[i%4].resume()
 			}
 		}},
+		{name: "a 40 s pause every 80 s", within: 240 * sec, script: func(w *trial) {
+			for i := range 8 {
+				n := w.nodes[i%4]
+				n.pause()
+				n.unread.Store(true)
+				w.pass(40 * sec)
+				n.resume()
+				w.pass(step)
+				n.unread.Store(false)
+				w.pass(40*sec - step)
+			}
+		}},
 		{name: "rolling restart", within: oneRuleRun, script: func(w *trial) {
 			w.each(func(n *node) {
 				w.stop(n, 4*sec)

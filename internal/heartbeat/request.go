@@ -127,7 +127,13 @@ func (r Request) Accepted() {
 
 // Refused reports that the request will be sent again: it got a 503, or its sender gave up waiting.
 func (r Request) Refused(reason, detail string) {
-	r.end(func(b *book, now int64) { b.refuse(r.flight, reason, detail, now) })
+	r.end(func(b *book, now int64) {
+		if r.flight.arrived < r.beacon.woke || r.beacon.asleep(now) {
+			b.mislay(r.flight, reason, detail, now)
+		} else {
+			b.refuse(r.flight, reason, detail, now)
+		}
+	})
 }
 
 // Rejected reports a 4xx. The request will not come again, but if it had valid
