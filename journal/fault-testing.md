@@ -88,7 +88,7 @@ Three things are left open.
   so a stray signal is possible, but that is a guess. A node's log now ends with the signal that killed it.
 - With the test and four nodes all confined to one busy core, the watermark passed requests that had been started up to 6 s before. [It was real, and is fixed](unread-requests.md). With the
   test on cores of its own it did not happen in three short runs. Those showed something else: a core that held 50,000 points a second acknowledged about 6,000 when offered 100,000, with the clients' timeouts cut to a fifth.
-- Faults less than a retry horizon apart can stop alerts for as long as they go on, if each makes a write fail: four pauses of 30 s, 50 s apart, delayed a window by 341 s. That is by design, and `TidemarkAlertsDelayed` says so.
+- Faults less than a retry horizon apart can stop alerts for as long as they go on, if each makes a write fail: four pauses of 30 s, 50 s apart, delayed a window by 341 s. For pauses [that has been fixed](watermarks.md#faults-in-a-row). For refusals it is by design, and `TidemarkAlertsDelayed` says so.
 
 ## The scenarios at true speed
 

@@ -80,6 +80,27 @@ The price is that a partition whose only series from that node have just died ca
 It now also takes the sign from its other losses of the last ten minutes, which a rolling restart soon supplies. That is 42 s over three fleets, and 61.5 s for the worst of ten.
 A single node takes no sign at all: new series there used to pass for moved ones.
 
+## Senders that roam
+
+A host that dies while its last intake is lost looks like a sender with one address. If it is over a tenth of a small tenant's roll, its own page waits out the roll call: 740 s in the benchmark.
+Nothing that happens after the loss tells the two apart, but what came before can. A sender behind a balancer changes intakes all the time. So each series keeps a score in a spare byte, up two for a write through another intake
+and down one otherwise. A roll that after 62 s lacks only such series is ended, unless a second intake is away, which might be the other address that they knew. They also serve as the sign of a balancer after a clean stop.
+
+| `TestFaults`, longest delay in ten fleets | Before | Now | False pages, short windows |
+|---|---|---|---|
+| An intake is lost for good as a quarter of the hosts die | the whole roll call | 136 s | 0 |
+| A quick rolling restart as they do | 62 s | 42 s | 0 |
+
+One change of intake is not enough, since a wiped node returns under a new ID. A header that a proxy adds would not do either: the proxy may stand before one node. A balancer that keeps each connection on one node gives no sign, and there the wait remains.
+
+## Faults in a row
+
+Each loss has its own ceiling, yet pauses of 40 s, 80 s apart, stopped alerts for as long as they went on: 710 s for eight of them in `TestFaults`. The link was the senders that had given up on the paused node. It found their requests
+when it woke and held the watermark *where it stood*, which was the freeze's ceiling, and the next loss took that hold over. Such a request now holds at its own points, and the longest delay is 228 s however many pauses come.
+
+The same for every refusal would end the delay under any run of faults, and was dropped on paper. A sender that tries its newest points first is refused with fresh ones all through an outage, and would be passed.
+So refusals less than a horizon apart still hold a tenant for as long as they go on.
+
 ## Slow clocks
 
 A sender whose clock is 3 minutes slow holds nothing in good health, since its points are behind the watermark. But a 90 s outage and its horizon put the watermark further back than that. From then on

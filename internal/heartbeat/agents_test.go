@@ -209,7 +209,8 @@ func (f *fleet) write(a *agent, r *request) bool {
 	all := true
 	for id, s := range a.series {
 		if p := f.partitions[id]; p.available() && r.via.reaches(p.leader) {
-			s.via, s.at = uint32(r.via.id), p.state.Clock()
+			s.Note(uint32(r.via.id), 0)
+			s.at = p.state.Clock()
 		} else {
 			all = false
 		}

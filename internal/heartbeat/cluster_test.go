@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/roster"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -73,8 +74,8 @@ type partition struct {
 
 type stored struct {
 	tenant string
-	via    uint32
 	at     int64
+	roster.Record
 }
 
 // newCluster starts its nodes, after letting each function change them.
@@ -283,8 +284,9 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 			return
 		}
 		r.on.logged, r.on.ticks = r.on.logged+len(entry), r.on.ticks+1
-		r.unaware.Apply(entry, func(uint32, int64) map[string]int { return nil })
-		done(r.state.Apply(entry, r.census), nil)
+		nobody := func(uint32, int64) map[string]int { return nil }
+		r.unaware.Apply(entry, nobody, nobody)
+		done(r.state.Apply(entry, r.census(true), r.census(false)), nil)
 	}
 	if r.available() {
 		commit()
@@ -293,14 +295,16 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 	r.waiting = append(r.waiting, commit)
 }
 
-func (p *partition) census(via uint32, since int64) map[string]int {
-	count := map[string]int{}
-	for _, s := range p.series {
-		if s.via == via && s.at >= since {
-			count[s.tenant]++
+func (p *partition) census(roamers bool) watermark.Census {
+	return func(via uint32, since int64) map[string]int {
+		count := map[string]int{}
+		for _, s := range p.series {
+			if s.Via == via && s.at >= since && (roamers || !s.Roams()) {
+				count[s.tenant]++
+			}
 		}
+		return count
 	}
-	return count
 }
 
 func (p *partition) hasMajority(n *node) bool {

@@ -272,6 +272,11 @@ func intakeFaults() []fault {
 	}
 	return []fault{
 		{name: "intake crashed for good", within: 140 * sec, settle: 10 * sec, script: func(w *trial) { w.nodes[0].kill() }},
+		{name: "same, as hosts die", within: 140 * sec, settle: 10 * sec, script: func(w *trial) {
+			w.pass(300 * sec)
+			w.oneAgentIn(4, func(a *agent) { a.dead = true })
+			w.nodes[0].kill()
+		}},
 		{name: "intake paused 120 s", script: pauseOne},
 		{name: "same, with enough agents to page", crowd: 4, needs: freeze, script: pauseOne},
 		{name: "a 5 s pause every 80 s", within: 125 * sec, script: func(w *trial) {

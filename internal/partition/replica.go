@@ -132,7 +132,7 @@ func (r *Replica) Apply(index uint64, entry []byte) any {
 	case kindWrite:
 		result = r.applyWrite(in)
 	case kindWatermark:
-		result = r.watermark.Apply(in.Rest(), r.shard.Census)
+		result = r.watermark.Apply(in.Rest(), r.shard.Census, r.shard.Residents)
 	case kindRules:
 		result = r.rules.Apply(in.Rest())
 	case kindFence:

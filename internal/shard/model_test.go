@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/roster"
 )
 
 // A model is a shard as plainly as it can be written.
@@ -24,6 +25,7 @@ type modelSeries struct {
 	points map[int64]string
 	known  bool
 	origin Origin
+	trail  roster.Record
 }
 
 func (m model) append(tenant string, from Origin, batch []series.Series, all []series.Labels) (unknown []int) {
@@ -37,7 +39,11 @@ func (m model) append(tenant string, from Origin, batch []series.Series, all []s
 			unknown = append(unknown, i)
 			continue
 		}
+		if !ms.known {
+			ms.trail = roster.Record{}
+		}
 		ms.known, ms.origin = true, from
+		ms.trail.Note(from.Via, 0)
 		put := func(t int64, v string) {
 			if _, taken := ms.points[t]; !taken {
 				ms.points[t] = v
@@ -59,10 +65,10 @@ func (m model) forget(before int64) {
 	}
 }
 
-func (m model) census(via uint32, since int64) map[string]int {
+func (m model) census(via uint32, since int64, roamers bool) map[string]int {
 	census := map[string]int{}
 	for _, s := range m {
-		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 {
+		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 && (roamers || !s.trail.Roams()) {
 			census[s.tenant]++
 		}
 	}
@@ -284,7 +290,8 @@ func (s *simulation) check() {
 	}
 
 	r, since := s.replicas[sel.Partitions[0]], s.now-s.rng.Int64N(200_000)
-	require.Equal(s.t, r.model.census(1<<28, since), r.Census(1<<28, since))
+	require.Equal(s.t, r.model.census(1<<28, since, true), r.Census(1<<28, since))
+	require.Equal(s.t, r.model.census(1<<28, since, false), r.Residents(1<<28, since))
 	active, newest := r.model.tenant(sel.Tenant)
 	require.Equal(s.t, active, r.Active(sel.Tenant))
 	require.Equal(s.t, newest, r.Newest(sel.Tenant))

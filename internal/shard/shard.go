@@ -156,7 +156,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 			slot = sh.addSeries(t, s)
 		}
 		rec := sh.roster.Get(slot)
-		rec.Via, rec.At = from.Via, at
+		rec.Note(from.Via, at)
 		if points > 0 {
 			minT, maxT := bounds(s)
 			rec.Life = rec.Life.Join(roster.Between(minT, maxT))
@@ -238,12 +238,19 @@ func (sh *Shard) Forget(before int64) {
 }
 
 // Census counts, by tenant, the known series last written through via in the second of since or later.
-func (sh *Shard) Census(via uint32, since int64) map[string]int {
+func (sh *Shard) Census(via uint32, since int64) map[string]int { return sh.census(via, since, true) }
+
+// Residents is Census without the series that are in the habit of changing intakes.
+func (sh *Shard) Residents(via uint32, since int64) map[string]int {
+	return sh.census(via, since, false)
+}
+
+func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	counts, limit := make([]int, len(sh.numbered)), seconds(since)
 	for _, rec := range sh.roster.All() {
-		if rec.Via == via && rec.At >= limit && !rec.Forgotten {
+		if rec.Via == via && rec.At >= limit && !rec.Forgotten && (roamers || !rec.Roams()) {
 			counts[rec.Tenant]++
 		}
 	}

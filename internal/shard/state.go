@@ -17,7 +17,10 @@ import (
 
 // A checkpoint's state names its files, and holds what changes about a series with
 // every write, in about five bytes. The layout is in docs/formats/shard.md.
-const stateVersion = 1
+const (
+	stateVersion = 2
+	roamings     = roster.MaxRoaming + 1
+)
 
 // appendState needs the members in order of tenant and serial number.
 func (c *checkpoint) appendState(b []byte) []byte {
@@ -50,11 +53,13 @@ func (c *checkpoint) appendState(b []byte) []byte {
 				step |= 1
 			}
 			b = binary.AppendUvarint(b, step)
-			if i, ok := vias[m.Via]; ok {
-				b = codec.AppendCount(b, i)
-			} else {
-				b = binary.LittleEndian.AppendUint32(codec.AppendCount(b, len(vias)), m.Via)
-				vias[m.Via] = len(vias)
+			via, named := vias[m.Via]
+			if !named {
+				via = len(vias)
+				vias[m.Via] = via
+			}
+			if b = codec.AppendCount(b, via*roamings+int(m.Roaming)); !named {
+				b = binary.LittleEndian.AppendUint32(b, m.Via)
 			}
 			b = binary.AppendVarint(b, int64(int32(m.At-last.At)))
 			b = binary.AppendVarint(binary.AppendVarint(b, int64(m.Life.First-last.Life.First)), int64(m.Life.Last-last.Life.Last))
@@ -168,11 +173,12 @@ func (r *restorer) readTenant() error {
 }
 
 func (r *restorer) readRecord() roster.Record {
-	via := r.state.Uvarint()
+	both := r.state.Uvarint()
+	via := both / roamings
 	if via >= uint64(len(r.vias)) {
 		via, r.vias = uint64(len(r.vias)), append(r.vias, r.state.Uint32())
 	}
-	r.last.Via = r.vias[via]
+	r.last.Via, r.last.Roaming = r.vias[via], uint8(both%roamings)
 	r.last.At += uint32(r.state.Varint())
 	r.last.Life.First += int32(r.state.Varint())
 	r.last.Life.Last += int32(r.state.Varint())

@@ -8,7 +8,7 @@
 //	             └─▶ head ───────────checkpoint─▶ blocks ─▶ merged ─▶ expired
 //
 // What callers may rely on:
-//   - Which series a shard knows, and so Append's result, Census and Newest, depend
+//   - Which series a shard knows, and so Append's result, Census, Residents and Newest, depend
 //     only on the calls to Append and Forget, never on when checkpoints were taken.
 //   - Of two points of a series with one timestamp, reads give the one appended first.
 //     Append does not look for the other: heads and blocks keep the order of the log,

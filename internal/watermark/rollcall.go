@@ -136,6 +136,31 @@ func (l *loss) judgeBack(r *roll, now int64, others company) {
 	}
 }
 
+// excuseRoamers ends the rolls that lack only series which used to go from intake to
+// intake. Their senders know another address, so if they stay away, they are dead.
+func (s *State) excuseRoamers(l *loss, residents Census) {
+	// Their other address may be that of another lost intake.
+	alsoAway := func(other *loss) bool {
+		return other != l && other.intake != 0 && other.back == 0 && other.at > l.at-longestCall
+	}
+	if !l.calling() || l.back == 0 && (s.now-l.at < recent || slices.ContainsFunc(s.losses, alsoAway)) {
+		return
+	}
+	missing := residents(uint32(l.intake), l.clock-recent)
+	for tenant, r := range l.rolls {
+		switch {
+		case r.done || r.stale:
+		case l.back != 0:
+			l.moved = l.moved || missing[tenant] < r.missing
+		case missing[tenant] == 0:
+			if r.tail = l.at + stragglers; l.manner == saidGoodbye {
+				r.early = s.now
+			}
+			l.finish(r, s.now)
+		}
+	}
+}
+
 func (l *loss) finish(r *roll, now int64) {
 	r.done, r.tail = true, min(r.tail, now)
 	l.last = max(l.last, r.tail)

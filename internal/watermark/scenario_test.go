@@ -26,6 +26,7 @@ const zero = 1_800_000_000 * second
 //	gap S               time passes without a tick
 //	start I [NAME]      also restarts; lose I, goodbye I, return I
 //	write I FROM TO     series FROM to TO come through intake I
+//	roam I FROM TO      the same, as one of many intakes that they take in turn
 //	refuse I            a refusal goes into I's next beat
 //	late I FROM TO      so does a hold of 10 s on points between two times
 //	horizon S, release
@@ -58,8 +59,9 @@ type scenario struct {
 }
 
 type origin struct {
-	via uint32
-	at  int64
+	via   uint32
+	at    int64
+	roams bool
 }
 
 func newScenario(t testing.TB) *scenario {
@@ -98,9 +100,9 @@ func (s *scenario) play(words []string) {
 		s.intakes[id] = s.idle[id]
 	case "goodbye":
 		s.intakes[id].Goodbye = true
-	case "write":
+	case "write", "roam":
 		for series := n[1]; series <= n[2]; series++ {
-			s.series[series] = origin{uint32(id), s.state.Clock()}
+			s.series[series] = origin{uint32(id), s.state.Clock(), words[0] == "roam"}
 		}
 	case "refuse":
 		s.hold(id, Hold{Kind: Refused, Until: s.now + s.terms.Horizon, Reason: "overload"})
@@ -141,8 +143,8 @@ func (s *scenario) apply(entry []byte) {
 	twin, err := Restore(s.state.Snapshot())
 	require.NoError(s.t, err)
 	before := s.state.MarkOn(s.terms)
-	require.Nil(s.t, s.state.Apply(entry, s.census))
-	require.Nil(s.t, twin.Apply(entry, s.census))
+	require.Nil(s.t, s.state.Apply(entry, s.census, s.residents))
+	require.Nil(s.t, twin.Apply(entry, s.census, s.residents))
 	require.Equal(s.t, s.state.Snapshot(), twin.Snapshot())
 	require.Equal(s.t, s.state.ExplainOn(s.terms), twin.ExplainOn(s.terms))
 
@@ -156,10 +158,16 @@ func (s *scenario) apply(entry []byte) {
 	s.log = append(s.log, entry)
 }
 
-func (s *scenario) census(via uint32, since int64) map[string]int {
+func (s *scenario) census(via uint32, since int64) map[string]int { return s.count(via, since, true) }
+
+func (s *scenario) residents(via uint32, since int64) map[string]int {
+	return s.count(via, since, false)
+}
+
+func (s *scenario) count(via uint32, since int64, roamers bool) map[string]int {
 	count := map[string]int{}
 	for _, o := range s.series {
-		if o.via == via && o.at >= since {
+		if o.via == via && o.at >= since && (roamers || !o.roams) {
 			count[s.terms.Tenant]++
 		}
 	}

@@ -114,8 +114,8 @@ func (s *State) find(id peer.ID) (int, bool) {
 }
 
 // Apply takes the next entry of the log. It returns nil, or the error for which
-// it ignored a malformed entry.
-func (s *State) Apply(entry []byte, census Census) any {
+// it ignored a malformed entry. residents leaves out the series that are in the habit of changing intakes.
+func (s *State) Apply(entry []byte, census, residents Census) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if isRelease(entry) {
@@ -131,13 +131,13 @@ func (s *State) Apply(entry []byte, census Census) any {
 	if err != nil {
 		return err
 	}
-	s.tick(t, census)
+	s.tick(t, census, residents)
 	return nil
 }
 
 // tick places holds first and records losses next, so that both take their
 // ceilings from where things stood before the clock moves.
-func (s *State) tick(t *Tick, census Census) {
+func (s *State) tick(t *Tick, census, residents Census) {
 	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
 	before := s.now
 	s.now = max(t.Now, t.All)
@@ -169,6 +169,7 @@ func (s *State) tick(t *Tick, census Census) {
 	for _, l := range s.losses {
 		if l.calling() && s.now >= l.nextCall {
 			l.call(s.now, s.company(), census)
+			s.excuseRoamers(l, residents)
 		}
 	}
 	s.advance(t.Now)

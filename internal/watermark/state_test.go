@@ -66,7 +66,7 @@ func TestClockGoesNoFurtherThanTheLeaderAllows(t *testing.T) {
 	s := New()
 	for now := int64(zero); now < zero+5*second; now += second {
 		tick := Tick{Now: now, Beats: []Beat{{Intake: 1, Run: 1, At: now + 10*minute}}}
-		s.Apply(tick.Encode(), nil)
+		s.Apply(tick.Encode(), nil, nil)
 		require.Equal(t, now, s.Clock())
 	}
 }
@@ -86,7 +86,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		state, err := Restore(snapshot)
 		require.NoError(t, err)
-		if state.Apply(entry, s.census) != nil {
+		if state.Apply(entry, s.census, s.residents) != nil {
 			require.Equal(t, snapshot, state.Snapshot(), "a malformed entry must change nothing")
 		}
 		state.ExplainOn(s.terms)
@@ -102,7 +102,7 @@ func FuzzRestore(f *testing.F) {
 		if state, err := Restore(snapshot); err == nil {
 			for _, entry := range s.log {
 				state.ExplainOn(s.terms)
-				state.Apply(entry, s.census)
+				state.Apply(entry, s.census, s.residents)
 			}
 		}
 	})

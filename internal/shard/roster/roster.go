@@ -25,7 +25,26 @@ type Record struct {
 	At     uint32 // when, in Unix seconds
 	// A forgotten series can't be found by its ID. It can be read until it is archived.
 	Forgotten bool
+	// Roaming rises by two with each write through another intake than the last, and falls by one with any other.
+	Roaming uint8
 }
+
+// MaxRoaming bounds Record.Roaming.
+const MaxRoaming = 15
+
+// Note records a write through an intake.
+func (rec *Record) Note(via, at uint32) {
+	if via != rec.Via && rec.Via != 0 {
+		rec.Roaming = min(rec.Roaming+2, MaxRoaming)
+	} else {
+		rec.Roaming = max(rec.Roaming, 1) - 1
+	}
+	rec.Via, rec.At = via, at
+}
+
+// Roams reports whether the series' sender goes from intake to intake as a habit. It
+// takes three changes, since a sender with one address sees one whenever that node is wiped.
+func (rec *Record) Roams() bool { return rec.Roaming > 4 }
 
 // A Roster is not safe for concurrent use while it is written.
 type Roster struct {

@@ -92,7 +92,8 @@ func (m *machine) Apply(index uint64, entry []byte) any {
 			m.points = append(m.points, at)
 		}
 	case kindTick:
-		m.marks.Apply(r.Rest(), func(uint32, int64) map[string]int { return nil })
+		nobody := func(uint32, int64) map[string]int { return nil }
+		m.marks.Apply(r.Rest(), nobody, nobody)
 		w.Require(m.marks.MarkOn(terms) >= before, "watermark: it goes back in group %d", g.id)
 		m.chain = xxh3.HashSeed(m.marks.Snapshot(), m.chain)
 	case kindRules:
