@@ -53,3 +53,8 @@ Holding the log for it would in the end refuse everybody's writes for one slow n
 
 Proposals are refused while free space is under 16 MiB and a quarter of the log, so that checkpoints can still be written and the log trimmed. One full follower is simply left without entries. Only when a majority needs it does the leader refuse.
 If something else takes the last byte, the write is tried again every tick, from where it stopped. There is no ballast file: what filled the disk from outside has to be removed from outside.
+
+That had only met a simulated disk, so a throw-away test put one node, and then three, on small tmpfs mounts, with three senders writing random values. They filled 200 MB by themselves, got 503, and went on when it grew.
+Then another program took the last byte 14 times, each time as a checkpoint was asked for, and four times all nodes were killed and started on the full disk. Checkpoints failed halfway and were written later, no node stopped,
+and all 79 and 85 million acknowledged points were there after a last restart. Two things are short of ideal. A write that is under way when the last byte goes waits its ten seconds for the 503. And a node that starts with no room at all
+may be unable to record an election, so it marks its answers incomplete until there is some.

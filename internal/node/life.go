@@ -105,6 +105,7 @@ func (l *life) awaitEnd(ctx, working context.Context) error {
 		select {
 		case <-changed:
 		case <-ctx.Done():
+			l.cfg.Logger.Info("stopping", "why", context.Cause(ctx))
 			return ctx.Err()
 		case <-working.Done():
 			return nil

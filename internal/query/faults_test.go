@@ -192,6 +192,23 @@ func TestAHedgeIsMadeOnlyWhenANodeStalls(t *testing.T) {
 	})
 }
 
+func TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond(t *testing.T) {
+	for name, third := range map[string]querytest.Fault{"and the third": querytest.PausesOnRead, "the third is behind": querytest.Behind} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w world) {
+				w.Nodes[4].Set(third)
+				w.writeAll("up", epoch+1, 1)
+				for _, n := range w.Nodes[2:4] {
+					n.Set(querytest.PausesOnRead)
+				}
+				a := w.ask("sum(up)")
+				require.False(w, a.Complete)
+				require.Less(w, a.Stats.Total, time.Second)
+			})
+		})
+	}
+}
+
 func TestWithoutAMajorityTheAnswerIsMarkedWithinASecond(t *testing.T) {
 	for name, fault := range map[string]querytest.Fault{"killed": querytest.Killed, "paused": querytest.Paused} {
 		t.Run(name, func(t *testing.T) {

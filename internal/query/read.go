@@ -25,6 +25,8 @@ const (
 	// untried, and laterPatience once they have all been behind.
 	firstPatience = 20 * time.Millisecond
 	laterPatience = 200 * time.Millisecond
+	// recheckAfter is when a slow read begins to ask who is left, so as not to wait for that afterwards.
+	recheckAfter = 150 * time.Millisecond
 	// unservedLimit is how long a partition with a majority may go without a
 	// replica that can serve it before it is named missing.
 	unservedLimit = 10 * time.Second
@@ -214,7 +216,9 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.R
 				r.miss(p)
 			}
 		}
+		timer, whoIsLeft := r.recheck(ctx, partitions)
 		result := fanout.Run(ctx, r.fanout, r.job(tasks, alive, patience), partitions)
+		unfired := timer.Stop()
 		replies, partitions = append(replies, result.Replies...), result.Unserved
 		if result.Err != nil || len(partitions) == 0 {
 			return replies, result.Err
@@ -241,11 +245,29 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.R
 		if len(partitions) == 0 {
 			return replies, nil
 		}
-		// The first survey's needs still hold. This one only says who is left.
-		if alive, err = r.prober.Survey(ctx, partitions); err != nil {
+		if unfired {
+			timer.Reset(0)
+		}
+		if alive, err = whoIsLeft(); err != nil {
 			return nil, err
 		}
 		patience = laterPatience
+	}
+}
+
+// recheck starts a survey that only says who is left; the first survey's needs still hold.
+// It runs when the timer fires, and wait returns its result.
+func (r *read) recheck(ctx context.Context, partitions []series.Partition) (_ *time.Timer, wait func() (*probe.Survey, error)) {
+	var alive *probe.Survey
+	var err error
+	done := make(chan struct{})
+	timer := time.AfterFunc(recheckAfter, func() {
+		defer close(done)
+		alive, err = r.prober.Survey(ctx, partitions)
+	})
+	return timer, func() (*probe.Survey, error) {
+		<-done
+		return alive, err
 	}
 }
 

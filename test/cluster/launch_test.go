@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,19 @@ func patiently(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+func TestANodeThatEndsUnaskedSaysWhy(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	for signal, ending := range map[syscall.Signal]string{syscall.SIGKILL: "signal: killed", syscall.SIGTERM: "exit status 0"} {
+		require.NoError(t, syscall.Kill(n.PID(), signal))
+		<-n.Exited()
+		require.True(t, n.Crashed())
+		require.Equal(t, ending, n.Ending())
+		require.NoError(t, n.Restart(patiently(t)))
+	}
+	log, err := os.ReadFile(n.Log())
+	require.NoError(t, err)
+	require.Contains(t, string(log), "terminated signal received")
 }

@@ -104,11 +104,11 @@ func (s *servers) dirs() []string {
 	return each(s, s.dataDirs, func(n *rig.Node) string { return n.Data })
 }
 
-// crashed returns the logs of the nodes that ended without being told to.
+// crashed returns the logs of the nodes that ended without being told to, and how each did.
 func (s *servers) crashed() (logs []string) {
 	for _, n := range each(s, nil, func(n *rig.Node) *rig.Node { return n }) {
 		if n.Crashed() {
-			logs = append(logs, n.Log())
+			logs = append(logs, fmt.Sprintf("%s (%s)", n.Log(), n.Ending()))
 		}
 	}
 	return logs
@@ -140,6 +140,10 @@ func (s *servers) confine() error {
 }
 
 func (s *servers) signal(node int, sig syscall.Signal) error {
+	// The ID of a process that has ended may be another's by now.
+	if s.cluster != nil && !s.nodes()[node].Running() {
+		return fmt.Errorf("node %d has ended (%s)", node, s.nodes()[node].Ending())
+	}
 	return syscall.Kill(s.pids()[node], sig)
 }
 

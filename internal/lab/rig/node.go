@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -33,6 +34,7 @@ type Node struct {
 	process *os.Process
 	exited  chan struct{}
 	stopped bool
+	ending  string
 }
 
 // MarshalJSON gives the node's entry in cluster.json.
@@ -86,6 +88,13 @@ func (n *Node) Running() bool {
 // Crashed reports whether the process has ended without being told to.
 func (n *Node) Crashed() bool { return n.wanted() && !n.Running() }
 
+// Ending says how the process last ended: its exit status, or the signal that killed it.
+func (n *Node) Ending() string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ending
+}
+
 func (n *Node) wanted() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -111,23 +120,35 @@ func (n *Node) Start() error {
 			return err
 		}
 	}
-	if err := cmd.Start(); err != nil {
-		_ = log.Close()
-		return fmt.Errorf("starting %s: %w", n.Name, err)
-	}
+	started := make(chan error)
+	go n.tend(cmd, log, lines, started)
+	return <-started
+}
+
+// tend sees a process from its start to its end.
+func (n *Node) tend(cmd *exec.Cmd, log *os.File, lines io.Reader, started chan<- error) {
+	// Linux kills a child that is to die with its parent as soon as the thread that started it ends.
+	runtime.LockOSThread()
 	exited := make(chan struct{})
+	defer close(exited)
+	defer log.Close()
+	if err := cmd.Start(); err != nil {
+		started <- fmt.Errorf("starting %s: %w", n.Name, err)
+		return
+	}
 	n.mu.Lock()
 	n.process, n.exited, n.stopped = cmd.Process, exited, false
 	n.mu.Unlock()
-	go func() {
-		defer close(exited)
-		defer log.Close()
-		n.relay(io.TeeReader(lines, log))
-		if err := cmd.Wait(); err != nil {
-			fmt.Fprintln(log, "the process ended:", err)
-		}
-	}()
-	return nil
+	started <- nil
+
+	n.relay(io.TeeReader(lines, log))
+	_ = cmd.Wait() // ProcessState says the same.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ending = cmd.ProcessState.String()
+	if !n.stopped {
+		fmt.Fprintln(log, "the process ended unasked:", n.ending)
+	}
 }
 
 func (n *Node) relay(log io.Reader) {
@@ -155,7 +176,7 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		select {
 		case <-n.Exited():
 			log, _ := os.ReadFile(n.Log())
-			return fmt.Errorf("%s has exited; %s ends with:\n%s", n.Name, n.Log(), log[max(0, len(log)-2000):])
+			return fmt.Errorf("%s has ended (%s); %s ends with:\n%s", n.Name, n.Ending(), n.Log(), log[max(0, len(log)-2000):])
 		case <-ctx.Done():
 			return fmt.Errorf("%s is not ready (%v): %w", n.Name, err, ctx.Err())
 		case <-time.After(50 * time.Millisecond):

@@ -109,7 +109,7 @@ func (l *local) crashed() error {
 	defer l.mu.Unlock()
 	for _, n := range l.nodes {
 		if n.Crashed() {
-			return fmt.Errorf("%s exited unbidden; see %s", n.Name, n.Log())
+			return fmt.Errorf("%s exited unbidden (%s); see %s", n.Name, n.Ending(), n.Log())
 		}
 	}
 	return nil
