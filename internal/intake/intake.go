@@ -96,6 +96,9 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	in.begin(r)
 	r.seen(ctx)
 	written, err := in.run(ctx, r)
+	if refusal, ok := errors.AsType[*admit.Refusal](err); ok && !refusal.Final && refusal.Reason != admit.Unavailable {
+		clock.Sleep(ctx, in.limiter.Brake(r.Tenant, r.Length))
+	}
 	return written, r.report(ctx, err)
 }
 
@@ -150,7 +153,7 @@ func (r *request) report(ctx context.Context, err error) error {
 }
 
 func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
-	refusal := in.limiter.Exhausted(r.tenant, r.Backfill)
+	refusal := cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.guard.Requests.Hopeless(r.Tenant, r.Backfill))
 	if refusal == nil && r.Backfill {
 		refusal = in.guard.MayBackfill()
 	}
@@ -197,6 +200,11 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	expected := a.body.Expected(r.Encoding)
 	estimate := min(requestOverhead+3*expected, in.guard.Largest())
 	if pass, refusal = in.guard.Requests.Enter(ctx, r.Tenant, r.Backfill, estimate); refusal != nil {
+		return nil, refusal
+	}
+	// It may have waited while others used up the tenant's points.
+	if refusal = in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
+		pass.Leave()
 		return nil, refusal
 	}
 	j, inflater := in.jobs.get(expected), in.inflaters.get(expected)

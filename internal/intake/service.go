@@ -119,16 +119,15 @@ func (s *Service) watch(ctx context.Context) error {
 			return nil
 		}
 	}
-	var lags [5]time.Duration
-	for {
-		for i := range lags {
+	for lags := []time.Duration(nil); ; lags = lags[:0] {
+		for end := s.cfg.Clock.Mono() + admit.TurnLength; s.cfg.Clock.Mono() < end; {
 			due := s.cfg.Clock.Mono() + sampleLagEvery
 			if !clock.Sleep(ctx, sampleLagEvery) {
 				return nil
 			}
 			// A timer's goroutine jumps the queue. This puts it at the back, where requests wait.
 			runtime.Gosched()
-			lags[i] = s.cfg.Clock.Mono() - due
+			lags = append(lags, s.cfg.Clock.Mono()-due)
 		}
 		slices.Sort(lags[:])
 		s.lag.Observe(lags[len(lags)/2].Seconds())

@@ -3,6 +3,7 @@ package admit
 import (
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	// A request waits at a Gate for about as long as a failover holds up those ahead of it.
 	maxWait = 5 * time.Second
+	// A refusal delays its tenant's alerts, and so is put off. But while there are some anyway, the queue is kept this short.
+	shortWait = time.Second
 	// Each waiter keeps a connection and a goroutine.
 	maxWaiters          = 8192
 	maxWaitersPerTenant = 2048
@@ -20,19 +23,21 @@ const (
 // A tenant may hold no more than is still free. So one greedy tenant gets half
 // of the capacity, two get a third each, and a tenant that holds little always
 // finds room at once. Backfill is counted apart from a tenant's live data, and
-// enters only while half of the capacity is free.
+// enters only while half of the capacity is free. Of those that wait, live data
+// goes first, and then whoever has lately been given least.
 //
-// What a tenant holds is also how fast it can write, so the same bound shares
-// the processors: see [Gate.Pace].
+// What is under way is also what the processors have to do, so a Gate can share those too: see [Gate.Pace].
 type Gate struct {
 	mu       sync.Mutex
 	capacity int
 	used     int
-	backfill flow
-	pace     pace
-	shares   map[shareKey]*share
-	turns    list.List // of the *share that have waiters, next to be served first
-	waiters  int
+	// A huge request counts as a quarter of the capacity, so that it can enter
+	// beside others. The rest of all such requests is here, and has a bound of its own.
+	beyond  int
+	pace    *pace // nil unless the Gate is paced
+	shares  map[shareKey]*share
+	queued  []*share // those that have waiters
+	waiters int
 }
 
 type shareKey struct {
@@ -42,87 +47,109 @@ type shareKey struct {
 
 type share struct {
 	shareKey
-	held    int
-	flow    *flow
+	held int
+	flow
 	waiters list.List // of *waiter
-	turn    *list.Element
+	// refusedAt is when it last had a request refused for want of room.
+	refusedAt time.Time
 }
 
 type waiter struct {
 	bytes   int
-	entered chan struct{}
+	since   time.Time
+	entered chan Pass
 }
 
 // A Pass is the room that one request holds.
 type Pass struct {
-	gate  *Gate
-	share *share
-	bytes int
+	gate          *Gate
+	share         *share
+	bytes, beyond int
+	stamp         stamp
 }
 
 // NewGate returns a Gate for so many bytes.
 func NewGate(capacity int) *Gate {
-	return &Gate{capacity: capacity, pace: newPace(), shares: map[shareKey]*share{}}
+	return &Gate{capacity: capacity, shares: map[shareKey]*share{}}
 }
 
-// Limit changes the capacity. Passes already given stay.
-func (g *Gate) Limit(capacity int) {
+// Turn sets the capacity, and lets what tenants were given fade. It is to be
+// called about ten times a second. Passes already given stay.
+func (g *Gate) Turn(capacity int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.capacity = capacity
-	g.serveTurns(g.turns.Len())
+	for key, s := range g.shares {
+		if s.recent *= fading; s.held+s.waiters.Len() == 0 && s.recent+s.usual < 1 {
+			delete(g.shares, key)
+		}
+	}
+	g.serve()
 }
 
 // Load returns the bytes held and the number of requests waiting.
 func (g *Gate) Load() (bytes, waiting int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.used, g.waiters
+	return g.used + g.beyond, g.waiters
+}
+
+// Hopeless refuses a tenant whose queue moves too slowly for one more request, which then need not even be read.
+func (g *Gate) Hopeless(tenant string, backfill bool) *Refusal {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.shares[shareKey{tenant, backfill}]
+	if s != nil && s.waiters.Len() > 0 && time.Since(s.refusedAt) < 2*maxWait && time.Since(s.first().since) > shortWait {
+		return g.refuse(s)
+	}
+	return nil
 }
 
 // Try takes room if the tenant can have it at once.
 func (g *Gate) Try(tenant string, backfill bool, bytes int) (Pass, bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.shareOf(tenant, backfill)
-	return g.try(s, g.clamp(bytes))
+	return g.try(g.shareOf(tenant, backfill), bytes)
 }
 
 // Enter takes room, and waits some seconds for it if need be.
 func (g *Gate) Enter(ctx context.Context, tenant string, backfill bool, bytes int) (Pass, *Refusal) {
 	g.mu.Lock()
-	s, bytes := g.shareOf(tenant, backfill), g.clamp(bytes)
+	defer g.mu.Unlock()
+	s := g.shareOf(tenant, backfill)
 	if pass, ok := g.try(s, bytes); ok {
-		g.mu.Unlock()
 		return pass, nil
 	}
 	if s.waiters.Len() >= maxWaitersPerTenant || g.waiters >= maxWaiters && s.waiters.Len() > 0 {
-		defer g.mu.Unlock()
-		return Pass{}, g.refusal(s)
+		return Pass{}, g.refuse(s)
 	}
-	w := &waiter{bytes: bytes, entered: make(chan struct{})}
+	w := &waiter{bytes: bytes, since: time.Now(), entered: make(chan Pass, 1)}
 	place := s.waiters.PushBack(w)
-	if g.waiters++; s.turn == nil {
-		s.turn = g.turns.PushBack(s)
+	if g.waiters++; s.waiters.Len() == 1 {
+		g.queued = append(g.queued, s)
 	}
 	g.mu.Unlock()
-
-	timeout := time.NewTimer(maxWait)
-	defer timeout.Stop()
-	select {
-	case <-w.entered:
-	case <-timeout.C:
-	case <-ctx.Done():
-	}
+	pass, entered := w.await(ctx)
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	switch {
+	case entered:
+		return pass, nil
+	case len(w.entered) > 0:
+		return <-w.entered, nil
+	}
+	g.dismiss(s, place)
+	g.serve()
+	return Pass{}, g.refuse(s)
+}
+
+func (w *waiter) await(ctx context.Context) (Pass, bool) {
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
 	select {
-	case <-w.entered:
-		return Pass{gate: g, share: s, bytes: bytes}, nil
-	default:
-		g.dismiss(s, place)
-		g.serve(s)
-		return Pass{}, g.refusal(s)
+	case pass := <-w.entered:
+		return pass, true
+	case <-ctx.Done():
+		return Pass{}, false
 	}
 }
 
@@ -132,118 +159,125 @@ func (p *Pass) Resize(bytes int) *Refusal {
 	g, s := p.gate, p.share
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	more := g.clamp(bytes) - p.bytes
-	if more > 0 && s.held+more > 2*(g.capacity-g.used-more) {
-		return g.refusal(s)
+	within, beyond := g.split(bytes)
+	more := within - p.bytes
+	if more > 0 && s.held+more > 2*(g.capacity-g.used-more) || beyond > p.beyond && !g.fitsBeyond(p.beyond, beyond) {
+		return g.refuse(s)
 	}
-	p.bytes += more
-	g.take(s, more)
-	if more < 0 {
-		g.released(s)
+	s.recent = max(0, s.recent+float64(bytes-p.bytes-p.beyond))
+	if p.hold(within, beyond); more < 0 {
+		g.serve()
 	}
 	return nil
 }
 
 // Leave gives the room back. p must not be used again.
 func (p *Pass) Leave() {
-	p.gate.mu.Lock()
-	defer p.gate.mu.Unlock()
-	p.gate.take(p.share, -p.bytes)
-	p.gate.released(p.share)
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p.hold(0, 0); g.pace != nil {
+		g.pace.ended(p.stamp)
+	}
+	g.serve()
 }
 
-// clamp counts a huge request as a large one, so that it can enter beside others.
-func (g *Gate) clamp(bytes int) int { return max(1, min(bytes, g.capacity/4)) }
+func (p *Pass) hold(within, beyond int) {
+	g := p.gate
+	if g.pace != nil {
+		g.pace.grew(p.stamp, within+beyond-p.bytes-p.beyond)
+	}
+	p.share.held += within - p.bytes
+	g.used += within - p.bytes
+	g.beyond += beyond - p.beyond
+	p.bytes, p.beyond = within, beyond
+}
+
+func (g *Gate) split(bytes int) (within, beyond int) {
+	within = max(1, min(bytes, g.capacity/4))
+	return within, max(0, bytes-within)
+}
+
+func (g *Gate) fitsBeyond(has, wants int) bool {
+	others := g.beyond - has
+	return wants == 0 || others == 0 || others+wants <= g.capacity
+}
 
 func (g *Gate) shareOf(tenant string, backfill bool) *share {
 	key := shareKey{tenant, backfill}
 	s := g.shares[key]
 	if s == nil {
-		s = &share{shareKey: key, flow: &g.backfill}
-		if !backfill {
-			s.flow = new(flow)
-		}
+		s = &share{shareKey: key}
 		g.shares[key] = s
 	}
 	return s
 }
 
 func (g *Gate) try(s *share, bytes int) (Pass, bool) {
-	if s.turn != nil || !g.fits(s, bytes) {
+	if s.waiters.Len() > 0 || !g.fits(s, bytes) {
 		return Pass{}, false
 	}
-	g.start(s, bytes)
-	return Pass{gate: g, share: s, bytes: bytes}, true
+	return g.start(s, bytes), true
 }
 
 func (g *Gate) fits(s *share, bytes int) bool {
-	free := g.capacity - g.used - bytes
+	within, beyond := g.split(bytes)
+	free := g.capacity - g.used - within
 	switch {
 	case g.used == 0:
 		return true
-	case s.backfill && free < g.capacity/2:
+	case s.backfill && free < g.capacity/2, g.pace != nil && !g.pace.allows(s, bytes):
 		return false
 	}
-	return s.held+bytes <= free && g.pace.allows(s.flow, g.used)
+	return s.held+within <= free && g.fitsBeyond(0, beyond)
 }
 
-func (g *Gate) start(s *share, bytes int) {
-	g.take(s, bytes)
-	g.pace.started(s.flow, bytes)
+func (g *Gate) start(s *share, bytes int) Pass {
+	p := Pass{gate: g, share: s}
+	if g.pace != nil {
+		p.stamp = g.pace.started(s, bytes)
+	}
+	s.recent += float64(bytes)
+	p.hold(g.split(bytes))
+	return p
 }
 
-func (g *Gate) take(s *share, bytes int) {
-	s.held += bytes
-	s.flow.held += bytes
-	g.used += bytes
-}
-
-// released passes freed room on. It looks at only a few tenants that can't use it, to stay cheap.
-func (g *Gate) released(s *share) {
-	g.serveTurns(4)
-	g.serve(s)
-}
-
-// serveTurns lets in one request of each waiting tenant in turn, until so many in a row have not fitted.
-func (g *Gate) serveTurns(patience int) {
-	for missed := 0; missed < min(patience, g.turns.Len()); {
-		s := g.turns.Front().Value.(*share)
-		g.turns.MoveToBack(s.turn)
-		if missed++; g.serveOne(s) {
-			missed = 0
+// serve lets waiters in for as long as any fits.
+func (g *Gate) serve() {
+	for {
+		var next *share
+		for _, s := range g.queued {
+			if (next == nil || s.before(next)) && g.fits(s, s.first().bytes) {
+				next = s
+			}
 		}
+		if next == nil {
+			return
+		}
+		w := next.first()
+		w.entered <- g.start(next, w.bytes)
+		g.dismiss(next, next.waiters.Front())
 	}
 }
 
-func (g *Gate) serve(s *share) {
-	for g.serveOne(s) {
-	}
-}
+func (s *share) first() *waiter { return s.waiters.Front().Value.(*waiter) }
 
-func (g *Gate) serveOne(s *share) bool {
-	first := s.waiters.Front()
-	if first == nil {
-		return false
+func (s *share) before(other *share) bool {
+	if s.backfill != other.backfill {
+		return other.backfill
 	}
-	w := first.Value.(*waiter)
-	if !g.fits(s, w.bytes) {
-		return false
-	}
-	g.start(s, w.bytes)
-	g.dismiss(s, first)
-	close(w.entered)
-	return true
+	return s.recent-s.usual < other.recent-other.usual
 }
 
 func (g *Gate) dismiss(s *share, place *list.Element) {
 	s.waiters.Remove(place)
 	if g.waiters--; s.waiters.Len() == 0 {
-		g.turns.Remove(s.turn)
-		s.turn = nil
+		g.queued = slices.DeleteFunc(g.queued, func(other *share) bool { return other == s })
 	}
 }
 
-func (g *Gate) refusal(s *share) *Refusal {
+func (g *Gate) refuse(s *share) *Refusal {
+	s.refusedAt = time.Now()
 	return Refuse(Overload, 5*time.Second,
 		"this node is taking all the writes that it can: it holds %d KiB of them, %d KiB from tenant %s, which has %d more requests waiting",
 		g.used>>10, s.held>>10, s.tenant, s.waiters.Len())

@@ -51,10 +51,12 @@ type Guard struct {
 // NewGuard returns a Guard for a node that may use limit bytes.
 func NewGuard(limit int64, c clock.Clock) *Guard {
 	capacity := gateCapacity(limit)
-	return &Guard{
+	g := &Guard{
 		Arrivals: NewGate(capacity), Requests: NewGate(capacity), Proposals: NewGate(capacity), Births: NewGate(birthsAtOnce),
 		limit: limit, clock: c, growth: map[string]float64{},
 	}
+	g.Requests.pace = newPace()
+	return g
 }
 
 func gateCapacity(limit int64) int { return int(min(limit/gatesPerLimit, widestGate)) }
@@ -62,12 +64,13 @@ func gateCapacity(limit int64) int { return int(min(limit/gatesPerLimit, widestG
 // Observe tells g how much memory the node is using. It is to be called several times a second.
 func (g *Guard) Observe(used int64) {
 	g.used.Store(used)
-	const narrowest = 1.0 / 16
-	open := min(1, max(narrowest, (critical-g.pressure())/(critical-tight)))
+	const ajar = 1.0 / 16
+	open := min(1, max(ajar, (critical-g.pressure())/(critical-tight)))
 	capacity := int(float64(gateCapacity(g.limit)) * open)
-	g.Arrivals.Limit(capacity)
-	g.Requests.Limit(capacity)
-	g.Proposals.Limit(capacity)
+	g.Arrivals.Turn(capacity)
+	g.Requests.Turn(capacity)
+	g.Proposals.Turn(capacity)
+	g.Births.Turn(birthsAtOnce)
 	g.fade()
 }
 

@@ -18,6 +18,10 @@ const (
 	// A refusal of new series is repeated for this long without asking the keeper again.
 	refusalMemory = 250 * time.Millisecond
 
+	// An intake answers so many of a tenant's requests a second with a refusal at once. A large one counts as several.
+	refusalsPerSecond, bytesPerRefusal = 50, 64 << 10
+	longestBrake                       = time.Second
+
 	// SeriesIdle is how long a series stays active without a point, at least.
 	SeriesIdle = 20 * time.Minute
 	// After a widening each series is in two partitions until the old one forgets it.
@@ -56,6 +60,7 @@ type tally struct {
 	reporting  bool
 	usage      float64
 	busiest    suspects
+	refusals   bucket
 
 	growing      suspects
 	refusal      *Refusal
@@ -128,18 +133,30 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []series.Series, points int, ba
 	return nil
 }
 
-// afford asks a request larger than the burst for a full bucket, which it then overdraws.
+// afford lets live data overdraw the bucket. So a tenant at its limit is mostly in
+// debt, and is refused by Exhausted and not after each request has been decoded.
 func (y *tally) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
-	need := float64(points)
+	need := 1.0
 	if backfill {
-		need += y.points.burst() / 2
+		need = min(float64(points)+y.points.burst()/2, y.points.burst())
 	}
-	if need = min(need, y.points.burst()); y.points.level >= need {
+	if y.points.level >= need {
 		return nil
 	}
 	return Refuse(MaxPoints, y.points.until(need),
 		"tenant %s may write %s points a second and has used up its burst of %s; it is writing about %s a second%s",
 		t.ID, number(y.points.rate), number(y.points.burst()), number(y.usage), blame(", most of them to", &y.busiest))
+}
+
+// Brake returns how long to keep a refusal from a sender whose body had so many bytes.
+// It is zero unless the tenant is refused so often that its retries would become a load of their own.
+func (l *Limiter) Brake(tenant string, bytes int64) time.Duration {
+	y := l.tallyOf(tenant)
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.refusals.fill(refusalsPerSecond, l.clock.Mono())
+	y.refusals.level = max(y.refusals.level-1-float64(bytes)/bytesPerRefusal, -refusalsPerSecond*longestBrake.Seconds())
+	return max(0, y.refusals.until(0))
 }
 
 func (y *tally) worthReporting() bool { return float64(y.unreported) >= y.points.burst()/200 }

@@ -1,97 +1,165 @@
 package admit
 
 import (
-	"math"
+	"fmt"
+	"os"
 	"time"
 )
 
+// TurnLength is how often [Gate.Turn] and [Gate.Pace] are to be called.
+const TurnLength = 100 * time.Millisecond
+
 const (
-	// Once any work waits this long for a processor, a tenant that dominates the node is slowed for the others' sake.
-	busyLag   = 3 * time.Millisecond
-	busyFloor = 2 << 20
-	// Once most work waits this long, all the heaviest tenants are, before the log's own work suffers.
-	swampedLag   = 25 * time.Millisecond
-	swampedFloor = 8 << 20
+	// What a tenant was given counts this much less with each turn, so "lately" is about two seconds.
+	fading = 0.95
+	// A tenant's usual rate follows its recent one in about 20 s. One that had to wait takes 10 minutes to prove it lasting.
+	learning, doubting = 1.0 / 200, 1.0 / 6000
+	// A wait, or being swamped, is remembered for this many turns.
+	memoryTurns = 100
 
-	unbounded = math.MaxInt32
+	// The window is never narrower, and any one request fits while it is not full.
+	narrowest = 2 << 20
 
-	// A tenant has company for this many turns after another has written. A turn is a call of Pace.
-	companyTurns = 150
-	// What a tenant has sent counts this much less with each turn.
-	fading = 0.97
+	// Work that waits this long for a processor makes neighbours slower.
+	busyLag = 3 * time.Millisecond
+	// A write is slow if it is still under way after so many turns, and later stuck.
+	slowTurns, stuckTurns = 3, 10
 )
 
-// A pace is how much one tenant may hold, given how busy the processors are.
+// A pace keeps what is under way down to what the cluster gets done promptly.
+//
+// A tenant's usual traffic, and as much again, passes freely. All the rest is
+// surge, and shares one window, which opens while writes are quick and closes
+// while they are not. So an overload waits outside, undecoded, where it costs
+// nothing, and falls on those who brought it.
 type pace struct {
-	dominant, heavy int // the windows
+	window float64
+	peak   int // the most surge under way in this turn
+	// trust is the part of their usual traffic that tenants are granted. It falls only if that alone is too much.
+	trust float64
 
 	turn    int
-	sent    float64 // by everyone, fading
-	peak    int     // the most that a tenant has been seen to hold in this turn
-	last    *flow
-	company int
+	cohorts [stuckTurns + 1]cohort // by turn
+	// surge is the bytes in the cohorts. Older requests don't count, or a stalled partition could fill the window.
+	surge   int
+	swamped int // turns for which that is still remembered
 }
 
-// A flow is the requests that are paced together: one tenant's live ones, or all backfill.
+// A cohort is the requests that entered in one turn.
+type cohort struct{ entered, open, surge int }
+
+// A stamp says when a request entered, and as what.
+type stamp struct {
+	turn  int
+	surge bool
+}
+
+// A flow is what one tenant is given, in bytes that fade.
 type flow struct {
-	held int
-	sent float64 // fading, as of turn
-	turn int
+	recent, usual float64
+	waited        int // turns for which that is still remembered
 }
 
-func newPace() pace { return pace{dominant: unbounded, heavy: unbounded} }
+func newPace() *pace { return &pace{window: narrowest, trust: 1, turn: stuckTurns} }
 
-// allows reports whether f may start another request while all flows together hold so much.
-func (p *pace) allows(f *flow, used int) bool {
-	p.see(f)
-	if f.sent > p.sent/3 && f.held >= max(p.dominant, used-f.held) {
-		return false
+// isSurge leaves a little over for tenants that write too seldom to have a usual rate.
+func (p *pace) isSurge(s *share, bytes int) bool {
+	return s.backfill || s.recent+float64(bytes) > p.trust*(2*s.usual+narrowest/16)
+}
+
+func (p *pace) allows(s *share, bytes int) bool {
+	return float64(p.surge) < p.window || !p.isSurge(s, bytes)
+}
+
+func (p *pace) cohort(turn int) *cohort { return &p.cohorts[turn%len(p.cohorts)] }
+
+func (p *pace) started(s *share, bytes int) stamp {
+	c := p.cohort(p.turn)
+	c.entered, c.open = c.entered+1, c.open+1
+	return stamp{p.turn, p.isSurge(s, bytes)}
+}
+
+func (p *pace) grew(s stamp, bytes int) {
+	if s.surge && p.turn-s.turn <= stuckTurns {
+		p.cohort(s.turn).surge += bytes
+		p.surge += bytes
+		p.peak = max(p.peak, p.surge)
 	}
-	return f.held < p.heavy
 }
 
-func (p *pace) started(f *flow, bytes int) {
-	p.see(f)
-	f.sent, p.sent = f.sent+float64(bytes), p.sent+float64(bytes)
-	if f != p.last && p.last != nil {
-		p.company = companyTurns
+func (p *pace) ended(s stamp) {
+	if p.turn-s.turn <= stuckTurns {
+		p.cohort(s.turn).open--
 	}
-	p.last = f
 }
 
-func (p *pace) see(f *flow) {
-	if f.turn != p.turn {
-		f.sent, f.turn = f.sent*math.Pow(fading, float64(p.turn-f.turn)), p.turn
-	}
-	p.peak = max(p.peak, f.held)
+// lingers reports whether most of the requests that entered so many turns ago are still under way.
+func (p *pace) lingers(turns int) bool {
+	c := p.cohort(p.turn - turns)
+	return 2*c.open > c.entered
 }
 
-// Pace tells g how long work has lately waited for a processor, usually and at
-// worst. It is to be called about ten times a second.
+// Pace tells a paced Gate how long work has waited for a processor in this turn, usually and at worst.
 //
-// While those waits are short, any tenant may use all the processors. As they
-// grow, what the heaviest tenants may hold shrinks, down to one request at a time.
-// The first to be slowed is one that has sent over a third of everything lately,
-// but never to less than all the others hold together.
+// The window closes when writes are stuck, or when they are slow and the processors
+// are the reason. A surge of many tenants may thus fill the machine. One tenant's
+// may not: it gives way as soon as its neighbours would notice.
 func (g *Gate) Pace(usual, worst time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p := &g.pace
-	p.heavy = p.adjust(p.heavy, usual > swampedLag, swampedFloor)
-	if p.company = max(0, p.company-1); p.company > 0 {
-		// The window stays near what is in use, so a flood starts slowly and not with a shock.
-		p.dominant = min(p.adjust(p.dominant, worst > busyLag, busyFloor), max(busyFloor, 2*p.peak))
-	} else {
-		p.dominant = unbounded
+	p := g.pace
+	stuck, slow, busy := p.lingers(stuckTurns), p.lingers(slowTurns), usual > busyLag
+	if p.swamped = max(0, p.swamped-1); stuck || slow && busy {
+		p.swamped = memoryTurns
 	}
-	p.turn, p.sent, p.peak = p.turn+1, p.sent*fading, 0
-	g.serveTurns(g.turns.Len())
+	if stuck && busy && p.window == narrowest {
+		p.trust = max(0.01, p.trust*0.85)
+	} else if !slow || !busy {
+		p.trust = min(1, p.trust*1.1)
+	}
+	noisy := g.learn()
+	switch inUse := min(p.window, float64(p.peak)); {
+	case p.swamped == memoryTurns, noisy && worst > busyLag:
+		p.window = inUse * 0.85
+	case p.window > 2*inUse:
+		// It stays near what is in use, so that a surge starts slowly and not with a shock.
+		p.window *= 0.98
+	case slow || noisy || p.swamped > memoryTurns-2*stuckTurns:
+		p.window *= 1.05
+	default:
+		p.window *= 1.25
+	}
+	if os.Getenv("PACE") != "" { // DEBUG
+		fmt.Fprintf(os.Stderr, "P %s lag %5.1f %5.1f slow %v stuck %v noisy %v win %.1f peak %.1f used %.1f trust %.2f waiters %d/%d\n", time.Now().Format("04:05.0"), usual.Seconds()*1e3, worst.Seconds()*1e3, slow, stuck, noisy, p.window/1e6, float64(p.peak)/1e6, float64(g.used)/1e6, p.trust, g.waiters, len(g.queued)) // DEBUG
+	} // DEBUG
+	p.turn++
+	p.surge -= p.cohort(p.turn).surge
+	p.window, p.peak, *p.cohort(p.turn) = max(p.window, narrowest), p.surge, cohort{}
+	g.serve()
 }
 
-// adjust closes a window quickly, from what is really in use, and opens it by degrees.
-func (p *pace) adjust(window int, congested bool, floor int) int {
-	if congested {
-		return max(floor, min(window, p.peak)/3*2)
+// learn updates the tenants' usual rates. It reports whether one tenant's surge, or all
+// backfill, is over a third of everything while others are writing too.
+func (g *Gate) learn() (noisy bool) {
+	var all, backfill, loudest float64
+	for _, s := range g.shares {
+		if s.waited = max(0, s.waited-1); s.waiters.Len() > 0 {
+			s.waited = memoryTurns
+		}
+		all += s.recent
+		switch {
+		case s.backfill:
+			backfill += s.recent
+			continue
+		case s.waited == 0:
+			s.usual += (s.recent - s.usual) * learning
+		case g.pace.swamped == 0:
+			s.usual += (s.recent - s.usual) * doubting
+		}
+		if s.waited > 0 || g.pace.isSurge(s, 0) {
+			loudest = max(loudest, s.recent)
+		}
 	}
-	return window + min(window/8, unbounded-window)
+	loudest = max(loudest, backfill)
+	return loudest > all/3 && all-loudest >= 1
 }
