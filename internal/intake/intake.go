@@ -189,7 +189,7 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		return nil, refusal
 	}
 	a := in.arrivals.get(int(r.Length))
-	a.hold(pass, firstBytes, in.guard.Largest())
+	a.hold(pass, firstBytes, in.guard)
 	defer func() {
 		a.pass.Leave()
 		in.arrivals.put(a, a.body.Size()/2)
@@ -202,14 +202,14 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	if pass, refusal = in.guard.Requests.Enter(ctx, r.Tenant, r.Backfill, estimate); refusal != nil {
 		return nil, refusal
 	}
-	// It may have waited while others used up the tenant's points.
-	if refusal = in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
+	// It may have waited while others used up the tenant's points, or the node's memory.
+	if refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.guard.MayHold(estimate)); refusal != nil {
 		pass.Leave()
 		return nil, refusal
 	}
 	j, inflater := in.jobs.get(expected), in.inflaters.get(expected)
 	defer func() { in.inflaters.put(inflater, inflater.Size()) }()
-	j.hold(pass, estimate, in.guard.Largest())
+	j.hold(pass, estimate, in.guard)
 	j.largest = max(j.largest, expected)
 	plain, err := inflater.Plain(&a.body, r.Encoding, j.room)
 	if err != nil {

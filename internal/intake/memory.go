@@ -28,16 +28,16 @@ type job struct {
 type allowance struct {
 	pass          admit.Pass
 	bytes, beside int
-	most          int
+	guard         *admit.Guard
 	// room is grow, bound once so that no request allocates it.
 	room wire.Room
 }
 
-func (a *allowance) hold(pass admit.Pass, bytes, most int) {
+func (a *allowance) hold(pass admit.Pass, bytes int, guard *admit.Guard) {
 	if a.room == nil {
 		a.room = a.grow
 	}
-	a.pass, a.bytes, a.beside, a.most = pass, bytes, 0, most
+	a.pass, a.bytes, a.beside, a.guard = pass, bytes, 0, guard
 }
 
 func (a *allowance) grow(bytes int) error {
@@ -48,8 +48,11 @@ func (a *allowance) grow(bytes int) error {
 }
 
 func (a *allowance) resize(bytes int) error {
-	if bytes > a.most {
-		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", wire.ErrTooLarge, a.most>>20)
+	if most := a.guard.Largest(); bytes > most {
+		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", wire.ErrTooLarge, most>>20)
+	}
+	if refusal := a.guard.MayHold(bytes); refusal != nil && bytes > a.bytes {
+		return refusal
 	}
 	if refusal := a.pass.Resize(bytes); refusal != nil {
 		return refusal

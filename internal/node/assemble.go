@@ -29,7 +29,6 @@ import (
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
-	"github.com/harborlight/tidemark/internal/node/footprint"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/glossary"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -87,7 +86,8 @@ func (l *life) assembleStorage() (*shard.Store, error) {
 			m, _ := l.catalog.Member(id)
 			return m.State.Gone() || slices.Contains(l.lost, id)
 		},
-		Vital: func(g replog.Group) bool { return g == catalog.Group },
+		Limits: replog.LimitsWithin(l.cfg.MemoryBytes),
+		Vital:  func(g replog.Group) bool { return g == catalog.Group },
 		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
 			if g == catalog.Group {
 				return catalogReplica.Open(g, dir, from)
@@ -141,7 +141,7 @@ func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 	cluster := l.catalog.Cluster()
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: l.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, l.catalog.Replicas),
-		Network: l.network, Replicas: l.replicas, Memory: l.cfg.MemoryBytes, MemoryUsed: footprint.Within(l.cfg.MemoryBytes),
+		Network: l.network, Replicas: l.replicas, Memory: l.cfg.MemoryBytes, MemoryUsed: l.memory.Measure,
 		Clock: l.machine.clock, Metrics: l.metrics,
 	})
 	l.tasks = append(l.tasks, service.Run)
@@ -162,7 +162,7 @@ func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 func (l *life) assembleQueries(store *shard.Store, marks *heartbeat.Marks, clerk *glossary.Clerk) *query.Engine {
 	engine := query.New(query.Config{
 		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics, Network: l.network,
-		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4,
+		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4, Free: l.memory.Free,
 		Replica: func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
 	})
 	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{

@@ -3,8 +3,6 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/harborlight/tidemark/internal/node/footprint"
 )
 
 // exportGauges exports what only the node as a whole knows.
@@ -13,10 +11,7 @@ func (l *life) exportGauges() {
 		promauto.With(l.metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("tidemark_memory_limit_bytes", "This node's --memory.", func() int64 { return l.cfg.MemoryBytes })
-	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", func() int64 {
-		u := footprint.Measure()
-		return u.Go + u.Outside
-	})
+	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", l.memory.Used)
 	gauge("tidemark_disk_free_bytes", "Free space in the data folder.", func() int64 {
 		free, _ := l.machine.disk.Free()
 		return free

@@ -24,6 +24,7 @@ import (
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/node/datadir"
+	"github.com/harborlight/tidemark/internal/node/footprint"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 )
@@ -38,6 +39,7 @@ type process struct {
 	cfg     Config
 	machine machine
 	dir     datadir.Dir
+	memory  *footprint.Gauge
 	door    api.Door
 	server  *http.Server
 	inbox   *inbox.Inbox
@@ -61,7 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	p := &process{cfg: cfg, machine: newMachine(cfg.Data), inbox: port}
+	p := &process{cfg: cfg, machine: newMachine(cfg.Data), memory: footprint.Within(cfg.MemoryBytes), inbox: port}
 	files := &disk.Counted{FS: p.machine.disk}
 	p.machine.disk = files
 	p.dir = datadir.Dir{FS: p.machine.disk}
@@ -71,11 +73,12 @@ func Run(ctx context.Context, cfg Config) error {
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      10 * time.Minute,
 		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    256 << 10,
+		MaxHeaderBytes:    int(min(max(cfg.MemoryBytes>>13, 32<<10), 256<<10)),
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	inbox.Equip(p.server)
-	go func() { _ = api.ConnectionsFor(cfg.MemoryBytes, files.OpenFiles, p.missed).Serve(p.server, listener) }() // Returns only when closed.
+	connections := api.ConnectionsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles, p.missed)
+	go func() { _ = connections.Serve(p.server, listener) }() // Returns only when closed.
 	defer p.server.Close()
 
 	for {

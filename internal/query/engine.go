@@ -50,7 +50,7 @@ type Log interface {
 // Replica is this node's copy of a partition.
 type Replica = scan.Replica
 
-// Config configures an Engine. Clock, Logger, Metrics and Memory are optional.
+// Config configures an Engine. Clock, Logger, Metrics, Memory and Free are optional.
 type Config struct {
 	Clock   clock.Clock
 	Logger  *slog.Logger
@@ -62,6 +62,8 @@ type Config struct {
 	Replica func(series.Partition) (Replica, bool)
 	// Memory is the bytes that all queries on this node may hold together.
 	Memory int64
+	// Free says how much memory the whole node has left. Queries hold no more than half of that.
+	Free func() int64
 }
 
 // Engine answers queries for any tenant, and serves this node's part in those
@@ -89,6 +91,7 @@ func New(cfg Config) *Engine {
 	cores := max(1, runtime.GOMAXPROCS(0)-1)
 
 	e := &Engine{cfg: cfg, seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores)), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e.memory.NodeFree = cfg.Free
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory, cores)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})

@@ -43,6 +43,13 @@ var (
 // DefaultLimits returns the limits of a Config that has none.
 func DefaultLimits() Limits { return core.DefaultLimits() }
 
+// LimitsWithin returns the default limits, cut down for a node that has only so many bytes of memory.
+func LimitsWithin(memory int64) Limits {
+	l := DefaultLimits()
+	l.UnsavedBytes, l.PendingBytes = min(l.UnsavedBytes, memory/8), min(l.PendingBytes, memory/8)
+	return l
+}
+
 // Network is the part of peer.Network that the host uses.
 type Network interface {
 	Send(to peer.ID, lane peer.Lane, m peer.Method, body []byte) bool

@@ -23,6 +23,8 @@ type Selection struct {
 	MaxSeries  int                // for Select; 0 is no limit
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
+	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
+	Room func(series int) error
 }
 
 // A finder finds the series of one Selection, in memory and in archives. Its buffers
@@ -67,7 +69,15 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 		return f, nil
 	}
 	f.view, f.viewed = ix.View(), true
-	if err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers); err != nil {
+	err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
+	if err == nil && sel.Room != nil {
+		matched := 0
+		for i := range f.parts {
+			matched += len(f.search.Of(i))
+		}
+		err = sel.Room(matched)
+	}
+	if err != nil {
 		s.release(f)
 		return nil, err
 	}

@@ -13,9 +13,10 @@ const (
 	maxWait = 5 * time.Second
 	// A refusal delays its tenant's alerts, and so is put off. But while there are some anyway, the queue is kept this short.
 	shortWait = time.Second
-	// Each waiter keeps a connection and a goroutine.
-	maxWaiters          = 8192
-	maxWaitersPerTenant = 2048
+	// Each waiter keeps a connection and a goroutine, and all together may keep as much as the Gate's capacity.
+	waiterBytes = 32 << 10
+	// So many may always wait. A tenant may have a quarter of the places.
+	leastWaiters = 1024
 )
 
 // A Gate bounds the bytes that requests hold at once, and shares them between tenants.
@@ -120,7 +121,7 @@ func (g *Gate) Enter(ctx context.Context, tenant string, backfill bool, bytes in
 	if pass, ok := g.try(s, bytes); ok {
 		return pass, nil
 	}
-	if s.waiters.Len() >= maxWaitersPerTenant || g.waiters >= maxWaiters && s.waiters.Len() > 0 {
+	if most := max(leastWaiters, g.capacity/waiterBytes); s.waiters.Len() >= most/4 || g.waiters >= most && s.waiters.Len() > 0 {
 		return Pass{}, g.refuse(s)
 	}
 	w := &waiter{bytes: bytes, since: time.Now(), entered: make(chan Pass, 1)}

@@ -74,9 +74,17 @@ func (g *Guard) Observe(used int64) {
 	g.fade()
 }
 
-// Largest is the most room that one request may need. A Gate counts a huge
-// request as a large one, so only this keeps a few of them from filling the node.
+// Largest is the most room that one request may ever need.
 func (g *Guard) Largest() int { return int(2 * g.limit / gatesPerLimit) }
+
+// MayHold decides whether one request may have so much room now. On its way into the log it is copied several times.
+func (g *Guard) MayHold(bytes int) *Refusal {
+	const copies = 4
+	if int64(bytes) > max(g.limit/256, (g.limit-g.used.Load())/copies) {
+		return g.refusal("it takes only smaller requests")
+	}
+	return nil
+}
 
 func (g *Guard) pressure() float64 { return float64(g.used.Load()) / float64(g.limit) }
 

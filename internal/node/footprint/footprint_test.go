@@ -13,7 +13,7 @@ import (
 func TestWhatWasLetGoStopsCountingInAnIdleProcess(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const burst = 256 << 20
-		used := Within(burst)
+		used := Within(burst).Measure
 		held := make([]byte, burst)
 		runtime.GC()
 		before := used()

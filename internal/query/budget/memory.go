@@ -5,14 +5,17 @@ import (
 	"sync/atomic"
 )
 
-// pocketMoney is what each query may use without asking, so that small queries
-// are never refused because of large ones.
-const pocketMoney = 1 << 20
+// pocketMoney is what each query may use without asking, so that small queries are
+// never refused because of large ones. A full house of them must fit a small node too.
+func (m *Memory) pocketMoney() int64 { return min(1<<20, m.size/256) }
 
 // Memory is the bytes that a node's queries may hold between them. A tenant may
 // hold as much as it leaves free: half if it is alone, and a third each for two.
 // So there is always room for a newcomer, and the greediest is refused first.
 type Memory struct {
+	// NodeFree, if set, says how much the whole node has left. The pool shrinks to half of it.
+	NodeFree func() int64
+
 	size int64
 
 	mu   sync.Mutex
@@ -50,7 +53,7 @@ func (m *Memory) Lease(tenant string) *Lease { return &Lease{pool: m, tenant: te
 
 // Grow accounts for n more bytes, or refuses them.
 func (l *Lease) Grow(n int64) error {
-	if n == 0 || l.asked.Add(n) <= pocketMoney {
+	if n == 0 || l.asked.Add(n) <= l.pool.pocketMoney() {
 		return nil
 	}
 	m := l.pool
@@ -59,9 +62,13 @@ func (l *Lease) Grow(n int64) error {
 	if l.released {
 		return nil
 	}
-	if held := m.held[l.tenant]; n > (m.free-held)/2 {
+	free := m.free
+	if m.NodeFree != nil {
+		free = max(0, min(free, m.NodeFree()/2-(m.size-m.free)))
+	}
+	if held := m.held[l.tenant]; n > (free-held)/2 {
 		return Exceeded("memory", "it needs over %d MiB on one node, where this tenant's other queries hold %d MiB and %d MiB are free; select fewer series, aggregate, or use a shorter range or a longer step",
-			(l.held+n)>>20, (held-l.held)>>20, m.free>>20)
+			(l.held+n)>>20, (held-l.held)>>20, free>>20)
 	}
 	l.held += n
 	m.held[l.tenant] += n

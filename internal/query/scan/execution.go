@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -163,6 +164,12 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 func (s *sweep) open(ctx context.Context, t *Task) error {
 	selection := s.selection(t)
 	selection.MaxSeries = int(s.MaxSeries)
+	const bytesPerSelected = 64
+	var paid int
+	selection.Room = func(matched int) error {
+		paid = min(matched, cmp.Or(selection.MaxSeries, matched))
+		return s.lease.Grow(bytesPerSelected * int64(paid))
+	}
 	set, err := s.cfg.Store.Select(ctx, selection)
 	if errors.Is(err, shard.ErrTooManySeries) {
 		return TooManySeries(s.MaxSeries)
@@ -174,8 +181,7 @@ func (s *sweep) open(ctx context.Context, t *Task) error {
 	if s.series += int64(set.Len()); s.MaxSeries > 0 && s.series > s.MaxSeries {
 		return TooManySeries(s.MaxSeries)
 	}
-	const bytesPerSelected = 32
-	return s.lease.Grow(bytesPerSelected * int64(set.Len()))
+	return s.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
 }
 
 type worker struct {

@@ -125,12 +125,15 @@ func seriesLister(t *Task) func([]byte, *cursor) ([]byte, error) {
 func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 	var result []byte
 	err := x.turn(ctx, func() (err error) {
+		const bytesPerMatched = 16
 		var list []string
+		selection := x.selection(t)
+		selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
 		switch t.Kind {
 		case LabelNames:
-			list, err = x.cfg.Store.LabelNames(ctx, x.selection(t))
+			list, err = x.cfg.Store.LabelNames(ctx, selection)
 		case LabelValues:
-			list, err = x.cfg.Store.LabelValues(ctx, x.selection(t), t.Label)
+			list, err = x.cfg.Store.LabelValues(ctx, selection, t.Label)
 		default:
 			cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions)
 			if err == nil {
