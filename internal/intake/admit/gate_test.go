@@ -82,7 +82,7 @@ func TestWaitingIsBounded(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := NewGate(100)
 		grab(g, "flood", false)
-		refusals := make(chan *Refusal, maxWaitersPerTenant+1)
+		refusals := make(chan *Refusal, leastWaiters/4+1)
 		for range cap(refusals) {
 			go func() {
 				_, refusal := g.Enter(t.Context(), "flood", false, 10)
@@ -93,7 +93,7 @@ func TestWaitingIsBounded(t *testing.T) {
 		require.Len(t, refusals, 1)
 		require.Equal(t, Overload, (<-refusals).Reason)
 		time.Sleep(maxWait + time.Millisecond)
-		require.Len(t, refusals, maxWaitersPerTenant)
+		require.Len(t, refusals, leastWaiters/4)
 		_, waiting := g.Load()
 		require.Zero(t, waiting)
 	})
@@ -108,57 +108,33 @@ func TestGrowthIsBounded(t *testing.T) {
 	require.True(t, ok)
 }
 
-func TestBusyProcessorsSlowOnlyTheHeaviest(t *testing.T) {
-	const request = 1 << 20
-	g := NewGate(1 << 30)
-	// round has tenants take all they can, and returns how many requests each got in.
-	round := func(lag time.Duration, backfill bool, tenants ...string) (got int) {
-		for range 100 {
-			var passes []Pass
-			for more := true; more; {
-				more = false
-				for _, tenant := range tenants {
-					if pass, ok := g.Try(tenant, backfill, request); ok {
-						passes, more = append(passes, pass), true
-					}
-				}
-			}
-			got = len(passes) / len(tenants)
-			for _, pass := range passes {
-				pass.Leave()
-			}
-			g.Pace(lag, lag)
-		}
-		return got
-	}
-	modest := func() {
-		pass, ok := g.Try("modest", false, 1000)
-		require.True(t, ok)
-		pass.Leave()
-	}
-	require.Equal(t, 512, round(2*busyLag, false, "flood"), "alone, it hurts nobody")
-	modest()
-	require.Equal(t, busyFloor/request, round(2*busyLag, false, "flood"))
-	require.Equal(t, 512, round(0, false, "flood"))
-	require.Greater(t, round(2*busyLag, false, "a", "b", "c", "d"), 200, "none dominates")
-	require.Equal(t, swampedFloor/request, round(2*swampedLag, false, "a", "b", "c"))
-	modest()
-	require.Equal(t, 1, round(2*busyLag, true, "a", "b"), "all backfill counts as one")
+func TestHugeRequestsEnterOnlyAsManyAsFit(t *testing.T) {
+	g := NewGate(1600)
+	first, ok := g.Try("a", false, 3000)
+	require.True(t, ok)
+	_, ok = g.Try("b", false, 3000)
+	require.False(t, ok)
+	modest, ok := g.Try("c", false, 100)
+	require.True(t, ok)
+	require.NotNil(t, modest.Resize(3000))
+	first.Leave()
+	require.Nil(t, modest.Resize(3000))
 }
 
-func TestOneLargeRequestDoesNotMakeATenantDominant(t *testing.T) {
-	g := NewGate(1 << 30)
-	for i := range 1000 {
-		pass, _ := g.Try(string(rune('a'+i%5)), false, 1<<20)
-		pass.Leave()
-		if i%4 == 0 {
-			g.Pace(2*busyLag, 2*busyLag)
+func TestAQueueThatHasFailedTurnsAwayAtTheDoor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := NewGate(100)
+		grab(g, "flood", false)
+		for range 2 {
+			go g.Enter(t.Context(), "flood", false, 10)
+			require.Nil(t, g.Hopeless("flood", false))
+			time.Sleep(maxWait * 2 / 3)
 		}
-	}
-	for _, bytes := range []int{1000, 3 * busyFloor, 1000} {
-		_, ok := g.Try("a", false, bytes)
-		require.True(t, ok)
-	}
+		require.Equal(t, Overload, g.Hopeless("flood", false).Reason)
+		require.Nil(t, g.Hopeless("quiet", false))
+		time.Sleep(maxWait)
+		require.Nil(t, g.Hopeless("flood", false))
+	})
 }
 
 func TestAllRoomComesBack(t *testing.T) {
@@ -202,6 +178,8 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	g.Observe(limit / 100 * 95)
 	require.Equal(t, Memory, g.MayCreate("neighbour", 1).Reason)
 	require.Equal(t, Memory, g.MayBackfill().Reason)
+	require.Equal(t, Memory, g.MayHold(g.Largest()).Reason)
+	require.Nil(t, g.MayHold(1<<20))
 	_, ok := g.Proposals.Try("neighbour", false, 1000)
 	require.True(t, ok, "existing series still have a way in")
 

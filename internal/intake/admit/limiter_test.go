@@ -208,7 +208,8 @@ func TestPointsRateHoldsHoweverTheTrafficIsSpread(t *testing.T) {
 			require.Zero(t, refused, "at its limit")
 			accepted, _ := w.offer(intakes, 5*time.Millisecond, false)
 			require.InEpsilon(t, 1000*(60+burstSeconds), accepted, 0.01)
-			refusal := w.limiters[3].Points(w.tenant, numbered("chatty", 0, 1), 5000, false)
+			_ = w.limiters[3].Points(w.tenant, numbered("chatty", 0, 1), 5000, false)
+			refusal := w.limiters[3].Exhausted(w.tenant, false)
 			require.Regexp(t, `^max_points_per_second: tenant team may write 1000 points a second .* about \d+ a second, most of them to chatty$`, refusal)
 		})
 	}
@@ -231,10 +232,24 @@ func TestARequestLargerThanTheBurstPassesInTheEnd(t *testing.T) {
 		l := w.limiters[3]
 		require.Nil(t, l.Points(w.tenant, nil, 300, false))
 		refusal := l.Points(w.tenant, nil, 300, false)
-		require.Equal(t, 30*time.Second, refusal.RetryAfter)
+		require.Equal(t, 20100*time.Millisecond, refusal.RetryAfter)
 		time.Sleep(refusal.RetryAfter)
 		require.Nil(t, l.Points(w.tenant, nil, 300, false))
 		synctest.Wait()
+	})
+}
+
+func TestRetriesThatNeverPauseAreSlowed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newWorld(t, func(*tenant.Settings) {}).limiters[0]
+		require.Zero(t, l.Brake("flood", 1000))
+		refusals := 0
+		for began := time.Now(); time.Since(began) < time.Minute; refusals++ {
+			time.Sleep(time.Microsecond + l.Brake("flood", 0))
+		}
+		require.InEpsilon(t, refusalsPerSecond*(60+burstSeconds), refusals, 0.01)
+		require.Equal(t, longestBrake, l.Brake("flood", 32<<20))
+		require.Zero(t, l.Brake("neighbour", 1000))
 	})
 }
 

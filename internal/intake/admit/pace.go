@@ -1,10 +1,6 @@
 package admit
 
-import (
-	"fmt"
-	"os"
-	"time"
-)
+import "time"
 
 // TurnLength is how often [Gate.Turn] and [Gate.Pace] are to be called.
 const TurnLength = 100 * time.Millisecond
@@ -129,9 +125,6 @@ func (g *Gate) Pace(usual, worst time.Duration) {
 	default:
 		p.window *= 1.25
 	}
-	if os.Getenv("PACE") != "" { // DEBUG
-		fmt.Fprintf(os.Stderr, "P %s lag %5.1f %5.1f slow %v stuck %v noisy %v win %.1f peak %.1f used %.1f trust %.2f waiters %d/%d\n", time.Now().Format("04:05.0"), usual.Seconds()*1e3, worst.Seconds()*1e3, slow, stuck, noisy, p.window/1e6, float64(p.peak)/1e6, float64(g.used)/1e6, p.trust, g.waiters, len(g.queued)) // DEBUG
-	} // DEBUG
 	p.turn++
 	p.surge -= p.cohort(p.turn).surge
 	p.window, p.peak, *p.cohort(p.turn) = max(p.window, narrowest), p.surge, cohort{}

@@ -15,6 +15,7 @@ import (
 
 const (
 	heapLimit   = 4 << 10
+	copyAtOnce  = 4 << 20
 	regionBytes = 256 << 20
 )
 
@@ -55,7 +56,13 @@ func move[T any](p *Pool, s []T, n int) []T {
 	} else {
 		moved = make([]T, n, max(n, 2*cap(s)))
 	}
-	copy(moved, s)
+	// A large slice is let go of as it is copied, or it would for a moment be there twice.
+	for from, step := 0, max(1, copyAtOnce/size); from < len(s); from += step {
+		to := from + copy(moved[from:], s[from:min(from+step, len(s))])
+		if to < len(s) {
+			Release(s, from, to)
+		}
+	}
 	Free(p, s)
 	return moved
 }
@@ -70,7 +77,7 @@ func Free[T any](p *Pool, s []T) {
 	}
 }
 
-// Release gives back the whole pages within s[from:to], which must be all zero.
+// Release gives back the whole pages within s[from:to], which are zero from then on.
 // They may be written again.
 func Release[T any](s []T, from, to int) {
 	if b := mapped(s); b != nil {

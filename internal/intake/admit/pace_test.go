@@ -1,0 +1,160 @@
+package admit
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+)
+
+const megabyte = 1 << 20
+
+// A mill stands for a cluster behind a paced Gate. It works off what has entered in order, so many bytes a turn.
+type mill struct {
+	t     *testing.T
+	guard *Guard
+	speed int
+	// noise is the worst wait for a processor while the mill keeps up.
+	noise   time.Duration
+	stalled string // a tenant whose requests never end
+	turn    int
+	jobs    []job
+	entered chan job
+
+	done    map[string]int // bytes
+	waited  map[string]int // the most turns from a request's arrival to its entry
+	longest int            // likewise from its entry to its end
+}
+
+type job struct {
+	Pass
+	tenant           string
+	bytes, left      int
+	arrived, entered int
+}
+
+// A load is the requests that a tenant sends in each turn.
+type load struct {
+	tenant          string
+	requests, bytes int
+	backfill        bool
+}
+
+func grind(t *testing.T, speed int, test func(m *mill)) {
+	bubble.Test(t, func(t *testing.T) {
+		test(&mill{t: t, guard: NewGuard(64<<30, clock.System()), speed: speed, entered: make(chan job, 1<<16)})
+		time.Sleep(maxWait)
+	})
+}
+
+func (m *mill) run(turns int, loads ...load) {
+	m.done, m.waited, m.longest = map[string]int{}, map[string]int{}, 0
+	for range turns {
+		for _, l := range loads {
+			for range l.requests {
+				go func(j job) {
+					var refusal *Refusal
+					if j.Pass, refusal = m.guard.Requests.Enter(m.t.Context(), l.tenant, l.backfill, l.bytes); refusal == nil {
+						m.entered <- j
+					}
+				}(job{tenant: l.tenant, bytes: l.bytes, left: l.bytes, arrived: m.turn})
+			}
+		}
+		time.Sleep(TurnLength)
+		for len(m.entered) > 0 {
+			j := <-m.entered
+			if j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived); j.tenant != m.stalled {
+				m.jobs = append(m.jobs, j)
+			}
+		}
+		m.work()
+		m.turn++
+	}
+}
+
+func (m *mill) work() {
+	spare := m.speed
+	for len(m.jobs) > 0 && spare > 0 {
+		j := &m.jobs[0]
+		if j.left, spare = j.left-spare, spare-j.left; j.left <= 0 {
+			m.done[j.tenant], m.longest = m.done[j.tenant]+j.bytes, max(m.longest, m.turn-j.entered)
+			j.Leave()
+			m.jobs = m.jobs[1:]
+		}
+	}
+	if len(m.jobs) > 0 {
+		m.guard.Requests.Pace(10*busyLag, 10*busyLag)
+	} else {
+		m.guard.Requests.Pace(0, m.noise)
+	}
+	m.guard.Observe(0)
+}
+
+func (m *mill) total() (bytes int) {
+	for _, done := range m.done {
+		bytes += done
+	}
+	return bytes
+}
+
+func tenants(n, requests, bytes int) (loads []load) {
+	for i := range n {
+		loads = append(loads, load{tenant: fmt.Sprint("surge-", i), requests: requests, bytes: bytes})
+	}
+	return loads
+}
+
+func TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt(t *testing.T) {
+	grind(t, 20*megabyte, func(m *mill) {
+		// This tenant's share of the mill is far above an equal one.
+		regular := load{tenant: "regular", requests: 4, bytes: megabyte}
+		m.run(400, regular)
+		m.run(1000, slices.Concat(tenants(10, 1, 4*megabyte), tenants(20, 4, megabyte/2)[10:], []load{regular, {"history", 1, megabyte, true}})...)
+		require.Greater(t, m.total(), 1000*m.speed*9/10)
+		require.Less(t, m.longest, stuckTurns)
+		require.Zero(t, m.waited["regular"])
+		require.InEpsilon(t, m.done["surge-0"], m.done["surge-19"], 0.25, "whatever the size of their requests")
+		require.Less(t, m.done["history"], m.done["surge-0"]/10)
+	})
+}
+
+func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
+	grind(t, 20*megabyte, func(m *mill) {
+		fleet := tenants(15, 1, megabyte)
+		m.run(400, fleet...)
+		m.speed /= 4
+		m.run(200, fleet...)
+		m.run(200, fleet...)
+		require.Greater(t, m.total(), 200*m.speed*9/10)
+		require.Less(t, m.longest, 3*stuckTurns)
+	})
+}
+
+func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		flood, neighbour := load{tenant: "flood", requests: 20, bytes: megabyte}, load{tenant: "neighbour", requests: 1, bytes: 1000}
+		m.noise = 2 * busyLag
+		m.run(100, neighbour)
+		m.run(100, neighbour, flood)
+		require.Less(t, m.done["flood"], 100*3*narrowest)
+		require.Zero(t, m.waited["neighbour"])
+
+		m.run(200, flood)
+		m.run(100, flood)
+		require.GreaterOrEqual(t, m.done["flood"], 100*20*megabyte)
+	})
+}
+
+func TestRequestsThatAreStalledDoNotFillTheWindow(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		m.stalled = "unlucky"
+		m.run(20, load{tenant: "unlucky", requests: 2, bytes: megabyte})
+		m.run(40, load{tenant: "other", requests: 1, bytes: megabyte})
+		require.Greater(t, m.done["other"], 20*megabyte)
+	})
+}
