@@ -90,7 +90,7 @@ func list[T string | series.Labels](ctx context.Context, e *Engine, tenant strin
 }
 
 // Cardinality describes a tenant's active series. Counts of series are sums over the
-// nodes. Counts of distinct values are the largest that one node saw, and so lower bounds.
+// nodes. Counts of distinct values are estimates where nodes have some of them in common.
 type Cardinality struct {
 	Coverage
 	shard.Cardinality
@@ -99,6 +99,7 @@ type Cardinality struct {
 // Cardinality counts a tenant's series and labels, with at most rows in each table.
 func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Options) (*Cardinality, error) {
 	c := &Cardinality{}
+	var parts []shard.Cardinality
 	var err error
 	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
 		results, err := r.fetch(ctx, []scan.Task{{Kind: scan.Cardinality, MinT: math.MinInt64, MaxT: math.MaxInt64}})
@@ -110,44 +111,53 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 			if err := json.Unmarshal(result, &part); err != nil {
 				return failure{ErrUnavailable, err}
 			}
-			c.add(part)
+			parts = append(parts, part)
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	sum := func(a, b int) int { return a + b }
-	for _, table := range []*[]shard.Count{&c.SeriesByMetric, &c.SeriesByPair, &c.NewSeriesByMetric} {
-		*table = fold(*table, sum, rows)
-	}
-	larger := func(a, b int) int { return max(a, b) }
-	for _, table := range []*[]shard.Count{&c.ValuesByLabel, &c.BytesByLabel, &c.NewValuesByLabel} {
-		*table = fold(*table, larger, rows)
-	}
+	c.merge(parts, rows)
 	return c, nil
 }
 
-func (c *Cardinality) add(part shard.Cardinality) {
-	c.Series += part.Series
-	c.Pairs = max(c.Pairs, part.Pairs)
-	c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)
-	c.SeriesByPair = append(c.SeriesByPair, part.SeriesByPair...)
-	c.NewSeriesByMetric = append(c.NewSeriesByMetric, part.NewSeriesByMetric...)
-	c.ValuesByLabel = append(c.ValuesByLabel, part.ValuesByLabel...)
-	c.BytesByLabel = append(c.BytesByLabel, part.BytesByLabel...)
-	c.NewValuesByLabel = append(c.NewValuesByLabel, part.NewValuesByLabel...)
+func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
+	var pairs []shard.Sample
+	values, newValues := map[string][]shard.Sample{}, map[string][]shard.Sample{}
+	for _, part := range parts {
+		c.Series, c.Pairs, pairs = c.Series+part.Series, c.Pairs+part.Pairs, append(pairs, part.PairSample)
+		c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)
+		c.SeriesByPair = append(c.SeriesByPair, part.SeriesByPair...)
+		c.NewSeriesByMetric = append(c.NewSeriesByMetric, part.NewSeriesByMetric...)
+		c.ValuesByLabel = append(c.ValuesByLabel, part.ValuesByLabel...)
+		c.BytesByLabel = append(c.BytesByLabel, part.BytesByLabel...)
+		c.NewValuesByLabel = append(c.NewValuesByLabel, part.NewValuesByLabel...)
+		for name, sample := range part.ValueSamples {
+			values[name], newValues[name] = append(values[name], sample), append(newValues[name], part.NewValueSamples[name])
+		}
+	}
+	c.Pairs = distinct(c.Pairs, pairs)
+	for _, table := range []*[]shard.Count{&c.SeriesByMetric, &c.SeriesByPair, &c.NewSeriesByMetric} {
+		*table = fold(*table, nil, rows)
+	}
+	c.ValuesByLabel, c.BytesByLabel = fold(c.ValuesByLabel, values, rows), fold(c.BytesByLabel, values, rows)
+	c.NewValuesByLabel = fold(c.NewValuesByLabel, newValues, rows)
 }
 
-// fold combines the rows of one name, and keeps the largest.
-func fold(table []shard.Count, combine func(a, b int) int, rows int) []shard.Count {
+func distinct(sum int, samples []shard.Sample) int {
+	return int(math.Round(float64(sum) * shard.Distinct(samples)))
+}
+
+// fold adds up the rows of one name, less what its samples show to be counted twice, and keeps the largest.
+func fold(table []shard.Count, samples map[string][]shard.Sample, rows int) []shard.Count {
 	counts := map[string]int{}
 	for _, row := range table {
-		counts[row.Name] = combine(counts[row.Name], row.Count)
+		counts[row.Name] += row.Count
 	}
 	table = table[:0]
 	for name, count := range counts {
-		table = append(table, shard.Count{Name: name, Count: count})
+		table = append(table, shard.Count{Name: name, Count: distinct(count, samples[name])})
 	}
 	slices.SortFunc(table, func(a, b shard.Count) int { return cmp.Or(b.Count-a.Count, strings.Compare(a.Name, b.Name)) })
 	return table[:min(rows, len(table))]

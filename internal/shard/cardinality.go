@@ -24,10 +24,14 @@ type Cardinality struct {
 	Pairs             int     // distinct name=value pairs
 	SeriesByMetric    []Count // adds up across nodes
 	SeriesByPair      []Count // named "name=value"; adds up across nodes
-	ValuesByLabel     []Count // distinct values; across nodes the largest is a lower bound
+	ValuesByLabel     []Count // distinct values
 	BytesByLabel      []Count // bytes of the distinct values
 	NewSeriesByMetric []Count // series first seen in the last five to ten minutes
 	NewValuesByLabel  []Count // values that only such series have
+
+	// Other nodes have some of the same pairs and values, and these tell how many. The maps are by label.
+	PairSample                    Sample
+	ValueSamples, NewValueSamples map[string]Sample
 }
 
 const (
@@ -84,11 +88,14 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 }
 
 func summarize(total int, all, recent *index.Tally) Cardinality {
-	type label struct{ values, bytes, newValues int }
+	type label struct {
+		values, bytes, newValues int
+		sample, newSample        Sample
+	}
 	byName := map[string]*label{}
 	var metrics, newMetrics, pairs, values, bytes, newValues ranking
 	var text []byte
-	c := Cardinality{Series: total}
+	c := Cardinality{Series: total, ValueSamples: map[string]Sample{}, NewValueSamples: map[string]Sample{}}
 	all.Each(recent, func(name, value []byte, count, newCount int) {
 		l := byName[string(name)]
 		if l == nil {
@@ -98,11 +105,13 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 		c.Pairs++
 		l.values++
 		l.bytes += len(value)
-		if newCount == count {
+		if l.sample.add(value); newCount == count {
 			l.newValues++
+			l.newSample.add(value)
 		}
 		text = append(append(append(text[:0], name...), '='), value...)
 		pairs.offer(text, count)
+		c.PairSample.add(text)
 		if string(name) == series.MetricName {
 			metrics.offer(value, count)
 			newMetrics.offer(value, newCount)
@@ -115,6 +124,9 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 	}
 	c.SeriesByMetric, c.SeriesByPair, c.NewSeriesByMetric = metrics.top(), pairs.top(), newMetrics.top()
 	c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel = values.top(), bytes.top(), newValues.top()
+	for _, row := range slices.Concat(c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel) {
+		c.ValueSamples[row.Name], c.NewValueSamples[row.Name] = byName[row.Name].sample, byName[row.Name].newSample
+	}
 	return c
 }
 
