@@ -14,7 +14,9 @@ const (
 	memoryTurns = 100
 
 	// The window is never narrower, and any one request fits while it is not full.
-	narrowest = 2 << 20
+	narrowest = 1 << 20
+	// So much may be sent lately by a tenant that writes too seldom to have a usual rate.
+	seldom = 128 << 10
 
 	// Work that waits this long for a processor makes neighbours slower.
 	busyLag = 3 * time.Millisecond
@@ -58,9 +60,8 @@ type flow struct {
 
 func newPace() *pace { return &pace{window: narrowest, trust: 1, turn: stuckTurns} }
 
-// isSurge leaves a little over for tenants that write too seldom to have a usual rate.
 func (p *pace) isSurge(s *share, bytes int) bool {
-	return s.backfill || s.recent+float64(bytes) > p.trust*(2*s.usual+narrowest/16)
+	return s.backfill || s.recent+float64(bytes) > p.trust*(2*s.usual+seldom)
 }
 
 func (p *pace) allows(s *share, bytes int) bool {
