@@ -13,8 +13,8 @@ const (
 	// A wait, or being swamped, is remembered for this many turns.
 	memoryTurns = 100
 
-	// The window is never narrower, and any one request fits while it is not full.
-	narrowest = 1 << 20
+	// The window is never narrower, but for a noisy tenant. Any one request fits while it is not full.
+	narrowest = 2 << 20
 	// So much may be sent lately by a tenant that writes too seldom to have a usual rate.
 	seldom = 128 << 10
 
@@ -109,12 +109,15 @@ func (g *Gate) Pace(usual, worst time.Duration) {
 	if p.swamped = max(0, p.swamped-1); stuck || slow && busy {
 		p.swamped = memoryTurns
 	}
-	if stuck && busy && p.window == narrowest {
+	if stuck && busy && p.window <= narrowest {
 		p.trust = max(0.01, p.trust*0.85)
 	} else if !slow || !busy {
 		p.trust = min(1, p.trust*1.1)
 	}
-	noisy := g.learn()
+	noisy, least := g.learn(), float64(narrowest)
+	if noisy && (worst > busyLag || p.window < least) {
+		least /= 2
+	}
 	switch inUse := min(p.window, float64(p.peak)); {
 	case p.swamped == memoryTurns, noisy && worst > busyLag:
 		p.window = inUse * 0.85
@@ -128,7 +131,7 @@ func (g *Gate) Pace(usual, worst time.Duration) {
 	}
 	p.turn++
 	p.surge -= p.cohort(p.turn).surge
-	p.window, p.peak, *p.cohort(p.turn) = max(p.window, narrowest), p.surge, cohort{}
+	p.window, p.peak, *p.cohort(p.turn) = max(p.window, least), p.surge, cohort{}
 	g.serve()
 }
 
