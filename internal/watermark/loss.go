@@ -113,7 +113,7 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	}
 	succeeded := how == silent && s.succeeded(in)
 	if !succeeded {
-		s.reopenRolls(in, census)
+		s.reopenRolls(in, how, census)
 	}
 	l := s.record(how)
 	l.intake, l.name = in.ID, in.Name

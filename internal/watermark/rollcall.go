@@ -185,8 +185,8 @@ func (l *loss) welcome(now int64, others company, census Census) {
 }
 
 // reopenRolls is for an intake that is lost once more. Senders that know only its
-// address, and have not got through since an earlier loss, still owe what they owed then.
-func (s *State) reopenRolls(in *Intake, census Census) {
+// address may not have delivered all that they owed at an earlier loss.
+func (s *State) reopenRolls(in *Intake, how manner, census Census) {
 	var previous int64
 	for _, l := range slices.Backward(s.losses) {
 		if !l.concerns(in) {
@@ -194,20 +194,22 @@ func (s *State) reopenRolls(in *Intake, census Census) {
 		}
 		// A roll that the previous loss did not reopen has been answered.
 		if previous = max(previous, l.at); l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestCall {
-			l.reopen(s.now, s.Clock(), census)
+			l.reopen(s.now, s.Clock(), how != restarted, census)
 		}
 	}
 }
 
-func (l *loss) reopen(now, clock int64, census Census) {
-	anew := l.writtenSince(census)
+// reopen is for the tenants whose series have not turned up. If the intake now stays away, it is also
+// for those whose series turned up only there, since older requests may still have been backing off.
+func (l *loss) reopen(now, clock int64, away bool, census Census) {
+	anew, back := l.writtenSince(census), l.back
 	for tenant, series := range census(uint32(l.intake), l.clock-recent) {
 		r := l.rolls[tenant]
 		if r == nil && l.manner != saidGoodbye {
 			r = &roll{series: series, done: true, tail: l.at, early: never}
 		}
 		missing := series - anew[tenant]
-		if r == nil || clock >= r.early || missing*10 <= r.series {
+		if r == nil || clock >= r.early || missing*10 <= r.series && (!away || r.tail < back) {
 			continue
 		}
 		if r.done {
