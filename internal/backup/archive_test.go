@@ -3,6 +3,8 @@ package backup
 import (
 	"archive/tar"
 	"bytes"
+	"fmt"
+	"hash/crc32"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,4 +31,13 @@ func FuzzArchive(f *testing.F) {
 	require.NoError(f, WriteArchive(&b, replog.Checkpoint{State: []byte("state"), Files: []string{"block"}}, dir))
 	f.Add(b.Bytes())
 	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), disk.NewMemory()) })
+}
+
+func FuzzManifest(f *testing.F) {
+	f.Add([]byte(`{"format": 1, "catalog": {"charter": {"cluster": {"partitions": 2}}, "tenants": {"a": {"spans": [{"from": 0, "width": 1}]}}}}`))
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		vault := folder{disk.NewMemory()}
+		require.NoError(t, disk.WriteFile(vault.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
+		_ = (&restore{from: vault}).plan(t.Context(), nil)
+	})
 }

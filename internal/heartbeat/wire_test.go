@@ -1,10 +1,13 @@
 package heartbeat
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -48,4 +51,26 @@ func FuzzQuestions(f *testing.F) {
 
 func FuzzReadings(f *testing.F) {
 	fuzzCodec(f, []reading{{35_000, 50_000}, {}}, encodeReadings, decodeReadings)
+}
+
+// A loop is a network on which every node has the same handlers.
+type loop map[peer.Method]peer.Handler
+
+func (loop) Self() peer.ID                          { return 1 }
+func (l loop) Handle(m peer.Method, h peer.Handler) { l[m] = h }
+
+func (l loop) Call(ctx context.Context, _ peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+	return l[m](ctx, 1, body)
+}
+
+func FuzzRelay(f *testing.F) {
+	f.Add(append([]byte{wireVersion, 2, 0, 0, 0, 0, 0, 0, 0}, (&message{Beat: watermark.Beat{Intake: 7, Run: 1, At: 2}}).encode()...))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r := NewRecorder(RecorderConfig{Network: loop{}, Clock: clock.System()})
+		close(r.next.done)
+		if answer, err := r.relay(t.Context(), 7, body); err == nil {
+			_, err = decodeReceipt(answer, 0)
+			require.NoError(t, err)
+		}
+	})
 }

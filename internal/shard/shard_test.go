@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
 const (
@@ -273,5 +274,22 @@ func FuzzOpen(f *testing.F) {
 		write(sh, "b", "new", 2, 5, start+2*day)
 		sh.Forget(start + 2*day)
 		_, _, _ = sh.Capture()()
+	})
+}
+
+func FuzzLabelFile(f *testing.F) {
+	f.Add(append(series.AppendID(nil, series.ID{Hi: 1, Lo: 2}), series.FromStrings("a", "b")...))
+	f.Fuzz(func(t *testing.T, row []byte) {
+		dir, key := disk.NewMemory(), appendLabelKey(nil, 0, 1)
+		w, err := table.Create(dir, "labels", labelFiles.format())
+		require.NoError(t, err)
+		w.Add(key, row)
+		file, err := w.Finish()
+		require.NoError(t, err)
+		var c table.Cursor
+		c.Use(file)
+		if _, labels, err := readLabels(&c, key); err == nil {
+			labels.Prometheus()
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,4 +76,17 @@ func TestTenantNames(t *testing.T) {
 	for _, id := range []string{"", "..", Template, "a/b", "a|b", "a b", strings.Repeat("a", 151)} {
 		require.Error(t, CheckID(id), id)
 	}
+}
+
+func FuzzOverrides(f *testing.F) {
+	f.Add([]byte(`{"partitions": 3, "lateness_seconds": 0.5, "alertmanager_urls": ["http://a:9093"], "max_rules": null}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var o Overrides
+		if json.Unmarshal(body, &o) != nil {
+			return
+		}
+		if s, err := Defaults().With(Overrides{}.Merge(o)); err == nil {
+			require.GreaterOrEqual(t, min(s.Lateness(), s.RetryHorizon(), s.Retention(), s.QueryTimeout()), time.Duration(0))
+		}
+	})
 }

@@ -182,3 +182,18 @@ func FuzzNumbersAreWrittenInFull(f *testing.F) {
 		require.Contains(t, w.Body.String(), `[1,"`+strconv.FormatFloat(v, format, -1, 64)+`"]`)
 	})
 }
+
+func FuzzParameters(f *testing.F) {
+	paths := []string{"query", "query_range", "series", "labels", "label/U__a_2e_b/values", "format_query", "parse_query", "status/tsdb"}
+	for path := range paths {
+		f.Add(uint8(path), "query=rate(up[1m])&time=1.5&start=0&end=1970-01-01T00:01:00Z&step=15s&match[]=up&limit=2&timeout=5s&stats=all")
+	}
+	s := start(f)
+	s.Write("t", series.Series{Labels: series.FromStrings("__name__", "up"), Points: []series.Point{{T: 1000, V: 1}}})
+	f.Fuzz(func(t *testing.T, path uint8, parameters string) {
+		form, _ := url.ParseQuery(parameters)
+		w := s.call(http.MethodPost, paths[int(path)%len(paths)], form)
+		require.NotEqual(t, http.StatusInternalServerError, w.Code, w.Body)
+		require.True(t, json.Valid(w.Body.Bytes()), w.Body)
+	})
+}

@@ -2,6 +2,7 @@ package muster
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -152,5 +153,18 @@ func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
 		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "a member is behind")
 		serve(2, snapshot(7, 9))
 		require.EqualValues(t, 9, m.Recall(t.Context(), saved, nil).Version)
+	})
+}
+
+func FuzzGreeting(f *testing.F) {
+	f.Add([]byte(`{"from": {"id": "0000000000000002", "peer": "b"}, "convener": "a", "pledge": true}`))
+	network := peertest.New(f, 1)[0]
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var g greeting
+		if json.Unmarshal(body, &g) == nil {
+			m := New(Config{Network: network, Self: catalog.Member{ID: 1, Peer: "a"}, Expect: 2, Logger: slog.New(slog.DiscardHandler)})
+			g.Terms = m.terms()
+			_, _ = m.greet(t.Context(), 2, g)
+		}
 	})
 }

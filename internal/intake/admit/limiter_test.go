@@ -268,3 +268,26 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+// An echo is a network on which every call gets the same answer.
+type echo []byte
+
+func (echo) Self() peer.ID                    { return 1 }
+func (echo) Handle(peer.Method, peer.Handler) {}
+
+func (e echo) Call(context.Context, peer.ID, peer.Lane, peer.Method, []byte) ([]byte, error) {
+	return e, nil
+}
+
+func FuzzCounts(f *testing.F) {
+	f.Add(series.AppendPartitions(codec.AppendString([]byte{version}, "team"), []series.Partition{3, 4}))
+	f.Add([]byte{1, 7, 0, 0})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		k := newKeeper(Config{Network: echo(body), Active: new(world).active})
+		_, _ = k.serveCount(t.Context(), 0, body)
+		counts, _ := k.askCounts(t.Context(), 2, "team", []series.Partition{3, 4})
+		for _, n := range counts {
+			require.GreaterOrEqual(t, n, 0)
+		}
+	})
+}

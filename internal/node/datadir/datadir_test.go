@@ -1,11 +1,14 @@
 package datadir
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 )
 
@@ -66,11 +69,20 @@ func TestAFolderServesOneProcess(t *testing.T) {
 	unlock()
 }
 
-func FuzzCatalogFile(f *testing.F) {
-	f.Add([]byte("\x01{}1234"))
+func FuzzFiles(f *testing.F) {
+	for _, body := range []string{`{"version": 3}`, `"0000000000000007"`, `["0000000000000007"]`} {
+		f.Add(append([]byte{formatVersion}, body...))
+	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		d := Dir{disk.NewMemory()}
-		require.NoError(t, disk.WriteFile(d.FS, catalogFile, b))
-		_, _ = d.Catalog()
+		for _, data := range [][]byte{b, binary.LittleEndian.AppendUint32(slices.Clip(b), codec.Checksum(0, b))} {
+			d := Dir{disk.NewMemory()}
+			require.NoError(t, d.FS.MkdirAll(nodeDir))
+			for _, name := range []string{catalogFile, identityFile, lostFile} {
+				require.NoError(t, disk.WriteFile(d.FS, name, data))
+			}
+			_, _ = d.Catalog()
+			_, _ = d.Identity()
+			_, _ = d.Lost()
+		}
 	})
 }

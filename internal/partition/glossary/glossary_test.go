@@ -159,3 +159,16 @@ func FuzzBook(f *testing.F) {
 		}
 	})
 }
+
+func FuzzCalls(f *testing.F) {
+	f.Add(append([]byte{0}, encode("a", gauges(0, 2, "Help."))...))
+	f.Add([]byte("\x00\x01a\x02m0"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		c := new(world).clerk()
+		_, _ = c.serveFile(t.Context(), 0, body)
+		if page, err := c.serveLookup(t.Context(), 0, body); err == nil {
+			_, _, err = decode(page)
+			require.NoError(t, err)
+		}
+	})
+}

@@ -161,3 +161,14 @@ func BenchmarkSeries(b *testing.B) {
 		}
 	}
 }
+
+func FuzzMetrics(f *testing.F) {
+	f.Add(kernel.Metrics{series.FromStrings("__name__", "up")}.AppendTo(nil))
+	f.Fuzz(func(_ *testing.T, encoding []byte) {
+		var metrics kernel.Metrics
+		metrics.Read(codec.NewReader(encoding))
+		for _, metric := range metrics {
+			metric.Get(series.MetricName)
+		}
+	})
+}
