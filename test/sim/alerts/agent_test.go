@@ -24,17 +24,17 @@ type agent struct {
 
 	deadUntil, busyUntil time.Duration
 	scraped              []series.Point
-	acknowledged         int
+	batched              int
+	open                 []*batch // oldest first
 
-	batch                           int
-	sending                         bool
-	backoff, minBackoff, maxBackoff time.Duration
+	batchSize, parallel    int
+	minBackoff, maxBackoff time.Duration
 }
 
 func (t *team) newAgent(host string) *agent {
 	w, settings := t.w, t.widest.Settings
-	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), batch: sim.Pick(w, 1, 2, 10), minBackoff: sim.Pick(w, 250*ms, sec, 4*sec)}
-	a.maxBackoff = sim.Pick(w, 5*sec, settings.RetryHorizon()-sendTimeout-sec)
+	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), batchSize: sim.Pick(w, 1, 2, 10), parallel: sim.Pick(w, 1, 1, 4)}
+	a.minBackoff, a.maxBackoff = sim.Pick(w, 250*ms, sec, 4*sec), sim.Pick(w, 5*sec, settings.RetryHorizon()-sendTimeout-sec)
 	for core := range 1 + w.Rand.IntN(3) {
 		a.cores = append(a.cores, series.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", host))
 	}
@@ -54,7 +54,13 @@ func (t *team) newAgent(host string) *agent {
 	return a
 }
 
-func (a *agent) unsent() []series.Point { return a.scraped[a.acknowledged:] }
+// unsent returns the points from the oldest that is not acknowledged.
+func (a *agent) unsent() []series.Point {
+	if len(a.open) > 0 {
+		return a.scraped[a.open[0].first:]
+	}
+	return a.scraped[a.batched:]
+}
 
 // address is where the next attempt goes, or nil if the load balancer has nowhere to send it.
 func (a *agent) address() *life {
@@ -68,21 +74,30 @@ func (a *agent) address() *life {
 	return nil
 }
 
+// A batch is some points that are tried, with a backoff of their own, until they are acknowledged.
+type batch struct {
+	*agent
+	first   int // in scraped
+	points  []series.Point
+	backoff time.Duration
+}
+
 // A request is one attempt.
 type request struct {
-	*agent
-	points []series.Point
-	over   bool
+	*batch
+	over bool
 }
 
 func (a *agent) send() {
-	w := a.w
-	if a.sending || len(a.unsent()) == 0 {
-		return
+	for len(a.open) < a.parallel && a.batched < len(a.scraped) {
+		b := &batch{agent: a, first: a.batched, points: a.scraped[a.batched:min(a.batched+a.batchSize, len(a.scraped))]}
+		a.open, a.batched = append(a.open, b), a.batched+len(b.points)
+		b.try()
 	}
-	a.sending = true
-	r := &request{agent: a, points: slices.Clone(a.unsent()[:min(a.batch, len(a.unsent()))])}
-	l := a.address()
+}
+
+func (b *batch) try() {
+	w, r, l := b.w, &request{batch: b}, b.address()
 	if l == nil || l.closed {
 		r.fail("no connection")
 		return
@@ -93,8 +108,7 @@ func (a *agent) send() {
 }
 
 func (r *request) succeed() {
-	r.over, r.sending, r.backoff = true, false, 0
-	r.acknowledged += len(r.points)
+	r.over, r.open = true, slices.DeleteFunc(r.open, func(b *batch) bool { return b == r.batch })
 	r.w.After(r.w.UpTo(sim.Pick(r.w, 10*ms, sec)), r.send)
 }
 
@@ -104,8 +118,5 @@ func (r *request) fail(why string) {
 	}
 	r.over, r.backoff = true, min(max(2*r.backoff, r.minBackoff), r.maxBackoff)
 	r.w.Tell("%s fails to send %v (%s), and waits %v", r.host, r.w.when(r.points[0].T), why, r.backoff)
-	r.w.After(r.backoff, func() {
-		r.sending = false
-		r.send()
-	})
+	r.w.After(r.backoff, r.try)
 }

@@ -12,8 +12,8 @@ import (
 const (
 	// catchUpTime is how long after the last fault and refusal all groups must be on time again.
 	catchUpTime = 120 * sec
-	// pagingTime follows: a late page is left firing for as long as it fired, and a resolution is repeated after a minute.
-	pagingTime = 150 * sec
+	// pagingTime follows, in which a resolution is repeated once. A late page is first left firing for as long as it fired.
+	pagingTime = 70 * sec
 )
 
 // trouble says that something will be amiss for so long.
@@ -58,8 +58,8 @@ func (w *world) calm() {
 		w.Require(w.Now < w.troubledUntil+catchUpTime, "alerts stalled: %s", w.behind())
 		w.Require(w.Now < 20*time.Minute, "writes stalled: they are still being refused")
 	}
-	for deadline := w.Now + pagingTime; w.owed() != ""; w.Pass(2 * sec) {
-		w.Require(w.Now < deadline, "%s", w.owed())
+	for began := w.Now; !w.allHeard(w.Now - began); {
+		w.Pass(2 * sec)
 	}
 	for _, t := range w.teams {
 		t.audit()

@@ -54,6 +54,7 @@ type life struct {
 
 	stopBeating      context.CancelFunc
 	paused           bool
+	pausedAt         time.Duration
 	backlog          []func() // while it is paused
 	stopping, closed bool
 	connections      []func() // each resets one
@@ -145,7 +146,7 @@ func (l *life) pause(d time.Duration) {
 	if l.paused || l.stopping {
 		return
 	}
-	l.paused = true
+	l.paused, l.pausedAt = true, l.w.Now
 	l.stopBeating()
 	l.w.After(d, func() {
 		backlog := l.backlog

@@ -1,8 +1,8 @@
 package alerts
 
 import (
+	"cmp"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -130,21 +130,23 @@ func (w *world) count(path string, reached bool) {
 	}
 }
 
-// owed names something that the pager has yet to hear, once all hosts are well.
-func (w *world) owed() string {
+// allHeard reports whether every page has come and been resolved, some time after the groups have caught up.
+func (w *world) allHeard(waited time.Duration) bool {
+	all := true
 	for _, t := range w.teams {
 		for _, a := range t.agents {
 			for _, on := range []alertOn{{"Silent", a.host}, {"Busy", a.host}} {
+				var hold time.Duration
 				for _, s := range a.spells(on.alert) {
-					if !w.pager.paged[page{on, s.start}] {
-						return fmt.Sprintf("missed page: %v from %d", on, s.start)
-					}
+					paged := w.pager.paged[page{on, s.start}]
+					w.Require(paged || waited < pagingTime, "missed page: %v from %v", on, w.when(s.start))
+					all, hold = all && paged, time.Duration(cmp.Or(s.end, s.start)-s.start)*ms
 				}
-				if start, firing := w.pager.firing[on]; firing {
-					return fmt.Sprintf("stuck alert: %v from %d", on, start)
-				}
+				start, firing := w.pager.firing[on]
+				w.Require(!firing || waited < pagingTime+hold, "stuck alert: %v from %v", on, w.when(start))
+				all = all && !firing
 			}
 		}
 	}
-	return ""
+	return all
 }

@@ -166,7 +166,7 @@ func (t *team) audit() {
 	found := t.read(sources, 0, math.MaxInt64)
 	for _, a := range t.agents {
 		for _, labels := range a.cores {
-			stored, sent := found[string(labels)], a.scraped[:a.acknowledged]
+			stored, sent := found[string(labels)], a.scraped[:len(a.scraped)-len(a.unsent())]
 			same := slices.EqualFunc(stored[:min(len(stored), len(sent))], sent, func(p promql.FPoint, q series.Point) bool { return p.T == q.T && p.F == q.V })
 			w.Require(same, "lost point: %v has %v, but sent %v", labels, stored, sent)
 		}

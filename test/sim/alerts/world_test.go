@@ -24,6 +24,9 @@ const (
 	sec = time.Second
 
 	partitions = 4
+
+	// The load balancer's health checks are as docs/on-call.md asks.
+	checkEvery, checkTimeout = 2 * sec, 5 * sec
 )
 
 func TestSimulation(t *testing.T) {
@@ -167,9 +170,11 @@ func (w *world) found() {
 	var check func()
 	check = func() {
 		for _, n := range w.nodes {
-			n.healthy = n.running() && !n.life.stopping && n.life.beacon.Ready()
+			if l := n.life; l == nil || !l.paused || w.Now-l.pausedAt >= checkTimeout {
+				n.healthy = n.running() && !l.stopping && l.beacon.Ready()
+			}
 		}
-		w.After(2*sec, check)
+		w.After(checkEvery, check)
 	}
 	check()
 }
