@@ -76,6 +76,7 @@ type Engine struct {
 	stock   *stock
 	costs   costs
 	seats   *budget.Seats
+	lines   *budget.Lines
 	memory  *budget.Memory
 	metrics *metrics
 }
@@ -90,8 +91,7 @@ func New(cfg Config) *Engine {
 	// get to only every ten milliseconds during a large query.
 	cores := max(1, runtime.GOMAXPROCS(0)-1)
 
-	e := &Engine{cfg: cfg, seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores)), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
-	e.memory.NodeFree = cfg.Free
+	e := &Engine{cfg: cfg, lines: budget.NewLines(cfg.Clock), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores)), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory, cores)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})

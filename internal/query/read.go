@@ -171,6 +171,13 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 
 func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
 	results := make([][][]byte, len(tasks))
+	leave, err := r.lines.Enter(ctx, r.id, r.options.Background, r.costs.expect(shapeOf(r.id, tasks), r.options.Background))
+	if errors.Is(err, budget.ErrFull) {
+		return nil, failure{ErrUnavailable, err}
+	} else if err != nil {
+		return nil, err
+	}
+	defer leave()
 	replies, err := r.gather(ctx, tasks)
 	if err != nil {
 		return nil, err

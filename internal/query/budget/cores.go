@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"maps"
@@ -28,9 +29,9 @@ const (
 // had least; and among a tenant's jobs to one that has had little, so that a
 // small query waits for one turn of a large one and not for all of it.
 type Cores struct {
-	clock      clock.Clock
-	threadTime func() time.Duration
-	count      int
+	clock               clock.Clock
+	threadTime          func() time.Duration
+	count, first, procs int
 
 	mu                     sync.Mutex
 	free                   int
@@ -61,14 +62,18 @@ type account struct {
 // NewCores returns a scheduler for count processors.
 func NewCores(c clock.Clock, count int) *Cores {
 	return &Cores{
-		clock: c, threadTime: threadTime, count: count, free: count, large: largePace(count), floods: floodPace(count),
+		clock: c, threadTime: threadTime, count: count, first: count, procs: runtime.GOMAXPROCS(0), free: count, large: largePace(count), floods: floodPace(count),
 		dashboards: class{cost: 1, accounts: map[string]*account{}},
 		background: class{cost: backgroundCost, accounts: map[string]*account{}},
 	}
 }
 
 // Count is the number of processors.
-func (c *Cores) Count() int { return c.count }
+func (c *Cores) Count() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.count
+}
 
 // Job is one query's work on one node. Several goroutines may take turns for it at once.
 type Job struct {
@@ -92,6 +97,11 @@ func (c *Cores) Open(tenant string, background bool) *Job {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.clock.Mono()
+	count := c.first
+	if Trying().Follow {
+		count = max(1, cmp.Or(Trying().Cores, runtime.GOMAXPROCS(0)-1)*c.first/max(1, c.procs-1))
+	}
+	c.free, c.count = c.free+count-c.count, count
 	if c.jobs > 0 && tenant != c.lastTenant {
 		c.sharedUntil = now + lately
 	}
@@ -121,6 +131,13 @@ func (j *Job) enlarge() {
 		j.large = true
 		j.account.large++
 	}
+}
+
+// Ahead reports whether the job's tenant has been quiet enough to go before others.
+func (j *Job) Ahead() bool {
+	j.cores.mu.Lock()
+	defer j.cores.mu.Unlock()
+	return j.account.paidUntil < j.cores.clock.Mono()+sprint*sustainable
 }
 
 // Close ends the job, and says how long its turns took and waited in all.
@@ -163,14 +180,15 @@ func (j *Job) Begin(ctx context.Context) (done func(), err error) {
 		}
 	}
 	var ran time.Duration
-	if t.level > 0 {
+	paced := t.level > 0 && !Trying().Unpaced
+	if paced {
 		runtime.LockOSThread()
 		ran = c.threadTime()
 	}
 	began := c.clock.Mono()
 	return func() {
 		served := c.clock.Mono() - began
-		if t.level > 0 {
+		if paced {
 			ran = c.threadTime() - ran
 			runtime.UnlockOSThread()
 		}
@@ -192,7 +210,7 @@ func (c *Cores) join(j *Job, now time.Duration) *turn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, cl := j.account, j.class
-	a.served = max(a.served, cl.now)
+	a.served = max(a.served, cl.now-time.Duration(Trying().Credit)*time.Millisecond)
 	t := &turn{job: j, level: bits.Len64(uint64(j.served/Turn)) / 2}
 	if t.level > 0 || j.large {
 		t.level = max(t.level, 1)
@@ -213,7 +231,7 @@ func (c *Cores) join(j *Job, now time.Duration) *turn {
 
 func (c *Cores) paces(t *turn, now time.Duration) bool {
 	j := t.job
-	return t.level > 0 && now < c.sharedUntil && (j.account.floods(now) || j.served > marathon*time.Duration(c.count))
+	return !Trying().Unpaced && t.level > 0 && now < c.sharedUntil && (j.account.floods(now) || j.served > marathon*time.Duration(c.count))
 }
 
 // grant charges a whole turn in advance, so that cores that fall free together
@@ -295,7 +313,7 @@ func (c *Cores) dispatch(now time.Duration) {
 }
 
 func (c *Cores) mayRun(t *turn, now time.Duration) bool {
-	return t.level == 0 || c.large.hasRoom() && (!c.paces(t, now) || c.floods.hasRoom() && now >= c.floods.next)
+	return t.level == 0 || Trying().Unpaced || c.large.hasRoom() && (!c.paces(t, now) || c.floods.hasRoom() && now >= c.floods.next)
 }
 
 func (c *Cores) next(cl *class, now time.Duration) (best *turn) {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -193,7 +194,24 @@ type worker struct {
 
 func (w *worker) run(ctx context.Context) (err error) {
 	for err == nil && !w.finished {
-		err = w.turn(ctx, func() error { return w.work(turnEffort) })
+		t, lost := budget.Trying(), time.Duration(0)
+		err = w.turn(ctx, func() (err error) {
+			switch {
+			case t.Idle:
+				budget.Idly(func() { err = w.work(turnEffort) })
+			case t.Yield > 0:
+				for i := 0; i < t.Yield && err == nil && !w.finished; i++ {
+					err = w.work(turnEffort / t.Yield)
+					lost += budget.GiveWay()
+				}
+			default:
+				err = w.work(turnEffort)
+			}
+			return err
+		})
+		if lost > 0 && t.Rest > 0 && !w.finished && !w.job.Ahead() {
+			time.Sleep(min(lost*time.Duration(t.Rest), 50*time.Millisecond))
+		}
 	}
 	return err
 }
