@@ -55,8 +55,10 @@ func (w Window) loop() func(*Slider, []float64) error {
 		return (*Slider).sum
 	case "min_over_time", "max_over_time":
 		return (*Slider).extreme
+	case "quantile_over_time":
+		return (*Slider).quantile
 	case "changes", "deriv", "first_over_time", "idelta", "mad_over_time", "predict_linear",
-		"quantile_over_time", "resets", "stddev_over_time", "stdvar_over_time":
+		"resets", "stddev_over_time", "stdvar_over_time":
 		return (*Slider).borrow
 	}
 	return nil
@@ -77,6 +79,7 @@ type Slider struct {
 
 	indexes  []int32
 	prefixes [][2]float64
+	sorted   []float64
 	borrowed *borrowed
 }
 
