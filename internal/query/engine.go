@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -87,17 +86,15 @@ func New(cfg Config) *Engine {
 		cfg.Clock = clock.System()
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	// One processor is left for the network and the log, which Go would otherwise
-	// get to only every ten milliseconds during a large query.
-	cores := max(1, runtime.GOMAXPROCS(0)-1)
+	cores := budget.NewCores(cfg.Clock, budget.Process{Part: 1})
 
-	e := &Engine{cfg: cfg, lines: budget.NewLines(cfg.Clock), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores)), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e := &Engine{cfg: cfg, lines: budget.NewLines(cfg.Clock), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
-	e.stock = newStock(cfg, e.memory, cores)
+	e.stock = newStock(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
-		Clock: cfg.Clock, Store: cfg.Store, Cores: budget.NewCores(cfg.Clock, cores), Memory: e.memory, Replica: cfg.Replica,
+		Clock: cfg.Clock, Store: cfg.Store, Cores: cores, Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t

@@ -34,9 +34,8 @@ type source struct {
 	samples int64
 	handled float64
 
-	job       *budget.Job // once the evaluation is known to be heavy
-	endTurn   func()
-	turnBegan time.Duration
+	job  *budget.Job // once the evaluation is known to be heavy
+	turn *budget.Turn
 }
 
 // selection is a storage.SeriesSet: the series of a selector, or the rows of a plan.
@@ -127,7 +126,8 @@ func (s *source) reserve(series, samples int64, handled float64) error {
 	if s.handled += handled; s.handled > heavyAbove && s.job == nil {
 		s.job = s.heavy.Open(s.read.id, s.read.options.Background)
 		s.job.Enlarge()
-		if err := s.nextTurn(); err != nil {
+		var err error
+		if s.turn, err = s.job.Begin(s.ctx); err != nil {
 			return err
 		}
 	}
@@ -136,20 +136,9 @@ func (s *source) reserve(series, samples int64, handled float64) error {
 	return s.read.lease.Grow(series*bytesPerSeries + samples*bytesPerSample)
 }
 
-func (s *source) nextTurn() (err error) {
-	if s.endTurn != nil {
-		s.endTurn()
-	}
-	s.endTurn, err = s.job.Begin(s.ctx)
-	s.turnBegan = s.read.elapsed()
-	return err
-}
-
 func (s *source) leave() {
-	if s.endTurn != nil {
-		s.endTurn()
-	}
 	if s.job != nil {
+		s.turn.End()
 		s.job.Close()
 	}
 }
@@ -162,9 +151,7 @@ type yielding struct {
 }
 
 func (y yielding) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	if s := y.source; s.read.elapsed()-s.turnBegan > budget.Turn {
-		_ = s.nextTurn() // If the query has been cancelled, the engine is about to notice.
-	}
+	_ = y.source.turn.Pause() // If the query has been cancelled, the engine is about to notice.
 	return y.Series.Iterator(reuse)
 }
 

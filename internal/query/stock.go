@@ -35,8 +35,8 @@ type stock struct {
 	heavy *budget.Cores
 }
 
-func newStock(cfg Config, memory *budget.Memory, cores int) *stock {
-	s := &stock{maxSamples: memory.Most() / 2 / bytesPerSample, heavy: budget.NewCores(cfg.Clock, max(1, cores/2))}
+func newStock(cfg Config, memory *budget.Memory) *stock {
+	s := &stock{maxSamples: memory.Most() / 2 / bytesPerSample, heavy: budget.NewCores(cfg.Clock, budget.Process{Part: 2})}
 	s.engine = promql.NewEngine(promql.EngineOpts{
 		Logger: cfg.Logger, Parser: promQL, MaxSamples: int(s.maxSamples),
 		Timeout:                  365 * 24 * time.Hour, // The tenant's limit comes with the context.

@@ -8,7 +8,6 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -54,14 +53,28 @@ func (x *execution) end() Work {
 }
 
 // turn runs f on a core. A bug that it meets fails the query and not the node.
-func (x *execution) turn(ctx context.Context, f func() error) (err error) {
+func (x *execution) turn(ctx context.Context, f func(*budget.Turn) error) (err error) {
+	turn, err := x.job.Begin(ctx)
+	if err != nil {
+		return err
+	}
 	defer func() {
+		turn.End()
 		if r := recover(); r != nil {
 			err = fmt.Errorf("reading the shard: unexpected %v", r)
 		}
 	}()
-	return x.job.Do(ctx, f)
+	return f(turn)
 }
+
+// pausing is a context for the store, which asks between the strides of a search,
+// with no lock held, whether it should go on. It is for one goroutine.
+type pausing struct {
+	context.Context
+	turn *budget.Turn
+}
+
+func (p pausing) Err() error { return p.turn.Pause() }
 
 // keep accounts for n more bytes of results, which are held twice while the reply is put together.
 func (x *execution) keep(n int) error {
@@ -137,11 +150,11 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	}()
 	visitors := []V{newVisitor()}
 	first := worker{sweep: s, visitor: visitors[0], end: math.MaxInt}
-	err := x.turn(ctx, func() error {
-		if err := s.open(ctx, t); err != nil {
+	err := x.turn(ctx, func(turn *budget.Turn) error {
+		if err := s.open(pausing{ctx, turn}, t); err != nil {
 			return err
 		}
-		return first.work(firstEffort)
+		return first.work(turn, firstEffort)
 	})
 	if err != nil || first.finished {
 		return visitors, err
@@ -192,32 +205,17 @@ type worker struct {
 	finished bool
 }
 
-func (w *worker) run(ctx context.Context) (err error) {
-	for err == nil && !w.finished {
-		t, lost := budget.Trying(), time.Duration(0)
-		err = w.turn(ctx, func() (err error) {
-			switch {
-			case t.Idle:
-				budget.Idly(func() { err = w.work(turnEffort) })
-			case t.Yield > 0:
-				for i := 0; i < t.Yield && err == nil && !w.finished; i++ {
-					err = w.work(turnEffort / t.Yield)
-					lost += budget.GiveWay()
-				}
-			default:
-				err = w.work(turnEffort)
-			}
-			return err
-		})
-		if lost > 0 && t.Rest > 0 && !w.finished && !w.job.Ahead() {
-			time.Sleep(min(lost*time.Duration(t.Rest), 50*time.Millisecond))
+func (w *worker) run(ctx context.Context) error {
+	return w.turn(ctx, func(turn *budget.Turn) (err error) {
+		for err == nil && !w.finished {
+			err = w.work(turn, turnEffort)
 		}
-	}
-	return err
+		return err
+	})
 }
 
-// work visits series until it has spent the effort of a turn.
-func (w *worker) work(allowed int) error {
+// work visits series until it has spent so much effort.
+func (w *worker) work(turn *budget.Turn, allowed int) error {
 	c := cursors.Get().(*cursor)
 	c.set, c.read = w.set, 0
 	defer func() {
@@ -234,7 +232,7 @@ func (w *worker) work(allowed int) error {
 		}
 		c.index = w.at
 		more, err := w.visitor.visit(c)
-		if err != nil {
+		if err = cmp.Or(err, turn.Pause()); err != nil {
 			return err
 		}
 		effort += seriesEffort + more

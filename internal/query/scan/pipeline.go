@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -69,7 +70,7 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 	if result[0] = metrics.AppendTo(nil); f.Fold.Op == "" {
 		return result, nil
 	}
-	err := f.turn(ctx, func() error {
+	err := f.turn(ctx, func(*budget.Turn) error {
 		own := fusers[0].own
 		var encoding []byte
 		for _, w := range fusers[1:] {

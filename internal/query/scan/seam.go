@@ -2,11 +2,12 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"slices"
 
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/series"
@@ -50,7 +51,6 @@ func (s Seam) mask(row []float64, keepSeam bool) {
 
 // Stitch runs a task's pipeline on the points of its seam. The result is like one more node's.
 func (s *Server) Stitch(ctx context.Context, tenant string, background bool, t *Task, points [][]byte) ([]byte, error) {
-	const seriesPerTurn = 256
 	x := s.begin(&Request{Tenant: tenant, Background: background}, nil)
 	defer x.lease.Release()
 	defer x.end()
@@ -62,22 +62,20 @@ func (s *Server) Stitch(ctx context.Context, tenant string, background bool, t *
 	w := f.newFuser()
 	var it chunkenc.Iterator
 	var samples shard.Samples
-	for some := range slices.Chunk(joined, seriesPerTurn) {
-		err := x.turn(ctx, func() error {
-			for _, whole := range some {
-				it = whole.Iterator(it)
-				if err := readFloats(it, &samples); err != nil {
-					return err
-				}
-				if _, err := w.take(&samples, func() series.Labels { return series.FromPrometheus(whole.Labels()) }); err != nil {
-					return err
-				}
+	err = x.turn(ctx, func(turn *budget.Turn) error {
+		for _, whole := range joined {
+			it = whole.Iterator(it)
+			if err := cmp.Or(turn.Pause(), readFloats(it, &samples)); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
+			if _, err := w.take(&samples, func() series.Labels { return series.FromPrometheus(whole.Labels()) }); err != nil {
+				return err
+			}
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	result, err := f.result(ctx, []*fuser{w})
 	return bytes.Join(result, nil), err

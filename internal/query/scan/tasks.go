@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/raw"
 )
 
@@ -124,8 +125,8 @@ func seriesLister(t *Task) func([]byte, *cursor) ([]byte, error) {
 // fromIndex runs a task that reads no points.
 func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 	var result []byte
-	err := x.turn(ctx, func() (err error) {
-		const bytesPerMatched = 16
+	err := x.turn(ctx, func(turn *budget.Turn) (err error) {
+		ctx := pausing{ctx, turn}
 		var list []string
 		selection := x.selection(t)
 		selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }

@@ -1,0 +1,103 @@
+package budget
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	turnLength = time.Millisecond
+	// slice is how long a large job runs before it gives way.
+	slice = turnLength / 8
+)
+
+// Turn is one goroutine's claim to a core, for one turn after another.
+type Turn struct {
+	ctx     context.Context
+	job     *Job
+	granted chan struct{}
+
+	// Guarded by the Cores' lock while the turn is in a queue:
+	level int // rises each time the job's service has quadrupled; 0 is small
+	index int // in its account's queue; -1 once out of it
+
+	holding       bool
+	began, paused time.Duration
+	given         time.Duration // to other threads, since it began
+}
+
+// Begin waits for a core. End must follow, and does nothing if Begin has failed.
+func (j *Job) Begin(ctx context.Context) (*Turn, error) {
+	t := &Turn{ctx: ctx, job: j, granted: make(chan struct{}, 1)}
+	return t, t.renew()
+}
+
+// Pause is to be called every few microseconds, with no lock held. It gives way
+// when that is due, and when the turn is over waits for the next. It fails if the context has ended.
+func (t *Turn) Pause() error {
+	c := t.job.cores
+	switch now := c.clock.Mono(); {
+	case !t.holding || now-t.began-t.given >= turnLength:
+		return t.renew()
+	case t.level > 0 && now-t.paused >= slice && (t.given < turnLength || Trying().Always) && (Trying().Yield > 1 || Trying().Yield == 1 && t.job.account.greed() > 0):
+		t.given += c.machine.GiveWay()
+		t.paused = c.clock.Mono()
+	}
+	return nil
+}
+
+// End gives the core back.
+func (t *Turn) End() { t.swap(false) }
+
+// swap gives back the core, if the turn has one, and may ask for another. Doing
+// both at once lets a job keep its core for as long as nobody has a better claim.
+func (t *Turn) swap(again bool) (now time.Duration) {
+	c, wanted := t.job.cores, t.given
+	if t.holding && t.level > 0 && c.machine.Crowded() {
+		wanted += turnLength
+	}
+	now = c.clock.Mono()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forget(now)
+	if t.holding {
+		c.release(t, now-t.began-t.given, wanted)
+	}
+	if t.holding = false; again {
+		c.enqueue(t)
+	}
+	c.dispatch()
+	return now
+}
+
+func (t *Turn) renew() error {
+	if t.ctx.Err() != nil {
+		t.End()
+		return context.Cause(t.ctx)
+	}
+	c, asked := t.job.cores, t.swap(true)
+	select {
+	case <-t.granted:
+	case <-t.ctx.Done():
+		t.withdraw()
+		return context.Cause(t.ctx)
+	}
+	now := c.clock.Mono()
+	t.holding, t.began, t.paused, t.given = true, now, now, 0
+	t.job.waited.Add(int64(now - asked))
+	return nil
+}
+
+// withdraw leaves the queue, or gives back a core that has come meanwhile.
+func (t *Turn) withdraw() {
+	c := t.job.cores
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.index >= 0 {
+		t.dequeue()
+	} else {
+		<-t.granted
+		c.release(t, 0, 0)
+	}
+	c.dispatch()
+}

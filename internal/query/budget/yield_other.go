@@ -1,0 +1,7 @@
+//go:build !linux
+
+package budget
+
+import "runtime"
+
+func yieldThread() { runtime.Gosched() }
