@@ -326,6 +326,9 @@ func (n *node) benchmarkQuery(b *testing.B, selections []Selection, read bool) {
 	for i := 0; b.Loop(); i++ {
 		set, err := n.store.Select(b.Context(), selections[i%len(selections)])
 		for j := 0; read && err == nil && j < set.Len(); j++ {
+			if j%WarmAtOnce == 0 {
+				set.Warm(j)
+			}
 			buf, err = set.Labels(j, buf), set.Read(j, &samples)
 		}
 		if err != nil {

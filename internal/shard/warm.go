@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard/head"
+	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/roster"
 )
 
@@ -40,6 +41,37 @@ func warm(r *roster.Roster, h *head.Head, ids []series.ID) {
 		}
 	}
 	runtime.KeepAlive(read)
+}
+
+// Warm makes Read and Labels quicker for up to WarmAtOnce series, from i on.
+func (set *Set) Warm(i int) {
+	f, end := set.f, min(i+WarmAtOnce, set.Len())
+	docs, slots := make([]index.Doc, 0, WarmAtOnce), make([]uint32, 0, WarmAtOnce)
+	for ; i < end; i++ {
+		l := set.life(i)
+		if l.size == 0 {
+			docs, slots = append(docs, index.Doc(l.at)), append(slots, l.slot)
+		}
+		if i+1 == end || set.life(i+1).part != l.part {
+			f.parts[l.part].warmRead(slots)
+			slots = slots[:0]
+		}
+	}
+	if len(docs) > 0 {
+		f.view.Warm(docs)
+	}
+}
+
+func (sh *Shard) warmRead(slots []uint32) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if sh.closed {
+		return
+	}
+	for _, g := range sh.heads {
+		g.WarmStreams(slots)
+	}
+	sh.roster.Warm(slots)
 }
 
 // A lookup finds the series of a batch in turn, within one hold of the shard's lock.

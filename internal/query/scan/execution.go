@@ -202,6 +202,7 @@ type worker struct {
 	*sweep
 	visitor  visitor
 	at, end  int // the series it has claimed and not yet visited
+	warmed   int
 	finished bool
 }
 
@@ -230,7 +231,10 @@ func (w *worker) work(turn *budget.Turn, allowed int) error {
 		if w.finished = w.at >= w.set.Len(); w.finished {
 			break
 		}
-		c.index = w.at
+		if c.index = w.at; w.at >= w.warmed {
+			w.set.Warm(w.at)
+			w.warmed = w.at + shard.WarmAtOnce
+		}
 		more, err := w.visitor.visit(c)
 		if err = cmp.Or(err, turn.Pause()); err != nil {
 			return err

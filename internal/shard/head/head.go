@@ -136,6 +136,17 @@ func (h *Head) Absorb(later *Head) {
 	h.buf = nil
 }
 
+// WarmStreams makes Stream quicker for a few slots.
+func (h *Head) WarmStreams(slots []uint32) {
+	ropes := make([]rope.Rope, 0, 32)
+	for _, slot := range slots {
+		if int(slot) < len(h.streams) {
+			ropes = append(ropes, h.streams[slot].bytes)
+		}
+	}
+	h.arena.Warm(ropes)
+}
+
 // Stream appends a copy of a slot's stream to dst, for Decode.
 func (h *Head) Stream(dst []byte, slot uint32) []byte {
 	if int(slot) >= len(h.streams) {

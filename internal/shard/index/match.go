@@ -151,13 +151,13 @@ func (s *Search) narrow(ctx context.Context) error {
 		s.docs = s.view.scan(s.docs, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
 		s.docs, rest = s.union(s.docs, rest[0].pairs), rest[1:]
-		s.keep(func(d Doc) bool { return s.rankOf(s.view.owners[d]) > 0 })
 	}
 	// Reading a list costs about a twentieth as much, for each doc, as reading labels.
 	for ; len(rest) > 0 && rest[0].cost < 20*len(s.docs); rest = rest[1:] {
 		s.spare = s.union(s.spare[:0], rest[0].pairs)
 		s.docs = intersect(s.docs, s.spare)
 	}
+	s.keepOwned()
 	for i := range rest {
 		if err := s.filter(ctx, &rest[i]); err != nil {
 			return err
@@ -166,15 +166,24 @@ func (s *Search) narrow(ctx context.Context) error {
 	return nil
 }
 
-// keep drops the docs that don't pass.
-func (s *Search) keep(pass func(Doc) bool) {
-	docs := s.docs
+// keepOwned drops the docs of other partitions. It reads a stride of owners
+// before it looks at any, so that their cache misses overlap.
+func (s *Search) keepOwned() {
+	var owners [stride]uint32
+	v, all := s.view, s.docs
 	s.docs = s.docs[:0]
-	s.view.each(docs, func(d Doc) {
-		if pass(d) {
-			s.docs = append(s.docs, d)
+	for docs := range slices.Chunk(all, stride) {
+		v.ix.mu.RLock()
+		for i, d := range docs {
+			owners[i] = v.owners[d]
 		}
-	})
+		v.ix.mu.RUnlock()
+		for i, d := range docs {
+			if s.rankOf(owners[i]) > 0 {
+				s.docs = append(s.docs, d)
+			}
+		}
+	}
 }
 
 // listValues tries a term on every value of its name.
@@ -277,13 +286,6 @@ func intersect(a, b []Doc) []Doc {
 // filter keeps the docs whose labels satisfy a term.
 func (s *Search) filter(ctx context.Context, t *term) error {
 	e := s.view.edition
-	if len(t.pairs) == 1 {
-		s.keep(func(d Doc) bool {
-			s.spare = e.pairsOf(s.spare[:0], d)
-			return slices.Contains(s.spare, t.pairs[0])
-		})
-		return nil
-	}
 	var verdicts [256]struct {
 		pair    uint32 // plus one
 		matches bool
@@ -293,6 +295,14 @@ func (s *Search) filter(ctx context.Context, t *term) error {
 	for docs := range slices.Chunk(all, stride) {
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if s.view.Warm(docs); len(t.pairs) == 1 {
+			s.view.each(docs, func(d Doc) {
+				if s.spare = e.pairsOf(s.spare[:0], d); slices.Contains(s.spare, t.pairs[0]) {
+					s.docs = append(s.docs, d)
+				}
+			})
+			continue
 		}
 		s.batch.reset()
 		s.view.each(docs, func(d Doc) {

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/series"
@@ -59,6 +60,19 @@ func (v View) Owned(dst []Doc, p series.Partition) []Doc {
 func (v View) Refs(dst []Ref, docs []Doc) []Ref {
 	v.each(docs, func(d Doc) { dst = append(dst, Ref{v.docs[d].key, v.docs[d].slot}) })
 	return dst
+}
+
+// Warm reads where the labels of a few docs begin, so that the cache misses overlap.
+func (v View) Warm(docs []Doc) {
+	v.ix.mu.RLock()
+	defer v.ix.mu.RUnlock()
+	var read byte
+	for _, d := range docs {
+		if at := int(v.docs[d].forward); at < len(v.forward) {
+			read += v.forward[at]
+		}
+	}
+	runtime.KeepAlive(read)
 }
 
 // Labels appends a series' labels to dst.

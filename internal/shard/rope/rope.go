@@ -8,6 +8,7 @@ package rope
 import (
 	"encoding/binary"
 	"math"
+	"runtime"
 
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
@@ -70,6 +71,25 @@ func (a *Arena) Touch(r Rope) byte {
 		return 0
 	}
 	return a.bytes[r.tail]
+}
+
+// Warm follows some ropes side by side, so that their cache misses overlap. It uses them up.
+func (a *Arena) Warm(ropes []Rope) {
+	var read byte
+	for _, r := range ropes {
+		read += a.Touch(r)
+	}
+	runtime.KeepAlive(read)
+	for level := uint8(1); level < topLevel && len(ropes) > 0; level++ {
+		longer := ropes[:0]
+		for _, r := range ropes {
+			if r.level > level {
+				r.head = binary.LittleEndian.Uint32(a.bytes[r.head+uint32(payload(level)):])
+				longer = append(longer, r)
+			}
+		}
+		ropes = longer
+	}
 }
 
 // Read appends the contents of r to dst.

@@ -98,6 +98,17 @@ func (r *Roster) Touch(slot uint32) uint32 {
 	return uint32(r.records[slot].ID.Hi) + r.records[slot].At
 }
 
+// Warm reads the records of some slots, which may be out of date, so that the cache misses overlap.
+func (r *Roster) Warm(slots []uint32) {
+	var read uint32
+	for _, slot := range slots {
+		if int(slot) < len(r.records) {
+			read += r.Touch(slot)
+		}
+	}
+	runtime.KeepAlive(read)
+}
+
 // Add gives a record a slot.
 func (r *Roster) Add(rec Record) uint32 {
 	slot := r.firstFree
