@@ -16,8 +16,8 @@ import (
 const unknownCost = 50 * time.Millisecond
 
 // costs remembers the processor time that queries of each shape took lately. It
-// steers only how widely a query is spread and how soon it is hedged, so shapes
-// may push each other out, and lose each other's updates.
+// steers only which line a query stands in, how widely it is spread and how soon it is hedged,
+// so shapes may push each other out, and lose each other's updates.
 type costs struct {
 	// Each slot has the top half of a shape, and microseconds.
 	slots [1 << 15]atomic.Uint64
@@ -28,6 +28,9 @@ func shapeOf(tenant string, tasks []scan.Task) uint64 {
 	shape := xxh3.HashString(tenant)
 	for _, t := range tasks {
 		shape += uint64(t.Kind) + uint64(bits.Len64(uint64(t.MaxT-t.MinT)))<<8
+		if t.Kind == scan.Pipeline {
+			shape = xxh3.HashStringSeed(t.Pipeline.Window.Func, shape)
+		}
 		for _, m := range t.Matchers {
 			if shape = xxh3.HashStringSeed(m.Name, shape+uint64(m.Type)); m.Name == series.MetricName {
 				shape = xxh3.HashStringSeed(m.Value, shape)
@@ -37,24 +40,25 @@ func shapeOf(tenant string, tasks []scan.Task) uint64 {
 	return shape
 }
 
-func (c *costs) recall(shape uint64) (time.Duration, bool) {
+// recall gives 0 for a shape that it does not know.
+func (c *costs) recall(shape uint64) time.Duration {
 	slot := c.slots[shape%uint64(len(c.slots))].Load()
-	return time.Duration(uint32(slot)) * time.Microsecond, slot>>32 == shape>>32
+	if slot>>32 != shape>>32 {
+		return 0
+	}
+	return time.Duration(uint32(slot)) * time.Microsecond
 }
 
 func (c *costs) expect(shape uint64, background bool) time.Duration {
-	if cost, ok := c.recall(shape); ok {
+	if cost := c.recall(shape); cost > 0 || background {
 		return cost
-	}
-	if background {
-		return 0
 	}
 	return unknownCost
 }
 
 func (c *costs) learn(shape uint64, cost time.Duration) {
-	if before, ok := c.recall(shape); ok {
+	if before := c.recall(shape); before > 0 {
 		cost = (before*3 + cost) / 4
 	}
-	c.slots[shape%uint64(len(c.slots))].Store(shape>>32<<32 | uint64(min(cost.Microseconds(), math.MaxUint32)))
+	c.slots[shape%uint64(len(c.slots))].Store(shape>>32<<32 | uint64(min(cost.Microseconds()+1, math.MaxUint32)))
 }

@@ -68,16 +68,16 @@ type Config struct {
 // Engine answers queries for any tenant, and serves this node's part in those
 // of other nodes. It is safe for concurrent use.
 type Engine struct {
-	cfg     Config
-	prober  *probe.Prober
-	fanout  *fanout.Fanout
-	server  *scan.Server
-	stock   *stock
-	costs   costs
-	seats   *budget.Seats
-	lines   *budget.Lines
-	memory  *budget.Memory
-	metrics *metrics
+	cfg       Config
+	prober    *probe.Prober
+	fanout    *fanout.Fanout
+	server    *scan.Server
+	stock     *stock
+	costs     costs
+	seats     *budget.Seats
+	admission *budget.Admission
+	memory    *budget.Memory
+	metrics   *metrics
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -88,7 +88,7 @@ func New(cfg Config) *Engine {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cores := budget.NewCores(cfg.Clock, budget.Process{Part: 1})
 
-	e := &Engine{cfg: cfg, lines: budget.NewLines(cfg.Clock), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e := &Engine{cfg: cfg, admission: budget.NewAdmission(cfg.Clock, budget.Process{Part: 1}), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})

@@ -41,6 +41,8 @@ type read struct {
 	options Options
 	began   time.Duration
 	lease   *budget.Lease
+	// passDoor makes room for another query to come in.
+	passDoor func()
 
 	tenant   *tenant.Tenant // nil if there is none, or the catalog can't say
 	survey   *probe.Survey
@@ -89,20 +91,23 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		}
 	}()
 
+	if !r.options.Background {
+		if r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) }); err != nil {
+			return err
+		}
+		defer r.passDoor()
+	}
 	if r.tenant != nil && r.survey == nil {
 		if r.survey, err = r.probe(ctx, r.tenant.Layout.Partitions()); err != nil {
 			return err
 		}
 	}
 	if !r.options.Background {
-		stop := r.timed(&r.stats.Queue)
-		if err := r.seats.Take(ctx, r.id, settings.MaxConcurrentQueries); errors.Is(err, budget.ErrFull) {
-			return failure{ErrUnavailable, err}
-		} else if err != nil {
+		leave, err := r.queue(func() (func(), error) { return r.seats.Take(ctx, r.id, settings.MaxConcurrentQueries) })
+		if err != nil {
 			return err
 		}
-		stop()
-		defer r.seats.Leave(r.id)
+		defer leave()
 	}
 	if err := f(ctx, r); err != nil || r.fetched {
 		return err
@@ -111,6 +116,26 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	_, err = r.fetch(ctx, nil)
 	r.coverage.Complete, r.coverage.Missing, r.coverage.Unreadable = true, nil, nil
 	return err
+}
+
+// queue waits for some kind of place, and returns the function that leaves it.
+func (r *read) queue(enter func() (func(), error)) (func(), error) {
+	defer r.timed(&r.stats.Queue)()
+	leave, err := enter()
+	if errors.Is(err, budget.ErrFull) {
+		err = failure{ErrUnavailable, err}
+	}
+	return leave, err
+}
+
+// lineUp waits, if the tasks are large, until the tenant's others of that size leave room.
+func (r *read) lineUp(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
+	cost := r.costs.recall(shapeOf(r.id, tasks))
+	if r.options.Background || !budget.Large(cost) {
+		return func() {}, nil
+	}
+	r.passDoor()
+	return r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost) })
 }
 
 type timeLimit struct {
@@ -171,13 +196,6 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 
 func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
 	results := make([][][]byte, len(tasks))
-	leave, err := r.lines.Enter(ctx, r.id, r.options.Background, r.costs.expect(shapeOf(r.id, tasks), r.options.Background))
-	if errors.Is(err, budget.ErrFull) {
-		return nil, failure{ErrUnavailable, err}
-	} else if err != nil {
-		return nil, err
-	}
-	defer leave()
 	replies, err := r.gather(ctx, tasks)
 	if err != nil {
 		return nil, err
@@ -213,6 +231,11 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 // gather returns replies that cover each partition at most once, and names
 // missing every partition that they do not cover in full.
 func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.Reply, err error) {
+	leaveLine, err := r.lineUp(ctx, tasks)
+	if err != nil {
+		return nil, err
+	}
+	defer leaveLine()
 	defer r.timed(&r.stats.Fetch)()
 	partitions, alive, patience := r.tenant.Layout.Partitions(), r.survey, firstPatience
 	var giveUpAt time.Duration
@@ -232,6 +255,7 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.R
 		}
 
 		if giveUpAt == 0 {
+			leaveLine() // What is left is mostly waiting.
 			giveUpAt = r.elapsed() + unservedLimit
 		} else if !clock.Sleep(ctx, firstPatience) {
 			return nil, context.Cause(ctx)

@@ -58,25 +58,27 @@ type row struct {
 	waiting []chan struct{}
 }
 
-// Take waits for one of a tenant's seats, of which 0 means any number. Unless
-// it fails, Leave must follow.
-func (s *Seats) Take(ctx context.Context, tenant string, seats int) error {
+// Take waits for one of a tenant's seats, of which 0 means any number, and returns the function that leaves it.
+func (s *Seats) Take(ctx context.Context, tenant string, seats int) (leave func(), err error) {
+	leave = func() { s.leave(tenant) }
 	turn, err := s.join(tenant, seats)
-	if turn == nil {
-		return err
+	if err != nil {
+		return nil, err
+	} else if turn == nil {
+		return leave, nil
 	}
 	select {
 	case <-turn:
-		return nil
+		return leave, nil
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-time.After(maxWait):
 		err = tooMany(seats)
 	}
 	if !s.withdraw(tenant, turn) {
-		s.Leave(tenant)
+		leave()
 	}
-	return err
+	return nil, err
 }
 
 func tooMany(seats int) error {
@@ -116,8 +118,8 @@ func (s *Seats) withdraw(tenant string, turn chan struct{}) bool {
 	return i >= 0
 }
 
-// Leave passes a seat on to the tenant's longest-waiting query.
-func (s *Seats) Leave(tenant string) {
+// leave passes a seat on to the tenant's longest-waiting query.
+func (s *Seats) leave(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.tenants[tenant]

@@ -2,7 +2,6 @@ package budget
 
 import (
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -11,110 +10,109 @@ import (
 )
 
 const (
-	// large is the processor time from which a query stands in line.
-	large = 8 * time.Millisecond
-	// overdue is the wait after which a dashboard's query loses its place to a newcomer.
-	overdue = 2 * time.Second
+	// A tenant whose oldest query has waited for stale has its newest served first, so that in an
+	// overload some answers are prompt, and not all late. From overdue on, a newcomer has it refused.
+	stale, overdue = 250 * time.Millisecond, 2 * time.Second
+	// A line holds so many queries of one tenant, and in all.
+	longestRow, longestLine = 512, 4096
 )
 
-// Lines holds large queries back before they have cost any node anything. Each uses all
-// the cores that it can get, so more than a few at once only make each other late.
-//
-// A tenant has a line for each size of query, and nobody waits behind another tenant or
-// a much larger query. A burst is served in full, however long that takes. Only if more
-// keep coming while some are overdue are those refused, so that what is
-// served is still wanted, and a client that asks again at once is refused only slowly.
-type Lines struct {
-	clock clock.Clock
-
-	mu    sync.Mutex
-	lines map[lineKey]*line
-}
-
-type lineKey struct {
-	tenant     string
-	size       int
-	background bool
-}
-
+// line is a few places, and the queries that wait for one. The next goes to the tenant that has
+// fewest waiting. A burst is served in full, however long that takes: only more arrivals
+// get a query refused, and so slowly that a client gains nothing by asking again at once.
 type line struct {
-	running int
-	waiting []*place
+	clock clock.Clock
+	room  func() int
+
+	mu              sync.Mutex
+	inside, waiting int
+	rows            map[string][]*waiter
 }
 
-type place struct {
+type waiter struct {
 	since  time.Duration
 	called chan error
 }
 
-// NewLines returns empty Lines.
-func NewLines(c clock.Clock) *Lines { return &Lines{clock: c, lines: map[lineKey]*line{}} }
-
-// Enter waits until a query that is expected to take so much processor time may
-// run. Unless it fails, leave must follow. Background work is never refused.
-func (ls *Lines) Enter(ctx context.Context, tenant string, background bool, cost time.Duration) (leave func(), err error) {
-	if cost < large || Trying().Gate == 0 {
-		return func() {}, nil
+// enter waits for a place. Unless it fails, leave must follow.
+func (l *line) enter(ctx context.Context, tenant string) error {
+	w, err := l.join(tenant)
+	if w == nil {
+		return err
 	}
-	key := lineKey{tenant, (bits.Len64(uint64(cost/large)) - 1) / 3, background}
-	p := ls.join(key)
 	select {
-	case err = <-p.called:
+	case err := <-w.called:
+		return err
 	case <-ctx.Done():
-		if !ls.withdraw(key, p) && <-p.called == nil {
-			ls.leave(key)
+		if !l.withdraw(tenant, w) && <-w.called == nil {
+			l.leave()
 		}
-		err = context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return func() { ls.leave(key) }, nil
 }
 
-func (ls *Lines) join(key lineKey) *place {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	p, l := &place{since: ls.clock.Mono(), called: make(chan error, 1)}, ls.lines[key]
-	if l == nil {
-		l = &line{}
-		ls.lines[key] = l
+func (l *line) join(tenant string) (*waiter, error) {
+	room := l.room()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.inside < room {
+		l.inside++
+		return nil, nil
 	}
-	if l.running < Trying().Gate {
-		l.running++
-		p.called <- nil
-		return p
+	now := l.clock.Mono()
+	for row := l.rows[tenant]; len(row) == longestRow || len(row) > 0 && now-row[0].since > overdue; row = l.rows[tenant] {
+		l.remove(tenant, 0).called <- ErrFull
 	}
-	for !key.background && len(l.waiting) > 0 && p.since-l.waiting[0].since > overdue {
-		l.call(ErrFull)
+	if l.waiting == longestLine {
+		return nil, ErrFull
 	}
-	l.waiting = append(l.waiting, p)
-	return p
+	if l.rows == nil {
+		l.rows = map[string][]*waiter{}
+	}
+	w := &waiter{since: now, called: make(chan error, 1)}
+	l.rows[tenant] = append(l.rows[tenant], w)
+	l.waiting++
+	return w, nil
 }
 
-func (l *line) call(err error) {
-	l.waiting[0].called <- err
-	l.waiting = l.waiting[1:]
+func (l *line) remove(tenant string, i int) *waiter {
+	w := l.rows[tenant][i]
+	if l.rows[tenant] = slices.Delete(l.rows[tenant], i, i+1); len(l.rows[tenant]) == 0 {
+		delete(l.rows, tenant)
+	}
+	l.waiting--
+	return w
 }
 
-// withdraw leaves the line, unless p has been called meanwhile.
-func (ls *Lines) withdraw(key lineKey, p *place) bool {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if len(p.called) > 0 {
-		return false
+// withdraw leaves the line, unless w has been called meanwhile.
+func (l *line) withdraw(tenant string, w *waiter) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(l.rows[tenant], w)
+	if i >= 0 {
+		l.remove(tenant, i)
 	}
-	l := ls.lines[key]
-	l.waiting = slices.DeleteFunc(l.waiting, func(other *place) bool { return other == p })
-	return true
+	return i >= 0
 }
 
-func (ls *Lines) leave(key lineKey) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if l := ls.lines[key]; len(l.waiting) > 0 {
-		l.call(nil)
-	} else if l.running--; l.running == 0 {
-		delete(ls.lines, key)
+func (l *line) leave() {
+	room := l.room()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.inside--; l.inside < room && l.waiting > 0; l.inside++ {
+		l.remove(l.next()).called <- nil
 	}
+}
+
+func (l *line) next() (tenant string, i int) {
+	var best []*waiter
+	for name, row := range l.rows {
+		if best == nil || len(row) < len(best) || len(row) == len(best) && row[0].since < best[0].since {
+			tenant, best = name, row
+		}
+	}
+	if l.clock.Mono()-best[0].since > stale {
+		return tenant, len(best) - 1
+	}
+	return tenant, 0
 }

@@ -11,7 +11,7 @@ import (
 // Trial chooses between the ways of keeping large queries out of the way, so that one
 // run can compare them. It is read from the file that $TIDEMARK_TRIAL names.
 type Trial struct {
-	Yield, Rest, Gate, Procs int
+	Yield, Rest, Door, Procs int
 	Always                   bool
 }
 
@@ -21,7 +21,7 @@ var trial atomic.Pointer[Trial]
 func Trying() *Trial { return trial.Load() }
 
 func init() {
-	trial.Store(&Trial{Yield: 2, Rest: 16, Gate: 2})
+	trial.Store(&Trial{Yield: 2, Rest: 16})
 	if path := os.Getenv("TIDEMARK_TRIAL"); path != "" {
 		go func() {
 			for range time.Tick(250 * time.Millisecond) {

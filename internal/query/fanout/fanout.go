@@ -89,7 +89,7 @@ func Run[R any](ctx context.Context, f *Fanout, job Job[R], partitions []series.
 	calls, unserved := r.assign(partitions, nil, First)
 	r.crush = time.Duration(max(0, len(calls)-fewCalls)) * perCall
 	f.stalls.earn(len(calls))
-	f.delays.earn(len(calls))
+	f.delays.earn(len(calls) + weight(job.Cost))
 	return r.cover(ctx, calls, unserved, nil)
 }
 
@@ -179,8 +179,8 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
 			look.Reset(nextLook(elapsed, r.job.Patient) + r.crush)
-			if why, payer := r.reasonToHedge(cost, elapsed-r.crush, silence-r.crush, r.job.Patient); payer != nil && hedge == nil {
-				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && payer.take() {
+			if why, payer, price := r.reasonToHedge(cost, elapsed-r.crush, silence-r.crush, r.job.Patient); payer != nil && hedge == nil {
+				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && payer.take(price) {
 					rival = make(chan Result[R], 1)
 					go func() { rival <- r.cover(ctx, calls, nil, tried) }()
 					hedge = func() Result[R] { return <-rival }

@@ -41,19 +41,23 @@ func nextLook(elapsed time.Duration, patient bool) time.Duration {
 }
 
 // reasonToHedge says whether a call that should cost so much is due a hedge, by
-// returning the allowance that must pay for it.
-func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, patient bool) (Why, *allowance) {
+// returning the allowance that must pay for it, and as how many hedges it counts.
+func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, patient bool) (Why, *allowance, int) {
 	if patient {
 		elapsed, silence = elapsed/patientFactor, silence/patientFactor
 	}
 	switch {
 	case silence > stalledAfter+cost/8:
-		return Stalled, &f.stalls
+		return Stalled, &f.stalls, 1
 	case elapsed > lateAfter+2*cost:
-		return Late, &f.delays
+		return Late, &f.delays, 1 + weight(cost)
 	}
-	return "", nil
+	return "", nil, 0
 }
+
+// weight is as how many more calls some work counts. In an overload it is the large
+// calls that are late, and a tenth of the calls could be nearly all of the work.
+func weight(cost time.Duration) int { return int(cost / (5 * time.Millisecond)) }
 
 // allowance keeps hedges to a tenth of all calls, so that they can't double the
 // load on a cluster that is slow because it is overloaded. What it saves up is
@@ -71,12 +75,12 @@ func (a *allowance) earn(calls int) {
 	a.spent = max(0, a.spent-calls)
 }
 
-func (a *allowance) take() bool {
+func (a *allowance) take(hedges int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.spent > (savedHedges-1)*callsPerHedge {
 		return false
 	}
-	a.spent += callsPerHedge
+	a.spent += hedges * callsPerHedge
 	return true
 }

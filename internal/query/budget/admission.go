@@ -1,0 +1,108 @@
+package budget
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+const (
+	// A query keeps its place at the door for a glance, and for up to maxGlances while the processors are short.
+	glance, maxGlances = 10 * time.Millisecond, 20
+	// large is the processor time from which a query stands in a line for its size.
+	large = 8 * time.Millisecond
+)
+
+// Admission holds queries back before they have cost the cluster anything, and
+// refuses those that it can't get round to.
+//
+// Most of a small query's work is parsing, calls and encoding, which take no turns.
+// So all queries come in by one door, about one for each core at a time.
+//
+// A large query uses all the cores that it can get, so more than a few at once only make each other
+// late. Those stand in one more line, behind only the same tenant's queries of about the same size.
+type Admission struct {
+	clock   clock.Clock
+	machine Machine
+	door    line
+
+	mu    sync.Mutex
+	lines map[size]*sizedLine
+}
+
+type size struct {
+	tenant string
+	class  int // 0 if the cost is not known, then one more for each factor of eight
+}
+
+type sizedLine struct {
+	line
+	users int // guarded by the Admission's lock
+}
+
+// NewAdmission returns an Admission with nobody inside.
+func NewAdmission(c clock.Clock, m Machine) *Admission {
+	room := func() int { return cmp.Or(Trying().Door, max(4, m.Cores()/2)) }
+	return &Admission{clock: c, machine: m, door: line{clock: c, room: room}, lines: map[size]*sizedLine{}}
+}
+
+// Enter waits at the door, and returns a function that makes room for the next query. That happens
+// by itself if this one turns out to be waiting for something other than a processor.
+func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err error) {
+	if err := a.door.enter(ctx, tenant); err != nil {
+		return nil, err
+	}
+	leave := sync.OnceFunc(a.door.leave)
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(glance, func() {
+		defer leave()
+		for i := 1; i < maxGlances && (a.machine.Crowded() || a.machine.GiveWay() > 0) && clock.Sleep(ctx, glance); i++ {
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+		leave()
+	}, nil
+}
+
+// Large reports whether a query of some expected cost, which is 0 if unknown, needs EnterLarge.
+func Large(cost time.Duration) bool { return cost == 0 || cost >= large }
+
+// EnterLarge waits until a large query may begin, and returns a function for when it has ended.
+func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Duration) (leave func(), err error) {
+	key := size{tenant, (bits.Len64(uint64(cost/large)) + 2) / 3}
+	l := a.use(key)
+	if err := l.enter(ctx, tenant); err != nil {
+		a.drop(key)
+		return nil, err
+	}
+	return sync.OnceFunc(func() {
+		l.leave()
+		a.drop(key)
+	}), nil
+}
+
+func (a *Admission) use(key size) *sizedLine {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	l := a.lines[key]
+	if l == nil {
+		l = &sizedLine{line: line{clock: a.clock, room: func() int { return max(2, 8>>key.class) }}}
+		a.lines[key] = l
+	}
+	l.users++
+	return l
+}
+
+func (a *Admission) drop(key size) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.lines[key].users--; a.lines[key].users == 0 {
+		delete(a.lines, key)
+	}
+}
