@@ -12,7 +12,7 @@ import (
 
 const (
 	// A query keeps its place at the door for a glance, and for up to maxGlances while the processors are short.
-	glance, maxGlances = 10 * time.Millisecond, 20
+	glance, maxGlances = 5 * time.Millisecond, 20
 	// large is the processor time from which a query stands in a line for its size.
 	large = 8 * time.Millisecond
 )
@@ -21,7 +21,7 @@ const (
 // refuses those that it can't get round to.
 //
 // Most of a small query's work is parsing, calls and encoding, which take no turns.
-// So all queries come in by one door, about one for each core at a time.
+// So all queries come in by one door, a few at a time.
 //
 // A large query uses all the cores that it can get, so more than a few at once only make each other
 // late. Those stand in one more line, behind only the same tenant's queries of about the same size.
@@ -46,7 +46,7 @@ type sizedLine struct {
 
 // NewAdmission returns an Admission with nobody inside.
 func NewAdmission(c clock.Clock, m Machine) *Admission {
-	room := func() int { return cmp.Or(Trying().Door, max(4, m.Cores()/2)) }
+	room := func() int { return cmp.Or(Trying().Door, max(2, m.Cores()/8)) }
 	return &Admission{clock: c, machine: m, door: line{clock: c, room: room}, lines: map[size]*sizedLine{}}
 }
 

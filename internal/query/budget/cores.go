@@ -20,9 +20,11 @@ const (
 
 	// halfLife is how fast the time that a tenant has had is forgotten.
 	halfLife = 2 * time.Second
-	// A tenant's greed rises by one at modest, and at each doubling of it.
-	modest   = 64 * time.Millisecond
-	maxGreed = 5
+	// A tenant's greed rises by one when that time reaches modest, and at each doubling of it.
+	modest   = 400 * time.Millisecond
+	maxGreed = 3
+	// restFactor is how many times as long as others wanted a core it then rests, at a greed of one. Each more doubles that.
+	restFactor = 16
 
 	// maxRest bounds a rest. The last core's is so short that large jobs still
 	// get on where other programs leave nothing to spare.
@@ -57,6 +59,7 @@ type Cores struct {
 	resting                [maxGreed + 1]int // cores, by the greed of the turn before
 	jobs                   uint64
 	halved                 time.Duration
+	modestly               time.Duration // what the large turns of modest tenants have had lately
 	dashboards, background class
 }
 
@@ -73,7 +76,10 @@ type account struct {
 	queue  queue
 }
 
-func (a *account) greed() int { return min(bits.Len64(uint64(max(0, a.lately)/modest)), maxGreed) }
+// greed counts an overload by many modest tenants against them all.
+func (c *Cores) greed(a *account) int {
+	return min(bits.Len64(uint64(max(0, a.lately, c.modestly/2)/modest)), maxGreed)
+}
 
 // NewCores returns a scheduler for a machine.
 func NewCores(c clock.Clock, m Machine) *Cores {
@@ -125,6 +131,7 @@ func (c *Cores) forget(now time.Duration) {
 		return
 	}
 	c.halved += halvings * halfLife
+	c.modestly >>= halvings
 	for _, cl := range c.classes() {
 		maps.DeleteFunc(cl.accounts, func(_ string, a *account) bool {
 			a.lately >>= halvings
@@ -177,9 +184,11 @@ func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 		c.small--
 		return
 	}
-	c.large--
-	greed := j.account.greed()
-	rest := min(wanted*time.Duration(1<<greed/2*Trying().Rest)/16, maxRest)
+	if c.large--; j.account.lately < modest {
+		c.modestly += served
+	}
+	greed := c.greed(j.account)
+	rest := min(wanted*time.Duration(1<<greed/2*Trying().Rest), maxRest)
 	if rest == 0 {
 		return
 	}
@@ -231,13 +240,14 @@ func (c *Cores) next(cl *class) (best *Turn) {
 
 // hasRoom lets a small turn begin beside large ones, which are about to give way.
 func (c *Cores) hasRoom(t *Turn) bool {
-	return t.level == 0 || c.small+c.large+c.restingFor(t.job.account.greed()) < c.count
+	return t.level == 0 || c.small+c.large+c.restingFor(c.greed(t.job.account)) < c.count
 }
 
 // grant charges a whole turn in advance, so that cores that fall free together
 // do not all go to one tenant. release makes up the difference.
 func (c *Cores) grant(t *Turn) {
 	t.dequeue()
+	t.greed = c.greed(t.job.account)
 	if t.job.charge(turnLength); t.level == 0 {
 		c.small++
 	} else {

@@ -6,19 +6,27 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Trial chooses between the ways of keeping large queries out of the way, so that one
 // run can compare them. It is read from the file that $TIDEMARK_TRIAL names.
 type Trial struct {
-	Yield, Rest, Door, Procs int
-	Always                   bool
+	Yield, Rest, Door, Steal, Procs int
+	Always                          bool
 }
 
 var trial atomic.Pointer[Trial]
 
 // Trying returns the present Trial.
 func Trying() *Trial { return trial.Load() }
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t)
+	return time.Duration(t.Nano())
+}
 
 func init() {
 	trial.Store(&Trial{Yield: 2, Rest: 16})

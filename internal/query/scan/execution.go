@@ -24,6 +24,8 @@ const (
 	// A task's first turn is short, to learn soon whether it could use more cores.
 	firstEffort  = turnEffort / 4
 	seriesEffort = 50
+	// Each worker has a table to fill and merge, which fewer turns are not worth.
+	turnsPerWorker = 3
 
 	maxResults = peer.MaxBody - 1<<20
 )
@@ -166,7 +168,7 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	if turns > 1 {
 		x.job.Enlarge()
 	}
-	for range min(x.cfg.Cores.Count(), turns) - 1 {
+	for range min(x.cfg.Cores.Count(), (turns+turnsPerWorker-1)/turnsPerWorker) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
 		group.Go(func() error { return (&worker{sweep: s, visitor: v}).run(ctx) })

@@ -234,7 +234,7 @@ func (s *Search) readList(dst []uint32, id uint32) []uint32 {
 	s.text = v.lists.Read(s.text[:0], v.pairs[id].list)
 	v.ix.mu.RUnlock()
 	start := len(dst)
-	dst = appendVarints(dst, s.text)
+	dst = appendVarints(slices.Grow(dst, len(s.text)), s.text)
 	var sum uint32
 	for i, step := range dst[start:] {
 		sum += step
