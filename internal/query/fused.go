@@ -75,7 +75,7 @@ func tasksOf(p *plan.Plan, g kernel.Grid, lookback time.Duration) []scan.Task {
 	for i := range scans {
 		s := &scans[i]
 		tasks[i] = scan.Task{Kind: scan.Pipeline, Matchers: s.Matchers, Pipeline: &s.Pipeline}
-		tasks[i].MinT, tasks[i].MaxT = s.Pipeline.Window.Span(g)
+		tasks[i].MinT, tasks[i].MaxT = s.Pipeline.Window.Span(s.Pipeline.Grid)
 	}
 	return tasks
 }

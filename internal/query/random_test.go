@@ -180,7 +180,7 @@ func (d dice) selector() string {
 }
 
 func (d dice) leaf() string {
-	offset := d.of("", "", "", " offset 90s", " offset -1m")
+	offset := d.of("", "", "", " offset 90s", " offset -1m", d.of(" @ end()", " @ start() offset 1m", fmt.Sprint(" @ ", (epoch+hour/2)/1000)))
 	window := d.selector() + d.of("[30s]", "[2m]", "[5m]", "[17m]") + offset
 	switch d.IntN(8) {
 	case 0, 1:

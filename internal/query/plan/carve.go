@@ -28,6 +28,8 @@ func Carve(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *
 	switch e := (*expr).(type) {
 	case *parser.ParenExpr:
 		Carve(&e.Expr, g, replace)
+	case *parser.StepInvariantExpr:
+		Carve(&e.Expr, kernel.Grid{Start: g.Start, Step: g.Step, Count: 1}, replace)
 	case *parser.UnaryExpr:
 		Carve(&e.Expr, g, replace)
 	case *parser.AggregateExpr:

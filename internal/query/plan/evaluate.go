@@ -66,6 +66,15 @@ type leaf struct {
 	number int
 	named  bool // the selector names one metric
 	at     posrange.PositionRange
+	pin    *int64 // the time of its @
+}
+
+// grid is the steps that the nodes compute. With @ they are all alike, so one will do.
+func (l *leaf) grid(g kernel.Grid) kernel.Grid {
+	if l.pin != nil {
+		g.Start, g.Count = *l.pin, 1
+	}
+	return g
 }
 
 // open reports whether the nodes can do more. Once series of several metrics have
@@ -73,7 +82,7 @@ type leaf struct {
 func (l *leaf) open() bool { return l.Pipeline.Fold.Op == "" && (l.named || l.Pipeline.KeepsName()) }
 
 func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
-	table := kernel.NewTable(l.Pipeline.Fold, e.Grid.Count)
+	table := kernel.NewTable(l.Pipeline.Fold, l.grid(e.Grid).Count)
 	var metrics kernel.Metrics
 	for _, result := range e.Results[l.number] {
 		r := codec.NewReader(result)
@@ -97,7 +106,22 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 		// One name, but with different types or units, which were dropped too.
 		return nil, kernel.ErrIrregular
 	}
-	return distinct(table.Rows())
+	rows, err := distinct(table.Rows())
+	if err != nil || l.pin == nil {
+		return rows, err
+	}
+	return rows, e.repeat(rows)
+}
+
+// repeat gives rows of one value that value at every step.
+func (e *evaluation) repeat(rows []kernel.Row) error {
+	if err := e.Grow(8 * int64(len(rows)) * int64(e.Grid.Count)); err != nil {
+		return err
+	}
+	for i, r := range rows {
+		rows[i].Values = slices.Repeat(r.Values, e.Grid.Count)
+	}
+	return nil
 }
 
 func namedAsCounter(name string) bool {

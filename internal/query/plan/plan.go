@@ -51,7 +51,7 @@ func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 	scans := make([]Scan, len(p.leaves))
 	for i, l := range p.leaves {
 		scans[i] = l.Scan
-		scans[i].Pipeline.Grid = g
+		scans[i].Pipeline.Grid = l.grid(g)
 		if w := &scans[i].Pipeline.Window; w.Func == kernel.Latest {
 			w.Range = lookback.Milliseconds()
 		}
@@ -86,14 +86,17 @@ func bare(expr parser.Expr) parser.Expr {
 }
 
 func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Expr) node {
-	if s.Timestamp != nil || s.StartOrEnd != 0 || s.OriginalOffsetExpr != nil || s.Anchored || s.Smoothed || !w.Valid() {
+	if s.Timestamp == nil && s.StartOrEnd != 0 || s.OriginalOffsetExpr != nil || s.Anchored || s.Smoothed || !w.Valid() {
 		return nil
+	}
+	if s.Timestamp != nil && w.Func == "predict_linear" {
+		return nil // It predicts from each step, wherever its points are.
 	}
 	w.Offset = s.OriginalOffset.Milliseconds()
 	if s.OriginalOffset%time.Millisecond != 0 {
 		return nil
 	}
-	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), at: at.PositionRange()}
+	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), at: at.PositionRange(), pin: s.Timestamp}
 	for _, m := range s.LabelMatchers {
 		l.named = l.named || m.Name == series.MetricName && m.Type == labels.MatchEqual
 	}
@@ -187,7 +190,7 @@ func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 
 // apply and fold give the work to the nodes if they can.
 func apply(n node, op kernel.Op) node {
-	if l, ok := n.(*leaf); ok && l.open() {
+	if l, ok := n.(*leaf); ok && l.open() && !(op.Time && l.pin != nil) {
 		l.Pipeline.Ops = append(l.Pipeline.Ops, op)
 		return l
 	}
