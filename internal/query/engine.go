@@ -49,9 +49,10 @@ type Log interface {
 // Replica is this node's copy of a partition.
 type Replica = scan.Replica
 
-// Config configures an Engine. Clock, Logger, Metrics, Memory and Free are optional.
+// Config configures an Engine. Clock, Machine, Logger, Metrics and Memory are optional.
 type Config struct {
 	Clock   clock.Clock
+	Machine budget.Machine
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Network probe.Network
@@ -85,10 +86,13 @@ func New(cfg Config) *Engine {
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
 	}
+	if cfg.Machine == nil {
+		cfg.Machine = budget.Process{}
+	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cores := budget.NewCores(cfg.Clock, budget.Process{Part: 1})
+	cores := budget.NewCores(cfg.Clock, cfg.Machine)
 
-	e := &Engine{cfg: cfg, admission: budget.NewAdmission(cfg.Clock, budget.Process{Part: 1}), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e := &Engine{cfg: cfg, admission: budget.NewAdmission(cfg.Clock, cfg.Machine), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})

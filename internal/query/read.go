@@ -65,8 +65,7 @@ func (r *read) timed(d *time.Duration) func() {
 	return func() { *d += r.elapsed() - from }
 }
 
-// attempt probes, takes a seat and runs f. The probe comes first so that queries
-// that wait for a lost majority hold no seats.
+// attempt runs f once the query has been let in.
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
 	r.coverage, r.fetched = Coverage{}, false
 	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
@@ -91,24 +90,11 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		}
 	}()
 
-	if !r.options.Background {
-		if r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) }); err != nil {
-			return err
-		}
-		defer r.passDoor()
+	leave, err := r.enter(ctx, settings.MaxConcurrentQueries)
+	if err != nil {
+		return err
 	}
-	if r.tenant != nil && r.survey == nil {
-		if r.survey, err = r.probe(ctx, r.tenant.Layout.Partitions()); err != nil {
-			return err
-		}
-	}
-	if !r.options.Background {
-		leave, err := r.queue(func() (func(), error) { return r.seats.Take(ctx, r.id, settings.MaxConcurrentQueries) })
-		if err != nil {
-			return err
-		}
-		defer leave()
-	}
+	defer leave()
 	if err := f(ctx, r); err != nil || r.fetched {
 		return err
 	}
@@ -116,6 +102,32 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	_, err = r.fetch(ctx, nil)
 	r.coverage.Complete, r.coverage.Missing, r.coverage.Unreadable = true, nil, nil
 	return err
+}
+
+// enter probes, passes the door and takes a seat. The probe comes first, so that queries
+// share it, and hold nothing while they wait for a lost majority. But where many are
+// going to be refused, they are not to cost even that.
+func (r *read) enter(ctx context.Context, seats int) (leave func(), err error) {
+	if r.options.Background {
+		return func() {}, r.probe(ctx)
+	}
+	if !r.admission.Swamped() {
+		if err := r.probe(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) }); err != nil {
+		return nil, err
+	}
+	var leaveSeat func()
+	if err = r.probe(ctx); err == nil {
+		leaveSeat, err = r.queue(func() (func(), error) { return r.seats.Take(ctx, r.id, seats, r.passDoor) })
+	}
+	if err != nil {
+		r.passDoor()
+		return nil, err
+	}
+	return func() { leaveSeat(); r.passDoor() }, nil
 }
 
 // queue waits for some kind of place, and returns the function that leaves it.
@@ -160,9 +172,13 @@ func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Contex
 	return context.WithTimeoutCause(ctx, t.limit-r.elapsed(), t)
 }
 
-func (r *read) probe(ctx context.Context, partitions []series.Partition) (*probe.Survey, error) {
-	defer r.timed(&r.stats.Probe)()
-	return r.prober.Survey(ctx, partitions)
+// probe does nothing if the read has its survey.
+func (r *read) probe(ctx context.Context) (err error) {
+	if r.tenant != nil && r.survey == nil {
+		defer r.timed(&r.stats.Probe)()
+		r.survey, err = r.prober.Survey(ctx, r.tenant.Layout.Partitions())
+	}
+	return err
 }
 
 // fetch runs the tasks on all of the tenant's partitions. For each task it

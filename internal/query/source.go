@@ -125,7 +125,7 @@ func (set *selection) fill(results [][][]byte) (err error) {
 func (s *source) reserve(series, samples int64, handled float64) error {
 	if s.handled += handled; s.handled > heavyAbove && s.job == nil {
 		s.job = s.heavy.Open(s.read.id, s.read.options.Background)
-		s.job.Enlarge()
+		s.job.Expect(int(s.handled / handledPerTurn))
 		var err error
 		if s.turn, err = s.job.Begin(s.ctx); err != nil {
 			return err

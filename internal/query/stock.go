@@ -23,7 +23,8 @@ const (
 	bytesPerSample = 32
 	bytesPerSeries = 512
 	// heavyAbove is the number of samples handled above which an evaluation waits for a core of its own.
-	heavyAbove = 500_000
+	heavyAbove     = 500_000
+	handledPerTurn = 20_000
 )
 
 // stock runs queries on Prometheus's own engine.
@@ -36,7 +37,7 @@ type stock struct {
 }
 
 func newStock(cfg Config, memory *budget.Memory) *stock {
-	s := &stock{maxSamples: memory.Most() / 2 / bytesPerSample, heavy: budget.NewCores(cfg.Clock, budget.Process{Part: 2})}
+	s := &stock{maxSamples: memory.Most() / 2 / bytesPerSample, heavy: budget.NewCores(cfg.Clock, budget.Half{Machine: cfg.Machine})}
 	s.engine = promql.NewEngine(promql.EngineOpts{
 		Logger: cfg.Logger, Parser: promQL, MaxSamples: int(s.maxSamples),
 		Timeout:                  365 * 24 * time.Hour, // The tenant's limit comes with the context.

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A query keeps its place at the door for a glance, and for up to maxGlances while the processors are short.
-	glance, maxGlances = 5 * time.Millisecond, 20
+	glance, maxGlances = 5 * time.Millisecond, 8
 	// large is the processor time from which a query stands in a line for its size.
 	large = 8 * time.Millisecond
 )
@@ -69,6 +69,9 @@ func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err 
 		leave()
 	}, nil
 }
+
+// Swamped reports whether queries come faster than the door lets them in.
+func (a *Admission) Swamped() bool { return a.door.swamped() }
 
 // Large reports whether a query of some expected cost, which is 0 if unknown, needs EnterLarge.
 func Large(cost time.Duration) bool { return cost == 0 || cost >= large }

@@ -58,8 +58,9 @@ type row struct {
 	waiting []chan struct{}
 }
 
-// Take waits for one of a tenant's seats, of which 0 means any number, and returns the function that leaves it.
-func (s *Seats) Take(ctx context.Context, tenant string, seats int) (leave func(), err error) {
+// Take waits for one of a tenant's seats, of which 0 means any number, and returns the function
+// that leaves it. It calls beforeWaiting if there is none at once.
+func (s *Seats) Take(ctx context.Context, tenant string, seats int, beforeWaiting func()) (leave func(), err error) {
 	leave = func() { s.leave(tenant) }
 	turn, err := s.join(tenant, seats)
 	if err != nil {
@@ -67,6 +68,7 @@ func (s *Seats) Take(ctx context.Context, tenant string, seats int) (leave func(
 	} else if turn == nil {
 		return leave, nil
 	}
+	beforeWaiting()
 	select {
 	case <-turn:
 		return leave, nil

@@ -31,19 +31,9 @@ const (
 	maxRest, maxLastRest = 50 * time.Millisecond, 3 * turnLength
 )
 
-// Machine is what Cores knows of the processors.
-type Machine interface {
-	// Cores is how many of them queries may use. That may change.
-	Cores() int
-	// GiveWay offers the caller's processor to other threads, and says for how long they took it.
-	GiveWay() time.Duration
-	// Crowded reports whether this process has more to do than it has processors.
-	Crowded() bool
-}
-
 // Cores hands out turns on the processors. When one is free it goes to dashboards
 // before background work; among those to the tenant that has had least lately; and among
-// a tenant's jobs to one that has had little, so that a small query does not wait for a large one.
+// a tenant's jobs to a small one.
 //
 // Writes, the log and other programs take no turns. So a large job gives way to them
 // several times in each of its own, and if any took up the offer, that core then rests: for
@@ -102,8 +92,7 @@ type Job struct {
 	waited  atomic.Int64
 
 	// Guarded by cores.mu:
-	large  bool
-	served time.Duration
+	served, expected time.Duration
 }
 
 // Open starts a job, which must be closed after its last turn.
@@ -142,12 +131,12 @@ func (c *Cores) forget(now time.Duration) {
 
 func (c *Cores) classes() [2]*class { return [...]*class{&c.dashboards, &c.background} }
 
-// Enlarge says that the job is large before its turns have shown it, so that those
-// that it is about to ask for get none of the favour that small jobs do.
-func (j *Job) Enlarge() {
+// Expect says about how many more turns the job needs, so that it waits behind
+// smaller jobs from now on, and not only once it has had more than they.
+func (j *Job) Expect(turns int) {
 	j.cores.mu.Lock()
 	defer j.cores.mu.Unlock()
-	j.large = true
+	j.expected = j.served + time.Duration(turns)*turnLength
 }
 
 // Close ends the job, and says how long its turns took and waited in all.
@@ -166,9 +155,7 @@ func (j *Job) charge(d time.Duration) {
 // enqueue, release, dispatch and all below are called with c.mu held.
 func (c *Cores) enqueue(t *Turn) {
 	j := t.job
-	if t.level = bits.Len64(uint64(j.served/turnLength)) / 2; j.large {
-		t.level = max(t.level, 1)
-	}
+	t.level = bits.Len64(uint64(max(j.served, j.expected)/turnLength)) / 2
 	if len(j.account.queue) == 0 {
 		j.class.waiting = append(j.class.waiting, j.account)
 	}

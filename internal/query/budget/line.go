@@ -26,6 +26,7 @@ type line struct {
 
 	mu              sync.Mutex
 	inside, waiting int
+	busySince       time.Duration // when there was last nobody waiting
 	rows            map[string][]*waiter
 }
 
@@ -69,10 +70,19 @@ func (l *line) join(tenant string) (*waiter, error) {
 	if l.rows == nil {
 		l.rows = map[string][]*waiter{}
 	}
+	if l.waiting == 0 {
+		l.busySince = now
+	}
 	w := &waiter{since: now, called: make(chan error, 1)}
 	l.rows[tenant] = append(l.rows[tenant], w)
 	l.waiting++
 	return w, nil
+}
+
+func (l *line) swamped() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.waiting > 0 && l.clock.Mono()-l.busySince > stale
 }
 
 func (l *line) remove(tenant string, i int) *waiter {

@@ -6,15 +6,34 @@ import (
 	"time"
 )
 
-// Process is the Machine that this program runs on.
-type Process struct {
-	// Part is into how many parts its processors are divided, of which queries get one.
-	Part int
+// Machine is what the scheduling of queries knows of the processors.
+type Machine interface {
+	// Cores is how many of them queries may use. That may change.
+	Cores() int
+	// GiveWay offers the caller's processor to other threads, and says for how long they took it.
+	GiveWay() time.Duration
+	// Crowded reports whether this process has more to do than it has processors.
+	Crowded() bool
 }
+
+// Spare is a Machine with so many processors, which nobody else wants.
+type Spare int
+
+func (s Spare) Cores() int           { return int(s) }
+func (Spare) GiveWay() time.Duration { return 0 }
+func (Spare) Crowded() bool          { return false }
+
+// Half is half of a Machine.
+type Half struct{ Machine }
+
+func (h Half) Cores() int { return max(1, h.Machine.Cores()/2) }
+
+// Process is the Machine that this program runs on.
+type Process struct{}
 
 // Cores leaves one processor for the network and the log, which Go would otherwise
 // get to only every ten milliseconds during a large query.
-func (p Process) Cores() int { return max(1, (runtime.GOMAXPROCS(0)-1)/p.Part) }
+func (Process) Cores() int { return max(1, runtime.GOMAXPROCS(0)-1) }
 
 // GiveWay is better than a low priority, with which a thread could be kept waiting
 // while it holds a lock, or while the garbage collector waits for it.

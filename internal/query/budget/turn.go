@@ -19,7 +19,7 @@ type Turn struct {
 	granted chan struct{}
 
 	// Guarded by the Cores' lock while the turn is in a queue:
-	level int // rises each time the job's service has quadrupled; 0 is small
+	level int // rises each time the job's size has quadrupled; 0 is small
 	greed int
 	index int // in its account's queue; -1 once out of it
 

@@ -114,6 +114,31 @@ func TestAJobIsNotSpreadThinnerThanACallIsWorth(t *testing.T) {
 	}
 }
 
+func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const large, smallPerLarge = 300, 9
+		f := newFanout(alive)
+		var calls atomic.Int64
+		for i := range large * (1 + smallPerLarge) {
+			cost := time.Duration(0)
+			if i%(1+smallPerLarge) == 0 {
+				cost = 500 * time.Millisecond
+			}
+			fanout.Run(t.Context(), f, job{
+				Survey: ring(nodes), Cost: cost,
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+					if cost > 0 {
+						calls.Add(1)
+						wait(ctx, 5*cost)
+					}
+					return c.Partitions, nil, nil
+				},
+			}, upTo(1))
+		}
+		require.InDelta(t, large+large/10, calls.Load(), 6)
+	})
+}
+
 func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const jobs = 3000

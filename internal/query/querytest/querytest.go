@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -74,6 +75,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	}
 	for _, n := range c.Nodes {
 		n.Engine = query.New(query.Config{
+			Machine: budget.Spare(3),
 			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory,
 			Replica: func(p series.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]

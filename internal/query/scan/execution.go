@@ -165,9 +165,7 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	s.claim, first.end = first.at*(turnEffort/firstEffort)/2, first.at
 	s.next.Store(int64(first.at))
 	turns := s.set.Len() / (2 * s.claim)
-	if turns > 1 {
-		x.job.Enlarge()
-	}
+	x.job.Expect(turns)
 	for range min(x.cfg.Cores.Count(), (turns+turnsPerWorker-1)/turnsPerWorker) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)

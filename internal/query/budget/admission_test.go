@@ -1,0 +1,120 @@
+package budget_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/query/budget"
+)
+
+// ask is a large query that takes as long as it costs. It says how long it waited.
+func ask(ctx context.Context, a *budget.Admission, tenant string, cost time.Duration) (time.Duration, error) {
+	began := time.Now()
+	leave, err := a.EnterLarge(ctx, tenant, cost)
+	waited := time.Since(began)
+	if err == nil {
+		time.Sleep(cost)
+		leave()
+	}
+	return waited, err
+}
+
+func TestABurstOfLargeQueriesIsServedInFullAndHoldsUpNoOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a, began := budget.NewAdmission(clock.System(), budget.Spare(8)), time.Now()
+		var burst sync.WaitGroup
+		for range 40 {
+			burst.Go(func() {
+				_, err := ask(t.Context(), a, "t", time.Second)
+				assert.NoError(t, err)
+			})
+		}
+		time.Sleep(5 * time.Second)
+		for tenant, cost := range map[string]time.Duration{"t": 100 * time.Millisecond, "other": time.Second} {
+			waited, err := ask(t.Context(), a, tenant, cost)
+			require.NoError(t, err)
+			require.Zero(t, waited)
+		}
+		burst.Wait()
+		require.Equal(t, 20*time.Second, time.Since(began), "two at a time")
+	})
+}
+
+func TestAnOverloadIsAnsweredPromptlyAtFullRateAndRefusedSlowly(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := budget.NewAdmission(clock.System(), budget.Spare(8))
+		var prompt atomic.Int64
+		var queries sync.WaitGroup
+		for range 3000 { // for 30 s, five times what there is room for
+			queries.Go(func() {
+				if waited, err := ask(t.Context(), a, "t", 100*time.Millisecond); err != nil {
+					assert.ErrorIs(t, err, budget.ErrFull)
+					assert.InDelta(t, 2, waited.Seconds(), 0.05)
+				} else if waited < 50*time.Millisecond {
+					prompt.Add(1)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		queries.Wait()
+		require.InDelta(t, 30*20, prompt.Load(), 15)
+	})
+}
+
+func TestTheDoorIsFairAndNarrowOnlyWhileProcessorsAreShort(t *testing.T) {
+	for crowded, want := range map[bool]time.Duration{false: 5 * time.Millisecond, true: 40 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			m := &machine{}
+			m.crowded.Store(crowded)
+			a := budget.NewAdmission(clock.System(), m)
+			var stuck sync.WaitGroup
+			for range 20 {
+				stuck.Go(func() {
+					pass, err := a.Enter(t.Context(), "stuck")
+					assert.NoError(t, err)
+					time.Sleep(time.Minute)
+					pass()
+				})
+			}
+			synctest.Wait()
+			began := time.Now()
+			pass, err := a.Enter(t.Context(), "other")
+			require.NoError(t, err)
+			require.Equal(t, want, time.Since(began))
+			pass()
+			stuck.Wait()
+		})
+	}
+}
+
+func TestPlacesAreNotLostToQueriesThatGiveUp(t *testing.T) {
+	a := budget.NewAdmission(clock.System(), budget.Spare(8))
+	keep, err := a.EnterLarge(t.Context(), "t", time.Second)
+	require.NoError(t, err)
+	defer keep()
+	var queries sync.WaitGroup
+	for i := range 2000 {
+		queries.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%50)*time.Microsecond)
+			defer cancel()
+			if leave, err := a.EnterLarge(ctx, "t", time.Second); err == nil {
+				time.Sleep(10 * time.Microsecond)
+				leave()
+			}
+		})
+	}
+	queries.Wait()
+	over, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, errorOf(a.EnterLarge(over, "t", time.Second)))
+	require.ErrorIs(t, errorOf(a.EnterLarge(over, "t", time.Second)), context.Canceled)
+}
