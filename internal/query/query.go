@@ -100,8 +100,8 @@ const (
 // Stats say where a query's time went.
 type Stats struct {
 	Path Path
-	// Probe, Queue and Fetch are the waits for majorities, for one of the
-	// tenant's seats and for the nodes. The rest of Total is evaluation here.
+	// Probe, Queue and Fetch are the waits for majorities, to be let in
+	// and for the nodes. The rest of Total is evaluation here.
 	Probe, Queue, Fetch, Total time.Duration
 	Series, Points             int64
 	Calls                      []CallStats

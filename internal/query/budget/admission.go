@@ -1,7 +1,6 @@
 package budget
 
 import (
-	"cmp"
 	"context"
 	"math/bits"
 	"sync"
@@ -46,7 +45,7 @@ type sizedLine struct {
 
 // NewAdmission returns an Admission with nobody inside.
 func NewAdmission(c clock.Clock, m Machine) *Admission {
-	room := func() int { return cmp.Or(Trying().Door, max(2, m.Cores()/8)) }
+	room := func() int { return max(2, m.Cores()/8) }
 	return &Admission{clock: c, machine: m, door: line{clock: c, room: room}, lines: map[size]*sizedLine{}}
 }
 

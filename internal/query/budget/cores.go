@@ -175,7 +175,7 @@ func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 		c.modestly += served
 	}
 	greed := c.greed(j.account)
-	rest := min(wanted*time.Duration(1<<greed/2*Trying().Rest), maxRest)
+	rest := min(wanted*time.Duration(1<<greed/2*restFactor), maxRest)
 	if rest == 0 {
 		return
 	}

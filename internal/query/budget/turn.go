@@ -2,7 +2,6 @@ package budget
 
 import (
 	"context"
-	"runtime"
 	"time"
 )
 
@@ -23,8 +22,6 @@ type Turn struct {
 	greed int
 	index int // in its account's queue; -1 once out of it
 
-	locked        bool
-	ran           time.Duration
 	holding       bool
 	began, paused time.Duration
 	given         time.Duration // to other threads, since it began
@@ -43,7 +40,7 @@ func (t *Turn) Pause() error {
 	switch now := c.clock.Mono(); {
 	case !t.holding || now-t.began-t.given >= turnLength:
 		return t.renew()
-	case t.level > 0 && now-t.paused >= slice && t.given < turnLength<<t.greed && (Trying().Yield > 1 || Trying().Yield == 1 && t.greed > 0):
+	case t.level > 0 && now-t.paused >= slice && t.given < turnLength<<t.greed:
 		t.given += c.machine.GiveWay()
 		t.paused = c.clock.Mono()
 	}
@@ -61,11 +58,6 @@ func (t *Turn) swap(again bool) (now time.Duration) {
 		wanted += turnLength
 	}
 	now = c.clock.Mono()
-	if t.locked {
-		wanted += max(0, now-t.began-t.given-(threadTime()-t.ran)-slice) / time.Duration(max(1, Trying().Steal))
-		runtime.UnlockOSThread()
-		t.locked = false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forget(now)
@@ -90,10 +82,6 @@ func (t *Turn) renew() error {
 	case <-t.ctx.Done():
 		t.withdraw()
 		return context.Cause(t.ctx)
-	}
-	if t.locked = t.level > 0 && t.greed > 0 && Trying().Steal > 0; t.locked {
-		runtime.LockOSThread()
-		t.ran = threadTime()
 	}
 	now := c.clock.Mono()
 	t.holding, t.began, t.paused, t.given = true, now, now, 0
