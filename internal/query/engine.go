@@ -49,7 +49,7 @@ type Log interface {
 // Replica is this node's copy of a partition.
 type Replica = scan.Replica
 
-// Config configures an Engine. Clock, Machine, Logger, Metrics and Memory are optional.
+// Config configures an Engine. Clock, Machine, Logger, Metrics, Memory and Free are optional.
 type Config struct {
 	Clock   clock.Clock
 	Machine budget.Machine
@@ -93,6 +93,7 @@ func New(cfg Config) *Engine {
 	cores := budget.NewCores(cfg.Clock, cfg.Machine)
 
 	e := &Engine{cfg: cfg, admission: budget.NewAdmission(cfg.Clock, cfg.Machine), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
+	e.memory.NodeFree = cfg.Free
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})

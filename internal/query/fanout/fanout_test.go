@@ -125,7 +125,7 @@ func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
 				cost = 500 * time.Millisecond
 			}
 			fanout.Run(t.Context(), f, job{
-				Survey: ring(nodes), Cost: cost,
+				Survey: ring(6), Cost: cost,
 				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
 					if cost > 0 {
 						calls.Add(1)
