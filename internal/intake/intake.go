@@ -55,13 +55,14 @@ type Glossary interface {
 
 // An Intake takes the writes of senders.
 type Intake struct {
-	writer   *Writer
-	limiter  *admit.Limiter
-	guard    *admit.Guard
-	beacon   *heartbeat.Beacon
-	glossary Glossary
-	clock    clock.Clock
-	metrics  *metrics
+	writer    *Writer
+	limiter   *admit.Limiter
+	guard     *admit.Guard
+	beacon    *heartbeat.Beacon
+	glossary  Glossary
+	clock     clock.Clock
+	metrics   *metrics
+	requested chan<- struct{}
 
 	arrivals  pools[arrival]
 	inflaters pools[wire.Inflater]
@@ -80,6 +81,10 @@ type request struct {
 // send everything again. Any other error says that the request, or the part that
 // Written leaves out, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
+	select {
+	case in.requested <- struct{}{}:
+	default:
+	}
 	began := in.clock.Mono()
 	written, err := in.accept(ctx, &request{Request: r})
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)

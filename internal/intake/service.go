@@ -16,7 +16,6 @@ import (
 	"context"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,8 +33,8 @@ import (
 const (
 	// Not a divisor of the courier's beat, so that samples fall on all parts of it.
 	sampleLagEvery = 23 * time.Millisecond
-	// A node that takes no requests has none to pace, and looks only at its memory, this often.
-	measureEvery = 500 * time.Millisecond
+	// A node that has had no request in a stretch of paceFor looks only at its memory, every measureEvery.
+	paceFor, measureEvery = time.Minute, 500 * time.Millisecond
 	// Each partition is told to forget its idle series once in a round.
 	forgetRound = admit.SeriesIdle / 4
 	forgetTurns = 64
@@ -69,12 +68,13 @@ type Service struct {
 	limiter *admit.Limiter
 	guard   *admit.Guard
 	lag     prometheus.Histogram
-	paces   atomic.Bool // the node has an Intake
+	// requested holds a token if there has been a request since watch last looked.
+	requested chan struct{}
 }
 
 // New returns a Service, which answers its peers from now on, and sends while Run runs.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, guard: admit.NewGuard(cfg.Memory, cfg.Clock)}
+	s := &Service{cfg: cfg, guard: admit.NewGuard(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
 	s.lag = promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tidemark_processor_wait_seconds", Help: "How long work that is ready waits for a processor. Heavy writers are slowed when it rises.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 10),
@@ -95,10 +95,9 @@ func (s *Service) Writer() *Writer { return s.writer }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
 func (s *Service) NewIntake(beacon *heartbeat.Beacon, glossary Glossary) *Intake {
-	s.paces.Store(true)
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, guard: s.guard, beacon: beacon, glossary: glossary,
-		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.guard.Requests),
+		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.guard.Requests), requested: s.requested,
 	}
 }
 
@@ -114,12 +113,14 @@ func (s *Service) Run(ctx context.Context) error {
 
 // watch tells the guard how short the node is of memory and of processors.
 func (s *Service) watch(ctx context.Context) error {
-	for !s.paces.Load() {
-		if s.guard.Observe(s.cfg.MemoryUsed()); !clock.Sleep(ctx, measureEvery) {
-			return nil
-		}
-	}
+	var paceUntil time.Duration
 	for lags := []time.Duration(nil); ; lags = lags[:0] {
+		if s.cfg.Clock.Mono() >= paceUntil {
+			if !s.awaitRequest(ctx) {
+				return nil
+			}
+			paceUntil = s.cfg.Clock.Mono() + paceFor
+		}
 		for end := s.cfg.Clock.Mono() + admit.TurnLength; s.cfg.Clock.Mono() < end; {
 			due := s.cfg.Clock.Mono() + sampleLagEvery
 			if !clock.Sleep(ctx, sampleLagEvery) {
@@ -131,8 +132,22 @@ func (s *Service) watch(ctx context.Context) error {
 		}
 		slices.Sort(lags[:])
 		s.lag.Observe(lags[len(lags)/2].Seconds())
-		s.guard.Requests.Pace(lags[len(lags)/2], lags[len(lags)-1])
+		s.guard.Requests.Pace(lags[len(lags)/2], lags[len(lags)-1], s.writer.courier.TurnWait())
 		s.guard.Observe(s.cfg.MemoryUsed())
+	}
+}
+
+// awaitRequest watches only the memory until there has been a request. It is false if ctx ends first.
+func (s *Service) awaitRequest(ctx context.Context) bool {
+	for {
+		s.guard.Observe(s.cfg.MemoryUsed())
+		select {
+		case <-s.requested:
+			return true
+		case <-time.After(measureEvery):
+		case <-ctx.Done():
+			return false
+		}
 	}
 }
 

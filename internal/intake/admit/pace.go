@@ -96,16 +96,17 @@ func (p *pace) lingers(turns int) bool {
 	return 2*c.open > c.entered
 }
 
-// Pace tells a paced Gate how long work has waited for a processor in this turn, usually and at worst.
+// Pace tells a paced Gate how long work has waited for a processor in this turn, usually and at worst,
+// and how long writes are at present made to idle on their way, which does not make them slow.
 //
 // The window closes when writes are stuck, or when they are slow and the processors
 // are the reason. A surge of many tenants may thus fill the machine. One tenant's
 // may not: it gives way as soon as its neighbours would notice.
-func (g *Gate) Pace(usual, worst time.Duration) {
+func (g *Gate) Pace(usual, worst, idling time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := g.pace
-	stuck, slow, busy := p.lingers(stuckTurns), p.lingers(slowTurns), usual > busyLag
+	stuck, slow, busy := p.lingers(stuckTurns), p.lingers(min(slowTurns+int((idling+TurnLength/2)/TurnLength), stuckTurns)), usual > busyLag
 	if p.swamped = max(0, p.swamped-1); stuck || slow && busy {
 		p.swamped = memoryTurns
 	}

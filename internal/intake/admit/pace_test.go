@@ -21,7 +21,8 @@ type mill struct {
 	speed int
 	// noise is the worst wait for a processor while the mill keeps up.
 	noise   time.Duration
-	stalled string // a tenant whose requests never end
+	idling  time.Duration // for which a request lies before it is worked on
+	stalled string        // a tenant whose requests never end
 	turn    int
 	jobs    []job
 	entered chan job
@@ -79,7 +80,7 @@ func (m *mill) run(turns int, loads ...load) {
 
 func (m *mill) work() {
 	spare := m.speed
-	for len(m.jobs) > 0 && spare > 0 {
+	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/TurnLength) {
 		j := &m.jobs[0]
 		if j.left, spare = j.left-spare, spare-j.left; j.left <= 0 {
 			m.done[j.tenant], m.longest = m.done[j.tenant]+j.bytes, max(m.longest, m.turn-j.entered)
@@ -88,9 +89,9 @@ func (m *mill) work() {
 		}
 	}
 	if len(m.jobs) > 0 {
-		m.guard.Requests.Pace(10*busyLag, 10*busyLag)
+		m.guard.Requests.Pace(10*busyLag, 10*busyLag, m.idling)
 	} else {
-		m.guard.Requests.Pace(0, m.noise)
+		m.guard.Requests.Pace(0, m.noise, m.idling)
 	}
 	m.guard.Observe(0)
 }
@@ -120,6 +121,16 @@ func TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt(t *testing.T) {
 		require.Zero(t, m.waited["regular"])
 		require.InEpsilon(t, m.done["surge-0"], m.done["surge-19"], 0.25, "whatever the size of their requests")
 		require.Less(t, m.done["history"], m.done["surge-0"]/10)
+	})
+}
+
+func TestWritesThatWaitForTheirLeadersTurnsAreNotSlow(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		m.idling = 5 * TurnLength
+		fleet := tenants(10, 1, megabyte)
+		m.run(100, fleet...)
+		m.run(100, fleet...)
+		require.GreaterOrEqual(t, m.total(), 100*10*megabyte)
 	})
 }
 

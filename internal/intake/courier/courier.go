@@ -146,6 +146,16 @@ func New(cfg Config) *Courier {
 	return c
 }
 
+// TurnWait is how long a shipment waits for its leaders' turns. It is zero unless there are hundreds of them.
+func (c *Courier) TurnWait() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.clock.Mono() >= c.tempo.wideUntil {
+		return 0
+	}
+	return wideTurns * beat
+}
+
 // Open begins a shipment.
 func (c *Courier) Open(s *Shipment, class Class) {
 	if s.wake == nil {
