@@ -54,7 +54,9 @@ func (a *allowance) resize(bytes int) error {
 	if refusal := a.guard.MayHold(bytes); refusal != nil && bytes > a.bytes {
 		return refusal
 	}
-	if refusal := a.pass.Resize(bytes); refusal != nil {
+	// A small request that has had its turn is not sent away because others have filled the gate since.
+	const small = 64 << 10
+	if refusal := a.pass.Resize(bytes); refusal != nil && bytes > small {
 		return refusal
 	}
 	a.bytes = bytes

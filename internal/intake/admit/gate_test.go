@@ -146,8 +146,8 @@ func TestAllRoomComesBack(t *testing.T) {
 				rng := rand.New(rand.NewPCG(1, uint64(i)))
 				for range 100 {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(rng.IntN(50))*time.Millisecond)
-					if pass, refusal := g.Enter(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(300)); refusal == nil {
-						_ = pass.Resize(rng.IntN(300))
+					if pass, refusal := g.Enter(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(250)); refusal == nil {
+						_ = pass.Resize(rng.IntN(250))
 						if held, _ := g.Load(); held > 1000 {
 							t.Errorf("%d bytes held", held)
 						}
@@ -167,8 +167,9 @@ func TestAllRoomComesBack(t *testing.T) {
 func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	const limit = 1 << 30
 	g := NewGuard(limit, clock.System())
-	g.Observe(limit / 2)
+	g.Observe(limit / 4)
 	require.Nil(t, g.MayCreate("burst", 500_000))
+	require.NotNil(t, g.MayCreate("burst", 100_000), "before the first have been measured")
 
 	g.Observe(limit / 10 * 8)
 	require.ErrorContains(t, g.MayCreate("burst", 1), "tenant burst is creating the most series")
@@ -183,6 +184,8 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	_, ok := g.Proposals.Try("neighbour", false, 1000)
 	require.True(t, ok, "existing series still have a way in")
 
-	g.Observe(limit / 2)
+	for range 10 {
+		g.Observe(limit / 2)
+	}
 	require.Nil(t, g.MayCreate("burst", 1))
 }

@@ -46,6 +46,8 @@ type Guard struct {
 	growth map[string]float64 // series asked for, fading
 	most   float64
 	fadeAt time.Duration
+	// promised is the memory of the series just allowed, which no measure shows yet.
+	promised float64
 }
 
 // NewGuard returns a Guard for a node that may use limit bytes.
@@ -65,8 +67,7 @@ func gateCapacity(limit int64) int { return int(min(limit/gatesPerLimit, widestG
 func (g *Guard) Observe(used int64) {
 	g.used.Store(used)
 	const ajar = 1.0 / 16
-	open := min(1, max(ajar, (critical-g.pressure())/(critical-tight)))
-	capacity := int(float64(gateCapacity(g.limit)) * open)
+	capacity := int(float64(gateCapacity(g.limit)) * max(ajar, leeway(g.pressure())))
 	g.Arrivals.Turn(capacity)
 	g.Requests.Turn(capacity)
 	g.Proposals.Turn(capacity)
@@ -88,9 +89,13 @@ func (g *Guard) MayHold(bytes int) *Refusal {
 
 func (g *Guard) pressure() float64 { return float64(g.used.Load()) / float64(g.limit) }
 
+// leeway falls from 1 to 0 as memory goes from tight to critical.
+func leeway(pressure float64) float64 { return min(1, max(0, (critical-pressure)/(critical-tight))) }
+
 func (g *Guard) fade() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.promised *= 0.8
 	now := g.clock.Mono()
 	if now-g.fadeAt < growthHalfLife/10 {
 		return
@@ -108,16 +113,19 @@ func (g *Guard) fade() {
 // Refused ones count too, so a tenant that keeps trying stays the culprit.
 func (g *Guard) MayCreate(tenant string, series int) *Refusal {
 	g.mu.Lock()
-	growth := g.growth[tenant] + float64(series)
+	defer g.mu.Unlock()
+	growth, bytes := g.growth[tenant]+float64(series), float64(series*bytesPerSeries)
 	g.growth[tenant], g.most = growth, max(g.most, growth)
-	culprit := growth >= g.most/2 && growth*bytesPerSeries >= float64(g.limit)/100
-	g.mu.Unlock()
-	switch pressure := g.pressure(); {
-	case pressure >= tight && culprit:
+	// The tighter it gets, the less it takes to be a culprit: many tenants may be growing at once.
+	foreseen := g.pressure() + (g.promised+bytes)/float64(g.limit)
+	culprit := growth >= g.most/2*math.Pow(leeway(g.pressure()), 4) && growth*bytesPerSeries >= float64(g.limit)/100
+	switch {
+	case foreseen >= tight && culprit:
 		return g.refusal("tenant " + tenant + " is creating the most series")
-	case pressure >= critical:
+	case g.pressure() >= critical:
 		return g.refusal("it creates no series for anyone")
 	}
+	g.promised += bytes
 	return nil
 }
 
