@@ -85,7 +85,8 @@ None lost a point, shortened an answer or paged falsely.
 Three things are left open.
 
 - In one run of seed 7 a node vanished during `stutter`, with nothing in its log. Two more runs of that seed and eight minutes of `stutter` did not repeat it. Process ids were being reused within minutes on that machine,
-  so a stray signal is possible, but that is a guess. Reading found three ways to go without a word, and closed them. A node that got SIGTERM logged nothing and ended with status 0. The benchmark sent its signals to a
+  so a stray signal is possible, but that is a guess. A likelier one: when the shell that started a test in the background ends while a node is paused, the kernel sends
+  their process group SIGHUP. Each node now has a group of its own. Reading found three more ways to go without a word, and closed them. A node that got SIGTERM logged nothing and ended with status 0. The benchmark sent its signals to a
   bare process id, even after that process had ended. And Linux kills the rig's children when the *thread* that started them ends, though nothing was found that ends one. The rig now reports the status or signal of any node that ends unasked.
 - With the test and four nodes all confined to one busy core, the watermark passed requests that had been started up to 6 s before. [It was real, and is fixed](unread-requests.md). With the
   test on cores of its own it did not happen in three short runs. Those showed something else: a core that held 50,000 points a second acknowledged about 6,000 when offered 100,000, with the clients' timeouts cut to a fifth.

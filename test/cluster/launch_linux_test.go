@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"syscall"
 	"net"
 	"os/exec"
 	"testing"
@@ -22,4 +23,12 @@ func TestNoNodeOutlivesAKilledClusterCommand(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, 200, status()) })
 	_, _ = cmd.Process.Kill(), cmd.Wait()
 	eventually(t, func(t *assert.CollectT) { require.Zero(t, status()) })
+}
+
+// When a process group loses its shell while a member is stopped, the kernel hangs up on all of it.
+func TestANodeIsNotInItsRigsProcessGroup(t *testing.T) {
+	t.Parallel()
+	group, err := syscall.Getpgid(start(t, 1).Nodes[0].PID())
+	require.NoError(t, err)
+	require.NotEqual(t, syscall.Getpgrp(), group)
 }
