@@ -51,6 +51,8 @@ func Scenarios() []Scenario {
 			world: pinned, lanes: one(fault.Isolate, 300)},
 		{Name: "pinned-clean-stop", Story: "with no load balancer, a node is stopped cleanly for 120 s", Trap: true,
 			world: pinned, lanes: one(fault.Restart, 120)},
+		{Name: "pinned-down-again", Story: "with no load balancer, a node is down for 120 s, and twice more before all its agents have tried again", Trap: true,
+			world: pinned, lanes: [][]beat{{{fault.Kill, 45, 120, 0}, {fault.Kill, 15, 100, 0}, {fault.Kill, 5, 100, 0}}}},
 		{Name: "partial-reach", Story: "with no load balancer, a node reaches some leaders but not others for 120 s",
 			world: pinned, lanes: one(fault.CutLink, 120)},
 		{Name: "late-intake", Story: "one node restarts and another joins while a partition is down for 120 s", Trap: true,

@@ -14,7 +14,7 @@ import (
 func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 	s.For = max(s.For.Round(time.Second), 2*time.Second)
 	switch s.Kind {
-	case Kill, KillMajority, KillAll, Restart, RestartAll, Pause, Stutter:
+	case Kill, KillMajority, KillAll, Restart, RestartAll, Pause, Stutter, Starve:
 		return in.onProcesses(ctx, s, victims)
 	case RollingRestart:
 		return in.roll(ctx, s, victims)
@@ -106,11 +106,14 @@ func (in *Injector) onProcesses(ctx context.Context, s Step, victims []int) erro
 		return in.during(ctx, s, f, in.pause(nodes...), wait(ctx, s.For), in.resume(nodes...))
 	case Restart, RestartAll:
 		return in.during(ctx, s, f, in.stop(nodes...), wait(ctx, s.For), in.start(nodes...))
-	case Stutter:
+	case Stutter, Starve:
 		var actions []func() error
 		rnd := rand.New(rand.NewPCG(s.Pick, 5))
 		for left := s.For; left > 0; {
 			stopped, running := time.Duration(50+rnd.IntN(2500))*time.Millisecond, time.Duration(20+rnd.IntN(600))*time.Millisecond
+			if s.Kind == Starve { // often enough to seem alive, too briefly to keep up
+				stopped, running = stopped/8, running/(100<<(s.Pick>>8%3))
+			}
 			actions = append(actions, in.pause(nodes...), wait(ctx, stopped), in.resume(nodes...), wait(ctx, running))
 			left -= stopped + running
 		}

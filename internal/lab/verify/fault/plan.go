@@ -52,6 +52,7 @@ const (
 	StallPartition Kind = "stall-partition"
 	Failover       Kind = "failover"
 
+	Starve         Kind = "starve"
 	RollingRestart Kind = "rolling-restart"
 	ZoneDown       Kind = "zone-down"
 	CatalogDown    Kind = "catalog-down"
@@ -88,7 +89,7 @@ func Kinds(machines, endpoint bool) []Kind {
 // OnRequest lists the kinds that a mix has only if they are named. Some need a cluster of a certain shape.
 func OnRequest(machines bool) []Kind {
 	if machines {
-		return []Kind{EditRules, Backup, RollingRestart, ZoneDown, CatalogDown, Outstay}
+		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay}
 	}
 	return []Kind{EditRules}
 }
