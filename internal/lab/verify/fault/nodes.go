@@ -2,6 +2,7 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -38,7 +39,12 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 	case Shatter, StalledDisks:
 		lasts = in.withoutQuorum(ctx, in.Recorder.Now()+s.For)
 	}
-	return in.during(ctx, s, f, in.ask(ctx, o, nodes...), lasts)
+	return in.during(ctx, s, f, func() error {
+		if err := in.ask(ctx, o, nodes...)(); err != nil { // those that did take the order are still under it
+			return errors.Join(err, wait(ctx, s.For)())
+		}
+		return lasts()
+	})
 }
 
 // order is what the fault endpoint must be told, and at which nodes.
