@@ -185,3 +185,21 @@ func BenchmarkEncode(b *testing.B) {
 		})
 	}
 }
+
+func TestRequestsThatWaitForAConnectionAreCounted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		busy := &sink{status: func(*http.Request) int {
+			time.Sleep(time.Second)
+			return http.StatusServiceUnavailable
+		}}
+		client := agents.NewClient(agents.ClientConfig{URLs: []string{"http://a", "http://b"}, Connections: 6, Transport: busy})
+		for range 2 {
+			var posts sync.WaitGroup
+			for _, node := range []int{0, 0, 0, 0, 1, 1, 1} {
+				posts.Go(func() { client.Post(t.Context(), node, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute}) })
+			}
+			posts.Wait()
+		}
+		require.EqualValues(t, 2, client.Queued())
+	})
+}

@@ -36,12 +36,16 @@ type Client struct {
 	turn     atomic.Uint64
 	down     []atomic.Bool
 	encoders sync.Pool
+
+	each   int64          // connections to one node
+	open   []atomic.Int64 // requests, by node
+	queued atomic.Int64
 }
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
+	each := max(1, cmp.Or(cfg.Connections, 12000)/len(cfg.URLs))
 	if cfg.Transport == nil {
-		each := max(1, cmp.Or(cfg.Connections, 12000)/len(cfg.URLs))
 		cfg.Transport = &http.Transport{
 			DialContext:     (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 			MaxConnsPerHost: each, MaxIdleConnsPerHost: each, IdleConnTimeout: time.Minute,
@@ -49,10 +53,14 @@ func NewClient(cfg ClientConfig) *Client {
 		}
 	}
 	return &Client{
-		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)),
+		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), each: int64(each), open: make([]atomic.Int64, len(cfg.URLs)),
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
 }
+
+// Queued counts the requests that found all their node's connections in use. They
+// waited here, where no node could know of them, as real agents would not have.
+func (c *Client) Queued() int64 { return c.queued.Load() }
 
 // Close closes the idle connections.
 func (c *Client) Close() { (&http.Client{Transport: c.cfg.Transport}).CloseIdleConnections() }
@@ -122,6 +130,10 @@ func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
+	if c.open[node].Add(1) > c.each {
+		c.queued.Add(1)
+	}
+	defer c.open[node].Add(-1)
 	reply := Reply{Node: node, Began: time.Now()}
 	resp, err := c.roundTrip(ctx, node, r)
 	if err != nil {

@@ -106,6 +106,9 @@ func (r *run) report() *report {
 	if l := summarize(r.writes.during(r.phases[0].to, r.phases[len(r.phases)-1].to)); l.Refused+l.Failed > 0 {
 		rep.Problems = append(rep.Problems, r.writes.problems()...)
 	}
+	if queued := r.client.Queued(); queued > 0 {
+		rep.Problems = append(rep.Problems, fmt.Sprintf("%d writes had to wait for a connection inside the benchmark, where no watermark can cover them", queued))
+	}
 	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
 	rep.DiskByKind, rep.Crashed, rep.Slowest = diskUse(r.servers.dirs()), r.servers.crashed(), r.slowest.list()
 	for _, bytes := range rep.DiskByKind {
