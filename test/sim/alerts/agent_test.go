@@ -27,7 +27,10 @@ type agent struct {
 	batched              int
 	open                 []*batch // oldest first
 
-	batchSize, parallel    int
+	batchSize, parallel int
+	// A slow agent works off a backlog at twice real time.
+	slow                   bool
+	restUntil              time.Duration
 	minBackoff, maxBackoff time.Duration
 }
 
@@ -35,6 +38,9 @@ func (t *team) newAgent(host string) *agent {
 	w, settings := t.w, t.widest.Settings
 	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), batchSize: sim.Pick(w, 1, 2, 10), parallel: sim.Pick(w, 1, 1, 4)}
 	a.minBackoff, a.maxBackoff = sim.Pick(w, 250*ms, sec, 4*sec), sim.Pick(w, 5*sec, settings.RetryHorizon()-sendTimeout-sec)
+	if a.slow = w.OneIn(8); a.slow {
+		a.batchSize, a.parallel = 1, 1
+	}
 	for core := range 1 + w.Rand.IntN(3) {
 		a.cores = append(a.cores, series.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", host))
 	}
@@ -89,7 +95,7 @@ type request struct {
 }
 
 func (a *agent) send() {
-	for len(a.open) < a.parallel && a.batched < len(a.scraped) {
+	for len(a.open) < a.parallel && a.batched < len(a.scraped) && a.w.Now >= a.restUntil {
 		b := &batch{agent: a, first: a.batched, points: a.scraped[a.batched:min(a.batched+a.batchSize, len(a.scraped))]}
 		a.open, a.batched = append(a.open, b), a.batched+len(b.points)
 		b.try()
@@ -109,7 +115,13 @@ func (b *batch) try() {
 
 func (r *request) succeed() {
 	r.over, r.open = true, slices.DeleteFunc(r.open, func(b *batch) bool { return b == r.batch })
-	r.w.After(r.w.UpTo(sim.Pick(r.w, 10*ms, sec)), r.send)
+	w := r.w
+	rest := w.UpTo(sim.Pick(w, 10*ms, sec))
+	if r.slow && len(r.unsent()) > 1 {
+		rest, r.restUntil = scrapeEvery/2, w.Now+scrapeEvery/2
+		w.trouble(0)
+	}
+	w.After(rest, r.send)
 }
 
 func (r *request) fail(why string) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
@@ -106,6 +107,11 @@ func (r *replica) answer(p *proposal, result any, err error) {
 
 func (r *replica) stepDown() {
 	r.terms[r.log.id].Store(0)
+	r.giveUp()
+}
+
+// giveUp answers the pending proposals, which may still be committed.
+func (r *replica) giveUp() {
 	for _, p := range r.pending {
 		r.answer(p, nil, replog.ErrUnknownOutcome)
 	}
@@ -171,6 +177,8 @@ func (g *log) step() {
 		g.elect(sim.Pick(w, candidates...))
 	case overdue && g.leader.leading() && g.leader.running():
 		g.leader.stepDown()
+	case !g.serves() && g.leader.leading() && w.OneIn(3):
+		g.leader.giveUp()
 	}
 	for _, r := range replicas {
 		if r.leading() && r != g.leader && w.OneIn(5) {
@@ -248,6 +256,10 @@ func (r *replica) follow() bool {
 func (r *replica) catchUp() (result any) {
 	w, g := r.w, r.log
 	for ; r.applied < len(g.entries); r.applied++ {
+		var groups []*rulestate.Group
+		if r.applied == len(g.states) {
+			groups = r.machine.Rules().Groups()
+		}
 		result = r.machine.Apply(uint64(r.applied+1), g.entries[r.applied])
 		_, malformed := result.(error)
 		w.Require(!malformed, "entry: %v", result)
@@ -256,7 +268,7 @@ func (r *replica) catchUp() (result any) {
 			g.states = append(g.states, state)
 			for _, t := range w.teams {
 				t.judgeWatermark(r.machine)
-				t.judgeWindows(r.machine)
+				t.judgeWindows(r.machine, groups)
 			}
 			w.Trace(binary.AppendVarint(nil, r.machine.Watermark().Clock()))
 		}

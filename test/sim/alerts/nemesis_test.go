@@ -30,7 +30,7 @@ func (w *world) aWhile() time.Duration {
 func (w *world) storm(length time.Duration) {
 	faults := []func(*world){incident, incident}
 	for range 2 + w.Rand.IntN(4) {
-		faults = append(faults, sim.Pick(w, crash, crash, blackout, restart, restart, pause, starve, stepClock, isolate, cutOneWay, lossy, stall, lag, failOver,
+		faults = append(faults, sim.Pick(w, crash, relapse, relapse, blackout, restart, restart, pause, starve, stepClock, isolate, cutOneWay, lossy, stall, lag, failOver,
 			uninform, limit, pagerDown, pagerSlow, join, drain, drain, lose, wipe, widen, widen, redefine))
 	}
 	gap := sim.Pick(w, 2*sec, 4*sec, 8*sec)
@@ -82,7 +82,11 @@ func incident(w *world) {
 	if w.OneIn(2) {
 		a.busyUntil = until
 	} else if w.Now > a.deadUntil+scrapeEvery {
-		a.deadUntil = until
+		// A sender with one address is waited for only if it sends every minute.
+		if a.deadUntil = until; w.pinned {
+			a.deadUntil = min(until, w.Now+50*sec)
+		}
+		w.Tell("host %s is dead until %v", a.host, a.deadUntil)
 	}
 }
 
@@ -102,6 +106,25 @@ func crash(w *world) {
 	w.victim("crash", func(l *life) {
 		l.kill(w.OneIn(2))
 		w.After(w.aWhile(), l.start)
+	})
+}
+
+// relapse strikes a node again just after it has come back.
+func relapse(w *world) {
+	w.victim("relapse", func(l *life) {
+		l.kill(w.OneIn(2))
+		w.After(w.aWhile(), func() {
+			l.start()
+			w.trouble(8 * sec)
+			w.After(w.UpTo(8*sec), func() {
+				if w.OneIn(3) {
+					w.sever(l.node, true, true)
+				} else {
+					l.kill(w.OneIn(2))
+					w.After(w.aWhile(), l.start)
+				}
+			})
+		})
 	})
 }
 

@@ -121,16 +121,16 @@ func (t *team) watermark() int64 {
 	return mark
 }
 
-// judgeWindows sees each state of a partition once, in order.
-func (t *team) judgeWindows(m *partition.Replica) {
+// judgeWindows sees them too, with the groups as they were before. A change replaces a group.
+func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 	w := t.w
 	for _, g := range []*group{t.hosts, t.peaks} {
 		now := m.Rules().Group(g.id)
-		if g.home != m.ID() || now == nil {
+		if g.home != m.ID() || now == nil || slices.Contains(previous, now) {
 			continue
 		}
 		switch before := g.state; {
-		case before.Next == 0, now.Next == before.Next && now.Revision == before.Revision:
+		case before.Next == 0:
 		case now.Revision != before.Revision && now.Next == before.Next:
 			w.Reached["group_redefined"]++
 		default:
