@@ -70,8 +70,10 @@ func (w *world) startClients() {
 	w.Tell("a point every %v", w.pace)
 	for _, g := range w.groups {
 		w.Every(w.pace, func() {
-			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < w.capacity() {
+			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < w.capacity(g) {
 				w.sendPoint(g)
+			} else {
+				w.held = true
 			}
 		})
 		w.Every(500*ms, func() { w.sendTick(g) })
@@ -82,9 +84,9 @@ func (w *world) startClients() {
 	}
 }
 
-// capacity is the most points a second that a group may get if a replica is to catch up with it.
-// Beyond that the seed's limits and disks carry less than is written, and no protocol could heal.
-func (w *world) capacity() float64 {
+// capacity is the most points a second that a group may get if its replicas are to catch up in time.
+// Beyond that the seed's limits and disks carry less than is written, and it could never heal.
+func (w *world) capacity(g *group) float64 {
 	const (
 		pointBytes = 220 // on average, in the log
 		otherBytes = 250 // each second, of ticks and windows
@@ -99,8 +101,14 @@ func (w *world) capacity() float64 {
 	}
 	// Reading or writing a file takes three syncs' time.
 	message, trip := float64(w.limits.MessageBytes), 2*w.net.latency+3*ms
-	// A replica that is behind gets one message for each read of the log, sync and round trip.
-	resent := max(message, pointBytes) / (3*sync + sync + trip).Seconds()
+	// Replicas that are behind take turns, and get one message for each read of the log, sync and round trip.
+	owed, behind := 0.0, 0.0
+	for _, id := range g.wanted {
+		if s, _ := w.node(id).status(g); s.Commit > 0 && s.Commit+100 < g.acknowledged {
+			owed, behind = owed+pointBytes*float64(g.acknowledged-s.Commit), behind+1
+		}
+	}
+	resent := max(max(message, pointBytes)/(3*sync+sync+trip).Seconds()-owed/healingTime.Seconds(), 1) / max(behind, 1)
 	// The log must not turn over while a checkpoint is fetched, two messages' worth at a time.
 	fetch := (4 + float64(8*points)/(2*message)) * (3*sync + 3*sync + trip).Seconds()
 	kept := float64(w.limits.LogBytes*3/4-w.limits.SegmentBytes) / fetch / float64(len(w.groups))

@@ -201,6 +201,7 @@ func (w *world) replace(old *node) {
 // calm ends all faults. Every group must then get to where it is wanted, and take all that waits.
 func (w *world) calm() {
 	w.Tell("a calm begins")
+	w.held = false
 	for _, n := range w.nodes {
 		if l := n.life; l != nil {
 			l.fuse.left, l.fuse.failsSync = 0, false
@@ -209,7 +210,7 @@ func (w *world) calm() {
 	w.Pass(12 * time.Second)
 	began := w.Now
 	w.heal()
-	w.Reached[map[bool]string{true: "calm_at_full_pace", false: "calm_held_to_the_limits"}[w.capacity() >= 1/w.pace.Seconds()]]++
+	w.Reached[map[bool]string{false: "calm_at_full_pace", true: "calm_held_to_the_limits"}[w.held]]++
 	for slices.ContainsFunc(w.groups, w.hasOrphan) {
 		w.Require(w.Now-began < healingTime+orphanTime, "no healing: a dropped replica is still there")
 		w.Pass(time.Second)

@@ -24,6 +24,8 @@ type world struct {
 	stormy bool
 	// pace is the mean time between two points of a group.
 	pace time.Duration
+	// held says that the limits have kept the clients below it in this calm.
+	held bool
 	// frail says that some data has fewer good copies than it should, so groups must keep their size.
 	frail bool
 	// cutPowerAt is the moment, if any, at which the nemesis waits to strike.
