@@ -63,12 +63,14 @@ type class struct {
 type account struct {
 	jobs   int
 	lately time.Duration
+	coming time.Duration // what its jobs are expected to need yet
 	queue  queue
 }
 
-// greed counts an overload by many modest tenants against them all.
+// greed includes work that is yet to come, so that a flood is one from its start.
+// An overload by many modest tenants counts against them all.
 func (c *Cores) greed(a *account) int {
-	return min(bits.Len64(uint64(max(0, a.lately, c.modestly/2)/modest)), maxGreed)
+	return min(bits.Len64(uint64(max(0, a.lately+a.coming, c.modestly/2)/modest)), maxGreed)
 }
 
 // NewCores returns a scheduler for a machine.
@@ -92,7 +94,7 @@ type Job struct {
 	waited  atomic.Int64
 
 	// Guarded by cores.mu:
-	served, expected time.Duration
+	served, coming, size time.Duration
 }
 
 // Open starts a job, which must be closed after its last turn.
@@ -136,7 +138,13 @@ func (c *Cores) classes() [2]*class { return [...]*class{&c.dashboards, &c.backg
 func (j *Job) Expect(turns int) {
 	j.cores.mu.Lock()
 	defer j.cores.mu.Unlock()
-	j.expected = j.served + time.Duration(turns)*turnLength
+	j.size = j.served + time.Duration(turns)*turnLength
+	j.setComing(j.size - j.served)
+}
+
+func (j *Job) setComing(d time.Duration) {
+	j.account.coming += d - j.coming
+	j.coming = d
 }
 
 // Close ends the job, and says how long its turns took and waited in all.
@@ -144,6 +152,7 @@ func (j *Job) Close() (served, waited time.Duration) {
 	j.cores.mu.Lock()
 	defer j.cores.mu.Unlock()
 	j.account.jobs--
+	j.setComing(0)
 	return j.served, time.Duration(j.waited.Load())
 }
 
@@ -155,7 +164,7 @@ func (j *Job) charge(d time.Duration) {
 // enqueue, release, dispatch and all below are called with c.mu held.
 func (c *Cores) enqueue(t *Turn) {
 	j := t.job
-	t.level = bits.Len64(uint64(max(j.served, j.expected)/turnLength)) / 2
+	t.level = bits.Len64(uint64(max(j.served, j.size)/turnLength)) / 2
 	if len(j.account.queue) == 0 {
 		j.class.waiting = append(j.class.waiting, j.account)
 	}
@@ -166,12 +175,13 @@ func (c *Cores) enqueue(t *Turn) {
 func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 	j := t.job
 	j.served += served
+	j.setComing(max(0, j.coming-served))
 	j.charge(served - turnLength)
 	if t.level == 0 {
 		c.small--
 		return
 	}
-	if c.large--; j.account.lately < modest {
+	if c.large--; j.account.lately+j.account.coming < modest {
 		c.modestly += served
 	}
 	greed := c.greed(j.account)

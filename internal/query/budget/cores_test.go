@@ -136,6 +136,18 @@ func TestAFloodHasAllOfAnIdleMachineAndLittleOfABusyOne(t *testing.T) {
 	}
 }
 
+func TestAHugeJobRestsFromItsStartAndCountsNoLongerThanItRuns(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		n.crowded.Store(true)
+		huge := n.Open("t", false)
+		huge.Expect(10_000)
+		require.Greater(t, n.work("t", false, 100, &meter{}), 3*100*step)
+		huge.Close()
+		time.Sleep(time.Second)
+		require.Equal(t, 100*step, n.work("t", false, 100, &meter{}))
+	})
+}
+
 func TestManyModestTenantsTogetherAreAFlood(t *testing.T) {
 	withCores(t, 8, func(n node) {
 		n.crowded.Store(true)

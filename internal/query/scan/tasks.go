@@ -124,7 +124,7 @@ func seriesLister(t *Task) func([]byte, *cursor) ([]byte, error) {
 
 // fromIndex runs a task that reads no points.
 func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
-		const bytesPerMatched = 16
+	const bytesPerMatched = 16
 	var result []byte
 	err := x.turn(ctx, func(turn *budget.Turn) (err error) {
 		ctx := pausing{ctx, turn}
