@@ -31,3 +31,4 @@ reports its request before it waits for anything, such as the catalog's word on 
 **A second hole** showed in the simulation. Until its body is decoded, a request was assumed to hold points no older than its tenant's lateness, counted from when it was found. It is now counted from just after the last beat.
 
 **The cost** is one `poll` of all connections a second: about 1.1 µs of processor time each (`BenchmarkCatchUpWith5000Connections`).
+In `tidemark bench --scale 0.1 --nodes 3`, three alternating runs on eight crowded cores, it did not show: 1.61 to 1.72 cores before and 1.60 to 1.86 after, and windows were evaluated after 17.8 to 20.5 s at p99 before, and 16.8 to 18.7 s after.
