@@ -13,7 +13,7 @@ const (
 	// A wait, or being swamped, is remembered for this many turns.
 	memoryTurns = 100
 
-	// The window is never narrower, but for a noisy tenant. Any one request fits while it is not full.
+	// The window is never narrower, or half as narrow for a noisy tenant. Any one request fits while it is not full.
 	narrowest = 2 << 20
 	// So much may be sent lately by a tenant that writes too seldom to have a usual rate.
 	seldom = 128 << 10
@@ -32,7 +32,9 @@ const (
 // nothing, and falls on those who brought it.
 type pace struct {
 	window float64
-	peak   int // the most surge under way in this turn
+	// leash is the window for a noisy tenant: one whose surge is over a third of everything, while others write too.
+	leash float64
+	peak  int // the most surge under way in this turn
 	// trust is the part of their usual traffic that tenants are granted. It falls only if that alone is too much.
 	trust float64
 
@@ -56,16 +58,21 @@ type stamp struct {
 type flow struct {
 	recent, usual float64
 	waited        int // turns for which that is still remembered
+	noisy         bool
 }
 
-func newPace() *pace { return &pace{window: narrowest, trust: 1, turn: stuckTurns} }
+func newPace() *pace { return &pace{window: narrowest, leash: narrowest, trust: 1, turn: stuckTurns} }
 
 func (p *pace) isSurge(s *share, bytes int) bool {
 	return s.backfill || s.recent+float64(bytes) > p.trust*(2*s.usual+seldom)
 }
 
 func (p *pace) allows(s *share, bytes int) bool {
-	return float64(p.surge) < p.window || !p.isSurge(s, bytes)
+	window := p.window
+	if s.noisy {
+		window = p.leash
+	}
+	return float64(p.surge) < window || !p.isSurge(s, bytes)
 }
 
 func (p *pace) cohort(turn int) *cohort { return &p.cohorts[turn%len(p.cohorts)] }
@@ -115,49 +122,52 @@ func (g *Gate) Pace(usual, worst, idling time.Duration) {
 	} else if !slow || !busy {
 		p.trust = min(1, p.trust*1.1)
 	}
-	noisy, least := g.learn(), float64(narrowest)
-	if noisy && (worst > busyLag || p.window < least) {
-		least /= 2
-	}
-	switch inUse := min(p.window, float64(p.peak)); {
-	case p.swamped == memoryTurns, noisy && worst > busyLag:
+	inUse := min(p.window, float64(p.peak))
+	switch {
+	case p.swamped == memoryTurns:
 		p.window = inUse * 0.85
 	case p.window > 2*inUse:
 		// It stays near what is in use, so that a surge starts slowly and not with a shock.
 		p.window *= 0.98
-	case slow || noisy || p.swamped > memoryTurns-2*stuckTurns:
+	case slow || p.swamped > memoryTurns-2*stuckTurns:
 		p.window *= 1.05
 	default:
 		p.window *= 1.25
 	}
+	if p.leash *= 1.05; worst > busyLag {
+		p.leash = min(p.leash, inUse) * 0.8
+	}
+	p.window = max(p.window, narrowest)
+	p.leash = min(max(p.leash, narrowest/2), p.window)
+
 	p.turn++
 	p.surge -= p.cohort(p.turn).surge
-	p.window, p.peak, *p.cohort(p.turn) = max(p.window, least), p.surge, cohort{}
+	p.peak, *p.cohort(p.turn) = p.surge, cohort{}
+	g.learn()
 	g.serve()
 }
 
-// learn updates the tenants' usual rates. It reports whether one tenant's surge, or all
-// backfill, is over a third of everything while others are writing too.
-func (g *Gate) learn() (noisy bool) {
-	var all, backfill, loudest float64
+// learn updates the tenants' usual rates, and finds who is noisy. All backfill counts as one tenant.
+func (g *Gate) learn() {
+	var all, backfill float64
 	for _, s := range g.shares {
 		if s.waited = max(0, s.waited-1); s.waiters.Len() > 0 {
 			s.waited = memoryTurns
 		}
-		all += s.recent
-		switch {
+		switch all += s.recent; {
 		case s.backfill:
 			backfill += s.recent
-			continue
 		case s.waited == 0:
 			s.usual += (s.recent - s.usual) * learning
 		case g.pace.swamped == 0:
 			s.usual += (s.recent - s.usual) * doubting
 		}
-		if s.waited > 0 || g.pace.isSurge(s, 0) {
-			loudest = max(loudest, s.recent)
-		}
 	}
-	loudest = max(loudest, backfill)
-	return loudest > all/3 && all-loudest >= 1
+	for _, s := range g.shares {
+		own := s.recent
+		if s.backfill {
+			own = backfill
+		}
+		s.noisy = own > all/3 && all-own >= 1
+	}
 }
