@@ -8,8 +8,8 @@ const TurnLength = 100 * time.Millisecond
 const (
 	// What a tenant was given counts this much less with each turn, so "lately" is about two seconds.
 	fading = 0.95
-	// A tenant's usual rate follows its recent one in about 20 s. One that had to wait takes 10 minutes to prove it lasting.
-	learning, doubting = 1.0 / 200, 1.0 / 6000
+	// A tenant's usual rate follows its recent one in about 20 s. One that had to wait takes 5 minutes to prove it lasting.
+	learning, doubting = 1.0 / 200, 1.0 / 3000
 	// A wait, or being swamped, is remembered for this many turns.
 	memoryTurns = 100
 
@@ -32,7 +32,7 @@ const (
 // nothing, and falls on those who brought it.
 type pace struct {
 	window float64
-	// leash is the window for a noisy tenant: one whose surge is over a third of everything, while others write too.
+	// leash is the window for a noisy tenant.
 	leash float64
 	peak  int // the most surge under way in this turn
 	// trust is the part of their usual traffic that tenants are granted. It falls only if that alone is too much.
@@ -144,30 +144,47 @@ func (g *Gate) Pace(usual, worst, idling time.Duration) {
 	p.surge -= p.cohort(p.turn).surge
 	p.peak, *p.cohort(p.turn) = p.surge, cohort{}
 	g.learn()
+	g.findNoisy()
 	g.serve()
 }
 
-// learn updates the tenants' usual rates, and finds who is noisy. All backfill counts as one tenant.
+// learn updates the tenants' usual rates.
 func (g *Gate) learn() {
-	var all, backfill float64
 	for _, s := range g.shares {
 		if s.waited = max(0, s.waited-1); s.waiters.Len() > 0 {
 			s.waited = memoryTurns
 		}
-		switch all += s.recent; {
+		switch {
 		case s.backfill:
-			backfill += s.recent
 		case s.waited == 0:
 			s.usual += (s.recent - s.usual) * learning
 		case g.pace.swamped == 0:
 			s.usual += (s.recent - s.usual) * doubting
 		}
 	}
-	for _, s := range g.shares {
-		own := s.recent
-		if s.backfill {
-			own = backfill
+}
+
+// findNoisy marks the tenant that sends over a third of everything and twice as much as any other, with all
+// backfill as one. Its neighbours must have settled in: after a start, every tenant has time to show what is usual.
+func (g *Gate) findNoisy() {
+	var all, backfill, first flow
+	var second float64
+	rank := func(f flow) {
+		if second = max(second, min(first.recent, f.recent)); f.recent > first.recent {
+			first = f
 		}
-		s.noisy = own > all/3 && all-own >= 1
+	}
+	for _, s := range g.shares {
+		if all.recent, all.usual = all.recent+s.recent, all.usual+s.usual; s.backfill {
+			backfill.recent += s.recent
+		} else {
+			rank(s.flow)
+		}
+	}
+	rank(backfill)
+	others := all.recent - first.recent
+	noisy := first.recent > max(all.recent/3, 2*second) && others >= 1 && all.usual-first.usual >= others/2
+	for _, s := range g.shares {
+		s.noisy = noisy && (s.recent == first.recent || s.backfill && backfill.recent == first.recent)
 	}
 }

@@ -150,15 +150,29 @@ func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
 		flood, neighbour := load{tenant: "flood", requests: 20, bytes: megabyte}, load{tenant: "neighbour", requests: 1, bytes: 1000}
 		m.noise = 2 * busyLag
-		m.run(100, neighbour)
+		m.run(300, neighbour)
 		m.run(100, neighbour, flood)
-		require.Less(t, m.done["flood"], 100*3*narrowest)
+		require.Less(t, m.done["flood"], 100*narrowest)
 		require.Zero(t, m.waited["neighbour"])
 
 		m.run(200, flood)
 		m.run(100, flood)
 		require.GreaterOrEqual(t, m.done["flood"], 100*20*megabyte)
 	})
+}
+
+func TestNoTenantIsNoisyForBeingLarge(t *testing.T) {
+	large, small := load{tenant: "large", requests: 20, bytes: megabyte}, load{tenant: "small", requests: 1, bytes: 1000}
+	twin := load{tenant: "twin", requests: 15, bytes: megabyte}
+	for _, c := range []struct{ before, beside []load }{{nil, []load{small, large}}, {[]load{small}, []load{small, large, twin}}} {
+		grind(t, 100*megabyte, func(m *mill) {
+			m.noise = 2 * busyLag
+			m.run(300, c.before...)
+			m.run(100, c.beside...)
+			m.run(300, c.beside...)
+			require.Equal(t, 300*20*megabyte, m.done["large"])
+		})
+	}
 }
 
 func TestRequestsThatAreStalledDoNotFillTheWindow(t *testing.T) {
