@@ -8,7 +8,7 @@ const TurnLength = 100 * time.Millisecond
 const (
 	// What a tenant was given counts this much less with each turn, so "lately" is about two seconds.
 	fading = 0.95
-	// A tenant's usual rate follows its recent one in about 20 s. One that had to wait takes 5 minutes to prove it lasting.
+	// A tenant's usual rate follows its recent one in about 20 s. A noisy one takes 5 minutes to prove it lasting.
 	learning, doubting = 1.0 / 200, 1.0 / 3000
 	// A wait, or being swamped, is remembered for this many turns.
 	memoryTurns = 100
@@ -58,7 +58,8 @@ type stamp struct {
 type flow struct {
 	recent, usual float64
 	waited        int // turns for which that is still remembered
-	noisy         bool
+	// leashed outlasts noisy for as long as the tenant has to wait.
+	noisy, leashed bool
 }
 
 func newPace() *pace { return &pace{window: narrowest, leash: narrowest, trust: 1, turn: stuckTurns} }
@@ -148,18 +149,19 @@ func (g *Gate) Pace(usual, worst, idling time.Duration) {
 	g.serve()
 }
 
-// learn updates the tenants' usual rates.
+// learn updates the tenants' usual rates. What swamps the node never becomes usual.
 func (g *Gate) learn() {
 	for _, s := range g.shares {
 		if s.waited = max(0, s.waited-1); s.waiters.Len() > 0 {
 			s.waited = memoryTurns
 		}
+		s.leashed = s.noisy || s.leashed && s.waited > 0
 		switch {
-		case s.backfill:
-		case s.waited == 0:
-			s.usual += (s.recent - s.usual) * learning
-		case g.pace.swamped == 0:
+		case s.backfill, s.waited > 0 && g.pace.swamped > 0:
+		case s.waited > 0 && s.leashed:
 			s.usual += (s.recent - s.usual) * doubting
+		default:
+			s.usual += (s.recent - s.usual) * learning
 		}
 	}
 }
