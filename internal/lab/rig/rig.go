@@ -230,11 +230,13 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	return os.Rename(c.file()+".new", c.file())
 }
 
-// Add starts one more node, which joins those that are running, and waits until it is ready.
+// Add starts one more node, and waits until it is ready. It is told of the founders,
+// which may be down or gone, and of some later nodes that are running.
 func (c *Cluster) Add(ctx context.Context) (*Node, error) {
-	c.seeds = nil
-	for _, n := range c.Nodes {
-		if n.Running() && len(c.seeds) < maxSeeds {
+	founders := min(c.cfg.Nodes, maxSeeds)
+	c.seeds = c.seeds[:founders]
+	for _, n := range c.Nodes[founders:] {
+		if n.Running() && len(c.seeds) < founders+maxSeeds {
 			c.seeds = append(c.seeds, n.Peer)
 		}
 	}
