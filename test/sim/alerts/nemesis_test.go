@@ -191,6 +191,7 @@ func cutOneWay(w *world) {
 // sever cuts a node off from its peers, or most of them. Agents still reach it.
 func (w *world) sever(n *node, deaf, whole bool) {
 	until := w.Now + w.aWhile()
+	w.Tell("node %d is cut off until %v (deaf: %v, wholly: %v)", n.id, until, deaf, whole)
 	for _, other := range w.nodes {
 		if !whole && w.OneIn(3) {
 			continue
@@ -200,6 +201,22 @@ func (w *world) sever(n *node, deaf, whole bool) {
 		}
 		if whole || !deaf {
 			w.cut[[2]*node{n, other}] = until
+		}
+	}
+}
+
+// mendSplits ends the cuts once a node has stayed ready for long, though not even a detour leads
+// from it to some leader. Each side then takes the other for dead, and nothing is promised.
+func (w *world) mendSplits() {
+	for _, n := range w.nodes {
+		beyondReach := func(g *log) bool {
+			return g.serves() && !slices.ContainsFunc(w.nodes, func(via *node) bool { return n.reaches(via) && via.reaches(g.leader.node) })
+		}
+		if n.splitFor += checkEvery; !n.healthy || !n.running() || !slices.ContainsFunc(w.logs[:], beyondReach) {
+			n.splitFor = 0
+		} else if n.splitFor > 12*sec {
+			w.Reached["split_mended"]++
+			clear(w.cut)
 		}
 	}
 }

@@ -34,7 +34,7 @@ func TestSimulation(t *testing.T) {
 		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "checkpoint_restored", "replica_moved",
 		"joined", "drained", "lost_for_good", "wiped", "goodbye", "widened", "widened_without_catalog",
 		"write_met_fence", "read_met_fence", "series_signed_off",
-		"beat_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
+		"split_mended", "beat_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved", "straggler_paged_again",
 	}
@@ -174,6 +174,7 @@ func (w *world) found() {
 				n.healthy = n.running() && !l.stopping && l.beacon.Ready()
 			}
 		}
+		w.mendSplits()
 		w.After(checkEvery, check)
 	}
 	check()
