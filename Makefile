@@ -23,7 +23,7 @@ test: build raced
 test-e2e: tools raced
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -timeout 30m ./test/e2e
 
-## test-sim: the log under deterministic simulation. SEEDS=10000 runs more.
+## test-sim: the log, and the way from agent to page, under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500
 test-sim:
 	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)

@@ -63,7 +63,8 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 **How we know**
 
 - [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
-- [The simulation, and what it found](simulation.md)
+- [The log's simulation, and what it found](simulation.md)
+- [Simulating the way from agent to page](alert-simulation.md)
 - [Fault tests that were changed after they failed](changed-fault-tests.md)
 - [Races and limits, mended late](late-fixes.md)
 - [A crash in the race detector that was not bad luck](fake-time-and-races.md)

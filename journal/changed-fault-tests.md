@@ -1,7 +1,7 @@
 # Fault tests that were changed after they failed
 
 When a fault test fails, the system is to be fixed. These tests were changed instead, so each change was reviewed against
-two questions: was the old test really wrong, and is the new one as strict? Seven were not as strict, and have been tightened. One remains weaker than it was.
+two questions: was the old test really wrong, and is the new one as strict? Those that were not as strict have been tightened. One old demand could not be met by any system with those limits, and is now [made wherever it can be](#the-calms-again).
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
@@ -18,7 +18,8 @@ two questions: was the old test really wrong, and is the new one as strict? Seve
 | Log: a shortage of descriptors may refuse | Yes | Yes |
 | `freeze` scenario: waits 24 s, not 10 | Its rule was | **Tightened** |
 | `TestFaults`: a slow clock's newest points | Yes | **Tightened** |
-| Log simulation: slower clients in a calm, a larger log | Probably | **No** |
+| Log simulation: slower clients in a calm, a larger log | Yes, in a quarter of the calms | **Restored** in the others, and the log in all |
+| `rig`: a new node joins those that are running | Yes | **Tightened** |
 | Checker: 120 s to catch up, and its exemptions | It had no limit | **Tightened** |
 | Query: the hedge test kills the third replica | Yes | Yes |
 | Query: the silences in the test that each partition is read once | Can't be told | Yes |
@@ -83,7 +84,7 @@ as nothing is promised them: those runs show that their neighbours do not page, 
 **The calms.** With clients at full pace throughout, 10 of 150 seeds did not heal, and every failure was of that kind: none broke a rule of safety. Two narrower excuses were tried. Slowing only for the smallest messages failed 8 of 500 seeds,
 and only when both log and messages are small, 11 of 463. All but one of these failures had messages of 1 KiB or less, and that one had a log of 48 KiB, which fits the explanation that such limits carry less than the clients send.
 The seeds were not traced one by one, so it is not proved. What is lost is that healing under full load is shown for only one combination of limits in nine, the roomiest; storms are at full pace in all.
-The larger log matters little: without it 1,200 seeds passed, and 1 of 900 failed when all had the smallest log and messages. It stays.
+The larger log matters little: without it 1,200 seeds passed, and 1 of 900 failed when all had the smallest log and messages. Both excuses have [since been replaced](#the-calms-again).
 
 **Catching up.** The limit is new, so nothing was lost. A slow replay can't meet it by construction, and a faster run does not shrink Tidemark's own waits; both exemptions stand. But one removed node excused every
 later fault of the run, however long. It now excuses a group only until that has been on time again with no fault going on. A forgery shows the difference. The 120 s start again at any tenant's refusal, as the promise has it,
@@ -103,3 +104,35 @@ Each was judged by reading, by someone who had not made the change.
 - **Scrapes that were never sent** (`3d8f3e0`). Once the test has stopped its hosts, a scrape that they never tried to send is never coming, so a watermark may pass it. Before that moment nothing is excused.
 - **A reset from a machine that was off** (`e7ad127`). It excuses only an attempt that began before the last change of faults and ended in a reset. A node that hangs or refuses is still caught, and so is the sender's next attempt.
 - **The benchmark waits ten minutes more for pages after a node is lost for good.** A run had been cut off with 12 of 87 pages missing, and the roll call was only assumed to be why. A run at a tenth of the load confirmed it: 9 of 80 pages waited, and all came, the last after 740 s. None is missed, but that is a long delay for a small tenant.
+
+## A new node's `--join`
+
+Judged by someone who had not made the change. **The old test was wrong.** It told a node at a new address to join three founders that had all been removed. Nobody knows that address, so nobody calls it, and
+[the operating page](../docs/operating.md) asks for a member's. This is unlike the wiped node above, whose command the change leaves alone.
+
+**It was not quite as strict.** Naming only running nodes meant that a new node never again met a seed that was dead or removed, which is the common case in the field. And one that was added while all were killed got an empty
+`--join`, so it would have founded a cluster of its own and failed the run for nothing. A new node now gets the founders, whatever has become of them, and running nodes besides.
+
+## The calms, again
+
+The first demand was put back: clients at full pace throughout, and no larger log for small messages. 23 of 240 seeds did not heal. Every one had messages of 1 KiB or less, and all but one had 50 points a second for each group.
+
+**That demand was wrong, by arithmetic.** A replica that is behind gets one message for each read of the log, sync and round trip. With messages of 1 KiB and the simulation's slow disk, whose reads take 120 ms, that is 6 KB a second, and
+those clients write 11. Likewise a checkpoint of 80 KB, fetched 256 bytes at a time, takes longer than a log of 128 KiB lasts. The seed has configured a system that carries less than its load. Tidemark could heal it only by refusing writes
+for a slow follower's sake, which it promises not to do. Its own limits are 512 KiB a message and 4 GiB of log.
+
+**The replacement** is that arithmetic: `capacity` in `test/sim/logs`. In a calm the clients send at full pace, or at the rate that the seed's limits, disks and latency can carry if that is less. The 90 s, the checks and the storms are as they first were, and the larger log is gone.
+
+| Clients in a calm | Calms at full pace | Seeds that did not heal |
+|---|---|---|
+| Always at full pace | All | 23 of 240 |
+| Up to 4 times the capacity | | 10 of 321 |
+| Up to twice | | 2 of 400 |
+| Up to 1.5 times | | 1 of 400 |
+| Up to the capacity | 74% | 0 of 400 |
+| As they were until now | 41%, by the odds of the limits and paces | 0 of 10,000 |
+
+So the bound has little slack: half as much again is too much. The first long run then failed at seed 1259, where two replicas were behind at once. Their leader was reading back entries without a pause, 8.5 a second between them, as the
+limits allow. The formula had counted one replica and no backlog, and now counts both. Reading further ahead would have cured that seed too, but at four times the memory for every group whenever a real node returns.
+
+Where the limits are smallest the new pace can be below the old 2.5 points a second, so those calms are easier than they were, but for the smaller log. **This replacement has yet to be reviewed by someone who did not write it.**

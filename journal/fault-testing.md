@@ -45,7 +45,7 @@ Each of these changed the test after a failure, so each is listed.
 - In an audit that lasts longer than the lateness, it wanted the watermark to wait for scrapes that its own agents, by then stopped, had never sent.
 - Clusters side by side picked the same free port; a drain used a node's id just as a wipe changed it; and a new node was told to join three founders that had all been removed.
 
-[A review of these changes](changed-fault-tests.md) found two of them too lenient. The changes for the reset writes and the long audit were read later, and found sound. The one to a new node's `--join` has not been reviewed.
+[A review of these changes](changed-fault-tests.md) found two of them too lenient. The changes for the reset writes and the long audit were read later, and found sound. The one to a new node's `--join` was right in itself, and has been tightened.
 
 ## Breaking Tidemark on purpose
 

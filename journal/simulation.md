@@ -1,4 +1,4 @@
-# The simulation, and what it found
+# The log's simulation, and what it found
 
 **Problem.** The log's worst bugs need three or four things to go wrong in a certain order. A real cluster under faults tries few of those orders, and can't repeat the one that failed.
 
@@ -8,9 +8,9 @@ segments roll and checkpoints ship every few seconds. It then plays four storms,
 Storms mix kills, power cuts (also between any two changes to the disk, and aimed at the moment after an acknowledgement, an election or a change of members), pauses, stutters, stalled and full disks, failed syncs, partitions,
 one-way cuts, lost, late and repeated messages, a node whose messages all lag, moves, and wrong orders to drop a replica. Between storms one node may get an empty disk, an old one, or a flipped byte.
 
-It does not cover the goroutines of `replog` (they have tests on a fake clock), the shard, the heartbeat package or the rule scheduler: its intake and scheduler are a few lines each, driving the real state machines.
+It does not cover the goroutines of `replog`, which have tests on a fake clock. Its intake and scheduler are a few lines each, driving the real state machines; the real ones have [a simulation of their own](alert-simulation.md).
 
-    make test-sim                                    # 500 seeds, and the rare paths that they reached
+    make test-sim                              # 500 seeds, and the rare paths that they reached
     go test ./test/sim/logs -seed 1234 -v      # one seed's story
 
 ## Bugs found
@@ -31,7 +31,7 @@ The host had passed all its scenario tests before the first seed ran.
 | Stuck | 1 of 10,000 | A replica was removed, added again and promoted while its disk was full. After a power cut it knew only of the removal, and deleted itself. | It is ready only once its present membership is synced. |
 
 Some failures were the simulation's own, and it was changed. Its disk replayed a folder's removal over a new one of the same name. Its pauses reordered a node's inputs. Its smallest messages and log could carry less than its fastest
-clients sent, so no replica could ever catch up: calms now slow the clients unless the limits are roomy, and the smallest messages get a larger log. And it allowed 90 s for a dropped replica to go, where one with nobody left to ask is meant to wait ten minutes.
+clients sent, so no replica could ever catch up: a calm now [holds them to what the limits can carry](changed-fault-tests.md#the-calms-again). And it allowed 90 s for a dropped replica to go, where one with nobody left to ask is meant to wait ten minutes.
 
 ## Can it fail?
 

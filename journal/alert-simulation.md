@@ -1,0 +1,83 @@
+# Simulating the way from agent to page
+
+**Problem.** A false page needs an outage, a sender's backoff and a second fault to line up within seconds. The heartbeat package had some forty stories told one fault at a time, the scheduler had a fake watermark, and `verify`
+plays a minute of faults in a minute. Nothing tried thousands of overlapping faults on the two together, or could repeat one.
+
+`test/sim/alerts` runs one to six nodes, each with the production beacon, recorder, watermark reader, scheduler and notifier, and production partitions: shard, watermark, fences, ledger, checkpoints. Two tenants have agents that
+back off for as long as their settings allow, behind a balancer or with one address each. Their hosts really die and breach. One group records and alerts, and a second reads what it records. A seed plays one storm and a calm,
+a few simulated minutes in a quarter of a core-second.
+
+    go test ./test/sim/alerts -v -seeds 500 -replay 500    # each twice, and the rare paths that they reached
+    go test ./test/sim/alerts -v -seed 1234                # one seed's story
+
+Storms mix crashes, relapses, blackouts, clean stops, pauses, starved sockets, clock steps, cuts, loss, stalled partitions, lagging and deposed replicas, old catalogs, refusals, a slow or absent Alertmanager, joins, drains, wipes,
+nodes lost for good, widenings and rules sent again.
+
+| Check | Fails when |
+|---|---|
+| watermark goes back, divergence, checkpoint | A partition's watermark falls, or two replicas, or one and its checkpoint, differ at an index |
+| early watermark, early window | The highest watermark that any node could read, or a window that is queried, is past a point that an agent has yet to deliver |
+| window order | A committed window is not its group's next |
+| false page, false resolution, double page | Alertmanager hears something that does not follow, to the millisecond, from what the hosts measured |
+| alerts stalled, missed page, stuck alert | A group is late 120 s after the last trouble, or Alertmanager has not heard all that was due 70 s after that |
+| two layouts, duplicate, lost point | Two nodes widen a tenant differently, or a point is stored twice or not at all |
+
+## Replaying goroutines
+
+The log's core is pure, so its simulation needs one goroutine. These parts are loops, timers and calls. There were three ways to make them repeat.
+
+- **Take the decisions out of the goroutines.** Most already are: the book, the docket, the state, the ledger. What is left is the order of things, which is where the bugs were likely to be, and a copy of it in the test would have tested the copy.
+- **Tame the Go runtime**, with one processor and no preemption. Maps and `select` stay random, and the race detector shuffles the run queue on purpose.
+- **Let them run, but never act.** Each call to the outside is posted, and blocks. Once `synctest.Wait` says that all are blocked, the one goroutine that holds the seed sorts the posts and answers them, each at a nanosecond of its own. Even
+  timeouts come back that way. This needs only that what one event sets off inside a node comes to the same in any order.
+
+The third was built. It took three changes to the product. The notifier spread its repeats by `math/rand`, and now does by a hash. Operations that become ready together raced for a place in one log entry, and now wait 100 µs for each other.
+And the scheduler's tick of 200 ms fell on the same nanosecond as timers that an earlier tick had started, which made 1 seed in 200 differ; it is now a nanosecond shorter.
+
+**What is modelled.** The courier can't be replayed so, as requests that wake together race for a place in its messages. So the intake's own steps, the couriers and the query path are some 300 lines of model that call the real beacon, layout, parcel,
+fence and shard; Prometheus's engine evaluates. The log is a model of what [its own simulation](simulation.md) checks. `TidemarkAlertsDelayed`, releases, deleted groups and senders with slow clocks are not played.
+
+## Bugs found
+
+| | Found in | What happened | Fix |
+|---|---|---|---|
+| **False page** | 2 of the first 800 seeds | A node came back, and was lost again before its one-address senders had retried. The first loss ran out a horizon after the return, and the second held the watermark only where the clock then stood. `verify` then showed it on real processes. | The second loss reopens the first one's roll. |
+| **False page** | `verify`, after that fix | A sender with several requests at once had turned up with newer ones while an older was backing off. The simulation's agents sent one at a time; a third now send four. | A roll is reopened unless its series turned up *elsewhere*. |
+| **False page** | 1 of some 2,000 | A node was cut off from the leaders of a tenant's partitions, but not from all. It stayed ready, so the balancer went on using it, and none of those partitions heard of its refusals. Once the freeze was over nothing held them. | Its beats go through another node. |
+| Ten minutes' delay | 1 of 1,000 | The first fix's own. A wiped node's old id was struck off after the new one had arrived, and reopened a roll that no return would close. | A loss that has a successor reopens nothing. |
+
+For the cut link, failing `/-/ready` was the other choice. But then one leader that only its followers reach would take every other intake out of the balancer. A split in which both sides have a majority of some partitions
+has no cure, and [is listed](../docs/on-call.md#where-the-promise-ends).
+
+Four failures were the simulation's own, and it was changed. Its balancer dropped a paused node on the instant, which no health check can; it now waits 5 s, and the page on call asks for that. A host with one address was dead for 108 s and
+came back while its node was away, which is the documented sender that sends less than once a minute; such hosts now die for 50 s at most. And a fixed 150 s for resolutions forgot that a late page is left firing for as long as it fired; each page now gets just that, and 70 s.
+The first long run met the split that has no cure, at seed 966; a split in which a node stays ready is now mended after 12 s. These changes have yet to be reviewed by someone who did not write them.
+
+## Can it fail?
+
+The code was broken on purpose, one way at a time, and run until ten seeds had failed or 300 had been played.
+
+| Break | Seeds that failed | Checks that caught it |
+|---|---|---|
+| Ignore the holds of refusals | 10 of 93 | early watermark |
+| Ignore those of requests in flight | 1 of 300 | early watermark |
+| Ignore those of backlogs | 10 of 121 | early watermark; none until agents could replay slowly |
+| Skip the freeze | 10 of 36 | early watermark, watermark goes back |
+| Call no roll | 10 of 222 | early watermark |
+| Reopen a roll that has run out | 3 of 300 | watermark goes back |
+| Vouch for a partition without sending its holds | 2 of 300 | early watermark |
+| Vouch for requests that lie unread | 10 of 134 | early watermark |
+| Leave losses out of a checkpoint | 10 of 30 | checkpoint |
+| Take the highest of a tenant's watermarks | 2 of 300 | early window |
+| A new leader evaluates the last window again, and the ledger takes it | 10 of 12 | window order |
+| The ledger takes any window | 3 of 300 | window order; none until a leader could give up on a proposal |
+| Skip windows when far behind | 10 of 17 | window order |
+| Evaluate an incomplete answer | 3 of 300 | false page, false resolution |
+| Do not wait for a feeder | 10 of 23 | false page, missed page |
+| Let writes past a fence | 1 of 300 | duplicate |
+| Set a fence before stored points | 5 of 300 | duplicate |
+| Count a failed post as delivered | 10 of 133 | missed page, stuck alert |
+| Reopen no roll | **none** | It was found in 1 seed of 400. The watermark's scenarios and `verify` catch it. |
+| Post without first confirming leadership | **none** | |
+
+Several show in one seed of hundreds, so the 500 of CI may miss their like. Run 10,000 after a change to any of these parts.
