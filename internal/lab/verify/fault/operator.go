@@ -195,7 +195,7 @@ func (in *Injector) backup(ctx context.Context) error {
 	})
 }
 
-// stallPartition stops one of the largest tenant's partitions. In a Failover its leader dies as well.
+// stallPartition stops one of the largest tenant's partitions. In a Failover its leader dies as well, or on a cluster elsewhere is cut off.
 func (in *Injector) stallPartition(ctx context.Context, s Step) error {
 	var f record.Fault
 	var stalled int
@@ -225,6 +225,9 @@ func (in *Injector) stallPartition(ctx context.Context, s Step) error {
 		return err
 	}
 	f.Nodes = []int{leader}
+	if in.Machines == nil {
+		return in.during(ctx, s, f, stall, in.ask(ctx, order{"isolate_seconds": s.For.Seconds()}, leader), wait(ctx, s.For))
+	}
 	return in.during(ctx, s, f, stall, in.kill(leader), wait(ctx, s.For), in.start(leader))
 }
 

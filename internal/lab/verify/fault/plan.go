@@ -91,7 +91,7 @@ func OnRequest(machines bool) []Kind {
 	if machines {
 		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay}
 	}
-	return []Kind{EditRules}
+	return []Kind{EditRules, Failover}
 }
 
 // A Step is one fault.
