@@ -186,7 +186,7 @@ func (p *Pass) Leave() {
 func (p *Pass) hold(within, beyond int) {
 	g := p.gate
 	if g.pace != nil {
-		g.pace.grew(p.stamp, within+beyond-p.bytes-p.beyond)
+		g.pace.resized(p.stamp, p.bytes+p.beyond, within+beyond)
 	}
 	p.share.held += within - p.bytes
 	g.used += within - p.bytes
@@ -279,7 +279,8 @@ func (g *Gate) dismiss(s *share, place *list.Element) {
 
 func (g *Gate) refuse(s *share) *Refusal {
 	s.refusedAt = time.Now()
-	return Refuse(Overload, 5*time.Second,
+	// The more senders there are, the longer each must stay away, or their retries alone would fill the node.
+	return Refuse(Overload, 5*time.Second+time.Duration(g.waiters)*10*time.Millisecond,
 		"this node is taking all the writes that it can: it holds %d KiB of them, %d KiB from tenant %s, which has %d more requests waiting",
 		g.used>>10, s.held>>10, s.tenant, s.waiters.Len())
 }

@@ -17,6 +17,9 @@ const (
 	narrowest = 2 << 20
 	// So much may be sent lately by a tenant that writes too seldom to have a usual rate.
 	seldom = 128 << 10
+	// Refusing a small request costs nearly as much as storing it, and it comes back.
+	// So the first bytes of each request take little of the window, unless its tenant is noisy.
+	smallBytes, smallDiscount = 64 << 10, 6
 
 	// Work that waits this long for a processor makes neighbours slower.
 	busyLag = 3 * time.Millisecond
@@ -50,8 +53,16 @@ type cohort struct{ entered, open, surge int }
 
 // A stamp says when a request entered, and as what.
 type stamp struct {
-	turn  int
-	surge bool
+	turn         int
+	surge, noisy bool
+}
+
+// weigh returns how much of the window a request of so many bytes takes.
+func (s stamp) weigh(bytes int) int {
+	if s.noisy {
+		return bytes
+	}
+	return min(bytes, smallBytes)/smallDiscount + max(0, bytes-smallBytes)
 }
 
 // A flow is what one tenant is given, in bytes that fade.
@@ -81,11 +92,12 @@ func (p *pace) cohort(turn int) *cohort { return &p.cohorts[turn%len(p.cohorts)]
 func (p *pace) started(s *share, bytes int) stamp {
 	c := p.cohort(p.turn)
 	c.entered, c.open = c.entered+1, c.open+1
-	return stamp{p.turn, p.isSurge(s, bytes)}
+	return stamp{p.turn, p.isSurge(s, bytes), s.noisy}
 }
 
-func (p *pace) grew(s stamp, bytes int) {
+func (p *pace) resized(s stamp, from, to int) {
 	if s.surge && p.turn-s.turn <= stuckTurns {
+		bytes := s.weigh(to) - s.weigh(from)
 		p.cohort(s.turn).surge += bytes
 		p.surge += bytes
 		p.peak = max(p.peak, p.surge)

@@ -146,6 +146,14 @@ func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
 	})
 }
 
+func TestTheNarrowestWindowStillHoldsManySmallRequests(t *testing.T) {
+	g, entered := NewGuard(64<<30, clock.System()).Requests, 0
+	for ok := true; ok; entered++ {
+		_, ok = g.Try("fleet", false, 40<<10)
+	}
+	require.InDelta(t, 300, entered, 50)
+}
+
 func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
 		flood, neighbour := load{tenant: "flood", requests: 20, bytes: megabyte}, load{tenant: "neighbour", requests: 1, bytes: 1000}
