@@ -49,12 +49,48 @@ func TestABurstOfLargeQueriesIsServedInFullAndHoldsUpNoOthers(t *testing.T) {
 	})
 }
 
+func TestClientsThatWaitForTheirAnswersAreServedInTurn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := budget.NewAdmission(clock.System(), budget.Spare(8))
+		var clients sync.WaitGroup
+		for range 200 {
+			clients.Go(func() {
+				for range 5 {
+					waited, err := ask(t.Context(), a, "t", 100*time.Millisecond)
+					assert.NoError(t, err)
+					assert.Less(t, waited, 10*time.Second)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestAShortLineRefusesOnlyTheHopeless(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := budget.NewAdmission(clock.System(), budget.Spare(8))
+		var refused atomic.Int64
+		var queries sync.WaitGroup
+		for range 120 {
+			queries.Go(func() {
+				if waited, err := ask(t.Context(), a, "t", 10*time.Second); err != nil {
+					assert.Equal(t, 21*time.Second, waited)
+					refused.Add(1)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		queries.Wait()
+		require.Positive(t, refused.Load())
+	})
+}
+
 func TestAnOverloadIsAnsweredPromptlyAtFullRateAndRefusedSlowly(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		a := budget.NewAdmission(clock.System(), budget.Spare(8))
 		var prompt atomic.Int64
 		var queries sync.WaitGroup
-		for range 3000 { // for 30 s, five times what there is room for
+		for range 6000 { // for 30 s, ten times what there is room for
 			queries.Go(func() {
 				if waited, err := ask(t.Context(), a, "t", 100*time.Millisecond); err != nil {
 					assert.ErrorIs(t, err, budget.ErrFull)
@@ -63,10 +99,10 @@ func TestAnOverloadIsAnsweredPromptlyAtFullRateAndRefusedSlowly(t *testing.T) {
 					prompt.Add(1)
 				}
 			})
-			time.Sleep(10 * time.Millisecond)
+			time.Sleep(5 * time.Millisecond)
 		}
 		queries.Wait()
-		require.InDelta(t, 30*20, prompt.Load(), 15)
+		require.InDelta(t, 28.6*20, prompt.Load(), 15, "all from when the line is overrun")
 	})
 }
 

@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// A tenant whose oldest query has waited for stale has its newest served first, so that in an
-	// overload some answers are prompt, and not all late. From overdue on, a newcomer has it refused.
+	// A line shorter than overrun may be only so many clients that each wait for their answer. It is served
+	// in order, since putting the newest first would starve the rest. A newcomer has only the hopeless refused.
+	overrun, hopeless = 256, 20 * time.Second
+	// In a longer one, a tenant whose oldest query has waited for stale has its newest served first, so that
+	// some answers are prompt, and not all late. From overdue on, a newcomer has it refused.
 	stale, overdue = 250 * time.Millisecond, 2 * time.Second
 	// A line holds so many queries of one tenant, and in all.
 	longestRow, longestLine = 512, 4096
@@ -61,7 +64,7 @@ func (l *line) join(tenant string) (*waiter, error) {
 		return nil, nil
 	}
 	now := l.clock.Mono()
-	for row := l.rows[tenant]; len(row) == longestRow || len(row) > 0 && now-row[0].since > overdue; row = l.rows[tenant] {
+	for row := l.rows[tenant]; len(row) == longestRow || len(row) > 0 && now-row[0].since > l.patience(); row = l.rows[tenant] {
 		l.remove(tenant, 0).called <- ErrFull
 	}
 	if l.waiting == longestLine {
@@ -77,6 +80,13 @@ func (l *line) join(tenant string) (*waiter, error) {
 	l.rows[tenant] = append(l.rows[tenant], w)
 	l.waiting++
 	return w, nil
+}
+
+func (l *line) patience() time.Duration {
+	if l.waiting < overrun {
+		return hopeless
+	}
+	return overdue
 }
 
 func (l *line) swamped() bool {
@@ -121,7 +131,7 @@ func (l *line) next() (tenant string, i int) {
 			tenant, best = name, row
 		}
 	}
-	if l.clock.Mono()-best[0].since > stale {
+	if l.waiting >= overrun && l.clock.Mono()-best[0].since > stale {
 		return tenant, len(best) - 1
 	}
 	return tenant, 0
