@@ -32,7 +32,7 @@ func backupCommand(c *invocation) *cobra.Command {
 			size += a.Bytes
 		}
 		return c.show(map[string]any{"began": m.Began, "tenants": len(m.Catalog.Tenants), "bytes": size}, func(t table) {
-			t.row(fmt.Sprintf("%s holds all that was acknowledged before %s: %d tenants in %s.", args[0], m.Began.Format(time.RFC3339), len(m.Catalog.Tenants), humanize.IBytes(uint64(size))))
+			t.row(fmt.Sprintf("%s holds all that was acknowledged before %s: %s in %s.", args[0], m.Began.Format(time.RFC3339), plural(len(m.Catalog.Tenants), "tenant"), humanize.IBytes(uint64(size))))
 		})
 	})
 	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark backup s3://backups/tidemark/$(date +%F)"
@@ -50,7 +50,7 @@ func restoreCommand(c *invocation) *cobra.Command {
 			return err
 		}
 		return c.show(done, func(t table) {
-			t.row(fmt.Sprintf("Restored %d tenants, %d rule groups and %s points.", done.Tenants, done.RuleGroups, humanize.Comma(done.Points)))
+			t.row(fmt.Sprintf("Restored %s, %s and %s.", plural(done.Tenants, "tenant"), plural(done.RuleGroups, "rule group"), plural(int(done.Points), "point")))
 		})
 	})
 	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark restore s3://backups/tidemark/2027-01-01"

@@ -16,6 +16,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/client"
@@ -128,6 +130,11 @@ func (c *invocation) show(v any, forPeople func(t table)) error {
 
 // A table lines up the cells of consecutive rows.
 type table struct{ *tabwriter.Writer }
+
+// plural gives "1 point" or "2,000 points".
+func plural(n int, thing string) string {
+	return humanize.Comma(int64(n)) + " " + english.PluralWord(n, thing, "")
+}
 
 // row writes one line. Labels and rules come from tenants, so control characters never reach the terminal.
 func (t table) row(cells ...any) {

@@ -75,7 +75,7 @@ func (c *invocation) changeNode(name string, change nodeChange, detach bool) err
 	if _, err := c.send(change.method, "/admin/nodes/"+node.ID.String()+change.suffix, nil); err != nil {
 		return err
 	}
-	for first := node.Replicas; ; {
+	for {
 		before := node.Replicas
 		if nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err != nil {
 			return err
@@ -86,7 +86,7 @@ func (c *invocation) changeNode(name string, change nodeChange, detach bool) err
 			node.State, node.Replicas = "removed", 0
 		}
 		if node.Replicas != before {
-			fmt.Fprintf(c.log, "%d of %d replicas moved\n", first-node.Replicas, first)
+			fmt.Fprintf(c.log, "it holds %s\n", plural(node.Replicas, "replica"))
 		}
 		if detach || node.State != change.passing {
 			return c.show(node, func(t table) { t.row(node.URL + " is " + node.State + ".") })

@@ -42,7 +42,7 @@ func (c *invocation) checkRules(paths []string) error {
 	for _, namespace := range set {
 		groups += len(namespace)
 	}
-	return c.show(map[string]int{"groups": groups}, func(t table) { t.row(fmt.Sprintf("All %d groups are valid.", groups)) })
+	return c.show(map[string]int{"groups": groups}, func(t table) { t.row("Valid: " + plural(groups, "group") + ".") })
 }
 
 func (c *invocation) ruleChanges(paths []string) ([]ruleChange, error) {
@@ -83,7 +83,7 @@ func (c *invocation) diffRules(paths []string) error {
 		}
 	})
 	if err == nil && len(changes) > 0 {
-		return attention("%d groups differ", len(changes))
+		return attention("the cluster differs in %s", plural(len(changes), "group"))
 	}
 	return err
 }

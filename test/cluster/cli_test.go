@@ -62,7 +62,7 @@ func TestTheCommandLineShowsAndChangesACluster(t *testing.T) {
 	sh.run(t, "status --urll x", 2, "--urll")
 	sh.run(t, "completion bash", 0, "tidemark")
 
-	sh.run(t, "node remove "+sh.node.ID()[:8], 0, "replicas moved", "is removed")
+	sh.run(t, "node remove "+sh.node.ID()[:8], 0, "it holds 0 replicas", "is removed")
 	<-sh.node.Exited()
 	c.Nodes[0].Kill()
 	c.Nodes[1].Kill()
@@ -87,7 +87,7 @@ func TestRuleFilesAreCheckedComparedAndApplied(t *testing.T) {
 	sh.run(t, "rules check hosts.yml", 1, `hosts.yml: group "second/two"`, "line 10")
 	sh.run(t, "rules apply hosts.yml", 1)
 	write(second + "up == 0\n")
-	sh.run(t, "rules diff hosts.yml", 3, "+name: first", "2 groups differ")
+	sh.run(t, "rules diff hosts.yml", 3, "+name: first", "differs in 2 groups")
 	sh.run(t, "rules apply hosts.yml", 0, "created  hosts/second/two")
 	sh.run(t, "rules diff hosts.yml", 0)
 	sh.run(t, "rules list", 0, "Down", "inactive")

@@ -47,12 +47,12 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 	old.Nodes[3].Kill()
 
 	for i, place := range []string{t.TempDir(), "s3://backups/today"} {
-		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 0, "1 tenants")
+		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 0, "1 tenant in")
 		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 1, "a backup there already")
 		fresh := rigtest.Start(t, rig.Config{Nodes: i + 1, Partitions: 5})
 		sh, restored := shell{node: fresh.Nodes[0], env: env}, fresh.Nodes[0].URL
 		for range 2 {
-			sh.run(t, "restore "+place, 0, "1 rule groups and 202 points")
+			sh.run(t, "restore "+place, 0, "1 rule group and 202 points")
 		}
 		f.check(t, fresh.Nodes...)
 		data := func(base string) any { return decode[map[string]any](t, call("GET", base+odd, "", asA...))["data"] }
