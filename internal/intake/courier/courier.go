@@ -146,14 +146,11 @@ func New(cfg Config) *Courier {
 	return c
 }
 
-// TurnWait is how long a shipment waits for its leaders' turns. It is zero unless there are hundreds of them.
+// TurnWait is how long a shipment waits for its leaders' turns. It is zero unless there are many of them.
 func (c *Courier) TurnWait() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.clock.Mono() >= c.tempo.wideUntil {
-		return 0
-	}
-	return wideTurns * beat
+	return time.Duration(c.tempo.turns(c.clock.Mono())-1) * beat
 }
 
 // CrowdedBeat returns the shortest beat if the node is crowded, and otherwise zero.

@@ -44,20 +44,20 @@ type flight struct {
 
 // dispatch sends the prompt queues, and on a beat the due ones too.
 func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
-	ready := c.prompt
+	now, ready := c.clock.Mono(), c.prompt
 	for _, q := range c.prompt {
 		q.prompt = false
 	}
 	if onBeat {
-		c.tempo.strike(c.clock.Now(), c.clock.Mono())
+		c.tempo.strike(c.clock.Now())
 		c.due = slices.DeleteFunc(c.due, func(q *queue) bool {
-			if q.due = !c.tempo.serves(c.leaders.Leader(q.partition)); !q.due {
+			if q.due = !c.tempo.serves(c.leaders.Leader(q.partition), now); !q.due {
 				ready = append(ready, q)
 			}
 			return !q.due
 		})
 	}
-	now, loading := c.clock.Mono(), map[route]*flight{}
+	loading := map[route]*flight{}
 	for _, q := range ready {
 		items := q.leaving(now)
 		if len(q.items) > 0 {

@@ -16,12 +16,6 @@ const (
 	// Shipments a second that wait for the beat, at which a node becomes crowded, and calm again.
 	crowdedRate, calmRate = 250, 200
 
-	// The more leaders there are, the fewer partitions share each round. A beat that has sent
-	// broadMessages is followed by crowded ones. From wideMessages on, the leaders take turns, and
-	// each has one beat in wideTurns: all at once, they would keep every query waiting.
-	wideTurns                   = 12
-	broadMessages, wideMessages = 16, 256
-
 	// beatSpread is how far apart the messages of one beat reach a leader. anyCompany leaves the wait to the leader.
 	beatSpread, anyCompany = 3 * time.Millisecond, 255 * time.Millisecond
 
@@ -31,6 +25,14 @@ const (
 	// With more shipments open than this, the beat is worth keeping however they come.
 	fewShipments = 64
 )
+
+// A rota has the leaders take turns, so that each is sent to on one beat in so many. The more leaders
+// there are, the fewer partitions share each message and each round, and the longer it pays to gather.
+// Were they all sent to at once, the last would hear long after the first, and every query would wait meanwhile.
+type rota struct{ leaders, turns int }
+
+// rotas are in rising order. Each one's turns divide the next one's, so intakes that differ still share beats.
+func rotas() [3]rota { return [...]rota{{16, 3}, {32, 6}, {256, 12}} }
 
 // A tempo chooses the beat. Beats fall on multiples of the wall clock, so that
 // all intakes' parcels for a partition reach its leader together.
@@ -48,23 +50,33 @@ type tempo struct {
 	shipments int
 	since     time.Duration
 
-	broadUntil, wideUntil time.Duration
-	// wide says that leaders take turns. The last two beats are counted from 1970.
-	wide         bool
-	last, before uint64
+	rotaUntil    [3]time.Duration
+	last, before uint64 // the last two beats, counted from 1970
+	messages     int    // since every leader last had its turn
+}
+
+// turns is 1 unless a rota is in force.
+func (t *tempo) turns(mono time.Duration) int {
+	turns := 1
+	for i, r := range rotas() {
+		if mono < t.rotaUntil[i] {
+			turns = r.turns
+		}
+	}
+	return turns
 }
 
 // strike begins a beat.
-func (t *tempo) strike(wall time.Time, mono time.Duration) {
+func (t *tempo) strike(wall time.Time) {
 	const perSecond = uint64(time.Second / beat)
-	t.wide, t.before = mono < t.wideUntil, t.last
-	t.last = uint64(wall.Unix())*perSecond + uint64((time.Duration(wall.Nanosecond())+beat/4)/beat)
+	t.before, t.last = t.last, uint64(wall.Unix())*perSecond+uint64((time.Duration(wall.Nanosecond())+beat/4)/beat)
 }
 
 // serves reports whether a leader's turn has come since the beat before.
-func (t *tempo) serves(leader peer.ID) bool {
-	turn := uint64(leader) % wideTurns
-	return !t.wide || (t.last+turn)/wideTurns != (t.before+turn)/wideTurns
+func (t *tempo) serves(leader peer.ID, mono time.Duration) bool {
+	turns := uint64(t.turns(mono))
+	turn := uint64(leader) % turns
+	return turns == 1 || (t.last+turn)/turns != (t.before+turn)/turns
 }
 
 // departs takes note of a shipment that is one of so many open ones. It says whether that leaves at once.
@@ -76,7 +88,7 @@ func (t *tempo) departs(wall time.Time, mono time.Duration, open int) bool {
 	switch {
 	case mono >= t.companyUntil:
 		return true
-	case open > fewShipments || mono < t.broadUntil:
+	case open > fewShipments || t.turns(mono) > 1:
 		t.score, t.eagerUntil = 0, 0
 	case mono < t.eagerUntil && phase < time.Second-interval:
 		return true
@@ -89,22 +101,21 @@ func (t *tempo) departs(wall time.Time, mono time.Duration, open int) bool {
 	return false
 }
 
-// sent takes note of a beat, and of how many messages have left on it. A longer beat lasts
-// until none has come to three quarters of its number for a second.
+// sent takes note of a beat, and of how many messages have left on it. A rota
+// lasts until its leaders have been fewer than three quarters of its number for a second.
 func (t *tempo) sent(messages int, mono time.Duration) {
-	if t.wide {
-		messages *= wideTurns
-	}
-	prolong := func(until *time.Duration, least int) {
-		if messages >= least || messages >= least*3/4 && mono < *until {
-			*until = mono + time.Second
-		}
-	}
 	if t.eagerUntil = 0; t.score >= eagerScore {
 		t.eagerUntil = mono + time.Second
 	}
-	prolong(&t.broadUntil, broadMessages)
-	prolong(&t.wideUntil, wideMessages)
+	if t.messages += messages; !t.serves(0, mono) {
+		return
+	}
+	for i, r := range rotas() {
+		if t.messages >= r.leaders || t.messages >= r.leaders*3/4 && mono < t.rotaUntil[i] {
+			t.rotaUntil[i] = mono + time.Second
+		}
+	}
+	t.messages = 0
 }
 
 // untilBeat returns the time from now to the next beat.
@@ -120,14 +131,14 @@ func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
 // company returns how long a leader should at most wait for other messages to share a round with one.
 // A round of the short beat is too small for the leader to tell from stray proposals, which wait longer.
 func (t *tempo) company(mono time.Duration, onBeat bool) time.Duration {
-	if onBeat && !t.wide && t.interval(mono) == beat {
+	if onBeat && t.turns(mono) == 1 && t.interval(mono) == beat {
 		return beatSpread
 	}
 	return anyCompany
 }
 
 func (t *tempo) interval(mono time.Duration) time.Duration {
-	if (t.crowded || mono < t.broadUntil) && mono >= t.wideUntil {
+	if t.crowded && t.turns(mono) == 1 {
 		return crowdedBeat
 	}
 	return beat

@@ -15,10 +15,10 @@ import (
 func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[peer.ID][]time.Duration, most int) {
 	sent = map[peer.ID][]time.Duration{}
 	for n, now := 0, from; now < to; n++ {
-		t.strike(time.Unix(0, 0).Add(now), now)
+		t.strike(time.Unix(0, 0).Add(now))
 		messages := 0
 		for leader := range peer.ID(leaders) {
-			if t.serves(leader) {
+			if t.serves(leader, now) {
 				messages++
 				if now >= to-time.Second {
 					sent[leader], most = append(sent[leader], now), max(most, messages)
@@ -36,11 +36,7 @@ func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[peer.I
 func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
 	var tempo tempo
 	for i, step := range []struct{ leaders, perSecond, together int }{
-		{broadMessages - 1, 24, broadMessages - 1},
-		{wideMessages - 1, 8, wideMessages - 1},
-		{480, 2, 480 / wideTurns},
-		{wideMessages * 3 / 4, 2, wideMessages * 3 / 4 / wideTurns},
-		{6, 24, 6},
+		{15, 24, 15}, {24, 8, 8}, {48, 4, 8}, {240, 4, 40}, {480, 2, 40}, {192, 2, 16}, {180, 4, 30}, {6, 24, 6},
 	} {
 		from := time.Duration(i) * 4 * time.Second
 		sent, most := drive(&tempo, step.leaders, from, from+4*time.Second, 0)
@@ -57,7 +53,7 @@ func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
 	require.Len(t, sent, 480)
 	for _, times := range sent {
 		for i := 1; i < len(times); i++ {
-			require.LessOrEqual(t, times[i]-times[i-1], (wideTurns+2)*beat+time.Millisecond)
+			require.LessOrEqual(t, times[i]-times[i-1], (12+2)*beat+time.Millisecond)
 		}
 	}
 }
