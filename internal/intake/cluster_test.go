@@ -143,7 +143,7 @@ func (n *node) Handle(m peer.Method, h peer.Handler) {
 	})
 }
 
-func (*node) Hurry(time.Duration) {}
+func (*node) Linger(time.Duration) {}
 
 func (n *node) Status(g replog.Group) (replog.Status, bool) {
 	n.cluster.mu.Lock()

@@ -43,7 +43,7 @@ type host struct{ *solo }
 
 func (h host) Status(replog.Group) (replog.Status, bool) { return replog.Status{Leading: true}, true }
 
-func (host) Hurry(time.Duration) {}
+func (host) Linger(time.Duration) {}
 
 func (h host) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 	h.entries = append(h.entries, entry)

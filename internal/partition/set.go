@@ -28,7 +28,7 @@ import (
 // Host is what replicas need of the node's replog.Host.
 type Host interface {
 	Propose(g replog.Group, entry []byte, done func(result any, err error))
-	Hurry(within time.Duration)
+	Linger(spread time.Duration)
 	Status(g replog.Group) (replog.Status, bool)
 }
 
@@ -62,10 +62,10 @@ func NewSet(cfg Config) *Set {
 // Attach gives the Set its host, which cannot be made before the Set is. Until then no replica leads.
 func (s *Set) Attach(host Host) { s.host.Store(&host) }
 
-// Hurry is replog.Host.Hurry.
-func (s *Set) Hurry(within time.Duration) {
+// Linger is replog.Host.Linger.
+func (s *Set) Linger(spread time.Duration) {
 	if host := s.host.Load(); host != nil {
-		(*host).Hurry(within)
+		(*host).Linger(spread)
 	}
 }
 

@@ -25,6 +25,7 @@ type beat struct {
 	load, before int // proposals flushed in this window, and in the last
 	overlaps     int // flushed in this window
 	companyUntil time.Duration
+	gatherUntil  time.Duration
 	deadline     time.Duration
 	waiting      bool
 }
@@ -34,6 +35,9 @@ func (b *beat) hurry(now, within time.Duration) {
 	b.begin(now)
 	b.deadline = min(b.deadline, now+within)
 }
+
+// gather has bursts wait like strays for a while, since dozens of them belong together.
+func (b *beat) gather(now time.Duration) { b.gatherUntil = now + companyLasts }
 
 // begin sets a deadline, unless there is one.
 func (b *beat) begin(now time.Duration) {
@@ -55,7 +59,7 @@ func (b *beat) begin(now time.Duration) {
 // zero, it takes them to have been flushed.
 func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
 	b.begin(now)
-	if queued >= burstProposals {
+	if queued >= burstProposals && now >= b.gatherUntil {
 		b.hurry(now, burstLinger)
 	}
 	if now < b.deadline {

@@ -22,6 +22,10 @@ func TestTheBeatWaitsOnlyWhileTheNodeIsBusy(t *testing.T) {
 	require.Equal(t, 2*ms, b.wait(1050*ms, 1, 0), "its sender knows when the others are due")
 	require.Zero(t, b.wait(1052*ms, 2, 0))
 
+	b.gather(1060 * ms)
+	require.Equal(t, strayLinger, b.wait(1060*ms, 80, 0), "its sender knows that many more are coming")
+	require.Zero(t, b.wait(1060*ms+strayLinger, 800, 0))
+
 	require.Zero(t, b.wait(2000*ms, 1, 0), "the node is idle again")
 }
 

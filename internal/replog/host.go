@@ -121,15 +121,16 @@ func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) 
 	}
 }
 
-// Hurry keeps the proposals so far from waiting any longer than this for others to share their round.
-func (h *Host) Hurry(within time.Duration) {
-	if within < strayLinger {
-		h.inbox.post(func() {
-			if h.node.Queued() > 0 {
-				h.beat.hurry(h.cfg.Clock.Mono(), within)
-			}
-		})
-	}
+// Linger says over how long the proposals that should share a round arrive. Without it the host has to guess.
+func (h *Host) Linger(spread time.Duration) {
+	h.inbox.post(func() {
+		switch now := h.cfg.Clock.Mono(); {
+		case spread >= strayLinger:
+			h.beat.gather(now)
+		case h.node.Queued() > 0:
+			h.beat.hurry(now, spread)
+		}
+	})
 }
 
 // Status describes this node's replica of a group, if it has one.

@@ -1,9 +1,9 @@
 package cluster
 
 import (
-	"syscall"
 	"net"
 	"os/exec"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"

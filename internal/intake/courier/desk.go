@@ -96,7 +96,9 @@ func (d *Desk) serve(ctx context.Context, from peer.ID, body []byte) ([]byte, er
 		d.propose(ctx, &m, start, end, scratch, r)
 	}
 	d.parcels.Put(scratch)
-	d.cfg.Replicas.Hurry(m.company)
+	if m.company != anyCompany {
+		d.cfg.Replicas.Linger(m.company)
+	}
 	return d.follow(ctx, from, m.id, r)
 }
 

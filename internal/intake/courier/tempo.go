@@ -16,8 +16,9 @@ const (
 	// Shipments a second that wait for the beat, at which a node becomes crowded, and calm again.
 	crowdedRate, calmRate = 250, 200
 
-	// beatSpread is how far apart the messages of one beat reach a leader. anyCompany leaves the wait to the leader.
-	beatSpread, anyCompany = 3 * time.Millisecond, 255 * time.Millisecond
+	// beatSpread is how far apart the messages of one beat reach a leader, and turnSpread those of one turn.
+	// anyCompany leaves the wait to the leader.
+	beatSpread, turnSpread, anyCompany = 3 * time.Millisecond, 20 * time.Millisecond, 255 * time.Millisecond
 
 	// A shipment that comes in the first two thirds of a beat scores a point, and a later one loses lateCost.
 	// Shipments that come at random hardly ever get to eagerScore.
@@ -131,7 +132,10 @@ func (t *tempo) untilBeat(wall time.Time, mono time.Duration) time.Duration {
 // company returns how long a leader should at most wait for other messages to share a round with one.
 // A round of the short beat is too small for the leader to tell from stray proposals, which wait longer.
 func (t *tempo) company(mono time.Duration, onBeat bool) time.Duration {
-	if onBeat && t.turns(mono) == 1 && t.interval(mono) == beat {
+	switch {
+	case onBeat && t.turns(mono) > 1:
+		return turnSpread
+	case onBeat && t.interval(mono) == beat:
 		return beatSpread
 	}
 	return anyCompany

@@ -77,8 +77,8 @@ func (l *life) Status(g replog.Group) (replog.Status, bool) {
 	return replog.Status{Leading: term != 0, Term: term}, true
 }
 
-// Hurry has nothing to do, as this log has no beat to wait for.
-func (l *life) Hurry(time.Duration) {}
+// Linger has nothing to do, as this log has no beat to wait for.
+func (l *life) Linger(time.Duration) {}
 
 func (l *life) Propose(g replog.Group, entry []byte, done func(any, error)) {
 	// The second byte is the entry's kind, and each kind has one proposer.
