@@ -117,7 +117,7 @@ func (p *pace) lingers(turns int) bool {
 }
 
 // Pace tells a paced Gate how long work has waited for a processor in this turn, usually and at worst,
-// and how long writes are at present made to idle on their way, which does not make them slow.
+// and how long writes are at present made to idle on their way, which makes them not slow but many.
 //
 // The window closes when writes are stuck, or when they are slow and the processors
 // are the reason. A surge of many tenants may thus fill the machine. One tenant's
@@ -126,11 +126,13 @@ func (g *Gate) Pace(usual, worst, idling time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	p := g.pace
-	stuck, slow, busy := p.lingers(stuckTurns), p.lingers(min(slowTurns+int((idling+TurnLength/2)/TurnLength), stuckTurns)), usual > busyLag
+	idle := int((idling + TurnLength/2) / TurnLength)
+	floor := float64(narrowest * (1 + idle))
+	stuck, slow, busy := p.lingers(stuckTurns), p.lingers(min(slowTurns+idle, stuckTurns)), usual > busyLag
 	if p.swamped = max(0, p.swamped-1); stuck || slow && busy {
 		p.swamped = memoryTurns
 	}
-	if stuck && busy && p.window <= narrowest {
+	if stuck && busy && p.window <= floor {
 		p.trust = max(0.01, p.trust*0.85)
 	} else if !slow || !busy {
 		p.trust = min(1, p.trust*1.1)
@@ -150,8 +152,8 @@ func (g *Gate) Pace(usual, worst, idling time.Duration) {
 	if p.leash *= 1.05; worst > busyLag {
 		p.leash = min(p.leash, inUse) * 0.8
 	}
-	p.window = max(p.window, narrowest)
-	p.leash = min(max(p.leash, narrowest/2), p.window)
+	p.window = max(p.window, floor)
+	p.leash = min(max(p.leash, floor/2), p.window)
 
 	p.turn++
 	p.surge -= p.cohort(p.turn).surge
