@@ -44,6 +44,7 @@ fence and shard; Prometheus's engine evaluates. The log is a model of what [its 
 | **False page** | 2 of the first 800 seeds | A node came back, and was lost again before its one-address senders had retried. The first loss ran out a horizon after the return, and the second held the watermark only where the clock then stood. `verify` then showed it on real processes. | The second loss reopens the first one's roll. |
 | **False page** | `verify`, after that fix | A sender with several requests at once had turned up with newer ones while an older was backing off. The simulation's agents sent one at a time; a third now send four. | A roll is reopened unless its series turned up *elsewhere*. |
 | **False page** | 1 of some 2,000 | A node was cut off from the leaders of a tenant's partitions, but not from all. It stayed ready, so the balancer went on using it, and none of those partitions heard of its refusals. Once the freeze was over nothing held them. | Its beats go through another node. |
+| **False page** | Seed 2338 of the long run | A wiped node was back under its new id before the old one was struck off, so no roll was called, and then it was lost again. The old loss had never been told of the return, and was not reopened. | It is. |
 | Ten minutes' delay | 1 of 1,000 | The first fix's own. A wiped node's old id was struck off after the new one had arrived, and reopened a roll that no return would close. | A loss that has a successor reopens nothing. |
 
 For the cut link, failing `/-/ready` was the other choice. But then one leader that only its followers reach would take every other intake out of the balancer. A split in which both sides have a majority of some partitions

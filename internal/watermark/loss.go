@@ -118,7 +118,9 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	l := s.record(how)
 	l.intake, l.name = in.ID, in.Name
 	// For an intake that is back already, the freeze lasts as long as a roll call would.
-	if how != restarted && !succeeded {
+	if succeeded {
+		l.back = s.now
+	} else if how != restarted {
 		l.open(census, s.refused)
 	}
 }
