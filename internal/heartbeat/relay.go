@@ -20,10 +20,9 @@ type detours map[peer.ID]peer.ID
 func (b *Beacon) detoursFor(messages map[peer.ID]*message) detours {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	maps.DeleteFunc(b.detours, func(to, _ peer.ID) bool { return messages[to] == nil })
 	for to, via := range b.detours {
-		if messages[to] == nil {
-			delete(b.detours, to)
-		} else if via == 0 {
+		if via == 0 {
 			b.detours[to] = b.goBetweenAfter(b.cfg.Network.Self())
 		}
 	}
