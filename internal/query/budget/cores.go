@@ -28,7 +28,7 @@ const (
 
 	// maxRest bounds a rest. The last core's is so short that large jobs still
 	// get on where other programs leave nothing to spare.
-	maxRest, maxLastRest = 50 * time.Millisecond, 3 * turnLength
+	maxRest, maxLastRest = 50 * time.Millisecond, 12 * turnLength
 )
 
 // Cores hands out turns on the processors. When one is free it goes to dashboards

@@ -21,11 +21,16 @@ const step = 250 * time.Microsecond
 type machine struct {
 	cores   atomic.Int64
 	taken   atomic.Int64 // how long others keep a processor that they are offered
+	stolen  atomic.Int64 // how long they take one in each turn, unasked
 	crowded atomic.Bool
 }
 
 func (m *machine) Cores() int    { return int(m.cores.Load()) }
 func (m *machine) Crowded() bool { return m.crowded.Load() }
+
+func (m *machine) Watch() func() time.Duration {
+	return func() time.Duration { return time.Duration(m.stolen.Load()) }
+}
 
 func (m *machine) GiveWay() time.Duration {
 	taken := time.Duration(m.taken.Load())
@@ -118,13 +123,14 @@ func TestBackgroundWorkYieldsButIsNotStarved(t *testing.T) {
 func TestAFloodHasAllOfAnIdleMachineAndLittleOfABusyOne(t *testing.T) {
 	for name, makeBusy := range map[string]func(*machine, bool){
 		"by other threads":    func(m *machine, on bool) { m.taken.Store(map[bool]int64{true: int64(step)}[on]) },
+		"by the host":         func(m *machine, on bool) { m.stolen.Store(map[bool]int64{true: int64(16 * step)}[on]) },
 		"by other goroutines": func(m *machine, on bool) { m.crowded.Store(on) },
 	} {
 		withCores(t, 8, func(n node) {
 			flood := n.flood("t", false, 64)
 			require.InDelta(t, 8, busy(flood)[0], 0.1, name)
 			makeBusy(n.machine, true)
-			require.InDelta(t, 0.35, busy(flood)[0], 0.15, name)
+			require.InDelta(t, 0.2, busy(flood)[0], 0.1, name)
 
 			require.Equal(t, step, n.work("t", false, 1, &meter{}), "its own small queries are not held back")
 			require.Less(t, n.work("neighbour", false, 400, &meter{}), 2*400*step, "and others' large ones take no rests")
@@ -183,6 +189,6 @@ func TestCoresFollowTheMachine(t *testing.T) {
 
 func TestThisProcessCanBeAsked(t *testing.T) {
 	var p budget.Process
-	require.NotPanics(t, func() { p.GiveWay(); p.Crowded() })
+	require.NotPanics(t, func() { p.Watch()(); p.GiveWay(); p.Crowded() })
 	require.Positive(t, budget.Half{Machine: p}.Cores())
 }

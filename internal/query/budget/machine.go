@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Machine is what the scheduling of queries knows of the processors.
@@ -12,6 +14,8 @@ type Machine interface {
 	Cores() int
 	// GiveWay offers the caller's processor to other threads, and says for how long they took it.
 	GiveWay() time.Duration
+	// Watch returns a function, for the same goroutine to call once, that says for how long it has been off its processor.
+	Watch() func() time.Duration
 	// Crowded reports whether this process has more to do than it has processors.
 	Crowded() bool
 }
@@ -19,9 +23,10 @@ type Machine interface {
 // Spare is a Machine with so many processors, which nobody else wants.
 type Spare int
 
-func (s Spare) Cores() int           { return int(s) }
-func (Spare) GiveWay() time.Duration { return 0 }
-func (Spare) Crowded() bool          { return false }
+func (s Spare) Cores() int                { return int(s) }
+func (Spare) GiveWay() time.Duration      { return 0 }
+func (Spare) Watch() func() time.Duration { return func() time.Duration { return 0 } }
+func (Spare) Crowded() bool               { return false }
 
 // Half is half of a Machine.
 type Half struct{ Machine }
@@ -45,6 +50,23 @@ func (Process) GiveWay() time.Duration {
 		return given
 	}
 	return 0
+}
+
+// Watch also sees threads that did not wait to be offered the processor, and a host that took it away.
+func (Process) Watch() func() time.Duration {
+	runtime.LockOSThread()
+	began, ran := time.Now(), threadTime()
+	return func() time.Duration {
+		defer runtime.UnlockOSThread()
+		return time.Since(began) - (threadTime() - ran)
+	}
+}
+
+// threadTime is for how long the calling thread has run.
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Without it, the greedy always rest.
+	return time.Duration(t.Nano())
 }
 
 // Crowded sees the goroutines that wait for Go's scheduler, of which the kernel knows nothing.

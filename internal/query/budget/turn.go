@@ -24,7 +24,8 @@ type Turn struct {
 
 	holding       bool
 	began, paused time.Duration
-	given         time.Duration // to other threads, since it began
+	given         time.Duration        // to other threads, since it began
+	offProcessor  func() time.Duration // nil unless the turn may be followed by a rest
 }
 
 // Begin waits for a core. End must follow, and does nothing if Begin has failed.
@@ -54,6 +55,11 @@ func (t *Turn) End() { t.swap(false) }
 // both at once lets a job keep its core for as long as nobody has a better claim.
 func (t *Turn) swap(again bool) (now time.Duration) {
 	c, wanted := t.job.cores, t.given
+	if t.offProcessor != nil {
+		// Time that was taken counts for less than time that was given: some is taken even on an idle machine.
+		wanted += max(0, t.offProcessor()-t.given-slice) / 4
+		t.offProcessor = nil
+	}
 	if t.holding && t.level > 0 && c.machine.Crowded() {
 		wanted += turnLength
 	}
@@ -82,6 +88,9 @@ func (t *Turn) renew() error {
 	case <-t.ctx.Done():
 		t.withdraw()
 		return context.Cause(t.ctx)
+	}
+	if t.level > 0 && t.greed > 0 {
+		t.offProcessor = c.machine.Watch()
 	}
 	now := c.clock.Mono()
 	t.holding, t.began, t.paused, t.given = true, now, now, 0
