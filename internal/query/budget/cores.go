@@ -20,6 +20,8 @@ const (
 
 	// halfLife is how fast the time that a tenant has had is forgotten.
 	halfLife = 2 * time.Second
+	// company is for how long after two tenants have used a node it counts as shared.
+	company = time.Minute
 	// A tenant's greed rises by one when that time reaches modest, and at each doubling of it.
 	modest   = 400 * time.Millisecond
 	maxGreed = 3
@@ -48,6 +50,8 @@ type Cores struct {
 	small, large           int               // turns under way
 	resting                [maxGreed + 1]int // cores, by the greed of the turn before
 	jobs                   uint64
+	lastTenant             string
+	sharedUntil            time.Duration
 	halved                 time.Duration
 	modestly               time.Duration // what the large turns of modest tenants have had lately
 	dashboards, background class
@@ -68,8 +72,11 @@ type account struct {
 }
 
 // greed includes work that is yet to come, so that a flood is one from its start.
-// An overload by many modest tenants counts against them all.
+// An overload by many modest tenants counts against them all. Nobody is greedy who is alone.
 func (c *Cores) greed(a *account) int {
+	if c.halved >= c.sharedUntil {
+		return 0
+	}
 	return min(bits.Len64(uint64(max(0, a.lately+a.coming, c.modestly/2)/modest)), maxGreed)
 }
 
@@ -106,6 +113,10 @@ func (c *Cores) Open(tenant string, background bool) *Job {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forget(c.clock.Mono())
+	if c.jobs > 0 && tenant != c.lastTenant {
+		c.sharedUntil = c.halved + company
+	}
+	c.lastTenant = tenant
 	if j.account = j.class.accounts[tenant]; j.account == nil {
 		j.account = &account{}
 		j.class.accounts[tenant] = j.account

@@ -130,7 +130,9 @@ func TestAFloodHasAllOfAnIdleMachineAndLittleOfABusyOne(t *testing.T) {
 			flood := n.flood("t", false, 64)
 			require.InDelta(t, 8, busy(flood)[0], 0.1, name)
 			makeBusy(n.machine, true)
-			require.InDelta(t, 0.2, busy(flood)[0], 0.1, name)
+			require.Greater(t, busy(flood)[0], 4.0, "alone, it takes no rests")
+			n.Open("neighbour", false).Close()
+			require.InDelta(t, 0.3, busy(flood)[0], 0.2, name)
 
 			require.Equal(t, step, n.work("t", false, 1, &meter{}), "its own small queries are not held back")
 			require.Less(t, n.work("neighbour", false, 400, &meter{}), 2*400*step, "and others' large ones take no rests")
@@ -145,6 +147,7 @@ func TestAFloodHasAllOfAnIdleMachineAndLittleOfABusyOne(t *testing.T) {
 func TestAHugeJobRestsFromItsStartAndCountsNoLongerThanItRuns(t *testing.T) {
 	withCores(t, 1, func(n node) {
 		n.crowded.Store(true)
+		n.Open("neighbour", false).Close()
 		huge := n.Open("t", false)
 		huge.Expect(10_000)
 		require.Greater(t, n.work("t", false, 100, &meter{}), 3*100*step)
