@@ -32,7 +32,7 @@ The log's core is pure, so its simulation needs one goroutine. These parts are l
   timeouts come back that way. This needs only that what one event sets off inside a node comes to the same in any order.
 
 The third was built. It took three changes to the product. The notifier spread its repeats by `math/rand`, and now does by a hash. Operations that become ready together raced for a place in one log entry, and now wait 100 µs for each other.
-And the scheduler's tick of 200 ms fell on the same nanosecond as timers that an earlier tick had started, which made 1 seed in 200 differ; it is now a nanosecond shorter.
+And the scheduler's tick of 200 ms fell on the same nanosecond as timers that an earlier tick had started, which made 1 seed in 200 differ; it is now a nanosecond shorter. Replays later caught a choice that hung on the order of a map.
 
 **What is modelled.** The courier can't be replayed so, as requests that wake together race for a place in its messages. So the intake's own steps, the couriers and the query path are some 300 lines of model that call the real beacon, layout, parcel,
 fence and shard; Prometheus's engine evaluates. The log is a model of what [its own simulation](simulation.md) checks. `TidemarkAlertsDelayed`, releases, deleted groups and senders with slow clocks are not played.
@@ -46,6 +46,7 @@ fence and shard; Prometheus's engine evaluates. The log is a model of what [its 
 | **False page** | 1 of some 2,000 | A node was cut off from the leaders of a tenant's partitions, but not from all. It stayed ready, so the balancer went on using it, and none of those partitions heard of its refusals. Once the freeze was over nothing held them. | Its beats go through another node. |
 | **False page** | Seed 2338 of the long run | A wiped node was back under its new id before the old one was struck off, so no roll was called, and then it was lost again. The old loss had never been told of the return, and was not reopened. | It is. |
 | Ten minutes' delay | 1 of 1,000 | The first fix's own. A wiped node's old id was struck off after the new one had arrived, and reopened a roll that no return would close. | A loss that has a successor reopens nothing. |
+| Ten minutes' delay | Seed 4455 of the long run | A lone node's wall clock was stepped ten minutes ahead while its own intake was starved. With no beat to go by, the leader dated the loss by that clock, and the freeze ran from then. | It goes on from the last time that it heard. |
 
 For the cut link, failing `/-/ready` was the other choice. But then one leader that only its followers reach would take every other intake out of the balancer. A split in which both sides have a majority of some partitions
 has no cure, and [is listed](../docs/on-call.md#where-the-promise-ends).

@@ -48,6 +48,7 @@ type Recorder struct {
 	skews    map[peer.ID]int64 // of the intakes whose beats are ignored
 	dockets  map[series.Partition]*docket
 	next     *outcome
+	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
 }
 
 // An outcome is what a round left behind, for the receipts of the beats that it used.
@@ -197,11 +198,16 @@ func (r *Recorder) convene(members []peer.ID) *round {
 	for _, a := range r.arrivals {
 		clocks = append(clocks, reads(a))
 	}
-	if r.arrivals[r.cfg.Network.Self()] == nil {
+	if len(clocks) == 0 && r.offset != 0 {
+		clocks = append(clocks, mono+r.offset) // Nobody could contradict a step of the wall clock.
+	} else if r.arrivals[r.cfg.Network.Self()] == nil {
 		clocks = append(clocks, r.cfg.Clock.Now().UnixMilli())
 	}
 	slices.Sort(clocks)
 	round := &round{now: clocks[(len(clocks)-1)/2], arrivals: maps.Clone(r.arrivals)}
+	if len(r.arrivals) > 0 {
+		r.offset = round.now - mono
+	}
 	voices := len(clocks)
 	agreeing := len(slices.DeleteFunc(clocks, func(t int64) bool { return abs(t-round.now) > tolerance }))
 

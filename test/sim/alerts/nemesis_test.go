@@ -215,7 +215,7 @@ func (w *world) mendSplits() {
 		if n.splitFor += checkEvery; !n.healthy || !n.running() || !slices.ContainsFunc(w.logs[:], beyondReach) {
 			n.splitFor = 0
 		} else if n.splitFor > 12*sec {
-			w.Reached["split_mended"]++
+			w.Tell("the split is mended")
 			clear(w.cut)
 		}
 	}

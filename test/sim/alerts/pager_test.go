@@ -112,7 +112,6 @@ func (w *world) hear(n notice) {
 	inOrder := w.Now >= pager.stragglersUntil
 	if end := n.EndsAt.UnixMilli(); end > w.clock()+time.Hour.Milliseconds() {
 		w.Require(!pager.resolved[p] || !inOrder, "double page: %v", p)
-		w.count("straggler_paged_again", pager.resolved[p])
 		w.count("paged", !pager.paged[p])
 		pager.paged[p], pager.firing[p.alertOn] = true, p.start
 	} else {
