@@ -1,6 +1,7 @@
 package watermark
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -139,11 +140,11 @@ func (l *loss) judgeBack(r *roll, now int64, others company) {
 // excuseRoamers ends the rolls that lack only series which used to go from intake to
 // intake. Their senders know another address, so if they stay away, they are dead.
 func (s *State) excuseRoamers(l *loss, residents Census) {
-	// Their other address may be that of another lost intake.
-	alsoAway := func(other *loss) bool {
-		return other != l && other.intake != 0 && other.back == 0 && other.at > l.at-longestCall
+	if !l.calling() {
+		return
 	}
-	if !l.calling() || l.back == 0 && (s.now-l.at < recent || slices.ContainsFunc(s.losses, alsoAway)) {
+	since := s.othersServeSince(l)
+	if l.back == 0 && s.now-recent < since {
 		return
 	}
 	missing := residents(uint32(l.intake), l.clock-recent)
@@ -153,12 +154,23 @@ func (s *State) excuseRoamers(l *loss, residents Census) {
 		case l.back != 0:
 			l.moved = l.moved || missing[tenant] < r.missing
 		case missing[tenant] == 0:
-			if r.tail = l.at + stragglers; l.manner == saidGoodbye {
+			if r.tail = since + stragglers; l.manner == saidGoodbye && since == l.at {
 				r.early = s.now
 			}
 			l.finish(r, s.now)
 		}
 	}
+}
+
+// othersServeSince is the time from which a lost intake's senders could have got through at any other address they know.
+func (s *State) othersServeSince(l *loss) int64 {
+	since := l.at
+	for _, other := range s.losses {
+		if other != l && other.intake != 0 && other.at > l.at-longestCall {
+			since = max(since, cmp.Or(other.back, never))
+		}
+	}
+	return since
 }
 
 func (l *loss) finish(r *roll, now int64) {
