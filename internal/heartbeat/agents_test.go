@@ -47,6 +47,7 @@ type fleet struct {
 
 	abandoned   map[*node][]func() // what a paused node finds when it wakes
 	lastRefusal time.Time
+	onAccepted  func(t *tenant.Tenant, point int64)
 }
 
 type agent struct {
@@ -171,7 +172,9 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 	case f.write(a, r):
 		r.begin(a).Accepted()
 		for _, t := range r.points {
-			a.acknowledged[t] = true
+			if a.acknowledged[t] = true; f.onAccepted != nil {
+				f.onAccepted(a.tenant, t)
+			}
 		}
 		return true
 	case now.Sub(r.sent) < commitWait:

@@ -76,6 +76,8 @@ type trial struct {
 	marks     []int64
 	delays    []time.Duration // by tenant, the longest
 	lastDelay time.Time
+	// floor, if set, is the least that a tenant's watermark may be now.
+	floor func(*tenant.Tenant) int64
 	verdict
 }
 
@@ -127,6 +129,9 @@ func (w *trial) watch(i int) {
 	if mark < w.marks[i] {
 		w.t.Fatalf("the watermark of %s went back by %d ms", t.ID, w.marks[i]-mark)
 	}
+	if w.floor != nil && mark < w.floor(t) {
+		w.t.Fatalf("after %s, %s is %d ms further behind than it need be", time.Since(w.began)-warmUp, t.ID, w.floor(t)-mark)
+	}
 	w.marks[i] = mark
 	delay := time.Since(time.UnixMilli(mark))
 	w.delays[i], w.longest = max(w.delays[i], delay), max(w.longest, delay)
@@ -136,6 +141,30 @@ func (w *trial) watch(i int) {
 	w.lastDelay = time.Now()
 	if !slices.ContainsFunc(t.Layout.Partitions(), w.explains(t, mark)) {
 		w.t.Fatalf("after %s, %s is %s behind without a cause", time.Since(w.began)-warmUp, t.ID, delay)
+	}
+}
+
+// allowOnlyBacklogs requires every watermark to be as in good health, but for ten seconds after a beat whose
+// points were not all too late. Then it may be just short of the oldest, or stay where it was if that is further on.
+func (w *trial) allowOnlyBacklogs() {
+	type arrival struct {
+		beat, floor int64
+		inTime      bool
+	}
+	arrivals := map[*tenant.Tenant][]arrival{}
+	w.onAccepted = func(t *tenant.Tenant, point int64) {
+		mark := rollCall.mark(w.cluster, t)
+		arrivals[t] = append(arrivals[t], arrival{time.Now().Unix() + 1, max(point-1, mark), point > mark})
+	}
+	w.floor = func(t *tenant.Tenant) int64 {
+		arrivals[t] = slices.DeleteFunc(arrivals[t], func(a arrival) bool { return a.beat+10 <= time.Now().Unix() })
+		floor := time.Now().Add(-healthy).UnixMilli()
+		for _, a := range arrivals[t] {
+			if slices.ContainsFunc(arrivals[t], func(b arrival) bool { return b.inTime && b.beat == a.beat }) {
+				floor = min(floor, a.floor)
+			}
+		}
+		return floor
 	}
 }
 
@@ -256,7 +285,8 @@ func partitionFaults() []fault {
 				w.stallFor(120 * sec)
 			},
 		},
-		{name: "agents reach nothing, 120 s", beyond: true, within: 26 * sec, script: func(w *trial) {
+		{name: "agents reach nothing, 120 s", beyond: true, script: func(w *trial) {
+			w.allowOnlyBacklogs()
 			w.offline = true
 			w.pass(120 * sec)
 			w.offline = false
