@@ -49,6 +49,7 @@ func (q question) askCluster(t testing.TB, n *querytest.Node, tenant string) (*p
 		if a.Complete {
 			return &promql.Result{Value: a.Value, Warnings: a.Warnings}, a.Stats.Path
 		}
+		require.Greater(t, a.Stats.Total, 500*time.Millisecond, "marked without having waited: %v", q)
 		require.Less(t, tries, 30, "never complete: %v", q)
 	}
 }

@@ -137,7 +137,14 @@ func TestAQueueThatHasFailedTurnsAwayAtTheDoor(t *testing.T) {
 	})
 }
 
+// What a request needs beyond a quarter of the gate is counted apart, against as much again.
 func TestAllRoomComesBack(t *testing.T) {
+	allRoomComesBack(t, 250, 1000)
+	allRoomComesBack(t, 300, 1000+4*50)
+	allRoomComesBack(t, 1250, 2000)
+}
+
+func allRoomComesBack(t *testing.T, largest, mostHeld int) {
 	bubble.Test(t, func(t *testing.T) {
 		g := NewGate(1000)
 		var senders sync.WaitGroup
@@ -146,9 +153,9 @@ func TestAllRoomComesBack(t *testing.T) {
 				rng := rand.New(rand.NewPCG(1, uint64(i)))
 				for range 100 {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(rng.IntN(50))*time.Millisecond)
-					if pass, refusal := g.Enter(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(250)); refusal == nil {
-						_ = pass.Resize(rng.IntN(250))
-						if held, _ := g.Load(); held > 1000 {
+					if pass, refusal := g.Enter(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(largest)); refusal == nil {
+						_ = pass.Resize(rng.IntN(largest))
+						if held, _ := g.Load(); held > mostHeld {
 							t.Errorf("%d bytes held", held)
 						}
 						time.Sleep(time.Duration(rng.IntN(10)) * time.Millisecond)

@@ -68,9 +68,14 @@ func (w *world) clock() int64 { return epoch + w.Now.Milliseconds() }
 func (w *world) startClients() {
 	w.pace = sim.Pick(w, 20*ms, 100*ms, 400*ms)
 	w.Tell("a point every %v", w.pace)
+	// Whatever the estimate says, all limits must carry the slowest pace, and roomy ones the fastest.
+	least := 1 / (400 * ms).Seconds()
+	if w.limits.LogBytes >= 1<<20 && w.limits.MessageBytes >= 16<<10 {
+		least = 1 / w.pace.Seconds()
+	}
 	for _, g := range w.groups {
 		w.Every(w.pace, func() {
-			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < w.capacity(g) {
+			if w.stormy || w.Rand.Float64()/w.pace.Seconds() < max(w.capacity(g), least) {
 				w.sendPoint(g)
 			} else {
 				w.held = true
