@@ -16,6 +16,8 @@ const (
 	backlogHold = 10 * second
 	// stuck is how long a request is in flight before all its timestamps count, however old.
 	stuck = 5 * second
+	// quickLookUp is how long a request may wait for its tenant to be found without every partition being told.
+	quickLookUp = 250
 	// A refusal's hold is rounded up to one of so many steps of the retry horizon.
 	// A tenant that is refused without pause then costs one hold a step, and all
 	// intakes send the same one.
@@ -33,7 +35,7 @@ const (
 // A flight is a request that has no answer yet.
 type flight struct {
 	terms      watermark.Terms
-	partitions []series.Partition
+	partitions []series.Partition // none while its tenant is looked up
 	sender     string
 	began      int64
 	// arrived is earlier if beats are late: it may have lain unread since the last.
@@ -128,7 +130,7 @@ func (b *book) accept(f *flight, now int64) {
 // answers for what came before its points. If it held the watermark where it stands, it would
 // hand the ceiling of one freeze on to the next, and pauses in a row would stop alerts for good.
 func (b *book) mislay(f *flight, reason, detail string, now int64) {
-	if r := b.refusals[f.terms.Tenant]; !f.covered || r != nil && r.Until > f.arrived {
+	if !f.covered || b.mayBeRetry(f) {
 		b.refuse(f, reason, detail, now)
 		return
 	}
@@ -214,7 +216,28 @@ func (b *book) holds(now int64) []posting {
 			due = append(due, *p)
 		}
 	}
+	return append(due, b.lookUps(now)...)
+}
+
+// lookUps returns holds, until this intake's next beat, for the tenants that it has yet to find.
+// One may have rules and any lateness, and only a refusal's hold does without knowing that.
+func (b *book) lookUps(now int64) (due []posting) {
+	for f := range b.flights {
+		same := func(p posting) bool { return p.Tenant == f.terms.Tenant }
+		if f.partitions == nil && now-f.began >= quickLookUp && len(due) < maxStrangers && !slices.ContainsFunc(due, same) {
+			due = append(due, posting{Hold: watermark.Hold{
+				Terms: f.terms, Kind: watermark.Refused, Seen: f.began, Until: now + 1,
+				Sender: clip(f.sender), Reason: "unavailable", Detail: "the catalog is slow to find its tenant",
+			}})
+		}
+	}
 	return due
+}
+
+// mayBeRetry reports whether a request came while a refusal of its tenant held.
+func (b *book) mayBeRetry(f *flight) bool {
+	r := b.refusals[f.terms.Tenant]
+	return r != nil && r.Until > f.arrived
 }
 
 // standsStill reports whether a refusal holds the tenant for longer than p would.
@@ -238,9 +261,13 @@ func (b *book) lacking(p *posting) (partitions []series.Partition, none bool) {
 // inFlight returns holds that last until this intake's next beat. Only a stuck
 // request holds for all the time between its oldest and newest point: a busy
 // relay with one ancient series would otherwise stop the watermark for good.
+// A retry that has yet to be read may have points of any age, so it holds for them all.
 func (b *book) inFlight(now int64) spans {
 	s := spans{}
 	for f := range b.flights {
+		if f.partitions == nil {
+			continue
+		}
 		hold := func(from, to int64, streams []watermark.Stream) {
 			if from <= now-f.terms.Lateness {
 				s.add(f, watermark.Hold{Kind: watermark.InFlight, From: from, To: to, Streams: streams, Seen: f.began, Until: now + 1}, now)
@@ -250,7 +277,7 @@ func (b *book) inFlight(now int64) spans {
 		if f.covered {
 			oldest, newest = f.oldest, f.newest
 		}
-		if now-f.began >= stuck {
+		if now-f.began >= stuck || !f.covered && b.mayBeRetry(f) {
 			hold(oldest, newest, nil)
 			continue
 		}

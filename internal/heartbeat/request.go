@@ -32,7 +32,16 @@ type Request struct {
 // Begin reports a write as soon as its headers have been read. From then until
 // it ends, no watermark passes its points.
 func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
-	f := &flight{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender}
+	return b.begin(&flight{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender})
+}
+
+// BeginStranger is Begin for a tenant whose settings and partitions have yet to be found out.
+// Identify must come before anything but the request's end.
+func (b *Beacon) BeginStranger(tenantID, sender string) Request {
+	return b.begin(&flight{terms: watermark.Terms{Tenant: tenantID, Horizon: b.cfg.Template().RetryHorizon().Milliseconds()}, sender: sender})
+}
+
+func (b *Beacon) begin(f *flight) Request {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	f.began = b.now()
@@ -41,12 +50,14 @@ func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
 	return Request{b, f, f.began}
 }
 
-// TurnedAway reports a 503 for a tenant whose settings and partitions could not be found out.
-func (b *Beacon) TurnedAway(tenantID, sender, reason, detail string) {
-	terms := watermark.Terms{Tenant: tenantID, Horizon: b.cfg.Template().RetryHorizon().Milliseconds()}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.book.refuse(&flight{terms: terms, sender: sender}, reason, detail, b.now())
+// Identify gives a stranger's request its tenant.
+func (r Request) Identify(t *tenant.Tenant) {
+	if r.beacon == nil {
+		return
+	}
+	r.beacon.mu.Lock()
+	defer r.beacon.mu.Unlock()
+	r.flight.terms, r.flight.partitions = watermark.TermsOf(t), t.Layout.Partitions()
 }
 
 // Covers gives the request's valid series, with their labels, and the range of their timestamps.

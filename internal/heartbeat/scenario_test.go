@@ -103,7 +103,7 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 	case "refuse":
 		s.begin(n, nil).Refused("max_series", "2000000 of 2000000 series")
 	case "stranger":
-		n.beacon.TurnedAway(s.acme.ID, "10.0.0.7", "unavailable", "the catalog is down")
+		n.beacon.BeginStranger(s.acme.ID, "10.0.0.7").Refused("unavailable", "the catalog is down")
 	case "miss":
 		n.beacon.Missed("it closed a connection")
 	case "starve", "read":

@@ -55,6 +55,7 @@ type cluster struct {
 	onCommit func(p series.Partition) // runs before an entry of points is applied
 	tenants  map[string]*tenant.Tenant
 	unsynced *tenant.Tenant
+	lookUp   time.Duration // how long the catalog takes to tell of unsynced
 }
 
 type steppedClock struct {
@@ -191,7 +192,11 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 	return t, ok
 }
 
-func (c *cluster) EnsureTenant(_ context.Context, id string) (*tenant.Tenant, error) {
+func (c *cluster) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
+	if c.lookUp > 0 {
+		time.Sleep(c.lookUp)
+		return c.Widened(ctx, nil)
+	}
 	return c.configure(id, func(*tenant.Settings) {}), nil
 }
 
@@ -293,6 +298,14 @@ func (c *cluster) expect(tenant string, count int, values ...float64) {
 	for name, got := range stored {
 		require.ElementsMatch(c.t, values, got, name)
 	}
+}
+
+func (c *cluster) mark(t *tenant.Tenant) int64 {
+	mark := int64(math.MaxInt64)
+	for _, p := range t.Layout.Partitions() {
+		mark = min(mark, c.leader(p).Watermark().Mark(t))
+	}
+	return mark
 }
 
 // holds lists why a tenant's watermark is behind, once the heartbeats have carried the news.

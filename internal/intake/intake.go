@@ -101,30 +101,39 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	if err := in.findTenant(ctx, r); err != nil {
 		return Written{}, err
 	}
-	in.begin(r)
-	r.seen(ctx)
 	written, err := in.run(ctx, r)
+	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*admit.Refusal](err); ok && !refusal.Final && refusal.Reason != admit.Unavailable {
-		clock.Sleep(ctx, in.limiter.Brake(r.Tenant, r.Length))
+		// The watermark must know of the refusal at once, but the sender's horizon starts only with its answer.
+		if brake := in.limiter.Brake(r.Tenant, r.Length); brake > 0 {
+			in.begin(r)
+			clock.Sleep(ctx, brake)
+			err = r.report(ctx, err)
+		}
 	}
-	return written, r.report(ctx, err)
+	return written, err
 }
 
+// findTenant also puts the request under the beacon's watch, before it waits for anything.
 func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	var known bool
 	if r.tenant, known = in.writer.catalog.Tenant(r.Tenant); known {
+		in.begin(r)
+		r.seen(ctx)
 		return nil
 	}
-	r.seen(ctx) // A new tenant has no rules to mislead, and the catalog may be down.
+	if !r.Backfill {
+		r.watch = in.beacon.BeginStranger(r.Tenant, r.Sender)
+	}
+	r.seen(ctx)
 	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
 	defer cancel()
 	if r.tenant, err = in.writer.catalog.EnsureTenant(ctx, r.Tenant); err == nil {
+		r.watch.Identify(r.tenant)
 		return nil
 	}
 	refusal := admit.Refuse(admit.Unavailable, time.Second, "tenant %s is new, and cannot be created just now: %v", r.Tenant, err)
-	if !r.Backfill {
-		in.beacon.TurnedAway(r.Tenant, r.Sender, refusal.Reason, refusal.Detail)
-	}
+	r.watch.Refused(refusal.Reason, refusal.Detail)
 	return refusal
 }
 

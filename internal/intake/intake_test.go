@@ -108,6 +108,37 @@ func TestASenderThatGoesAwayHoldsTheWatermark(t *testing.T) {
 	})
 }
 
+func TestAWriteHoldsTheWatermarkWhileItsTenantIsLookedUp(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		team := c.configure("team", func(s *tenant.Settings) { s.LatenessSeconds = 1 })
+		c.change(func() { c.unsynced, c.lookUp = team, 6*time.Second; clear(c.tenants) })
+		scraped, answered := time.Now(), make(chan response)
+		go func() { answered <- c.post("team", hosts("up", 0, 1, scraped, 1)) }()
+		time.Sleep(c.lookUp - time.Millisecond)
+		mark := c.mark(team)
+		(<-answered).is(t, 204, "")
+		require.Less(t, mark, scraped.UnixMilli())
+		time.Sleep(9 * time.Second)
+		require.Empty(t, c.holds("team"), "it was not refused, so no retry is awaited")
+	})
+}
+
+func TestARefusalHoldsTheWatermarkWhileItIsKeptFromItsSender(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		team := c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond, s.LatenessSeconds, s.RetryHorizonSeconds = 1, 1, 3 })
+		time.Sleep(200 * time.Millisecond)
+		c.post("team", hosts("up", 0, 200, time.Now(), 1)).is(t, 204, "")
+		scraped := time.Now()
+		for range 10 {
+			large := request(hosts("up", 0, 1, scraped, 1))
+			large.ContentLength = 16 << 20
+			c.do("team", large).is(t, 503, "max_points_per_second")
+			time.Sleep(2900 * time.Millisecond)
+			require.Less(t, c.mark(team), scraped.UnixMilli())
+		}
+	})
+}
+
 func TestSlowSendersHoldOnlyWhatTheyHaveSent(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		for range 200 {
