@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -56,6 +57,26 @@ func TestMemoryIsBoundedAndComesBack(t *testing.T) {
 			synctest.Wait() // for the calls that were cancelled to end
 			_, err := w.Nodes[0].Range(w.Context(), "t", "up", time.UnixMilli(epoch), time.UnixMilli(epoch+1200), time.Millisecond, query.Options{})
 			require.NoError(w, err)
+		}
+	})
+}
+
+// A rule that is over a limit fails, and its window is gone. One that finds the cluster unavailable waits.
+func TestANodeThatOthersHaveFilledBlamesNoQuery(t *testing.T) {
+	simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
+		ask := func(expr string, full []*querytest.Node) error {
+			for _, n := range w.Nodes {
+				n.Full.Store(slices.Contains(full, n))
+			}
+			defer synctest.Wait()
+			_, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(epoch), time.UnixMilli(epoch+3000), time.Millisecond, query.Options{Background: true})
+			return err
+		}
+		for expr, full := range map[string][]*querytest.Node{"up": w.Nodes[:1], "timestamp(up)": w.Nodes[:1], "stddev by (host) (up)": w.Nodes[1:]} {
+			require.NoError(w, ask(expr, nil))
+			err := ask(expr, full)
+			require.ErrorIs(w, err, query.ErrUnavailable, expr)
+			require.NotErrorIs(w, err, query.ErrLimit, expr)
 		}
 	})
 }

@@ -87,6 +87,8 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 			err = failure{ErrExecution, fmt.Errorf("unexpected error: %v", bug)}
 		} else if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
+		} else if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.NodeMemory {
+			err = failure{ErrUnavailable, errors.New(excess.Detail)}
 		}
 	}()
 

@@ -5,6 +5,9 @@ import (
 	"sync/atomic"
 )
 
+// NodeMemory is the one Limit that is not the query's fault: it would have been within the pool, had the node any room.
+const NodeMemory = "node_memory"
+
 // pocketMoney is what each query may use without asking, so that small queries are
 // never refused because of large ones. A full house of them must fit a small node too.
 func (m *Memory) pocketMoney() int64 { return min(1<<20, m.size/256) }
@@ -62,11 +65,15 @@ func (l *Lease) Grow(n int64) error {
 	if l.released {
 		return nil
 	}
-	free := m.free
+	free, used, tight := m.free, m.size-m.free, false
 	if m.NodeFree != nil {
-		free = max(0, min(free, m.NodeFree()/2-(m.size-m.free)))
+		left := m.NodeFree()
+		free, tight = max(0, min(free, left/2-used)), left+used < m.size/2
 	}
 	if held := m.held[l.tenant]; n > (free-held)/2 {
+		if tight && n <= (m.free-held)/2 {
+			return Exceeded(NodeMemory, "other work has filled a node's memory; try again shortly")
+		}
 		return Exceeded("memory", "it needs over %d MiB on one node, where this tenant's other queries hold %d MiB and %d MiB are free; select fewer series, aggregate, or use a shorter range or a longer step",
 			(l.held+n)>>20, (held-l.held)>>20, free>>20)
 	}

@@ -38,6 +38,8 @@ type Node struct {
 	*query.Engine
 	// Probes and Reads count the calls that have reached it, and Reading those not yet over.
 	Probes, Reads, Reading atomic.Int64
+	// Full says that other work has left it no memory.
+	Full atomic.Bool
 
 	cluster  *Cluster
 	network  *peer.Network
@@ -47,6 +49,13 @@ type Node struct {
 	// Guarded by cluster.mu:
 	fault   Fault
 	tenants map[string]*tenant.Tenant
+}
+
+func (n *Node) free() int64 {
+	if n.Full.Load() {
+		return 0
+	}
+	return 1 << 50
 }
 
 // ID is the node's identity.

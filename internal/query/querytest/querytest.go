@@ -76,7 +76,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	for _, n := range c.Nodes {
 		n.Engine = query.New(query.Config{
 			Machine: budget.Spare(3),
-			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory,
+			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory, Free: n.free,
 			Replica: func(p series.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]
 				return r, ok
