@@ -101,7 +101,7 @@ func Take(ctx context.Context, from client.Cluster, to Vault, progress Progress)
 	if err := copies.Wait(); err != nil {
 		return m, err
 	}
-	// The catalog comes last, so that it knows every tenant and partition that the archives do.
+	// The catalog comes last, so that it knows every tenant that the archives do, and how wide it is to be.
 	if err := from.Get(ctx, "/admin/backup/catalog", &m.Catalog); err != nil {
 		return m, err
 	}

@@ -155,7 +155,10 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 }
 
 func (r *restore) replay(ctx context.Context, p series.Partition) error {
-	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !slices.Contains(t.Layout.Partitions(), p) })
+	// A tenant that is being widened may have written to partitions that the catalog has yet to give it.
+	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool {
+		return t.Settings.Partitions <= t.Layout.Width() && !slices.Contains(t.Layout.Partitions(), p)
+	})
 	if len(users) == 0 {
 		return nil
 	}

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/lab/rig"
 	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
 )
@@ -72,6 +75,36 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 			sh.run(t, "restore "+place, 1, "is damaged")
 		}
 	}
+}
+
+// Nodes write under a new width as soon as its fences stand, which the catalog may hear of much later.
+func TestABackupKeepsWhatWasWrittenUnderAWidthThatItsCatalogLacks(t *testing.T) {
+	t.Parallel()
+	old, f, place := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 4}).Nodes[0], &feed{tenant: "a"}, t.TempDir()
+	for _, width := range []string{"1", "4"} {
+		require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/a", `{"partitions": `+width+`}`).status)
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, 2, f.send(old.URL, time.Now().Add(time.Minute).UnixMilli()).status/100)
+	})
+	shell{node: old}.run(t, "backup "+place, 0, "1 tenants")
+
+	name := filepath.Join(place, "manifest.json")
+	data, err := os.ReadFile(name)
+	require.NoError(t, err)
+	var file struct{ Manifest backup.Manifest }
+	require.NoError(t, json.Unmarshal(data, &file))
+	record := file.Manifest.Catalog.Tenants["a"]
+	require.Len(t, record.Spans, 2)
+	record.Spans = record.Spans[:1]
+	file.Manifest.Catalog.Tenants["a"] = record
+	data, err = json.Marshal(file.Manifest)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(name, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(data), data), 0o644))
+
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore "+place, 0, "points")
+	f.check(t, fresh)
 }
 
 func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
