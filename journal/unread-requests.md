@@ -30,5 +30,12 @@ reports its request before it waits for anything, such as the catalog's word on 
 
 **A second hole** showed in the simulation. Until its body is decoded, a request was assumed to hold points no older than its tenant's lateness, counted from when it was found. It is now counted from just after the last beat.
 
+**Three more** were found by review, each with a test that failed first. All need a short lateness, or a retry in the last seconds of its horizon.
+
+- A request was reported before its tenant was known, on the ground that a new tenant has no rules. But it may only be new to that node. With 1 s of lateness and a look-up of 6 s, the watermark went 4 s past its point.
+  A look-up of over 250 ms now holds the tenant in every partition for as long as it lasts. A token that has to be looked up names no tenant, and still holds nothing for that second.
+- A refusal that is kept from its sender for up to a second, to slow its retries, was kept from the watermark too, and the last one's hold could run out meanwhile. It is now reported before that wait and after it.
+- So could it while a retry waited for its turn to be read. Such a request now holds the watermark where it is, if the same intake has refused its tenant.
+
 **The cost** is one `poll` of all connections a second: about 1.1 µs of processor time each (`BenchmarkCatchUpWith5000Connections`).
 In `tidemark bench --scale 0.1 --nodes 3`, three alternating runs on eight crowded cores, it did not show: 1.61 to 1.72 cores before and 1.60 to 1.86 after, and windows were evaluated after 17.8 to 20.5 s at p99 before, and 16.8 to 18.7 s after.

@@ -85,6 +85,7 @@ A single node takes no sign at all: new series there used to pass for moved ones
 A host that dies while its last intake is lost looks like a sender with one address. If it is over a tenth of a small tenant's roll, its own page waits out the roll call: 740 s in the benchmark.
 Nothing that happens after the loss tells the two apart, but what came before can. A sender behind a balancer changes intakes all the time. So each series keeps a score in a spare byte, up two for a write through another intake
 and down one otherwise. A roll that after 62 s lacks only such series is ended, unless a second intake is away, which might be the other address that they knew. They also serve as the sign of a balancer after a clean stop.
+A review found that the roll then ended the moment that the second intake was back, before anyone had tried it again. The wait now runs from that return.
 
 | `TestFaults`, longest delay in ten fleets | Before | Now | False pages, short windows |
 |---|---|---|---|
