@@ -233,6 +233,8 @@ type fault struct {
 	beyond bool
 	// within bounds the delay of every tenant, if set.
 	within time.Duration
+	// firstWithin does so for the first fleet alone, where the script judges all fleets by the delay's causes.
+	firstWithin time.Duration
 	// settle is how long backlogs and roll calls may take, on top of the usual.
 	settle time.Duration
 }
@@ -285,7 +287,7 @@ func partitionFaults() []fault {
 				w.stallFor(120 * sec)
 			},
 		},
-		{name: "agents reach nothing, 120 s", beyond: true, script: func(w *trial) {
+		{name: "agents reach nothing, 120 s", beyond: true, firstWithin: 26 * sec, script: func(w *trial) {
 			w.allowOnlyBacklogs()
 			w.offline = true
 			w.pass(120 * sec)
@@ -487,6 +489,9 @@ func TestFaults(t *testing.T) {
 			for seed := range uint64(*seeds) {
 				bubble.Test(t, func(t *testing.T) {
 					v := f.try(t, seed)
+					if seed == 0 && f.firstWithin != 0 {
+						require.LessOrEqual(t, v.longest, f.firstWithin, "longest delay")
+					}
 					for p := range policies {
 						sum.falsePages[p] += v.falsePages[p]
 						sum.shortWindows[p] += v.shortWindows[p]

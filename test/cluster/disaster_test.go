@@ -87,7 +87,7 @@ func TestABackupKeepsWhatWasWrittenUnderAWidthThatItsCatalogLacks(t *testing.T) 
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, 2, f.send(old.URL, time.Now().Add(time.Minute).UnixMilli()).status/100)
 	})
-	shell{node: old}.run(t, "backup "+place, 0, "1 tenants")
+	shell{node: old}.run(t, "backup "+place, 0, "1 tenant")
 
 	name := filepath.Join(place, "manifest.json")
 	data, err := os.ReadFile(name)
