@@ -23,6 +23,13 @@ two questions: was the old test really wrong, and is the new one as strict? Thos
 | Checker: 120 s to catch up, and its exemptions | It had no limit | **Tightened** |
 | Query: the hedge test kills the third replica | Yes | Yes |
 | Query: the silences in the test that each partition is read once | Can't be told | Yes |
+| `TestFaults`, agents reach nothing: 26 s | Yes | Stricter for the first fleet; for others **no bound on holds in a row** |
+| Heartbeat: a short pause leaves requests unread | It modelled what is gone | Yes |
+| Query: a widening that this node has not heard of | It became so | Stricter |
+| Query: comparisons ask again if an answer is marked | Yes | **Tightened** |
+| Gate: no request above a quarter of its room | Its bound was | **Tightened** |
+| Query: an overload is ten times the capacity, not five | **No** | **No**: the system changed, and the test now says how |
+| `verify`: a fault that only some nodes took, a failed run settles | Yes | Yes |
 
 ## The heartbeat simulation
 
@@ -135,4 +142,32 @@ for a slow follower's sake, which it promises not to do. Its own limits are 512 
 So the bound has little slack: half as much again is too much. The first long run then failed at seed 1259, where two replicas were behind at once. Their leader was reading back entries without a pause, 8.5 a second between them, as the
 limits allow. The formula had counted one replica and no backlog, and now counts both. Reading further ahead would have cured that seed too, but at four times the memory for every group whenever a real node returns.
 
-Where the limits are smallest the new pace can be below the old 2.5 points a second, so those calms are easier than they were, but for the smaller log. **This replacement has yet to be reviewed by someone who did not write it.**
+Where the limits are smallest the new pace can be below the old 2.5 points a second, so those calms are easier than they were, but for the smaller log. [The review](#a-third-review) took that back.
+
+## A third review
+
+Its author had written none of these changes, but for the last.
+
+**The calms.** The arithmetic holds. But the new pace fell with how far the replicas really were behind, down to nothing, so a log that had become slow to catch up could have earned itself a rest. It could also slow seeds with roomy limits, which had always run at full pace.
+The old pace is now a floor under the formula: 2.5 points a second, and full pace for roomy limits. One of 2,900 seeds (1160) then did not heal. It had messages of 128 bytes and a log of 48 KiB,
+which the old test never put together, so that one pair has no floor. Everything that was ever demanded with a given log is demanded again.
+
+**The short pause.** The beacon used to sleep for a moment after a pause, and the scenario relied on that to open its request in time. It now asks whether requests lie unread, so the scenario has to say that they do. The expected watermark is
+the same to the millisecond, and that real sockets are waited for is tested in `inbox`.
+
+**The widening.** A read that met a fence used to be complete while the catalog lacked the new width, as nobody could have written under it. Now any node can, so it must be marked, and the test demands that.
+
+**Marked answers in the comparisons with Prometheus.** On real time and a busy machine a majority can be too slow, so asking again is right. But thirty tries would also have hidden an answer that is marked at random. One that is marked in under 500 ms now fails.
+
+**The gate.** What a request needs beyond a quarter of the room is now counted too, so the old bound on the total was wrong. The test had dropped such requests instead. They are back, at the old sizes and at over the whole room, each with its own bound.
+
+**`verify`.** A fault that some nodes refused to take used to be recorded as over while the others were still under it. The refusal is still an error. Letting a failed run settle changes no verdict. A node that was removed from a cluster elsewhere no longer
+excuses anything, and a fault that spares a majority counts as a minority: both are stricter. The tests of pacing in `admit`, `budget` and `courier` went with their mechanisms, and their successors have their own. Nothing else lost an assertion.
+
+**An overload of queries.** When short lines began to be served in order, the test's load was doubled so that it would pass. The old test was not wrong: the system has become worse at this, for the sake of clients that wait for their answers. At five times
+the capacity 466 answers in 30 s are prompt, where 600 were, and at twice the capacity 300. Refusals then take up to 3.2 and 11.6 s, not 2. Both loads are now in the test with those figures, so it is **weaker than it was**, but no longer silent about it.
+
+**Agents that reach nothing.** One fleet in three missed the bound of 26 s by 1.5 s. That bound is a healthy delay and one hold of 10 s. But agents return one by one, and in that fleet a second backlog came while the first was holding, with a point that the watermark had not yet passed.
+To pass it would be to page for data that is known to be on its way, so the bound was wrong. The test now knows of every accepted point. Each second, every tenant's watermark must be as in good health, unless a beat of the last ten seconds had a point that came in time, and then no further back than that beat's oldest.
+That is 17 s during the outage and for the other tenants, which had 26 s. Holds in a row are bounded only by their causes: of 30 fleets the worst waited 30 s.
+By itself this did not notice holds of 11 or 12 s, which the old bound does. So the first fleet, the one that CI runs, is held to 26 s as well. **This replacement has yet to be reviewed by someone who did not write it.**

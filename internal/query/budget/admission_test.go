@@ -85,25 +85,31 @@ func TestAShortLineRefusesOnlyTheHopeless(t *testing.T) {
 	})
 }
 
-func TestAnOverloadIsAnsweredPromptlyAtFullRateAndRefusedSlowly(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		a := budget.NewAdmission(clock.System(), budget.Spare(8))
-		var prompt atomic.Int64
-		var queries sync.WaitGroup
-		for range 6000 { // for 30 s, ten times what there is room for
-			queries.Go(func() {
-				if waited, err := ask(t.Context(), a, "t", 100*time.Millisecond); err != nil {
-					assert.ErrorIs(t, err, budget.ErrFull)
-					assert.InDelta(t, 2, waited.Seconds(), 0.05)
-				} else if waited < 50*time.Millisecond {
-					prompt.Add(1)
-				}
-			})
-			time.Sleep(5 * time.Millisecond)
-		}
-		queries.Wait()
-		require.InDelta(t, 28.6*20, prompt.Load(), 15, "all from when the line is overrun")
-	})
+// There is room for 600 queries in 30 s. The milder the overload, the later the line is overrun, and the less of the time.
+func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
+	for _, c := range []struct {
+		times, prompt   int
+		soonest, latest float64 // of the refusals
+	}{{10, 557, 1.95, 2.05}, {5, 430, 2.5, 3.3}, {2, 270, 6.3, 13}} {
+		bubble.Test(t, func(t *testing.T) {
+			a := budget.NewAdmission(clock.System(), budget.Spare(8))
+			var prompt atomic.Int64
+			var queries sync.WaitGroup
+			for range 600 * c.times {
+				queries.Go(func() {
+					if waited, err := ask(t.Context(), a, "t", 100*time.Millisecond); err != nil {
+						assert.ErrorIs(t, err, budget.ErrFull)
+						assert.True(t, c.soonest <= waited.Seconds() && waited.Seconds() <= c.latest, "%v: refused after %v", c, waited)
+					} else if waited < 50*time.Millisecond {
+						prompt.Add(1)
+					}
+				})
+				time.Sleep(50 * time.Millisecond / time.Duration(c.times))
+			}
+			queries.Wait()
+			require.GreaterOrEqual(t, int(prompt.Load()), c.prompt, c)
+		})
+	}
 }
 
 func TestTheDoorIsFairAndNarrowOnlyWhileProcessorsAreShort(t *testing.T) {

@@ -68,10 +68,12 @@ func (w *world) clock() int64 { return epoch + w.Now.Milliseconds() }
 func (w *world) startClients() {
 	w.pace = sim.Pick(w, 20*ms, 100*ms, 400*ms)
 	w.Tell("a point every %v", w.pace)
-	// Whatever the estimate says, all limits must carry the slowest pace, and roomy ones the fastest.
-	least := 1 / (400 * ms).Seconds()
-	if w.limits.LogBytes >= 1<<20 && w.limits.MessageBytes >= 16<<10 {
+	// Whatever the estimate says, roomy limits must carry the fastest pace, and all but the very smallest the slowest.
+	var least float64
+	if l := w.limits; l.LogBytes >= 1<<20 && l.MessageBytes >= 16<<10 {
 		least = 1 / w.pace.Seconds()
+	} else if l.LogBytes >= 128<<10 || l.MessageBytes > 128 {
+		least = 1 / (400 * ms).Seconds()
 	}
 	for _, g := range w.groups {
 		w.Every(w.pace, func() {
