@@ -53,7 +53,7 @@ has no cure, and [is listed](../docs/on-call.md#where-the-promise-ends).
 
 Four failures were the simulation's own, and it was changed. Its balancer dropped a paused node on the instant, which no health check can; it now waits 5 s, and the page on call asks for that. A host with one address was dead for 108 s and
 came back while its node was away, which is the documented sender that sends less than once a minute; such hosts now die for 50 s at most. And a fixed 150 s for resolutions forgot that a late page is left firing for as long as it fired; each page now gets just that, and 70 s.
-The first long run met the split that has no cure, at seed 966; a split in which a node stays ready is now mended after 12 s. These changes have yet to be reviewed by someone who did not write them.
+The first long run met the split that has no cure, at seed 966; a split in which a node stays ready is now mended after 12 s. These changes [have been reviewed](changed-fault-tests.md#a-third-review).
 
 ## Can it fail?
 

@@ -29,6 +29,7 @@ two questions: was the old test really wrong, and is the new one as strict? Thos
 | Query: comparisons ask again if an answer is marked | Yes | **Tightened** |
 | Gate: no request above a quarter of its room | Its bound was | **Tightened** |
 | Query: an overload is ten times the capacity, not five | **No** | **No**: the system changed, and the test now says how |
+| Alert simulation: health checks, short deaths, resolutions, a mended split | Yes | Yes, for what is promised |
 | `verify`: a fault that only some nodes took, a failed run settles | Yes | Yes |
 
 ## The heartbeat simulation
@@ -163,6 +164,9 @@ the same to the millisecond, and that real sockets are waited for is tested in `
 
 **`verify`.** A fault that some nodes refused to take used to be recorded as over while the others were still under it. The refusal is still an error. Letting a failed run settle changes no verdict. A node that was removed from a cluster elsewhere no longer
 excuses anything, and a fault that spares a majority counts as a minority: both are stricter. The tests of pacing in `admit`, `budget` and `courier` went with their mechanisms, and their successors have their own. Nothing else lost an assertion.
+
+**The simulation of alerts.** These four were judged by reading. A balancer that needs no time, and a sender that is silent for over a minute, are outside the promise, and the time for a resolution is now each page's own. Mending a split after 12 s
+is sound too, but shows less than the guarantees then seemed to say: a sender that is refused late in the freeze is not waited for. The page now says so. That simulation checks nothing of a longer split of that kind.
 
 **An overload of queries.** When short lines began to be served in order, the test's load was doubled so that it would pass. The old test was not wrong: the system has become worse at this, for the sake of clients that wait for their answers. At five times
 the capacity 466 answers in 30 s are prompt, where 600 were, and at twice the capacity 300. Refusals then take up to 3.2 and 11.6 s, not 2. Both loads are now in the test with those figures, so it is **weaker than it was**, but no longer silent about it.
