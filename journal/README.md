@@ -32,6 +32,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [From a request to a log entry](batching.md)
 - [Limits and fair shares before the log](limits.md)
 - [What a surge of writes does to readers](peak-ingest.md)
+- [More writes than it can take, and a limit on memory that holds](overload.md)
 
 **Never answer short**
 

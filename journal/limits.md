@@ -51,6 +51,8 @@ a tenant that is alone on a node is not slowed. In the first 5 s, while the floo
 
 At first "the flood" was whoever held most at that instant. One relay's large request then made the largest honest tenant wait behind itself. It is now whoever has sent over a third of everything lately. The table predates that change; one run after it, with the machine busier, gave 100 to 147 ms against 76 to 93 without the flood.
 
+These windows, one for each tenant, have since been [replaced](overload.md).
+
 ## More than it can take
 
 `tidemark bench` at a fifth of the stand-in, six nodes confined to 11 cores that others were using too, with 50 more tenants for 25 s at each rate (d056cea, one run):
