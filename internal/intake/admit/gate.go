@@ -3,7 +3,6 @@ package admit
 import (
 	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -14,9 +13,8 @@ const (
 	// A refusal delays its tenant's alerts, and so is put off. But while there are some anyway, the queue is kept this short.
 	shortWait = time.Second
 	// Each waiter keeps a connection and a goroutine, and all together may keep as much as the Gate's capacity.
-	waiterBytes = 32 << 10
-	// So many may always wait. A tenant may have a quarter of the places.
-	leastWaiters = 1024
+	waiterBytes               = 32 << 10
+	leastWaiters, mostWaiters = 1024, 8192
 )
 
 // A Gate bounds the bytes that requests hold at once, and shares them between tenants.
@@ -38,7 +36,10 @@ type Gate struct {
 	pace    *pace // nil unless the Gate is paced
 	shares  map[shareKey]*share
 	queued  []*share // those that have waiters
+	cursor  int      // in queued
 	waiters int
+	// places is how many may wait. A tenant may have a quarter of them.
+	places int
 }
 
 type shareKey struct {
@@ -50,7 +51,8 @@ type share struct {
 	shareKey
 	held int
 	flow
-	waiters list.List // of *waiter
+	waiters  list.List // of *waiter
+	position int       // in the Gate's queued, while it has any
 	// refusedAt is when it last had a request refused for want of room.
 	refusedAt time.Time
 }
@@ -71,7 +73,7 @@ type Pass struct {
 
 // NewGate returns a Gate for so many bytes.
 func NewGate(capacity int) *Gate {
-	return &Gate{capacity: capacity, shares: map[shareKey]*share{}}
+	return &Gate{capacity: capacity, places: min(max(capacity/waiterBytes, leastWaiters), mostWaiters), shares: map[shareKey]*share{}}
 }
 
 // Turn sets the capacity, and lets what tenants were given fade. It is to be
@@ -121,13 +123,13 @@ func (g *Gate) Enter(ctx context.Context, tenant string, backfill bool, bytes in
 	if pass, ok := g.try(s, bytes); ok {
 		return pass, nil
 	}
-	if most := max(leastWaiters, g.capacity/waiterBytes); s.waiters.Len() >= most/4 || g.waiters >= most && s.waiters.Len() > 0 {
+	if s.waiters.Len() >= g.places/4 || g.waiters >= g.places && s.waiters.Len() > 0 {
 		return Pass{}, g.refuse(s)
 	}
 	w := &waiter{bytes: bytes, since: time.Now(), entered: make(chan Pass, 1)}
 	place := s.waiters.PushBack(w)
 	if g.waiters++; s.waiters.Len() == 1 {
-		g.queued = append(g.queued, s)
+		s.position, g.queued = len(g.queued), append(g.queued, s)
 	}
 	g.mu.Unlock()
 	pass, entered := w.await(ctx)
@@ -247,7 +249,7 @@ func (g *Gate) start(s *share, bytes int) Pass {
 func (g *Gate) serve() {
 	for {
 		var next *share
-		for _, s := range g.queued {
+		for _, s := range g.candidates() {
 			if (next == nil || s.before(next)) && g.fits(s, s.first().bytes) {
 				next = s
 			}
@@ -259,6 +261,19 @@ func (g *Gate) serve() {
 		w.entered <- g.start(next, w.bytes)
 		g.dismiss(next, next.waiters.Front())
 	}
+}
+
+// candidates returns the waiting shares to choose from. A leader's gates are left from
+// within the log's loop, which must not be kept, so they look at only a few, in rotation.
+func (g *Gate) candidates() []*share {
+	const few = 8
+	if g.pace != nil || len(g.queued) <= few {
+		return g.queued
+	}
+	if g.cursor += few; g.cursor >= len(g.queued) {
+		g.cursor = 0
+	}
+	return g.queued[g.cursor:min(g.cursor+few, len(g.queued))]
 }
 
 func (s *share) first() *waiter { return s.waiters.Front().Value.(*waiter) }
@@ -273,7 +288,9 @@ func (s *share) before(other *share) bool {
 func (g *Gate) dismiss(s *share, place *list.Element) {
 	s.waiters.Remove(place)
 	if g.waiters--; s.waiters.Len() == 0 {
-		g.queued = slices.DeleteFunc(g.queued, func(other *share) bool { return other == s })
+		last := len(g.queued) - 1
+		g.queued[s.position], g.queued[last].position = g.queued[last], s.position
+		g.queued[last], g.queued = nil, g.queued[:last]
 	}
 }
 

@@ -57,7 +57,8 @@ func NewGuard(limit int64, c clock.Clock) *Guard {
 		Arrivals: NewGate(capacity), Requests: NewGate(capacity), Proposals: NewGate(capacity), Births: NewGate(birthsAtOnce),
 		limit: limit, clock: c, growth: map[string]float64{},
 	}
-	g.Requests.pace = newPace()
+	// What waits to create series is a parcel, which has no connection of its own.
+	g.Requests.pace, g.Births.places = newPace(), mostWaiters
 	return g
 }
 
