@@ -166,7 +166,7 @@ func (d *Dispatcher) settle(r route, l *line, repeated bool, err error) {
 		return
 	}
 	if l.backoff < lastRetry && 2*l.backoff >= lastRetry {
-		d.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "err", err)
+		d.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "error", err)
 	}
 	l.backoff = min(max(2*l.backoff, firstRetry), lastRetry)
 	l.retryAt = d.Clock.Mono() + l.backoff

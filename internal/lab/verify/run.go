@@ -311,7 +311,7 @@ func (r *run) releaseSurges(ctx context.Context) {
 		return
 	}
 	_, err = r.nodes.Insist(ctx, http.MethodPost, "/admin/tenants/"+tenant.Name+"/release", "", nil)
-	r.log.Info("released a roll call", "tenant", tenant.Name, "err", err)
+	r.log.Info("released a roll call", "tenant", tenant.Name, "error", err)
 }
 
 // watchNodes runs the load balancer's health check. On a cluster elsewhere, a node that fails it counts as faulty.

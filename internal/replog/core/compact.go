@@ -131,7 +131,7 @@ func (r *replica) checkpointWritten(manifest checkpoint.Manifest, err error) {
 		n.note(CheckpointFailed)
 		n.failIfBroken(err)
 		if m.due.notBefore == 0 {
-			n.cfg.Logger.Warn("could not write a checkpoint; will try again", "group", r.group, "err", err)
+			n.cfg.Logger.Warn("could not write a checkpoint; will try again", "group", r.group, "error", err)
 		}
 		m.due.notBefore = n.now + checkpointRetryTicks
 		return

@@ -150,7 +150,7 @@ func (f *fetch) work(work func() error, then func()) {
 		then()
 		if err != nil {
 			r.n.failIfBroken(err)
-			r.n.cfg.Logger.Warn("could not fetch a checkpoint; will try again", "group", r.group, "from", f.from.id, "err", err)
+			r.n.cfg.Logger.Warn("could not fetch a checkpoint; will try again", "group", r.group, "from", f.from.id, "error", err)
 		}
 		if errors.Is(err, checkpoint.ErrDamaged) {
 			r.n.ship(f.from.id, shipment{kind: shipSuspect, group: r.group, fetch: f.id})

@@ -97,7 +97,7 @@ func (n *Node) Receive(from peer.ID, body []byte) {
 		}
 	}
 	if err := r.Err(); err != nil {
-		n.cfg.Logger.Warn("ignoring a message that makes no sense", "from", from, "err", err)
+		n.cfg.Logger.Warn("ignoring a message that makes no sense", "from", from, "error", err)
 	}
 }
 

@@ -54,7 +54,7 @@ func (n *Node) ship(to peer.ID, s shipment) {
 func (n *Node) ReceiveBulk(from peer.ID, body []byte) {
 	s, err := decodeShipment(body)
 	if err != nil {
-		n.cfg.Logger.Warn("ignoring a message that makes no sense", "from", from, "err", err)
+		n.cfg.Logger.Warn("ignoring a message that makes no sense", "from", from, "error", err)
 		return
 	}
 	r := n.replicas[s.group]

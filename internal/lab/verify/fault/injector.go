@@ -82,7 +82,7 @@ func (in *Injector) Run(ctx context.Context, plan Plan, until time.Duration) err
 					in.Recorder.Note(record.Event{Failure: &record.Failure{What: fmt.Sprintf("after %s: %v", s, err)}})
 					stop()
 				case in.Machines == nil:
-					in.Log.Warn("fault left out", "fault", s.Kind, "err", err)
+					in.Log.Warn("fault left out", "fault", s.Kind, "error", err)
 				default:
 					stop()
 					return fmt.Errorf("%s: %w", s, err)

@@ -186,7 +186,7 @@ func (in *Injector) backup(ctx context.Context) error {
 			return "no node is ready for a backup"
 		}
 		err := in.Machines.Backup(ctx, in.Nodes.URL(node))
-		in.Log.Info("backup", "at", began.Round(time.Second/10), "err", err)
+		in.Log.Info("backup", "at", began.Round(time.Second/10), "error", err)
 		if err != nil {
 			return err.Error()
 		}
