@@ -183,6 +183,10 @@ func (p *Pass) Leave() {
 		g.pace.ended(p.stamp)
 	}
 	g.serve()
+	// The rotation would seldom come to the one tenant that has most of the waiters.
+	for s := p.share; g.pace == nil && s.waiters.Len() > 0 && g.fits(s, s.first().bytes); {
+		g.admit(s)
+	}
 }
 
 func (p *Pass) hold(within, beyond int) {
@@ -257,10 +261,14 @@ func (g *Gate) serve() {
 		if next == nil {
 			return
 		}
-		w := next.first()
-		w.entered <- g.start(next, w.bytes)
-		g.dismiss(next, next.waiters.Front())
+		g.admit(next)
 	}
+}
+
+func (g *Gate) admit(s *share) {
+	w := s.first()
+	w.entered <- g.start(s, w.bytes)
+	g.dismiss(s, s.waiters.Front())
 }
 
 // candidates returns the waiting shares to choose from. A leader's gates are left from

@@ -3,11 +3,13 @@ package admit
 import (
 	"context"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -96,6 +98,23 @@ func TestWaitingIsBounded(t *testing.T) {
 		require.Len(t, refusals, leastWaiters/4)
 		_, waiting := g.Load()
 		require.Zero(t, waiting)
+	})
+}
+
+func TestManyWaitingTenantsAreAllServed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		g := NewGuard(128<<20, clock.System()).Births
+		var parcels sync.WaitGroup
+		for i := range 3000 {
+			parcels.Go(func() {
+				pass, refusal := g.Enter(t.Context(), strconv.Itoa(max(i-1500, 0)/3), false, 50)
+				if assert.Nil(t, refusal) {
+					time.Sleep(10 * time.Millisecond)
+					pass.Leave()
+				}
+			})
+		}
+		parcels.Wait()
 	})
 }
 
