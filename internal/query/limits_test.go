@@ -99,6 +99,23 @@ func TestQueriesBeyondTheTenantsSeatsWaitAndThenAreRefused(t *testing.T) {
 	})
 }
 
+func TestQueriesThatStandInLineLeaveTheirSeatsToOthers(t *testing.T) {
+	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 9 }, func(w world) {
+		for _, n := range w.Nodes {
+			n.Set(querytest.SlowToRead)
+		}
+		var queries sync.WaitGroup
+		for range 60 { // more than may wait for a seat
+			queries.Go(func() { require.EqualValues(w, hosts, sumOf(w.ask("sum(up)"))) })
+			synctest.Wait()
+		}
+		for _, n := range w.Nodes {
+			n.Set(querytest.Healthy)
+		}
+		queries.Wait()
+	})
+}
+
 func TestHostileQueriesAreRefusedBeforeTheyRun(t *testing.T) {
 	relabel := "up"
 	for range 8 {

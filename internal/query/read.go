@@ -42,7 +42,8 @@ type read struct {
 	began   time.Duration
 	lease   *budget.Lease
 	// passDoor makes room for another query to come in.
-	passDoor func()
+	passDoor  func()
+	leaveSeat func() // nil without one
 
 	tenant   *tenant.Tenant // nil if there is none, or the catalog can't say
 	survey   *probe.Survey
@@ -50,6 +51,7 @@ type read struct {
 	fetched  bool
 
 	maxSeries, maxPoints int64 // 0 is no limit
+	maxConcurrent        int
 
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
@@ -78,7 +80,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	if r.tenant != nil {
 		settings, r.coverage = r.tenant.Settings, Coverage{Complete: true, Watermark: math.MaxInt64}
 	}
-	r.maxSeries, r.maxPoints = int64(settings.MaxQuerySeries), settings.MaxQueryPoints
+	r.maxSeries, r.maxPoints, r.maxConcurrent = int64(settings.MaxQuerySeries), settings.MaxQueryPoints, settings.MaxConcurrentQueries
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
 	defer func() {
@@ -92,7 +94,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		}
 	}()
 
-	leave, err := r.enter(ctx, settings.MaxConcurrentQueries)
+	leave, err := r.enter(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,52 +106,6 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	_, err = r.fetch(ctx, nil)
 	r.coverage.Complete, r.coverage.Missing, r.coverage.Unreadable = true, nil, nil
 	return err
-}
-
-// enter probes, passes the door and takes a seat. The probe comes first, so that queries
-// share it, and hold nothing while they wait for a lost majority. But where many are
-// going to be refused, they are not to cost even that.
-func (r *read) enter(ctx context.Context, seats int) (leave func(), err error) {
-	if r.options.Background {
-		return func() {}, r.probe(ctx)
-	}
-	if !r.admission.Swamped() {
-		if err := r.probe(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) }); err != nil {
-		return nil, err
-	}
-	var leaveSeat func()
-	if err = r.probe(ctx); err == nil {
-		leaveSeat, err = r.queue(func() (func(), error) { return r.seats.Take(ctx, r.id, seats, r.passDoor) })
-	}
-	if err != nil {
-		r.passDoor()
-		return nil, err
-	}
-	return func() { leaveSeat(); r.passDoor() }, nil
-}
-
-// queue waits for some kind of place, and returns the function that leaves it.
-func (r *read) queue(enter func() (func(), error)) (func(), error) {
-	defer r.timed(&r.stats.Queue)()
-	leave, err := enter()
-	if errors.Is(err, budget.ErrFull) {
-		err = failure{ErrUnavailable, err}
-	}
-	return leave, err
-}
-
-// lineUp waits, if the tasks are large, until the tenant's others of that size leave room.
-func (r *read) lineUp(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
-	cost := r.costs.recall(shapeOf(r.id, tasks))
-	if r.options.Background || !budget.Large(cost) {
-		return func() {}, nil
-	}
-	r.passDoor()
-	return r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost) })
 }
 
 type timeLimit struct {

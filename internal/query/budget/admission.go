@@ -52,7 +52,7 @@ func NewAdmission(c clock.Clock, m Machine) *Admission {
 // Enter waits at the door, and returns a function that makes room for the next query. That happens
 // by itself if this one turns out to be waiting for something other than a processor.
 func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err error) {
-	if err := a.door.enter(ctx, tenant); err != nil {
+	if err := a.door.enter(ctx, tenant, func() {}); err != nil {
 		return nil, err
 	}
 	leave := sync.OnceFunc(a.door.leave)
@@ -76,10 +76,11 @@ func (a *Admission) Swamped() bool { return a.door.swamped() }
 func Large(cost time.Duration) bool { return cost == 0 || cost >= large }
 
 // EnterLarge waits until a large query may begin, and returns a function for when it has ended.
-func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Duration) (leave func(), err error) {
+// It calls beforeWaiting if that is not at once.
+func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Duration, beforeWaiting func()) (leave func(), err error) {
 	key := size{tenant, (bits.Len64(uint64(cost/large)) + 2) / 3}
 	l := a.use(key)
-	if err := l.enter(ctx, tenant); err != nil {
+	if err := l.enter(ctx, tenant, beforeWaiting); err != nil {
 		a.drop(key)
 		return nil, err
 	}

@@ -19,7 +19,7 @@ import (
 // ask is a large query that takes as long as it costs. It says how long it waited.
 func ask(ctx context.Context, a *budget.Admission, tenant string, cost time.Duration) (time.Duration, error) {
 	began := time.Now()
-	leave, err := a.EnterLarge(ctx, tenant, cost)
+	leave, err := a.EnterLarge(ctx, tenant, cost, nothing)
 	waited := time.Since(began)
 	if err == nil {
 		time.Sleep(cost)
@@ -140,7 +140,7 @@ func TestTheDoorIsFairAndNarrowOnlyWhileProcessorsAreShort(t *testing.T) {
 
 func TestPlacesAreNotLostToQueriesThatGiveUp(t *testing.T) {
 	a := budget.NewAdmission(clock.System(), budget.Spare(8))
-	keep, err := a.EnterLarge(t.Context(), "t", time.Second)
+	keep, err := a.EnterLarge(t.Context(), "t", time.Second, nothing)
 	require.NoError(t, err)
 	defer keep()
 	var queries sync.WaitGroup
@@ -148,7 +148,7 @@ func TestPlacesAreNotLostToQueriesThatGiveUp(t *testing.T) {
 		queries.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%50)*time.Microsecond)
 			defer cancel()
-			if leave, err := a.EnterLarge(ctx, "t", time.Second); err == nil {
+			if leave, err := a.EnterLarge(ctx, "t", time.Second, nothing); err == nil {
 				time.Sleep(10 * time.Microsecond)
 				leave()
 			}
@@ -157,6 +157,6 @@ func TestPlacesAreNotLostToQueriesThatGiveUp(t *testing.T) {
 	queries.Wait()
 	over, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.NoError(t, errorOf(a.EnterLarge(over, "t", time.Second)))
-	require.ErrorIs(t, errorOf(a.EnterLarge(over, "t", time.Second)), context.Canceled)
+	require.NoError(t, errorOf(a.EnterLarge(over, "t", time.Second, nothing)))
+	require.ErrorIs(t, errorOf(a.EnterLarge(over, "t", time.Second, nothing)), context.Canceled)
 }

@@ -39,11 +39,12 @@ type waiter struct {
 }
 
 // enter waits for a place. Unless it fails, leave must follow.
-func (l *line) enter(ctx context.Context, tenant string) error {
+func (l *line) enter(ctx context.Context, tenant string, beforeWaiting func()) error {
 	w, err := l.join(tenant)
 	if w == nil {
 		return err
 	}
+	beforeWaiting()
 	select {
 	case err := <-w.called:
 		return err
