@@ -40,7 +40,7 @@ two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md
 - [Reads that ask a majority, not a leader](probe-or-read-index.md)
 - [Hedging on silence](hedging.md)
 - [PromQL where the data is](push-down.md)
-- [Fair turns were not enough](query-floods.md)
+- [Large queries give way](query-floods.md)
 
 **Storage**
 

@@ -1,27 +1,78 @@
-# Fair turns were not enough
+# Large queries give way
 
-**Problem.** Queries get a node's cores a millisecond at a time, equally between tenants, so we expected a flood of huge queries to hurt only its sender. The benchmark's `flood-queries` said otherwise. With six nodes sharing 15 cores, the neighbours'
-query p99 was 2.2 s and their writes took 5 s in the median. Turns order the queries of one process. Writes and the log take no turns, and each of six processes believed that all 15 cores were its own.
+**Problem.** Queries get a node's cores a millisecond at a time, fairly between tenants, so we expected a flood of huge queries to hurt only its sender. The benchmark's `flood-queries` said otherwise. With six nodes sharing 15 cores, the neighbours'
+query p99 was 2.2 s and their writes took 5 s in the median. Turns order the queries of one process. Writes and the log take no turns, and each of six processes believed that all the cores were its own.
 
-**A fixed cap** of an eighth of the cores for a tenant that floods was written first and never measured: it wastes an idle machine, and one thread for each node is still too many when six nodes share four cores.
+Times below are p99 in ms unless they say otherwise, and every figure is of **one run**. Those at a fraction of the stand-in come from six cores of a shared machine whose host took up to a quarter of their time, so they show only large differences.
 
-**What a node can know** is how much of a turn its thread spent off the processor, from the thread's CPU clock. That one signal steers two limits, each cut by 30% or raised by 5% after every 20 ms of work:
+## First, pacing (until 7078b84)
 
-- Floods, meaning more than three large queries of one tenant beyond a short sprint, or one query that has had every core for 300 ms, run at a pace that falls whenever they wait for more than a sixteenth of their time, down to a fraction of a core.
-  This applies only on a node that other tenants also query. Prometheus's engine is paced too, by making it wait its turn when it moves on to the next series.
-- All large jobs together use fewer threads while they wait for more than a quarter of their time, down to a fifth of the cores.
+A node measured how much of each turn its thread spent off the processor, and steered two limits by it, each cut by 30% or raised by 5% after every 20 ms of work: one for tenants that flooded, and one for all large jobs. It helped: the
+neighbours' queries and writes went from 2,152 and 10,471 to 259 and 355 on 13 cores. But on 11 they were 587 and 1,155, against 87 and 203 without a flood. A million-series query counted as a flood, sank to the lowest pace and took over ten seconds, where it had taken one or two.
+And 1,500 ordinary queries a second collapsed the cluster, writes included. Reading the code again showed three more faults:
 
-With the first, on a quiet machine with the servers confined to twice their need, the neighbours' p99 for queries and writes during the flood fell from 2,152 and 10,471 ms to 259 and 355, against 138 and 255 without a flood. For a flood of rules it fell
-from 1,190 and 5,464 to 255 and 645. (One run each, the first on 15 cores and the second on 13.) The aim of 1.2 times the steady figure was still missed. One bug on the way: a large job's helpers all joined the queue before the job had used enough to count as
-large, so the start of a flood put hundreds of turns ahead of everyone.
+- The number of cores was read once, at the start. A node confined later went on handing out 31.
+- The flood's `quantile_over_time` was Prometheus's own, which copies and sorts the window at each step. That is about a megabyte of garbage a series, and no pace keeps a collector away from the neighbours. It now keeps its window sorted.
+  This also makes the benchmark's flood cheaper for each series, but that is a closed loop, and takes all that it is given. `mad_over_time` still makes such garbage.
+- Hedges were held to a tenth of the calls. In an overload the late calls are the large ones, and a tenth of the calls is most of the work. A late hedge now pays by its cost.
 
-The second came from that steady figure, three times the unconfined one because of ordinary large queries. It was run alternately with and without, six nodes on 12 cores of a shared machine, at a tenth of the stand-in. p99 in ms:
+## Idle threads, or giving way
 
-| | One host's panel | 10,000 series | Busy cores on the whole machine |
-|---|---|---|---|
-| Every core | 131, 22, 19 | 265, 55, 79 | 22, 16, 15 |
-| Fewer when crowded | 247, 10, 10 | 891, 39, 28 | 25, 12, 14 |
+The kernel knows of all processes, so the obvious design is to run large turns on threads of its idle class. We built that beside the others, behind a switch that one run could flip (7078b84). At 0.3 of the stand-in, with the old `quantile_over_time`:
 
-The machine was quieter in the two runs that it won, so the gain is likely and not proved. The first run shows the price: against other programs that never yield, fewer threads get less of the processor. The floor of a fifth is there for that.
+| During `flood-queries` | One host's panel, p50 / p99 | Writes, p50 / p99 |
+|---|---|---|
+| No flood | 19 / 74 | 121 / 300 |
+| Pacing | 26 / 282 | 164 / 530 |
+| Turns alone | 72 / 251 | 271 / 570 |
+| Offering the core eight times a turn | 84 / 261 | 291 / 549 |
+| Idle threads | 59 / 267 | 165 / 566 |
+| Idle threads, and twice as many of Go's processors | 44 / 261 | 153 / 407 |
 
-**Overload** without any one tenant to blame (1,500 queries a second) used to queue without bound, and a third of the queries timed out. A node now has a fixed number of seats, and answers 503 first to the tenants that hold most.
+Nothing won: all had about the same tail, which is what sent us after the garbage. Idle threads had the better medians, and we dropped them on an argument that we did not measure. Such a thread can be kept waiting anywhere: while it holds a shard's lock, or one of Go's
+processors, or while the collector waits to stop the world. On a machine that something else fills, the log would wait with it.
+
+So a large job gives way by itself, where it holds nothing: it calls `sched_yield` every 125 µs. That is also a sensor, since the call takes long only if someone wanted the core. If someone did, and the tenant is greedy, the core **rests**, 16 to 64 times as
+long, up to 50 ms. There is no pace to find and none to recover from. With the garbage gone, at 0.2 of the stand-in (8b2256e):
+
+| During `flood-queries` | One host's panel | Writes |
+|---|---|---|
+| No flood | 49 | 176 |
+| Turns alone | 177 | 507 |
+| Giving way | 58 | 181 |
+| Giving way and resting | 40 | 249 |
+
+That could not tell the last two apart. At full size on 11 cores it could: 117 and 517 without rests, 62 and 294 with up to 16 times, 33 and 188 with up to 64, against 22 and 167 without a flood. What else it took:
+
+- **Greed begins at 400 ms** of a node's time in the last few seconds. At first it began at 64, and the 100,000-series panel rested too: 2 s during a flood. Many modest tenants together count as one greedy one.
+- **Work to come counts.** Second by second, most of the harm was in a flood's first six, while its tenant still looked modest. A job knows its size after its first turn.
+- **Time taken counts**, at a quarter of the weight of time given, since a thread that wakes does not always wait for an offer. And the last core's rest, which is short so that work goes on whatever else runs, went from 3 to 12 ms. At full size on a quiet host,
+  all queries and writes were at 96 and 174 with neither, 80 and 162 with the longer rest, and 66 and 164 with both, against 51 and 158.
+- **A tenant that is alone takes no rests.** With them, its many clients got 60 to 70% of their former throughput while other programs wanted the cores. Alone means that no other tenant's query or rule has come for a minute, so tenants that only write have only the giving way to protect them.
+
+The price: on a lightly loaded cluster, a query of 150,000 series took 574 ms in the median, against 346 with no restraint at all, while writes stayed at 61 where they had risen to 173.
+
+## Shedding before the work
+
+Fair turns make every large query late together, and a query that times out has wasted all that it had. So the node that is asked now holds them back: a few at a time for each tenant and size, by what the same shape cost before.
+
+That was not enough. At 1,000 queries a second on six cores, writes still took 2.8 s in the median, because most of a small query is parsing, calls and JSON, which take no turns. So there is also a **door**, by which all queries come in a few at a time. A query that
+is only waiting for the network gives up its place after 5 ms. With four places the same writes took 201 ms and with two 100, and as many queries were answered. A refusal comes only when a later query arrives, and after a wait, so a client gains nothing by asking again at once.
+
+Two mistakes:
+
+- The door first stood before the probe, and a test noticed that queries no longer shared one. It does so now only in an overload.
+- Lines served the newest first as soon as the oldest had waited 250 ms. That suits an open loop, and starves a fixed crowd of clients who each wait for their answer: a quarter of their queries were refused. A line is now served in order until 256 are waiting (c643001).
+  That costs an open loop just over its limit, whose largest queries all grow old together. It also let them fill their tenant's seats, and 513 one-host panels failed in 30 s at 1,500 a second, so a query that stands in line now gives up its seat.
+
+## Why a confined cluster is slower even when calm
+
+It uses 4.4 of its 11 cores, but not evenly. We counted the machine's runnable threads in each tenth of [the 125 ms beat](batching.md): 31, 44, 22, 9, 6, 6, 10, 6, 6, 11, the benchmark's own included. For a third of the time there are two to four threads for each core, since all six
+nodes write at the same moment. On separate machines they would not meet. We left that.
+
+## The cost of a query
+
+At 1,000 queries a second no function stands out: the largest are the system calls, at about a tenth, and the loops of `rate` and `sum`. Reading ahead for 32 series at a time, as [appending does](cores.md#reading-ahead), and looking up a series' partition only after intersecting the lists, took 4 to 33% off
+the reads of `BenchmarkNode`, and 13% off the fleet-wide one. A job now starts a worker for every three turns of work and not for each, since every worker has a table to fill and merge; we did not measure that apart.
+
+[The benchmarks](../docs/benchmarks.md#many-queries-and-large-ones) have the outcome.
