@@ -64,6 +64,10 @@ Two mistakes:
 - The door first stood before the probe, and a test noticed that queries no longer shared one. It does so now only in an overload.
 - Lines served the newest first as soon as the oldest had waited 250 ms. That suits an open loop, and starves a fixed crowd of clients who each wait for their answer: a quarter of their queries were refused. A line is now served in order until 256 are waiting (c643001).
   That costs an open loop just over its limit, whose largest queries all grow old together. It also let them fill their tenant's seats, and 513 one-host panels failed in 30 s at 1,500 a second, so a query that stands in line now gives up its seat.
+  At a tenth of the stand-in, with 120 of the largest panels a second, that took the failed one-host panels from 26 to none. With the whole mix in overload it gained nothing (634 failed, against 439).
+
+That flood of one panel is still served badly: only 17 of 2,656 were answered in time, and some small queries, probably the same tenant's, took over 9 s. We suspect the line for unknown shapes, which the flood fills before its cost is
+learned. Serving the newest first once a client had given up made no difference (24 answered), and was not kept.
 
 ## Why a confined cluster is slower even when calm
 
