@@ -83,3 +83,22 @@ The code was broken on purpose, one way at a time, and run until ten seeds had f
 | Post without first confirming leadership | **none** | |
 
 Several show in one seed of hundreds, so the 500 of CI may miss their like. Run 10,000 after a change to any of these parts.
+
+## The long run
+
+It was begun again after each fix above. On the code of `b156bd7`, seeds 1 to 7,599 passed, and **seed 7600 fails; that is not fixed.** By its story, a node that had long been cut off got a link back for a second, turned ready, and was cut off
+again before the tenant's partition had begun to wait for it. So that partition recorded no new loss, while the balancer sent the node a request that waited there for 8 s, against a lateness of 5. The likely cure is that an intake that
+has been unready waits for all partitions again before it is ready, as a starting one does.
+
+The 7,600 seeds evaluated 566,993 windows and sent 25,492 pages, and reached every path that is counted. Some of them:
+
+| Path | Times | Seeds |
+|---|---|---|
+| A replica restored from a checkpoint | 84,938 | 5,371 |
+| A proposal committed after its leader had gone | 18,861 | 3,362 |
+| A deposed leader in use | 37,691 | 2,681 |
+| A tenant widened | 4,106 | 1,567 |
+| A window computed again | 4,555 | 1,093 |
+| A node joined | 1,879 | 889 |
+| A node drained | 1,054 | 759 |
+| A query that met a fence | 127 | 112 |
