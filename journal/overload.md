@@ -44,6 +44,14 @@ That is two thirds, and **short of the 80% that we wanted**. Hearing a request i
 **A tenant at its limit of points was decoded and then refused**, since the check before decoding asked for one point and the one after for all. A request may now overdraw the allowance, so such a tenant is mostly in debt and is
 refused unread. And 503s beyond 50 a second are kept back: 64 senders that retried a batch over `max_series` without pause got 2,552 and 3,975 refusals in 10 s, for 5.9 and 7.9 core-seconds of the whole node. Now they get 1,080, for 4.1 and 4.3.
 
+## Ten minutes, and a cold start
+
+[Ten minutes at three times one core's capacity](../docs/benchmarks.md#ten-minutes-of-overload) refused no neighbour and kept memory flat, and the first 30 s after the backlog were as before it. The worst half-minute was only 59% of the best, twice.
+The backlog also went more slowly than the overload had. In its last minutes one tenant was left with most of it, and was held back as noisy.
+
+On five machines, the start of the full stand-in with its largest tenant on all 512 partitions once stalled all writes for 36 s, and pausing every node for 3 s during that start gets some 12,000 refused. Reading the code showed that we had made a leader's gate
+look at every waiting tenant from within the log's loop, and had cut its places for waiters. That is undone (c941c0e, 4f48cc0), but the first of those did not cure it. **The cause is not known.**
+
 ## `--memory`
 
 Each part had its share of the limit, and the shares added up to far more than the whole. Now each is also bounded by what is free, as measured ten times a second, and the measure includes the 23 MiB of the program itself.
