@@ -3,19 +3,54 @@
 **Problem.** Everything had been built and measured on six nodes, where each holds 256 replicas and they share every message and every fsync. On 1,000 nodes each holds one or two, and they share nothing.
 We wanted to know what gives way first.
 
-**How it was measured.** All on one 32-core virtual machine, each node a process: `tidemark cluster` and `tidemark bench` with `--nodes` and `--intakes`, and `GOMAXPROCS=1` for nodes that are no intakes.
-Other work shared the machine, often heavily, and each figure is from one run. Processor times can be compared; latencies only roughly. **We had no separate machines,** so whether 48 of them each take 80% of the ingest
-of six is not known. [Capacity](../docs/capacity.md) has the figures to size a cluster by.
+**How it was measured.** First on one shared 32-core machine, each node a process. Then on 8, and later 16, virtual machines of 8 cores with their own disks. We had asked for 56 and could not get them.
+Those machines are noisy. Their traffic passes through a tunnel that has one thread, and their host took up to half, or more, of a machine's processor time, which Linux reports as *steal*.
+**Each figure is from one run.** Processor times can be compared; latencies only roughly. [Capacity](../docs/capacity.md) has the figures to size a cluster by.
 
 | Size | The first bottleneck |
 |---|---|
-| 6 nodes | The work itself: [rounds, requests and cache misses](cores.md). |
-| 12 to 48, all intakes | Messages. Every intake writes to every leader on every beat. |
+| 6 and 12 nodes | The work itself: [rounds, requests and cache misses](cores.md). |
+| 24 and 48, all intakes | Rounds of replication: a leader hears from dozens of intakes, and began one for every two or three. |
 | 1,000, idle | Timers, and then the intakes' heartbeats. |
-| 1,000, under load | The one disk; without it, a round of replication for each partition on each beat; then the probes of wide tenants' queries. |
+| 1,000, under load | Packets a second at the intakes; then the number of wake-ups, whatever each carries. |
 | 30,000 tenants | Parsing 400,000 rules at once. |
 
-## A thousand idle nodes
+## 6 to 48 nodes
+
+Each node has two cores to itself and all roles. One benchmark can't load so many, so `--part` lets several share a cluster, each with tenants of its own; they keep in step through a series that they write to it.
+There is one for every three nodes, on the machines' spare cores:
+
+    tidemark bench --url ... --receiver ... --part 3/16 --scale 0.25 --qps 12.5 --warmup 35s --duration 90s \
+        --scenario ingest=2.5e6 --scenario-duration 40s --recovery 1s
+
+So each node has 25,000 points a second, and is then offered 860,000. [Capacity](../docs/capacity.md#6-to-48-nodes) has all four sizes. The first run of 48, three to a machine, missed:
+
+| 48 nodes | Rounds a second on a leader | Steady: µs a point | Dashboard p99, ms | Write p50, ms | Offered too much: points a second and node | Of the 676,000 of six (32345e7) |
+|---|---|---|---|---|---|---|
+| A common beat of an eighth of a second (32345e7) | 70 | 35 | 153 to 186 | 162 | 399,000 | 59% |
+| Leaders take turns, four times a second (1b07df5) | 45 | 30 | 106 to 153 | 269 | 421,000 | 62% |
+| And wait for the whole turn (dd78c46) | 18 | 27 | 109 to 202 | 272 | 505,000 | 75% |
+
+The range is over the 16 benchmarks. In the last row 41 of their 17,962 queries took over 200 ms, so the p99 of all is under it.
+
+Eight beats a second should have made eight rounds. But all 48 intakes sent to all 48 leaders at the same moment, which takes tens of milliseconds, and a leader that has 32 proposals takes them for a whole burst and waits only 3 ms for more.
+Taking turns, which we had [just built for 1,000 nodes](#the-whole-load-on-separate-machines), halves the messages and spreads them over the second. We expected it to cure the rounds too, and it hardly did: one leader's 48 messages are still 500 proposals.
+So a message now says that it is one of a turn, and the leader gives the others 20 ms. **The price is a write's latency,** a quarter of a second from 32 leaders on.
+
+What is left: when the flood begins, [the window](overload.md) needs about 8 s to open on 48 nodes and 3 s on six. Over the last 20 s of the 40, a node of 48 took 80% of what one of six did. But six, run again on calmer machines, took a fifth more, which makes the 75% into 63%. The nodes were then only two thirds busy.
+Nearly every request needs every leader, so we think that the machine with most steal sets the pace, but did not show it.
+
+Backfill does not wait for turns, since that would leave an importer with four connections 16 requests a second. It scales worse for it: 2.2 million points a second on each of six nodes, and 1.0 to 1.2 million on each of 48.
+
+**Not explained.** In the last run of 48, as the agents began after the fill, one machine's nodes grew by 4 GiB in 8 s and two intakes stood still for seconds. Watermarks froze, rightly, and windows were a minute late at the start of the steady phase.
+The two runs before it had refusals at that moment too. The window's floor did not allow for the wait for turns, and now does (7ad93e4). With that, 24 nodes still had windows up to 55 s late there, after some seconds of refusals: a fleet that starts all at once has no usual rate yet, so all of it counts as a surge.
+And on 45 nodes an intake again fell silent at that moment. So the floor was not the whole cause.
+
+## A thousand nodes on one machine
+
+`tidemark bench --nodes 1000 --intakes N`, with `GOMAXPROCS=1` for the nodes that are no intakes. The beats that this part speaks of have since become turns.
+
+### Idle
 
 They formed a cluster at the first try. With eight intakes:
 
@@ -29,7 +64,7 @@ They formed a cluster at the first try. With eight intakes:
 A wake-up costs more than anything that an idle node does with it. Every node measured its processor's queue 43 times a second, to pace requests that only intakes get. And every connection kept 64 KiB of buffers at each end;
 it now keeps 4 and borrows the rest.
 
-An intake misses the aim of 5% of a core: it makes 1,000 calls a second, and half of their cost is the kernel's. Beating only to leaders would halve that, but a new leader would then start without any beats. We left it.
+An intake misses the aim of 5% of a core: it makes 1,000 calls a second, and half of their cost is the kernel's. Beating only to leaders would halve that, but a new leader would then start without any beats. We left it for the time.
 The steward took 12 to 14% of its node, so it now surveys a cluster of this size every 20 s, not every 3.
 
 Reading the code found more that was quadratic, or ran on every node for every change. Only the first of these was measured by itself.
@@ -39,7 +74,7 @@ Reading the code found more that was quadratic, or ran on every node for every c
   node of a large cluster hears of a rule half a second later, and that its copy on disk can be a minute old.
 - Covering a query's partitions with few nodes counted all of them again for each node that it chose. An intake counted all nodes' opinions of its clock for each answer.
 
-## A thousand nodes under load
+### Under a quarter of the load
 
 **The first run, at a quarter of the stand-in, never caught up.** A write to the log took 170 to 270 ms, because 1,000 logs were syncing on one disk. That says nothing about 1,000 machines, so the later runs keep their data in memory.
 *They do not pay for an fsync.*
@@ -64,29 +99,50 @@ its own query's. The waits before a hedge now grow with the number of calls. The
 | A burst of 750,000 series | 12.9 | 17 | **661** | **2** of 1,084 | **1,630** |
 
 Nothing was wrong, and all 85 pages came, with no false one. But the burst is a miss: neighbours did slow down. The slow queries came between its 60th and 81st second, after the minting had ended.
-That is when the benchmark audits the burst, it is near the logs' first checkpoints, and other work had about ten cores. We did not find out which it was. The whole stand-in was not tried: a quarter takes two thirds of the 20 cores.
+That is when the benchmark audits the burst, it is near the logs' first checkpoints, and other work had about ten cores. We did not find out which it was.
 
-**The catalog is the weak spot while rules are loaded.** Five nodes send every change to all the others. With one thread each, among 1,000 busy processes, they took ten rule groups a second, and in one run on a
-crowded machine they timed out until the benchmark gave up. Passing changes down a tree would cure that, and is not built.
+## The whole load, on separate machines
 
-## 6 to 48 nodes
+The same 1,000 processes on seven machines, now syncing to real disks, and the benchmark on an eighth. They held the whole stand-in at once, but dashboards were slow. These runs had 2 to 5 minutes of history:
 
-Every node an intake, and the load in step with their number: 3,100 points a second for each, which is very little, so that this shows what a node costs and not what it can take.
-
-| Nodes | Cores allowed | Used | For each node | Dashboard p99, ms |
+| | Intakes | Dashboard p50, ms | p99, ms | Write p50, ms |
 |---|---|---|---|---|
-| 6 | 2 | 1.5 | 0.25 | 233 |
-| 12 | 5 | 3.3 | 0.27 | 115 |
-| 24 | 9 | 4.5 | 0.19 | 102 |
-| 48 | 12 | 10.1 | 0.21 | 492 |
+| As it was (d8d1299) | 4, on one machine | 72 | 749 | 309 |
+| Leaders take turns, four times a second | 4, on one machine | 52 | 1,052 | 312 |
+| Lost packets are sent again sooner, and reads are spread less | 7, one on each | | collapsed | |
+| Turns twice a second | 3, on three | 25 | 208 | 512 |
+| Majorities are probed first, and the catalog is saved in turn | 3, on three | 23 | 202 | 504 |
 
-A node's cost does not grow with the cluster. The p99 is over 200 ms at both ends, where the cores were three quarters full or more and each node had one thread. Shorter runs of those two, a little earlier, read 174 and 93.
+**Our first guess was the burst:** all leaders woke on the same beat, 166 to a machine, and queries stood behind them. Turns did not help the p99. A slow query's own account showed 13 ms in the server and a second on the wire.
+The intakes' machine was dropping 1.4% of its packets, as its tunnel could take no more. A frame is one packet with none behind it, so each loss cost Linux's least timeout of 200 ms, and a wide query sends a thousand.
+Peers now ask the kernel for 25 ms.
 
-The longer beat is what keeps the cost flat. Of two clusters of 24 side by side, a node took 23% of a core with the beat of a small cluster, and 14% with the longer one.
+**Our second guess was more intakes,** to spread the packets. That was worse: each intake sends to each leader, so seven make nearly twice the messages of four, and the machines ran out of processor time.
+No function stood out in the profiles. A third was system calls, and storing points was under 5%. At this size a message costs the same whatever it carries, so the only cure is fewer:
+
+- A leader's turn comes twice a second, from 256 leaders on. This did most.
+- A query is spread over all replicas only if each call then has half a millisecond of work. With this little history, the widest went from 520 calls to 370.
+- A probe of over 64 nodes asks two of each three replicas, and the third once all but an eighth of the partitions are decided. The widest probe's median went from 41 ms to 32; the p99 of all queries did not show it.
+
+**Any change of the catalog was saved by all 1,000 nodes in the same moment,** megabytes of JSON each. A node now waits for a random part of 20 s, unless its own replicas move. In the 35 s after the rules were loaded, the p99 fell from 1,387 ms to 250, in the run that also had the new probes.
+That may be what the burst above met, too, since its tenant is created just before. Loading the 15,000 rules takes 9 to 21 s here. On the one machine it had timed out, which we had put down to the catalog's design; it was the machine.
+
+**Idle,** an intake now beats only to leaders, and to a partition's followers once its leader has missed one. A new leader has its first beat a tick or two late, of the four that it allows. The intake also stops timing its processors while nobody writes,
+and the catalog's polls last longer. The catalog's nodes went from 4.5 to 6.4% of a core to under 4%. **Intakes went from 8% to between 4.9 and 6.1%, which still misses the aim of 5%.** What is left is 512 calls a second.
+
+### The three failures
+
+    tidemark bench --url ... --receiver ... --duration 90s --scenario stall,pause,burst --scenario-duration 90s --recovery 20s --victim -1
+
+**The first run failed, with 20 false pages.** It had an hour of history, on the seven machines, whose host was by then taking 10 of their 56 cores. The steady p99 was 821 ms. As the burst was about to begin, the intake on a machine that was losing half its time fell behind.
+Its 4,000 connections from the benchmark filled up, and further writes queued *inside the benchmark*, for up to 23 s: the intake timed 1,108 requests at over 10 s in the whole run, while the agents gave up on 36,931 in that phase. Its heartbeats went on, as it had read all that reached it.
+We infer that the pages were for points which had reached no node, and which [no watermark can cover](../docs/on-call.md). We did not trace those points. A load balancer that queues would do the same. The benchmark now counts such waits; its load is unchanged.
+
+The second run (7ad93e4) had the same flags but for a faster fill, the later fixes, and 15 machines where the first had seven. The machines probably did more than the fixes. It passed, with a steady p99 of 123 ms; [capacity](../docs/capacity.md#a-thousand-nodes) has its table.
 
 ## 30,000 tenants, 400,000 rules
 
-`tidemark bench --scale 0.6 --tenants 30000 --rules 400000 --qps 20 --scenario refuse`, six nodes on 14 cores.
+On the one machine: `tidemark bench --scale 0.6 --tenants 30000 --rules 400000 --qps 20 --scenario refuse`, six nodes on 14 cores.
 
 Creating the tenants took 17 ms of processor time each. The answer to a `PUT` includes the tenant's usage, and for that every node reported on all its replicas. It now reports on the tenant's. (Most of that first figure was our own mistake:
 with as many tenants as hosts, the benchmark put each on all 512 partitions.)
@@ -106,11 +162,9 @@ Dashboards did not notice (p99 102 ms against 109), and no page was false or mis
 **What went wrong came right after loading.** For half a minute one node's writes timed out and some answers were marked incomplete. A profile taken then had 12% of a node in parsing each group a second time, to learn which
 rules read which. The scheduler may start 512 groups at once, and nothing paced their parsing. A group is now parsed once where it runs, and on half the processors at most. In a second run, on a calmer machine, the 35 s after loading had no failed write, no marked answer and a p99 of 62 ms.
 
+On six separate machines, with all 5 million series and 50 queries a second, nothing new showed. The rules loaded in 35 s. Heartbeats reached 610 KB a second sent and 1.2 MB logged while every tenant was limited, and were back to 4 and 7 KB some 40 s after.
+
 ## A node lost, or added
 
-`tidemark bench --scenario lose`, and `add`, under the whole stand-in. Dashboard p99 was 60 and 57 ms meanwhile, and the replicas were in place after 5 and 18 s. There were only 15 minutes of history to move.
-
-An earlier run did both in a row while the machine was full of other work, and its p99 was 121 ms during the loss and **2,200 ms** while the node was added. Its profile shows nothing new at work, and we did not find the cause.
-
-That run also still lacked 12 of its 87 pages when it was stopped, four minutes after the loss. We take that for the [roll call](watermarks.md): the lost node was an intake, and a small tenant whose host really dies
-cannot be told from one whose agent knows only that address. We did not wait the ten minutes to see them come.
+On the one machine, under the whole stand-in, dashboard p99 was 60 and 57 ms meanwhile. But an earlier run, while the machine was full of other work, had **2,200 ms** as the node was added, and we did not find the cause.
+It did not come back on separate machines, with an hour of history: 64 ms as a seventh node joined, and 73 ms as one was lost. We now take it for the other work.
