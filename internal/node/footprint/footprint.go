@@ -5,8 +5,6 @@
 package footprint
 
 import (
-	"fmt"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -89,16 +87,4 @@ func measure() usage {
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	held, free, objects, live := value(0)-value(1), value(2), value(3), value(4)
 	return usage{runtime: held - free - objects + live, outside: max(0, resident()-held), live: live}
-}
-
-func resident() int64 {
-	var size, pages int64
-	statm, err := os.ReadFile("/proc/self/statm")
-	if err != nil {
-		return 0
-	}
-	if _, err := fmt.Sscan(string(statm), &size, &pages); err != nil {
-		return 0
-	}
-	return pages * int64(os.Getpagesize())
 }
