@@ -25,7 +25,7 @@ const (
 	longPause = 4500
 	// unheard is how long an intake stays ready when no partition commits its beats.
 	unheard = 6 * second
-	// patience is how long a starting intake waits for the last partitions before it is ready without them.
+	// patience is how long a starting or returning intake waits for the last partitions before it is ready without them.
 	patience = 5 * second
 
 	// missedEvery is how often senders that are turned away unidentified start a new run.
@@ -79,7 +79,7 @@ type Beacon struct {
 	detours         detours
 	waitedFor       []bool // by partition
 	skew            int64  // how far most nodes say this clock is ahead, or zero
-	// firstHeard and lastHeard are when any partition was seen to commit a beat, in monotonic time.
+	// firstHeard and lastHeard are when any partition was seen to commit a beat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, ready          bool
 	unanswered            int // beats since then
@@ -370,10 +370,18 @@ func (b *Beacon) forgetOldTime() {
 	clear(b.listeners)
 }
 
+// checkReady has an intake that has gone unheard start over. The partitions have stopped waiting for
+// it, and if one link that is back for a moment made it ready, it would attract senders that nothing holds for.
 func (b *Beacon) checkReady(mono int64) {
-	settled := mono-b.firstHeard >= patience || b.ready || !slices.Contains(b.waitedFor, false)
-	b.ready = b.heard && mono-b.lastHeard < unheard && settled
+	if !b.inTouch(mono) {
+		b.ready = false
+		clear(b.waitedFor)
+		return
+	}
+	b.ready = b.ready || b.lastHeard-b.firstHeard >= patience || !slices.Contains(b.waitedFor, false)
 }
+
+func (b *Beacon) inTouch(mono int64) bool { return b.heard && mono-b.lastHeard < unheard }
 
 // address splits a beat among the nodes. All replicas get it, so that a new
 // leader has it already. But holds go only to a node known to lead, and to the
@@ -468,7 +476,7 @@ func (b *Beacon) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 		}
 	}
 	if progress && direct {
-		if !b.heard {
+		if !b.inTouch(mono) {
 			b.heard, b.firstHeard = true, mono
 		}
 		b.lastHeard, b.unanswered = mono, 0

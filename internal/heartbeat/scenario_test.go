@@ -27,7 +27,7 @@ import (
 //	miss N                         node N turns away it knows not whom
 //	starve N, read N               requests lie unread at node N, and no longer do
 //	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
-//	cut N M...                     node N loses its links to those
+//	cut N M..., mend N M...        node N loses its links to those, and has them again
 //	set lateness=2 horizon=4, release N
 //	mark N                         print the watermark that node N gives, and its causes
 //	ready N                        print whether node N takes writes
@@ -108,9 +108,9 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		n.beacon.Missed("it closed a connection")
 	case "starve", "read":
 		n.unread.Store(verb == "starve")
-	case "cut":
+	case "cut", "mend":
 		for _, other := range args {
-			s.cut(n, s.nodes[other[0]-'0'], true)
+			s.cut(n, s.nodes[other[0]-'0'], verb == "cut")
 		}
 	case "isolate":
 		n.isolate(true)
