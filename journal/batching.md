@@ -24,6 +24,32 @@ parcels and not six. The beats are multiples of the wall clock for that reason.
 What won adapts to the *load* and keeps the common phase. A request that has the node to itself leaves at once. Otherwise the beat is 40 ms, and from 250 requests a second it is 80,
 which falls on the same instants. That gives up the aim of a 50 ms p99, which not even 20 ms reached here, for a fifth of the write path's cores. 120 ms saved little more, and leaves too little room under 250 ms. (We [went there later](cores.md) all the same, when cores were short.)
 
+## Senders that wait for their answers
+
+All that was measured with a fleet, whose agents send when their clocks say so. A script or a migration sends its next request when the last is answered, and for it the beat is a limit on its rate.
+Even a lone sender, which skipped the beat, got only 39 requests a second: heartbeats made its leaders think themselves busy, and they held each entry 20 ms for company that never came.
+A message now says how long others are worth waiting for.
+
+The harder part is to tell a few such senders from a fleet. While they are served at once they look just like one, in rate and in number under way.
+
+- **Leave in a lull** (9fae036). Send when nobody has come for twelve times the usual gap. The first try measured gaps only while gathering, so once it had stopped gathering it never learned better, and evenly
+  paced requests got a round each. The second counted more gaps, and then round trips were among them, and the lull grew as long as the beat.
+- **See when they come back** (114fff5). Make them wait. A fleet's requests fall evenly over the beat; waiting senders are all back in its first two thirds. After two dozen early ones the node sends at once,
+  but still keeps the last beat of each second, to ask again. This needs no timer and no estimate, and won.
+
+Three nodes and 64 partitions on six cores of a busy machine, 60 points a request, 3 s for each figure, one run each. Requests a second, and the p99 in milliseconds:
+
+| Senders | Asking | Before | Lull | When they come back |
+|---|---|---|---|---|
+| 1 | any node | 39, 29 | 193, 10 | 245, 10 |
+| 2 | one node | 60, 64 | 56, 70 | 420, 11 |
+| 4 | any | 122, 59 | 146, 71 | 864, 12 |
+| 8 | one | 202, 67 | 672, 37 | 1,592, 12 |
+| 16 | any | 424, 62 | 449, 78 | 2,382, 16 |
+| 48 | any | 699, 143 | 714, 144 | 3,878, 43 |
+
+With more than 64 requests open a node keeps the beat, whoever sends them. So the stand-in gains nothing, and still misses the aim of 50 ms. By the first table that would take a beat under 20 ms and half as many cores again.
+
 ## Labels or hashes
 
 | Between intake and leader | Cores | Bytes a point on the wire | In the log |

@@ -43,9 +43,28 @@ It is now 320 MiB, and not rounded. That spends memory, of which there was some 
 With all of this (72e524a), and a warm-up of 35 s, one run took **5.5 cores and 6.6 GiB**, with writes at 90 ms and a p99 of 213 (149 later in the same run). It had five minutes of history and not an hour, so it flatters the queries,
 and it can't be set against the table. [docs/benchmarks.md](../docs/benchmarks.md) has the full runs.
 
+## Reading requests together
+
+Go's profiler does not show the runtime's own threads; `perf` did. A node spent 30% of its time in the kernel, and two thirds of that in putting threads to sleep and waking them. Each of its 800 requests a second found it idle, woke three or
+four threads, and ran on cold caches, only to wait for the beat.
+
+So on a crowded node, a connection that last brought a small write now leaves the next in its socket until 6 ms before a 24th of a second, and they are all read together (cc260e8). The [inbox](unread-requests.md) already knows of unread
+requests, and wakes them for a heartbeat. A dashboard must never wait like this, so if anything but a write follows one on the same connection, as through some proxies, the node stops it for ten minutes.
+
+On a shared machine no two runs are alike, so these were measured in one cluster: three nodes, each loaded as one of the stand-in's six, each running another build. Three like builds differed by up to 3%.
+A row's figures are stretches of 14 to 20 s of one run.
+
+| A node's cores | Without | With | |
+|---|---|---|---|
+| Waiting in the handler, with the headers read | 0.85, 0.83, 0.86 | 0.77, 0.75, 0.82 | never committed |
+| Waiting in the socket, as a sketch | 0.85, 0.83, 0.86 | 0.73, 0.69, 0.71 | |
+| and as it is now | 0.81, 0.85 | 0.70, 0.68 | |
+| Huge pages for the heap (7d8a5b5) | 0.74, 0.84 | 0.72, 0.81 | 35 MiB more |
+| Huge pages for the slabs, by force | 0.80 | 0.76 | a GiB more; left |
+| Profile-guided compiling | 0.72, 0.81 | 0.68, 0.80 | three more minutes of processor time for each clean build; left |
+
 ## What we left
 
-- **Huge pages for the Go heap.** Two clusters side by side took 1.18 cores without and 1.17 with them, but the kernel had granted only 100 MiB. For the slabs we did not try: each slice has 2 MiB of address space
-  and uses a quarter, so they would have to be packed, and could no longer give pages back.
+- **Huge pages for the slabs.** Each slice has 2 MiB of address space and uses a quarter, so they would have to be packed, and could no longer give pages back.
 - **Fewer threads.** `GOMAXPROCS=8` saves 5% when six nodes each believe that they own 32 cores. A node can't know that it shares a machine, and large queries want every core, so that is left to whoever packs them.
-- **HTTP.** Reading and answering 5,000 requests a second is 8%, and much of the scheduler's 9. Only a server of our own would change that.
+- **The runtime's monitor thread**, which polls every 20 µs while anything runs, is 6%. There is no setting for it.
