@@ -46,8 +46,6 @@ type File interface {
 	io.Closer
 	Sync() error
 	Size() (int64, error)
-	// Evict hints that the first size bytes are not worth caching.
-	Evict(size int64)
 }
 
 // IsFull reports whether err says that the disk has no room left.

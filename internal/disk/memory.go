@@ -269,8 +269,6 @@ func (f memoryFile) Sync() error {
 	return nil
 }
 
-func (memoryFile) Evict(int64) {}
-
 func (f memoryFile) Size() (int64, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()

@@ -29,8 +29,6 @@ func Open(fsys disk.FS, visit Visitor) (*Log, Recovery, error) {
 	if err != nil {
 		return nil, found, errors.Join(err, l.Close())
 	}
-	// What is there is about to be replayed.
-	l.evicted = found.End
 	return l, found, nil
 }
 

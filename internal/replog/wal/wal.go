@@ -41,8 +41,7 @@ var (
 // Log is an open write-ahead log. One Write, one Trim and any number of Reads
 // may run at a time.
 type Log struct {
-	fs      disk.FS
-	evicted Offset // belongs to Write
+	fs disk.FS
 
 	mu       sync.RWMutex
 	segments []segment
@@ -79,28 +78,7 @@ func (l *Log) Write(b *Batch) error {
 	if err != nil {
 		return fmt.Errorf("syncing the write-ahead log: %w", err)
 	}
-	l.evict(b.End())
 	return nil
-}
-
-// The newest cachedBytes of the log stay in the kernel's cache, for replicas that fall behind. The
-// rest is hardly ever read, and would push out the blocks, which are. It goes evictBytes at a time, so
-// that the next writes get the same pages again: on a virtual machine, fresh ones cost ten times as much.
-const cachedBytes, evictBytes = 256 << 20, 2 << 20
-
-func (l *Log) evict(end Offset) {
-	if end < l.evicted+cachedBytes+evictBytes {
-		return
-	}
-	from, to := l.evicted, end-cachedBytes
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for i, s := range l.segments {
-		if s.start < to && (i+1 == len(l.segments) || l.segments[i+1].start > from) {
-			s.file.Evict(int64(to - s.start))
-		}
-	}
-	l.evicted = to
 }
 
 func (l *Log) fileFor(b *Batch) (disk.File, error) {
