@@ -63,6 +63,8 @@ A row's figures are stretches of 14 to 20 s of one run.
 | Huge pages for the slabs, by force | 0.80 | 0.76 | a GiB more; left |
 | Profile-guided compiling | 0.72, 0.81 | 0.68, 0.80 | three more minutes of processor time for each clean build; left |
 
+**At full size the gain has not shown.** The stand-in took 5.23 cores before reading together and 5.15 after: one run of 45 s each, the second on a busier host and with many other changes. Alternating runs are still to do.
+
 ## What we left
 
 - **Huge pages for the slabs.** Each slice has 2 MiB of address space and uses a quarter, so they would have to be packed, and could no longer give pages back.

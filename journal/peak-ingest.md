@@ -46,3 +46,21 @@ that follow a series' first also find it unknown, and send its labels again. Sto
 
 **Under overload** throughput rose and memory did not: senders that are behind put several points of a series in one request, which is far cheaper. These senders wait for each answer, so most were slowed, and 3% of their requests got 503.
 None of the stand-in's did. In the 20 s after it, query p99 was 72 ms and write p99 294. Ten minutes of overload were not run, and neither was any rate between 3.3 and 30 million for longer than its onset.
+
+## Ten minutes, again
+
+We went looking for what sets in after the first minute, and **did not find it**. On the code that had shown it (d8d1299), with 20 minutes of history, no dashboard took 200 ms from the 42nd second to the 210th, while the nodes wrote
+30 checkpoints a second and trimmed their logs. So checkpoints are not the cause. That run's onset was bad, though: 1,356 of the neighbours' writes timed out. We did not run that code for ten minutes again.
+
+Later code ran the ten minutes twice, with an hour of history: `tidemark bench --warmup 35s --duration 45s --scenario ingest=3e6 --scenario-duration 600s --recovery 1s`.
+
+| | Query p99, ms | Over 200 ms, of 29,923 | Write p99, ms | Cores | GiB |
+|---|---|---|---|---|---|
+| 7d8a5b5 | 109 | 123, in 11 of the 600 seconds | 649 | 16.5 | 17.9 |
+| Just before 78e7646, with its change | 84 | 46, scattered | 228 | 15.7 | 12.5 |
+
+Neither got worse with time. Our best guess at the 388 ms is the host under the virtual machine, which at other times took as much as eight cores' worth away. That was not recorded for that run, so watch `steal` when you repeat this.
+
+**A wrong guess: the page cache.** The logs write 200 MB a second, each time to other pages, and a virtual machine pays dearly for a page that it has never touched. Writing 800 MiB took 3.9 and 1.8 s, against 0.4 when each piece
+was dropped from the cache after its sync. So the log kept only its newest 256 MiB cached (8e9a76c; the first row has it). But an hour later the machine had touched its memory, and the same test showed next to nothing. In one cluster, a node without it
+used the same processor time as two with it, and a restart that had to read its log from the disk took 9.1 s instead of 7.1. It came out again in 78e7646.
