@@ -44,8 +44,10 @@ Each of these changed the test after a failure, so each is listed.
 - It blamed 46 writes that were sent to a machine as it was cut off and lost power, and that TCP reset 11 s after it was back.
 - In an audit that lasts longer than the lateness, it wanted the watermark to wait for scrapes that its own agents, by then stopped, had never sent.
 - Clusters side by side picked the same free port; a drain used a node's id just as a wipe changed it; and a new node was told to join three founders that had all been removed.
+- A run that had already failed waited only six minutes for its alerts, and could then report as stuck some that were merely due. Every run now waits as long. No verdict of a passing run changes.
+- On a cluster elsewhere, a fault that one node could not be told of was noted as over while the others were still under it. That blamed nobody in the hour below, but could have. It now lasts its time.
 
-[A review of these changes](changed-fault-tests.md) found two of them too lenient. The changes for the reset writes and the long audit were read later, and found sound. The one to a new node's `--join` was right in itself, and has been tightened.
+[A review of these changes](changed-fault-tests.md) found two of them too lenient. The changes for the reset writes and the long audit were read later, and found sound. The one to a new node's `--join` was right in itself, and has been tightened. The last two have not been reviewed.
 
 ## Breaking Tidemark on purpose
 
@@ -70,7 +72,7 @@ Also, `kill -9` can't show a missing fsync, since the page cache survives it. Wh
 
 ## Bugs found
 
-None lost a point, shortened an answer or paged falsely.
+None lost a point or shortened an answer. Only the sixth paged falsely.
 
 1. **A widened tenant's alerts waited ten minutes** after any node left for good. Its series had moved to new partitions, so they never turned up in the old ones' roll call. Seven of nine mixed runs ended so.
    They passed, since ten minutes is the documented limit; it showed as runs that would not end. Series that move now sign off.
@@ -81,12 +83,16 @@ None lost a point, shortened an answer or paged falsely.
 4. **One node with a bad link stalled writes at all the others.** It stayed just well enough to keep leading. Small runs showed one or two stalled writes now and then; at the stand-in's load there were 16,259 in 26 s, and
    12,856 with only 143 ms and 12% loss. A first fix, at the intake, was not enough. Since e4dad6d such a node hands its partitions over.
 5. **A wiped node never came back** if every node in its `--join` had since been removed. The test was first changed to suit; a review undid that, and the node now asks whoever calls it (408dbd0).
+6. **Agents with one address were paged for if their node died again before they had retried.** The alerts' simulation found it first, and the scenario `pinned-down-again` was written from its description: 3 false pages, 2 wrong windows and
+   16 early watermarks on 56fd915. The first fix (4159dd2) waited for the series that had not turned up, and one seed in five still failed. The record showed an agent with several requests under way, whose newer ones had got through while the oldest was backing off. So a
+   series that has turned up proves nothing about its backlog. Since 1bd7e5f ten seeds of ten pass.
+7. **A hiccup while millions of series are being created stalls every tenant's writes** for half a minute. [It is described below](#the-three-failures-at-full-size), and is open.
 
 Three things are left open.
 
 - In one run of seed 7 a node vanished during `stutter`, with nothing in its log. Two more runs of that seed and eight minutes of `stutter` did not repeat it. Process ids were being reused within minutes on that machine,
   so a stray signal is possible, but that is a guess. A likelier one: when the shell that started a test in the background ends while a node is paused, the kernel sends
-  their process group SIGHUP. Each node now has a group of its own. Reading found three more ways to go without a word, and closed them. A node that got SIGTERM logged nothing and ended with status 0. The benchmark sent its signals to a
+  their process group SIGHUP. That has since been seen: a paused node ended with `signal: hangup` in the second that the test's shell ended, and a paused `sleep` did the same. Each node now has a group of its own. Reading found three more ways to go without a word, and closed them. A node that got SIGTERM logged nothing and ended with status 0. The benchmark sent its signals to a
   bare process id, even after that process had ended. And Linux kills the rig's children when the *thread* that started them ends, though nothing was found that ends one. The rig now reports the status or signal of any node that ends unasked.
 - With the test and four nodes all confined to one busy core, the watermark passed requests that had been started up to 6 s before. [It was real, and is fixed](unread-requests.md). With the
   test on cores of its own it did not happen in three short runs. Those showed something else: a core that held 50,000 points a second acknowledged about 6,000 when offered 100,000, with the clients' timeouts cut to a fifth.
@@ -170,6 +176,79 @@ From outside came four power cuts of all machines and seven of one or two, four 
 
 The stalled writes are bug 4, fixed only after this build: they came in the minutes of the four `lossy` faults, apart from the 46 resets above. The last row is the test's own. The early watermarks all came in the audit, from the mistake about
 unsent scrapes. And a run that has already failed waits only six minutes for its alerts, which cut short some late pages' five minutes of firing: the ten stuck alerts that the report names
-were all resolved within 36 s of that moment, and the other six were not looked at. The record was not judged again by the corrected checker, and **no hour has been run on code with bug 4 fixed**.
+were all resolved within 36 s of that moment, and the other six were not looked at. That record was lost before it could be judged again.
 
 The 17 minutes are the open point above at full size. With a fault about every minute, there was seldom a retry horizon without a refusal.
+
+## The hour that passed
+
+d8d1299, seed 404, true speed, first attempt: 5 million series, 333,000 points a second and 15,000 rules, on five and six machines of 8 cores. The readers were meant to ask 50 dashboard queries a second and as many about fresh points. They slept between
+questions, and managed 65 to 80 in all; they now keep their rate.
+
+`verify` injected 92 faults, six of which could not reach every node that they were meant for. Among them were five `lossy`, two bursts of 3 million series with no limits, a flood and five widenings. From outside came, meanwhile:
+
+- Power cuts: four of all machines, two of them 22 s apart; one of two machines; eight of one, among them one in each burst, one in the flood, and one with the disk held to 20 operations a second.
+- Five partitions: two from three, three from three, one machine from everything, and two that were one-way.
+- Loss and delay on a real link, twice; two slow disks; a pause, a kill and a clean restart.
+- An empty disk, an old disk, a new node, a node drained and removed, and its machine joining again.
+
+| | |
+|---|---|
+| Points acknowledged; queries | 1,372,256,580; 401,055 |
+| Lost; duplicated, wrong or out of order; silently short answers; points not visible in 10 s | 0; 0; 0; 0 |
+| Windows; real pages | 216,452; 65,236 |
+| False pages, false resolutions, double pages, missed pages, wrong windows, early watermarks, stuck alerts | 0 |
+| `writes-stalled`; the slowest write and query with a live majority | 0; 4.6 s and 1.1 s |
+| With a live majority: writes refused; answers marked or failed. None for 10 s. | 4,040 of 30 million; 151 |
+| The control's false pages, on 128 of the 1,667 groups | 3,208 |
+| Longest delay; time to catch up | 13 min 18 s; 47 s |
+| Scrapes that the test took late | 0 |
+
+For 34% of the hour no fault was in force, and for 43% only such as leave every partition a majority. In the other 23% more than one node was out, so waiting was excused. Wrong answers never are.
+
+The record, 1.2 GB, was judged again by a later build, with the same verdict and counts. It also tests the excuse for the earlier hour. **Judged without the allowance for scrapes that were never sent, this record has 156,066 early watermarks, the first of them in the audit**,
+where the earlier had 156,403. So those were the test's. The 16 stuck alerts can't be shown in the same way, since this run had settled before six minutes were up.
+
+The build is from before the fixes for bug 6 and for unread requests, and before much work on admission and queries. The hour met neither bug, and says nothing of that later code.
+
+## The three failures at full size
+
+`three-failures` on 9e9559d, seed 606, five machines, the stand-in's load with its largest tenant on all 512 partitions. A burst of 3 million series with no limits, a stalled disk, and a partition 90 s behind with its leader cut off broke nothing:
+240 million points and 8,000 real pages, none lost, short, false or missed, and no answer marked while a majority lived. The control paged falsely 42 times. Catching up took 97 s. A second cluster ran short trials on the same machines during the last of the three.
+
+**But the run failed, with 17,230 `writes-stalled` before any fault.** In its first 36 s, while the 5 million series were being created, acknowledgements came in bursts 8 s apart, which is how long a write may wait, and at about a tenth of the offered rate in between. 17,097 writes were refused, of
+all sizes of tenant, mostly for want of a leader, though no node logged anything.
+
+The first guess was a change in admission. But the same build then started cleanly, as did five others. So it needs a trigger, and then keeps itself going. Pausing all nodes for 3 s, a few seconds into such a start, brings it on every time. One run each, of about 35 s:
+
+| Build | Largest tenant's partitions | Refused with a live majority | `writes-stalled` |
+|---|---|---|---|
+| d8d1299, which passed the hour | 512 | 15,865 | 6,862 |
+| 15bfd44 | 512 | 11,719 | 3,925 |
+| 622ff81 | 512 | 5,059 | 3,087 |
+| c941c0e | 66 | 3,629 | 129 |
+
+So it is not new, and a wide tenant makes it worse. The first and third may have shared the machines with other trials. Neither the cause nor the first run's trigger is known. Nothing was lost, and every refusal could be retried.
+
+## The promises, listed again
+
+A second reader, who has not read the server either, listed what the documents promise and held that against the checker. These were promised and not judged under load.
+
+| Promise | Now |
+|---|---|
+| A whole zone can be lost | `zone-down`. Two nodes out had excused all waiting; a fault can now say who is still owed service. |
+| Existing tenants do without the catalog | `catalog-down`, for the tenants whose partitions keep a majority |
+| A dead node's replicas are rebuilt, and it may return | `rebuilt`, which proves it by killing a second node |
+| A rolling restart fails no write, marks no answer, and costs one evaluation at most | `rolling-restart` and the check `disturbed`. Four runs at true speed on 3 to 6 nodes: longest delay 41 to 42 s, of 47 allowed. |
+| A backup holds all that was acknowledged before it began | `backup`, restored onto one node, and the check `lost-from-backup` |
+| Changing a group keeps its rules' state | `edit-rules` |
+| A listing of series is whole or marked | One look for a fresh point in ten also asks `/api/v1/series`. |
+| A single node keeps the promises too | `single-node` |
+| A query over 512 partitions is whole while one node stalls | `fan-out`, and `three-failures` |
+| A starved node pages nobody | `starve`. It did not reproduce [the bug of unread requests](unread-requests.md) on a build that had it, so it is no proof of that fix. That build did stall 3 writes, on a machine at a load of 90; two runs of later builds stalled none. |
+| A fixed delay pages falsely with a stock Prometheus behind HAProxy | The end-to-end test has a control. Of its four rules, a stalled partition tripped all, and killing every node tripped one. Tidemark paged for none. |
+
+The new scenarios passed with four to ten seeds each, and so did ten mixes with the new faults, five replicas or zones. One of those mixes was run twice, since the hangup above cut it short. The new checks have forgeries in the checker's own tests, but Tidemark was not broken on purpose for them.
+
+Still not judged while nodes fail: writes by OTLP or line protocol, native histograms, nodes with `--roles`, label listings, retention, the overshoot of limits, `recover`, and a backup at full size or to S3.
+That alerts go on *during* a long outage of a minority is counted (`OnTimeInOutage` in the report) and not required, since a roll call may rightly hold any small tenant.
