@@ -40,6 +40,10 @@ type Gate struct {
 	waiters int
 	// places is how many may wait. A tenant may have a quarter of them.
 	places int
+
+	// dropped are the passes that found mu taken. Requests never queue for droppedMu.
+	droppedMu sync.Mutex
+	dropped   []Pass
 }
 
 type shareKey struct {
@@ -176,9 +180,42 @@ func (p *Pass) Resize(bytes int) *Refusal {
 
 // Leave gives the room back. p must not be used again.
 func (p *Pass) Leave() {
+	p.gate.mu.Lock()
+	defer p.gate.mu.Unlock()
+	p.leave()
+}
+
+// Drop is Leave for a caller that must never wait, as the log's loop must not. In
+// a rush thousands queue for the Gate's lock, and then the room comes back a little later.
+func (p *Pass) Drop() {
 	g := p.gate
+	if g.mu.TryLock() {
+		defer g.mu.Unlock()
+		p.leave()
+		return
+	}
+	g.droppedMu.Lock()
+	defer g.droppedMu.Unlock()
+	if g.dropped = append(g.dropped, *p); len(g.dropped) == 1 {
+		go g.collect()
+	}
+}
+
+// collect takes back all the dropped passes for one wait at the lock.
+func (g *Gate) collect() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.droppedMu.Lock()
+	dropped := g.dropped
+	g.dropped = nil
+	g.droppedMu.Unlock()
+	for i := range dropped {
+		dropped[i].leave()
+	}
+}
+
+func (p *Pass) leave() {
+	g := p.gate
 	if p.hold(0, 0); g.pace != nil {
 		g.pace.ended(p.stamp)
 	}

@@ -215,3 +215,23 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	}
 	require.Nil(t, g.MayCreate("burst", 1))
 }
+
+// The log's loop drops passes. When it queued for the lock behind a rush of requests, its node lost every group.
+func TestDropNeverWaitsForTheGate(t *testing.T) {
+	g := NewGate(1000)
+	for range 3 {
+		passes := grab(g, "a", false)
+		require.Len(t, passes, 50)
+		g.mu.Lock()
+		for i := range passes {
+			passes[i].Drop()
+		}
+		g.mu.Unlock()
+
+		pass, refusal := g.Enter(t.Context(), "a", false, 250)
+		require.Nil(t, refusal, "the room must come back with nobody's help")
+		pass.Leave()
+		held, _ := g.Load()
+		require.Zero(t, held)
+	}
+}

@@ -144,9 +144,10 @@ type ticket struct {
 	memory, births admit.Pass
 }
 
+// leave is called from the log's loop. While that waits, the node leads and follows nothing.
 func (t *ticket) leave() {
-	if t.memory.Leave(); t.fresh > 0 {
-		t.births.Leave()
+	if t.memory.Drop(); t.fresh > 0 {
+		t.births.Drop()
 	}
 }
 
