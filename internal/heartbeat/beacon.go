@@ -81,7 +81,7 @@ type Beacon struct {
 	skew            int64  // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a beat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
-	heard, ready          bool
+	heard, inTouch, ready bool
 	unanswered            int // beats since then
 	changed               chan struct{}
 }
@@ -332,9 +332,8 @@ func (b *Beacon) asleep(now int64) bool { return b.vouched != 0 && now-b.vouched
 // checkContinuity sets the time of the next beat, and starts a new run if
 // senders may have been missed since the last.
 func (b *Beacon) checkContinuity() {
-	mono, wasReady, wasStepped := b.mono(), b.ready, b.time.step != 0
-	gap := mono - b.time.followed
-	b.checkReady(mono)
+	mono, wasStepped := b.mono(), b.time.step != 0
+	gap, lostTouch := mono-b.time.followed, b.checkTouch(mono)
 	var why string
 	switch jumped := b.time.follow(b.cfg.Clock.Now().UnixMilli(), mono, b.skew != 0); {
 	case jumped:
@@ -342,7 +341,7 @@ func (b *Beacon) checkContinuity() {
 		b.forgetOldTime()
 	case gap > longPause:
 		why = "it was paused"
-	case wasReady && !b.ready:
+	case lostTouch:
 		why = "no partition records its heartbeats"
 	case b.missed != "" && b.now()-b.run >= missedEvery:
 		why, b.missed = b.missed, ""
@@ -370,18 +369,16 @@ func (b *Beacon) forgetOldTime() {
 	clear(b.listeners)
 }
 
-// checkReady has an intake that has gone unheard start over. The partitions have stopped waiting for
-// it, and if one link that is back for a moment made it ready, it would attract senders that nothing holds for.
-func (b *Beacon) checkReady(mono int64) {
-	if !b.inTouch(mono) {
-		b.ready = false
-		clear(b.waitedFor)
-		return
+// checkTouch has an intake that goes unheard start over, and reports whether it just has. The partitions stop waiting
+// for it, and if one link that is back for a moment made it ready, it would attract senders that nothing holds for.
+func (b *Beacon) checkTouch(mono int64) (lost bool) {
+	if b.inTouch && mono-b.lastHeard < unheard {
+		return false
 	}
-	b.ready = b.ready || b.lastHeard-b.firstHeard >= patience || !slices.Contains(b.waitedFor, false)
+	lost, b.inTouch, b.ready = b.inTouch, false, false
+	clear(b.waitedFor)
+	return lost
 }
-
-func (b *Beacon) inTouch(mono int64) bool { return b.heard && mono-b.lastHeard < unheard }
 
 // address splits a beat among the nodes. All replicas get it, so that a new
 // leader has it already. But holds go only to a node known to lead, and to the
@@ -476,11 +473,11 @@ func (b *Beacon) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 		}
 	}
 	if progress && direct {
-		if !b.inTouch(mono) {
-			b.heard, b.firstHeard = true, mono
+		if !b.inTouch {
+			b.heard, b.inTouch, b.firstHeard = true, true, mono
 		}
 		b.lastHeard, b.unanswered = mono, 0
-		b.checkReady(mono)
+		b.ready = b.ready || mono-b.firstHeard >= patience || !slices.Contains(b.waitedFor, false)
 	}
 	b.book.release(rc.released)
 	return l
