@@ -69,6 +69,26 @@ far over 200 ms at every rate, so **no highest ingest is established**. Fifty te
 **Not measured here:** a ten-minute overload, and the neighbours' figures at full size on a quiet machine. A full-size run of both bursts lost nothing, answered nothing wrongly and paged nobody falsely, but the servers
 got only half of their cores, so its latencies (seconds, with 740 writes timed out) say nothing about isolation either way.
 
+## The lock that stopped the log
+
+A fault run found that a cold start (5 million new series in 15 s, the largest tenant on all 512 partitions) could stall every tenant's writes for half a minute. A pause of all nodes for 3 s brought it on nearly at will.
+Acknowledgements came in bursts 8 s apart, so we suspected two gates that each held what the other needed. That was wrong. Goroutine dumps showed **the log's loop waiting for a gate's mutex**, dump after dump, with 2,000 to 11,000 others.
+
+The loop gives back each parcel's room as it acknowledges it. Each parcel with new series takes the same lock to ask for room, and again to wait. Once a Go mutex has kept someone for a millisecond it serves in order,
+so the loop went to the back of that queue for every parcel. Meanwhile its node neither led nor followed, and the queue grew with the retries. Others were elected, inherited the rush, and one of them froze in turn.
+Making the work under the lock shorter (c941c0e) had not helped: the queue was the trouble.
+
+Now the loop only tries the lock. If it is taken, the pass goes on a list, and one goroutine takes the whole list back for one wait (`Pass.Drop`, d28cf2f). The first 38 s of `verify --scenario three-failures` at full size, with the pause, on five virtual machines of 8 cores:
+
+| | Writes refused with a live majority | Slowest write |
+|---|---|---|
+| d8d1299 | 18,895 | 8.1 s |
+| Just before the fix | 10,659 | 10.0 s |
+| With it, four runs | 0, 0, 0, 0 | 1.8, 2.9, 4.1 and 3.1 s |
+
+Up to 2,500 goroutines still queue at that lock for a moment, but the log goes on. With only 3 cores a node, on a shared machine, the same run still fails the promise: 14,827 refused and 295 counted as stalled,
+against 36,358 and 19,787 (one run each). No dump had the loop waiting there, and leaders were giving up their partitions as too slow or too far. That looks like too few cores for this rush, and was not looked into further.
+
 ## Connections
 
 One node with 19,000 open connections, each having written three times, was resident at 613 MiB, against 52 with 100: **30 KiB a connection**, 8 of them the goroutine's stack. The machine's hard limit of 20,000 open files
