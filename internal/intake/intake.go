@@ -91,9 +91,6 @@ func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	return written, err
 }
 
-// Beat is not zero while requests are so many that they wait for several multiples of it, on the wall clock.
-func (in *Intake) Beat() time.Duration { return in.writer.courier.CrowdedBeat() }
-
 func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	if err := wire.CheckLength(r.Length); err != nil {
 		return Written{}, err

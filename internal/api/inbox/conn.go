@@ -6,7 +6,6 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
 // A conn says whether it has taken bytes from the kernel that nobody has answered for yet.
@@ -21,28 +20,12 @@ type conn struct {
 	cleared  atomic.Uint64 // the last round in which it had nothing unseen
 	over     atomic.Bool   // it will be read no more
 
-	// What Wrote has said of the latest request. These belong to its handler.
-	wrote bool
-	beat  time.Duration
-	// drowsy is the beat, from that request's end until the next has been read.
-	drowsy atomic.Int64
-
 	// The server reads from one goroutine at a time. These spare each read a closure.
 	attempt func(fd uintptr) bool
 	buffer  []byte
 	n       int
-	phase   phase
 	err     error
 }
-
-// A phase is how far a Read has got.
-type phase byte
-
-const (
-	trying  phase = iota
-	waiting       // it has found the socket empty
-	dozing        // and has since been woken, but leaves what has come for later
-)
 
 func newConn(in *Inbox, tcp *net.TCPConn) *conn {
 	c := &conn{Conn: tcp, inbox: in}
@@ -59,12 +42,8 @@ func descriptor(socket syscall.Conn) (raw syscall.RawConn, fd int32) {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	c.buffer, c.phase = p, trying
+	c.buffer = p
 	err := c.raw.Read(c.attempt)
-	if c.phase == dozing {
-		c.inbox.dormitory.doze(time.Duration(c.drowsy.Swap(0)))
-		err = c.raw.Read(c.attempt)
-	}
 	c.buffer = nil
 	switch {
 	case err != nil:
@@ -78,34 +57,17 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) tryRead(fd uintptr) (done bool) {
-	if c.phase == waiting && c.drowsy.Load() > 0 {
-		c.phase = dozing
-		return true
-	}
 	round := c.inbox.round.Load()
 	c.holding.Store(true)
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
 		c.n, c.err = syscall.Read(int(fd), c.buffer)
 	}
 	if c.err != syscall.EAGAIN {
-		c.drowsy.Store(0)
 		return true
 	}
-	c.phase = waiting
 	c.cleared.Store(round)
 	c.holding.Store(false)
 	return false
-}
-
-func (c *conn) answered() {
-	c.cleared.Store(c.inbox.round.Load())
-	c.attended.Store(false)
-	if !c.wrote && c.beat > 0 {
-		c.inbox.dormitory.share()
-		c.beat = 0
-	}
-	c.wrote = false
-	c.drowsy.Store(int64(c.beat))
 }
 
 func (c *conn) caughtUp(round uint64) bool {

@@ -5,8 +5,6 @@
 // socket, or in a goroutine that has read it and waits for its turn to run.
 // CatchUp waits for all three.
 //
-// Knowing that, it can also leave agents' requests in their sockets for a moment, to read many at once: see [Wrote].
-//
 // Invariants:
 //   - A connection is marked before it takes bytes from the kernel, and cleared only
 //     when it comes back for more and finds none, or its request is reported as Seen.
@@ -45,7 +43,6 @@ type Inbox struct {
 	// round counts the calls of CatchUp, and emptied is the last in which the accept queue was found empty.
 	round, emptied atomic.Uint64
 	closed         atomic.Bool
-	dormitory      dormitory
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
@@ -95,7 +92,6 @@ func (in *Inbox) Close() error {
 // CatchUp waits until every request whose headers had reached the machine at the
 // time of the call has been Seen or answered. It reports false if ctx ends first.
 func (in *Inbox) CatchUp(ctx context.Context) bool {
-	defer in.dormitory.vigil()()
 	round, pause := in.round.Add(1), firstPause
 	wait := func() bool {
 		pause = min(2*pause, longestPause)
@@ -160,7 +156,8 @@ func Equip(server *http.Server) {
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler.ServeHTTP(w, r)
 		if c, ok := r.Context().Value(key{}).(*conn); ok {
-			c.answered()
+			c.cleared.Store(c.inbox.round.Load())
+			c.attended.Store(false)
 		}
 	})
 }

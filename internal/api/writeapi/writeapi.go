@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -35,7 +34,6 @@ type object = map[string]any
 // Intake stores requests. See intake.Intake.Accept.
 type Intake interface {
 	Accept(ctx context.Context, r intake.Request) (intake.Written, error)
-	Beat() time.Duration
 }
 
 // Routes returns the write endpoints.
@@ -91,21 +89,10 @@ func (h handlers) accept(r *http.Request, tenant string, decoder wire.Decoder, u
 	if err != nil {
 		return intake.Written{}, err
 	}
-	defer h.noteBeat(r)
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), Backfill: rest.IsBackfill(r),
 		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: inbox.Seen,
 	})
-}
-
-// noteBeat lets a connection that brings small, live requests be read on the intake's beat.
-func (h handlers) noteBeat(r *http.Request) {
-	const small = 8 << 10
-	var beat time.Duration
-	if 0 <= r.ContentLength && r.ContentLength <= small && !rest.IsBackfill(r) {
-		beat = h.intake.Beat()
-	}
-	inbox.Wrote(r.Context(), beat)
 }
 
 // sender names who to look at when a request holds a watermark. Nothing is decided by it, so a proxy's word will do.

@@ -153,16 +153,6 @@ func (c *Courier) TurnWait() time.Duration {
 	return time.Duration(c.tempo.turns(c.clock.Mono())-1) * beat
 }
 
-// CrowdedBeat returns the shortest beat if the node is crowded, and otherwise zero.
-func (c *Courier) CrowdedBeat() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.tempo.crowded && c.clock.Mono() >= c.tempo.eagerUntil {
-		return beat
-	}
-	return 0
-}
-
 // Open begins a shipment.
 func (c *Courier) Open(s *Shipment, class Class) {
 	if s.wake == nil {
