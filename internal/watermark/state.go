@@ -213,6 +213,8 @@ func (s *State) hear(b Beat, census Census) {
 	switch {
 	case !known:
 		in.Away = true
+	case in.Run != b.Run && b.Goodbye:
+		s.depart(in, silent, census) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
 	case in.Run != b.Run:
 		s.depart(in, restarted, census)
 	}
