@@ -116,6 +116,9 @@ func (b *batch) try() {
 func (r *request) succeed() {
 	r.over, r.open = true, slices.DeleteFunc(r.open, func(b *batch) bool { return b == r.batch })
 	w := r.w
+	if r.backoff > 0 {
+		r.retriedAt = w.Now
+	}
 	rest := w.UpTo(sim.Pick(w, 10*ms, sec))
 	if r.slow && len(r.unsent()) > 1 {
 		rest, r.restUntil = scrapeEvery/2, w.Now+scrapeEvery/2

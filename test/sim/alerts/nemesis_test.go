@@ -12,6 +12,7 @@ import (
 const (
 	// catchUpTime is how long after the last fault and refusal all groups must be on time again.
 	catchUpTime = 120 * sec
+	onTime      = 5 * sec
 	// pagingTime follows, in which a resolution is repeated once. A late page is first left firing for as long as it fired.
 	pagingTime = 70 * sec
 )
@@ -55,7 +56,7 @@ func (w *world) watch(d time.Duration) {
 func (w *world) calm() {
 	w.Tell("a calm begins")
 	for w.watch(sec); w.Now < w.troubledUntil+20*sec || w.behind() != ""; w.watch(2 * sec) {
-		w.Require(w.Now < w.troubledUntil+catchUpTime, "alerts stalled: %s", w.behind())
+		w.Require(w.Now < w.troubledUntil+catchUpTime || w.awaitsRollCall(), "alerts stalled: %s", w.behind())
 		w.Require(w.Now < 20*time.Minute, "writes stalled: they are still being refused")
 	}
 	for began := w.Now; !w.allHeard(w.Now - began); {
@@ -69,12 +70,32 @@ func (w *world) calm() {
 func (w *world) behind() string {
 	for _, t := range w.teams {
 		for _, g := range []*group{t.hosts, t.peaks} {
-			if late := time.Duration(w.clock()-g.state.Next)*ms - t.widest.Settings.Lateness(); late > 5*sec {
+			if late := t.late(g); late > onTime {
 				return fmt.Sprintf("group %d of %s is %v late", g.id, t.id, late)
 			}
 		}
 	}
 	return ""
+}
+
+func (t *team) late(g *group) time.Duration {
+	return time.Duration(t.w.clock()-g.state.Next)*ms - t.widest.Settings.Lateness()
+}
+
+// awaitsRollCall reports whether some groups are late, but all ever since a node was removed, and not for too long. No return ends
+// that node's roll call, which holds for a horizon after its series have turned up. So the time runs from the last retry that got through.
+func (w *world) awaitsRollCall() (excused bool) {
+	for _, t := range w.teams {
+		for _, g := range []*group{t.hosts, t.peaks} {
+			if t.late(g) <= onTime {
+				continue
+			}
+			if excused = g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime; !excused {
+				return false
+			}
+		}
+	}
+	return excused
 }
 
 func incident(w *world) {
@@ -307,6 +328,7 @@ func (w *world) retire(how string, end func(*life)) {
 			}
 		}
 		for _, t := range w.teams {
+			t.hosts.lateSinceRemoval, t.peaks.lateSinceRemoval = t.late(t.hosts) > onTime, t.late(t.peaks) > onTime
 			for _, a := range t.agents {
 				if a.home == l.node {
 					a.home = others[0]

@@ -45,6 +45,7 @@ type team struct {
 	engine       *promql.Engine
 
 	limitedUntil time.Duration
+	retriedAt    time.Duration // when a request that had failed last got through
 	marks        [partitions]int64
 	queried      map[string]bool
 }
@@ -53,6 +54,8 @@ type group struct {
 	id    uint64
 	home  series.Partition
 	state rulestate.Group // as committed
+
+	lateSinceRemoval bool // of a node
 }
 
 func (w *world) newTeam(id string) *team {
@@ -139,6 +142,7 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 			w.Reached["window_evaluated"]++
 		}
 		g.state = *now
+		g.lateSinceRemoval = g.lateSinceRemoval && t.late(g) > onTime
 	}
 }
 
