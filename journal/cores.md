@@ -43,13 +43,13 @@ It is now 320 MiB, and not rounded. That spends memory, of which there was some 
 With all of this (72e524a), and a warm-up of 35 s, one run took **5.5 cores and 6.6 GiB**, with writes at 90 ms and a p99 of 213 (149 later in the same run). It had five minutes of history and not an hour, so it flatters the queries,
 and it can't be set against the table. [docs/benchmarks.md](../docs/benchmarks.md) has the full runs.
 
-## Reading requests together
+## Reading requests together, and why it came out
 
 Go's profiler does not show the runtime's own threads; `perf` did. A node spent 30% of its time in the kernel, and two thirds of that in putting threads to sleep and waking them. Each of its 800 requests a second found it idle, woke three or
 four threads, and ran on cold caches, only to wait for the beat.
 
-So on a crowded node, a connection that last brought a small write now leaves the next in its socket until 6 ms before a 24th of a second, and they are all read together (cc260e8). The [inbox](unread-requests.md) already knows of unread
-requests, and wakes them for a heartbeat. A dashboard must never wait like this, so if anything but a write follows one on the same connection, as through some proxies, the node stops it for ten minutes.
+So on a crowded node, a connection that last brought a small write left the next in its socket until 6 ms before a 24th of a second, and they were all read together (cc260e8). The [inbox](unread-requests.md) already knew of unread
+requests, and woke them for a heartbeat. A dashboard must never wait like this, so if anything but a write followed one on the same connection, as through some proxies, the node stopped it for ten minutes.
 
 On a shared machine no two runs are alike, so these were measured in one cluster: three nodes, each loaded as one of the stand-in's six, each running another build. Three like builds differed by up to 3%.
 A row's figures are stretches of 14 to 20 s of one run.
@@ -58,12 +58,25 @@ A row's figures are stretches of 14 to 20 s of one run.
 |---|---|---|---|
 | Waiting in the handler, with the headers read | 0.85, 0.83, 0.86 | 0.77, 0.75, 0.82 | never committed |
 | Waiting in the socket, as a sketch | 0.85, 0.83, 0.86 | 0.73, 0.69, 0.71 | |
-| and as it is now | 0.81, 0.85 | 0.70, 0.68 | |
+| and as committed | 0.81, 0.85 | 0.70, 0.68 | |
 | Huge pages for the heap (7d8a5b5) | 0.74, 0.84 | 0.72, 0.81 | 35 MiB more |
 | Huge pages for the slabs, by force | 0.80 | 0.76 | a GiB more; left |
 | Profile-guided compiling | 0.72, 0.81 | 0.68, 0.80 | three more minutes of processor time for each clean build; left |
 
-**At full size the gain has not shown.** The stand-in took 5.23 cores before reading together and 5.15 after: one run of 45 s each, the second on a busier host and with many other changes. Alternating runs are still to do.
+**At full size there was no gain.** We ran 43ff537, and the same with cc260e8 reverted, alternately on an otherwise idle 32-core virtual machine:
+`tidemark bench --fill 10m --range 10m --warmup 30s --duration 40s`. Times are in milliseconds.
+
+| Three runs each | With | Without |
+|---|---|---|
+| Cores | 5.23, 5.12, 4.81 | 5.17, 5.07, 4.64 |
+| Query p99 | 41, 38, 40 | 34, 31, 35 |
+| One host's panel, p99 | 12.4, 11.8, 10.5 | 9.4, 8.7, 8.7 |
+| Write p50 | 94, 93, 91 | 85, 84, 83 |
+| Write p99 | 157, 155, 153 | 147, 146, 144 |
+| Seconds that the machine's cores waited for the host's | 175, 78, 21 | 25, 38, 6 |
+
+The host grew calmer as we went, which favours the second of each pair and may explain the slight lead in cores. It does not explain the latencies: the calmest run with it was slower than the busiest without.
+So it came out again (ac62a35), 200 lines with it. Why a node saved 15% in the small cluster and nothing here we did not find out. The small one was on a busy machine, and only some of its nodes read together.
 
 ## What we left
 
