@@ -174,6 +174,6 @@ the capacity 466 answers in 30 s are prompt, where 600 were, and at twice the ca
 **Agents that reach nothing.** One fleet in three missed the bound of 26 s by 1.5 s. That bound is a healthy delay and one hold of 10 s. But agents return one by one, and in that fleet a second backlog came while the first was holding, with a point that the watermark had not yet passed.
 To pass it would be to page for data that is known to be on its way, so the bound was wrong. The test now knows of every accepted point. Each second, every tenant's watermark must be as in good health, unless a beat of the last ten seconds had a point that came in time, and then no further back than that beat's oldest.
 That is 17 s during the outage and for the other tenants, which had 26 s. Holds in a row are bounded only by their causes: of 30 fleets the worst waited 30 s.
-By itself this did not notice holds of 11 or 12 s, which the old bound does. So the first fleet, the one that CI runs, is held to 26 s as well. **This replacement has yet to be reviewed by someone who did not write it.**
+By itself this did not notice holds of 11 or 12 s, which the old bound does. So the first fleet, the one that CI runs, is held to 26 s as well. A second reader agrees: for CI's fleet nothing was taken away, and the new check is made every second.
 
 With that, `TestFaults` passes with ten fleets. With twenty, the quick rolling restart as hosts die misses its 47 s by a millisecond, as it did before this review's fixes. No page is false. The limit stands, and the miss has not been traced.

@@ -68,6 +68,6 @@ It checked 13.8 million reads and reached every path that it counts. Some of the
 | Two nodes that both think they lead | 130,952 | 2,276 |
 | A machine rebuilt from the whole log | 134 | 132 |
 
-With [the stricter calms](changed-fault-tests.md#the-calms-again), seeds 1 to 5,400 passed on `326bcbc`. Three calms in four ran at full pace throughout.
+With [the stricter calms](changed-fault-tests.md#the-calms-again), seeds 1 to 5,400 passed on `326bcbc`, and all 10,000 on `5040c79`. Three calms in four ran at full pace throughout.
 
 The worst bug showed in one seed of thousands, so the 500 that CI runs would most likely have missed it. Run 10,000 after any change to the core.
