@@ -19,7 +19,7 @@ nodes lost for good, widenings and rules sent again.
 | early watermark, early window | The highest watermark that any node could read, or a window that is queried, is past a point that an agent has yet to deliver |
 | window order | A committed window is not its group's next |
 | false page, false resolution, double page | Alertmanager hears something that does not follow, to the millisecond, from what the hosts measured |
-| alerts stalled, missed page, stuck alert | A group is late 120 s after the last trouble, or Alertmanager has not heard all that was due 70 s after that |
+| alerts stalled, missed page, stuck alert | A group is late 120 s after the last trouble (or the last retry, if it has been late since a node was removed), or Alertmanager has not heard all that was due 70 s after that |
 | two layouts, duplicate, lost point | Two nodes widen a tenant differently, or a point is stored twice or not at all |
 
 ## Replaying goroutines
@@ -45,6 +45,9 @@ fence and shard; Prometheus's engine evaluates. The log is a model of what [its 
 | **False page** | `verify`, after that fix | A sender with several requests at once had turned up with newer ones while an older was backing off. The simulation's agents sent one at a time; a third now send four. | A roll is reopened unless its series turned up *elsewhere*. |
 | **False page** | 1 of some 2,000 | A node was cut off from the leaders of a tenant's partitions, but not from all. It stayed ready, so the balancer went on using it, and none of those partitions heard of its refusals. Once the freeze was over nothing held them. | Its beats go through another node. |
 | **False page** | Seed 2338 of the long run | A wiped node was back under its new id before the old one was struck off, so no roll was called, and then it was lost again. The old loss had never been told of the return, and was not reopened. | It is. |
+| **False page** | Seed 7600 | A node that had long been cut off got one link back for a second, turned ready, and was cut off again before the tenant's partition had begun to wait for it. That partition recorded no loss, while the balancer sent the node a request. | An intake that went unheard starts over: it is ready when all partitions wait for it, or after 5 s of being heard. |
+| **False page** | Seeds 6773, 8800 and 9759, after that fix | Only an intake that had been ready started a new run when it lost touch. One that was waited for but not yet ready did not, so a total outage made of clean stops left no freeze. | Losing touch always starts a run. |
+| **False page** | Seeds 8697 and 9914 | A node restarted and was stopped again while a partition had no majority, so the first beat of its new run that was recorded was its goodbye. The partition took that for a restart, which calls no roll because the intake is back, and then ignored the goodbye of an intake that was already away. | It counts as a silent loss: a freeze and a roll call. |
 | Ten minutes' delay | 1 of 1,000 | The first fix's own. A wiped node's old id was struck off after the new one had arrived, and reopened a roll that no return would close. | A loss that has a successor reopens nothing. |
 | Ten minutes' delay | Seed 4455 of the long run | A lone node's wall clock was stepped ten minutes ahead while its own intake was starved. With no beat to go by, the leader dated the loss by that clock, and the freeze ran from then. | It goes on from the last time that it heard. |
 
@@ -54,6 +57,10 @@ has no cure, and [is listed](../docs/on-call.md#where-the-promise-ends).
 Four failures were the simulation's own, and it was changed. Its balancer dropped a paused node on the instant, which no health check can; it now waits 5 s, and the page on call asks for that. A host with one address was dead for 108 s and
 came back while its node was away, which is the documented sender that sends less than once a minute; such hosts now die for 50 s at most. And a fixed 150 s for resolutions forgot that a late page is left firing for as long as it fired; each page now gets just that, and 70 s.
 The first long run met the split that has no cure, at seed 966; a split in which a node stays ready is now mended after 12 s. These changes [have been reviewed](changed-fault-tests.md#a-third-review).
+
+A fifth came at seed 7372, where a node was drained in the middle of an outage. Its senders got through elsewhere 79 s after their last refusal, and its roll call, which no return could end, then held for their horizon of 90 s. That is as designed, and
+[the guarantees](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) do not promise the 120 s to a group that has not been on time since a node was removed. The simulation did demand them. Such a group now has its 120 s
+from its tenant's last retry that got through, if that is later; all others have what they had. **This change has yet to be reviewed by someone who did not write it.**
 
 ## Can it fail?
 
@@ -86,19 +93,28 @@ Several show in one seed of hundreds, so the 500 of CI may miss their like. Run 
 
 ## The long run
 
-It was begun again after each fix above. On the code of `b156bd7`, seeds 1 to 7,599 passed, and **seed 7600 fails; that is not fixed.** By its story, a node that had long been cut off got a link back for a second, turned ready, and was cut off
-again before the tenant's partition had begun to wait for it. So that partition recorded no new loss, while the balancer sent the node a request that waited there for 8 s, against a lateness of 5. The likely cure is that an intake that
-has been unready waits for all partitions again before it is ready, as a starting one does.
-
-The 7,600 seeds evaluated 566,993 windows and sent 25,492 pages, and reached every path that is counted. Some of them:
+It was begun again after each fix above. On the code of `944de65`, **all of seeds 1 to 10,000 pass**, in six and a half minutes on eight cores. Seed 7372 passes because the simulation was changed, as told above, and not the system.
+The seeds evaluated 750,401 windows and sent 33,628 pages, and reached every path that is counted. Some of them:
 
 | Path | Times | Seeds |
 |---|---|---|
-| A replica restored from a checkpoint | 84,938 | 5,371 |
-| A proposal committed after its leader had gone | 18,861 | 3,362 |
-| A deposed leader in use | 37,691 | 2,681 |
-| A tenant widened | 4,106 | 1,567 |
-| A window computed again | 4,555 | 1,093 |
-| A node joined | 1,879 | 889 |
-| A node drained | 1,054 | 759 |
-| A query that met a fence | 127 | 112 |
+| A replica restored from a checkpoint | 111,302 | 7,068 |
+| A proposal committed after its leader had gone | 24,568 | 4,390 |
+| A deposed leader in use | 47,949 | 3,492 |
+| A tenant widened | 5,373 | 2,065 |
+| A window computed again | 5,645 | 1,412 |
+| A node joined | 2,505 | 1,180 |
+| A node drained | 1,448 | 1,040 |
+| A query that met a fence | 162 | 146 |
+
+## Open: a widening between two losses of one node
+
+Seed 8697 looked like a fault of widening: the new partitions had no series on their rolls and went on, while the old one seemed to hold. That was a wrong guess. A failure's report is read from a replica that may be one entry behind, and the old
+partition had just let go too. That the new ones go on does no harm by itself, since a tenant's watermark is the least of all the partitions that it has ever used.
+
+But asking the question found a hole that none of the 10,000 seeds meets, and **it is not fixed.** A tenant is widened while the only address of a sender is away. The node returns, and the sender gets one request through with a point from after the widening, which
+[signs its series off](batching.md) in the old partition. Then the node is lost again, before the rest of the backlog is through. The old partition takes the series to have turned up elsewhere, and reopens no roll. The new one calls a roll, but its watermark went on long ago.
+So once the old one's holds run out, the watermark passes points that the sender still has.
+
+With the storm replaced by just that story (three nodes, away for 110 s, back for 2 to 22 s, away for 120 s), 6 of 100 seeds had an early watermark; without the widening, none of 100. A cure has to let the old partition tell a series that was signed off from one that
+changed intakes, which its roster does not record. Reopening the roll regardless would hold senders behind a balancer for ten minutes.
