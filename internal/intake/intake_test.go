@@ -264,7 +264,7 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 	})
 }
 
-func TestASeriesThatMovedIsOnOneRollOnly(t *testing.T) {
+func TestASeriesThatMovedStaysOnItsOldRollForAWhileAndThenIsOnOneOnly(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		wide := *c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 })
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
@@ -274,11 +274,17 @@ func TestASeriesThatMovedIsOnOneRollOnly(t *testing.T) {
 		c.change(func() { c.tenants["team"] = &wide })
 
 		c.post("team", hosts("up", 0, 40, now, 3), hosts("up", 0, 20, now.Add(-time.Millisecond), 2), hosts("new", 0, 30, now, 3)).is(t, 204, "")
-		onRolls := 0
-		for _, p := range wide.Layout.Partitions() {
-			onRolls += c.leader(p).Shard().Census(1, 0)["team"]
+		onRolls := func(width int) (n int) {
+			for _, p := range wide.Layout.Partitions()[:width] {
+				n += c.leader(p).Shard().Census(1, 0)["team"]
+			}
+			return n
 		}
-		require.Equal(t, 90, onRolls)
+		require.GreaterOrEqual(t, onRolls(2), 60, "only the old partitions know what the sender may still owe")
+
+		time.Sleep(15 * time.Minute)
+		c.post("team", hosts("up", 0, 40, time.Now(), 4), hosts("new", 0, 30, time.Now(), 4)).is(t, 204, "")
+		require.Equal(t, 90, onRolls(9))
 		require.Len(t, c.stored("team"), 90)
 	})
 }

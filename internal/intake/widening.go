@@ -10,8 +10,13 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// signOffSpan is the stretch of timestamps after a widening in which every live series has a point.
-const signOffSpan = 2 * time.Minute
+const (
+	// handOver is the stretch of timestamps after a widening in which a series that has moved stays on its old partition's
+	// roll. It outlasts the longest roll call, and with signOffSpan it leaves that partition time to forget within admit's overlap.
+	handOver = 15 * time.Minute
+	// signOffSpan is the stretch that follows, in which every live series has a point.
+	signOffSpan = 2 * time.Minute
+)
 
 // widened finds the layout for which a partition turned t's back.
 func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
@@ -26,19 +31,28 @@ func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant,
 	}
 }
 
-// signOff tells the partitions that some of stored's series have just left that they have turned up elsewhere.
+// signOff tells the partitions that some of stored's series have lately left where those series are now.
 //
 // A partition remembers the intake that each series last came through, and if that
 // intake is lost, it holds the tenant's watermark until they come through another.
-// A series that a widening has moved never would. So it is written once more to its
-// old partition, without points and through no intake.
+// A series that a widening has moved never would. So it is written to its old partition
+// too, without points: at first through this intake, since only the old partition knows
+// what its sender may still owe from before, and at last through none.
 func (w *Writer) signOff(ctx context.Context, stored *write) error {
+	if err := w.mention(ctx, stored, courier.Live, 0, handOver); err != nil {
+		return err
+	}
+	return w.mention(ctx, stored, courier.Derived, handOver, handOver+signOffSpan)
+}
+
+// mention writes to their old partitions the series that have a point between two times after the widening that moved them.
+func (w *Writer) mention(ctx context.Context, stored *write, class courier.Class, from, to time.Duration) error {
 	layout := stored.tenant.Layout
 	var moved []piece
 	for _, span := range layout.Spans[1:] {
 		for i := range stored.pieces {
 			p := &stored.pieces[i]
-			if !p.HasPointIn(span.From, span.From+signOffSpan.Milliseconds()-1) {
+			if !p.HasPointIn(span.From+from.Milliseconds(), span.From+to.Milliseconds()-1) {
 				continue
 			}
 			if old := layout.Route(p.ID, span.From-1); old != p.partition {
@@ -51,5 +65,5 @@ func (w *Writer) signOff(ctx context.Context, stored *write) error {
 	}
 	job := &write{sorter: sorter{pieces: moved}}
 	job.arrange()
-	return w.deliver(ctx, job, stored.tenant, courier.Derived, nil)
+	return w.deliver(ctx, job, stored.tenant, class, nil)
 }

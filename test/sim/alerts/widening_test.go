@@ -12,8 +12,9 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
-// signOffSpan is the stretch of timestamps after a widening in which intakes sign series off.
-const signOffSpan = 120_000
+// handOver is the stretch of timestamps after a widening in which intakes keep moved series on their old
+// partitions' rolls. A seed is over before they are signed off.
+const handOver = 900_000
 
 // steward tries until the catalog has the width that the tenant is to have. It may die before it tells the catalog.
 func (t *team) steward(width int) {
@@ -91,15 +92,15 @@ func (l *life) fence(ctx context.Context, f catalog.Fence) (tenant.Span, error) 
 	})
 }
 
-// signOff tells partitions of the series that a widening has just taken from them.
-func (w *world) signOff(t *tenant.Tenant, batch []series.Series) (s shipment) {
+// mention tells partitions of the series that a widening has just taken from them.
+func (w *world) mention(t *tenant.Tenant, batch []series.Series) (s shipment) {
 	for _, span := range t.Layout.Spans[1:] {
 		for _, moved := range batch {
 			id := series.NewHasher(0, t.ID).ID(moved.Labels)
 			old := t.Layout.Route(id, span.From-1)
-			if old != t.Layout.Route(id, span.From) && moved.HasPointIn(span.From, span.From+signOffSpan-1) {
+			if old != t.Layout.Route(id, span.From) && moved.HasPointIn(span.From, span.From+handOver-1) {
 				s[old] = append(s[old], series.Series{ID: id})
-				w.Reached["series_signed_off"]++
+				w.Reached["series_handed_over"]++
 			}
 		}
 	}
