@@ -93,28 +93,33 @@ Several show in one seed of hundreds, so the 500 of CI may miss their like. Run 
 
 ## The long run
 
-It was begun again after each fix above. On the code of `944de65`, **all of seeds 1 to 10,000 pass**, in six and a half minutes on eight cores. Seed 7372 passes because the simulation was changed, as told above, and not the system.
-The seeds evaluated 750,401 windows and sent 33,628 pages, and reached every path that is counted. Some of them:
+It was begun again after each fix above. On the code of `aee6398`, **all of seeds 1 to 10,000 pass**, in eleven minutes on four cores. Seed 7372 passes because the simulation was changed, as told above, and not the system.
+The seeds evaluated 750,493 windows and sent 33,636 pages, and reached every path that is counted. Some of them:
 
 | Path | Times | Seeds |
 |---|---|---|
-| A replica restored from a checkpoint | 111,302 | 7,068 |
-| A proposal committed after its leader had gone | 24,568 | 4,390 |
-| A deposed leader in use | 47,949 | 3,492 |
-| A tenant widened | 5,373 | 2,065 |
-| A window computed again | 5,645 | 1,412 |
+| A replica restored from a checkpoint | 111,293 | 7,068 |
+| A proposal committed after its leader had gone | 24,566 | 4,386 |
+| A deposed leader in use | 47,910 | 3,489 |
+| A tenant widened | 5,370 | 2,065 |
+| A window computed again | 5,641 | 1,405 |
 | A node joined | 2,505 | 1,180 |
-| A node drained | 1,448 | 1,040 |
-| A query that met a fence | 162 | 146 |
+| A node drained | 1,447 | 1,040 |
+| A query that met a fence | 156 | 141 |
 
-## Open: a widening between two losses of one node
+## A widening between two losses of one node
 
 Seed 8697 looked like a fault of widening: the new partitions had no series on their rolls and went on, while the old one seemed to hold. That was a wrong guess. A failure's report is read from a replica that may be one entry behind, and the old
 partition had just let go too. That the new ones go on does no harm by itself, since a tenant's watermark is the least of all the partitions that it has ever used.
 
-But asking the question found a hole that none of the 10,000 seeds meets, and **it is not fixed.** A tenant is widened while the only address of a sender is away. The node returns, and the sender gets one request through with a point from after the widening, which
-[signs its series off](batching.md) in the old partition. Then the node is lost again, before the rest of the backlog is through. The old partition takes the series to have turned up elsewhere, and reopens no roll. The new one calls a roll, but its watermark went on long ago.
+But asking the question found a hole that none of the 10,000 seeds meets. A tenant is widened while the only address of a sender is away. The node returns, and the sender gets one request through with a point from after the widening, which used to
+[sign its series off](batching.md) in the old partition. Then the node is lost again, before the rest of the backlog is through. The old partition takes the series to have turned up elsewhere, and reopens no roll. The new one calls a roll, but its watermark went on long ago.
 So once the old one's holds run out, the watermark passes points that the sender still has.
 
-With the storm replaced by just that story (three nodes, away for 110 s, back for 2 to 22 s, away for 120 s), 6 of 100 seeds had an early watermark; without the widening, none of 100. A cure has to let the old partition tell a series that was signed off from one that
-changed intakes, which its roster does not record. Reopening the roll regardless would hold senders behind a balancer for ten minutes.
+With the storm replaced by just that story (three nodes, away for 110 s, back for 2 to 22 s, away for 120 s), 6 of 100 seeds had an early watermark; without the widening, none of 100.
+
+Reopening the roll regardless would hold senders behind a balancer for ten minutes. Instead the sign-off now comes later. For the points of the first 15 minutes, an intake names a moved series to its old partition under its own id, so that
+partition follows the series as if it had never left. With that, none of 300 seeds of the story fails. The story is not among the storms; a test of the intake checks both steps, and no seed lasts long enough to reach the second.
+
+The price is a second round for the tenant's writes during 17 minutes after a widening, where it was 2; that has not been measured. And **the hole is narrowed, not closed.** By reasoning, it remains for a sender that is still replaying
+its backlog when it comes to the points of 15 minutes after the widening, and whose node is lost again then. That takes a first outage of many minutes and a slow replay.
