@@ -60,7 +60,7 @@ The first long run met the split that has no cure, at seed 966; a split in which
 
 A fifth came at seed 7372, where a node was drained in the middle of an outage. Its senders got through elsewhere 79 s after their last refusal, and its roll call, which no return could end, then held for their horizon of 90 s. That is as designed, and
 [the guarantees](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) do not promise the 120 s to a group that has not been on time since a node was removed. The simulation did demand them. Such a group now has its 120 s
-from its tenant's last retry that got through, if that is later; all others have what they had. **This change has yet to be reviewed by someone who did not write it.**
+from its tenant's last retry that got through, if that is later; all others have what they had. A second reader agrees: the guarantees, and `verify`, already exempted such a group altogether, and here it keeps a limit. That reader also checked that the model of an intake follows the product in [handing series over](widening.md).
 
 ## Can it fail?
 
