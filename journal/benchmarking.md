@@ -79,3 +79,22 @@ installed on the idle machine that most runs used. It ran on the development mac
 **Prometheus 3.16** (module v0.316.0): `--web.enable-remote-write-receiver --web.max-connections=15000
 --query.max-samples=500000000 --query.max-concurrency=32`, an out-of-order window of 30 minutes and a
 `rule_query_offset` of 15 s. Tenants were a label (`--tenant-label`).
+
+## The last comparison
+
+Every run behind [the table](../docs/benchmarks.md#against-the-baseline), in the order in which they ran. Times are in milliseconds. The baseline and Prometheus timed out on all 16 of the largest panels in each.
+
+| Round | | Query p50 / p99 | Host, service and tenant p99 | Largest, p50 / worst | Write p50 / p99 | Cores | GiB |
+|---|---|---|---|---|---|---|---|
+| 1 | `8d60165` | 7.7 / 837 | 87, 128, 1,165 | | 46 / 420 | 13.61 | 13.20 |
+| | Prometheus | 6.2 / 1,933 | 764, 802, 2,438 | | 2.0 / 1,831 | 15.15 | 26.51 |
+| | `d246919` | 5.1 / 52 | 15, 17, 90 | 151 / 300 | 91 / 155 | 6.86 | 6.94 |
+| 2 | `8d60165` | 8.6 / 873 | 119, 155, 1,166 | | 48 / 513 | 14.25 | 14.02 |
+| | Prometheus | 6.7 / 1,830 | 95, 142, 2,544 | | 2.1 / 456 | 14.10 | 27.49 |
+| | `d246919` | 4.8 / 50 | 13, 16, 98 | 125 / 244 | 89 / 153 | 6.60 | 6.91 |
+| 3 | `8d60165` | 7.3 / 850 | 92, 165, 1,064 | | 44 / 407 | 13.38 | 14.47 |
+| | Prometheus | 6.2 / 1,497 | 155, 267, 1,930 | | 2.0 / 963 | 14.93 | 28.11 |
+| | `d246919` | 4.9 / 56 | 12, 17, 89 | 126 / 252 | 89 / 153 | 6.73 | 6.92 |
+
+Just before, on another machine whose host withheld 0.1 to 0.4 cores, nearly the same code had [a p99 of 31 to 35 on 4.6 to 5.2 cores](cores.md#reading-requests-together-and-why-it-came-out),
+but with ten minutes of history and not an hour. Figures from two machines can't be set against each other, even when the machines are of one kind.
