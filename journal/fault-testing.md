@@ -86,7 +86,7 @@ None lost a point or shortened an answer. Only the sixth paged falsely.
 6. **Agents with one address were paged for if their node died again before they had retried.** The alerts' simulation found it first, and the scenario `pinned-down-again` was written from its description: 3 false pages, 2 wrong windows and
    16 early watermarks on 56fd915. The first fix (4159dd2) waited for the series that had not turned up, and one seed in five still failed. The record showed an agent with several requests under way, whose newer ones had got through while the oldest was backing off. So a
    series that has turned up proves nothing about its backlog. Since 1bd7e5f ten seeds of ten pass.
-7. **A hiccup while millions of series are being created stalls every tenant's writes** for half a minute. [It is described below](#the-three-failures-at-full-size), and is open.
+7. **A hiccup while millions of series are being created stalled every tenant's writes** for half a minute, [as described below](#the-three-failures-at-full-size). The log's loop was queueing for a lock. d28cf2f fixed it on nodes of 8 cores; [with 3 the same rush still stalls writes](limits.md#the-lock-that-stopped-the-log).
 
 Three things are left open.
 
@@ -228,7 +228,48 @@ The first guess was a change in admission. But the same build then started clean
 | 622ff81 | 512 | 5,059 | 3,087 |
 | c941c0e | 66 | 3,629 | 129 |
 
-So it is not new, and a wide tenant makes it worse. The first and third may have shared the machines with other trials. Neither the cause nor the first run's trigger is known. Nothing was lost, and every refusal could be retried.
+So it is not new, and a wide tenant makes it worse. The first and third may have shared the machines with other trials. Nothing was lost, and every refusal could be retried.
+The cause was [a lock for which the log's loop had to queue](limits.md#the-lock-that-stopped-the-log). Since d28cf2f, four such paused starts of four have refused nothing. With 3 cores a node, one run still had 295 `writes-stalled`.
+
+## The last check
+
+A third reader, who has not read the server, ran two tests on the same machines, at the stand-in's load and true speed. Each had a new seed and was run once.
+
+**Both kept every promise.**
+
+| | `three-failures` | 17 minutes of mixed faults |
+|---|---|---|
+| Commit; seed | 7a0b75e; 2718 | a5752be; 3142 |
+| Points acknowledged; queries | 253,502,280; 94,224 | 531,065,940; 198,429 |
+| Windows; real pages | 34,089; 8,142 | 75,283; 19,191 |
+| Violations of any check | 0 | 0 |
+| Writes; refused; unanswered | 4,286,221; 21,608; 4,016 | 11,144,114; 1,066,824; 1,857,920 |
+| With a live majority: writes refused; answers marked or failed | 0; 0 | 276; 31 |
+| The slowest write and query with a live majority | 1.85 s and 0.19 s | 3.55 s and 0.83 s |
+| The control's false pages; those from complete answers | 55; 14 | 1,233; 994 |
+| Longest delay; time to catch up | 3 min 21 s; 96 s | 11 min 22 s; 89 s |
+| Scrapes that the test took late | 0 | 0 |
+
+`three-failures` had the same shape as the run that failed above, and this time its cold start refused nothing. The stall did not come at every start, so the paused starts are the better evidence of its cure.
+One node's stalled disk refused no write, but some window then waited 106 s, and 112 s in the earlier run. That is allowed, and was not looked into.
+
+In the mix `verify` injected 27 faults, among them two bursts with no limits, two floods and two widenings. From outside came a power cut of all six machines and three of one, one of those with its disk held to 20 operations a second;
+a split of two from four and a one-way partition; loss and delay on a real link; a new node, an empty disk, and a node drained and removed. It was planned as 20 minutes, and shortened before it began: a first start had failed before sending
+any load, because the earlier test's nodes had been left on their ports.
+
+The mix shows again what safety costs. With faults this close together, almost no window was evaluated for minutes on end, and 940 tenants were sent `TidemarkAlertsDelayed`.
+
+**Neither run has aee6398**, which changes how a widened tenant's series sign off. That code (7af2d56) had only three small runs, side by side on one machine at five times real speed, with no real power cuts:
+
+| Run | Seed | Points; real pages | Verdict |
+|---|---|---|---|
+| 3 minutes of widenings, kills, pauses, isolation, joins and drains | 1619 | 162,240; 123 | Kept |
+| `pinned-down-again` | 1620 | 101,370; 64 | Kept |
+| 3 minutes of all kinds | 1618 | over 2,347,220; not reported | **None: stopped before its audit** |
+
+The third had broken nothing when it was stopped, under four minutes after its last fault, but the noisy tenant was still held by a roll call, with over five minutes to go. It waited for series last sent through a node that had been removed, probably those of a burst or flood
+that had ended. That wait is within the documented ten minutes, and the tenant was not the widened one. The test releases such a tenant only if every cause in `held_by` is a roll call, and here `intake_lost` was listed too, three minutes after the last
+restart with a horizon of 18 s. Why it was still listed was not looked into.
 
 ## The promises, listed again
 
@@ -252,3 +293,19 @@ The new scenarios passed with four to ten seeds each, and so did ten mixes with 
 
 Still not judged while nodes fail: writes by OTLP or line protocol, native histograms, nodes with `--roles`, label listings, retention, the overshoot of limits, `recover`, and a backup at full size or to S3.
 That alerts go on *during* a long outage of a minority is counted (`OnTimeInOutage` in the report) and not required, since a roll call may rightly hold any small tenant.
+
+A third reading found these promised as well, and not judged by `verify`. Whether other tests cover them was not looked into.
+
+| Promise | What the checker does |
+|---|---|
+| Neighbours don't slow in a burst, and dashboards answer in 200 ms | It fails only at 10 s. The rest is for the benchmark. |
+| Without a majority, the marked answer comes within a second and names the missing partitions | It wants the mark and the warning. |
+| `Retry-After` is at most a third of the tenant's horizon | It wants 30 s at most, which is that only at the default, and its senders cut a longer wait short. |
+| `held_by` and `waiting_for` name the true cause of a wait | It wants only `TidemarkAlertsDelayed`. |
+| `keep_firing_for`, `query_offset`, a negative `offset` and `@` in rules; deleting a group resolves its alerts | It uses none of them. |
+| Every one of several Alertmanagers gets each alert | It has one. |
+| `over_series_limit: reject` keeps alerts running; a 400 stores the valid points beside the bad | It sends only good writes, and allows only 503. |
+| Tokens keep tenants apart, and an unknown one gets 503 while the catalog is away | The nodes on separate machines ran with `--insecure`, so also without encryption between them. |
+| Metadata is replicated; a restore brings back settings and rules | It reads back only points. |
+
+This list comes from the documents and a search of the checker's source, not a full reading of it.
