@@ -38,7 +38,7 @@ Say so too when a node has joined, and before you remove one that is drained:
 
 const examples = `  tidemark verify
   tidemark verify --seed 7 --faults kill,pause,wipe --duration 5m
-  tidemark verify --scenario lagging-partition --speed 1
+  tidemark verify --scenario lagging-partition --speed 1 --scale 1 --series 600000
   tidemark verify --scale 1 --speed 1 --nodes 6 --partitions 512 --duration 1h
   tidemark verify --url http://a:9400,http://b:9400,http://c:9400 --listen :9093 --faults none`
 
@@ -47,6 +47,7 @@ func Command() *cobra.Command {
 	var cfg Config
 	var kinds []string
 	var scale float64
+	var series int
 	cmd := &cobra.Command{
 		Use: "verify", Short: "Check every promise while nodes crash, pause and are cut off", Long: about, Example: examples,
 		Args: cobra.NoArgs,
@@ -54,8 +55,11 @@ func Command() *cobra.Command {
 			if !cmd.Flags().Changed("seed") {
 				cfg.Seed = rand.Uint64N(1e6)
 			}
-			if scale > 0 {
+			if cfg.Load = Small(); scale > 0 {
 				cfg.Load = StandIn(scale)
+			}
+			if series > 0 {
+				cfg.Load = cfg.Load.Thinned(series)
 			}
 			for _, kind := range kinds {
 				cfg.Faults = append(cfg.Faults, fault.Kind(kind))
@@ -73,6 +77,7 @@ func Command() *cobra.Command {
 	f.DurationVar(&cfg.Duration, "duration", time.Minute, "for how long to mix faults")
 	f.IntVar(&cfg.Speed, "speed", 5, "divides scrape and rule intervals, lateness, retry horizon and backoff; 1 is real life")
 	f.Float64Var(&scale, "scale", 0, "load as a fraction of 5 million series and 15,000 rules (default: 2,000 series)")
+	f.IntVar(&series, "series", 0, "send about so many series instead, with the tenants and rules of --scale")
 	f.IntVar(&cfg.Nodes, "nodes", 0, "nodes to start (default: 3, or the scenario's)")
 	f.IntVar(&cfg.Partitions, "partitions", 0, "partitions of the cluster to start (default: 16, or the scenario's)")
 	f.IntVar(&cfg.Replicas, "replicas", 0, "replicas of each partition (default: 3, or the scenario's)")

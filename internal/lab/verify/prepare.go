@@ -40,7 +40,8 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	spec.Start = time.Now().Add(time.Second).UnixMilli()
 	r.world = world.New(spec)
-	r.log.Info("starting", "seed", r.Seed, "nodes", r.Nodes, "partitions", r.Partitions, "hosts", len(r.world.Hosts), "speed", r.Speed)
+	r.log.Info("starting", "seed", r.Seed, "nodes", r.Nodes, "partitions", r.Partitions, "tenants", len(r.world.Tenants),
+		"hosts", len(r.world.Hosts), "series", len(r.world.Hosts)*r.world.SeriesPerHost, "rules", r.world.RuleCount(), "speed", r.Speed)
 	return nil
 }
 

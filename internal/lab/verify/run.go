@@ -73,6 +73,16 @@ func StandIn(fraction float64) Load {
 	return Load{Tenants: max(part(1000), 2), Hosts: part(83_334), SeriesPerHost: 60, Groups: part(1667), QueriesPerSecond: max(part(50), 20)}
 }
 
+// hostsPerGroup is how many hosts it takes, shared out among tenants of all sizes, to give each group a rack.
+const hostsPerGroup = 18
+
+// Thinned is about so many series under the same tenants and rules. Hosts get fewer, and once the rules can spare no more, smaller.
+func (l Load) Thinned(series int) Load {
+	l.Hosts = max(series/l.SeriesPerHost, hostsPerGroup*l.Groups)
+	l.SeriesPerHost = (series + l.Hosts/2) / l.Hosts
+	return l
+}
+
 func (c Config) withDefaults() Config {
 	c.Speed, c.Duration, c.Load = cmp.Or(c.Speed, 5), cmp.Or(c.Duration, time.Minute), cmp.Or(c.Load, Small())
 	c.Nodes, c.Partitions, c.Replicas = cmp.Or(len(c.URLs), c.Nodes, 3), cmp.Or(c.Partitions, 16), cmp.Or(c.Replicas, 3)

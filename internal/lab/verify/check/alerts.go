@@ -38,6 +38,7 @@ type alerts struct {
 	open       map[world.Alert]world.Episode // the newest that is firing
 	cut        map[world.Alert]*page         // the newest, if it was cut short
 
+	healthy           []time.Duration // the delays of the windows that came before any fault
 	calm, lastRefusal time.Duration
 	slowToCatchUp     bool // has been reported
 }
@@ -168,6 +169,9 @@ func (c *Checker) window(n *record.Notice) {
 	c.report.Windows++
 	c.report.LongestDelay = max(c.report.LongestDelay, delay)
 	c.tenants[n.Tenant].longest = max(c.tenants[n.Tenant].longest, delay)
+	if c.faults.changed == 0 {
+		c.alerts.healthy = append(c.alerts.healthy, delay)
+	}
 	if !c.faults.allTouched && !c.faults.touched[n.Tenant] {
 		c.report.UntouchedDelay = max(c.report.UntouchedDelay, delay)
 	}

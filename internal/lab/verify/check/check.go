@@ -8,6 +8,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/lab/verify/record"
@@ -108,6 +109,9 @@ func (c *Checker) enter(p record.Phase) {
 func (c *Checker) Report() Report {
 	r := c.report.clone()
 	r.Elapsed = c.now
+	if delays := slices.Sorted(slices.Values(c.alerts.healthy)); len(delays) > 0 {
+		r.HealthyDelay = delays[len(delays)*99/100]
+	}
 	return r
 }
 

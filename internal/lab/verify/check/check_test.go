@@ -361,3 +361,16 @@ func TestCatchingUpIsTimedAtTrueSpeed(t *testing.T) {
 		require.Equal(t, broken, slices.ContainsFunc(s.judge().Violations, slow), until)
 	}
 }
+
+func TestTheHealthyDelayLeavesOutWhatFollowsAFault(t *testing.T) {
+	s := flawless()
+	s.add(midway, record.Event{Fault: &record.Fault{ID: 1, Kind: "pause"}})
+	for i, e := range s.events {
+		if e.Notice != nil && e.At > midway {
+			s.events[i].At += time.Second
+		}
+	}
+	report := s.judge()
+	require.Equal(t, s.w.Lateness, report.HealthyDelay)
+	require.Equal(t, s.w.Lateness+time.Second, report.LongestDelay)
+}

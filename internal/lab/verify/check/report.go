@@ -101,6 +101,7 @@ type Report struct {
 	PendingAtFault              int           // alerts that were in the middle of their `for` when a fault began
 	OnTimeInOutage              int           // windows that were on time though nodes had been out for two retry horizons
 	LongestDelay                time.Duration // from a window's end to its page
+	HealthyDelay                time.Duration // its 99th percentile before the first fault
 	UntouchedDelay              time.Duration // the same, for tenants that no fault had yet touched
 	CatchUp                     time.Duration // from the last fault or refusal until every group was on time again
 	ControlFalsePages           int           // of an evaluator with a fixed delay
@@ -131,8 +132,8 @@ func (r Report) Print(out io.Writer) error {
 		r.Writes, r.Points, r.Refused, r.RefusedWithMajority, r.Unanswered, short(r.SlowestWrite))
 	fmt.Fprintf(w, "Queries\t%d, covering %d points; %d marked or failed (%d with a live majority); slowest with a majority %s\n",
 		r.Reads, r.PointsChecked, r.Incomplete, r.IncompleteWithMajority, short(r.SlowestRead))
-	fmt.Fprintf(w, "Alerts\t%d windows, %d real pages; delay %s where no fault was, %s at most; caught up in %s; %d tenants told of a long wait\n",
-		r.Windows, r.Pages, short(r.UntouchedDelay), short(r.LongestDelay), short(r.CatchUp), r.TenantsWarned)
+	fmt.Fprintf(w, "Alerts\t%d windows, %d real pages; delay %s at p99 in good health, %s where no fault was, %s at most; caught up in %s; %d tenants told of a long wait\n",
+		r.Windows, r.Pages, short(r.HealthyDelay), short(r.UntouchedDelay), short(r.LongestDelay), short(r.CatchUp), r.TenantsWarned)
 	fmt.Fprintf(w, "Control\ta fixed delay would have raised %d false pages, %d of them from complete answers\n",
 		r.ControlFalsePages, r.ControlFalsePagesComplete)
 	if r.Tardy > 0 {

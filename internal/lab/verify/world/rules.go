@@ -102,6 +102,16 @@ func (w *World) RuleGroups(rack int) [2]string {
 	return [2]string{recording, b.String()}
 }
 
+// RuleCount is how many rules there are in all.
+func (w *World) RuleCount() (n int) {
+	for _, r := range w.Racks {
+		if r.Ruled {
+			n += len(Rules()) + 2 // with the Metronome and the recording rule
+		}
+	}
+	return n
+}
+
 // An Alert is a rule, and what it is about. Host is Any unless the rule is per host.
 type Alert struct {
 	Rule       Rule
