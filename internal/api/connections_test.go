@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 )
 
 // serve returns a way to connect to a server within the bounds, and its count of clients turned away.
@@ -47,7 +48,7 @@ func requireClosed(t *testing.T, conn net.Conn) {
 }
 
 func TestConnectionsAreShedBeforeTheyAreRefused(t *testing.T) {
-	files := &disk.Counted{FS: disk.NewMemory()}
+	files := &disk.Counted{FS: disktest.NewMemory()}
 	require.NoError(t, disk.WriteFile(files, "closed", nil))
 	_, err := files.Create("open")
 	require.NoError(t, err)

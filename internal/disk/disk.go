@@ -1,7 +1,7 @@
 // Package disk is the narrow view of a file system that Tidemark's storage is
 // written against, so that the same code runs on a real disk ([OS]), on one
-// that loses unsynced writes at a crash ([Memory]), and on one that can be made
-// slow or full ([Faulty]).
+// that loses unsynced writes at a crash (package disktest), and on one that can be
+// made slow or full ([Faulty]).
 //
 // Names are slash-separated and relative to the root, which is ".". A file's
 // contents are durable after [File.Sync]; its name, after [FS.SyncDir] on the

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 )
 
 func read(t *testing.T, fsys disk.FS, name string) string {
@@ -23,8 +24,8 @@ func read(t *testing.T, fsys disk.FS, name string) string {
 func TestEveryFSBehavesAlike(t *testing.T) {
 	for name, fsys := range map[string]disk.FS{
 		"os":     disk.OS(t.TempDir() + "/new"),
-		"memory": disk.NewMemory(),
-		"sub":    disk.Sub(disk.NewFaulty(disk.NewMemory()), "x/y"),
+		"memory": disktest.NewMemory(),
+		"sub":    disk.Sub(disk.NewFaulty(disktest.NewMemory()), "x/y"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NoError(t, fsys.MkdirAll("a/b"))
@@ -56,7 +57,7 @@ func TestEveryFSBehavesAlike(t *testing.T) {
 }
 
 func TestACrashKeepsWhatIsSyncedAndSomeOfTheRest(t *testing.T) {
-	m := disk.NewMemory()
+	m := disktest.NewMemory()
 	require.NoError(t, m.MkdirAll("gone/deep"))
 	require.NoError(t, m.RemoveAll("gone"))
 	require.NoError(t, m.MkdirAll("gone/deep"))
@@ -82,7 +83,7 @@ func TestACrashKeepsWhatIsSyncedAndSomeOfTheRest(t *testing.T) {
 }
 
 func TestAFailedAtomicWriteLeavesTheOldFileAndNothingElse(t *testing.T) {
-	m := disk.NewMemory()
+	m := disktest.NewMemory()
 	require.NoError(t, disk.WriteAtomic(m, "f", []byte("old")))
 	m.SetFree(2)
 	require.True(t, disk.IsFull(disk.WriteAtomic(m, "f", []byte("new"))))
@@ -93,7 +94,7 @@ func TestAFailedAtomicWriteLeavesTheOldFileAndNothingElse(t *testing.T) {
 
 func TestFaultsLastAsLongAsAsked(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		f := disk.NewFaulty(disk.NewMemory())
+		f := disk.NewFaulty(disktest.NewMemory())
 		write := func() (time.Duration, error) {
 			began := time.Now()
 			err := disk.WriteFile(f, "f", []byte("x"))

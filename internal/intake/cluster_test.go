@@ -21,7 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -109,7 +109,7 @@ func (c *cluster) addNode(network *peer.Network) (runs []func(context.Context) e
 	n.set = partition.NewSet(partition.Config{Store: n.store})
 	n.set.Attach(n)
 	for p := range partitions {
-		machine, err := n.set.Open(replog.Group(p), disk.NewMemory(), replog.Checkpoint{})
+		machine, err := n.set.Open(replog.Group(p), disktest.NewMemory(), replog.Checkpoint{})
 		require.NoError(c.t, err)
 		c.t.Cleanup(machine.Close)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/partition/parcel"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
@@ -34,7 +35,7 @@ func open(t testing.TB, dir disk.FS, from replog.Checkpoint) (*solo, error) {
 }
 
 func empty(t testing.TB) *solo {
-	s, err := open(t, disk.NewMemory(), replog.Checkpoint{})
+	s, err := open(t, disktest.NewMemory(), replog.Checkpoint{})
 	require.NoError(t, err)
 	return s
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
@@ -128,7 +129,7 @@ func (s scarce) SyncDir(name string) error {
 type node struct {
 	c        *cluster
 	id       peer.ID
-	memory   *disk.Memory
+	memory   *disktest.Memory
 	disk     *disk.Faulty
 	stop     context.CancelFunc
 	done     chan struct{}
@@ -151,7 +152,7 @@ func newCluster(t *testing.T) *cluster {
 // founded starts the voters on empty disks, and waits until they serve the groups.
 func (c *cluster) founded(groups int, voters ...peer.ID) *cluster {
 	for _, id := range voters {
-		n := c.start(id, disk.NewMemory())
+		n := c.start(id, disktest.NewMemory())
 		for g := range replog.Group(groups) {
 			require.NoError(c.t, n.Found(g, voters))
 		}
@@ -164,7 +165,7 @@ func (c *cluster) founded(groups int, voters ...peer.ID) *cluster {
 	return c
 }
 
-func (c *cluster) start(id peer.ID, memory *disk.Memory) *node {
+func (c *cluster) start(id peer.ID, memory *disktest.Memory) *node {
 	n := &node{c: c, id: id, memory: memory, disk: disk.NewFaulty(memory), done: make(chan struct{})}
 	var err error
 	n.Host, err = replog.Open(replog.Config{Self: id, FS: scarce{n.disk, c}, Network: n, Limits: c.limits,
@@ -186,7 +187,7 @@ func (c *cluster) start(id peer.ID, memory *disk.Memory) *node {
 }
 
 // crash cuts a node's power, and returns its disk.
-func (c *cluster) crash(id peer.ID) *disk.Memory {
+func (c *cluster) crash(id peer.ID) *disktest.Memory {
 	c.mu.Lock()
 	n := c.nodes[id]
 	delete(c.nodes, id)

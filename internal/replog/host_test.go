@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 )
@@ -56,7 +56,7 @@ func TestAcknowledgedEntriesSurviveAPowerCutOfAllNodes(t *testing.T) {
 				c.write(0, words("checkpointed", 100)...)
 				time.Sleep(20 * time.Second)
 				c.write(0, words("logged", 100)...)
-				disks := map[peer.ID]*disk.Memory{}
+				disks := map[peer.ID]*disktest.Memory{}
 				for _, id := range voters {
 					disks[id] = c.crash(id)
 				}
@@ -183,7 +183,7 @@ func TestAGroupGrowsMovesAndShrinks(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.founded(1, 1)
 		for id := peer.ID(2); id <= 5; id++ {
-			c.start(id, disk.NewMemory())
+			c.start(id, disktest.NewMemory())
 		}
 		var written []string
 		for _, voters := range [][]peer.ID{{1, 2, 3}, {4, 3, 5}, {2}, {1, 2, 5}} {
@@ -214,7 +214,7 @@ func TestADeadVoterIsReplacedAndDeletesItsReplicaWhenItReturns(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.founded(1, 1, 2, 3).write(0, "a")
 		memory := c.crash(1)
-		c.start(4, disk.NewMemory())
+		c.start(4, disktest.NewMemory())
 		c.steer(0, 2, 3, 4)
 		c.eventually("node 4 has taken its place", func() bool { return slices.Equal(c.status(4, 0).Voters, []peer.ID{2, 3, 4}) })
 		require.Equal(t, []string{"a"}, c.read(0, 4))
@@ -248,7 +248,7 @@ func TestAnOldOrEmptyDiskIsTurnedAway(t *testing.T) {
 				c.founded(1, 1, 2, 3)
 				old := c.nodes[2].memory.Crash(nil)
 				if empty {
-					old = disk.NewMemory()
+					old = disktest.NewMemory()
 				}
 				c.write(0, "a")
 				time.Sleep(2 * time.Second)
@@ -268,8 +268,8 @@ func TestADiskFromWhenItWasTheOnlyVoterWaitsForThoseThatAreWantedNow(t *testing.
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.founded(1, 1).write(0, "a")
 		old := c.nodes[1].memory.Crash(nil)
-		c.start(2, disk.NewMemory())
-		c.start(3, disk.NewMemory())
+		c.start(2, disktest.NewMemory())
+		c.start(3, disktest.NewMemory())
 		c.steer(0, 1, 2, 3)
 		c.eventually("the group has grown", func() bool { return len(c.status(2, 0).Voters) == 3 })
 		c.write(0, "b")
@@ -437,7 +437,7 @@ func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 		require.Len(t, forced, 1)
 
 		c.start(3, memory.Crash(nil))
-		c.start(4, disk.NewMemory())
+		c.start(4, disktest.NewMemory())
 		c.steer(0, 3, 4)
 		c.write(0, "b")
 		require.Equal(t, []string{"a", "b"}, c.read(0, 4))

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -79,7 +80,7 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 
 func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, disk.NewMemory(), nil)
+	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
 	sh.Append("a", Origin{}, []series.Series{point("a", start, 1, "__name__", "up")})
 	set, err := store.Select(t.Context(), everything("a"))
 	require.NoError(t, err)
@@ -92,7 +93,7 @@ func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	_, _, err = write()
 	require.ErrorIs(t, err, ErrNotOpen)
 
-	openShard(t, store, 0, disk.NewMemory(), nil).Append("a", Origin{}, []series.Series{point("a", start, 2, "__name__", "up", "other", "series")})
+	openShard(t, store, 0, disktest.NewMemory(), nil).Append("a", Origin{}, []series.Series{point("a", start, 2, "__name__", "up", "other", "series")})
 	require.ErrorIs(t, set.Read(0, &Samples{}), ErrNotOpen)
 	require.Equal(t, `{__name__="up"}`, set.Labels(0, nil).String())
 }

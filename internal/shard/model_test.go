@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard/roster"
 )
@@ -126,7 +127,7 @@ type replica struct {
 type simulation struct {
 	t        *testing.T
 	rng      *rand.Rand
-	disk     *disk.Memory
+	disk     *disktest.Memory
 	store    *Store
 	replicas []*replica
 	now      int64
@@ -358,7 +359,7 @@ func TestRandomOperationsAgreeWithAModel(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: disk.NewMemory(), now: start, width: []int{2, 6, 20, 90}[seed%4]}
+			s := &simulation{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: disktest.NewMemory(), now: start, width: []int{2, 6, 20, 90}[seed%4]}
 			for range 1 + seed%3 {
 				s.replicas = append(s.replicas, &replica{model: model{}})
 			}

@@ -10,10 +10,11 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 )
 
 func TestAnIdentityOutlivesACrash(t *testing.T) {
-	memory := disk.NewMemory()
+	memory := disktest.NewMemory()
 	first, err := Dir{memory}.Identity()
 	require.NoError(t, err)
 	again, err := Dir{memory.Crash(nil)}.Identity()
@@ -36,11 +37,11 @@ func TestAnIdentityGoesWithItsLogs(t *testing.T) {
 }
 
 func TestDamageIsNotMistakenForAnEmptyDisk(t *testing.T) {
-	for name, damage := range map[string]func(*disk.Memory, string) error{
-		"a flipped byte": func(m *disk.Memory, file string) error { return m.Corrupt(file, 3) },
-		"a lost file":    (*disk.Memory).Remove,
+	for name, damage := range map[string]func(*disktest.Memory, string) error{
+		"a flipped byte": func(m *disktest.Memory, file string) error { return m.Corrupt(file, 3) },
+		"a lost file":    (*disktest.Memory).Remove,
 	} {
-		memory := disk.NewMemory()
+		memory := disktest.NewMemory()
 		d := Dir{memory}
 		_, err := d.Identity()
 		require.NoError(t, err)
@@ -75,7 +76,7 @@ func FuzzFiles(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, data := range [][]byte{b, binary.LittleEndian.AppendUint32(slices.Clip(b), codec.Checksum(0, b))} {
-			d := Dir{disk.NewMemory()}
+			d := Dir{disktest.NewMemory()}
 			require.NoError(t, d.FS.MkdirAll(nodeDir))
 			for _, name := range []string{catalogFile, identityFile, lostFile} {
 				require.NoError(t, disk.WriteFile(d.FS, name, data))

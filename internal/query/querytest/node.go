@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/scan"
@@ -102,7 +102,7 @@ type replica struct {
 	cluster   *Cluster
 	partition series.Partition
 	shard     *shard.Shard
-	dir       *disk.Memory
+	dir       *disktest.Memory
 
 	commit, applied int // guarded by cluster.mu
 }

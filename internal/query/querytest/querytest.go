@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/peertest"
 	"github.com/harborlight/tidemark/internal/query"
@@ -66,7 +66,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	}
 	for p := range series.Partition(cfg.Partitions) {
 		for _, n := range c.Holders(p) {
-			dir := disk.NewMemory()
+			dir := disktest.NewMemory()
 			sh, err := n.store.Open(p, dir, nil)
 			require.NoError(t, err)
 			t.Cleanup(sh.Close)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
@@ -41,7 +41,7 @@ type node struct {
 
 func newNode(t testing.TB, count int) *node {
 	store := shard.New(shard.Config{})
-	sh, err := store.Open(0, disk.NewMemory(), nil)
+	sh, err := store.Open(0, disktest.NewMemory(), nil)
 	require.NoError(t, err)
 	t.Cleanup(sh.Close)
 	for i := range count {

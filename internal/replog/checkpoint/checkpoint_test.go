@@ -8,14 +8,15 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/checkpoint"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
 )
 
 // folderWith commits a checkpoint of files given as name, contents, name, ...
-func folderWith(t testing.TB, files ...string) (*disk.Memory, checkpoint.Folder, checkpoint.Manifest) {
-	memory := disk.NewMemory()
+func folderWith(t testing.TB, files ...string) (*disktest.Memory, checkpoint.Folder, checkpoint.Manifest) {
+	memory := disktest.NewMemory()
 	folder := checkpoint.Folder{FS: memory, Path: "g"}
 	require.NoError(t, folder.Dir(0).MkdirAll("."))
 	var names []string

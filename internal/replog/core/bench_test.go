@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 )
 
@@ -79,7 +80,7 @@ func newLockstep(tb testing.TB) *lockstep {
 	for id := peer.ID(1); id <= benchNodes; id++ {
 		n, err := Open(Config{
 			Now:  func() time.Duration { return 0 },
-			Self: id, FS: sink{disk.NewMemory()}, Env: lockstepEnv{c, id}, Limits: DefaultLimits(),
+			Self: id, FS: sink{disktest.NewMemory()}, Env: lockstepEnv{c, id}, Limits: DefaultLimits(),
 			Rand: rand.New(rand.NewPCG(uint64(id), 0)), Logger: slog.New(slog.DiscardHandler),
 			Open:  func(Group, disk.FS, Checkpoint) (Machine, error) { return sink{}, nil },
 			Vital: func(Group) bool { return false }, Observe: func(Event) {},

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/replog/wal"
 )
 
@@ -47,8 +48,8 @@ func (o *opened) batch(records ...string) *wal.Batch {
 }
 
 // sample writes two segments, of two batches each.
-func sample(t testing.TB) (*disk.Memory, *opened, []string) {
-	m := disk.NewMemory()
+func sample(t testing.TB) (*disktest.Memory, *opened, []string) {
+	m := disktest.NewMemory()
 	o := mustOpen(t, m)
 	require.NoError(t, o.Write(o.batch("a", "b")))
 	require.NoError(t, o.Write(o.batch("c")))
@@ -127,7 +128,7 @@ func TestReadFindsDamageAndTrimmedRecords(t *testing.T) {
 }
 
 func TestABatchThatFoundNoRoomCanBeWrittenAgain(t *testing.T) {
-	m := disk.NewMemory()
+	m := disktest.NewMemory()
 	o := mustOpen(t, m)
 	b := o.batch("a long record")
 	m.SetFree(15)
@@ -142,7 +143,7 @@ func FuzzOpen(f *testing.F) {
 	segment, _ := disk.ReadFile(m, names[0])
 	f.Add(segment)
 	f.Fuzz(func(t *testing.T, segment []byte) {
-		m := disk.NewMemory()
+		m := disktest.NewMemory()
 		require.NoError(t, disk.WriteFile(m, names[0], segment))
 		if o, err := open(m); err == nil {
 			again := mustOpen(t, m)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard/roster"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -52,10 +53,10 @@ func archiveOf(t testing.TB, dir disk.FS, all []Series) *table.Table {
 }
 
 func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
-	files := []*table.Table{archiveOf(t, disk.NewMemory(), generate(0, 500)), archiveOf(t, disk.NewMemory(), generate(500, 1200))}
+	files := []*table.Table{archiveOf(t, disktest.NewMemory(), generate(0, 500)), archiveOf(t, disktest.NewMemory(), generate(500, 1200))}
 	horizons := []int64{math.MinInt64, 600 << 16, math.MaxInt64}
 	kept := [][]Series{generate(0, 1200), generate(500, 1200), nil}
-	merged := create(t, disk.NewMemory(), func(to *table.Writer) {
+	merged := create(t, disktest.NewMemory(), func(to *table.Writer) {
 		require.NoError(t, Merge(t.Context(), to, files, func(tenant uint32) int64 { return horizons[tenant] }))
 	})
 
@@ -83,7 +84,7 @@ func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
 }
 
 func TestOneSeriesIsFoundWithoutReadingTheRest(t *testing.T) {
-	dir := &countingFS{FS: disk.NewMemory()}
+	dir := &countingFS{FS: disktest.NewMemory()}
 	file := archiveOf(t, dir, generate(0, 20_000))
 	dir.reads = 0
 	q := Query{Tenant: 1, During: roster.Between(math.MinInt64, math.MaxInt64), Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "id", "12345")}}
@@ -115,7 +116,7 @@ func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {
 func FuzzRows(f *testing.F) {
 	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x00\x01"), []byte("0123456789abcdef\x00\x02\x01a\x01b"), []byte("\x01\x01a\x01b\x00\x00\x00\x00\x00\x00\x00\x01"))
 	f.Fuzz(func(t *testing.T, key, value, posting []byte) {
-		file := create(t, disk.NewMemory(), func(w *table.Writer) {
+		file := create(t, disktest.NewMemory(), func(w *table.Writer) {
 			w.Add(append(table.AppendTenant(nil, 0), key...), value)
 			w.Add(append(table.AppendTenant(nil, 0), posting...), nil)
 		})

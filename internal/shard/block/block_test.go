@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/roster"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
 func create(t *testing.T, fill func(*table.Writer)) *table.Table {
-	w, err := table.Create(disk.NewMemory(), "block", Format())
+	w, err := table.Create(disktest.NewMemory(), "block", Format())
 	require.NoError(t, err)
 	fill(w)
 	b, err := w.Finish()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 )
 
 type row struct{ key, value []byte }
@@ -50,7 +51,7 @@ func TestCursorAgreesWithASortedList(t *testing.T) {
 		format Format
 		deep   bool
 	}{{Format{PageBytes: 4096}, false}, {Format{PageBytes: 100}, true}, {Format{400, true}, true}, {Format{8192, true}, false}} {
-		table, rows := write(t, disk.NewMemory(), c.format, 15_000)
+		table, rows := write(t, disktest.NewMemory(), c.format, 15_000)
 		require.Equal(t, c.deep, table.deep)
 		var cursor Cursor
 		cursor.Use(table)
@@ -84,7 +85,7 @@ func verifyInSteps(table *Table) (err error) {
 }
 
 func TestEveryDamagedByteIsFound(t *testing.T) {
-	dir := disk.NewMemory()
+	dir := disktest.NewMemory()
 	table, _ := write(t, dir, Format{300, true}, 80)
 	require.NoError(t, verifyInSteps(table))
 	for offset := range table.Size() {
@@ -105,7 +106,7 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 }
 
 func TestAFullDiskLeavesNoFile(t *testing.T) {
-	dir := disk.NewMemory()
+	dir := disktest.NewMemory()
 	dir.SetFree(10)
 	w, err := Create(dir, "t", Format{PageBytes: 100})
 	require.NoError(t, err)
@@ -119,7 +120,7 @@ func TestAFullDiskLeavesNoFile(t *testing.T) {
 // FuzzTable gets past the checksums by writing them itself: the file is one page and a footer.
 func FuzzTable(f *testing.F) {
 	for _, format := range []Format{{4096, false}, {4096, true}} {
-		dir := disk.NewMemory()
+		dir := disktest.NewMemory()
 		table, rows := write(f, dir, format, 20)
 		data, _ := disk.ReadFile(dir, "t")
 		end := table.root.entries[0].size
@@ -129,7 +130,7 @@ func FuzzTable(f *testing.F) {
 		data := binary.LittleEndian.AppendUint32(slices.Clone(page), checksum(page, 0))
 		sum := checksum(footer, int64(len(data)))
 		data = binary.LittleEndian.AppendUint32(append(data, footer...), uint32(len(footer)))
-		dir := disk.NewMemory()
+		dir := disktest.NewMemory()
 		require.NoError(t, disk.WriteFile(dir, "t", append(binary.LittleEndian.AppendUint32(data, sum), magic...)))
 		table, err := Open(dir, "t", sum)
 		if err != nil {

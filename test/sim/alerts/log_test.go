@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -56,7 +57,7 @@ type proposal struct {
 }
 
 func (w *world) newLog(p series.Partition) *log {
-	g := &log{w: w, id: p, files: disk.NewMemory()}
+	g := &log{w: w, id: p, files: disktest.NewMemory()}
 	for _, i := range w.Rand.Perm(len(w.nodes))[:min(3, len(w.nodes))] {
 		g.voters = append(g.voters, w.nodes[i])
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/core"
 	"github.com/harborlight/tidemark/test/sim"
@@ -289,7 +290,7 @@ func (w *world) loseData() {
 	case 1:
 		// A node that founded a group alone would have nobody to ask.
 		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.founders, []peer.ID{n.id}) }) {
-			w.spoil(n, sim.Pick(w, groups...), disk.NewMemory())
+			w.spoil(n, sim.Pick(w, groups...), disktest.NewMemory())
 		}
 	case 2:
 		w.spoil(n, sim.Pick(w, groups...), n.disk.Crash(nil))
@@ -305,7 +306,7 @@ func (w *world) loseData() {
 
 // spoil restarts a node from an old disk, at the worst time: it has just helped
 // to commit entries that only the leader shares, and the leader is cut off.
-func (w *world) spoil(n *node, g *group, old *disk.Memory) {
+func (w *world) spoil(n *node, g *group, old *disktest.Memory) {
 	for _, g := range w.groups {
 		for deadline, before := w.Now+10*time.Second, g.acknowledged; g.acknowledged < before+2; w.Pass(100 * ms) {
 			w.Require(w.Now < deadline, "no healing: group %d takes no writes", g.id)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog/core"
 	"github.com/harborlight/tidemark/test/sim"
@@ -19,7 +20,7 @@ import (
 type node struct {
 	w    *world
 	id   peer.ID
-	disk *disk.Memory
+	disk *disktest.Memory
 	life *life // nil while it is down
 
 	syncTime                  time.Duration
@@ -42,7 +43,7 @@ type life struct {
 
 func (w *world) newNode() *node {
 	w.lastID++
-	return &node{w: w, id: w.lastID, disk: disk.NewMemory(), syncTime: sim.Pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
+	return &node{w: w, id: w.lastID, disk: disktest.NewMemory(), syncTime: sim.Pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
 }
 
 func (n *node) start() {

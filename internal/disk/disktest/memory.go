@@ -1,4 +1,7 @@
-package disk
+// Package disktest has a disk for tests and simulations, which can lose power, fill up and corrupt a byte.
+//
+// It promises no more than [disk.FS] does: what was synced survives a crash, and anything else may or may not.
+package disktest
 
 import (
 	"io"
@@ -10,9 +13,11 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"github.com/harborlight/tidemark/internal/disk"
 )
 
-// Memory is an FS in memory that knows what has been synced, and so what a
+// Memory is a disk.FS in memory that knows what has been synced, and so what a
 // power cut could take away.
 type Memory struct {
 	mu       sync.Mutex
@@ -126,7 +131,7 @@ func (m *Memory) isDir(dir string) bool {
 
 func notExist(op, name string) error { return &fs.PathError{Op: op, Path: name, Err: fs.ErrNotExist} }
 
-func (m *Memory) Create(name string) (File, error) {
+func (m *Memory) Create(name string) (disk.File, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	name = path.Clean(name)
@@ -138,7 +143,7 @@ func (m *Memory) Create(name string) (File, error) {
 	return memoryFile{m, n}, nil
 }
 
-func (m *Memory) Open(name string) (f File, err error) {
+func (m *Memory) Open(name string) (f disk.File, err error) {
 	err = m.withFile("open", name, func(n *inode) { f = memoryFile{m, n} })
 	return f, err
 }
