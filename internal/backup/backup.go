@@ -9,6 +9,7 @@
 //   - The manifest is written last, so a backup without one is not a backup.
 //   - No archive is read before its checksum has been compared with the manifest's.
 //   - A restore can be run again, because points are stored once.
+//   - A restore deletes no point, so it never shortens the retention of a tenant that is there already.
 //
 // docs/formats/backup.md describes the files.
 package backup
@@ -102,7 +103,7 @@ func Take(ctx context.Context, from client.Cluster, to Vault, progress Progress)
 		return m, err
 	}
 	// The catalog comes last, so that it knows every tenant that the archives do, and how wide it is to be.
-	if err := from.Get(ctx, "/admin/backup/catalog", &m.Catalog); err != nil {
+	if err := get(ctx, from, "/admin/backup/catalog", &m.Catalog); err != nil {
 		return m, err
 	}
 	return m, m.save(ctx, to)

@@ -53,7 +53,7 @@ func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, 
 		return done, err
 	}
 	if len(only) == 0 {
-		if err := r.configure(ctx, tenant.Template, r.Catalog.Template); err != nil {
+		if err := r.restoreTemplate(ctx); err != nil {
 			return done, err
 		}
 	}
@@ -115,28 +115,58 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 	if err != nil {
 		return err
 	}
-	return send(ctx, r.to, http.MethodPut, "/admin/tenants/"+url.PathEscape(id), body)
+	return send(ctx, r.to, http.MethodPut, tenantPath(id), body)
 }
+
+const tenantsPath = "/admin/tenants"
+
+func tenantPath(id string) string { return tenantsPath + "/" + url.PathEscape(id) }
 
 func writeLimits() []string {
 	return []string{"max_series", "max_new_series_per_second", "max_points_per_second", "max_labels_per_series", "max_label_bytes", "max_rules"}
 }
 
+// restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
+func (r *restore) restoreTemplate(ctx context.Context) error {
+	var tenants []struct{}
+	var here tenant.Settings
+	if err := get(ctx, r.to, tenantsPath, &tenants); err != nil {
+		return err
+	}
+	if err := get(ctx, r.to, tenantPath(tenant.Template), &here); err != nil {
+		return err
+	}
+	o := r.Catalog.Template.Merge(nil)
+	if len(tenants) > 0 && here.RetentionDays > r.catalog.Template().RetentionDays {
+		delete(o, "retention_days")
+	}
+	return r.configure(ctx, tenant.Template, o)
+}
+
+// liftLimits gives a tenant its settings, but no write limits. It keeps any greater width or retention
+// that it has here: a tenant is never narrowed, and a shorter retention would delete points.
 func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
+	var here tenant.Settings
+	err := get(ctx, r.to, tenantPath(t.ID), &here)
+	exists := err == nil
+	if client.StatusOf(err) == http.StatusNotFound {
+		err = get(ctx, r.to, tenantPath(tenant.Template), &here)
+	}
+	if err != nil {
+		return err
+	}
+
 	o := r.catalog.Overrides(t.ID).Merge(nil)
 	for _, name := range writeLimits() {
 		o[name] = json.RawMessage("0")
-	}
-	// What the tenant is given here already stays if it is more: a tenant is never narrowed.
-	var here tenant.Settings
-	if r.to.Get(ctx, "/admin/tenants/"+url.PathEscape(t.ID), &here) != nil {
-		_ = r.to.Get(ctx, "/admin/tenants/"+tenant.Template, &here) // The change below reports a failure.
 	}
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
 	}
 	if here.RetentionDays < t.Settings.RetentionDays {
 		o["retention_days"] = json.RawMessage(fmt.Sprint(t.Settings.RetentionDays))
+	} else if exists && here.RetentionDays > t.Settings.RetentionDays {
+		delete(o, "retention_days")
 	}
 	return r.configure(ctx, t.ID, o)
 }

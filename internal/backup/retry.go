@@ -26,6 +26,11 @@ func send(ctx context.Context, to client.Cluster, method, path string, body []by
 	})
 }
 
+// get asks until the cluster answers.
+func get(ctx context.Context, from client.Cluster, path string, answer any) error {
+	return retry(ctx, func(int) error { return from.Get(ctx, path, answer) })
+}
+
 func retry(ctx context.Context, try func(attempt int) error) error {
 	for attempt, began := 0, time.Now(); ; attempt++ {
 		err := try(attempt)

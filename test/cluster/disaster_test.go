@@ -77,6 +77,28 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 	}
 }
 
+func TestARestoreShortensNobodysRetention(t *testing.T) {
+	t.Parallel()
+	n, place := start(t, 1).Nodes[0], t.TempDir()
+	retain := func(days string) {
+		for _, id := range []string{"_default", "a"} {
+			require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/tenants/"+id, `{"retention_days": `+days+`}`).status)
+		}
+	}
+	retain("1")
+	shell{node: n}.run(t, "backup "+place, 0, "1 tenant")
+	retain("30")
+	(&feed{tenant: "newer"}).write(t, n.URL)
+	empty := start(t, 1).Nodes[0]
+
+	for node, want := range map[*rig.Node]map[string]float64{n: {"a": 30, "newer": 30}, empty: {"a": 1, "_default": 1}} {
+		shell{node: node}.run(t, "restore "+place, 0, "1 tenant")
+		for id, days := range want {
+			require.Equal(t, days, decode[map[string]any](t, call("GET", node.URL+"/admin/tenants/"+id, ""))["retention_days"], id)
+		}
+	}
+}
+
 // Nodes write under a new width as soon as its fences stand, which the catalog may hear of much later.
 func TestABackupKeepsWhatWasWrittenUnderAWidthThatItsCatalogLacks(t *testing.T) {
 	t.Parallel()
