@@ -168,6 +168,16 @@ func TestAnOversizedFormIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusRequestEntityTooLarge, w.Code)
 }
 
+func TestAQueryThatWouldTakeMinutesToFormatIsRefused(t *testing.T) {
+	s := start(t)
+	format := func(query string) int {
+		return s.call(http.MethodPost, "format_query", url.Values{"query": {query}}).Code
+	}
+	require.Equal(t, http.StatusOK, format(strings.Repeat(`rate(cpu.load{host="a"}[5m]) or `, 100)+"up"))
+	nested := strings.Repeat("(", 200) + `up{host="` + strings.Repeat("a", 100_000) + `"}` + strings.Repeat(")", 200)
+	require.Equal(t, http.StatusUnprocessableEntity, format(nested))
+}
+
 func FuzzNumbersAreWrittenInFull(f *testing.F) {
 	for _, v := range []float64{0, math.Copysign(0, -1), 1, -7, 0.1, 0.07, 123.456, 1 << 53, 1e21, 1e-7, 5e-324, 1.0000000000000002, 99999999.999, math.Inf(-1)} {
 		f.Add(v)

@@ -6,25 +6,45 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/budget"
 )
 
+// maxFormatWork bounds a query's length times the square of its depth. Prometheus's formatter prints
+// each subexpression once for every level above it, and cannot be interrupted.
+const maxFormatWork = 1 << 30
+
 func formatQuery(q *request) (*response, error) {
-	return q.syntax(func(expr parser.Expr) any { return expr.Pretty(0) })
-}
-
-func parseQuery(q *request) (*response, error) {
-	return q.syntax(func(expr parser.Expr) any { return tree(expr) })
-}
-
-func (q *request) syntax(show func(parser.Expr) any) (*response, error) {
-	if q.require("query"); q.err != nil {
-		return nil, q.err
-	}
-	expr, err := query.Parse(q.Form.Get("query"))
+	expr, err := q.expression()
 	if err != nil {
 		return nil, err
 	}
-	return &response{data: value(show(expr))}, nil
+	if levels := depth(expr); levels*levels*len(q.Form.Get("query")) > maxFormatWork {
+		return nil, budget.Exceeded("query_length", "it is nested %d deep, which is too much to format at its length", levels)
+	}
+	return &response{data: value(expr.Pretty(0))}, nil
+}
+
+func depth(n parser.Node) (levels int) {
+	for child := range parser.ChildrenIter(n) {
+		levels = max(levels, depth(child))
+	}
+	return levels + 1
+}
+
+func parseQuery(q *request) (*response, error) {
+	expr, err := q.expression()
+	if err != nil {
+		return nil, err
+	}
+	return &response{data: value(tree(expr))}, nil
+}
+
+func (q *request) expression() (parser.Expr, error) {
+	q.require("query")
+	if q.err != nil {
+		return nil, q.err
+	}
+	return query.Parse(q.Form.Get("query"))
 }
 
 // tree gives an expression the shape that Prometheus's query explainer reads.
