@@ -131,7 +131,10 @@ type groupState struct {
 }
 
 func (c *invocation) listRules() error {
-	answer, err := get[struct{ Data json.RawMessage }](c, "/api/v1/rules")
+	answer, err := get[struct {
+		Data     json.RawMessage
+		Warnings []string
+	}](c, "/api/v1/rules")
 	if err != nil {
 		return err
 	}
@@ -139,7 +142,7 @@ func (c *invocation) listRules() error {
 	if err := json.Unmarshal(answer.Data, &data); err != nil {
 		return err
 	}
-	return c.show(answer.Data, func(t table) {
+	err = c.show(answer.Data, func(t table) {
 		t.row("GROUP", "RULE", "STATE", "ALERTS", "EVALUATED TO", "NOTE")
 		for _, g := range data.Groups {
 			for _, r := range g.Rules {
@@ -147,4 +150,8 @@ func (c *invocation) listRules() error {
 			}
 		}
 	})
+	if err == nil && len(answer.Warnings) > 0 {
+		return attention("%s", strings.Join(answer.Warnings, "; "))
+	}
+	return err
 }

@@ -69,6 +69,7 @@ func TestTheCommandLineShowsAndChangesACluster(t *testing.T) {
 	c.Nodes[2].Kill()
 	sh.node = c.Nodes[3]
 	sh.run(t, "query cpu.load", 3, "incomplete:")
+	sh.run(t, "rules list", 3, "incomplete:")
 	eventually(t, func(t *assert.CollectT) { sh.run(t, "status", 3, "is down", "no leader", "partition_unavailable") })
 }
 
@@ -90,7 +91,7 @@ func TestRuleFilesAreCheckedComparedAndApplied(t *testing.T) {
 	sh.run(t, "rules diff hosts.yml", 3, "+name: first", "differs in 2 groups")
 	sh.run(t, "rules apply hosts.yml", 0, "created  hosts/second/two")
 	sh.run(t, "rules diff hosts.yml", 0)
-	sh.run(t, "rules list", 0, "Down", "inactive")
+	eventually(t, func(t *assert.CollectT) { sh.run(t, "rules list", 0, "Down", "inactive") })
 	write(second + "up == 1\n")
 	sh.run(t, "rules diff hosts.yml", 3, "-    expr: up == 0", "+    expr: up == 1")
 	write("")

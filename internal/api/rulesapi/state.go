@@ -73,7 +73,7 @@ type alertJSON struct {
 }
 
 func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
-	groups, _ := a.groups(r, tenant)
+	groups, current := a.groups(r, tenant)
 	statuses := a.reporter.Status(r.Context(), groups)
 	alerts := []alertJSON{}
 	for _, g := range statuses {
@@ -82,7 +82,7 @@ func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 		}
 	}
 	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
-	a.answer(w, r, tenant, map[string]any{"alerts": alerts}, statuses)
+	a.answer(w, r, tenant, map[string]any{"alerts": alerts}, statuses, current)
 }
 
 func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
@@ -91,7 +91,7 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	all, _ := a.groups(r, tenant)
+	all, current := a.groups(r, tenant)
 	data := map[string]any{}
 	var sources []*catalog.RuleGroup
 	parsed := map[*catalog.RuleGroup]*rule.Group{}
@@ -115,27 +115,47 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		groups[i] = describe(parsed[status.Source], status, f.excludeAlerts)
 	}
 	data["groups"] = groups
-	a.answer(w, r, tenant, data, statuses)
+	a.answer(w, r, tenant, data, statuses, current)
 }
 
-// answer marks the data as incomplete if the state of some group is unknown.
-func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, data any, statuses []alert.GroupStatus) {
-	missing := []series.Partition{}
-	for _, g := range statuses {
-		if !g.Known {
-			missing = append(missing, g.Source.Home)
-		}
-	}
-	slices.Sort(missing)
-	missing = slices.Compact(missing)
-	body := map[string]any{
-		"status": "success", "data": data,
-		"tidemark": map[string]any{"complete": len(missing) == 0, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": missing},
-	}
+// answer marks the data as incomplete if the list of groups may not be current, or the state of one is unknown.
+func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, data any, statuses []alert.GroupStatus, current bool) {
+	missing := unknownPartitions(statuses)
+	var warnings []string
 	if len(missing) > 0 {
-		body["warnings"] = []string{fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing)}
+		warnings = append(warnings,
+			fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing))
+	}
+	if !current {
+		warnings = append(warnings, "incomplete: the catalog cannot be reached, so the latest changes to the rules may be missing")
+	}
+	switch partial, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("partial_response"), "true")); {
+	case err != nil:
+		rest.Fail(w, http.StatusBadRequest, "partial_response must be true or false")
+		return
+	case !partial && warnings != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "%s", warnings[0])
+		return
+	}
+
+	body := map[string]any{"status": "success", "data": data, "tidemark": map[string]any{
+		"complete": warnings == nil, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": missing,
+	}}
+	if warnings != nil {
+		body["warnings"] = warnings
 	}
 	rest.JSON(w, http.StatusOK, body)
+}
+
+func unknownPartitions(statuses []alert.GroupStatus) []series.Partition {
+	unknown := []series.Partition{}
+	for _, g := range statuses {
+		if !g.Known {
+			unknown = append(unknown, g.Source.Home)
+		}
+	}
+	slices.Sort(unknown)
+	return slices.Compact(unknown)
 }
 
 func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) groupJSON {
