@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -78,6 +79,7 @@ type Engine struct {
 	seats     *budget.Seats
 	admission *budget.Admission
 	memory    *budget.Memory
+	reserve   *budget.Reserve // not the server's, for which its holder waits
 	metrics   *metrics
 }
 
@@ -92,8 +94,12 @@ func New(cfg Config) *Engine {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cores := budget.NewCores(cfg.Clock, cfg.Machine)
 
-	e := &Engine{cfg: cfg, admission: budget.NewAdmission(cfg.Clock, cfg.Machine), seats: budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())), memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory))}
-	e.memory.NodeFree = cfg.Free
+	e := &Engine{
+		cfg: cfg, admission: budget.NewAdmission(cfg.Clock, cfg.Machine),
+		seats:  budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())),
+		memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory), cfg.Free),
+	}
+	e.reserve = e.memory.NewReserve()
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.stock = newStock(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
@@ -132,20 +138,45 @@ func (e *Engine) lookUp(ctx context.Context, id string, patience time.Duration) 
 	return t, err == nil
 }
 
-// run gives f a read of the tenant, and another if the tenant turns out to have been widened.
+// run gives f a read of the tenant, and another for as long as a fresh start can cure what went wrong.
 func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.Context, *read) error) (Coverage, Stats, error) {
-	r := &read{Engine: e, id: id, options: o, began: e.cfg.Clock.Mono(), lease: e.memory.Lease(id)}
-	if o.Linger {
+	r := &read{Engine: e, id: id, options: o, began: e.cfg.Clock.Mono(), lease: e.memory.Lease(id), batch: math.MaxInt}
+	err := r.attempt(ctx, f)
+	for err != nil {
+		var next *read
+		if next, err = r.again(ctx, err); err != nil {
+			break
+		}
+		r, err = next, next.attempt(ctx, f)
+	}
+	if err == nil && o.Linger {
 		context.AfterFunc(ctx, r.lease.Release)
 	} else {
-		defer r.lease.Release()
-	}
-	err := r.attempt(ctx, f)
-	for errors.Is(err, errWidened) {
-		r.options.View = nil
-		err = r.attempt(ctx, f)
+		r.lease.Release()
 	}
 	stats := r.finish()
 	e.metrics.observe(o, r.coverage, stats, err)
 	return r.coverage, stats, err
+}
+
+// again returns the read that follows one that has failed, or the final error. A rule
+// gets one whenever it lacked memory that it could have had on a better day.
+func (r *read) again(ctx context.Context, err error) (*read, error) {
+	r.lease.Release()
+	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), batch: r.batch}
+	next.stats.Calls = r.finish().Calls
+	switch {
+	case errors.Is(err, errWidened):
+		next.options.View = nil
+	case !r.options.Background:
+		return nil, err
+	case r.lease.Crowded():
+		next.lease, err = r.reserve.Lease(ctx)
+		return next, err
+	case errors.Is(err, errTooMuchForANode) && min(r.batch, r.tenant.Layout.Width()) > 1:
+		next.batch = max(1, min(r.batch, r.tenant.Layout.Width())/8)
+	default:
+		return nil, err
+	}
+	return next, nil
 }

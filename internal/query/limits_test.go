@@ -61,15 +61,16 @@ func TestMemoryIsBoundedAndComesBack(t *testing.T) {
 	})
 }
 
-// A rule that is over a limit fails, and its window is gone. One that finds the cluster unavailable waits.
 func TestANodeThatOthersHaveFilledBlamesNoQuery(t *testing.T) {
 	simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
 		ask := func(expr string, full []*querytest.Node) error {
 			for _, n := range w.Nodes {
-				n.Full.Store(slices.Contains(full, n))
+				if n.Taken.Store(0); slices.Contains(full, n) {
+					n.Taken.Store(querytest.NodeMemory)
+				}
 			}
 			defer synctest.Wait()
-			_, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(epoch), time.UnixMilli(epoch+3000), time.Millisecond, query.Options{Background: true})
+			_, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(epoch), time.UnixMilli(epoch+3000), time.Millisecond, query.Options{})
 			return err
 		}
 		for expr, full := range map[string][]*querytest.Node{"up": w.Nodes[:1], "timestamp(up)": w.Nodes[:1], "stddev by (host) (up)": w.Nodes[1:]} {

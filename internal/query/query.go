@@ -49,12 +49,13 @@ func (f failure) Unwrap() []error { return []error{f.kind, f.cause} }
 // Options are a caller's wishes for one query. The zero value suits a dashboard.
 type Options struct {
 	// Background work, such as rules, yields to dashboards. It is not counted
-	// against the tenant's concurrent queries, so its caller must bound it.
+	// against the tenant's concurrent queries, so its caller must bound it. It is
+	// over a limit only if it would be on an idle cluster too: of its time, only work counts.
 	Background bool
 	// View, if set, saves the query its own probe, and perhaps its calls. The answer then holds
 	// everything acknowledged before Engine.View was called.
 	View *View
-	// Timeout, if set, shortens the tenant's limit on time.
+	// Timeout, if set, shortens the tenant's limit on a dashboard's time.
 	Timeout time.Duration
 	// Lookback, if set, replaces the five minutes for which a point stays current.
 	Lookback time.Duration

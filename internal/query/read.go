@@ -30,9 +30,15 @@ const (
 	// unservedLimit is how long a partition with a majority may go without a
 	// replica that can serve it before it is named missing.
 	unservedLimit = 10 * time.Second
+	// backgroundPatience is how long background work may wait, on top of the time that it may work.
+	backgroundPatience = 10 * time.Minute
 )
 
-var errWidened = errors.New("the tenant has been widened")
+var (
+	errWidened = errors.New("the tenant has been widened")
+	// errTooMuchForANode marks a limit that a node might keep with fewer partitions to read at once.
+	errTooMuchForANode = errors.New("too much for one node")
+)
 
 // read is one query's dealings with the cluster.
 type read struct {
@@ -41,6 +47,9 @@ type read struct {
 	options Options
 	began   time.Duration
 	lease   *budget.Lease
+	batch   int // the most partitions to read at once
+	// stop ends the read with an error.
+	stop context.CancelCauseFunc
 	// passDoor makes room for another query to come in.
 	passDoor  func()
 	leaveSeat func() // nil without one
@@ -52,6 +61,7 @@ type read struct {
 
 	maxSeries, maxPoints int64 // 0 is no limit
 	maxConcurrent        int
+	maxWork              time.Duration // for background work, in place of a limit on all its time
 
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
@@ -69,11 +79,9 @@ func (r *read) timed(d *time.Duration) func() {
 
 // attempt runs f once the query has been let in.
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
-	r.coverage, r.fetched = Coverage{}, false
 	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
 		r.tenant, r.survey = v.tenant, v.survey
 	} else {
-		r.survey = nil
 		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
 	}
 	settings := tenant.Defaults()
@@ -83,6 +91,8 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	r.maxSeries, r.maxPoints, r.maxConcurrent = int64(settings.MaxQuerySeries), settings.MaxQueryPoints, settings.MaxConcurrentQueries
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
+	ctx, r.stop = context.WithCancelCause(ctx)
+	defer r.stop(nil)
 	defer func() {
 		if bug := recover(); bug != nil {
 			r.cfg.Logger.Error("a query met a bug; please report it", "tenant", r.id, "panic", bug, "stack", string(debug.Stack()))
@@ -121,6 +131,10 @@ func (t timeLimit) Error() string {
 
 func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Context, context.CancelFunc) {
 	t := timeLimit{"max_query_seconds", s.QueryTimeout()}
+	if r.options.Background {
+		r.maxWork = t.limit
+		return context.WithTimeoutCause(ctx, t.limit+backgroundPatience, failure{ErrUnavailable, errors.New("the query waited too long for busy nodes")})
+	}
 	if wish := r.options.Timeout; wish > 0 && (t.limit == 0 || wish < t.limit) {
 		t = timeLimit{"timeout", wish}
 	}
@@ -159,7 +173,7 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 		return nil, err
 	}
 	for n, i := range seamed {
-		stitched, err := r.server.Stitch(ctx, r.id, r.options.Background, &all[i], results[len(tasks)+n])
+		stitched, err := r.server.Stitch(ctx, r.request(nil), r.lease, &all[i], results[len(tasks)+n])
 		if err != nil {
 			return nil, err
 		}
@@ -170,9 +184,13 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 
 func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
 	results := make([][][]byte, len(tasks))
-	replies, err := r.gather(ctx, tasks)
-	if err != nil {
-		return nil, err
+	var replies []*scan.Reply
+	for partitions := range slices.Chunk(r.tenant.Layout.Partitions(), r.batch) {
+		more, err := r.gather(ctx, tasks, partitions)
+		if err != nil {
+			return nil, err
+		}
+		replies = append(replies, more...)
 	}
 	widened, cost := false, time.Duration(0)
 	for _, reply := range replies {
@@ -194,7 +212,6 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
 		if _, err := r.cfg.Catalog.Widened(ctx, r.tenant); err == nil {
-			r.stats.Series, r.stats.Points = 0, 0
 			return nil, errWidened
 		}
 		r.coverage.Complete = false
@@ -204,14 +221,14 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 
 // gather returns replies that cover each partition at most once, and names
 // missing every partition that they do not cover in full.
-func (r *read) gather(ctx context.Context, tasks []scan.Task) (replies []*scan.Reply, err error) {
+func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []series.Partition) (replies []*scan.Reply, err error) {
 	leaveLine, err := r.lineUp(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
 	defer leaveLine()
 	defer r.timed(&r.stats.Fetch)()
-	partitions, alive, patience := r.tenant.Layout.Partitions(), r.survey, firstPatience
+	alive, patience := r.survey, firstPatience
 	var giveUpAt time.Duration
 	for {
 		for _, p := range partitions {
@@ -300,13 +317,18 @@ func (r *read) miss(p series.Partition) {
 	}
 }
 
+func (r *read) request(tasks []scan.Task) scan.Request {
+	return scan.Request{
+		Tenant: r.id, Width: r.tenant.Layout.Width(), Background: r.options.Background, Tasks: tasks,
+		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork,
+	}
+}
+
 // job asks of missing partitions only what their replicas have.
 func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duration) fanout.Job[*scan.Reply] {
 	t, needs, missing := r.tenant, r.survey, slices.Clone(r.coverage.Missing)
-	request := scan.Request{
-		Tenant: t.ID, Width: t.Layout.Width(), Background: r.options.Background, Patience: patience, Tasks: tasks,
-		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints,
-	}
+	request := r.request(tasks)
+	request.Patience = patience
 	return fanout.Job[*scan.Reply]{
 		Survey: alive, Cost: r.costs.expect(shapeOf(t.ID, tasks), r.options.Background), Patient: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []series.Partition, error) {
@@ -358,6 +380,9 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	}
 	if reply.Err != nil {
 		stats.Outcome = reply.Err.Error()
+		if excess, ok := reply.Err.(*budget.Excess); ok && excess.Limit == budget.QueryMemory {
+			return nil, nil, failure{errTooMuchForANode, excess}
+		}
 		return nil, nil, reply.Err
 	}
 	return reply, reply.Refused, r.lease.Grow(int64(len(body)))

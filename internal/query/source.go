@@ -88,7 +88,13 @@ func (s *source) fetch() error {
 	for _, set := range waiting {
 		tasks = append(tasks, set.tasks...)
 	}
+	if s.job != nil {
+		s.turn.End()
+	}
 	results, err := s.read.fetch(s.ctx, tasks)
+	if s.job != nil && err == nil {
+		err = s.turn.Pause()
+	}
 	for _, set := range waiting {
 		if err == nil {
 			err = set.fill(results[:len(set.tasks)])
@@ -125,6 +131,7 @@ func (set *selection) fill(results [][][]byte) (err error) {
 func (s *source) reserve(series, samples int64, handled float64) error {
 	if s.handled += handled; s.handled > heavyAbove && s.job == nil {
 		s.job = s.heavy.Open(s.read.id, s.read.options.Background)
+		s.job.Limit(s.read.maxWork, func() { s.read.stop(scan.TooLong(s.read.maxWork)) })
 		s.job.Expect(int(s.handled / handledPerTurn))
 		var err error
 		if s.turn, err = s.job.Begin(s.ctx); err != nil {

@@ -82,7 +82,7 @@ func (s *stock) evaluate(ctx context.Context, r *read, text string, at span, car
 	case source.err != nil:
 		return nil, nil, source.err
 	case tooLarge:
-		return nil, nil, budget.Exceeded("memory", "it would hold more than %d samples at once; select fewer series, aggregate, or use a longer step", s.maxSamples)
+		return nil, nil, budget.Exceeded(budget.QueryMemory, "it would hold more than %d samples at once; select fewer series, aggregate, or use a longer step", s.maxSamples)
 	case result.Err != nil:
 		return nil, nil, failure{ErrExecution, result.Err}
 	}

@@ -27,7 +27,7 @@ const (
 	itemBytes     = 48
 	maxErrorBytes = 512
 	// limitStrikes is how often a healthy rule must hit a query limit in one window
-	// before it is blamed: a node that was paused runs out of time too.
+	// before it is blamed: a node that is paused in mid-query seems to have worked all that time.
 	limitStrikes = 3
 )
 

@@ -18,7 +18,7 @@ func errorOf(_ func(), err error) error { return err }
 
 func TestATenantMayHoldAsMuchMemoryAsItLeaves(t *testing.T) {
 	const mib = 1 << 20
-	memory := budget.NewMemory(1000 * mib)
+	memory := budget.NewMemory(1000*mib, nil)
 	fill := func(tenant string) (*budget.Lease, int) {
 		lease, n := memory.Lease(tenant), 0
 		for ; lease.Grow(mib) == nil; n++ {

@@ -94,11 +94,13 @@ func (c *Cores) Count() int { return c.machine.Cores() }
 
 // Job is one query's work on one node. Several goroutines may take turns for it at once.
 type Job struct {
-	cores   *Cores
-	class   *class
-	account *account
-	number  uint64
-	waited  atomic.Int64
+	cores     *Cores
+	class     *class
+	account   *account
+	number    uint64
+	waited    atomic.Int64
+	limit     time.Duration
+	overLimit func()
 
 	// Guarded by cores.mu:
 	served, coming, size time.Duration
@@ -143,6 +145,9 @@ func (c *Cores) forget(now time.Duration) {
 }
 
 func (c *Cores) classes() [2]*class { return [...]*class{&c.dashboards, &c.background} }
+
+// Limit, before the first turn, has f called if the turns take longer than d in all, even in the middle of one. 0 is no limit.
+func (j *Job) Limit(d time.Duration, f func()) { j.limit, j.overLimit = d, f }
 
 // Expect says about how many more turns the job needs, so that it waits behind
 // smaller jobs from now on, and not only once it has had more than they.

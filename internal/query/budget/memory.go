@@ -1,54 +1,65 @@
 package budget
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 )
 
-// NodeMemory is the one Limit that is not the query's fault: it would have been within the pool, had the node any room.
-const NodeMemory = "node_memory"
-
-// pocketMoney is what each query may use without asking, so that small queries are
-// never refused because of large ones. A full house of them must fit a small node too.
-func (m *Memory) pocketMoney() int64 { return min(1<<20, m.size/256) }
+// The limits on memory.
+const (
+	// QueryMemory is a tenant's share. For a Lease from a Reserve, it is the most that any query may hold.
+	QueryMemory = "memory"
+	// NodeMemory is the one Limit that is not the tenant's fault.
+	NodeMemory = "node_memory"
+)
 
 // Memory is the bytes that a node's queries may hold between them. A tenant may
 // hold as much as it leaves free: half if it is alone, and a third each for two.
 // So there is always room for a newcomer, and the greediest is refused first.
 type Memory struct {
-	// NodeFree, if set, says how much the whole node has left. The pool shrinks to half of it.
-	NodeFree func() int64
+	size     int64
+	nodeFree func() int64
 
-	size int64
-
-	mu   sync.Mutex
-	free int64
-	held map[string]int64
+	mu       sync.Mutex
+	shared   int64 // held by all tenants
+	reserved int64 // held from Reserves
+	held     map[string]int64
 }
 
-// NewMemory returns a pool of size bytes.
-func NewMemory(size int64) *Memory {
-	return &Memory{size: size, free: size, held: map[string]int64{}}
+// NewMemory returns a pool of size bytes. If nodeFree is not nil, it says how
+// much the whole node has left, and the pool shrinks to half of that.
+func NewMemory(size int64, nodeFree func() int64) *Memory {
+	if nodeFree == nil {
+		nodeFree = func() int64 { return 4 * size }
+	}
+	return &Memory{size: size, nodeFree: nodeFree, held: map[string]int64{}}
 }
 
 // Most is the most that one query can ever hold.
 func (m *Memory) Most() int64 { return m.size / 2 }
 
+// pocketMoney is what each query may use without asking, so that small queries are
+// never refused because of large ones. A full house of them must fit a small node too.
+func (m *Memory) pocketMoney() int64 { return min(1<<20, m.size/256) }
+
 // Used is how much is held now.
 func (m *Memory) Used() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.size - m.free
+	return m.shared + m.reserved
 }
 
 // Lease is one query's memory. It is safe for concurrent use.
 type Lease struct {
-	pool   *Memory
-	tenant string
-	asked  atomic.Int64
+	pool    *Memory
+	tenant  string
+	reserve *Reserve // nil if it is part of the tenant's share
+	asked   atomic.Int64
 
-	held     int64 // guarded by pool.mu
-	released bool
+	// Guarded by pool.mu:
+	held              int64
+	crowded, released bool
 }
 
 // Lease starts an empty Lease.
@@ -56,31 +67,59 @@ func (m *Memory) Lease(tenant string) *Lease { return &Lease{pool: m, tenant: te
 
 // Grow accounts for n more bytes, or refuses them.
 func (l *Lease) Grow(n int64) error {
-	if n == 0 || l.asked.Add(n) <= l.pool.pocketMoney() {
+	m := l.pool
+	if n == 0 || l.asked.Add(n) <= m.pocketMoney() {
 		return nil
 	}
-	m := l.pool
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l.released {
+	switch need := l.held + n; {
+	case l.released:
 		return nil
-	}
-	free, used, tight := m.free, m.size-m.free, false
-	if m.NodeFree != nil {
-		left := m.NodeFree()
-		free, tight = max(0, min(free, left/2-used)), left+used < m.size/2
-	}
-	if held := m.held[l.tenant]; n > (free-held)/2 {
-		if tight && n <= (m.free-held)/2 {
-			return Exceeded(NodeMemory, "other work has filled a node's memory; try again shortly")
+	case need > m.Most():
+		return Exceeded(QueryMemory, "it needs over %d MiB on one node; %s", m.Most()>>20, needLess)
+	case l.reserve != nil:
+		if m.reserved+n > m.nodeFree() {
+			return nodeIsFull()
 		}
-		return Exceeded("memory", "it needs over %d MiB on one node, where this tenant's other queries hold %d MiB and %d MiB are free; select fewer series, aggregate, or use a shorter range or a longer step",
-			(l.held+n)>>20, (held-l.held)>>20, free>>20)
+		m.reserved += n
+	default:
+		if err := m.share(l, n); err != nil {
+			l.crowded = true
+			return err
+		}
 	}
 	l.held += n
-	m.held[l.tenant] += n
-	m.free -= n
 	return nil
+}
+
+const needLess = "select fewer series, aggregate, or use a shorter range or a longer step"
+
+func nodeIsFull() error {
+	return Exceeded(NodeMemory, "other work has filled a node's memory; try again shortly")
+}
+
+// share takes n bytes out of a tenant's share.
+func (m *Memory) share(l *Lease, n int64) error {
+	held, left := m.held[l.tenant], m.nodeFree()
+	free := max(0, min(m.size, left/2)-m.shared)
+	switch {
+	case held+n <= free-n:
+		m.held[l.tenant] += n
+		m.shared += n
+		return nil
+	case held+n <= m.size-m.shared-n && left+m.shared < m.Most():
+		return nodeIsFull()
+	}
+	return Exceeded(QueryMemory, "it needs over %d MiB on one node, where this tenant's other queries hold %d MiB and %d MiB are free; %s",
+		(l.held+n)>>20, (held-l.held)>>20, free>>20, needLess)
+}
+
+// Crowded reports whether the lease was refused what it would have got on an idle node.
+func (l *Lease) Crowded() bool {
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	return l.crowded
 }
 
 // Release gives everything back for good.
@@ -88,9 +127,37 @@ func (l *Lease) Release() {
 	m := l.pool
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.free += l.held
-	if m.held[l.tenant] -= l.held; m.held[l.tenant] == 0 {
-		delete(m.held, l.tenant)
+	switch {
+	case l.released:
+	case l.reserve != nil:
+		m.reserved -= l.held
+		<-l.reserve.taken
+	default:
+		m.shared -= l.held
+		if m.held[l.tenant] -= l.held; m.held[l.tenant] == 0 {
+			delete(m.held, l.tenant)
+		}
 	}
-	l.held, l.released = 0, true
+	l.released = true
+}
+
+// Reserve is room beside the tenants' shares for one query at a time, first come
+// first served. A rule that has been crowded out starts again there, so neither
+// dashboards nor other rules can keep it from finishing.
+type Reserve struct {
+	pool  *Memory
+	taken chan struct{}
+}
+
+// NewReserve returns a Reserve that is free.
+func (m *Memory) NewReserve() *Reserve { return &Reserve{pool: m, taken: make(chan struct{}, 1)} }
+
+// Lease waits for the reserve. Its caller must hold nothing that the query before it could need.
+func (r *Reserve) Lease(ctx context.Context) (*Lease, error) {
+	select {
+	case r.taken <- struct{}{}:
+		return &Lease{pool: r.pool, reserve: r}, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }

@@ -23,6 +23,8 @@ type Turn struct {
 	index int // in its account's queue; -1 once out of it
 
 	holding       bool
+	allowed       time.Duration // what is left of the job's limit
+	alarm         *time.Timer
 	began, paused time.Duration
 	given         time.Duration        // to other threads, since it began
 	offProcessor  func() time.Duration // nil unless the turn may be followed by a rest
@@ -63,6 +65,9 @@ func (t *Turn) swap(again bool) (now time.Duration) {
 	if t.holding && t.level > 0 && c.machine.Crowded() {
 		wanted += turnLength
 	}
+	if t.alarm != nil {
+		t.alarm.Stop()
+	}
 	now = c.clock.Mono()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -73,6 +78,7 @@ func (t *Turn) swap(again bool) (now time.Duration) {
 	if t.holding = false; again {
 		c.enqueue(t)
 	}
+	t.allowed = t.job.limit - t.job.served
 	c.dispatch()
 	return now
 }
@@ -91,6 +97,9 @@ func (t *Turn) renew() error {
 	}
 	if t.level > 0 && t.greed > 0 {
 		t.offProcessor = c.machine.Watch()
+	}
+	if t.job.limit > 0 {
+		t.alarm = time.AfterFunc(t.allowed, t.job.overLimit)
 	}
 	now := c.clock.Mono()
 	t.holding, t.began, t.paused, t.given = true, now, now, 0

@@ -38,8 +38,8 @@ type Node struct {
 	*query.Engine
 	// Probes and Reads count the calls that have reached it, and Reading those not yet over.
 	Probes, Reads, Reading atomic.Int64
-	// Full says that other work has left it no memory.
-	Full atomic.Bool
+	// Taken is how much of NodeMemory other work has.
+	Taken atomic.Int64
 
 	cluster  *Cluster
 	network  *peer.Network
@@ -51,12 +51,10 @@ type Node struct {
 	tenants map[string]*tenant.Tenant
 }
 
-func (n *Node) free() int64 {
-	if n.Full.Load() {
-		return 0
-	}
-	return 1 << 50
-}
+// NodeMemory is what each node has.
+const NodeMemory = 1 << 50
+
+func (n *Node) free() int64 { return NodeMemory - n.Taken.Load() }
 
 // ID is the node's identity.
 func (n *Node) ID() peer.ID { return n.network.Self() }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,19 +38,22 @@ type execution struct {
 	partitions []series.Partition
 	job        *budget.Job
 	lease      *budget.Lease
+	stop       context.CancelCauseFunc
 
 	series          int64
 	points, results atomic.Int64
 }
 
-func (s *Server) begin(q *Request, partitions []series.Partition) *execution {
-	return &execution{
-		Request: q, cfg: &s.cfg, partitions: partitions,
-		job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: s.cfg.Memory.Lease(q.Tenant),
-	}
+// begin returns an execution, and the context for its work.
+func (s *Server) begin(ctx context.Context, q *Request, partitions []series.Partition, lease *budget.Lease) (context.Context, *execution) {
+	x := &execution{Request: q, cfg: &s.cfg, partitions: partitions, job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: lease}
+	ctx, x.stop = context.WithCancelCause(ctx)
+	x.job.Limit(q.MaxWork*time.Duration(s.cfg.Cores.Count()), func() { x.stop(TooLong(q.MaxWork)) })
+	return ctx, x
 }
 
 func (x *execution) end() Work {
+	x.stop(nil)
 	busy, queued := x.job.Close()
 	return Work{Series: x.series, Points: x.points.Load(), Queued: queued, Busy: busy}
 }
@@ -81,7 +85,7 @@ func (p pausing) Err() error { return p.turn.Pause() }
 // keep accounts for n more bytes of results, which are held twice while the reply is put together.
 func (x *execution) keep(n int) error {
 	if x.results.Add(int64(n)) > maxResults {
-		return budget.Exceeded("memory", "one node would have to send over %d MiB; select fewer series, aggregate, or use a shorter range", maxResults>>20)
+		return budget.Exceeded(budget.QueryMemory, "one node would have to send over %d MiB; select fewer series, aggregate, or use a shorter range", maxResults>>20)
 	}
 	return x.lease.Grow(2 * int64(n))
 }
@@ -94,6 +98,11 @@ func TooManySeries(limit int64) error {
 // TooManyPoints is the error of a query that reads more than limit.
 func TooManyPoints(limit int64) error {
 	return budget.Exceeded("max_query_points", "it reads more than %d points; add matchers, use a shorter range, or raise the tenant's limit", limit)
+}
+
+// TooLong is the error of a query that works for longer than limit.
+func TooLong(limit time.Duration) error {
+	return budget.Exceeded("max_query_seconds", "it worked for more than %v; select fewer series, or use a shorter range", limit)
 }
 
 func (x *execution) selection(t *Task) shard.Selection {

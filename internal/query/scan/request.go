@@ -27,7 +27,7 @@ import (
 // Method is the call that takes a Request and answers with a Reply.
 const Method peer.Method = "query.scan"
 
-const wireVersion = 1
+const wireVersion = 2
 
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
@@ -37,6 +37,8 @@ type Request struct {
 	Background bool
 	// MaxSeries and MaxPoints bound the reading of all tasks together; 0 is no limit.
 	MaxSeries, MaxPoints int64
+	// MaxWork bounds the time that the tasks would take if they had all of the node's cores; 0 is no limit.
+	MaxWork time.Duration
 	// Patience is how long to wait for replicas that are behind.
 	Patience time.Duration
 	Sources  []Source
@@ -80,7 +82,7 @@ type Task struct {
 func (q *Request) Encode() []byte {
 	b := append(make([]byte, 0, 128+8*len(q.Sources)+128*len(q.Tasks)), wireVersion)
 	b = codec.AppendBool(codec.AppendString(b, q.Tenant), q.Background)
-	for _, n := range [...]int64{int64(q.Width), q.MaxSeries, q.MaxPoints, int64(q.Patience)} {
+	for _, n := range [...]int64{int64(q.Width), q.MaxSeries, q.MaxPoints, int64(q.MaxWork), int64(q.Patience)} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	b = codec.AppendCount(b, len(q.Sources))
@@ -108,7 +110,8 @@ func DecodeRequest(body []byte) (*Request, error) {
 	r.Version(wireVersion)
 	q := &Request{
 		Tenant: r.Text(), Background: r.Bool(),
-		Width: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r), Patience: time.Duration(natural(r)),
+		Width: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r),
+		MaxWork: time.Duration(natural(r)), Patience: time.Duration(natural(r)),
 		Sources: make([]Source, r.Count(2)),
 	}
 	for i := range q.Sources {

@@ -54,7 +54,7 @@ func newNode(t testing.TB, count int) *node {
 	}
 	n := &node{replica: &replica{}, shard: sh}
 	n.Server = NewServer(Config{
-		Clock: clock.System(), Store: store, Cores: budget.NewCores(clock.System(), budget.Spare(4)), Memory: budget.NewMemory(1 << 30),
+		Clock: clock.System(), Store: store, Cores: budget.NewCores(clock.System(), budget.Spare(4)), Memory: budget.NewMemory(1<<30, nil),
 		Tenant:  func(context.Context, string) *tenant.Tenant { return &tenant.Tenant{} },
 		Replica: func(p series.Partition) (Replica, bool) { return n.replica, p == 0 },
 	})

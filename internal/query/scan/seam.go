@@ -50,9 +50,8 @@ func (s Seam) mask(row []float64, keepSeam bool) {
 }
 
 // Stitch runs a task's pipeline on the points of its seam. The result is like one more node's.
-func (s *Server) Stitch(ctx context.Context, tenant string, background bool, t *Task, points [][]byte) ([]byte, error) {
-	x := s.begin(&Request{Tenant: tenant, Background: background}, nil)
-	defer x.lease.Release()
+func (s *Server) Stitch(ctx context.Context, q Request, lease *budget.Lease, t *Task, points [][]byte) ([]byte, error) {
+	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
 	joined, err := raw.Join(points)
 	if err != nil {

@@ -39,10 +39,13 @@ type Config struct {
 }
 
 // Server answers Requests.
-type Server struct{ cfg Config }
+type Server struct {
+	cfg     Config
+	reserve *budget.Reserve
+}
 
 // NewServer returns a Server.
-func NewServer(cfg Config) *Server { return &Server{cfg: cfg} }
+func NewServer(cfg Config) *Server { return &Server{cfg: cfg, reserve: cfg.Memory.NewReserve()} }
 
 var errReplaced = errors.New("a replica was removed while it was being read")
 
@@ -80,10 +83,18 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []series.Parti
 		}
 	}
 
-	x := s.begin(q, partitions)
-	defer x.lease.Release()
-	results, err := x.run(ctx)
-	reply.Work = x.end()
+	lease := s.cfg.Memory.Lease(q.Tenant)
+	defer func() { lease.Release() }()
+	results, err := s.execute(ctx, q, partitions, lease, reply)
+	if q.Background && lease.Crowded() {
+		lease.Release()
+		reserved, gone := s.reserve.Lease(ctx)
+		if gone != nil {
+			return nil, gone
+		}
+		lease = reserved
+		results, err = s.execute(ctx, q, partitions, lease, reply)
+	}
 	reply.Work.Behind = behind
 	if reply.Err = err; err != nil && !errors.Is(err, budget.ErrExceeded) && !errors.Is(err, kernel.ErrIrregular) {
 		return nil, err
@@ -100,6 +111,12 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []series.Parti
 		reply.Widened = reply.Widened || r.Stale(q.Tenant, q.Width, maxT)
 	}
 	return reply.encode(results), nil
+}
+
+func (s *Server) execute(ctx context.Context, q *Request, partitions []series.Partition, lease *budget.Lease, reply *Reply) ([]pieces, error) {
+	ctx, x := s.begin(ctx, q, partitions, lease)
+	defer func() { reply.Work = x.end() }()
+	return x.run(ctx)
 }
 
 // await returns the partitions whose replicas have caught up in time, and refuses the others.

@@ -1,0 +1,120 @@
+package query_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A rule whose query is over a limit fails, and its window is gone. So that
+// must never depend on what else is going on. With any other error, it waits.
+
+var asRule = query.Options{Background: true}
+
+// sized asks the first node for so many steps. For up, each takes about 3 KiB there.
+func (w world) sized(ctx context.Context, expr string, steps int64, o query.Options) error {
+	_, err := w.Nodes[0].Range(ctx, "t", expr, time.UnixMilli(epoch), time.UnixMilli(epoch+steps), time.Millisecond, o)
+	return err
+}
+
+func (w world) setAll(f querytest.Fault) {
+	for _, n := range w.Nodes {
+		n.Set(f)
+	}
+}
+
+func TestANodeThatIsShortOfMemoryBlamesNoRule(t *testing.T) {
+	simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
+		for left := int64(64 << 20); left >= 0; left -= 8 << 20 {
+			for expr, short := range map[string][]*querytest.Node{"up": w.Nodes[:1], "timestamp(up)": w.Nodes[:1], "stddev by (host) (up)": w.Nodes[1:]} {
+				for _, n := range short {
+					n.Taken.Store(querytest.NodeMemory - left)
+				}
+				err := w.sized(w.Context(), expr, 4000, asRule)
+				require.NotErrorIs(w, err, query.ErrLimit, "%s with %d MiB", expr, left>>20)
+				if left == 0 {
+					require.ErrorIs(w, err, query.ErrUnavailable, expr)
+				}
+				synctest.Wait()
+				for _, n := range short {
+					n.Taken.Store(0)
+				}
+				require.NoError(w, w.sized(w.Context(), expr, 4000, asRule))
+			}
+		}
+	})
+}
+
+func TestRulesFindMemoryThoughDashboardsAndOtherRulesHoldIt(t *testing.T) {
+	simulateWith(t, 16<<20, func(*tenant.Settings) {}, func(w world) {
+		for _, n := range w.Nodes {
+			for err := error(nil); err == nil; {
+				_, err = n.Range(w.Context(), "t", "up", time.UnixMilli(epoch), time.UnixMilli(epoch+300), time.Millisecond, query.Options{Linger: true})
+			}
+		}
+		var rules sync.WaitGroup
+		for range 8 {
+			for _, expr := range []string{"up", "timestamp(up)", "stddev by (host) (up)"} {
+				rules.Go(func() { assert.NoError(w, w.sized(w.Context(), expr, 800, asRule), expr) })
+			}
+			rules.Go(func() { assert.ErrorIs(w, w.sized(w.Context(), "up", 10_000, asRule), query.ErrLimit) })
+		}
+		rules.Wait()
+	})
+}
+
+func TestARuleFitsHoweverFewNodesAreLeftToReadIt(t *testing.T) {
+	simulateWith(t, 512<<10, func(*tenant.Settings) {}, func(w world) {
+		var batch []series.Series
+		for i := range 12_000 {
+			batch = append(batch, series.Series{Labels: series.FromStrings("__name__", "many", "i", fmt.Sprint(i)), Points: []series.Point{{T: epoch}}})
+		}
+		w.Write("t", batch...)
+		w.setAll(querytest.FailsToRead)
+		w.Nodes[1].Set(querytest.Healthy)
+		w.Nodes[4].Set(querytest.Healthy)
+		a, err := w.Nodes[0].Instant(w.Context(), "t", "count(many)", time.UnixMilli(epoch), asRule)
+		require.NoError(w, err)
+		require.True(w, a.Complete)
+		require.EqualValues(w, len(batch), sumOf(a))
+	})
+}
+
+func TestTimeSpentWaitingIsNotARulesOwn(t *testing.T) {
+	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxQuerySeconds = 5 }, func(w world) {
+		for _, expr := range []string{"sum(up)", "max_over_time(timestamp(up)[1s:10ms])"} {
+			w.setAll(querytest.SlowToRead)
+			time.AfterFunc(time.Minute, func() { w.setAll(querytest.Healthy) })
+			require.NoError(w, w.sized(w.Context(), expr, 6000, asRule), expr)
+		}
+		w.setAll(querytest.SlowToRead)
+		err := w.sized(w.Context(), "sum(up)", 1, asRule)
+		require.ErrorIs(w, err, query.ErrUnavailable)
+		require.NotErrorIs(w, err, query.ErrLimit)
+	})
+}
+
+// This needs the real clock, on which work takes time. Each query would take many minutes.
+func TestARuleThatWorksForTooLongFails(t *testing.T) {
+	w := world{Cluster: querytest.New(t, querytest.Config{Nodes: 1, Partitions: 1}), T: t}
+	w.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeconds = 0.01 })
+	for at := range int64(5000) {
+		w.writeAll("up", epoch+at, float64(at*at%977))
+	}
+	for _, expr := range []string{"sum(stddev_over_time(up[1h]))", "mad_over_time(vector(time())[20s:1ms])"} {
+		err := w.sized(w.Context(), expr, 10_000, asRule)
+		require.ErrorIs(w, err, query.ErrLimit, expr)
+		require.ErrorContains(w, err, "max_query_seconds")
+	}
+}
