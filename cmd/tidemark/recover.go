@@ -42,7 +42,8 @@ again empty. Give --reset for it on one node only.`,
 			}
 			reset := make([]series.Partition, len(numbers))
 			for i, n := range numbers {
-				if reset[i] = series.Partition(n); uint(reset[i]) != n {
+				reset[i] = series.Partition(n)
+				if uint(reset[i]) != n {
 					return misuse(fmt.Errorf("--reset: there is no partition %d", n))
 				}
 			}

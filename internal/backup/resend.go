@@ -90,7 +90,8 @@ func (s *sender) put(ctx context.Context, t int64, field protowire.Number, messa
 		return nil
 	}
 	s.sent++
-	if s.samples = appendField(s.samples, field, message); len(s.request)+len(s.samples) < requestBytes {
+	s.samples = appendField(s.samples, field, message)
+	if len(s.request)+len(s.samples) < requestBytes {
 		return nil
 	}
 	s.endSeries()

@@ -214,7 +214,8 @@ func (r *restore) replay(ctx context.Context, p series.Partition) error {
 		}
 		sent, err := resend(ctx, set, r.to, t)
 		set.Close()
-		if r.points.Add(sent); err != nil {
+		r.points.Add(sent)
+		if err != nil {
 			return err
 		}
 	}

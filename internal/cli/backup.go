@@ -63,7 +63,8 @@ func (c *invocation) progress() backup.Progress {
 	return func(of int) {
 		mu.Lock()
 		defer mu.Unlock()
-		if done++; time.Since(told) > 2*time.Second {
+		done++
+		if time.Since(told) > 2*time.Second {
 			fmt.Fprintf(c.log, "%d of %d partitions\n", done, of)
 			told = time.Now()
 		}

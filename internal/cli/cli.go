@@ -79,7 +79,8 @@ func (c *invocation) bind(cmd *cobra.Command) {
 	cmd.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
 		c.ctx, c.out, c.log = cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()
 		c.cluster.Token = cmp.Or(c.cluster.Token, os.Getenv("TIDEMARK_TOKEN"))
-		if c.cluster.URL = strings.TrimSuffix(c.cluster.URL, "/"); !strings.Contains(c.cluster.URL, "://") {
+		c.cluster.URL = strings.TrimSuffix(c.cluster.URL, "/")
+		if !strings.Contains(c.cluster.URL, "://") {
 			c.cluster.URL = "http://" + c.cluster.URL
 		}
 	}

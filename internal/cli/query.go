@@ -37,7 +37,8 @@ func queryCommand(c *invocation) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if params.Set("time", end.Format(time.RFC3339Nano)); span > 0 {
+		params.Set("time", end.Format(time.RFC3339Nano))
+		if span > 0 {
 			if step == 0 {
 				step = max(span/defaultSteps, model.Duration(time.Second))
 			}

@@ -242,7 +242,8 @@ func (l *life) assembleUpkeep() {
 // serveAs serves routes that need a role, or says where to go instead.
 func (l *life) serveAs(role catalog.Role, routes []rest.Route) {
 	if !l.self.Has(role) {
-		if routes = api.Elsewhere(routes, string(role)); role == catalog.Intake {
+		routes = api.Elsewhere(routes, string(role))
+		if role == catalog.Intake {
 			l.relayRefusals(routes)
 		}
 	}

@@ -151,7 +151,8 @@ func (c Config) member(http, peers net.Addr) catalog.Member {
 	if loopback(m.Peer) {
 		host = hostname
 	}
-	if m.URL = "http://" + reachable(http, host); c.TLSCert != "" {
+	m.URL = "http://" + reachable(http, host)
+	if c.TLSCert != "" {
 		m.URL = "https://" + reachable(http, host)
 	}
 	return m

@@ -73,7 +73,8 @@ func (l *life) awaitTurnToSave(ctx context.Context, saved catalog.Snapshot) {
 	defer cancel()
 	for seen := uint64(0); ctx.Err() == nil; clock.Sleep(ctx, minRest) {
 		if arranged := l.catalog.Arranged(); arranged != seen {
-			if seen = arranged; l.concerned(saved.Placements, l.catalog.Placements()) {
+			seen = arranged
+			if l.concerned(saved.Placements, l.catalog.Placements()) {
 				return
 			}
 		}
@@ -102,7 +103,8 @@ func (l *life) restAfterSave(ctx context.Context, took time.Duration, arranged u
 func (l *life) steer(before, s catalog.Snapshot) {
 	settled := true
 	for g, p := range s.Placements {
-		switch settled = settled && !p.Moving; {
+		settled = settled && !p.Moving
+		switch {
 		case reflect.DeepEqual(p, before.Placements[g]):
 		case slices.Contains(p.Holders(), l.self.ID):
 			l.host.Steer(g, p.Voters)
@@ -123,7 +125,8 @@ func (l *life) announce(ctx context.Context) error {
 	for {
 		listed, _ := l.catalog.Member(l.self.ID)
 		self := l.self
-		if self.State = listed.State; reflect.DeepEqual(self, listed) || listed.State.Gone() {
+		self.State = listed.State
+		if reflect.DeepEqual(self, listed) || listed.State.Gone() {
 			return nil
 		}
 		if l.catalog.Apply(ctx, catalog.Change{Join: &self}) == nil || !clock.Sleep(ctx, time.Second) {

@@ -171,7 +171,8 @@ func (l *life) caughtUp() bool {
 		switch {
 		case !slices.Contains(p.Voters, l.self.ID):
 		case !p.Moving:
-			if voting++; s.Serving {
+			voting++
+			if s.Serving {
 				serving++
 			}
 		case slices.ContainsFunc(p.Leaving, l.replaced) && (s.Leader != 0 || !overdue):
@@ -203,7 +204,8 @@ func (l *life) report(q survey.Question) survey.Report {
 			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes,
 		}
 		if replica, ok := l.replicas.Get(series.Partition(g)); ok {
-			if r.Watermark = replica.Mark(typical); s.Leading && q != (survey.Question{}) {
+			r.Watermark = replica.Mark(typical)
+			if s.Leading && q != (survey.Question{}) {
 				r.Usage = usage(replica, q)
 			}
 		}

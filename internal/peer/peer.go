@@ -45,7 +45,8 @@ func (id ID) MarshalText() ([]byte, error) {
 
 // UnmarshalText is the inverse of MarshalText.
 func (id *ID) UnmarshalText(text []byte) (err error) {
-	if *id = 0; len(text) > 0 {
+	*id = 0
+	if len(text) > 0 {
 		*id, err = ParseID(string(text))
 	}
 	return err

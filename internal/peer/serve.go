@@ -140,7 +140,8 @@ func (n *Network) answer(ctx context.Context, from ID, m Method, body []byte) (a
 			answer, err = nil, &RemoteError{fmt.Sprintf("node %s failed on %s: %v", n.cfg.Self, m, p)}
 		}
 	}()
-	switch answer, err = handle(ctx, from, body); {
+	answer, err = handle(ctx, from, body)
+	switch {
 	case err != nil:
 		return nil, &RemoteError{err.Error()}
 	case len(answer) > MaxBody:

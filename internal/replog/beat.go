@@ -42,7 +42,8 @@ func (b *beat) gather(now time.Duration) { b.gatherUntil = now + companyLasts }
 // begin sets a deadline, unless there is one.
 func (b *beat) begin(now time.Duration) {
 	if now >= b.windowEnd {
-		if b.before = b.load; now >= b.windowEnd+loadWindow {
+		b.before = b.load
+		if now >= b.windowEnd+loadWindow {
 			b.before = 0
 		}
 		b.load, b.overlaps, b.windowEnd = 0, 0, now+loadWindow
@@ -66,7 +67,8 @@ func (b *beat) wait(now time.Duration, queued, overlaps int) time.Duration {
 		return b.deadline - now
 	}
 	b.load, b.waiting = b.load+queued, false
-	if b.overlaps += overlaps; b.overlaps >= busyOverlaps {
+	b.overlaps += overlaps
+	if b.overlaps >= busyOverlaps {
 		b.companyUntil = now + companyLasts
 	}
 	return 0

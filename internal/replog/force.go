@@ -33,7 +33,8 @@ func Force(self peer.ID, fsys disk.FS, lost []peer.ID, rehearse bool) ([]Survivo
 				continue
 			}
 			s := Survivor{Group: g, Heir: slices.Min(left)}
-			switch forced = append(forced, s); {
+			forced = append(forced, s)
+			switch {
 			case rehearse:
 			case s.Heir == self:
 				node.Force(g)

@@ -68,7 +68,8 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 		docs, newDocs = docs[:0], newDocs[:0]
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *roster.Record) bool {
 			if !rec.Forgotten {
-				if docs = append(docs, doc); rec.Key.Serial() > p.growth.older {
+				docs = append(docs, doc)
+				if rec.Key.Serial() > p.growth.older {
 					newDocs = append(newDocs, doc)
 				}
 			}
@@ -105,7 +106,8 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 		c.Pairs++
 		l.values++
 		l.bytes += len(value)
-		if l.sample.add(value); newCount == count {
+		l.sample.add(value)
+		if newCount == count {
 			l.newValues++
 			l.newSample.add(value)
 		}
@@ -140,7 +142,8 @@ func (r *ranking) offer(name []byte, count int) {
 	if count <= r.floor {
 		return
 	}
-	if r.rows = append(r.rows, Count{string(name), count}); len(r.rows) == 2*cardinalityRows {
+	r.rows = append(r.rows, Count{string(name), count})
+	if len(r.rows) == 2*cardinalityRows {
 		r.floor = r.top()[cardinalityRows-1].Count
 	}
 }

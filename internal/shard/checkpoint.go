@@ -73,7 +73,8 @@ func (c *checkpoint) write() (state []byte, names []string, err error) {
 	if c.number < sh.attempted {
 		return nil, nil, errors.New("a later checkpoint has been written")
 	}
-	if sh.attempted = c.number; !c.begin() {
+	sh.attempted = c.number
+	if !c.begin() {
 		return nil, nil, notOpen(sh.partition)
 	}
 	err = c.writeFiles()

@@ -27,7 +27,8 @@ func (c *checkpoint) chooseLeaving() {
 	lingering, room := map[uint32][]*member{}, lingerAnyway*lingerShare
 	for i := range c.members {
 		m := &c.members[i]
-		if m.leaving = m.Forgotten && m.At < before; !m.Forgotten {
+		m.leaving = m.Forgotten && m.At < before
+		if !m.Forgotten {
 			room++
 		} else if !m.leaving {
 			lingering[m.Tenant] = append(lingering[m.Tenant], m)

@@ -126,7 +126,8 @@ func (r *reader) readBlocks(list []file, tenant uint32, l *life, minT, maxT int6
 		if !f.overlaps(tenant, minT, maxT) {
 			continue
 		}
-		if used++; used > len(r.cursors) {
+		used++
+		if used > len(r.cursors) {
 			r.cursors = append(r.cursors, table.Cursor{})
 		}
 		if f.serial < l.key.Serial() {

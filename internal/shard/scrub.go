@@ -22,10 +22,12 @@ func (s *scrubber) step(fs *files) error {
 			s.name, s.key = f.Name(), nil
 		}
 		next, read, err := f.Verify(s.key, budget)
-		if s.key = next; next == nil {
+		s.key = next
+		if next == nil {
 			s.position++
 		}
-		if budget -= read; budget <= 0 || err != nil {
+		budget -= read
+		if budget <= 0 || err != nil {
 			return err
 		}
 	}

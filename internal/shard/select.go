@@ -95,7 +95,8 @@ func (f *finder) collect(ctx context.Context, part int) error {
 			f.labels = append(f.labels, s.Labels...)
 		}
 		f.lives = append(f.lives, l)
-		if f.link(int32(len(f.lives) - 1)); !withinLimit() {
+		f.link(int32(len(f.lives) - 1))
+		if !withinLimit() {
 			return ErrTooManySeries
 		}
 		return ctx.Err()
@@ -103,7 +104,8 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if err != nil {
 		return err
 	}
-	if f.join(start); !withinLimit() {
+	f.join(start)
+	if !withinLimit() {
 		return ErrTooManySeries
 	}
 	slices.SortFunc(f.series[start:], func(a, b int32) int { return cmp.Compare(f.lives[a].key, f.lives[b].key) })

@@ -58,7 +58,8 @@ func (c *checkpoint) appendState(b []byte) []byte {
 				via = len(vias)
 				vias[m.Via] = via
 			}
-			if b = codec.AppendCount(b, via*roamings+int(m.Roaming)); !named {
+			b = codec.AppendCount(b, via*roamings+int(m.Roaming))
+			if !named {
 				b = binary.LittleEndian.AppendUint32(b, m.Via)
 			}
 			b = binary.AppendVarint(b, int64(int32(m.At-last.At)))
@@ -157,7 +158,8 @@ func (r *restorer) readTenant() error {
 			return err
 		}
 		rec.ID, rec.Key, rec.Tenant = id, roster.NewKey(labels.Get(series.MetricName), serial), t.number
-		if rec.Forgotten = forgotten; !forgotten {
+		rec.Forgotten = forgotten
+		if !forgotten {
 			t.known++
 		}
 		r.labels = append(r.labels, labels...)

@@ -36,7 +36,8 @@ func (sh *Shard) WarmAppend(ids []series.ID) {
 func warm(r *roster.Roster, h *head.Head, ids []series.ID) {
 	var read uint32
 	for _, slot := range r.Likely(make([]uint32, 0, WarmAtOnce), ids) {
-		if read += r.Touch(slot); h != nil {
+		read += r.Touch(slot)
+		if h != nil {
 			read += h.Touch(slot)
 		}
 	}

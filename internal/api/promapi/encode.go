@@ -74,8 +74,10 @@ func array[T any](e *encoder, items []T, encode func(*encoder, T)) {
 		if i > 0 {
 			e.raw(",")
 		}
-		if encode(e, item); len(e.buf) > 2*pieceSize && e.out != nil {
-			if e.flush(); e.out.err != nil {
+		encode(e, item)
+		if len(e.buf) > 2*pieceSize && e.out != nil {
+			e.flush()
+			if e.out.err != nil {
 				return
 			}
 		}
@@ -100,7 +102,8 @@ func (e *encoder) time(t int64) {
 		e.buf, ms = append(e.buf, '-'), -ms
 	}
 	e.buf = strconv.AppendUint(e.buf, ms/1000, 10)
-	if ms %= 1000; ms > 0 {
+	ms %= 1000
+	if ms > 0 {
 		e.buf = append(e.buf, '.', '0'+byte(ms/100), '0'+byte(ms/10%10), '0'+byte(ms%10))
 	}
 }

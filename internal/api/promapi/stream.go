@@ -87,7 +87,8 @@ func (s *stream) send(e *encoder) {
 func (s *stream) finish(e *encoder) {
 	s.gzip = s.gzip && s.started
 	s.pack(e)
-	if s.send(e); s.gzip {
+	s.send(e)
+	if s.gzip {
 		lastBlock := []byte{1, 0, 0, 0xff, 0xff} // stored, and empty
 		s.write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(lastBlock, s.checksum), s.size))
 	}
@@ -141,7 +142,8 @@ func (s *stream) start(some promql.Matrix, more bool) chan *encoder {
 	work := func() {
 		piece := encoders.Get().(*encoder)
 		for i, series := range some {
-			if piece.series(series); more || i+1 < len(some) {
+			piece.series(series)
+			if more || i+1 < len(some) {
 				piece.raw(",")
 			}
 		}
@@ -153,7 +155,8 @@ func (s *stream) start(some promql.Matrix, more bool) chan *encoder {
 		go func() {
 			defer func() {
 				// The server spares the node only from the panics of its own goroutines.
-				if <-s.helpers; recover() != nil {
+				<-s.helpers
+				if recover() != nil {
 					close(done)
 				}
 			}()

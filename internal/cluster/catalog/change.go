@@ -291,7 +291,8 @@ func (s *state) deleteGroups(c DeleteGroups) {
 		s.homes[g.Home] = without(s.homes[g.Home], g)
 		s.RulesVersion = s.Version
 	}
-	if s.RuleGroups[c.Tenant] = kept; kept == nil {
+	s.RuleGroups[c.Tenant] = kept
+	if kept == nil {
 		delete(s.RuleGroups, c.Tenant)
 	}
 }

@@ -148,7 +148,8 @@ func (m *Muster) CheckSeeds(ctx context.Context) error {
 	for i, seed := range m.cfg.Seeds {
 		greetings.Go(func() {
 			var met []meeting
-			if met, errs[i] = m.meet(ctx, []string{seed}, false); len(met) > 0 {
+			met, errs[i] = m.meet(ctx, []string{seed}, false)
+			if len(met) > 0 {
 				accepted.Store(true)
 			}
 		})
@@ -202,7 +203,8 @@ func (m *Muster) converge(met []meeting) (present []catalog.Member) {
 	m.reports[m.cfg.Self.Peer] = report{m.cfg.Self, time.Now()}
 	maps.DeleteFunc(m.reports, func(_ string, r report) bool { return time.Since(r.at) > rememberFor })
 	addresses := slices.Sorted(maps.Keys(m.reports))
-	if m.convener = addresses[0]; m.convener != m.cfg.Self.Peer {
+	m.convener = addresses[0]
+	if m.convener != m.cfg.Self.Peer {
 		return nil
 	}
 	for _, address := range addresses {

@@ -131,7 +131,8 @@ func (j *judge) moves(v view) (moves []catalog.Move) {
 		n := place(m)
 		_, answered := v.reports[m.ID]
 		n.Retiring, n.Away = m.State != catalog.Active || !m.Has(catalog.Storage), !answered
-		if nodes = append(nodes, n); !n.Retiring {
+		nodes = append(nodes, n)
+		if !n.Retiring {
 			inService++
 		}
 	}
@@ -146,7 +147,8 @@ func (j *judge) moves(v view) (moves []catalog.Move) {
 		if want.Moving && !g.Leaderless {
 			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id peer.ID) bool { return slices.Contains(is.Voters, id) })
 		}
-		if groups[i] = g; v.arrived(id) {
+		groups[i] = g
+		if v.arrived(id) {
 			moves = append(moves, catalog.Move{Group: id, Version: want.Version})
 		}
 	}
@@ -193,7 +195,8 @@ func (j *judge) widenings(v view, tenants []*tenant.Tenant, elapsed time.Duratio
 		if series <= largeShare*width || width == v.cluster.Partitions {
 			continue
 		}
-		if large[t.ID] = j.large[t.ID] + elapsed; large[t.ID] < largeFor {
+		large[t.ID] = j.large[t.ID] + elapsed
+		if large[t.ID] < largeFor {
 			continue
 		}
 		for 2*series > largeShare*width {

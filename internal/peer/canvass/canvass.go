@@ -73,7 +73,8 @@ func (c Canvass[Item, Answer]) Run(ctx context.Context, items []Item) {
 		}
 		select {
 		case r := <-replies:
-			if pending--; r.err == nil {
+			pending--
+			if r.err == nil {
 				c.Take(r.items, r.answer)
 			}
 		case <-hedge:

@@ -85,7 +85,8 @@ func (d *Download) Write(p []byte) (err error) {
 		return err
 	}
 	_, _ = d.sum.Write(p)
-	if d.offset += int64(len(p)); d.offset < want.Size {
+	d.offset += int64(len(p))
+	if d.offset < want.Size {
 		return nil
 	}
 	if d.sum.Sum128() != want.Sum {

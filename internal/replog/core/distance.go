@@ -50,7 +50,8 @@ func (n *Node) timeEnvelope(nb *neighbour, h header) {
 	now := n.uptime()
 	nb.offset, nb.running, nb.distance = h.time-now, true, h.distance
 	if h.yourLife == n.life && h.echo != 0 {
-		if nb.sample = min(max(now-h.echo, time.Millisecond), maxRoundTrip); nb.roundTrip == 0 {
+		nb.sample = min(max(now-h.echo, time.Millisecond), maxRoundTrip)
+		if nb.roundTrip == 0 {
 			nb.roundTrip = nb.sample
 		}
 	}
@@ -61,7 +62,8 @@ func (n *Node) tickDistance() {
 	own := n.distance
 	n.distance = 0
 	for _, nb := range n.neighbours {
-		if nb.overdue++; nb.sample < maxRoundTrip || !distance(nb.sample).muchOver(own) {
+		nb.overdue++
+		if nb.sample < maxRoundTrip || !distance(nb.sample).muchOver(own) {
 			nb.overdue = 0
 		}
 		if nb.roundTrip == 0 || !n.hears(nb) {

@@ -45,7 +45,8 @@ func (r *replica) electionBegan() {
 
 func (r *replica) tickElection() {
 	r.retry--
-	if r.seasoned = r.seasoned || r.leader != 0; !r.vouchedFor() || r.role == raft.StateCandidate && !r.kept() {
+	r.seasoned = r.seasoned || r.leader != 0
+	if !r.vouchedFor() || r.role == raft.StateCandidate && !r.kept() {
 		r.quiet = 0
 		return
 	}
@@ -107,7 +108,8 @@ func (r *replica) turn() (turn ticks) {
 
 // stepDown ends this node's leadership, unless it is the only voter.
 func (r *replica) stepDown() {
-	if r.advance(); r.lead != nil {
+	r.advance()
+	if r.lead != nil {
 		// The first check forgets who has been active, and the second finds nobody.
 		r.stepLocal(pb.MsgCheckQuorum)
 		r.stepLocal(pb.MsgCheckQuorum)

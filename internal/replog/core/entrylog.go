@@ -80,7 +80,8 @@ func (l *entryLog) cut(index uint64) {
 
 // extend notes one more entry, without its data.
 func (l *entryLog) extend(term uint64) {
-	if l.last++; l.terms[len(l.terms)-1].term != term {
+	l.last++
+	if l.terms[len(l.terms)-1].term != term {
 		l.terms = append(l.terms, termRun{l.last, term})
 	}
 }
@@ -146,7 +147,8 @@ func (l *entryLog) route(from uint64) []mark {
 	i, _ := slices.BinarySearchFunc(l.marks, from+1, func(m mark, index uint64) int { return cmp.Compare(m.before, index) })
 	var route []mark
 	for ; i < len(l.marks) && l.marks[i].before < l.durable.before; i++ {
-		if route = append(route, l.marks[i]); len(route) == most {
+		route = append(route, l.marks[i])
+		if len(route) == most {
 			return route
 		}
 	}
@@ -167,7 +169,8 @@ func sizeOf(entries []*pb.Entry) (bytes int64) {
 func limit(entries []*pb.Entry, bytes uint64) []*pb.Entry {
 	var total uint64
 	for i, e := range entries {
-		if total += uint64(entrySize(e)); i > 0 && total > bytes {
+		total += uint64(entrySize(e))
+		if i > 0 && total > bytes {
 			return entries[:i:i]
 		}
 	}

@@ -102,7 +102,8 @@ func (f *fetch) request() {
 		s.kind = shipAskNew
 	}
 	if f.download != nil {
-		if f.throttled = n.fetchBudget <= 0; f.throttled {
+		f.throttled = n.fetchBudget <= 0
+		if f.throttled {
 			return
 		}
 		file, offset, _ := f.download.Next()
@@ -128,7 +129,8 @@ func (f *fetch) receive(s shipment) {
 			}
 			return err
 		}, func() {
-			if f.download = download; download != nil && download.Reused > 0 {
+			f.download = download
+			if download != nil && download.Reused > 0 {
 				r.n.note(FilesReused)
 			}
 		})
@@ -172,7 +174,8 @@ func (r *replica) abandonFetch() {
 	if f == nil {
 		return
 	}
-	if f.abandoned = true; !f.busy {
+	f.abandoned = true
+	if !f.busy {
 		r.n.note(FetchAbandoned)
 		r.fetchAfter = r.n.now + fetchPauseTicks
 		r.endFetch()
@@ -210,13 +213,15 @@ func (r *replica) install() {
 		if err = folder.Commit(manifest); err != nil {
 			return
 		}
-		if committed = true; old != nil {
+		committed = true
+		if old != nil {
 			old.Close()
 		}
 		opened, err = openFrom(open, group, folder, manifest)
 	}, func() {
 		f.busy = false
-		if r.n.failIfBroken(err); !committed {
+		r.n.failIfBroken(err)
+		if !committed {
 			r.abandonFetch()
 			return
 		}
@@ -227,7 +232,8 @@ func (r *replica) install() {
 			r.abandonFetch()
 			return
 		}
-		if r.adopt(opened, manifest, err); err != nil {
+		r.adopt(opened, manifest, err)
+		if err != nil {
 			r.abandonFetch()
 			return
 		}

@@ -38,7 +38,8 @@ func (l *leadership) tickHandover() {
 			n.note(HandoverAbandoned)
 			r.raft.TransferLeader(n.raftID)
 			l.handover, l.stayUntil = nil, n.now+handoverPauseTicks
-			if r.advance(); r.lead == l {
+			r.advance()
+			if r.lead == l {
 				l.flush()
 			}
 		}

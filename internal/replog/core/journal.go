@@ -237,7 +237,8 @@ func (n *Node) deleteSegments() {
 	var err error
 	j.trimming = true
 	n.do(QueueShip, func() { err = log.Trim(to) }, func() {
-		if j.trimming, j.trimmed = false, to; err != nil {
+		j.trimming, j.trimmed = false, to
+		if err != nil {
 			n.fail(err)
 			return
 		}

@@ -156,7 +156,8 @@ func (l *leadership) tick() {
 	if now%pulseTicks == 0 {
 		r.log.reread = nil
 	}
-	if l.tickHandover(); l.handover == nil {
+	l.tickHandover()
+	if l.handover == nil {
 		l.steer()
 	}
 }
@@ -210,7 +211,8 @@ func (l *leadership) reread() {
 		if err != nil && !errors.Is(err, wal.ErrTrimmed) {
 			n.fail(err)
 		}
-		if r.advance(); r.lead == l && len(entries) > 0 {
+		r.advance()
+		if r.lead == l && len(entries) > 0 {
 			l.offer(entries)
 		}
 	})
@@ -247,7 +249,8 @@ func (n *Node) awaitReread(l *leadership) {
 func (n *Node) resumeRereads() {
 	for len(n.rereadQueue) > 0 && n.rereads < maxRereads {
 		r := n.rereadQueue[0]
-		if n.rereadQueue = n.rereadQueue[1:]; r.lead != nil && r.log.missed != 0 && !n.stopped {
+		n.rereadQueue = n.rereadQueue[1:]
+		if r.lead != nil && r.log.missed != 0 && !n.stopped {
 			r.lead.reread()
 		}
 	}

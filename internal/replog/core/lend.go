@@ -58,7 +58,8 @@ func (n *Node) lend(to peer.ID, r *replica, s shipment) {
 }
 
 func (r *replica) canLend(ask shipment) bool {
-	if r.advance(); !r.active() || !r.vouched || r.machine.state != machineOpen || len(r.n.loans) >= maxLoans {
+	r.advance()
+	if !r.active() || !r.vouched || r.machine.state != machineOpen || len(r.n.loans) >= maxLoans {
 		return false
 	}
 	if ask.kind == shipAskNew {
@@ -123,7 +124,8 @@ func (l *loan) read(file uint64, offset int64) {
 	)
 	l.reading = true
 	n.do(QueueShip, func() { err = folder.ReadAt(generation, files[file].Name, data, offset) }, func() {
-		if l.reading = false; err == nil {
+		l.reading = false
+		if err == nil {
 			l.send(shipment{kind: shipChunk, file: file, offset: uint64(offset), data: data})
 			return
 		}

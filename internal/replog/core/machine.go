@@ -241,7 +241,8 @@ func (r *replica) adopt(opened Machine, manifest checkpoint.Manifest, err error)
 		// The checkpoint may hold their entries, but not what Apply made of them.
 		r.lead.finishWhile(ErrUnknownOutcome, func(*proposal) bool { return true })
 	}
-	if r.advance(); manifest.Index <= r.commit {
+	r.advance()
+	if manifest.Index <= r.commit {
 		return
 	}
 	if !r.log.has(manifest.Index, manifest.Term) {

@@ -218,7 +218,8 @@ func (n *Node) sendEnvelopes() {
 
 func (n *Node) sendEnvelope(nb *neighbour) {
 	n.seal(nb, header{yourLife: nb.life, asks: !nb.vouches}, nb.out)
-	if nb.out, nb.answer, nb.sent = nb.out[:0], false, n.now; cap(nb.out) > envelopeBytes {
+	nb.out, nb.answer, nb.sent = nb.out[:0], false, n.now
+	if cap(nb.out) > envelopeBytes {
 		nb.out = nil
 	}
 }

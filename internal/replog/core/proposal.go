@@ -58,7 +58,8 @@ func (n *Node) Overlaps() int { return n.overlaps }
 // write, one sync and one envelope to each peer.
 func (n *Node) Flush() {
 	for _, r := range n.proposing {
-		if r.advance(); r.lead != nil {
+		r.advance()
+		if r.lead != nil {
 			r.lead.flush()
 		}
 	}

@@ -55,7 +55,8 @@ func (r *replica) requestRead() {
 	if !r.wantsRead() || r.asked != 0 || !r.active() {
 		return
 	}
-	if r.advance(); r.leader == 0 || r.lead != nil && !r.answersReads() {
+	r.advance()
+	if r.leader == 0 || r.lead != nil && !r.answersReads() {
 		return
 	}
 	n := r.n

@@ -117,7 +117,8 @@ func readEntries(r *codec.Reader, first uint64) []*pb.Entry {
 	for i := range slab {
 		e := &slab[i]
 		var changesMembers bool
-		if e.term, changesMembers, e.Data = readEntry(r); changesMembers {
+		e.term, changesMembers, e.Data = readEntry(r)
+		if changesMembers {
 			e.Type = pb.EntryConfChange.Enum()
 		}
 		e.index = first + uint64(i)
@@ -137,7 +138,8 @@ func readBack(log *wal.Log, route []mark, from uint64, bytes int64) ([]*pb.Entry
 			return nil, err
 		}
 		entries = append(entries, span...)
-		if bytes -= sizeOf(span); bytes <= 0 {
+		bytes -= sizeOf(span)
+		if bytes <= 0 {
 			break
 		}
 	}

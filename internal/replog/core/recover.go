@@ -93,7 +93,8 @@ func (r *replica) replayEntries(e entriesRecord, entries *codec.Reader, ref wal.
 		r.log.extend(term)
 	}
 	r.log.filed(e.first, ref, segment)
-	if r.commit = e.commit; r.commit > r.log.last {
+	r.commit = e.commit
+	if r.commit > r.log.last {
 		entries.Fail("committed to %d, but ends at %d", r.commit, r.log.last)
 	}
 }

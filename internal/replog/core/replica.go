@@ -142,7 +142,8 @@ func (r *replica) admit(from *neighbour, m *pb.Message) bool {
 		if r.raft == nil {
 			r.leader = from.id
 		}
-		if r.failures = 0; r.raft != nil && r.wouldDepose(from) {
+		r.failures = 0
+		if r.raft != nil && r.wouldDepose(from) {
 			r.quiet = max(r.quiet, leaseTicks)
 		} else {
 			r.quiet = 0
@@ -288,13 +289,15 @@ func (r *replica) take(rd raft.Ready, c *changes) {
 			r.n.note(EntriesOverwritten)
 			r.log.cut(first - 1)
 		}
-		if r.log.append(rd.Entries); c.first == 0 || first < c.first {
+		r.log.append(rd.Entries)
+		if c.first == 0 || first < c.first {
 			c.first = first
 		}
 	}
 	if s := rd.SoftState; s != nil {
 		r.role, r.leader = s.RaftState, peer.ID(s.Lead)
-		if r.endLeadership(); r.role == raft.StateLeader {
+		r.endLeadership()
+		if r.role == raft.StateLeader {
 			r.beginLeadership()
 		}
 	}
@@ -363,7 +366,8 @@ func (r *replica) deliver(m *pb.Message) {
 		r.n.note(EntriesWithheld)
 	default:
 		nb := r.n.neighbour(to)
-		if nb.out = appendMessage(nb.out, r.group, m); len(nb.out) >= envelopeBytes {
+		nb.out = appendMessage(nb.out, r.group, m)
+		if len(nb.out) >= envelopeBytes {
 			r.n.sendEnvelope(nb)
 		}
 	}
@@ -383,7 +387,8 @@ func (r *replica) evict() {
 	if r.lead != nil {
 		through = min(through, r.lead.slowest())
 	}
-	if l.evict(through); l.tailBytes > 4*applyMessages*r.n.cfg.Limits.MessageBytes {
+	l.evict(through)
+	if l.tailBytes > 4*applyMessages*r.n.cfg.Limits.MessageBytes {
 		l.evict(r.handed)
 	}
 }

@@ -34,7 +34,8 @@ func (n *Node) Steer(g Group, voters []peer.ID) {
 // outdated news, a voter goes only once the group itself confirms it.
 func (n *Node) Drop(g Group) {
 	if r := n.replicas[g]; r != nil {
-		if r.dropped = true; slices.Contains(r.wanted, n.cfg.Self) {
+		r.dropped = true
+		if slices.Contains(r.wanted, n.cfg.Self) {
 			r.wanted = nil
 		}
 	}
@@ -53,7 +54,8 @@ func (r *replica) tellMembership(to *neighbour) {
 // a voter could wait for ever for the vote of one that has a longer log, and
 // that knows it has been demoted and so will not stand.
 func (r *replica) learnCommit(from *neighbour, index, term uint64) {
-	if r.advance(); r.raft != nil && r.leader == 0 && index > r.commit && r.log.has(index, term) {
+	r.advance()
+	if r.raft != nil && r.leader == 0 && index > r.commit && r.log.has(index, term) {
 		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: &from.raftID, Term: new(r.term), Commit: &index})
 		_ = r.raft.ForgetLeader()
 		r.n.note(CommitLearned)
@@ -164,7 +166,8 @@ func (l *leadership) shrink() bool {
 
 func (l *leadership) change(kind pb.ConfChangeType, id peer.ID, event Event) {
 	r := l.r
-	if r.advance(); r.lead == l && r.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))}) == nil {
+	r.advance()
+	if r.lead == l && r.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(id))}) == nil {
 		r.n.note(event)
 		l.changing = r.log.last + 1
 		r.touch()

@@ -51,7 +51,8 @@ func (s *Search) Find(ctx context.Context, file *table.Table, q Query, found fun
 	prefix := append(table.AppendTenant(s.key[:0], q.Tenant), seriesRow)
 	if narrowed {
 		for _, key := range s.keys {
-			if s.key = appendKey(prefix, key); c.Seek(s.key) && bytes.Equal(c.Key(), s.key) {
+			s.key = appendKey(prefix, key)
+			if c.Seek(s.key) && bytes.Equal(c.Key(), s.key) {
 				if err := s.try(ctx, q, key, found); err != nil {
 					return err
 				}
@@ -118,7 +119,8 @@ func (s *Search) narrow(ctx context.Context, q Query) (narrowed bool, err error)
 		if m == metric || m.Matches("") || narrowed && len(s.keys) <= fewSeries {
 			continue
 		}
-		if s.values = index.Literals(s.values[:0], m); len(s.values) == 0 {
+		s.values = index.Literals(s.values[:0], m)
+		if len(s.values) == 0 {
 			pattern = m
 			continue
 		}
@@ -127,7 +129,8 @@ func (s *Search) narrow(ctx context.Context, q Query) (narrowed bool, err error)
 			s.readPostings(q.Tenant, m.Name, value)
 		}
 		slices.Sort(s.others)
-		if s.others = slices.Compact(s.others); narrowed {
+		s.others = slices.Compact(s.others)
+		if narrowed {
 			s.keys = slices.DeleteFunc(s.keys, func(k roster.Key) bool {
 				_, ok := slices.BinarySearch(s.others, k)
 				return !ok

@@ -92,7 +92,8 @@ func (e *Encoder) toIntegers(vs []float64) (kind, decimal.Scale) {
 	k := decimals
 	for i := 0; i < len(vs); i++ {
 		var exact bool
-		if e.ints[i], exact = scale.Round(vs[i]); exact {
+		e.ints[i], exact = scale.Round(vs[i])
+		if exact {
 			continue
 		}
 		fit, ok := decimal.Fit(vs[i])
@@ -189,7 +190,8 @@ func Decode(p *Points, data []byte, epoch int64) error {
 func readFloats(r *codec.Reader, k kind, vs []float64, ints []int64) {
 	var scale decimal.Scale
 	if k != floatBits {
-		if scale = decimal.Scale(r.Byte()); scale > decimal.MaxScale {
+		scale = decimal.Scale(r.Byte())
+		if scale > decimal.MaxScale {
 			r.Fail("scale %d", scale)
 			return
 		}

@@ -176,7 +176,8 @@ func appendResiduals(dst []byte, rs []int64, p packing) []byte {
 			u = uint64(r - p.base)
 		}
 		word |= u << (used & 63)
-		if used += width; used >= 64 {
+		used += width
+		if used >= 64 {
 			dst = binary.LittleEndian.AppendUint64(dst, word)
 			used -= 64
 			word = u >> (width - used)
@@ -197,7 +198,8 @@ func appendResiduals(dst []byte, rs []int64, p packing) []byte {
 // readColumn fills xs, which begins with first.
 func readColumn(r *codec.Reader, xs []int64, first int64) {
 	xs[0] = first
-	if xs = xs[1:]; len(xs) == 0 {
+	xs = xs[1:]
+	if len(xs) == 0 {
 		return
 	}
 	width, flags := int(r.Byte()), r.Uvarint()
@@ -219,7 +221,8 @@ func readColumn(r *codec.Reader, xs []int64, first int64) {
 	unpack(xs, packed, uint(width))
 	var at uint64
 	for range flags >> 3 {
-		if at += r.Uvarint(); at >= uint64(len(xs)) {
+		at += r.Uvarint()
+		if at >= uint64(len(xs)) {
 			r.Fail("patch outside its column")
 			return
 		}

@@ -95,7 +95,8 @@ func (s *stream) encode(dst []byte, points []series.Point) []byte {
 		m, exact := scale.Round(p.V)
 		if !exact {
 			if fit, ok := decimal.Fit(p.V); ok {
-				if m, exact = fit.Round(p.V); exact {
+				m, exact = fit.Round(p.V)
+				if exact {
 					dst = append(dst, setScale, byte(fit))
 					scale, integer = fit, 0
 				}
@@ -174,7 +175,8 @@ func Decode(p *chunk.Points, stream []byte) {
 			v = math.Float64frombits(binary.LittleEndian.Uint64(stream[i:]))
 			i += 8
 		case escape:
-			switch u, i = uvarint(stream, i); tag {
+			u, i = uvarint(stream, i)
+			switch tag {
 			case setTime:
 				t, step = signed(u), 0
 			case setScale:

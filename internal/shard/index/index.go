@@ -166,7 +166,8 @@ func appendVarints(dst []uint32, data []byte) []uint32 {
 	var n, shift uint32
 	for _, b := range data {
 		n |= uint32(b&0x7f) << (shift & 31)
-		if shift += 7; b < 0x80 {
+		shift += 7
+		if b < 0x80 {
 			dst, n, shift = append(dst, n), 0, 0
 		}
 	}

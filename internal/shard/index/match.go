@@ -105,7 +105,8 @@ func (s *Search) resolve(matchers []*labels.Matcher) bool {
 		} else if !ok {
 			continue
 		}
-		if s.strings = Literals(s.strings[:0], m); t.required && len(s.strings) > 0 {
+		s.strings = Literals(s.strings[:0], m)
+		if t.required && len(s.strings) > 0 {
 			start := len(s.pairs)
 			t.cost = 0
 			for _, value := range s.strings {
@@ -296,9 +297,11 @@ func (s *Search) filter(ctx context.Context, t *term) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if s.view.Warm(docs); len(t.pairs) == 1 {
+		s.view.Warm(docs)
+		if len(t.pairs) == 1 {
 			s.view.each(docs, func(d Doc) {
-				if s.spare = e.pairsOf(s.spare[:0], d); slices.Contains(s.spare, t.pairs[0]) {
+				s.spare = e.pairsOf(s.spare[:0], d)
+				if slices.Contains(s.spare, t.pairs[0]) {
 					s.docs = append(s.docs, d)
 				}
 			})

@@ -47,7 +47,8 @@ func (c *Cursor) arrive(err error) bool {
 	if err == nil && len(c.leaf.key) < 4 {
 		err = errors.New("a key without a tenant")
 	}
-	if c.valid = err == nil; !c.valid {
+	c.valid = err == nil
+	if !c.valid {
 		c.err = c.table.Damaged(err)
 	}
 	return c.valid
@@ -67,7 +68,8 @@ func (c *Cursor) Seek(key []byte) bool {
 			return c.arrive(c.leaf.seek(key))
 		}
 	}
-	if c.top = c.table.root.search(key); c.top == len(c.table.root.entries) {
+	c.top = c.table.root.search(key)
+	if c.top == len(c.table.root.entries) {
 		c.valid = false
 		return false
 	}

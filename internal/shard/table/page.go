@@ -42,7 +42,8 @@ func (p *page) open(offset int64) error {
 	if n < 1 || binary.LittleEndian.Uint32(p.stored[n:]) != checksum(p.stored[:n], offset) {
 		return errors.New("wrong checksum")
 	}
-	if p.rows = p.stored[:n-1]; p.stored[n-1] == 0 {
+	p.rows = p.stored[:n-1]
+	if p.stored[n-1] == 0 {
 		return nil
 	}
 	if size, err := s2.DecodedLen(p.rows); err != nil || size > len(p.rows)*maxRatio {
@@ -110,7 +111,8 @@ func (p *page) seek(target []byte) error {
 		if shared <= matched {
 			own := b[suffix:value]
 			n := commonPrefix(own, target[shared:])
-			if matched = shared + n; matched == len(target) || n < len(own) && own[n] > target[matched] {
+			matched = shared + n
+			if matched == len(target) || n < len(own) && own[n] > target[matched] {
 				p.key = append(append(p.key[:0], target[:shared]...), own...)
 				p.value, p.rest, p.repeat = b[value:end], b[end:], false
 				return nil
