@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/backup"
@@ -18,43 +17,51 @@ PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
 AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
-	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules", 1, 1, func(args []string) error {
-		vault, err := backup.OpenVault(args[0])
-		if err != nil {
-			return err
-		}
-		m, err := backup.Take(c.ctx, c.cluster.As(""), vault, c.progress())
-		if err != nil {
-			return err
-		}
-		var size int64
-		for _, a := range m.Archives {
-			size += a.Bytes
-		}
-		return c.show(map[string]any{"began": m.Began, "tenants": len(m.Catalog.Tenants), "bytes": size}, func(t table) {
-			t.row(fmt.Sprintf("%s holds all that was acknowledged before %s: %s in %s.", args[0], m.Began.Format(time.RFC3339), plural(len(m.Catalog.Tenants), "tenant"), humanize.IBytes(uint64(size))))
-		})
-	})
+	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules", 1, 1, c.backup)
 	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark backup s3://backups/tidemark/$(date +%F)"
 	return cmd
 }
 
 func restoreCommand(c *invocation) *cobra.Command {
-	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant", 1, 1, func(args []string) error {
-		vault, err := backup.OpenVault(args[0])
-		if err != nil {
-			return err
-		}
-		done, err := backup.Restore(c.ctx, vault, c.cluster.As(""), strings.Fields(c.cluster.Tenant), c.progress())
-		if err != nil {
-			return err
-		}
-		return c.show(done, func(t table) {
-			t.row(fmt.Sprintf("Restored %s, %s and %s.", plural(done.Tenants, "tenant"), plural(done.RuleGroups, "rule group"), plural(int(done.Points), "point")))
-		})
-	})
+	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant", 1, 1, c.restore)
 	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
+}
+
+func (c *invocation) backup(args []string) error {
+	place := args[0]
+	vault, err := backup.OpenVault(place)
+	if err != nil {
+		return err
+	}
+	m, err := backup.Take(c.ctx, c.cluster.As(""), vault, c.progress())
+	if err != nil {
+		return err
+	}
+	var bytes int64
+	for _, a := range m.Archives {
+		bytes += a.Bytes
+	}
+	tenants := len(m.Catalog.Tenants)
+	return c.show(map[string]any{"began": m.Began, "tenants": tenants, "bytes": bytes}, func(t table) {
+		t.printf("%s holds all that was acknowledged before %s: %s in %s.",
+			place, m.Began.Format(time.RFC3339), plural(tenants, "tenant"), byteSize(bytes))
+	})
+}
+
+func (c *invocation) restore(args []string) error {
+	vault, err := backup.OpenVault(args[0])
+	if err != nil {
+		return err
+	}
+	done, err := backup.Restore(c.ctx, vault, c.cluster.As(""), strings.Fields(c.cluster.Tenant), c.progress())
+	if err != nil {
+		return err
+	}
+	return c.show(done, func(t table) {
+		t.printf("Restored %s, %s and %s.",
+			plural(done.Tenants, "tenant"), plural(done.RuleGroups, "rule group"), plural(int(done.Points), "point"))
+	})
 }
 
 func (c *invocation) progress() backup.Progress {

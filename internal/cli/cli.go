@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"strings"
@@ -49,7 +50,9 @@ func misuse(format string, args ...any) error { return &Exit{Misuse, fmt.Errorf(
 // Commands returns the commands.
 func Commands() []*cobra.Command {
 	var commands []*cobra.Command
-	for _, build := range []func(*invocation) *cobra.Command{statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand} {
+	for _, build := range []func(*invocation) *cobra.Command{
+		statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand,
+	} {
 		c := &invocation{}
 		cmd := build(c)
 		c.bind(cmd)
@@ -86,13 +89,16 @@ func (c *invocation) bind(cmd *cobra.Command) {
 	}
 }
 
-// action makes a command that takes between so many arguments; a negative most means any number.
+// many is the most arguments of a command that takes any number.
+const many = math.MaxInt
+
+// action makes a command that takes from least to most arguments.
 func action(use, short string, least, most int, run func(args []string) error) *cobra.Command {
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if len(args) < least || most >= 0 && len(args) > most {
+			if len(args) < least || len(args) > most {
 				return misuse("usage: %s; --help says more", cmd.UseLine())
 			}
 			return run(args)
@@ -132,11 +138,6 @@ func (c *invocation) show(v any, forPeople func(t table)) error {
 // A table lines up the cells of consecutive rows.
 type table struct{ *tabwriter.Writer }
 
-// plural gives "1 point" or "2,000 points".
-func plural(n int, thing string) string {
-	return humanize.Comma(int64(n)) + " " + english.PluralWord(n, thing, "")
-}
-
 // row writes one line. Labels and rules come from tenants, so control characters never reach the terminal.
 func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
@@ -150,6 +151,16 @@ func (t table) row(cells ...any) {
 	}
 	fmt.Fprintln(t, strings.Join(texts, "\t"))
 }
+
+// printf writes a row of one cell.
+func (t table) printf(format string, args ...any) { t.row(fmt.Sprintf(format, args...)) }
+
+// plural gives "1 point" or "2,000 points".
+func plural(n int, thing string) string {
+	return humanize.Comma(int64(n)) + " " + english.PluralWord(n, thing, "")
+}
+
+func byteSize(n int64) string { return humanize.IBytes(uint64(n)) }
 
 func unixTime(seconds float64) time.Time { return time.UnixMilli(int64(seconds*1000 + 0.5)) }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
@@ -54,8 +53,22 @@ func printNodes(t table, nodes []adminapi.Node) {
 		if n.Arriving+n.Leaving > 0 {
 			moving = fmt.Sprintf("+%d -%d", n.Arriving, n.Leaving)
 		}
-		t.row(n.ID, n.URL, n.State, n.Zone, n.Replicas, n.Leaders, moving, humanize.IBytes(uint64(n.DiskBytes)), humanize.IBytes(uint64(n.DiskFreeBytes)))
+		t.row(n.ID, n.URL, n.State, n.Zone, n.Replicas, n.Leaders, moving, byteSize(n.DiskBytes), byteSize(n.DiskFreeBytes))
 	}
+}
+
+// findNode takes a node's URL, or the start of its ID.
+func findNode(nodes []adminapi.Node, name string) (adminapi.Node, error) {
+	var named []adminapi.Node
+	for _, n := range nodes {
+		if n.URL == name || strings.HasPrefix(n.ID.String(), name) {
+			named = append(named, n)
+		}
+	}
+	if len(named) != 1 {
+		return adminapi.Node{}, misuse("%q names %d nodes; give one URL or id from tidemark node list", name, len(named))
+	}
+	return named[0], nil
 }
 
 func (c *invocation) changeNode(name string, change nodeChange, detach bool) error {
@@ -63,13 +76,13 @@ func (c *invocation) changeNode(name string, change nodeChange, detach bool) err
 	if err != nil {
 		return err
 	}
-	named := slices.DeleteFunc(slices.Clone(nodes), func(n adminapi.Node) bool { return n.URL != name && !strings.HasPrefix(n.ID.String(), name) })
-	if len(named) != 1 {
-		return misuse("%q names %d nodes; give one URL or id from tidemark node list", name, len(named))
+	node, err := findNode(nodes, name)
+	if err != nil {
+		return err
 	}
-	node := named[0]
 	// A node that is removed stops, so another must report on it.
-	if other := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.State == "up" && n.ID != node.ID }); c.cluster.URL == node.URL && other >= 0 {
+	other := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.State == "up" && n.ID != node.ID })
+	if c.cluster.URL == node.URL && other >= 0 {
 		c.cluster.URL = nodes[other].URL
 	}
 	if _, err := c.send(change.method, "/admin/nodes/"+node.ID.String()+change.suffix, nil); err != nil {

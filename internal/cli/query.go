@@ -32,27 +32,32 @@ func queryCommand(c *invocation) *cobra.Command {
 	var at string
 	var span, step model.Duration
 	cmd := action("query PROMQL", "Run a PromQL query", 1, 1, func(args []string) error {
-		params, path := url.Values{"query": {args[0]}}, "/api/v1/query?"
 		end, err := parseTime(at)
 		if err != nil {
 			return err
 		}
-		params.Set("time", end.Format(time.RFC3339Nano))
-		if span > 0 {
-			if step == 0 {
-				step = max(span/defaultSteps, model.Duration(time.Second))
-			}
-			params = url.Values{"query": args, "start": {end.Add(-time.Duration(span)).Format(time.RFC3339Nano)}, "end": params["time"], "step": {step.String()}}
-			path = "/api/v1/query_range?"
-		}
-		return c.query(path + params.Encode())
+		return c.query(queryPath(args[0], end, time.Duration(span), time.Duration(step)))
 	})
 	cmd.Long = cmd.Short + ".\n\nExits with 3 if the answer is incomplete."
-	cmd.Example = "  tidemark query 'sum by (region) (cpu.load)'\n  tidemark query --range 1h --step 5m 'rate(http_requests_total[5m])'"
+	cmd.Example = "  tidemark query 'sum by (region) (cpu.load)'\n" +
+		"  tidemark query --range 1h --step 5m 'rate(http_requests_total[5m])'"
 	cmd.Flags().StringVar(&at, "time", "", "when to evaluate, in RFC 3339 or Unix seconds (default now)")
 	cmd.Flags().Var(&span, "range", "evaluate over so long, up to --time")
 	cmd.Flags().Var(&step, "step", "time between the steps of --range")
 	return cmd
+}
+
+// queryPath asks for an instant if span is 0.
+func queryPath(expr string, end time.Time, span, step time.Duration) string {
+	if span == 0 {
+		return "/api/v1/query?" + url.Values{"query": {expr}, "time": {end.Format(time.RFC3339Nano)}}.Encode()
+	}
+	return "/api/v1/query_range?" + url.Values{
+		"query": {expr},
+		"start": {end.Add(-span).Format(time.RFC3339Nano)},
+		"end":   {end.Format(time.RFC3339Nano)},
+		"step":  {model.Duration(cmp.Or(step, max(span/defaultSteps, time.Second))).String()},
+	}.Encode()
 }
 
 func parseTime(text string) (time.Time, error) {

@@ -26,9 +26,9 @@ like it, deleting the groups that it lacks, and leaves other namespaces alone.`
 	cmd.Example = "  tidemark rules diff --tenant team-a rules/*.yaml\n  tidemark rules apply --tenant team-a rules/*.yaml"
 	cmd.AddCommand(
 		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
-		action("check FILE...", "Check rule files, without a cluster", 1, -1, c.checkRules),
-		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, -1, c.diffRules),
-		action("apply FILE...", "Make the running rules like the files", 1, -1, c.applyRules),
+		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
+		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
+		action("apply FILE...", "Make the running rules like the files", 1, many, c.applyRules),
 	)
 	return cmd
 }
@@ -96,14 +96,10 @@ func (c *invocation) applyRules(paths []string) error {
 	// New groups go in before old ones go out, so that a renamed group leaves nothing unwatched.
 	for _, deleting := range []bool{false, true} {
 		for _, change := range changes {
-			switch path := rulesPath + "/" + url.PathEscape(change.Namespace); {
-			case deleting != (change.After == ""):
-			case deleting:
-				_, err = c.send(http.MethodDelete, path+"/"+url.PathEscape(change.Group), nil)
-			default:
-				_, err = c.send(http.MethodPost, path, []byte(change.After))
+			if deleting != (change.After == "") {
+				continue
 			}
-			if err != nil {
+			if err := c.applyChange(change); err != nil {
 				return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again", change.Namespace, change.Group, err)
 			}
 		}
@@ -116,6 +112,16 @@ func (c *invocation) applyRules(paths []string) error {
 			t.row("The running rules are already like the files.")
 		}
 	})
+}
+
+func (c *invocation) applyChange(change ruleChange) (err error) {
+	path := rulesPath + "/" + url.PathEscape(change.Namespace)
+	if change.After == "" {
+		_, err = c.send(http.MethodDelete, path+"/"+url.PathEscape(change.Group), nil)
+	} else {
+		_, err = c.send(http.MethodPost, path, []byte(change.After))
+	}
+	return err
 }
 
 type groupState struct {

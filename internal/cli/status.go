@@ -29,13 +29,13 @@ type status struct {
 }
 
 func statusCommand(c *invocation) *cobra.Command {
-	cmd := action("status", "Show the nodes, the partitions, and how far behind a tenant is and why", 0, 0, func([]string) error { return c.status() })
+	cmd := action("status", "Show the nodes, the partitions, and how far behind a tenant is and why", 0, 0, c.status)
 	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down, a partition lags, or the tenant's watermark is held."
 	cmd.Example = "  tidemark status --tenant team-a"
 	return cmd
 }
 
-func (c *invocation) status() (err error) {
+func (c *invocation) status([]string) (err error) {
 	s := status{Problems: []string{}}
 	if s.Tenant, err = get[markapi.Status](c, "/api/v1/watermark"); err != nil {
 		return err
@@ -76,7 +76,7 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 	if s.Nodes != nil {
 		printNodes(t, s.Nodes)
 		t.row()
-		t.row(fmt.Sprintf("%d of %d partitions are current.", len(s.Partitions)-len(lagging), len(s.Partitions)))
+		t.printf("%d of %d partitions are current.", len(s.Partitions)-len(lagging), len(s.Partitions))
 		for _, p := range lagging[:min(len(lagging), shownRows)] {
 			leader := "no leader"
 			if p.Leader != 0 {
@@ -90,7 +90,7 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 }
 
 func printWatermark(t table, tenant string, s markapi.Status) {
-	t.row(fmt.Sprintf("%s is complete up to %s, with an allowed lateness of %gs.", cmp.Or(tenant, "The tenant"), ago(s.Watermark), s.LatenessSeconds))
+	t.printf("%s is complete up to %s, with an allowed lateness of %gs.", cmp.Or(tenant, "The tenant"), ago(s.Watermark), s.LatenessSeconds)
 	for _, cause := range s.HeldBy[:min(len(s.HeldBy), shownRows)] {
 		t.row("", cause.Reason, fmt.Sprint("partition ", cause.Partition), "since "+ago(cause.Since), cause.Detail)
 	}

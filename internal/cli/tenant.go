@@ -19,30 +19,45 @@ import (
 
 const shortUsage = "usage leaves out the partitions that have no leader"
 
+const settingsHelp = `
+
+The tenant _default sets them for all that have none of their own, and the value null
+returns a setting to that. The settings are:
+
+  `
+
 func tenantCommand(c *invocation) *cobra.Command {
-	show := func(args []string) error { return c.showTenant(cmp.Or(append(args, c.cluster.Tenant)...)) }
+	list := func([]string) error { return c.listTenants() }
+	show := func(args []string) error {
+		if len(args) == 0 {
+			return c.showTenant(c.cluster.Tenant)
+		}
+		return c.showTenant(args[0])
+	}
 	cmd := action("tenant [TENANT]", "List tenants, find what fills one, and change its settings", 0, 1, func(args []string) error {
 		if len(args) == 0 && c.cluster.Tenant == "" {
 			return c.listTenants()
 		}
 		return show(args)
 	})
-	set := action("set TENANT SETTING=VALUE...", "Change settings, creating the tenant if need be", 2, -1, c.setTenant)
-	set.Long = set.Short + ".\n\nThe tenant _default sets them for all that have none of their own, and the value null\nreturns a setting to that. The settings are:\n\n  " + strings.Join(tenant.SettingNames(), "\n  ")
+	set := action("set TENANT SETTING=VALUE...", "Change settings, creating the tenant if need be", 2, many, c.setTenant)
+	set.Long = set.Short + "." + settingsHelp + strings.Join(tenant.SettingNames(), "\n  ")
 	set.Example = "  tidemark tenant set team-a max_series=5000000 partitions=32"
 	cmd.AddCommand(
-		action("list", "List the tenants, the largest first", 0, 0, func([]string) error { return c.listTenants() }),
+		action("list", "List the tenants, the largest first", 0, 0, list),
 		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones", 0, 1, show),
 		set,
-		action("release TENANT", "Let go of what holds the watermark; alerts may then fire on data that is only late", 1, 1, func(args []string) error {
-			s, err := call[markapi.Status](c, http.MethodPost, "/admin/tenants/"+url.PathEscape(args[0])+"/release", nil)
-			if err != nil {
-				return err
-			}
-			return c.show(s, func(t table) { printWatermark(t, args[0], s) })
-		}),
+		action("release TENANT", "Let go of what holds the watermark; alerts may then fire on data that is only late", 1, 1, c.releaseTenant),
 	)
 	return cmd
+}
+
+func (c *invocation) releaseTenant(args []string) error {
+	s, err := call[markapi.Status](c, http.MethodPost, "/admin/tenants/"+url.PathEscape(args[0])+"/release", nil)
+	if err != nil {
+		return err
+	}
+	return c.show(s, func(t table) { printWatermark(t, args[0], s) })
 }
 
 func (c *invocation) listTenants() error {
@@ -54,7 +69,7 @@ func (c *invocation) listTenants() error {
 	err = c.show(tenants, func(t table) {
 		t.row("TENANT", "SERIES", "RULES", "STORED", "PARTITIONS")
 		for _, x := range tenants {
-			t.row(x.ID, against(x.Usage.Series, x.MaxSeries), x.Usage.Rules, humanize.IBytes(uint64(x.Usage.Bytes)), len(x.PartitionIDs))
+			t.row(x.ID, against(x.Usage.Series, x.MaxSeries), x.Usage.Rules, byteSize(x.Usage.Bytes), len(x.PartitionIDs))
 		}
 	})
 	if err == nil && slices.ContainsFunc(tenants, func(x adminapi.Tenant) bool { return !x.Usage.Complete }) {
@@ -108,7 +123,7 @@ func (c *invocation) showTenant(id string) error {
 	shown.Cardinality = counted.Data
 	err = c.show(shown, func(t table) {
 		u := shown.Usage
-		t.row(fmt.Sprintf("%s has %s series and %s rules, in %s.", shown.ID, against(u.Series, shown.MaxSeries), against(u.Rules, shown.MaxRules), humanize.IBytes(uint64(u.Bytes))))
+		t.printf("%s has %s series and %s rules, in %s.", shown.ID, against(u.Series, shown.MaxSeries), against(u.Rules, shown.MaxRules), byteSize(u.Bytes))
 		printCounts(t, "GROWING METRIC", "NEW SERIES", counted.Data.NewSeriesByMetric)
 		printCounts(t, "GROWING LABEL", "NEW VALUES", counted.Data.NewValuesByLabel)
 		printCounts(t, "METRIC", "SERIES", counted.Data.SeriesByMetric)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -14,37 +13,47 @@ import (
 )
 
 func tokenCommand(c *invocation) *cobra.Command {
-	list := func([]string) error {
-		tokens, err := get[[]catalog.Token](c, "/admin/tokens")
-		if err != nil {
-			return err
-		}
-		return c.show(tokens, func(t table) {
-			t.row("ID", "NAME", "TENANT", "SCOPES", "CREATED")
-			for _, x := range tokens {
-				t.row(x.ID, x.Name, x.Tenant, strings.Join(x.Scopes, ","), time.UnixMilli(x.CreatedAt).Format(time.DateTime))
-			}
-		})
-	}
 	var grant access.Grant
-	create := action("create", "Create a token, and print it this once", 0, 0, func([]string) error {
-		grant.Tenant = c.cluster.Tenant
-		issued, err := call[access.Issued](c, http.MethodPost, "/admin/tokens", grant)
-		if err != nil {
-			return err
-		}
-		return c.show(issued, func(t table) { t.row(issued.Secret) })
-	})
+	create := action("create", "Create a token, and print it this once", 0, 0, func([]string) error { return c.createToken(grant) })
 	create.Example = "  tidemark token create --tenant team-a --scopes write --name agents"
 	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read and rules, with --tenant; or admin")
 	create.Flags().StringVar(&grant.Name, "name", "", "what it is for")
 
-	cmd := action("token", "Create, list and revoke tokens", 0, 0, list)
-	cmd.AddCommand(create, action("list", "List the tokens", 0, 0, list), action("revoke ID", "Revoke a token", 1, 1, func(args []string) error {
-		if _, err := c.send(http.MethodDelete, "/admin/tokens/"+url.PathEscape(args[0]), nil); err != nil {
-			return err
-		}
-		return c.show(map[string]string{"revoked": args[0]}, func(t table) { t.row(fmt.Sprintf("Token %s is revoked.", args[0])) })
-	}))
+	cmd := action("token", "Create, list and revoke tokens", 0, 0, c.listTokens)
+	cmd.AddCommand(
+		create,
+		action("list", "List the tokens", 0, 0, c.listTokens),
+		action("revoke ID", "Revoke a token", 1, 1, c.revokeToken),
+	)
 	return cmd
+}
+
+func (c *invocation) createToken(grant access.Grant) error {
+	grant.Tenant = c.cluster.Tenant
+	issued, err := call[access.Issued](c, http.MethodPost, "/admin/tokens", grant)
+	if err != nil {
+		return err
+	}
+	return c.show(issued, func(t table) { t.row(issued.Secret) })
+}
+
+func (c *invocation) listTokens([]string) error {
+	tokens, err := get[[]catalog.Token](c, "/admin/tokens")
+	if err != nil {
+		return err
+	}
+	return c.show(tokens, func(t table) {
+		t.row("ID", "NAME", "TENANT", "SCOPES", "CREATED")
+		for _, x := range tokens {
+			t.row(x.ID, x.Name, x.Tenant, strings.Join(x.Scopes, ","), time.UnixMilli(x.CreatedAt).Format(time.DateTime))
+		}
+	})
+}
+
+func (c *invocation) revokeToken(args []string) error {
+	id := args[0]
+	if _, err := c.send(http.MethodDelete, "/admin/tokens/"+url.PathEscape(id), nil); err != nil {
+		return err
+	}
+	return c.show(map[string]string{"revoked": id}, func(t table) { t.printf("Token %s is revoked.", id) })
 }
