@@ -84,7 +84,8 @@ func (h *Host) Found(g Group, voters []peer.ID) error {
 }
 
 func (h *Host) checkFounders(g Group, voters []peer.ID) error {
-	if !slices.Contains(voters, h.cfg.Self) || slices.Contains(voters, 0) || len(slices.Compact(slices.Sorted(slices.Values(voters)))) < len(voters) {
+	distinct := slices.Compact(slices.Sorted(slices.Values(voters)))
+	if !slices.Contains(voters, h.cfg.Self) || slices.Contains(voters, 0) || len(distinct) < len(voters) {
 		return fmt.Errorf("the founders of group %d must be distinct nodes, this one among them, and %v are not", g, voters)
 	}
 	return nil

@@ -30,6 +30,7 @@ type checkpoint struct {
 	created []*table.Table
 }
 
+// A member is a series of the roster, as it was at the capture.
 type member struct {
 	roster.Record
 	slot    uint32
@@ -135,7 +136,8 @@ func (c *checkpoint) writeFiles() error {
 
 // byKey returns the members in the order of blocks and archives.
 func (c *checkpoint) byKey() []*member {
-	// Sorting words is several times faster than sorting through pointers.
+	// Sorting words is several times faster than sorting through pointers. A word is a
+	// member's key, with its position in place of its serial number, which has the same order.
 	const positionBits = 48
 	sorted := make([]*member, 0, len(c.members))
 	var words []uint64

@@ -33,12 +33,14 @@ func fileOf(list []file, serial uint64) int {
 
 func (c *checkpoint) writeLabels() error {
 	list := c.next[labelFiles]
-	kept := make([]uint64, len(list)+1)
+	kept := make([]uint64, len(list)+1) // by file, the series that stay in memory; last, the new ones
 	for i := range c.members {
 		if m := &c.members[i]; !m.leaving {
 			kept[fileOf(list, m.Key.Serial())]++
 		}
 	}
+	// The new file takes the place of list[from:]. It reaches back to any file that is over half
+	// archived, and on over each neighbour that is at most twice its own size.
 	from, total := len(list), kept[len(list)]
 	for i, later := len(list)-1, total; i >= 0; i-- {
 		later += kept[i]

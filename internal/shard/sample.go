@@ -36,5 +36,6 @@ func Distinct(samples []Sample) float64 {
 		return 1
 	}
 	slices.Sort(hashes)
-	return float64(len(slices.Compact(hashes))) / float64(len(hashes))
+	all := len(hashes)
+	return float64(len(slices.Compact(hashes))) / float64(all)
 }

@@ -30,7 +30,7 @@ type Shard struct {
 	shut      context.CancelFunc
 	closing   sync.Once
 	warned    atomic.Bool
-	births    []index.Entry // Append's buffer
+	births    []index.Entry // Append's buffer of new series, for the index
 	unsaved   int64
 	captures  int
 

@@ -7,6 +7,12 @@
 //	log ─▶ Append ─▶ roster, index ──checkpoint─▶ label files (known series), archive (forgotten ones)
 //	             └─▶ head ───────────checkpoint─▶ blocks ─▶ merged ─▶ expired
 //
+// Writes are in shard.go. A read finds its series (find.go), joins those that were forgotten
+// and came back (select.go), and gathers each one's points from blocks and heads (read.go).
+// A checkpoint (checkpoint.go) writes a block, a label file (labelfile.go), an archive of the
+// series that leave memory (evict.go) and its state (state.go); it then merges and expires
+// files (compact.go), and checks a few for damage (scrub.go).
+//
 // What callers may rely on:
 //   - Which series a shard knows, and so Append's result, Census, Residents and Newest, depend
 //     only on the calls to Append and Forget, never on when checkpoints were taken.
@@ -171,7 +177,8 @@ type Stats struct {
 // Stats adds up all shards and indexes.
 func (s *Store) Stats() (st Stats) {
 	s.mu.RLock()
-	shards, indexes := slices.DeleteFunc(slices.Clone(s.shards), func(sh *Shard) bool { return sh == nil }), slices.Collect(maps.Values(s.indexes))
+	shards := slices.DeleteFunc(slices.Clone(s.shards), func(sh *Shard) bool { return sh == nil })
+	indexes := slices.Collect(maps.Values(s.indexes))
 	s.mu.RUnlock()
 	for _, ix := range indexes {
 		st.IndexBytes += ix.Bytes()

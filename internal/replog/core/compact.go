@@ -60,7 +60,7 @@ func (n *Node) planCheckpoints() {
 			if m.state != machineOpen || m.capture || m.writing || m.applied <= m.checkpointed || n.now < m.due.notBefore {
 				continue
 			}
-			if urgent && r.log.lastBefore(j.segments[1].start) > m.checkpointed && m.applied >= min(r.commit, r.log.lastBefore(j.segments[1].start)) {
+			if urgent && r.checkpointWouldFree(j.segments[1].start) {
 				next = r
 				break
 			}
@@ -82,6 +82,12 @@ func (n *Node) planCheckpoints() {
 		next.machine.capture = true
 		next.touch()
 	}
+}
+
+// checkpointWouldFree reports whether a checkpoint now would end the replica's need of the log before a segment.
+func (r *replica) checkpointWouldFree(segment wal.Offset) bool {
+	m, last := &r.machine, r.log.lastBefore(segment)
+	return last > m.checkpointed && m.applied >= min(r.commit, last)
 }
 
 // takeCheckpoint captures the machine as it is, and writes it out in the background.

@@ -104,7 +104,8 @@ func (l *leadership) abdicate(suitable func(*neighbour) bool) bool {
 }
 
 func (l *leadership) handOver(to *follower) {
-	l.handover = &handover{to: to.node.id, until: l.r.n.now + handoverTicks + ticksIn(handoverRoundTrips*max(to.node.sample, to.node.roundTrip))}
+	patience := handoverTicks + ticksIn(handoverRoundTrips*max(to.node.sample, to.node.roundTrip))
+	l.handover = &handover{to: to.node.id, until: l.r.n.now + patience}
 	l.r.touch()
 }
 

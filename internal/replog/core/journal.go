@@ -114,7 +114,8 @@ func (n *Node) saveProgress(nb *neighbour) {
 
 // saveState logs all of the replica but its entries.
 func (r *replica) saveState() {
-	r.n.journal.filling.batch.Add(stateRecord{r.group, r.term, r.vote, r.commit, r.log.last, r.log.termAt(r.log.last), r.members}.append)
+	record := stateRecord{r.group, r.term, r.vote, r.commit, r.log.last, r.log.termAt(r.log.last), r.members}
+	r.n.journal.filling.batch.Add(record.append)
 	r.existed, r.savedCommit = true, r.commit
 }
 
@@ -135,6 +136,7 @@ func (r *replica) promise() {
 	j.filling.promises = j.filling.promises || r.vouched
 }
 
+// kept reports whether all that the replica has promised is durable.
 func (r *replica) kept() bool { return r.promised <= r.n.journal.synced }
 
 // hold delivers a message once all that the replica has promised is durable.

@@ -3,7 +3,6 @@ package core
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -19,29 +18,6 @@ const (
 	vouchTicks ticks = 15
 	// envelopeBytes is the size past which an envelope is sent without waiting for more.
 	envelopeBytes = 4 << 20
-
-	// A node whose ticks are on average sluggishLateness late hands its groups to one
-	// under tardyLateness. The gap keeps leaders put when all are short of CPU.
-	tardyLateness    = 3 * time.Millisecond
-	sluggishLateness = 15 * time.Millisecond
-	latenessTicks    = 32 // that the average spans
-)
-
-// condition is what ails a node. Every envelope carries it.
-type condition byte
-
-const (
-	stalled  condition = 1 << iota // its disk is not finishing a write
-	full                           // its disk has no room beyond the headroom
-	crowded                        // its write-ahead log is at its limit
-	flooded                        // too much waits for its disk
-	resigned                       // it is about to stop
-	tardy                          // its ticks are often a little late
-	sluggish                       // they are often very late
-
-	burdened = full | crowded | flooded  // is better not sent entries
-	unfit    = stalled | full | resigned // should not lead
-	unwell   = burdened | unfit
 )
 
 // neighbour is another node, as this one knows it.
@@ -177,34 +153,6 @@ func (n *Node) tickNeighbours() {
 	for _, nb := range n.neighbours {
 		nb.answer = nb.answer || nb.related && (n.now-nb.sent >= pulseTicks || !nb.vouches && n.now < vouchTicks)
 	}
-}
-
-// assess works out what ails this node.
-func (n *Node) assess() {
-	j, limits, c := &n.journal, n.cfg.Limits, n.condition&resigned
-	if j.writing != nil && n.now-j.writeBegan >= stallTicks {
-		c |= stalled
-	}
-	// The headroom grows with the log, as the checkpoints that replace it do.
-	if j.outOfRoom || j.free >= 0 && j.free < limits.Headroom+min(j.bytes(), limits.LogBytes/2)/4 {
-		c |= full
-	}
-	if j.bytes() >= limits.LogBytes {
-		c |= crowded
-	}
-	if j.unsynced() >= limits.PendingBytes/2 {
-		c |= flooded
-	}
-	if n.lateness >= tardyLateness {
-		c |= tardy
-	}
-	if n.lateness >= sluggishLateness {
-		c |= sluggish
-	}
-	if c&^n.condition&(stalled|full) != 0 {
-		n.cfg.Logger.Warn("the disk is in trouble; other nodes will lead where they can", "stalled", c&stalled != 0, "full", c&full != 0)
-	}
-	n.condition = c
 }
 
 // sendEnvelopes sends each neighbour all that has gathered for it.

@@ -26,7 +26,8 @@ func folderOf(fsys disk.FS, g Group) checkpoint.Folder {
 func Open(cfg Config) (*Node, error) {
 	n := newNode(cfg)
 	n.began = cfg.Now()
-	if err := errors.Join(cfg.FS.MkdirAll(walDir), cfg.FS.MkdirAll(groupsDir), cfg.FS.SyncDir("."), cfg.FS.SyncDir(groupsDir)); err != nil {
+	err := errors.Join(cfg.FS.MkdirAll(walDir), cfg.FS.MkdirAll(groupsDir), cfg.FS.SyncDir("."), cfg.FS.SyncDir(groupsDir))
+	if err != nil {
 		return nil, err
 	}
 	folders, err := cfg.FS.List(groupsDir)

@@ -80,7 +80,8 @@ func listSegments(fsys disk.FS) ([]Offset, error) {
 	names, err := fsys.List(".")
 	var starts []Offset
 	for _, name := range names {
-		if start, err := strconv.ParseUint(strings.TrimSuffix(name, ".wal"), 16, 64); err == nil && name == segmentName(Offset(start)) {
+		start, err := strconv.ParseUint(strings.TrimSuffix(name, ".wal"), 16, 64)
+		if err == nil && name == segmentName(Offset(start)) {
 			starts = append(starts, Offset(start))
 		}
 	}
