@@ -1,5 +1,9 @@
 // Package api is the front door of a node: it works out who is calling, for
 // which tenant, and hands the request to one of the routes in the packages below.
+//
+// A request passes [Connections], which bounds how many are open; the [Door], which answers
+// health checks and holds all else until the node is assembled; and [Handler], which asks
+// package access. No route is served without that check.
 package api
 
 import (
@@ -44,9 +48,8 @@ func Handler(routes []rest.Route, guard *access.Guard) http.Handler {
 // withIndex adds GET /admin/routes, which gives the scope of each route.
 func withIndex(routes []rest.Route) []rest.Route {
 	scopes := map[string]rest.Scope{}
-	routes = append(slices.Clip(routes), rest.Route{Pattern: "GET /admin/routes", Scope: rest.Admin, Serve: func(w http.ResponseWriter, _ *http.Request, _ string) {
-		rest.JSON(w, http.StatusOK, scopes)
-	}})
+	index := func(w http.ResponseWriter, _ *http.Request, _ string) { rest.JSON(w, http.StatusOK, scopes) }
+	routes = append(slices.Clip(routes), rest.Route{Pattern: "GET /admin/routes", Scope: rest.Admin, Serve: index})
 	for _, route := range routes {
 		scopes[route.Pattern] = route.Scope
 	}
@@ -73,7 +76,8 @@ func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {
 // Diagnostics returns the routes for a node's own metrics and profiles.
 func Diagnostics(metrics prometheus.Gatherer) []rest.Route {
 	route := func(pattern string, h http.HandlerFunc) rest.Route {
-		return rest.Route{Pattern: pattern, Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) { h(w, r) }}
+		serve := func(w http.ResponseWriter, r *http.Request, _ string) { h(w, r) }
+		return rest.Route{Pattern: pattern, Scope: rest.Admin, Serve: serve}
 	}
 	return []rest.Route{
 		route("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP),

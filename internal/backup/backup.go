@@ -90,6 +90,7 @@ func Take(ctx context.Context, from client.Cluster, to Vault, progress Progress)
 		copies.Go(func() error {
 			defer progress(len(partitions))
 			return retry(copying, func(attempt int) (err error) {
+				// Each replica gets its turn, and then the node that was named, in case they have moved.
 				node := from
 				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
 					node.URL = urls[placed.Replicas[(p+i)%len(placed.Replicas)]]

@@ -62,7 +62,8 @@ func (s *sender) add(ctx context.Context, l series.Labels, samples *shard.Sample
 		s.labels = appendField(s.labels, seriesLabels, s.message)
 	}
 	for i := 0; i < len(samples.T) && err == nil; i++ {
-		s.message = protowire.AppendFixed64(protowire.AppendTag(s.message[:0], sampleValue, protowire.Fixed64Type), math.Float64bits(samples.V[i]))
+		s.message = protowire.AppendTag(s.message[:0], sampleValue, protowire.Fixed64Type)
+		s.message = protowire.AppendFixed64(s.message, math.Float64bits(samples.V[i]))
 		s.message = protowire.AppendVarint(protowire.AppendTag(s.message, sampleTime, protowire.VarintType), uint64(samples.T[i]))
 		err = s.put(ctx, samples.T[i], seriesSamples, s.message)
 	}

@@ -67,7 +67,8 @@ func (c Config) check() error {
 			return fmt.Errorf("--alertmanager: %w", err)
 		}
 	}
-	for flag, addresses := range map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join} {
+	byFlag := map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join}
+	for flag, addresses := range byFlag {
 		for _, address := range addresses {
 			if _, _, err := net.SplitHostPort(address); err != nil && (address != "" || flag == "listen") {
 				return fmt.Errorf("--%s: %q is not HOST:PORT", flag, address)
@@ -151,10 +152,11 @@ func (c Config) member(http, peers net.Addr) catalog.Member {
 	if loopback(m.Peer) {
 		host = hostname
 	}
-	m.URL = "http://" + reachable(http, host)
+	scheme := "http://"
 	if c.TLSCert != "" {
-		m.URL = "https://" + reachable(http, host)
+		scheme = "https://"
 	}
+	m.URL = scheme + reachable(http, host)
 	return m
 }
 

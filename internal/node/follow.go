@@ -81,6 +81,7 @@ func (l *life) awaitTurnToSave(ctx context.Context, saved catalog.Snapshot) {
 	}
 }
 
+// concerned reports whether the placement of a replica that this node had, or is to have, has changed.
 func (l *life) concerned(before, now map[replog.Group]catalog.Placement) bool {
 	holds := func(p catalog.Placement) bool { return slices.Contains(p.Holders(), l.self.ID) }
 	for g, p := range now {
@@ -91,6 +92,7 @@ func (l *life) concerned(before, now map[replog.Group]catalog.Placement) bool {
 	return false
 }
 
+// restAfterSave lets changes gather for the next save. One that moves replicas ends the rest early.
 func (l *life) restAfterSave(ctx context.Context, took time.Duration, arranged uint64) {
 	least := max(minRest, time.Duration(len(l.catalog.Members()))*restPerMember)
 	ctx, cancel := context.WithTimeout(ctx, min(max(restFactor*took, least), maxRest))

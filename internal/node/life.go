@@ -15,13 +15,10 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/cluster/survey"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -176,7 +173,8 @@ func (l *life) caughtUp() bool {
 				serving++
 			}
 		case slices.ContainsFunc(p.Leaving, l.replaced) && (s.Leader != 0 || !overdue):
-			if !s.Serving || !slices.Contains(s.Voters, l.self.ID) || slices.ContainsFunc(s.Voters, l.replaced) {
+			inherited := s.Serving && slices.Contains(s.Voters, l.self.ID) && !slices.ContainsFunc(s.Voters, l.replaced)
+			if !inherited {
 				return false
 			}
 		}
@@ -188,50 +186,4 @@ func (l *life) caughtUp() bool {
 func (l *life) replaced(id peer.ID) bool {
 	m, _ := l.catalog.Member(id)
 	return m.State == catalog.Replaced && m.Peer == l.self.Peer
-}
-
-func (l *life) report(q survey.Question) survey.Report {
-	report := survey.Report{Ready: l.ready() == nil, Release: l.cfg.Release, Steered: l.steered.Load()}
-	report.DiskFreeBytes, _ = l.machine.disk.Free()
-	typical := &tenant.Tenant{ID: tenant.Template, Settings: l.catalog.Template()}
-	for _, g := range l.surveyed(q) {
-		s, ok := l.host.Status(g)
-		if !ok {
-			continue
-		}
-		r := survey.Replica{
-			Group: g, Leading: s.Leading, Term: s.Term, Applied: s.Applied,
-			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes,
-		}
-		if replica, ok := l.replicas.Get(series.Partition(g)); ok {
-			r.Watermark = replica.Mark(typical)
-			if s.Leading && q != (survey.Question{}) {
-				r.Usage = usage(replica, q)
-			}
-		}
-		report.Replicas = append(report.Replicas, r)
-	}
-	return report
-}
-
-// surveyed returns the groups that a question is about.
-func (l *life) surveyed(q survey.Question) (groups []replog.Group) {
-	t, ok := l.catalog.Tenant(q.Tenant)
-	if !ok {
-		return l.host.Groups()
-	}
-	for _, p := range t.Layout.Partitions() {
-		groups = append(groups, replog.Group(p))
-	}
-	return groups
-}
-
-func usage(r *partition.Replica, q survey.Question) map[string]survey.Usage {
-	asked := map[string]survey.Usage{}
-	for id, u := range r.Shard().Usage() {
-		if q.AllTenants || id == q.Tenant {
-			asked[id] = survey.Usage{Series: u.Series, Points: u.Points, Bytes: u.Bytes}
-		}
-	}
-	return asked
 }

@@ -4,6 +4,11 @@
 // A process has one or more lives, each under one peer.ID. A life ends early only
 // if the disk turns out to be old or damaged; the next begins empty, and is
 // filled from the other replicas.
+//
+// In the order of a start: config.go checks the flags and opens the ports; node.go finds the
+// cluster; assemble.go connects the parts; life.go runs them, says when the node is ready, and
+// stops it gently; follow.go keeps its replicas where the catalog wants them. recover.go is for
+// a cluster that has lost a majority.
 package node
 
 import (
@@ -95,14 +100,20 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
+// untrusted reports whether a life has ended because of what its disk holds.
 func untrusted(err error) bool {
-	return slices.ContainsFunc([]error{replog.ErrStaleDisk, replog.ErrDamaged, datadir.ErrDamaged, errReplaced}, func(e error) bool { return errors.Is(err, e) })
+	return errors.Is(err, replog.ErrStaleDisk) || errors.Is(err, replog.ErrDamaged) ||
+		errors.Is(err, datadir.ErrDamaged) || errors.Is(err, errReplaced)
 }
 
 // disown gives up the node's identity and logs, unless they may be the only copy.
 func (p *process) disown(why error) error {
 	saved, _ := p.dir.Catalog()
-	if saved == nil && len(p.cfg.Join) == 0 || saved != nil && min(len(saved.Members), saved.Charter.Cluster.Replicas) < 2 {
+	alone := len(p.cfg.Join) == 0
+	if saved != nil {
+		alone = min(len(saved.Members), saved.Charter.Cluster.Replicas) < 2
+	}
+	if alone {
 		return fmt.Errorf("%s cannot be trusted, and no other node is known to have its data; restore a backup: %w", p.cfg.Data, why)
 	}
 	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)

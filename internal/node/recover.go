@@ -101,7 +101,7 @@ func assess(s catalog.Snapshot, lost []peer.ID, reset []series.Partition, surviv
 			r.Reset, hit[p] = append(r.Reset, p), true
 		case slices.ContainsFunc(survivors, func(x replog.Survivor) bool { return x.Group == g }):
 			r.Partitions, hit[p] = append(r.Partitions, p), true
-		case !slices.ContainsFunc(s.Placements[g].Holders(), func(id peer.ID) bool { return !slices.Contains(lost, id) }):
+		case allLost(s.Placements[g], lost):
 			r.Beyond, hit[p] = append(r.Beyond, p), true
 		}
 	}
@@ -114,6 +114,10 @@ func assess(s catalog.Snapshot, lost []peer.ID, reset []series.Partition, surviv
 	}
 	slices.Sort(r.Tenants)
 	return r
+}
+
+func allLost(p catalog.Placement, lost []peer.ID) bool {
+	return !slices.ContainsFunc(p.Holders(), func(id peer.ID) bool { return !slices.Contains(lost, id) })
 }
 
 // announceLost tells the catalog of a recovery, so that the lost nodes' replicas are rebuilt.
@@ -135,8 +139,7 @@ func (l *life) claimReset(ctx context.Context) error {
 		var moves []catalog.Move
 		for g, p := range l.catalog.Placements() {
 			status, _ := l.host.Status(g)
-			orphaned := !slices.ContainsFunc(p.Holders(), func(id peer.ID) bool { return !slices.Contains(l.lost, id) })
-			if orphaned && slices.Equal(status.Voters, []peer.ID{l.self.ID}) {
+			if allLost(p, l.lost) && slices.Equal(status.Voters, []peer.ID{l.self.ID}) {
 				moves = append(moves, catalog.Move{Group: g, Version: p.Version, Voters: status.Voters})
 			}
 		}

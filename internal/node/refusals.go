@@ -26,7 +26,8 @@ func (p *process) missed(how string) {
 // A refusal is a write that reached a node without the intake role.
 type refusal struct{ Tenant, Sender, Node string }
 
-// relayRefusals has an intake hold the watermark for each write that the routes refuse, as this node has no heartbeats to do it with.
+// relayRefusals has an intake hold the watermark for each write that the routes refuse,
+// as this node has no heartbeats to do it with.
 func (l *life) relayRefusals(routes []rest.Route) {
 	for i, route := range routes {
 		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {

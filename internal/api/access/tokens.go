@@ -2,7 +2,6 @@ package access
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -50,9 +49,7 @@ func (g *Guard) list(w http.ResponseWriter, r *http.Request, _ string) {
 
 func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	var grant Grant
-	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10))
-	body.DisallowUnknownFields()
-	if err := body.Decode(&grant); err != nil {
+	if err := rest.ReadJSON(w, r, &grant); err != nil {
 		rest.Fail(w, http.StatusBadRequest, `the body must be like {"name": "agents", "tenant": "team-a", "scopes": ["write"]}: %v`, err)
 		return
 	}

@@ -61,6 +61,7 @@ type Node struct {
 	DiskBytes     int64 `json:"disk_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
 
+	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
 }
 

@@ -2,7 +2,6 @@ package adminapi
 
 import (
 	"context"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -16,11 +15,8 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-const (
-	maxSettingsBody = 64 << 10
-	// widenWithin is how long a PUT waits for a new width to be settled. It is settled later if not.
-	widenWithin = 5 * time.Second
-)
+// widenWithin is how long a PUT waits for a new width to be settled. It is settled later if not.
+const widenWithin = 5 * time.Second
 
 // Tenant is the answer of GET /admin/tenants/{id}: the settings in force, and more.
 type Tenant struct {
@@ -98,7 +94,7 @@ func (s server) lookUp(id string) (*tenant.Tenant, bool) {
 
 func (s server) configure(w http.ResponseWriter, r *http.Request, _ string) {
 	var overrides tenant.Overrides
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSettingsBody)).Decode(&overrides); err != nil {
+	if err := rest.ReadJSON(w, r, &overrides); err != nil {
 		rest.Fail(w, http.StatusBadRequest, `the body must be a JSON object of settings, such as {"max_series": 100000}: %v`, err)
 		return
 	}

@@ -24,24 +24,34 @@ const (
 
 // Routes returns the endpoints under /admin/backup.
 func Routes(c *catalog.Catalog, host *replog.Host) []rest.Route {
+	s := server{c, host}
 	return []rest.Route{
-		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
-			if err := c.Sync(r.Context()); err != nil {
-				rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
-				return
-			}
-			s := c.Snapshot()
-			clear(s.Tokens)
-			rest.JSON(w, http.StatusOK, s)
-		}},
-		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
-			p, err := strconv.Atoi(r.PathValue("id"))
-			if err != nil || p < 0 || p >= c.Cluster().Partitions {
-				rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
-			} else if err := export(w, r, host, replog.Group(p)); err != nil {
-				rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
-			}
-		}},
+		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
+		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
+	}
+}
+
+type server struct {
+	catalog *catalog.Catalog
+	host    *replog.Host
+}
+
+func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
+	if err := s.catalog.Sync(r.Context()); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
+	snapshot := s.catalog.Snapshot()
+	clear(snapshot.Tokens)
+	rest.JSON(w, http.StatusOK, snapshot)
+}
+
+func (s server) partition(w http.ResponseWriter, r *http.Request, _ string) {
+	p, err := strconv.Atoi(r.PathValue("id"))
+	if err != nil || p < 0 || p >= s.catalog.Cluster().Partitions {
+		rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
+	} else if err := export(w, r, s.host, replog.Group(p)); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
 	}
 }
 

@@ -118,11 +118,17 @@ func (cfg Config) find(ctx context.Context, id string) (*tenant.Tenant, error) {
 	return t, nil
 }
 
-func answer(w http.ResponseWriter, r *http.Request, t *tenant.Tenant, explain func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)) {
+// An explainer is Marks.Explain or Marks.Preview.
+type explainer func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
+
+func answer(w http.ResponseWriter, r *http.Request, t *tenant.Tenant, explain explainer) {
 	mark, causes := explain(r.Context(), t)
 	status := Status{Watermark: seconds(mark), HeldBy: []Cause{}, LatenessSeconds: t.Settings.LatenessSeconds}
 	for _, c := range causes {
-		status.HeldBy = append(status.HeldBy, Cause{c.Reason, c.Partition, seconds(c.Since), c.Detail, c.Sender, seconds(c.Ceiling)})
+		status.HeldBy = append(status.HeldBy, Cause{
+			Reason: c.Reason, Partition: c.Partition, Detail: c.Detail, Sender: c.Sender,
+			Since: seconds(c.Since), HoldsAt: seconds(c.Ceiling),
+		})
 	}
 	rest.JSON(w, http.StatusOK, status)
 }

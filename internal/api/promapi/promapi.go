@@ -37,8 +37,8 @@ type Config struct {
 	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
 	Watermark func(ctx context.Context, tenant string) int64
 	Clock     clock.Clock
-	// Version and Revision describe this build.
-	Version, Revision string
+	// Version names this build.
+	Version string
 }
 
 type api struct {
@@ -137,7 +137,7 @@ func incomplete(c *query.Coverage) string {
 
 func (a api) buildInfo(q *request) (*response, error) {
 	return &response{data: value(map[string]string{
-		"application": "Tidemark", "version": a.Version, "revision": a.Revision, "goVersion": runtime.Version(),
-		"branch": "", "buildUser": "", "buildDate": "",
+		"application": "Tidemark", "version": a.Version, "goVersion": runtime.Version(),
+		"revision": "", "branch": "", "buildUser": "", "buildDate": "",
 	})}, q.err
 }

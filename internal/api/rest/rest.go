@@ -32,6 +32,14 @@ type Route struct {
 	Serve   func(w http.ResponseWriter, r *http.Request, tenant string)
 }
 
+// ReadJSON decodes a small body into v. It refuses a field that v does not have.
+func ReadJSON(w http.ResponseWriter, r *http.Request, v any) error {
+	const maxBytes = 64 << 10
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
+	body.DisallowUnknownFields()
+	return body.Decode(v)
+}
+
 // JSON answers with v as the whole body.
 func JSON(w http.ResponseWriter, status int, v any) {
 	body, err := json.Marshal(v)

@@ -29,15 +29,16 @@ func routes(files fs.FS) []rest.Route {
 	if !isFile(files, index) {
 		index = "static/unbuilt.html"
 	}
-	all := []rest.Route{{Pattern: "GET /assets/{name}", Scope: rest.Public, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
+	asset := func(w http.ResponseWriter, r *http.Request, _ string) {
 		// An asset's name holds the hash of its content.
 		serve(w, r, files, "static/built/assets/"+r.PathValue("name"), "max-age=31536000, immutable")
-	}}}
+	}
+	page := func(w http.ResponseWriter, r *http.Request, _ string) { serve(w, r, files, index, "no-cache") }
+
+	all := []rest.Route{{Pattern: "GET /assets/{name}", Scope: rest.Public, Serve: asset}}
 	// The pages are named one by one, so that a mistyped call of the API gets 404 and not HTML.
-	for _, page := range []string{"/{$}", "/alerts", "/cluster", "/tenant"} {
-		all = append(all, rest.Route{Pattern: "GET " + page, Scope: rest.Public, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
-			serve(w, r, files, index, "no-cache")
-		}})
+	for _, path := range []string{"/{$}", "/alerts", "/cluster", "/tenant"} {
+		all = append(all, rest.Route{Pattern: "GET " + path, Scope: rest.Public, Serve: page})
 	}
 	return all
 }

@@ -20,7 +20,7 @@ type attempt struct {
 	Change
 	// After is the version of the sender's copy. The attempt is void if that is before the catalog's Fence.
 	After uint64 `json:"after,omitempty"`
-	// Fence voids every attempt that was sent before this one is applied.
+	// Fence voids every attempt that was sent before this one is applied. It has nothing to do with a widening's Fence.
 	Fence bool `json:"fence,omitempty"`
 }
 
@@ -146,6 +146,7 @@ func (s *state) join(m Member) error {
 	return nil
 }
 
+// bequeath gives one node's place among the voters of each group to another.
 func (s *state) bequeath(from, to peer.ID) {
 	for g, p := range s.Placements {
 		if i := slices.Index(p.Voters, from); i >= 0 && !slices.Contains(p.Voters, to) {

@@ -107,7 +107,8 @@ func (s Snapshot) check() error {
 	if s.Format != formatVersion {
 		return fmt.Errorf("it has format %d, but this build reads %d", s.Format, formatVersion)
 	}
-	if n := s.Charter.Cluster.Partitions; n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil || s.Tokens == nil {
+	n := s.Charter.Cluster.Partitions
+	if n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil || s.Tokens == nil {
 		return errors.New("a part is missing")
 	}
 	for id, t := range s.Tenants {
@@ -141,6 +142,7 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	settings.Partitions = r.Width
 	cluster := s.Charter.Cluster
 	s.Tenants[id] = r
-	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)}
+	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
+	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout}
 	return nil
 }

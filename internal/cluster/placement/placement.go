@@ -246,6 +246,7 @@ func (b *board) levelLoad() {
 	}
 }
 
+// relieve moves one replica to a node from the heaviest that can spare it, and reports whether it did.
 func (b *board) relieve(to *holder, slack float64) bool {
 	var from *holder
 	var group *Group

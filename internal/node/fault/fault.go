@@ -6,7 +6,6 @@ package fault
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -91,11 +90,9 @@ func (in *Injector) Routes(c Cluster) []rest.Route {
 		in.stall(c, *r.StallPartition, seconds(r.Seconds))
 		return true, nil
 	})
-	return []rest.Route{{Pattern: "POST /admin/faults", Scope: rest.Admin, Serve: func(w http.ResponseWriter, r *http.Request, _ string) {
+	serve := func(w http.ResponseWriter, r *http.Request, _ string) {
 		var req request
-		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10))
-		body.DisallowUnknownFields()
-		err := body.Decode(&req)
+		err := rest.ReadJSON(w, r, &req)
 		if err == nil {
 			err = in.inject(r.Context(), c, req)
 		}
@@ -104,7 +101,8 @@ func (in *Injector) Routes(c Cluster) []rest.Route {
 			return
 		}
 		rest.Success(w, nil)
-	}}}
+	}
+	return []rest.Route{{Pattern: "POST /admin/faults", Scope: rest.Admin, Serve: serve}}
 }
 
 func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
@@ -128,7 +126,8 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 	case r.Disk == "failing":
 		in.Disk.FailSync(d)
 	default:
-		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, peer_delay_ms, peer_loss_percent, clock_step_seconds, or disk (slow, stalled, full, failing)")
+		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, peer_delay_ms, peer_loss_percent, " +
+			"clock_step_seconds, or disk (slow, stalled, full, failing)")
 	}
 	return nil
 }
