@@ -18,6 +18,7 @@ import (
 // keep parsing and evaluation from using memory out of proportion to it.
 const (
 	maxQueryBytes = 256 << 10
+	maxTotalBytes = 1 << 20 // of a rule group's expressions, which YAML's aliases can repeat
 	maxTerms      = 5000    // names, numbers and operators; the parser's time grows with their square
 	maxRegexSize  = 200_000 // of all a query's regular expressions, with repetitions written out
 	maxLabelGain  = 1000    // by which label_replace and label_join may multiply a label's length
@@ -32,7 +33,7 @@ func Parser() parser.Parser { return promQL }
 
 // Parse parses PromQL in which names may have dots.
 func Parse(text string) (parser.Expr, error) {
-	if err := weigh(text); err != nil {
+	if err := Weigh(text); err != nil {
 		return nil, err
 	}
 	expr, err := promQL.ParseExpr(text)
@@ -45,24 +46,42 @@ func Parse(text string) (parser.Expr, error) {
 	return expr, nil
 }
 
-// ParseSelector parses a series selector, such as the match[] parameter holds.
-func ParseSelector(text string) ([]*labels.Matcher, error) {
-	if err := weigh(text); err != nil {
+// ParseSelectors parses series selectors, such as the match[] parameter holds.
+func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
+	if err := Weigh(texts...); err != nil {
 		return nil, err
 	}
-	matchers, err := promQL.ParseMetricSelector(text)
+	selectors, err := promQL.ParseMetricSelectors(texts)
 	if err != nil {
 		return nil, failure{ErrBadQuery, err}
 	}
-	return matchers, nil
+	return selectors, nil
 }
 
-// weigh checks what must be checked before parsing, which compiles the matchers.
-func weigh(text string) error {
-	if len(text) > maxQueryBytes {
-		return budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
+// Weigh checks what must be checked before parsing, which compiles the matchers.
+// Expressions that will be in memory together are weighed together.
+func Weigh(texts ...string) error {
+	bytes, regexes := 0, 0
+	for _, text := range texts {
+		if len(text) > maxQueryBytes {
+			return budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
+		}
+		terms, steps := measure(text)
+		bytes, regexes = bytes+len(text), regexes+steps
+		switch {
+		case terms > maxTerms:
+			return budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
+		case bytes > maxTotalBytes:
+			return budget.Exceeded("query_length", "its expressions have over %d bytes between them; split it up", maxTotalBytes)
+		case regexes > maxRegexSize:
+			return budget.Exceeded("regex_size", "its regular expressions have over %d steps once their repetitions are written out; use smaller counts", maxRegexSize)
+		}
 	}
-	terms, regexes := 0, 0
+	return nil
+}
+
+// measure counts an expression's terms, and the steps of its regular expressions, without parsing it.
+func measure(text string) (terms, regexes int) {
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; c {
 		case '#':
@@ -88,13 +107,7 @@ func weigh(text string) error {
 			}
 		}
 	}
-	if terms > maxTerms {
-		return budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
-	}
-	if regexes > maxRegexSize {
-		return budget.Exceeded("regex_size", "its regular expressions have over %d steps once their repetitions are written out; use smaller counts", maxRegexSize)
-	}
-	return nil
+	return terms, regexes
 }
 
 func inWord(c byte) bool {

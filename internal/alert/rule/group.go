@@ -108,6 +108,9 @@ func Parse(text []byte) (*Group, error) {
 			return nil, fmt.Errorf("line %d: invalid label %s=%q", nodes.Labels.Line, name, value)
 		}
 	}
+	if err := weighTogether(head.Rules); err != nil {
+		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
+	}
 	twins := map[rulestate.RuleKey]int{}
 	for i := range nodes.Rules {
 		if err := g.add(&nodes.Rules[i], head.Labels, twins); err != nil {
@@ -115,6 +118,15 @@ func Parse(text []byte) (*Group, error) {
 		}
 	}
 	return g, nil
+}
+
+// weighTogether holds a group's expressions, which are compiled and kept together, to the limits of one query.
+func weighTogether(rules []rulefmt.Rule) error {
+	exprs := make([]string, len(rules))
+	for i, r := range rules {
+		exprs[i] = r.Expr
+	}
+	return query.Weigh(exprs...)
 }
 
 // locate adds the line to an error about a duration, which the decoder reports without.

@@ -45,6 +45,19 @@ func mustParse(t testing.TB, rules string) *Group {
 	return g
 }
 
+func TestAGroupCannotOutgrowItsText(t *testing.T) {
+	for says, expr := range map[string]string{
+		"regex_size":   `up{host=~"` + strings.Repeat("a{1000}", 90) + `"}`,
+		"query_length": `up{host="` + strings.Repeat("a", 200_000) + `"}`,
+	} {
+		one := "name: g\nrules:\n- {alert: A, expr: &e '" + expr + "'}\n"
+		_, err := Parse([]byte(one))
+		require.NoError(t, err)
+		_, err = Parse([]byte(one + strings.Repeat("- {alert: B, expr: *e}\n", 6)))
+		require.ErrorContains(t, err, says)
+	}
+}
+
 func TestFeeders(t *testing.T) {
 	writers := map[uint64]Flow{
 		1: mustParse(t, "{record: job.total, expr: up}").Flow(),

@@ -178,6 +178,12 @@ func TestAQueryThatWouldTakeMinutesToFormatIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusUnprocessableEntity, format(nested))
 }
 
+func TestSelectorsShareTheLimitOfOneQuery(t *testing.T) {
+	s, large := start(t), `{host=~"`+strings.Repeat("a{1000}", 90)+`"}`
+	require.Equal(t, http.StatusOK, s.call(http.MethodPost, "series", url.Values{"match[]": {large}}).Code)
+	require.Equal(t, http.StatusUnprocessableEntity, s.call(http.MethodPost, "series", url.Values{"match[]": {large, large, large}}).Code)
+}
+
 func FuzzNumbersAreWrittenInFull(f *testing.F) {
 	for _, v := range []float64{0, math.Copysign(0, -1), 1, -7, 0.1, 0.07, 123.456, 1 << 53, 1e21, 1e-7, 5e-324, 1.0000000000000002, 99999999.999, math.Inf(-1)} {
 		f.Add(v)

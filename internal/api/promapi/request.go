@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -142,18 +143,16 @@ func (q *request) search() (query.Search, query.Options, error) {
 		q.fail("match[]", "there are %d selectors, and the most is %d", len(texts), maxSelectors)
 		texts = nil
 	}
-	for _, text := range texts {
-		matchers, err := query.ParseSelector(text)
-		if errors.Is(err, query.ErrLimit) {
-			return s, query.Options{}, err
-		}
-		if err != nil {
-			q.fail("match[]", "%v", err)
-		} else if matchesEverything(matchers) {
-			q.fail("match[]", "match[] must contain at least one non-empty matcher")
-		}
-		s.Selectors = append(s.Selectors, matchers)
+	selectors, err := query.ParseSelectors(texts)
+	switch {
+	case errors.Is(err, query.ErrLimit):
+		return s, query.Options{}, err
+	case err != nil:
+		q.fail("match[]", "%v", err)
+	case slices.ContainsFunc(selectors, matchesEverything):
+		q.fail("match[]", "match[] must contain at least one non-empty matcher")
 	}
+	s.Selectors = selectors
 	o := q.options()
 	return s, o, q.err
 }

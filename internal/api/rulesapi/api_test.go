@@ -93,3 +93,9 @@ func TestAnOversizedGroupIsRefused(t *testing.T) {
 	w := serve(&fake{}, "POST", "/prometheus/config/v1/rules/ns", strings.Repeat("#", rule.MaxBytes+1))
 	require.Equal(t, http.StatusRequestEntityTooLarge, w.Code)
 }
+
+func TestAFilterHasTheLimitsOfAQuery(t *testing.T) {
+	w := serve(&fake{}, "GET", `/api/v1/rules?match[]={host=~"`+strings.Repeat("a{1000}", 300)+`"}`, "")
+	require.Equal(t, http.StatusBadRequest, w.Code)
+	require.Contains(t, w.Body.String(), "regex_size")
+}

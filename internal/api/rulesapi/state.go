@@ -238,7 +238,7 @@ func parseFilter(q url.Values) (f filter, err error) {
 	if f.kind != "" && f.kind != "alert" && f.kind != "record" {
 		return f, fmt.Errorf("type must be alert or record, not %q", f.kind)
 	}
-	if f.matchers, err = query.Parser().ParseMetricSelectors(q["match[]"]); err != nil {
+	if f.matchers, err = query.ParseSelectors(q["match[]"]); err != nil {
 		return f, fmt.Errorf("match[]: %w", err)
 	}
 	if f.excludeAlerts, err = strconv.ParseBool(cmp.Or(q.Get("exclude_alerts"), "false")); err != nil {
