@@ -23,8 +23,8 @@ Replay won. `TestAnOutagePagesOnlyForARealBreach` tells 2 from 4 with a real Ale
 another alert, and puts a 30 s breach inside a 90 s outage. With replay the breach paged in all four runs, 104 to 105 s after the outage, which is
 the retry horizon plus the lateness. With the hold taken out, Alertmanager never paged, in either of two runs.
 
-The price is that a late alert's resolution is late by the same amount. If the alert has fired again meanwhile, only the
-newest spell is held, or a flapping alert would never catch up.
+The price is that a late alert's resolution is late by the same amount. A spell is passed over only if the same alert's later spells
+fill the 5 minutes, or a flapping alert would take as long to replay as the outage lasted. At first only the newest spell was held, and [that could miss a page](fault-testing.md#late-data-with-15000-rules).
 
 ## A bug in the hold
 

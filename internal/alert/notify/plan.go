@@ -44,16 +44,20 @@ type stopwatch struct {
 //
 // A page that is late is replayed: it stays firing at the destination for as long
 // as it did fire, up to maxHold. So an outage doesn't lessen its chance to reach a
-// person. If the same alert has fired again since, the newest page does the waiting.
+// person. It is passed over only if later pages of the same alert will wait maxHold
+// between them, so that an alert that flapped for hours is not replayed for hours.
 func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
 	before := w.seen
 	w.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))
+	ahead := make(map[string]time.Duration, len(pages)) // for how long an alert's pages after this one are held
 	for _, page := range pages {
 		newest[string(page.Labels)] = page.ID
+		ahead[string(page.Labels)] += holdOf(page)
 	}
 	unfinished := map[string]bool{}
 	for _, page := range pages {
+		ahead[string(page.Labels)] -= holdOf(page)
 		receipt, taken := page.Receipt(to)
 		if receipt.Resolved && newest[string(page.Labels)] == page.ID {
 			p.over = append(p.over, page)
@@ -74,16 +78,21 @@ func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 		}
 		w.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-receipt.At)*time.Millisecond)
-		switch hold := min(time.Duration(page.EndsAt-page.StartsAt)*time.Millisecond, maxHold) - shown; {
+		switch hold := holdOf(page) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
-		case hold <= 0 || newest[string(page.Labels)] != page.ID:
+		case hold <= 0 || ahead[string(page.Labels)] >= maxHold:
 			p.resolved = append(p.resolved, page)
 		case p.wait == 0 || hold < p.wait:
 			p.wait = hold
 		}
 	}
 	return p
+}
+
+// holdOf is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.
+func holdOf(page *rulestate.Page) time.Duration {
+	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, maxHold)
 }
 
 // spent returns the pages that can be discarded, and how many of them no destination has heard of.
