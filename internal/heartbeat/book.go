@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// backlogHold is the longest that a late request holds after it was accepted.
+	// backlogHold is the longest that a late request holds after it was promptly accepted.
 	backlogHold = 10 * second
+	// slowAnswer is how long an answer takes before it may cross with its sender's timeout.
+	slowAnswer = 2 * second
 	// stuck is how long a request is in flight before all its timestamps count, however old.
 	stuck = 5 * second
 	// quickLookUp is how long a request may wait for its tenant to be found without every partition being told.
@@ -109,14 +111,21 @@ func newBook(partitions int) *book {
 // accept holds the watermark for as long again as the request was late, up to
 // backlogHold. A request less than half its tenant's lateness old therefore holds nothing.
 //
+// After a slow answer the limit is a retry horizon. The sender may just have given up, and then
+// backs off with the rest of its backlog, for the longer the older that is.
+//
 // An oldest point far from the newest has a hold of its own, since a relay mixes
 // one sender's backlog with the fresh points of others.
 func (b *book) accept(f *flight, now int64) {
 	if !f.covered {
 		return
 	}
+	longest := int64(backlogHold)
+	if now-f.arrived > slowAnswer {
+		longest = max(longest, f.terms.Horizon)
+	}
 	hold := func(t int64, streams []watermark.Stream) {
-		if until := now + min(now-t, backlogHold); t <= until-f.terms.Lateness && until > now {
+		if until := now + min(now-t, longest); t <= until-f.terms.Lateness && until > now {
 			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: until}, now)
 		}
 	}
