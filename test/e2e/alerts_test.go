@@ -45,11 +45,16 @@ type site struct {
 	url      string
 	exporter *exporter
 	pager    *pager
+	crowd    *crowd // nil without -crowd
 }
 
 func startSite(t *testing.T, groupInterval time.Duration) *site {
 	s := &site{t: t, exporter: startExporter(t), pager: startPager(t, groupInterval)}
-	s.Cluster = rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16, Alertmanagers: []string{s.pager.url}})
+	if *crowdSeries > 0 {
+		s.Cluster, s.crowd = startCrowdedCluster(t, s.pager.url)
+	} else {
+		s.Cluster = rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16, Alertmanagers: []string{s.pager.url}})
+	}
 	s.url = startHAProxy(t, s.Cluster)
 	startPrometheus(t, "hosts", s.exporter, s.url)
 	await(t, "the first points", func() bool { return len(s.query("count(load)")) > 0 })
@@ -135,6 +140,7 @@ func (s *site) startAll() {
 }
 
 func (s *site) stall(partition int, d time.Duration) {
+	s.crowd.expect(d)
 	status, answer := call("POST", s.Nodes[0].URL+"/admin/faults", fmt.Sprintf(`{"stall_partition": %d, "seconds": %g}`, partition, d.Seconds()))
 	require.Equal(s.t, 2, status/100, answer)
 }

@@ -166,8 +166,8 @@ func startPager(t *testing.T, groupInterval time.Duration) *pager {
 	person := httptest.NewServer(p)
 	t.Cleanup(person.Close)
 	config := fmt.Sprintf(`
-route: {receiver: person, group_by: [tenant], group_wait: 1s, group_interval: %v}
-receivers: [{name: person, webhook_configs: [{url: %q}]}]
+route: {receiver: person, group_by: [tenant], group_wait: 1s, group_interval: %v, routes: [{matchers: ['tenant=~"verify-.*"'], receiver: crowd}]}
+receivers: [{name: crowd}, {name: person, webhook_configs: [{url: %q}]}]
 `, groupInterval, person.URL)
 	launch(t, config, p.url+"/-/ready", program(t, "prometheus-alertmanager", "alertmanager"),
 		"--web.listen-address", strings.TrimPrefix(p.url, "http://"), "--cluster.listen-address=", "--storage.path", t.TempDir(), "--config.file")
