@@ -30,7 +30,8 @@ addresses, process id and command. A node that dies is not restarted; its comman
 				return err
 			}
 			defer cluster.Stop()
-			cmd.Printf("%d nodes are ready. Open %s, or see %s\n", cfg.Nodes, cluster.Nodes[0].URL, filepath.Join(cfg.Dir, "cluster.json"))
+			cmd.Printf("%d nodes are ready. Open %s, or see %s\n",
+				cfg.Nodes, cluster.Nodes[0].URL, filepath.Join(cfg.Dir, "cluster.json"))
 			<-cmd.Context().Done()
 			return nil
 		},

@@ -53,7 +53,8 @@ the command worked and found something that needs attention.`,
 				return cmd.Help()
 			}
 			cmd.SuggestionsMinimumDistance = 2
-			return misuse(fmt.Errorf("there is no command %q; try: tidemark %s", args[0], append(cmd.SuggestionsFor(args[0]), "--help")[0]))
+			return misuse(fmt.Errorf("there is no command %q; try: tidemark %s",
+				args[0], append(cmd.SuggestionsFor(args[0]), "--help")[0]))
 		},
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

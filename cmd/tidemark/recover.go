@@ -70,17 +70,20 @@ again empty. Give --reset for it on one node only.`,
 func printRecovery(out io.Writer, r node.Recovery, done bool) {
 	fmt.Fprintf(out, "%d partitions on this node have no majority: %v\n", len(r.Partitions), r.Partitions)
 	if len(r.Partitions) > 0 {
-		fmt.Fprintln(out, "What may be gone: the points and alert state that they acknowledged without this node. That is the last")
+		fmt.Fprintln(out,
+			"What may be gone: the points and alert state that they acknowledged without this node. That is the last")
 		fmt.Fprintln(out, "moments before the loss if this node was healthy then, and everything since it failed if it was not.")
 	}
 	if r.Catalog {
 		fmt.Fprintln(out, "The catalog has no majority either, so the latest changes to tenants, rules and tokens may be gone.")
 	}
 	if len(r.Reset) > 0 {
-		fmt.Fprintf(out, "%d partitions start again empty, and all their points and alert state are gone: %v\n", len(r.Reset), r.Reset)
+		fmt.Fprintf(out, "%d partitions start again empty, and all their points and alert state are gone: %v\n",
+			len(r.Reset), r.Reset)
 	}
 	if len(r.Beyond) > 0 {
-		fmt.Fprintf(out, "%d partitions have no replica left, and stay down until --reset empties them on one node: %v\n", len(r.Beyond), r.Beyond)
+		fmt.Fprintf(out, "%d partitions have no replica left, and stay down until --reset empties them on one node: %v\n",
+			len(r.Beyond), r.Beyond)
 	}
 	fmt.Fprintf(out, "Tenants concerned: %v\n", r.Tenants)
 	if done {

@@ -52,18 +52,21 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 	f.StringVar(&cfg.PeerListen, "peer-listen", "", "the `address` for other nodes (default: the HTTP port plus 100)")
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which other nodes reach --peer-listen")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some other nodes")
-	f.IntVar(&cfg.Expect, "expect", 0, "found a cluster once this many nodes have met (default: 1 without --join, else only join)")
+	f.IntVar(&cfg.Expect, "expect", 0,
+		"found a cluster once this many nodes have met (default: 1 without --join, else only join)")
 	f.IntVar(&cfg.Partitions, "partitions", 512, "partitions of a new cluster")
 	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition of a new cluster, once it has that many nodes")
 	f.StringVar(&cfg.Zone, "zone", "", "this node's failure zone; a partition's replicas are kept in different ones")
 	f.StringSliceVar(&roles, "roles", []string{"intake", "storage", "query"}, "the work that this node does")
 	f.StringVar(&memory, "memory", "", "the most memory to use, a `size` such as 8GiB (default: 80% of what there is)")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
-	f.DurationVar(&cfg.DeadAfter, "dead-after", 10*time.Minute, "how long a node may be silent before its replicas are rebuilt elsewhere")
+	f.DurationVar(&cfg.DeadAfter, "dead-after", 10*time.Minute,
+		"how long a node may be silent before its replicas are rebuilt elsewhere")
 	f.StringVar(&cfg.AdminToken, "admin-token", "", "require credentials, and accept this `token` from administrators")
 	f.StringVar(&cfg.TLSCert, "tls-cert", "", "serve HTTPS with the certificate in this PEM `file`")
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` with the key of --tls-cert")
-	f.StringVar(&cfg.ClusterSecret, "cluster-secret", "", "a `secret` shared by all nodes, with which they authenticate each other and encrypt")
+	f.StringVar(&cfg.ClusterSecret, "cluster-secret", "",
+		"a `secret` shared by all nodes, with which they authenticate each other and encrypt")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without credentials")
 	f.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd

@@ -49,7 +49,8 @@ func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(50 * time.Millisecond)
 		}
 		if s == nil {
-			rest.Fail(w, http.StatusServiceUnavailable, "this node is still looking for its cluster; its log says what it waits for")
+			rest.Fail(w, http.StatusServiceUnavailable,
+				"this node is still looking for its cluster; its log says what it waits for")
 			return
 		}
 		s.Handler.ServeHTTP(w, r)

@@ -123,7 +123,10 @@ const tenantsPath = "/admin/tenants"
 func tenantPath(id string) string { return tenantsPath + "/" + url.PathEscape(id) }
 
 func writeLimits() []string {
-	return []string{"max_series", "max_new_series_per_second", "max_points_per_second", "max_labels_per_series", "max_label_bytes", "max_rules"}
+	return []string{
+		"max_series", "max_new_series_per_second", "max_points_per_second",
+		"max_labels_per_series", "max_label_bytes", "max_rules",
+	}
 }
 
 // restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
@@ -173,7 +176,8 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
 
 func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	for _, g := range r.catalog.RuleGroups(t.ID) {
-		if err := send(ctx, r.to.As(t.ID), http.MethodPost, "/prometheus/config/v1/rules/"+url.PathEscape(g.Namespace), g.YAML); err != nil {
+		path := "/prometheus/config/v1/rules/" + url.PathEscape(g.Namespace)
+		if err := send(ctx, r.to.As(t.ID), http.MethodPost, path, g.YAML); err != nil {
 			return err
 		}
 	}
@@ -208,7 +212,9 @@ func (r *restore) replay(ctx context.Context, p series.Partition) error {
 	}
 	defer replica.Close()
 	for _, t := range users {
-		set, err := store.Select(ctx, shard.Selection{Tenant: t.ID, Partitions: []series.Partition{p}, MinT: math.MinInt64, MaxT: math.MaxInt64})
+		set, err := store.Select(ctx, shard.Selection{
+			Tenant: t.ID, Partitions: []series.Partition{p}, MinT: math.MinInt64, MaxT: math.MaxInt64,
+		})
 		if err != nil {
 			return err
 		}

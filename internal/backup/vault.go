@@ -38,7 +38,9 @@ func OpenVault(place string) (Vault, error) {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
+		}),
 		Secure: endpoint.Scheme == "https",
 		Region: os.Getenv("AWS_REGION"),
 	})
@@ -80,7 +82,9 @@ type bucket struct {
 const partSize = 16 << 20
 
 func (b bucket) Put(ctx context.Context, name string, r io.Reader) (int64, error) {
-	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, -1, minio.PutObjectOptions{PartSize: partSize, DisableContentSha256: true, SendContentMd5: true})
+	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, -1, minio.PutObjectOptions{
+		PartSize: partSize, DisableContentSha256: true, SendContentMd5: true,
+	})
 	if minio.ToErrorResponse(err).StatusCode/100 == 4 {
 		err = final{err}
 	}

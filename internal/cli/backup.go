@@ -23,7 +23,8 @@ func backupCommand(c *invocation) *cobra.Command {
 }
 
 func restoreCommand(c *invocation) *cobra.Command {
-	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant", 1, 1, c.restore)
+	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
+		1, 1, c.restore)
 	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
 }

@@ -76,7 +76,8 @@ type invocation struct {
 func (c *invocation) bind(cmd *cobra.Command) {
 	f := cmd.PersistentFlags()
 	f.StringVar(&c.cluster.URL, "url", cmp.Or(os.Getenv("TIDEMARK_URL"), "http://127.0.0.1:9400"), "any node (TIDEMARK_URL)")
-	f.StringVar(&c.cluster.Tenant, "tenant", os.Getenv("TIDEMARK_TENANT"), "the tenant, unless the token names one (TIDEMARK_TENANT)")
+	f.StringVar(&c.cluster.Tenant, "tenant", os.Getenv("TIDEMARK_TENANT"),
+		"the tenant, unless the token names one (TIDEMARK_TENANT)")
 	f.StringVar(&c.cluster.Token, "token", "", "the credential (TIDEMARK_TOKEN)")
 	f.BoolVar(&c.json, "json", false, "print JSON")
 	cmd.PersistentPreRun = func(cmd *cobra.Command, _ []string) {

@@ -30,7 +30,9 @@ func nodeCommand(c *invocation) *cobra.Command {
 		{"resume", "Give a drained node replicas again", http.MethodPost, "/resume", ""},
 	} {
 		var detach bool
-		sub := action(change.name+" NODE", change.short, 1, 1, func(args []string) error { return c.changeNode(args[0], change, detach) })
+		sub := action(change.name+" NODE", change.short, 1, 1, func(args []string) error {
+			return c.changeNode(args[0], change, detach)
+		})
 		if change.passing != "" {
 			sub.Flags().BoolVar(&detach, "no-wait", false, "return at once; the cluster carries on by itself")
 		}

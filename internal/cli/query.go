@@ -100,7 +100,9 @@ func (a queryAnswer) print(t table) error {
 	var vector model.Vector
 	var matrix model.Matrix
 	var scalar [2]any
-	into := map[model.ValueType]any{model.ValVector: &vector, model.ValMatrix: &matrix, model.ValScalar: &scalar, model.ValString: &scalar}
+	into := map[model.ValueType]any{
+		model.ValVector: &vector, model.ValMatrix: &matrix, model.ValScalar: &scalar, model.ValString: &scalar,
+	}
 	if err := json.Unmarshal(a.Data.Result, into[a.Data.ResultType]); err != nil {
 		return err
 	}

@@ -113,7 +113,10 @@ func (s ruleSet) changesFrom(running ruleSet) []ruleChange {
 		names := slices.AppendSeq(slices.Collect(maps.Keys(s[namespace])), maps.Keys(running[namespace]))
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
-			c := ruleChange{Action: "update", Namespace: namespace, Group: name, Before: running[namespace][name], After: s[namespace][name]}
+			c := ruleChange{
+				Action: "update", Namespace: namespace, Group: name, Before: running[namespace][name],
+				After: s[namespace][name],
+			}
 			switch {
 			case c.Before == c.After:
 				continue

@@ -100,7 +100,8 @@ func (c *invocation) applyRules(paths []string) error {
 				continue
 			}
 			if err := c.applyChange(change); err != nil {
-				return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again", change.Namespace, change.Group, err)
+				return fmt.Errorf("%s/%s: %w; other groups may have changed, and apply can be run again",
+					change.Namespace, change.Group, err)
 			}
 		}
 	}
@@ -152,7 +153,8 @@ func (c *invocation) listRules() error {
 		t.row("GROUP", "RULE", "STATE", "ALERTS", "EVALUATED TO", "NOTE")
 		for _, g := range data.Groups {
 			for _, r := range g.Rules {
-				t.row(g.File+"/"+g.Name, r.Name, cmp.Or(r.State, r.Type), len(r.Alerts), ago(g.Tidemark.EvaluatedThrough), cmp.Or(r.LastError, g.Tidemark.WaitingFor.Detail))
+				t.row(g.File+"/"+g.Name, r.Name, cmp.Or(r.State, r.Type), len(r.Alerts),
+					ago(g.Tidemark.EvaluatedThrough), cmp.Or(r.LastError, g.Tidemark.WaitingFor.Detail))
 			}
 		}
 	})

@@ -66,7 +66,9 @@ func (c *invocation) status([]string) (err error) {
 
 // laggards returns the partitions in trouble, the worst first.
 func laggards(partitions []adminapi.Partition) []adminapi.Partition {
-	sorted := slices.SortedStableFunc(slices.Values(partitions), func(a, b adminapi.Partition) int { return cmp.Compare(a.Watermark, b.Watermark) })
+	sorted := slices.SortedStableFunc(slices.Values(partitions), func(a, b adminapi.Partition) int {
+		return cmp.Compare(a.Watermark, b.Watermark)
+	})
 	return slices.DeleteFunc(slices.Clone(sorted), func(p adminapi.Partition) bool {
 		return p.Leader != 0 && p.Watermark > sorted[len(sorted)-1].Watermark-lagSeconds
 	})
@@ -90,7 +92,8 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 }
 
 func printWatermark(t table, tenant string, s markapi.Status) {
-	t.printf("%s is complete up to %s, with an allowed lateness of %gs.", cmp.Or(tenant, "The tenant"), ago(s.Watermark), s.LatenessSeconds)
+	t.printf("%s is complete up to %s, with an allowed lateness of %gs.",
+		cmp.Or(tenant, "The tenant"), ago(s.Watermark), s.LatenessSeconds)
 	for _, cause := range s.HeldBy[:min(len(s.HeldBy), shownRows)] {
 		t.row("", cause.Reason, fmt.Sprint("partition ", cause.Partition), "since "+ago(cause.Since), cause.Detail)
 	}

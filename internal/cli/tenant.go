@@ -45,9 +45,11 @@ func tenantCommand(c *invocation) *cobra.Command {
 	set.Example = "  tidemark tenant set team-a max_series=5000000 partitions=32"
 	cmd.AddCommand(
 		action("list", "List the tenants, the largest first", 0, 0, list),
-		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones", 0, 1, show),
+		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones",
+			0, 1, show),
 		set,
-		action("release TENANT", "Let go of what holds the watermark; alerts may then fire on data that is only late", 1, 1, c.releaseTenant),
+		action("release TENANT", "Let go of what holds the watermark; alerts may then fire on data that is only late",
+			1, 1, c.releaseTenant),
 	)
 	return cmd
 }
@@ -123,7 +125,8 @@ func (c *invocation) showTenant(id string) error {
 	shown.Cardinality = counted.Data
 	err = c.show(shown, func(t table) {
 		u := shown.Usage
-		t.printf("%s has %s series and %s rules, in %s.", shown.ID, against(u.Series, shown.MaxSeries), against(u.Rules, shown.MaxRules), byteSize(u.Bytes))
+		t.printf("%s has %s series and %s rules, in %s.",
+			shown.ID, against(u.Series, shown.MaxSeries), against(u.Rules, shown.MaxRules), byteSize(u.Bytes))
 		printCounts(t, "GROWING METRIC", "NEW SERIES", counted.Data.NewSeriesByMetric)
 		printCounts(t, "GROWING LABEL", "NEW VALUES", counted.Data.NewValuesByLabel)
 		printCounts(t, "METRIC", "SERIES", counted.Data.SeriesByMetric)

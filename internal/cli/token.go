@@ -14,7 +14,9 @@ import (
 
 func tokenCommand(c *invocation) *cobra.Command {
 	var grant access.Grant
-	create := action("create", "Create a token, and print it this once", 0, 0, func([]string) error { return c.createToken(grant) })
+	create := action("create", "Create a token, and print it this once", 0, 0, func([]string) error {
+		return c.createToken(grant)
+	})
 	create.Example = "  tidemark token create --tenant team-a --scopes write --name agents"
 	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read and rules, with --tenant; or admin")
 	create.Flags().StringVar(&grant.Name, "name", "", "what it is for")

@@ -109,7 +109,9 @@ func (l *life) assembleWatermarks() *heartbeat.Marks {
 	recorder := heartbeat.NewRecorder(heartbeat.RecorderConfig{
 		Replicas: local, Intakes: l.intakes, Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 	})
-	marks := heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l.catalog, Network: l.network, Clock: l.machine.clock})
+	marks := heartbeat.NewMarks(heartbeat.MarksConfig{
+		Replicas: local, Placement: l.catalog, Network: l.network, Clock: l.machine.clock,
+	})
 	l.tasks = append(l.tasks, recorder.Run)
 	l.routes = append(l.routes, markapi.Routes(markapi.Config{Marks: marks, Tenants: l.catalog, Metrics: l.metrics})...)
 	return marks
@@ -148,7 +150,8 @@ func (l *life) assembleWrites(clerk *glossary.Clerk) *intake.Writer {
 	var accept writeapi.Intake
 	if l.self.Has(catalog.Intake) {
 		l.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
-			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog, Template: l.catalog.Template, CatchUp: l.inbox.CatchUp,
+			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog,
+			Template: l.catalog.Template, CatchUp: l.inbox.CatchUp,
 			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		})
 		l.tasks = append(l.tasks, l.beacon.Run)
@@ -225,7 +228,8 @@ func (l *life) assembleUpkeep() {
 		return r.Fence(ctx, f.Tenant, f.Narrow, f.Width, f.NotBefore)
 	})
 	upkeep := steward.New(steward.Config{
-		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter,
+		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		Leading: func() bool {
 			status, _ := l.host.Status(catalog.Group)
 			return status.Leading

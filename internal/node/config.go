@@ -81,14 +81,17 @@ func (c Config) check() error {
 func (c Config) checkExposure() error {
 	switch {
 	case c.AdminToken != "" && len(c.AdminToken) < minSecret || c.ClusterSecret != "" && len(c.ClusterSecret) < minSecret:
-		return fmt.Errorf("--admin-token and --cluster-secret need at least %d characters; openssl rand -hex 32 makes a good one", minSecret)
+		return fmt.Errorf("--admin-token and --cluster-secret need at least %d characters; openssl rand -hex 32 makes a good one",
+			minSecret)
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("give both --tls-cert and --tls-key, or neither")
 	case c.Insecure:
 	case !loopback(c.Listen) && c.AdminToken == "":
-		return fmt.Errorf("--listen %s is open to other machines; give --admin-token to require credentials, or --insecure to let anyone do anything", c.Listen)
+		return fmt.Errorf("--listen %s is open to other machines; give --admin-token to require credentials, "+
+			"or --insecure to let anyone do anything", c.Listen)
 	case c.PeerListen != "" && !loopback(c.PeerListen) && c.ClusterSecret == "":
-		return fmt.Errorf("--peer-listen %s is open to other machines; give all nodes the same --cluster-secret, or --insecure", c.PeerListen)
+		return fmt.Errorf("--peer-listen %s is open to other machines; give all nodes the same --cluster-secret, or --insecure",
+			c.PeerListen)
 	}
 	return nil
 }

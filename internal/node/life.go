@@ -66,7 +66,8 @@ func (l *life) run(ctx context.Context) error {
 		for l.ready() != nil && clock.Sleep(working, 20*time.Millisecond) {
 		}
 		if working.Err() == nil {
-			l.cfg.Logger.Info("ready", "url", l.self.URL, "peer", l.self.Peer, "node", l.self.ID, "members", len(l.catalog.Members()))
+			l.cfg.Logger.Info("ready", "url", l.self.URL, "peer", l.self.Peer,
+				"node", l.self.ID, "members", len(l.catalog.Members()))
 		}
 		return nil
 	})

@@ -114,7 +114,8 @@ func (p *process) disown(why error) error {
 		alone = min(len(saved.Members), saved.Charter.Cluster.Replicas) < 2
 	}
 	if alone {
-		return fmt.Errorf("%s cannot be trusted, and no other node is known to have its data; restore a backup: %w", p.cfg.Data, why)
+		return fmt.Errorf("%s cannot be trusted, and no other node is known to have its data; restore a backup: %w",
+			p.cfg.Data, why)
 	}
 	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)
 	if saved == nil {
@@ -184,7 +185,9 @@ func (p *process) live(ctx context.Context) error {
 }
 
 // gather returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
-func (p *process) gather(ctx context.Context, network *peer.Network, self catalog.Member) (*muster.Muster, catalog.Snapshot, error) {
+func (p *process) gather(
+	ctx context.Context, network *peer.Network, self catalog.Member,
+) (*muster.Muster, catalog.Snapshot, error) {
 	cfg := muster.Config{
 		Network: network, Self: self, Seeds: p.cfg.Join, Logger: p.cfg.Logger,
 		Expect: p.cfg.founders(), Partitions: p.cfg.Partitions, Replicas: p.cfg.Replicas,

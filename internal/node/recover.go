@@ -86,7 +86,8 @@ func checkRecovery(s catalog.Snapshot, self peer.ID, lost []peer.ID, reset []ser
 		}
 		for _, id := range s.Placements[replog.Group(p)].Holders() {
 			if id != self && !slices.Contains(lost, id) {
-				return fmt.Errorf("partition %d cannot be reset here, as node %s has a replica of it; if that node is gone for good, name it in --lost", p, id)
+				return fmt.Errorf("partition %d cannot be reset here, as node %s has a replica of it; "+
+					"if that node is gone for good, name it in --lost", p, id)
 			}
 		}
 	}

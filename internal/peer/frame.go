@@ -30,7 +30,8 @@ type frame struct {
 	body   []byte
 }
 
-var errChecksum = errors.New("a frame failed its checksum: the other side is not Tidemark, or uses another cluster secret, or the network damaged it")
+var errChecksum = errors.New("a frame failed its checksum: " +
+	"the other side is not Tidemark, or uses another cluster secret, or the network damaged it")
 
 // writeTo leaves errors in w, which reports them at its next Flush.
 func (f frame) writeTo(w *bufio.Writer) {

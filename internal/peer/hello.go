@@ -37,7 +37,8 @@ func (h hello) encode() []byte {
 func decodeHello(b []byte) (hello, error) {
 	r := codec.NewReader(b)
 	if v := r.Byte(); v != protocolVersion {
-		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both", v, protocolVersion)
+		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both",
+			v, protocolVersion)
 	}
 	h := hello{cluster: r.Uint64(), from: ID(r.Uint64()), to: ID(r.Uint64()), address: r.Text()}
 	return h, r.Finish()
@@ -102,7 +103,8 @@ func (n *Network) check(h hello) error {
 		n.seeker.Store(&h.address)
 		return fmt.Errorf("node %s has not joined a cluster yet", n.cfg.Self)
 	case h.cluster != cluster:
-		return fmt.Errorf("the caller belongs to cluster %016x and this node to %016x; check --join, and that --data is this cluster's", h.cluster, cluster)
+		return fmt.Errorf("the caller belongs to cluster %016x and this node to %016x; "+
+			"check --join, and that --data is this cluster's", h.cluster, cluster)
 	case h.to != 0 && h.to != n.cfg.Self:
 		return fmt.Errorf("the caller wants node %s, but this address is now node %s", h.to, n.cfg.Self)
 	}

@@ -67,7 +67,8 @@ func Open(cfg Config) (*Host, error) {
 
 func (c Config) core(env core.Env, observe func(core.Event)) core.Config {
 	return core.Config{
-		Self: c.Self, FS: c.FS, Env: env, Now: c.Clock.Mono, Logger: c.Logger, Limits: c.Limits, Open: c.Open, Vital: c.Vital, Gone: c.Gone, Observe: observe,
+		Self: c.Self, FS: c.FS, Env: env, Now: c.Clock.Mono, Logger: c.Logger,
+		Limits: c.Limits, Open: c.Open, Vital: c.Vital, Gone: c.Gone, Observe: observe,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 }

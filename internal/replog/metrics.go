@@ -22,10 +22,12 @@ func newMetrics() *metrics {
 			Name: "tidemark_log_events_total", Help: "Elections, checkpoints, changes of membership and other uncommon events.",
 		}, []string{"event"}),
 		flushed: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidemark_log_flush_proposals", Help: "Proposals that shared a round.", Buckets: prometheus.ExponentialBuckets(1, 4, 7),
+			Name: "tidemark_log_flush_proposals", Help: "Proposals that shared a round.",
+			Buckets: prometheus.ExponentialBuckets(1, 4, 7),
 		}),
 		writes: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidemark_log_write_seconds", Help: "Time to write and sync a round.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+			Name: "tidemark_log_write_seconds", Help: "Time to write and sync a round.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),
 	}
 	for _, e := range core.Events() {
@@ -45,7 +47,9 @@ func newMetrics() *metrics {
 	gauge("disk_bytes", "Size of the write-ahead log.", func(s *core.Stats) float64 { return float64(s.LogBytes) })
 	gauge("memory_bytes", "Size of the entries in memory.", func(s *core.Stats) float64 { return float64(s.MemoryBytes) })
 	gauge("pending_bytes", "Size of the proposals in progress.", func(s *core.Stats) float64 { return float64(s.PendingBytes) })
-	gauge("unapplied_entries", "Entries committed but not yet applied here.", func(s *core.Stats) float64 { return float64(s.Unapplied) })
+	gauge("unapplied_entries", "Entries committed but not yet applied here.", func(s *core.Stats) float64 {
+		return float64(s.Unapplied)
+	})
 	gauge("disk_full", "1 while proposals are refused for lack of space.", func(s *core.Stats) float64 { return one(s.DiskFull) })
 	gauge("disk_stalled", "1 while a write to the log hangs.", func(s *core.Stats) float64 { return one(s.DiskStalled) })
 	return m

@@ -56,7 +56,8 @@ func (c *checkpoint) compact(idle bool) {
 			}
 		}
 		if err = c.sh.report(err); err != nil && !errors.Is(err, ErrDamaged) && c.sh.open.Err() == nil {
-			cfg.Logger.Warn("cannot merge a shard's files; the next checkpoint tries again", "partition", c.sh.partition, "error", err)
+			cfg.Logger.Warn("cannot merge a shard's files; the next checkpoint tries again",
+				"partition", c.sh.partition, "error", err)
 		}
 	}
 }

@@ -16,7 +16,8 @@ func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
 		reg.MustRegister(statsCollector{
 			store:  s,
 			series: prometheus.NewDesc("tidemark_shard_series", "Series in memory.", nil, nil),
-			memory: prometheus.NewDesc("tidemark_shard_memory_bytes", "Memory that the shards use outside the Go heap.", []string{"part"}, nil),
+			memory: prometheus.NewDesc("tidemark_shard_memory_bytes", "Memory that the shards use outside the Go heap.",
+				[]string{"part"}, nil),
 			files:  prometheus.NewDesc("tidemark_shard_files", "Open files.", nil, nil),
 			disk:   prometheus.NewDesc("tidemark_shard_disk_bytes", "Size of the shards' files.", []string{"part"}, nil),
 			points: prometheus.NewDesc("tidemark_shard_disk_points", "Points in the shards' files.", nil, nil),

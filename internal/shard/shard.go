@@ -361,7 +361,8 @@ func (sh *Shard) report(err error) error {
 	}
 	sh.store.metrics.damage.Inc()
 	if !sh.warned.Swap(true) {
-		sh.store.cfg.Logger.Error("a shard's file is damaged; reads that need it fail until the replica is repaired", "partition", sh.partition, "error", err)
+		sh.store.cfg.Logger.Error("a shard's file is damaged; reads that need it fail until the replica is repaired",
+			"partition", sh.partition, "error", err)
 	}
 	sh.store.cfg.Damaged(sh.partition, err)
 	return &Damage{Partition: sh.partition, err: err}

@@ -63,7 +63,7 @@ func (c *checkpoint) appendState(b []byte) []byte {
 				b = binary.LittleEndian.AppendUint32(b, m.Via)
 			}
 			b = binary.AppendVarint(b, int64(int32(m.At-last.At)))
-			b = binary.AppendVarint(binary.AppendVarint(b, int64(m.Life.First-last.Life.First)), int64(m.Life.Last-last.Life.Last))
+			b = codec.AppendVarints(b, int64(m.Life.First-last.Life.First), int64(m.Life.Last-last.Life.Last))
 			last = m
 		}
 	}

@@ -86,9 +86,11 @@ func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 	named := r.Header.Get("X-Scope-OrgID")
 	switch admin := slices.Contains(token.Scopes, string(rest.Admin)); {
 	case !admin && !slices.Contains(token.Scopes, string(need)):
-		return "", deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s", need, strings.Join(token.Scopes, ", "))
+		return "", deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
+			need, strings.Join(token.Scopes, ", "))
 	case !admin && named != "" && named != token.Tenant:
-		return "", deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out", token.Tenant)
+		return "", deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",
+			token.Tenant)
 	}
 	id := cmp.Or(token.Tenant, named, tenant.Default)
 	if err := tenant.CheckID(id); err != nil {
@@ -104,7 +106,8 @@ func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
 	}
 	offered := credential(r)
 	if offered == "" {
-		return catalog.Token{}, deny(http.StatusUnauthorized, "send a token, as a bearer token or as the password of basic authentication")
+		return catalog.Token{}, deny(http.StatusUnauthorized,
+			"send a token, as a bearer token or as the password of basic authentication")
 	}
 	sum := hash(offered)
 	if subtle.ConstantTimeCompare(sum, g.adminHash) == 1 {

@@ -50,7 +50,8 @@ func (g *Guard) list(w http.ResponseWriter, r *http.Request, _ string) {
 func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	var grant Grant
 	if err := rest.ReadJSON(w, r, &grant); err != nil {
-		rest.Fail(w, http.StatusBadRequest, `the body must be like {"name": "agents", "tenant": "team-a", "scopes": ["write"]}: %v`, err)
+		rest.Fail(w, http.StatusBadRequest,
+			`the body must be like {"name": "agents", "tenant": "team-a", "scopes": ["write"]}: %v`, err)
 		return
 	}
 	if err := grant.check(); err != nil {
@@ -59,7 +60,10 @@ func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 	id := strings.ToLower(rand.Text()[:idLength])
 	secret := prefix + id + "_" + rand.Text()
-	token := catalog.Token{ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes, CreatedAt: g.clock.Now().UnixMilli()}
+	token := catalog.Token{
+		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
+		CreatedAt: g.clock.Now().UnixMilli(),
+	}
 	if err := g.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return

@@ -104,7 +104,10 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 	nodes, byID := make([]Node, len(members)), map[peer.ID]*Node{}
 	for i, m := range members {
 		report := reports[m.ID]
-		nodes[i] = Node{ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release, DiskFreeBytes: report.DiskFreeBytes}
+		nodes[i] = Node{
+			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
+			DiskFreeBytes: report.DiskFreeBytes,
+		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes
 		}
@@ -161,7 +164,10 @@ func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
 	partitions := make([]Partition, s.catalog.Cluster().Partitions)
 	for i := range partitions {
 		want, is := placements[replog.Group(i)], groups[replog.Group(i)]
-		partitions[i] = Partition{ID: i, Leader: is.Leader, Replicas: s.voters(want, is), Watermark: float64(is.Watermark) / 1000, Bytes: is.Bytes}
+		partitions[i] = Partition{
+			ID: i, Leader: is.Leader, Replicas: s.voters(want, is), Watermark: float64(is.Watermark) / 1000,
+			Bytes: is.Bytes,
+		}
 		if want.Moving {
 			partitions[i].MovingTo = want.Voters
 		}
@@ -185,7 +191,8 @@ func (s server) setState(to catalog.State) func(http.ResponseWriter, *http.Reque
 			}
 		}
 		if replicas := s.catalog.Cluster().Replicas; to != catalog.Active && m.Has(catalog.Storage) && others < replicas {
-			rest.Fail(w, http.StatusConflict, "each partition needs %d nodes, and only %d would be left; add a node first", replicas, others)
+			rest.Fail(w, http.StatusConflict, "each partition needs %d nodes, and only %d would be left; add a node first",
+				replicas, others)
 			return
 		}
 		if s.change(w, r, catalog.Change{SetState: &catalog.SetState{ID: id, To: to}}) {

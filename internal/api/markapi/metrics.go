@@ -29,7 +29,8 @@ func newCollector(cfg Config) *collector {
 		tenants: prometheus.NewDesc("tidemark_watermark_held_tenants",
 			"Tenants whose watermark is held, by the strictest cause.", []string{"reason"}, nil),
 		named: prometheus.NewDesc("tidemark_watermark_delay_seconds",
-			"How far a held tenant's watermark is behind, beyond its lateness. Only the 100 most delayed are listed.", []string{"tenant", "reason", "partition"}, nil),
+			"How far a held tenant's watermark is behind, beyond its lateness. Only the 100 most delayed are listed.",
+			[]string{"tenant", "reason", "partition"}, nil),
 	}
 }
 
@@ -62,6 +63,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	}
 	slices.SortStableFunc(held, func(a, b heldTenant) int { return cmp.Compare(b.delay, a.delay) })
 	for _, t := range held[:min(len(held), maxNamed)] {
-		out <- prometheus.MustNewConstMetric(c.named, prometheus.GaugeValue, t.delay.Seconds(), t.id, t.Reason, strconv.Itoa(int(t.Partition)))
+		out <- prometheus.MustNewConstMetric(c.named, prometheus.GaugeValue,
+			t.delay.Seconds(), t.id, t.Reason, strconv.Itoa(int(t.Partition)))
 	}
 }

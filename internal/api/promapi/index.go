@@ -68,7 +68,9 @@ func (a api) cardinality(q *request) (*response, error) {
 		return nil, err
 	}
 	return &response{coverage: &c.Coverage, data: value(object{
-		"headStats":                   object{"numSeries": c.Series, "numLabelPairs": c.Pairs, "chunkCount": 0, "minTime": 0, "maxTime": 0},
+		"headStats": object{
+			"numSeries": c.Series, "numLabelPairs": c.Pairs, "chunkCount": 0, "minTime": 0, "maxTime": 0,
+		},
 		"seriesCountByMetricName":     table(c.SeriesByMetric),
 		"seriesCountByLabelValuePair": table(c.SeriesByPair),
 		"labelValueCountByLabelName":  table(c.ValuesByLabel),

@@ -29,7 +29,9 @@ func (a api) metadata(q *request) (*response, error) {
 		return nil, q.err
 	}
 	found := a.Glossary.Lookup(q.ctx, q.tenant, q.Form.Get("metric"))
-	r := &response{coverage: &query.Coverage{Complete: found.Complete, Missing: found.Missing, Watermark: a.Watermark(q.ctx, q.tenant)}}
+	r := &response{coverage: &query.Coverage{
+		Complete: found.Complete, Missing: found.Missing, Watermark: a.Watermark(q.ctx, q.tenant),
+	}}
 	all := found.Descriptions
 	if limit > 0 && len(all) > limit {
 		slices.SortFunc(all, func(a, b series.Description) int { return bytes.Compare(a.Metric, b.Metric) })

@@ -67,7 +67,9 @@ func Routes(cfg Config) []rest.Route {
 		{"status/buildinfo", a.buildInfo},
 	} {
 		for _, method := range []string{http.MethodGet, http.MethodPost} {
-			routes = append(routes, rest.Route{Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: a.handler(e.serve)})
+			routes = append(routes, rest.Route{
+				Pattern: method + " /api/v1/" + e.path, Scope: rest.Read, Serve: a.handler(e.serve),
+			})
 		}
 	}
 	return routes
@@ -124,7 +126,8 @@ func incomplete(c *query.Coverage) string {
 		list += fmt.Sprintf(" and %d more", len(c.Missing)-named)
 	}
 	lack := "no working majority of replicas"
-	if unreadable := "no replica that can be read (a file is damaged, or all are far behind)"; len(c.Unreadable) == len(c.Missing) {
+	const unreadable = "no replica that can be read (a file is damaged, or all are far behind)"
+	if len(c.Unreadable) == len(c.Missing) {
 		lack = unreadable
 	} else if len(c.Unreadable) > 0 {
 		lack += ", or " + unreadable

@@ -59,16 +59,25 @@ func tree(expr parser.Expr) object {
 	case *parser.UnaryExpr:
 		return object{"type": "unaryExpr", "op": n.Op.String(), "expr": tree(n.Expr)}
 	case *parser.BinaryExpr:
-		return object{"type": "binaryExpr", "op": n.Op.String(), "lhs": tree(n.LHS), "rhs": tree(n.RHS), "bool": n.ReturnBool, "matching": matching(n.VectorMatching)}
+		return object{
+			"type": "binaryExpr", "op": n.Op.String(), "lhs": tree(n.LHS), "rhs": tree(n.RHS), "bool": n.ReturnBool,
+			"matching": matching(n.VectorMatching),
+		}
 	case *parser.AggregateExpr:
-		return object{"type": "aggregation", "op": n.Op.String(), "expr": tree(n.Expr), "param": tree(n.Param), "grouping": names(n.Grouping), "without": n.Without}
+		return object{
+			"type": "aggregation", "op": n.Op.String(), "expr": tree(n.Expr), "param": tree(n.Param),
+			"grouping": names(n.Grouping), "without": n.Without,
+		}
 	case *parser.Call:
 		args := make([]object, len(n.Args))
 		for i, arg := range n.Args {
 			args[i] = tree(arg)
 		}
 		f := n.Func
-		return object{"type": "call", "args": args, "func": object{"name": f.Name, "argTypes": f.ArgTypes, "variadic": f.Variadic, "returnType": f.ReturnType}}
+		return object{
+			"type": "call", "args": args,
+			"func": object{"name": f.Name, "argTypes": f.ArgTypes, "variadic": f.Variadic, "returnType": f.ReturnType},
+		}
 	case *parser.VectorSelector:
 		matchers := make([]object, len(n.LabelMatchers))
 		for i, m := range n.LabelMatchers {
@@ -76,7 +85,8 @@ func tree(expr parser.Expr) object {
 		}
 		return object{
 			"type": "vectorSelector", "name": n.Name, "matchers": matchers, "anchored": n.Anchored, "smoothed": n.Smoothed,
-			"offset": n.OriginalOffset.Milliseconds(), "offsetExpr": arithmetic(n.OriginalOffsetExpr), "timestamp": n.Timestamp, "startOrEnd": anchor(n.StartOrEnd),
+			"offset": n.OriginalOffset.Milliseconds(), "offsetExpr": arithmetic(n.OriginalOffsetExpr),
+			"timestamp": n.Timestamp, "startOrEnd": anchor(n.StartOrEnd),
 		}
 	case *parser.MatrixSelector:
 		o := tree(n.VectorSelector)
@@ -85,8 +95,10 @@ func tree(expr parser.Expr) object {
 	case *parser.SubqueryExpr:
 		return object{
 			"type": "subquery", "expr": tree(n.Expr),
-			"range": n.Range.Milliseconds(), "rangeExpr": arithmetic(n.RangeExpr), "step": n.Step.Milliseconds(), "stepExpr": arithmetic(n.StepExpr),
-			"offset": n.OriginalOffset.Milliseconds(), "offsetExpr": arithmetic(n.OriginalOffsetExpr), "timestamp": n.Timestamp, "startOrEnd": anchor(n.StartOrEnd),
+			"range": n.Range.Milliseconds(), "rangeExpr": arithmetic(n.RangeExpr),
+			"step": n.Step.Milliseconds(), "stepExpr": arithmetic(n.StepExpr),
+			"offset": n.OriginalOffset.Milliseconds(), "offsetExpr": arithmetic(n.OriginalOffsetExpr),
+			"timestamp": n.Timestamp, "startOrEnd": anchor(n.StartOrEnd),
 		}
 	}
 	return nil
@@ -100,7 +112,10 @@ func arithmetic(expr parser.Expr) object {
 		return o
 	}
 	if n, _ := expr.(*parser.DurationExpr); n != nil {
-		return object{"type": "durationExpr", "op": n.Op.String(), "lhs": arithmetic(n.LHS), "rhs": arithmetic(n.RHS), "wrapped": n.Wrapped}
+		return object{
+			"type": "durationExpr", "op": n.Op.String(), "lhs": arithmetic(n.LHS), "rhs": arithmetic(n.RHS),
+			"wrapped": n.Wrapped,
+		}
 	}
 	return nil
 }

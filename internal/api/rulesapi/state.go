@@ -127,7 +127,8 @@ func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, data 
 			fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing))
 	}
 	if !current {
-		warnings = append(warnings, "incomplete: the catalog cannot be reached, so the latest changes to the rules may be missing")
+		warnings = append(warnings,
+			"incomplete: the catalog cannot be reached, so the latest changes to the rules may be missing")
 	}
 	switch partial, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("partial_response"), "true")); {
 	case err != nil:
@@ -180,7 +181,8 @@ func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) group
 		}
 		if !r.Recording {
 			j.Type, j.alertingJSON = "alerting", &alertingJSON{
-				State: ruleState(state.Alerts, status.Known), Duration: r.For.Seconds(), KeepFiringFor: r.KeepFiringFor.Seconds(), Annotations: r.Annotations,
+				State: ruleState(state.Alerts, status.Known), Duration: r.For.Seconds(),
+				KeepFiringFor: r.KeepFiringFor.Seconds(), Annotations: r.Annotations,
 			}
 			if !excludeAlerts {
 				j.Alerts = alertsJSON(state.Alerts)
@@ -234,7 +236,10 @@ type filter struct {
 }
 
 func parseFilter(q url.Values) (f filter, err error) {
-	f = filter{kind: strings.ToLower(q.Get("type")), files: q["file[]"], groups: q["rule_group[]"], rules: q["rule_name[]"], limit: -1}
+	f = filter{
+		kind: strings.ToLower(q.Get("type")), files: q["file[]"], groups: q["rule_group[]"], rules: q["rule_name[]"],
+		limit: -1,
+	}
 	if f.kind != "" && f.kind != "alert" && f.kind != "record" {
 		return f, fmt.Errorf("type must be alert or record, not %q", f.kind)
 	}

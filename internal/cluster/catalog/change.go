@@ -225,7 +225,8 @@ func (s *state) configure(c Configure) error {
 	case !exists:
 		record.Width, record.Spans = width, []tenant.Span{tenant.FirstSpan(width)}
 	case named && width < record.Width:
-		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move", c.Tenant, record.Width)
+		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move",
+			c.Tenant, record.Width)
 	case named && width > record.Width:
 		record.Width, s.arranged = width, s.Version
 	}

@@ -50,7 +50,10 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
 	}
-	return &Catalog{cfg: cfg, ahead: map[string]tenant.Layout{}, cluster: from.Charter.Cluster, state: s, changed: make(chan struct{})}, nil
+	return &Catalog{
+		cfg: cfg, ahead: map[string]tenant.Layout{}, cluster: from.Charter.Cluster, state: s,
+		changed: make(chan struct{}),
+	}, nil
 }
 
 func read[T any](c *Catalog, f func(*state) T) T {

@@ -39,7 +39,9 @@ type Fencer func(context.Context, Fence) (tenant.Span, error)
 
 // ServeFences answers other nodes from this node's replicas.
 func ServeFences(network *peer.Network, fence Fencer) {
-	peer.HandleJSON(network, methodFence, func(ctx context.Context, _ peer.ID, f Fence) (tenant.Span, error) { return fence(ctx, f) })
+	peer.HandleJSON(network, methodFence, func(ctx context.Context, _ peer.ID, f Fence) (tenant.Span, error) {
+		return fence(ctx, f)
+	})
 }
 
 // NextSpan fences each of a tenant's partitions, and returns the span that starts where the last fence stands.

@@ -248,7 +248,8 @@ func (m *Muster) found(ctx context.Context, present []catalog.Member) (catalog.S
 		}
 	}
 	if len(founders) < m.cfg.Expect || !m.pledge(m.cfg.Self.Peer) {
-		return catalog.Snapshot{}, errors.Join(fmt.Errorf("%d of the %d expected nodes have pledged", len(founders), m.cfg.Expect), err)
+		short := fmt.Errorf("%d of the %d expected nodes have pledged", len(founders), m.cfg.Expect)
+		return catalog.Snapshot{}, errors.Join(short, err)
 	}
 	charter, err := m.cfg.Charter(founders)
 	return catalog.Genesis(charter), err
@@ -285,7 +286,8 @@ func (m *Muster) note(g greeting) (meeting, error) {
 	case mine.Expect == 0 || g.Terms.Expect == 0:
 		return meeting{Member: m.cfg.Self}, nil
 	case g.Terms != mine:
-		return meeting{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v", g.From.Peer, g.Terms, m.cfg.Self.Peer, mine)
+		return meeting{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v",
+			g.From.Peer, g.Terms, m.cfg.Self.Peer, mine)
 	}
 	m.reports[g.From.Peer] = report{g.From, time.Now()}
 	if g.Convener < m.convener && !m.gathered && !slices.Contains(m.rumours, g.Convener) {

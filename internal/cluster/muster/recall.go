@@ -61,7 +61,8 @@ func (m *Muster) Recall(ctx context.Context, saved catalog.Snapshot, lost []peer
 			return saved
 		}
 		if time.Now().After(complaint) {
-			m.cfg.Logger.Warn("waiting for another node to say whether this disk is old; if there is none, take it out of --join, or give it to tidemark recover --lost",
+			m.cfg.Logger.Warn("waiting for another node to say whether this disk is old; "+
+				"if there is none, take it out of --join, or give it to tidemark recover --lost",
 				"why", errors.Join(errs...))
 			complaint = time.Now().Add(complainEvery)
 		}

@@ -37,7 +37,8 @@ func (v view) tally() *tally {
 			}
 		}
 		for state, holds := range map[string]bool{
-			"led": is.Leader != 0, "leaderless": is.Leader == 0, "underreplicated": answering < len(want.Voters), "moving": want.Moving,
+			"led": is.Leader != 0, "leaderless": is.Leader == 0,
+			"underreplicated": answering < len(want.Voters), "moving": want.Moving,
 		} {
 			if holds {
 				t.partitions[state]++
@@ -56,8 +57,10 @@ type health struct {
 
 func newHealth(registerer prometheus.Registerer) *health {
 	h := &health{
-		nodes:      prometheus.NewDesc("tidemark_cluster_nodes", "Members, as the catalog's leader finds them.", []string{"state"}, nil),
-		partitions: prometheus.NewDesc("tidemark_cluster_partitions", "Partitions, as the catalog's leader finds them. One may be in several states.", []string{"state"}, nil),
+		nodes: prometheus.NewDesc("tidemark_cluster_nodes", "Members, as the catalog's leader finds them.",
+			[]string{"state"}, nil),
+		partitions: prometheus.NewDesc("tidemark_cluster_partitions",
+			"Partitions, as the catalog's leader finds them. One may be in several states.", []string{"state"}, nil),
 	}
 	if registerer != nil {
 		registerer.MustRegister(h)

@@ -140,12 +140,16 @@ func (j *judge) moves(v view) (moves []catalog.Move) {
 	for i := range groups {
 		id := groupAt(i, v.cluster.Partitions)
 		want, is := v.placements[id], v.groups[id]
-		g := placement.Group{Replicas: v.cluster.Replicas, Voters: want.Voters, Load: 1 + j.excess[id], Leaderless: is.Leader == 0}
+		g := placement.Group{
+			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: 1 + j.excess[id], Leaderless: is.Leader == 0,
+		}
 		if id == catalog.Group {
 			g.Replicas, g.Load = catalogReplicas(inService), 0
 		}
 		if want.Moving && !g.Leaderless {
-			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id peer.ID) bool { return slices.Contains(is.Voters, id) })
+			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id peer.ID) bool {
+				return slices.Contains(is.Voters, id)
+			})
 		}
 		groups[i] = g
 		if v.arrived(id) {

@@ -147,7 +147,8 @@ func (d Dir) load(name string, v any) error {
 		return fmt.Errorf("%s is %w: its checksum is wrong", name, ErrDamaged)
 	}
 	if data[0] != formatVersion {
-		return fmt.Errorf("%s has format %d, but this build reads %d; run the release that wrote it", name, data[0], formatVersion)
+		return fmt.Errorf("%s has format %d, but this build reads %d; run the release that wrote it",
+			name, data[0], formatVersion)
 	}
 	return json.Unmarshal(data[1:end], v)
 }

@@ -97,7 +97,9 @@ func (c Canvass[Item, Answer]) skip(items []Item, want Standing) []Item {
 }
 
 // send asks either the first replica of each item, which it notes in asked, or all but that one. It returns the number of calls.
-func (c Canvass[Item, Answer]) send(ctx context.Context, items []Item, asked []peer.ID, firstOnly bool, replies chan<- reply[Item, Answer]) int {
+func (c Canvass[Item, Answer]) send(
+	ctx context.Context, items []Item, asked []peer.ID, firstOnly bool, replies chan<- reply[Item, Answer],
+) int {
 	byNode := map[peer.ID][]Item{}
 	for i, item := range items {
 		if c.Standing(item) == Settled {
@@ -127,7 +129,9 @@ func (c Canvass[Item, Answer]) send(ctx context.Context, items []Item, asked []p
 
 // First returns the first answer that any of the nodes gives. It asks the first of them,
 // and all the others if that one fails or takes longer than hedge.
-func First[Answer any](ctx context.Context, nodes []peer.ID, hedge time.Duration, ask func(context.Context, peer.ID) (Answer, error)) (first Answer, ok bool) {
+func First[Answer any](
+	ctx context.Context, nodes []peer.ID, hedge time.Duration, ask func(context.Context, peer.ID) (Answer, error),
+) (first Answer, ok bool) {
 	type whole struct{}
 	Canvass[whole, Answer]{
 		Replicas: func(whole) []peer.ID { return nodes },

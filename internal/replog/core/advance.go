@@ -120,7 +120,9 @@ func (r *replica) changeMembers(e *pb.Entry) {
 		return
 	}
 	state := r.raft.ApplyConfChange(&change)
-	r.members = quorum.Members{Index: e.GetIndex(), Voters: convert[peer.ID](state.Voters), Learners: convert[peer.ID](state.Learners)}
+	r.members = quorum.Members{
+		Index: e.GetIndex(), Voters: convert[peer.ID](state.Voters), Learners: convert[peer.ID](state.Learners),
+	}
 	r.n.relate(r)
 	if r.lead != nil {
 		r.lead.enrol()

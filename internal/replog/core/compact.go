@@ -117,7 +117,9 @@ func (r *replica) takeCheckpoint() {
 	})
 }
 
-func writeCheckpoint(folder checkpoint.Folder, manifest *checkpoint.Manifest, write func() (Checkpoint, error), known []checkpoint.File) error {
+func writeCheckpoint(
+	folder checkpoint.Folder, manifest *checkpoint.Manifest, write func() (Checkpoint, error), known []checkpoint.File,
+) error {
 	written, err := write()
 	if err != nil {
 		return err

@@ -50,7 +50,8 @@ func (n *Node) assess() {
 		c |= sluggish
 	}
 	if c&^n.condition&(stalled|full) != 0 {
-		n.cfg.Logger.Warn("the disk is in trouble; other nodes will lead where they can", "stalled", c&stalled != 0, "full", c&full != 0)
+		n.cfg.Logger.Warn("the disk is in trouble; other nodes will lead where they can",
+			"stalled", c&stalled != 0, "full", c&full != 0)
 	}
 	n.condition = c
 }

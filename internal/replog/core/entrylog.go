@@ -182,8 +182,12 @@ type storage struct{ r *replica }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	r := s.r
-	return &pb.HardState{Term: new(r.term), Vote: new(uint64(r.vote)), Commit: new(r.commit)},
-		&pb.ConfState{Voters: convert[uint64](r.members.Voters), Learners: convert[uint64](r.members.Learners), AutoLeave: new(false)}, nil
+	hard := &pb.HardState{Term: new(r.term), Vote: new(uint64(r.vote)), Commit: new(r.commit)}
+	conf := &pb.ConfState{
+		Voters: convert[uint64](r.members.Voters), Learners: convert[uint64](r.members.Learners),
+		AutoLeave: new(false),
+	}
+	return hard, conf, nil
 }
 
 // Entries returns none if they are not in memory, at which raft sends an empty

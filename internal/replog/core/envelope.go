@@ -34,7 +34,8 @@ type header struct {
 
 func (h header) append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(append(b, envelopeVersion, byte(h.condition)), h.youStale), h.asks)
-	for _, word := range [...]uint64{h.life, h.startProgress, h.progress, h.yourLife, uint64(h.time), uint64(h.echo), uint64(h.distance)} {
+	words := [...]uint64{h.life, h.startProgress, h.progress, h.yourLife, uint64(h.time), uint64(h.echo), uint64(h.distance)}
+	for _, word := range words {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
 	return b

@@ -44,6 +44,7 @@ func Events() []Event {
 		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, TooSlowToLead, TooFarToLead, HandoverAbandoned,
 		EntriesOverwritten, EntriesReread, EntriesWithheld, TailRewritten, TailTorn, LogTrimmed, LogOutOfRoom,
 		CheckpointTaken, CheckpointFailed, CheckpointAhead, CheckpointLent, CheckpointInstalled, FetchAbandoned, FilesReused,
-		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted, VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,
+		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted,
+		VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,
 	}
 }

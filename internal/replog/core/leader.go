@@ -176,7 +176,10 @@ func (l *leadership) tellStragglers() {
 	r := l.r
 	l.eachAwaiting(func(f *follower, next uint64) {
 		if base := r.log.base; next <= base {
-			r.deliver(&pb.Message{Type: pb.MsgSnap.Enum(), To: &f.node.raftID, Term: &r.term, Index: &base, LogTerm: new(r.log.termAt(base)), Commit: &base})
+			r.deliver(&pb.Message{
+				Type: pb.MsgSnap.Enum(), To: &f.node.raftID, Term: &r.term, Index: &base,
+				LogTerm: new(r.log.termAt(base)), Commit: &base,
+			})
 		}
 	})
 }

@@ -200,7 +200,8 @@ func (r *replica) openMachine() {
 			m.open, m.generation = opened, manifest.Generation
 		case disk.IsOutOfFiles(err):
 			if m.due.notBefore == 0 {
-				r.n.cfg.Logger.Error("cannot open a replica, and will keep trying; raise the limit on open files", "group", group, "error", err)
+				r.n.cfg.Logger.Error("cannot open a replica, and will keep trying; raise the limit on open files",
+					"group", group, "error", err)
 			}
 			fallthrough
 		case disk.IsFull(err):
@@ -263,7 +264,8 @@ func (r *replica) adopt(opened Machine, manifest checkpoint.Manifest, err error)
 func (r *replica) damaged(cause error) {
 	if m := &r.machine; r.raft != nil && m.state != machineDamaged {
 		r.n.note(MachineDamaged)
-		r.n.cfg.Logger.Error("a replica is damaged, and will be fetched again from another node; if there is none, see tidemark recover --reset", "group", r.group, "error", cause)
+		r.n.cfg.Logger.Error("a replica is damaged, and will be fetched again from another node; "+
+			"if there is none, see tidemark recover --reset", "group", r.group, "error", cause)
 		m.state, m.current = machineDamaged, false
 		r.touch()
 	}

@@ -29,7 +29,8 @@ type entriesRecord struct {
 }
 
 func (e entriesRecord) append(b []byte, entries []*pb.Entry) []byte {
-	b = codec.AppendUvarints(append(b, recordEntries), uint64(e.group), e.commit, uint64(e.previous.At), uint64(e.previous.Size), e.first, e.prevTerm)
+	b = codec.AppendUvarints(append(b, recordEntries), uint64(e.group), e.commit,
+		uint64(e.previous.At), uint64(e.previous.Size), e.first, e.prevTerm)
 	return appendEntries(b, entries)
 }
 

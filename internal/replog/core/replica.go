@@ -202,7 +202,8 @@ func (r *replica) canCommit(heartbeat *pb.Message) bool {
 	if heartbeat.GetCommit() <= r.log.last || heartbeat.GetTerm() < r.term {
 		return true
 	}
-	r.n.fail(fmt.Errorf("%w: group %d ends at entry %d, but once had entry %d", ErrStaleDisk, r.group, r.log.last, heartbeat.GetCommit()))
+	r.n.fail(fmt.Errorf("%w: group %d ends at entry %d, but once had entry %d",
+		ErrStaleDisk, r.group, r.log.last, heartbeat.GetCommit()))
 	return false
 }
 

@@ -37,7 +37,10 @@ func (s shipment) encode() []byte {
 func decodeShipment(body []byte) (shipment, error) {
 	r := codec.NewReader(body)
 	r.Version(shipmentVersion)
-	s := shipment{kind: r.Byte(), group: Group(r.Uvarint()), fetch: r.Uvarint(), file: r.Uvarint(), offset: r.Uvarint(), data: r.Rest()}
+	s := shipment{
+		kind: r.Byte(), group: Group(r.Uvarint()), fetch: r.Uvarint(), file: r.Uvarint(), offset: r.Uvarint(),
+		data: r.Rest(),
+	}
 	if s.kind > shipSuspect {
 		r.Fail("a shipment of kind %d", s.kind)
 	}

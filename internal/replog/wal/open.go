@@ -132,7 +132,8 @@ func (s *scanner) batch(seg segment, at, size int64) (length int64, good bool, e
 	case !ok:
 		return 1, false, nil
 	case header[3] != version:
-		return 0, false, fmt.Errorf("%s has format version %d, but this build reads version %d", segmentName(seg.start), header[3], version)
+		return 0, false, fmt.Errorf("%s has format version %d, but this build reads version %d",
+			segmentName(seg.start), header[3], version)
 	case at+batchHeader+length > size:
 		return size - at, false, nil
 	}

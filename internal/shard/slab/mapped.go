@@ -16,9 +16,11 @@ func pageSize() int { return syscall.Getpagesize() }
 
 // reserve panics when address space runs out, as the runtime would.
 func reserve(size int) []byte {
-	b, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_NORESERVE)
+	b, err := syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE,
+		syscall.MAP_ANON|syscall.MAP_PRIVATE|syscall.MAP_NORESERVE)
 	if err != nil {
-		panic(fmt.Sprintf("cannot reserve %d bytes of address space (is ulimit -v or vm.overcommit_memory=2 set?): %v", size, err))
+		panic(fmt.Sprintf("cannot reserve %d bytes of address space (is ulimit -v or vm.overcommit_memory=2 set?): %v",
+			size, err))
 	}
 	// A huge page would make the untouched end of a slice cost memory. Kernels without them refuse the advice.
 	_ = syscall.Madvise(b, syscall.MADV_NOHUGEPAGE)

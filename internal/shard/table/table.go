@@ -166,7 +166,10 @@ func (t *Table) decodeFooter(footer []byte) error {
 	t.epoch, t.deep = r.Varint(), r.Bool()
 	t.extents = make([]Extent, r.Count(5))
 	for i := range t.extents {
-		t.extents[i] = Extent{Tenant: uint32(r.Uvarint()), Bytes: uint32(r.Uvarint()), Items: r.Uvarint(), MinT: t.epoch + r.Varint(), MaxT: t.epoch + r.Varint()}
+		t.extents[i] = Extent{
+			Tenant: uint32(r.Uvarint()), Bytes: uint32(r.Uvarint()), Items: r.Uvarint(), MinT: t.epoch + r.Varint(),
+			MaxT: t.epoch + r.Varint(),
+		}
 	}
 	n := r.Count(3)
 	t.root.entries = make([]directoryEntry, 0, n)
@@ -200,7 +203,9 @@ func (t *Table) Extents() []Extent { return t.extents }
 
 // Overlaps reports whether a tenant has rows about any time in [minT, maxT].
 func (t *Table) Overlaps(tenant uint32, minT, maxT int64) bool {
-	i, ok := slices.BinarySearchFunc(t.extents, tenant, func(e Extent, tenant uint32) int { return cmp.Compare(e.Tenant, tenant) })
+	i, ok := slices.BinarySearchFunc(t.extents, tenant, func(e Extent, tenant uint32) int {
+		return cmp.Compare(e.Tenant, tenant)
+	})
 	return ok && t.extents[i].MinT <= maxT && t.extents[i].MaxT >= minT
 }
 
