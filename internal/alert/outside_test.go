@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -74,11 +74,7 @@ func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at ti
 	case w.fails("answers"):
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []series.Partition{1}}}, nil
 	}
-	source := &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-			return &seriesSet{SeriesSet: storage.EmptySeriesSet(), rest: w.find(matchers, w.arrived())}
-		},
-	}}
+	source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix { return w.find(matchers, w.arrived()) })
 	q, err := w.engine.NewInstantQuery(ctx, source, nil, p.String(), at)
 	if err != nil {
 		return nil, err
@@ -88,22 +84,6 @@ func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at ti
 		return nil, fmt.Errorf("%w: %w", query.ErrExecution, result.Err)
 	}
 	return &query.Answer{Value: result.Value, Coverage: query.Coverage{Complete: true}}, nil
-}
-
-type seriesSet struct {
-	storage.SeriesSet
-	at   promql.Series
-	rest promql.Matrix
-}
-
-func (s *seriesSet) At() storage.Series { return promql.NewStorageSeries(s.at) }
-
-func (s *seriesSet) Next() bool {
-	if len(s.rest) == 0 {
-		return false
-	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
-	return true
 }
 
 func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []series.Series, vital func(series.Labels) bool) (leftOut []series.Labels, _ error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/test/sim"
@@ -89,31 +90,12 @@ func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoi
 }
 
 func queryable(found map[string][]promql.FPoint) storage.Queryable {
-	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
-		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-			set := &seriesSet{SeriesSet: storage.EmptySeriesSet()}
-			for _, key := range slices.Sorted(maps.Keys(found)) {
-				if ls := series.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
-					set.rest = append(set.rest, promql.Series{Metric: ls, Floats: found[key]})
-				}
+	return querytest.Queryable(func(matchers []*labels.Matcher) (matching promql.Matrix) {
+		for _, key := range slices.Sorted(maps.Keys(found)) {
+			if ls := series.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
+				matching = append(matching, promql.Series{Metric: ls, Floats: found[key]})
 			}
-			return set
-		},
-	}}
-}
-
-type seriesSet struct {
-	storage.SeriesSet
-	at   promql.Series
-	rest promql.Matrix
-}
-
-func (s *seriesSet) At() storage.Series { return promql.NewStorageSeries(s.at) }
-
-func (s *seriesSet) Next() bool {
-	if len(s.rest) == 0 {
-		return false
-	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
-	return true
+		}
+		return matching
+	})
 }
