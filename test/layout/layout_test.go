@@ -96,7 +96,7 @@ func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
 		case filepath.Ext(path) != ".md":
 			return nil
 		case filepath.Base(filepath.Dir(path)) == "journal" && entry.Name() != "README.md":
-			assert.Contains(t, index, "("+entry.Name()+")")
+			assert.True(t, strings.Contains(index, "("+entry.Name()+")"), "journal/README.md does not list %s", entry.Name())
 		}
 		for _, target := range link.FindAllStringSubmatch(read(t, path), -1) {
 			_, err := os.Stat(filepath.Join(filepath.Dir(path), target[1]))
