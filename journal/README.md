@@ -1,72 +1,105 @@
 # The journal
 
-One page for each key decision: the problem and how we knew, what was tried and with what numbers, why one way won, and what went wrong.
-A design that lost was committed before it was removed, and its page gives the hash. Most figures here were taken on a shared machine, to choose between
-two designs; the ones to quote are in [docs/benchmarks.md](../docs/benchmarks.md).
+Why Tidemark is as it is. Each key decision has a page: the problem and how we knew of it, the options with their numbers, why one won, and what went wrong.
 
-*The stand-in* is the load that stands in for a production fleet, and that `tidemark bench` makes by default: 1,000 tenants, 5 million series,
-300,000 points a second, 15,000 rules and 50 queries a second.
+## Where to start
 
-**The shape**
+These five take half an hour, and the rest build on them.
 
-- [One program, one Raft log for each partition](shape.md)
-- [The baseline](baseline.md), which all later figures are measured against
-- [A transport of our own](transport.md)
-- [Six ways to ask several replicas, and then one](asking-replicas.md)
-- [Fewer cores at the stand-in](cores.md)
+1. [The shape](shape.md): why one program, with a Raft log for each partition and a store of its own.
+2. [How long should an alert wait for its data?](late-data.md) The idea that Tidemark exists for, and why heartbeats are not enough.
+3. [Reads that need no leader](leaderless-reads.md): how a query sees every acknowledged point, and still does not notice a stalled node.
+4. [Decimal chunks against XOR](chunks.md): a short page, and typical of how we chose. Build both, measure, remove the loser.
+5. [The log's simulation](simulation.md): the bugs that were left after every ordinary test had passed.
 
-**Never page on late data**
+For what went wrong, read about [an optimisation that vanished at full size](cores.md#reading-requests-together-and-why-it-came-out),
+[the lock that stopped the log](limits.md#the-lock-that-stopped-the-log), [seven ways to page falsely](alert-simulation.md#bugs-found),
+and [the fault tests that were changed after they failed](changed-fault-tests.md).
 
-- [Watermarks: waiting for data that is still in the agents](watermarks.md)
-- [Requests that a starved node has not read](unread-requests.md)
-- [Paging for a breach that is already over](paging-after-an-outage.md)
-- [Rules that read rules](rules-that-read-rules.md)
-- [Scheduling 400,000 rules](scheduling-rules.md)
-- [Templates that can't take a node down](bounded-templates.md)
+**Figures.** Most were taken on a shared machine, to choose between two designs, so trust their ratios. The ones to quote are in [the benchmarks](../docs/benchmarks.md).
+*The stand-in* is the load that `tidemark bench` makes by default: 1,000 tenants, 5 million series, 300,000 points a second, 15,000 rules and 50 queries a second. Other terms are in [Words](../docs/words.md).
 
-**Never lose a point**
+**Hashes.** We commit a design that lost before we remove it, so `git show` or `git checkout` of its hash brings it back. A loser without a hash was a prototype from before
+the first commit or a quick trial, or was ruled out by argument and never built.
 
-- [One host for 512 logs](log-host.md)
-- [A leader on a bad link](slow-links.md)
-- [Disks that forget, and replicas that start over](forgetful-disks.md)
-- [From a request to a log entry](batching.md)
-- [Limits and fair shares before the log](limits.md)
-- [What a surge of writes does to readers](peak-ingest.md)
-- [More writes than it can take, and a limit on memory that holds](overload.md)
+## Never page on late data
 
-**Never answer short**
+| Question | What won | What lost |
+|---|---|---|
+| [How long should an alert wait?](late-data.md) | Heartbeats, with holds, a freeze and a roll call | A fixed delay; heartbeats alone |
+| [What does that take outside a model?](watermarks.md) | Intakes report on themselves, and senders are known by their series | Several simpler rules, each of which paged falsely or held for good |
+| [Which clock to believe?](clocks.md) | Monotonic time, from the intake on | A speed limit at each partition |
+| [What of requests that a node has not read?](unread-requests.md) | Ask the kernel before each heartbeat | A fixed sleep; estimates; a canary |
+| [How does a node stop unnoticed?](stopping.md) | Heartbeats end before the listener closes | The other order |
+| [How to page for a breach that is over?](paging-after-an-outage.md) | Leave it firing for as long as it really fired | Sending both notices in order |
+| [What if rules read rules?](rules-that-read-rules.md) | Wait for the recording group's progress | Holding the watermark; one partition for both |
+| [How to schedule 400,000 rules?](scheduling-rules.md) | A heap for each tenant, released evenly | Each second's windows at once (before 181d8ec) |
 
-- [Reads that need no leader](leaderless-reads.md)
-- [Reads that ask a majority, not a leader](probe-or-read-index.md)
-- [Hedging on silence](hedging.md)
-- [PromQL where the data is](push-down.md)
-- [Large queries give way](query-floods.md)
+## Never lose a point
 
-**Storage**
+| Question | What won | What lost |
+|---|---|---|
+| [Which log, and which store?](shape.md) | etcd's Raft library, and a store without pointers | Dragonboat, Kafka, NATS; Prometheus's storage |
+| [How does a node run 256 Raft groups?](log-host.md) | One deterministic core, one write-ahead log | Raft's own timers; flushing at once |
+| [How are writes batched?](batching.md) | A beat that all nodes share; hashes for labels | The log's own pace (6eb9619); lulls (9fae036); labels always (7d4c74d) |
+| [How to refuse a write?](refusing.md) | Always 503 | 429 and 500 |
+| [What if a point comes twice?](repeated-points.md) | Append it, and drop it when reading | Looking for the first copy |
+| [What if a disk is old, damaged or full?](forgetful-disks.md) | Peers remember one number; replicas fetch for themselves | An index for each group; pushed snapshots |
+| [What if a leader's link is bad?](slow-links.md) | It gives up its partitions | More patience at the intake (d056cea) |
+| [How to back up?](backups.md) | Copy files out, and write points back | Restoring the files (aacabd5) |
 
-- [Decimal chunks against XOR](chunks.md)
-- [Where the last hour lives](the-last-hour.md)
-- [One index for a node, and an archive for the rest](series-index.md)
+## Never answer short, and answer fast
 
-**The cluster**
+| Question | What won | What lost |
+|---|---|---|
+| [How does a read see every write?](leaderless-reads.md) | Ask a majority of replicas | Ask the leader (a668157) |
+| [What if a node stalls during a query?](hedging.md) | Ask another once it is silent | Always asking two (ad7a933) |
+| [Where does PromQL run?](push-down.md) | On the nodes that have the points | All in one engine (80efd05) |
+| [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
+| [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |
+| [How many indexes?](series-index.md) | One for each tenant and node | One for each partition (9c16ed8) |
 
-- [Who is a node, and where replicas go](membership.md)
-- [Widening a tenant without moving data](widening.md)
-- [What grows with the cluster](scale.md)
-- [A backup is files, a restore is writes](backups.md)
+## Sharing a cluster
 
-**Adoption**
+| Question | What won | What lost |
+|---|---|---|
+| [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
+| [What if there are too many writes?](overload.md) | One window for all that is above the usual | A window for each tenant (5b0d83f) |
+| [What if queries flood a node?](query-floods.md) | Large ones give way, and rest | Pacing, and idle threads (7078b84) |
+| [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
+| [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
 
-- [OTLP and line protocol](other-formats.md)
-- [Where metric metadata lives](metadata.md)
-- [A UI that shows how far to trust it](web-ui.md)
+## Running a cluster
 
-**How we know**
+| Question | What won | What lost |
+|---|---|---|
+| [Where is what all nodes must know?](catalog.md) | In one log, with a whole copy on each node | Keeping leaders in it |
+| [Who is a node, and where do replicas go?](membership.md) | The disk has the identity; replicas are spread | Refilling under the old identity; copysets |
+| [How does a tenant get more partitions?](widening.md) | From a timestamp that its partitions name | Moving data; a fixed margin of time |
+| [How do nodes talk?](transport.md) | A small transport of our own | gRPC, which was not measured |
+| [How to ask several replicas?](asking-replicas.md) | One rule for when to stop | Six hand-written loops (before 35fb4f8) |
 
-- [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
-- [The log's simulation, and what it found](simulation.md)
-- [Simulating the way from agent to page](alert-simulation.md)
-- [Fault tests that were changed after they failed](changed-fault-tests.md)
-- [Races and limits, mended late](late-fixes.md)
-- [A crash in the race detector that was not bad luck](fake-time-and-races.md)
-- [A benchmark that checks every answer](benchmarking.md)
+## Meeting users where they are
+
+| Question | What won | What lost |
+|---|---|---|
+| [How to read OTLP and line protocol?](other-formats.md) | Walk the bytes in place | Generated types |
+| [Where does metric metadata live?](metadata.md) | In the tenant's first partition | The catalog; memory; series |
+| [How does a graph show what to trust?](web-ui.md) | Hatching beyond the watermark, dashes if incomplete | |
+
+## Where the time went
+
+These follow a measurement, and each led to several smaller decisions. They are in the order in which they began.
+
+- [The baseline](baseline.md): the first whole cluster (8d60165), which all later figures are measured against.
+- [Fewer cores](cores.md): a longer beat and reading ahead, and reading requests together, which came out again (cc260e8).
+- [A surge of writes](peak-ingest.md): why readers felt it, and why the page cache was not to blame (8e9a76c).
+- [From 6 nodes to 1,000](scale.md): what gives way first at each size.
+
+## How we know
+
+- [Fault testing](fault-testing.md): a checker written from the promises alone, the runs on real machines, and what they found.
+- [The log's simulation](simulation.md) and [that of the way from agent to page](alert-simulation.md): thousands of seeds, each of which can be replayed.
+- [Fault tests that were changed after they failed](changed-fault-tests.md), and what a second reader made of each change.
+- [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
+- [A crash in the race detector](fake-time-and-races.md) that was not bad luck.

@@ -12,7 +12,7 @@ been written for its own question, and they had drifted apart where it matters m
 | A metric's description | One after another | **2 s, every time** |
 | To note a refusal at an intake | One after another | **1 s, every time** |
 
-The last two broke the promise that one stalled node slows no read, and nobody had chosen that.
+The last two broke the promise that one stalled node slows no read, and nobody had chosen that. All six are in the parent of 35fb4f8.
 
 **What they have in common** is less a loop than a judgement about each item: nothing is *known* yet, something is known that will do, or the matter is *settled*. Every rule for stopping above is
 "all settled, or all known and a little patience spent, or nobody left to answer". `peer/canvass` is that rule, with a hedge in front. A caller says how to ask, how to merge, and how an item stands.

@@ -7,8 +7,8 @@
 | Physical | Copy the checkpoints' files, already compressed. Nearly free. | Found each group on its checkpoint. The new cluster must have the old seed and partitions, and be made for the purpose. |
 | Logical | Decode every point on the nodes. Competes with dashboards. | Send the points again. Any cluster will do. |
 
-The log's host first had both halves of the physical way (`FoundFrom`, last in `aacabd5`). Thinking the restore through showed that it would bring back more than points: a roster of
-intakes that no longer exist, which freezes every watermark for a roll call, and rule state from which every group would work through all the windows since the backup, paging for a gap that nobody can fill.
+The log's host first had both halves of the physical way (`FoundFrom`, last in `aacabd5`). Thinking the restore through showed that it would bring back more than points: a list of
+intakes that no longer exist, which every watermark would [wait for](late-data.md), and rule state from which every group would work through all the windows since the backup, paging for a gap that nobody can fill.
 Each needed a special case.
 
 So the backup is physical and the restore logical. The command itself opens each checkpoint with the shard's own code and sends the points as backfill. The servers have no restore code at all. It
@@ -16,6 +16,11 @@ works into a cluster that is in use, for one tenant, and twice; rules start from
 historic series count as active for a while. The two ways were not timed against each other.
 
 A trap on the way: Prometheus's generated protobuf code leaves out a value that equals 0, and -0 does, so it would have come back as 0. The restore encodes samples itself.
+
+## A restore that deleted points
+
+Restoring into a cluster that is in use has a danger that the physical way does not: the backup's settings replace those in force. A reading of the code found that this included `retention_days`. If the retention had been raised
+since the backup, a restore lowered it again, and live points expired. Through the defaults, that reached tenants that were not even in the backup. A restore now never shortens the retention of a tenant that is there already (18bc711).
 
 ## Recovering from a minority
 

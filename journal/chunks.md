@@ -1,6 +1,6 @@
 # Decimal chunks against XOR
 
-The aim was two bytes a point on disk, index included and without loss, and decoding fast enough that a panel over
+**Problem.** The aim was two bytes a point on disk, index included and without loss, and decoding fast enough that a panel over
 100,000 series is not a decoding benchmark. Prometheus and most others use Gorilla's scheme: changes of step for
 times, and each float XORed with the one before. The alternative starts from the fact that most measurements were
 decimals before they were floats, turns them back into integers, and bit-packs those.
@@ -40,5 +40,5 @@ When many values fit no scale, their bits go through the same integer code. So t
 - Each column tries up to three predictors. A straight line is the one for timestamps: it pays for jitter once,
   where differences pay for it twice. Chunks of 32 points or fewer try only the first, since they will soon be
   merged: 2.52 bytes a point instead of 2.47.
-- The head does not use chunks. It appends varints, three or four bytes a point, so that no point waits in a raw buffer.
-- Zstandard instead of S2 for the label files saved about three bytes a series, of forty. It went again in `ac8ef91`.
+- The *head*, which has the points since the last checkpoint, does not use chunks. It appends varints, three or four bytes a point, so that no point waits in a raw buffer.
+- Zstandard instead of S2 for the label files (`d9b48b0`) saved about three bytes a series, of forty. It went again in `ac8ef91`.

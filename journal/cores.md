@@ -16,7 +16,7 @@ parsing rules and for its fill, and reads higher than a full one. Each row is **
 
 ## A beat that divides the second
 
-A crowded node sent every 80 ms ([why](batching.md)). The watermarks' heartbeats go at the start of each second, and every other time that was a round of its own for all 512 partitions. The beat is now
+A crowded node sent every 80 ms ([why](batching.md)). The watermarks' heartbeats go at the start of each second, and every other time that was a round of its own for all 512 partitions, since 80 ms does not divide a second. The beat is now
 a 24th of a second, and an eighth when crowded: eight rounds a second where there were thirteen. A sixth saved 2% more and left too little room under 250 ms.
 
 The price is 35 ms on the median write, and 60 on the p99. A sender that has one request under way at a time also works off a backlog a third more slowly.
@@ -24,7 +24,7 @@ The price is 35 ms on the median write, and 60 on the p99. A sender that has one
 ## Reading ahead
 
 A series is written every 15 s, and by then has left every cache. [Appending to it](the-last-hour.md#what-appending-costs) misses four times in a row. Go has no prefetch instruction, but plain
-loads that don't depend on each other overlap just as well. So before an entry is applied, a loop reads the hash table for the first series of each of its parcels, and another their records and streams. It changes nothing,
+loads that don't depend on each other overlap just as well. So before a log entry is applied, a loop reads the hash table for the first series of each of its parcels, and another their records and streams. It changes nothing,
 so it can't make an answer wrong. Applying fell from 17.2% of a node to 14.2%, of a smaller whole. We had hoped to halve it, but an entry has only a handful of parcels to overlap.
 
 Relays showed a second case. Their parcels are long, but in another order than the series were created in, so the guess "the next slot" keeps failing. A failed guess now reads ahead for the next 32.

@@ -5,9 +5,11 @@ the ID lives on the disk. That leaves a disk restored from an old copy, a log wh
 
 ## An old disk
 
-Remembering each peer's last index in each group would be 256 numbers to send and save. One is enough: the count of batches with promises in them that the node has synced. It rides on every
-envelope, and peers save it with their own next write, or within a second. A starting node says where it started. A peer that remembers more ignores it and tells it so, and it stops with
-`ErrStaleDisk`. It takes no part in a group until all its neighbours have vouched for it, or after 1.5 s a majority of that group.
+An old copy has the right ID, and nothing on it says that it is old. Only its peers can know. They could remember its last index in each group, but that would be 256 numbers to send and save.
+
+One number is enough, the node's *progress*: how many of its writes to the log have had a vote or an entry in them. It goes with every message, and peers save it with their own next write, or within a second.
+A starting node says what its progress was when it started. A peer that remembers more ignores it and tells it so, and the node [gives up its identity](membership.md). Otherwise the peer *vouches* for it.
+A node takes no part in a group until all its neighbours have vouched for it, or after 1.5 s a majority of that group.
 
 The log's byte offset was the first candidate for that number. It won't do: a stale node writes a little at every start, and could creep past what its peers remember.
 
@@ -33,7 +35,7 @@ This remains: a copy that knows no other address, and that nobody calls in its f
 ## Checkpoints are pulled
 
 Raft's own way is for the leader to push a snapshot. Here a follower is only told where the leader's log begins, and fetches for itself. It can then throttle what it takes in, keep the files it already has
-(by name and checksum, read again, so a damaged one is never kept), and use the same code to repair a machine from any other replica, while its log goes on voting.
+(by name and checksum, read again, so a damaged one is never kept), and use the same code to repair a damaged shard from any other replica, while its log goes on voting.
 
 It also gives a safe way to start over. A replica without a log does not vote, and gets its first checkpoint only after an entry proposed *since it asked* has committed. Whatever it may have acknowledged in an
 earlier life is inside that checkpoint. Deleting a replica by mistake can thus cost a copy, but not a committed entry. A voter is still deleted only when the group itself says it is out, or after ten minutes in which it was
@@ -41,13 +43,20 @@ told to go and heard from no leader.
 
 ## The log waits for nobody who is away
 
-Segments go once this node's own checkpoints cover them and they are two minutes old. Checkpoints fall due on two clocks, time and the growth of the log, and each replica starts at a random point of both, so they stay
+The write-ahead log's segments are deleted once this node's own checkpoints cover them and they are two minutes old. Checkpoints fall due on two clocks, time and the growth of the log, and each replica starts at a random point of both, so they stay
 spread out at any load. An uncommitted tail would pin a segment for as long as its group had no majority, and in the end stop every other group; it is copied forward instead.
 
-The first version trimmed regardless of who was catching up. In the simulation a slow replica fetched a checkpoint, found that the log had moved past it, and fetched another, for ever. The lender now keeps its log while it is
+The first version trimmed regardless of who was catching up. In the simulation a slow replica fetched a checkpoint, found that the log had moved past it, and fetched another, for ever. The replica that it fetches from now keeps its log while it is
 being read, up to three quarters of the limit. Beyond that a fetch is overtaken, but not wasted: the next keeps its files and asks only for what has changed, so each is shorter than the last.
 In `TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches` the log lasts five seconds and the first fetch takes twenty. Only a replica that takes in files more slowly than they are written never catches up, and it could not follow the log either.
 Holding the log for it would in the end refuse everybody's writes for one slow node's sake.
+
+## A damaged file
+
+Every page of a shard's files is checked whenever it is read, and a little more at each checkpoint. A replica that finds damage stops serving and fetches another's checkpoint, as above.
+
+An only copy has nothing to fetch from, so it goes on serving what is still whole. At first one bad page failed the node's whole part of a query, and after ten seconds of retries all the tenant's partitions were named as missing.
+The node now refuses that partition alone, at once, and says why (487f8f2).
 
 ## A full disk
 

@@ -1,15 +1,21 @@
 # Hedging on silence
 
-**Problem.** The probe steers a query away from a node that has already stalled. A node that stalls between the probe and its answer still costs the query the whole stall. The usual cure is a second request after some percentile of past latency, but
+**Problem.** [The probe](leaderless-reads.md) steers a query away from a node that has already stalled. A node that stalls between the probe and its answer still costs the query the whole stall. The usual cure is a second request after some percentile of past latency, but
 our calls take anything from 0.1 ms to many seconds, so no one delay is right, and a hedge of a large query is just the load that makes it slower.
 
-**What tells a stall from a large query** is whether the node still answers probes. While a call is out, its node is probed every few milliseconds on the Control lane. After 8 ms of silence, plus an eighth of what the call is expected to cost, the
-partitions are covered again elsewhere. A node that answers probes but not the call is hedged later, at 25 ms plus twice the expected cost. Costs come from a small table of recent queries' shapes, with label values left out so that a panel
-never seen before still finds its entry. Each kind of hedge is held to a tenth of all calls. A node that loses a race, or takes 25 ms over a probe, is passed over for three seconds.
+**What tells a stall from a large query** is whether the node still answers probes. So while a call is out, its node is probed every few milliseconds, on a connection that large answers do not use.
 
-A reply may be a sum over partitions, and the hedge for one call is several calls, since no other node holds the same set. So the race is between one reply and one whole cover, recursively, and counting anything twice is impossible by construction.
+- If it is silent for 8 ms, plus an eighth of what the call is expected to cost, it has stalled, and its partitions are asked for elsewhere. That second request is the *hedge*.
+- If it answers probes but not the call, it is only late. It is hedged after 25 ms plus twice the expected cost.
+- Each kind of hedge is held to a tenth of all calls. ([An overload](query-floods.md) later showed that late hedges must be counted by their cost.)
+- A node that loses a race, or takes 25 ms over a probe, is passed over for three seconds.
 
-**Against always asking two** (ad7a933), which needs no timers or estimates. Same runs as in [the journal of reads](probe-or-read-index.md): alternately, three each, a shared and busy machine. Query p99 in ms:
+The expected cost comes from a small table of recent queries' shapes. Label values are left out, so a panel for a host that was never shown before still finds its entry.
+
+**Nothing may count twice.** A reply may be one sum over many partitions. No other node holds the same set, so the hedge for one call is several calls, and a part of one sum can't be exchanged for a part of another.
+The race is therefore between the one reply and *all* of the hedge's replies together. Whichever side is complete first is used, and the other is dropped whole. A hedge's own calls are hedged in the same way.
+
+**Against always asking two** (ad7a933), which needs no timers or estimates. These are the same runs as [for ReadIndex](leaderless-reads.md#the-options): alternately, three each, a shared and busy machine. Query p99 in ms:
 
 | | Healthy | A node paused | Frozen 300 ms of each second | Killed | Server cores, healthy |
 |---|---|---|---|---|---|

@@ -18,13 +18,13 @@ first. A tick that comes late is dropped, and messages that have arrived go befo
 On the test clock, 16 groups have new leaders 1.0–1.1 s after a crash or when their leader goes mute, 2.3 s after it goes deaf, 1.5 s after its
 disk stalls and 0.6 s after it fills.
 
-We meant to replace per-group heartbeats with liveness by node, and didn't need to. A group sends a heartbeat only after 300 ms of quiet, they
-all share envelopes, and they also catch a single stuck replica. An idle node of a six-node cluster, with 256 replicas and a watermark entry for
+We meant to replace per-group heartbeats with liveness by node, and didn't need to. A group sends a heartbeat only after 300 ms of quiet, all
+groups' messages to one peer travel together, and they also catch a single stuck replica. An idle node of a six-node cluster, with 256 replicas and a watermark entry for
 each every second, used 6.1% of a core in one run and 3.8% in another; in the second, the log's loop was a third of that.
 
 ## When to flush
 
-A round costs much the same whatever it carries. Intakes send on a common beat, but their batches arrive a few milliseconds apart. Both ways
+A *round* is one write and sync of the log, with one message to each peer. It costs much the same whatever it carries. Intakes send on a common beat, but their batches arrive a few milliseconds apart. Both ways
 were run alternately, on six nodes at 90,000 points a second (`tidemark bench --scale 0.3 --tenants 1000 --rules 0 --qps 0`):
 
 | | Flushes a second, one node | Cores, whole cluster | Write p99, ms |
@@ -50,12 +50,12 @@ rounds and not entries (in the benchmark, four entries a group make 6% more allo
 
 Keeping five minutes of entries in memory would take over a gigabyte a node. Even an index of 24 bytes for each group's share of each round would take
 about 45 MB. So memory holds only what is not yet applied. On disk each record points to its group's previous one, and memory keeps a mark for every 32nd.
-The same walk serves a follower that is catching up, a machine that is replaying after a restart, and one that has fallen behind.
+The same walk serves a follower that is catching up, a shard that is replaying after a restart, and one that has fallen behind.
 
 Raft wants old entries synchronously, and the loop must not wait for a disk. The storage answers "none", which raft takes calmly; a job reads them; and
 a made-up heartbeat response has raft ask again.
 
-A restart reads the log once, to check it and set the marks, and the replicas vote and append from then on while their machines replay in parallel. A node with 513 replicas and 1.7 GB of log, killed for 10 s under load, was ready 8.0 s after it started, having used 27 core-seconds (one run).
+A restart reads the log once, to check it and set the marks, and the replicas vote and append from then on while their shards replay in parallel. A node with 513 replicas and 1.7 GB of log, killed for 10 s under load, was ready 8.0 s after it started, having used 27 core-seconds (one run).
 
 ## A leader doesn't wait for its own disk
 

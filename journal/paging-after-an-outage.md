@@ -1,6 +1,6 @@
 # Paging for a breach that is already over
 
-After a wait, a group makes up its windows in a few seconds. A breach of a minute in the middle of the outage
+**Problem.** After [waiting for late data](late-data.md), a rule group makes up its windows in a few seconds. A breach of a minute in the middle of the outage
 then fires and resolves within the same second. "Never miss a real page" says that someone must hear of it.
 
 ## What Alertmanager does with it
@@ -36,7 +36,7 @@ the receipt's time. The `clocks` scenario fails without that.
 ## Why pages and not a queue
 
 The first sketch was a queue of notices with one cursor for each Alertmanager. A held resolution would have blocked every later
-page behind it. So the ledger keeps one *page* for each spell of firing, with a receipt from each destination. Order matters only
+page behind it. So the *ledger*, which is the rules' state in the partition's log, keeps one *page* for each spell of firing, with a receipt from each destination. Order matters only
 between pages with the same labels, one dead Alertmanager holds up no other, and a new leader does not replay to an Alertmanager what
 it has already taken, which would page twice.
 
@@ -47,6 +47,12 @@ it every minute. If its successor has resolved the alert, the repeat pages again
 So every request follows a commit, if need be of an empty entry. Taking that out fails the `failover` scenario. It costs one commit
 before each page, and it means that nothing is repeated while a partition has no leader; the six hours cover that.
 
-A request already on the wire when its node freezes can still arrive out of order. Repeating resolutions for a while, as Prometheus does,
-would mend that, but would also resolve the alerts of a group that was renamed while they fired. That seemed the likelier harm, so
-they are not repeated, and docs/rules.md states the race.
+## A page that arrives after its resolution
+
+A request that is already on the wire when its node freezes can still arrive after the resolution, and make the alert fire again.
+
+- **Leave it**, and state the race in the documents. That is what we did at first.
+- **Repeat every resolution** for 15 minutes, as Prometheus does. But Tidemark also resolves the alerts of a deleted group. If the rule has only moved to another group, each repeat would end the same alert there.
+- **Repeat only those in doubt** (e39e569): the resolutions of pages from before a change of leader, and of pages whose request timed out.
+
+The last is what runs. It leaves a request that is over ten minutes late, and a rule that is moved within those minutes; [the rules page](../docs/rules.md) states both.

@@ -14,13 +14,13 @@ We found the first two in a heap profile, and the third by reading. They were fi
 **A request took five times its size.** A decoded request lives in a few slices that come from a pool. A surge empties the pool, `append` grows a long slice by a quarter at a time, and the series decoded so far point into
 every one of the outgrown copies. So the slower the answers, the more requests were open, the more fresh memory was touched, and the slower the answers. Those slices now double (bbd7f14).
 
-**The gates were no bound.** Each held a sixteenth of `--memory`, which by default is most of the machine: 6 GiB, or over ten million decoded points for one node. Nothing is stored sooner for being decoded
+**The gates were no bound.** A *gate* limits the bytes of the requests that are being decoded and stored. Each held a sixteenth of `--memory`, which by default is most of the machine: 6 GiB, or over ten million decoded points for one node. Nothing is stored sooner for being decoded
 and waiting. A gate now holds 256 MiB at most, and the rest wait compressed (f15b0cb).
 
 **Readers waited behind the new series.** A read waits until its replica has applied what was committed, and creating a series takes many times longer than appending a point. A leader committed as many as it was sent.
-It now has at most 16,384 under way, shared between tenants as memory is. The others wait at the leader's desk, before the log, where only their sender waits for them (f15b0cb).
+It now has at most 16,384 under way, shared between tenants as memory is. The others wait at the leader, before the log, where only their sender waits for them (f15b0cb).
 
-The desk could already answer "throttled", and we first meant to use that. But the parcel is then sent again on each beat with all its labels, so a large request would cross the network dozens of times.
+The leader could already answer "throttled", and we first meant to use that. But the parcel is then sent again on each beat with all its labels, so a large request would cross the network dozens of times.
 A gate at the intake sends nothing twice, but a request holds its place there until its slowest partition answers, and one stalled partition would stop everybody's new series.
 
 ## Where it stands
@@ -38,14 +38,14 @@ Six nodes on a quiet 32-core machine, one run each, with five minutes of history
 No answer was wrong, and no page false or missed.
 
 **At 3.3 million**, no dashboard took 200 ms in the last 75 s. We reckoned that the onset would then be a third of a percent of ten minutes, and the p99 under 200 ms. **That guess was wrong.** Ten minutes on 7cf3fd0, with a full hour of history, kept the backlog under 4 s
-and the p99 at 92 ms for the first minute, but ended with 388 ms: 1,100 of 29,905 queries were slow, the last at second 596. We have not found what sets in later. Checkpoints and merges, which 90 s hardly reach, are the first suspects.
+and the p99 at 92 ms for the first minute, but ended with 388 ms: 1,100 of 29,905 queries were slow, the last at second 596. [We looked for the cause below.](#ten-minutes-again)
 Before the fixes (31e318e), ten minutes were all accepted, but the onset left a backlog of 89 s, took 36 GiB, and made the p99 1.5 s.
 
 **The onset still hurts.** For 4 to 15 s the neighbours' writes take seconds, and in the longer run 196 of them timed out. The machine is full then, and a gate that is fair to 50 tenants gives away a great deal. Requests
 that follow a series' first also find it unknown, and send its labels again. Stopping that is what we would try next.
 
 **Under overload** throughput rose and memory did not: senders that are behind put several points of a series in one request, which is far cheaper. These senders wait for each answer, so most were slowed, and 3% of their requests got 503.
-None of the stand-in's did. In the 20 s after it, query p99 was 72 ms and write p99 294. Ten minutes of overload were not run, and neither was any rate between 3.3 and 30 million for longer than its onset.
+None of the stand-in's did. In the 20 s after it, query p99 was 72 ms and write p99 294. [Ten minutes of overload](overload.md) came later. We ran no rate between 3.3 and 30 million for longer than its onset.
 
 ## Ten minutes, again
 

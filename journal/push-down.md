@@ -1,32 +1,31 @@
 # PromQL where the data is
 
-**Problem.** The first read path sent every point to one node and ran Prometheus's engine there. It was right, and at the baseline commit the 100,000-series panel took over ten seconds, and the engine alone 28% of each node's processor time.
+**Problem.** The first read path (80efd05) sent every point to one node and ran Prometheus's engine there. It was right, and at the baseline commit the 100,000-series panel took over ten seconds, and the engine alone 28% of each node's processor time.
 
-**The shape.** A series becomes a row with one float for each step, with Prometheus's staleness marker where there is no value. A node takes one series at a time through window, scalar operators and aggregation, and sends the groups. The asker merges
+**The shape.** Each node computes as much as it can from its own series, in one loop, a *kernel*, and sends only the result. A series becomes a row with one float for each step, with Prometheus's staleness marker where there is no value. A node takes one series at a time through window, scalar operators and aggregation, and sends the groups. The asker merges
 them, and does ratios and `histogram_quantile` on the same rows. What has no plan goes to the engine, with each part that has one replaced by a selector over the finished rows; because absence is the staleness marker, the engine gives them back exactly.
 
 Anything odd makes a kernel give up, and the engine answers from the points: a native histogram, a value so large that the order of addition matters, a many-to-many match whose error message we would otherwise have to imitate. Rarer functions
 such as `predict_linear` are not rewritten: the node calls Prometheus's own for each window.
 
-**Which Prometheus?** Its corpus is written for an engine with delayed name removal, and the first version turned that on to pass it all. Reading the engine showed that with the flag `rate(a[5m]) > rate(b[5m])` keeps the name `a`, unlike the Prometheus
+**Which Prometheus?** Its corpus is written for an engine with delayed name removal, and the first version (until 94d1f64) turned that on to pass it all. Reading the engine showed that with the flag `rate(a[5m]) > rate(b[5m])` keeps the name `a`, unlike the Prometheus
 that people run. So the flag is off, and 55 expressions of the corpus are listed as needing it or start timestamps. For each, the test proves that Prometheus without flags fails it too and that Tidemark answers the same.
 
 **What the tests found.**
 
 - Nine cases wanted the counter-reset hints that Prometheus's storage gives native histograms. Trusting the sender's hints is wrong after a gap, and dropping them failed those cases. They are now worked out from the point before, which is read
   even if it lies outside the range.
-- The parser takes time quadratic in a query's depth: a test of hostile input such as `up+up+...` took 172 s. A depth limit after parsing was too late, so terms are counted first.
-- The engine allocates for each step of a subquery before it counts samples, so `vector(1)[1y:1ms]` would end the process. That has a limit of its own.
+- Two kinds of hostile query could take a node down before any budget applied. [They are now weighed first.](hostile-requests.md)
 - Random queries against the engine found no difference, in the fixed seeds or in some 90,000 more, except that of a `stdvar` of timestamps, where the order of the series decides the ninth digit.
 
-**A widened tenant** has series in two partitions. At first any query across that moment fell back to raw points, which for the hour after a widening would have broken just the large tenants that get widened. Now the nodes leave out only the steps whose
+**A widened tenant** has series in two partitions. At first (until b0e17e8) any query across that moment fell back to raw points, which for the hour after a widening would have broken just the large tenants that get widened. Now the nodes leave out only the steps whose
 windows straddle it, and the asker stitches those from a few minutes of points.
 
 **Speed**, on a shared machine. A five-minute rate of one series at 241 steps, added to a sum, took 4.4 µs with jittered timestamps. Three fifths of that was the extrapolation, with its six divisions a step. A call-free loop for the ordinary windows, with one division,
-takes 3.0 µs (`BenchmarkSeries`). It may differ in the last bit, so it is used only for graphs of sums, never for rules or comparisons. A cache of the last window's factor, tried first, helped only series with no jitter at all, and is gone.
+takes 3.0 µs (`BenchmarkSeries`). It may differ in the last bit, so it is used only for graphs of sums, never for rules or comparisons. A cache of the last window's factor, tried first (c6f97ac), helped only series with no jitter at all, and is gone.
 
 A wrong guess: when the class of 1,000 to 10,000 series showed a higher p99 than the 100,000-series query, we suspected the merging of many groups, and gave the cores shared tables. The stats of slow queries then showed the real cause. `sum by (service)`
 has hundreds of series in its answer, and writing and compressing them on one core took as long as the cluster took to compute them: 15 ms in the median, and up to 66, at a tenth of the stand-in. Large answers are now encoded and deflated in pieces,
 side by side.
 
-**Not done.** Native histograms and `@` are not pushed down. There is no result cache.
+**Not done.** Native histograms are not pushed down. There is no result cache.

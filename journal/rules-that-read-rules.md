@@ -1,13 +1,14 @@
 # Rules that read rules
 
-The watermark vouches for what agents send. It says nothing of a recording rule's output, which is written *behind* the watermark, by
-another node, perhaps minutes later. During catch-up a reader with few windows overtakes a recorder with many, and sees a gap.
+**Problem.** The watermark vouches for what agents send. It says nothing of a recording rule's output, which is written *behind* the watermark, by
+another node, perhaps minutes later. During catch-up a reader with few windows overtakes a recorder with many, and sees a gap. We call a group
+whose output another reads its *feeder*.
 
 ## Options
 
 - **Let rules hold the tenant's watermark.** The recorder itself waits for that watermark, and every unrelated rule would wait too. Not built.
 - **Put groups that read each other on one partition.** A group's home would change when another group is edited. Not built.
-- **Wait for the feeder's ledger.** A window's entry is proposed only after its output is acknowledged, so a feeder's committed "next window"
+- **Wait for the feeder's progress.** A window is logged as done only after its output is acknowledged, so a feeder's committed "next window"
   is a watermark for its output. Any replica can tell it, and an old answer only makes the reader wait longer. This is what runs.
 
 Who feeds whom is read off the selectors: by metric name, by matching a regular expression against the recorded names, and for `ALERTS`
@@ -18,6 +19,11 @@ by `alertname`. A reader asks its own replica first, and other nodes only if tha
 Two groups may read each other. No search for circles is needed in the ordinary case: a window waits only for *earlier* windows, and time has no
 circles. That leaves ties (one chance in 1,000 for two groups with a 1 s interval) and negative offsets. Breaking every tie by group ID was the first idea, and is wrong:
 a reader with the lower ID would miss the newest point in every window for good. So the ID decides only when the feeder also depends on the reader.
+
+## A recording rule at `max_series`
+
+A rule's output counts towards its tenant's limit, and unlike an agent, a rule can't be told to come back later. Failing the whole rule would leave a gap in its old series, and a gap pages whoever reads them.
+So only the new series are left out, and the rule shows an error (9b29756).
 
 ## What the scenarios found
 

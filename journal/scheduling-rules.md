@@ -1,6 +1,6 @@
 # Scheduling 400,000 rules
 
-Six nodes and 400,000 rules make 67,000 rules a node, 2,200 every second. The work is the queries. The scheduler's job is to cost nothing beside
+**Problem.** Six nodes and 400,000 rules make 67,000 rules a node, 2,200 every second. The work is the queries. The scheduler's job is to cost nothing beside
 them and to keep them out of the dashboards' way. All figures here are from `tidemark bench` on a machine shared with other heavy work.
 
 ## One heap for each tenant
@@ -16,8 +16,8 @@ In a profile with 30,000 rules on three nodes, evaluating took 5.35 s of a node'
 
 ## Phases were not enough
 
-Each group has its own phase, so the load should have been smooth. But the watermark moves once a second, and releases a whole second's windows together. The fix
-replays that second at its true speed: a window that is 300 ms behind the new watermark waits 700 ms. The window that had waited longest goes at once, so the worst delay stays the same,
+Each group has its own *phase*, a fixed offset within its interval, so the load should have been smooth. But the watermark moves once a second, and releases a whole second's windows together. The fix
+spreads them over the next second, in the order and at the distances in which they ended: a window that is 300 ms behind the new watermark waits 700 ms. The window that had waited longest goes at once, so the worst delay stays the same,
 and a group that is catching up doesn't pause at all.
 
 Three pairs of runs, the two of each pair at the same time on five cores each: three nodes, 60,000 rules, 50 single-host dashboard queries a second, 30 s.

@@ -1,6 +1,6 @@
 # One index for a node, and an archive for the rest
 
-Files belong to partitions, so that a replica can move. The index in memory need not. One for each partition is
+**Problem.** Files belong to partitions, so that a replica can move. The index in memory need not. One for each partition is
 simpler: it goes when its shard does, and no two logs share a lock. But a large tenant is on hundreds of partitions, each
 with one series of a host, so every label would be stored, and every matcher looked up, hundreds of times.
 
@@ -41,7 +41,7 @@ of a shard with 385,000 series.
 Blocks hold no labels; most series outlive hundreds of them. A series is written to an index on disk, the archive, once,
 when it leaves memory. The archive is the same sorted table as a block, so it merges and expires by the same rules.
 
-The first version archived a series as soon as it was forgotten, 20 minutes after its last point. Then any churn at all
+The first version (`c2c71d8`) archived a series as soon as it was forgotten, 20 minutes after its last point. Then any churn at all
 sent every last-hour query to the archives of each of its partitions: selecting one host's series took 640 µs (on 64 partitions). Filters
 in front of the files would have cured it. It was simpler not to go there: a forgotten series now lingers in memory until it is 75 minutes
 old, and the same selection takes 8 µs on 256 partitions. Only a quarter as many may linger as the shard knows, and the tenant

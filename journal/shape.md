@@ -22,7 +22,7 @@ The library won by a factor of four in cores, because a host of our own can give
 leaves nothing else to operate, and it is a pure state machine, so it can be simulated. The price is that the write-ahead log, checkpoints and
 membership changes are ours to get right.
 
-The saving depends on the groups moving together. With each partition appending at its own moment, the prototype took 2.3 cores and 2,900 fsyncs a second
+The saving depends on the Raft groups moving together. With each partition appending at its own moment, the prototype took 2.3 cores and 2,900 fsyncs a second
 instead of 74. So intakes, heartbeats and the log all keep a common beat.
 
 ## Which store
@@ -33,7 +33,8 @@ instead of 74. So intakes, heartbeats and the log all keep a common beat.
 | One garbage collection | 920–1,300 core-ms | 10–21 core-ms |
 | One append | 1,200–2,100 ns | 195–367 ns |
 
-The second row decided it: with a heap full of pointers, one tenant's new series slow every tenant through the collector. The storage is ours.
+The second row decided it: with a heap full of pointers, one tenant's new series slow every tenant through the collector. The storage is ours, and its large tables lie outside Go's heap
+altogether, so that the collector does not count them towards its next goal either.
 PromQL is not. Prometheus's parser, engine and test corpus are Go libraries, which is why Tidemark is written in Go.
 
 ## How many partitions a tenant gets
@@ -44,9 +45,4 @@ partition delays 1 tenant in 64. Large tenants are [widened](widening.md).
 
 ## What is not on the path
 
-Members, placement, tenants and rules live in one more Raft group, the catalog. Every node keeps a full copy on its disk and follows the changes, so no write, query or
-evaluation of an existing tenant waits for it. Leaders are deliberately not in it: an election would then need two majorities, and a node's loss would be
-85 catalog changes at the worst moment. A writer guesses the preferred leader and learns from refusals, and a reader needs no leader at all.
-
-One consequence was not obvious. A node that does not know a tenant cannot answer "empty, and complete", because the tenant may be a second old and have
-acknowledged points. It has to ask the catalog first, and mark the answer if it cannot.
+Members, placement, tenants and rules live in one more Raft group, [the catalog](catalog.md). Every node keeps a full copy, so no write, query or evaluation of an existing tenant waits for it.

@@ -3,7 +3,7 @@
 **Problem.** The log's worst bugs need three or four things to go wrong in a certain order. A real cluster under faults tries few of those orders, and can't repeat the one that failed.
 
 `test/sim/logs` runs the production core, write-ahead log, checkpoint store, tally, watermark and rule ledger on one goroutine, from a seed. A seed picks one to six nodes, up to four groups, and limits so small that
-segments roll and checkpoints ship every few seconds. It then plays four storms, each followed by a calm in which everything must heal. A seed covers about two simulated minutes in a fifth of a core-second.
+segments roll and checkpoints ship every few seconds. It then plays four *storms* of faults, each followed by a *calm* in which everything must heal. A seed covers about two simulated minutes in a fifth of a core-second.
 
 Storms mix kills, power cuts (also between any two changes to the disk, and aimed at the moment after an acknowledgement, an election or a change of members), pauses, stutters, stalled and full disks, failed syncs, partitions,
 one-way cuts, lost, late and repeated messages, a node whose messages all lag, moves, and wrong orders to drop a replica. Between storms one node may get an empty disk, an old one, or a flipped byte.

@@ -9,16 +9,16 @@ All runs were on a shared machine, at load averages between 45 and 900.
 
 ## The wrong guesses
 
-Most refusals said "no leader that a majority follows", so we suspected flapping: a leader that loses its quorum and is handed its groups back, or a courier that gives up and sends again onto a choked connection.
+Most refusals said "no leader that a majority follows", so we suspected flapping: a leader that loses its quorum and is handed its groups back, or an intake that gives up and sends again onto a choked connection.
 Counters read every second showed neither. In the 14 s of the fault there was no election, no lost quorum and no hand-back, and each intake's retries came in one burst. The message names only the *last retry's* cause, which can be a follower's redirection.
 
 The node simply stayed leader. It was never silent for long enough, and every timeout in the log asks only whether something has been heard. A write crosses the leader's link three times (entry, commit, answer),
-and after a retry the courier sends one parcel through all that before the rest. No tuning of the courier would make that quick. The node has to stop leading.
+and after a retry the intake sends one trial write through all that before the rest. No tuning of the intake would make that quick. The node has to stop leading.
 
 ## Who is the slow one?
 
 A round trip is as long from both ends, so it doesn't say whose fault it is. A node's *distance* does: the round trip to its **nearest** neighbour. That is long only if all its links are bad.
-Envelopes carry a time and an echo, so measuring takes 24 bytes each and no messages. The core gets a monotonic clock for this alone, since ticks of 100 ms are too coarse and are dropped under load.
+The log's messages carry their sender's time and echo the receiver's, so measuring takes 24 bytes each and no messages. The core gets a monotonic clock for this alone, since ticks of 100 ms are too coarse and are dropped under load.
 
 | | When |
 |---|---|

@@ -1,6 +1,6 @@
 # Where the last hour lives
 
-A node of the stand-in has 2.5 million series and should stay near 1.1 GiB in all. An hour of a series is over 200 points,
+**Problem.** A node of the stand-in has 2.5 million series and should stay near 1.1 GiB in all. An hour of a series is over 200 points,
 about 400 bytes. Keeping that in memory, as the prototype did (810–880 bytes a series, from prototypes), spends the
 whole budget on points before the first label. Yet the last hour is what dashboards read.
 
@@ -33,7 +33,7 @@ measure queries with a cold cache. Nor did we build an hour of per-series chunks
 nearest thing to it.
 
 At full size (2.5 million series, one run, load average about 130) the store was resident at **230 bytes a series**:
-62 for the roster, 53 for the index, 88 for the head. A series' hour took 4.9 µs in a whole metric and 10 to 16 µs in
+62 for the list of series, 53 for the index, 88 for the *head*, which has the points since the checkpoint. A series' hour took 4.9 µs in a whole metric and 10 to 16 µs in
 part of one. We had hoped for one or two.
 
 ## The backfill that stayed in memory

@@ -20,7 +20,7 @@ request had left them, and a healthy node was asked for the watermark ten times 
 3. *Ask the kernel what is unread.* It misses the likeliest place to be preempted: just after the read.
 4. *Ask the kernel, and have each connection mark itself before it reads.* The mark is cleared when it next finds its socket empty, or its request is under a hold. That leaves no place between.
 
-So a beat takes its time, waits until `api/inbox` finds the accept queue empty and every connection clear, and only then collects its holds. It replaces a guess, a sleep of 250 ms after a pause.
+So a heartbeat first notes the time, then waits until `api/inbox` finds the accept queue empty and every connection clear, and only then collects its holds. It replaces a guess, a sleep of 250 ms after a pause.
 
 **A node that cannot catch up** in 3 s sends no beat, and from there fares like one that is cut off: it is lost, watermarks freeze, its roll is called, and it tells its load balancer. That is what happened in all the
 runs above, so they traded false pages for delayed ones. It also covers a node without file descriptors, whose accept queue never empties. That used to start freezes but no roll call.

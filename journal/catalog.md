@@ -1,0 +1,40 @@
+# A catalog that nothing waits for
+
+**Problem.** Nodes must agree on who is a member, where replicas are, and on tenants, rules and tokens. If writes and queries had to ask for that, one small group of nodes would
+be the bottleneck of a thousand, and its loss would stop everything.
+
+## A full copy on every node
+
+The catalog is one more Raft group, on up to five nodes. Every node follows its changes, and keeps a whole copy in memory and on disk. No write, query or evaluation of an existing tenant
+waits for it, and losing its majority stops only changes. This was settled with [the overall shape](shape.md), by argument, and no alternative was built.
+
+**Leaders are not in it.** An election would then need two majorities, the partition's and the catalog's, and the loss of one node of six would be 85 changes of the catalog at the worst moment.
+Instead a writer tries the preferred leader and learns from refusals, and [a reader needs no leader at all](leaderless-reads.md).
+
+Nor are things that are large or change often. [Metric metadata](metadata.md) and the state of alerts live in the partitions.
+
+**The price** is that every change goes to every node. With 400,000 rules a copy is 115 MB of JSON. When 1,000 nodes all saved one change at the same moment, dashboards' p99 was 1,387 ms, and
+250 ms in a later run in which they took turns, among other changes. [What grows with the cluster](scale.md) has those runs.
+
+## A copy may be behind
+
+So "not in my copy" never means "does not exist". That has to be remembered for each thing in it.
+
+| A node does not know | The tempting answer | Why it is wrong | What it does |
+|---|---|---|---|
+| A tenant, in a query | Empty, and complete | The tenant may be a second old, and have acknowledged points. | It asks the catalog, and marks the answer if it cannot. |
+| A tenant, in a write | It has no rules yet, so hold nothing | It may be new only to this node. | [A slow look-up holds the watermark](unread-requests.md). |
+| A token | 401 | The token may be new, and senders [drop their data on a 401](refusing.md). | It asks, and answers 503 if it cannot. |
+| A tenant's new width | Read and write by the old one | A retry could be stored twice. | [The partitions turn it back](widening.md). |
+| A rule group | List the others, as complete | The missing one may be firing. | It asks, and marks the answer if it cannot. This was found last, by reading (ebf7e99). |
+
+## A change that arrives twice
+
+A node that gets no answer to a change sends it again, and making a change twice has the effect of making it once. But the first attempt may still be on its way, and arrive after
+a *later* change. It could then bring back a token that had been revoked.
+
+- **Remember the IDs of changes.** That needs a bound, and an attempt can be later than any bound.
+- **Compare a version for each object.** Deleted objects would have to leave tombstones.
+- **One number for the whole catalog.** Each attempt carries the version that its sender had. After an unknown outcome, a node's next change raises a *fence*, and any attempt from before the fence is void.
+
+Only the last was built (1bab3b6). Other nodes' changes that happen to cross a fence are void too, which costs them one more round trip. `TestAnAttemptThatWasGivenUpCannotUndoALaterChange` failed before it.
