@@ -26,6 +26,8 @@ That is well within the limit of one query, which took the node to 48 MiB. One r
 
 The group was the worst, since it goes into the catalog and is parsed again after every restart. Expressions that are in memory together now share the limit of one query. Their length is added up too, because YAML's aliases can repeat a long one thousands of times.
 
+Asking what else a group can repeat found one more. Each rule gets a copy of its group's labels, so 300 kB of them over 3,000 rules took the node to 1,503 MiB. Labels and annotations are now added up as they will be written out.
+
 The same reading found that `format_query` prints each subexpression once for every level above it. A selector of 200 kB inside 4,000 parentheses was within every limit, and had not been answered after 40 s. Length times the square of the depth is now bounded (ebed93e).
 
 **Still open.** Nothing adds up a tenant's *groups*. One that may write rules can load many, each just within the limit, and only `max_rules` bounds their number. Nor is there a bound on how many requests are being parsed at once, other than that on connections.

@@ -33,8 +33,9 @@ const (
 	// DefaultInterval applies to a group that names none.
 	DefaultInterval = 30 * time.Second
 
-	minInterval  = 100 * time.Millisecond
-	maxNameBytes = 1024
+	minInterval   = 100 * time.Millisecond
+	maxNameBytes  = 1024
+	maxFieldBytes = 8 << 20
 )
 
 // A Group is a parsed rule group. It is immutable.
@@ -108,7 +109,7 @@ func Parse(text []byte) (*Group, error) {
 			return nil, fmt.Errorf("line %d: invalid label %s=%q", nodes.Labels.Line, name, value)
 		}
 	}
-	if err := weighTogether(head.Rules); err != nil {
+	if err := weighTogether(head); err != nil {
 		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
 	}
 	twins := map[rulestate.RuleKey]int{}
@@ -120,11 +121,23 @@ func Parse(text []byte) (*Group, error) {
 	return g, nil
 }
 
-// weighTogether holds a group's expressions, which are compiled and kept together, to the limits of one query.
-func weighTogether(rules []rulefmt.Rule) error {
-	exprs := make([]string, len(rules))
-	for i, r := range rules {
+// weighTogether bounds what a group becomes in memory. That can be thousands of times its text,
+// since every rule gets the group's labels, and YAML's aliases can repeat anything.
+func weighTogether(g rulefmt.RuleGroup) error {
+	size := func(fields map[string]string) (bytes int) {
+		const overhead = 32
+		for name, value := range fields {
+			bytes += len(name) + len(value) + overhead
+		}
+		return bytes
+	}
+	exprs, bytes := make([]string, len(g.Rules)), len(g.Rules)*size(g.Labels)
+	for i, r := range g.Rules {
 		exprs[i] = r.Expr
+		bytes += size(r.Labels) + size(r.Annotations)
+	}
+	if bytes > maxFieldBytes {
+		return fmt.Errorf("written out for each rule, its labels and annotations have over %d bytes: split it", maxFieldBytes)
 	}
 	return query.Weigh(exprs...)
 }

@@ -46,15 +46,18 @@ func mustParse(t testing.TB, rules string) *Group {
 }
 
 func TestAGroupCannotOutgrowItsText(t *testing.T) {
-	for says, expr := range map[string]string{
-		"regex_size":   `up{host=~"` + strings.Repeat("a{1000}", 90) + `"}`,
-		"query_length": `up{host="` + strings.Repeat("a", 200_000) + `"}`,
+	long := strings.Repeat("a", 15_000)
+	for _, c := range []struct{ head, more, says string }{
+		{"rules:\n" + `- {alert: A, expr: &e 'up{host=~"` + strings.Repeat("a{1000}", 90) + `"}'}`, "expr: *e", "regex_size"},
+		{"rules:\n" + `- {alert: A, expr: &e 'up{host="` + long + `"}'}`, "expr: *e", "query_length"},
+		{"rules:\n- {alert: A, expr: up, annotations: &a {text: " + long + "}}", "expr: up, annotations: *a", "labels and annotations"},
+		{"labels: {all: " + long + "}\nrules:\n- {alert: A, expr: up}", "expr: up", "labels and annotations"},
 	} {
-		one := "name: g\nrules:\n- {alert: A, expr: &e '" + expr + "'}\n"
+		one := "name: g\n" + c.head + "\n"
 		_, err := Parse([]byte(one))
 		require.NoError(t, err)
-		_, err = Parse([]byte(one + strings.Repeat("- {alert: B, expr: *e}\n", 6)))
-		require.ErrorContains(t, err, says)
+		_, err = Parse([]byte(one + strings.Repeat("- {alert: B, "+c.more+"}\n", 600)))
+		require.ErrorContains(t, err, c.says)
 	}
 }
 
