@@ -28,4 +28,24 @@ A wrong guess: when the class of 1,000 to 10,000 series showed a higher p99 than
 has hundreds of series in its answer, and writing and compressing them on one core took as long as the cluster took to compute them: 15 ms in the median, and up to 66, at a tenth of the stand-in. Large answers are now encoded and deflated in pieces,
 side by side.
 
-**Not done.** Native histograms are not pushed down. There is no result cache.
+**The shapes that the benchmark never asks.** Its panels are all sums and ratios, so it could not show what a join costs. We timed thirty expressions of the kind found in dashboards for hosts and Kubernetes,
+and some took 20 to 100 times as long as the plain sum of the same series. Handing the engine finished rows was not enough: it works one step at a time, and so builds and matches a vector of every series 241 times.
+On rows, two series are matched once. Functions of one value went to the nodes, and joins, set operators, `quantile` and `label_replace` became parts of a plan.
+
+An hour of 22,000 series (3,700 for `timestamp`) on three nodes that shared four busy cores. Milliseconds, the median and the worst of three alternating rounds, each the better of two tries:
+
+| | By the engine | On rows |
+|---|---|---|
+| `sum by (region) (rate(a[5m]))`, which did not change | 52 (64) | 56 (57) |
+| `sum by (os) (rate(a[5m]) * on (instance) group_left (os) info)` | 5,967 (6,493) | 386 (467) |
+| `sum by (region) (rate(a[5m]) and on (host) up == 1)` | 2,826 (2,928) | 271 (285) |
+| `sum by (region) (rate(a[5m]) or irate(a[5m]))` | 3,877 (5,509) | 559 (581) |
+| `quantile by (region) (0.99, rate(a[5m]))` | 1,345 (1,446) | 220 (332) |
+| `sum by (r) (label_replace(rate(a[5m]), ...))` | 666 (1,049) | 267 (274) |
+| `sum(ln(a))` | 2,967 (4,440) | 63 (84) |
+| `max(time() - timestamp(up))` | 485 (677) | 11 (12) |
+
+What is left is carrying every row to the asker. A sum could be taken below some of these joins, but that is exact only for finite values and would hide the errors that PromQL owes for duplicate series, so we did not try it.
+84,000 more random queries, with these shapes among them, found no difference from the engine.
+
+**Not done.** Native histograms and subqueries are not pushed down. There is no result cache.

@@ -277,7 +277,7 @@ func TestAViewReadsAheadForTheQueriesThatItCan(t *testing.T) {
 		w.Write("t", series.Series{Labels: series.FromStrings("__name__", "native"), Histograms: []series.Histogram{{T: epoch, Data: native}}})
 		w.ask("up")
 		var group []*query.Prepared
-		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "sum(up) or up", "absent(down)"} {
+		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "sort(sum(up) or up)", "absent(down)"} {
 			p, err := query.Prepare(expr)
 			require.NoError(w, err)
 			group = append(group, p)

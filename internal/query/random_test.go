@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +30,10 @@ func TestRandomQueriesMatchPrometheus(t *testing.T) {
 	for seed, shape := range []struct{ nodes, partitions, widened int }{{1, 1, 0}, {3, 2, 0}, {6, 8, 0}, {7, 64, 0}, {5, 3, 16}} {
 		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
 			t.Parallel()
-			compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.widened, 400)
+			answered := compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.widened, 600)
+			for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
+				require.Positive(t, answered[path], "no answer came by the %s path", path)
+			}
 		})
 	}
 }
@@ -43,7 +45,8 @@ func FuzzQueriesMatchPrometheus(f *testing.F) {
 	})
 }
 
-func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, queries int) {
+// compareRandomly counts the answers that were not empty, by their path.
+func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, queries int) map[query.Path]int {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, widened)})
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
@@ -79,9 +82,7 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, quer
 			answered[path]++
 		}
 	}
-	for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
-		require.Positive(t, answered[path], "no answer came by the %s path", path)
-	}
+	return answered
 }
 
 type dice struct{ *rand.Rand }
@@ -201,7 +202,7 @@ func (d dice) vector(depth int) string {
 	}
 	inner, grouping := d.vector(depth-1), d.of("", "by (Zone)", "by (host, code)", "without (host)", "by (__name__)", "without ()")
 	exact := d.of(d.selector(), "rate(requests_total[5m])", "max_over_time("+d.selector()+"[3m])", "sum_over_time(cpu.load[4m])")
-	switch d.IntN(12) {
+	switch d.IntN(16) {
 	case 0, 1, 2:
 		return fmt.Sprintf("%s %s (%s)", d.of("sum", "sum", "avg", "min", "max", "count", "group"), grouping, inner)
 	case 3:
@@ -209,9 +210,9 @@ func (d dice) vector(depth int) string {
 	case 4:
 		return fmt.Sprintf("%s %s (%d, %s)", d.of("topk", "bottomk"), grouping, d.IntN(4), d.of("cpu.load", "rate(requests_total[5m])", "max by (Zone) (cpu.load)"))
 	case 5:
-		return fmt.Sprintf(d.of("(%s) * 100", "1 - (%s)", "-(%s)", "abs(%s)", "clamp_min(%s, 2 * 3)", "clamp_max(%s, 5)", "time() + (%s)", "absent(%s)", "+(%s)"), inner)
+		return fmt.Sprintf(d.of("(%s) * 100", "1 - (%s)", "-(%s)", "abs(%s)", "clamp_min(%s, 2 * 3)", "clamp_max(%s, 5)", "clamp(%s, 1, 9)", "clamp(%s, 9, 1)", "time() + (%s)", "absent(%s)", "+(%s)"), inner)
 	case 6:
-		return fmt.Sprintf(d.of("%s > 5", "5 >= %s", "%s == bool 5", "%s != 0", "round(%s, 0.5)", "ceil(%s)", "%s %% 3", "2 / %s", "sqrt(%s)"), exact)
+		return fmt.Sprintf(d.of("%s > 5", "5 >= %s", "%s == bool 5", "%s != 0", "round(%s, 0.5)", "ceil(%s)", "%s %% 3", "2 / %s", "sqrt(%s)", "ln(%s)", "log2(%s)", "log10(%s)", "exp(%s / 1e3)"), exact)
 	case 7:
 		return fmt.Sprintf("(%s) %s %s (%s)", inner, d.of("+", "*"), d.of("", "", "on (host)", "ignoring (code)", "on (Zone, __name__)"), d.vector(depth-1))
 	case 8:
@@ -221,7 +222,26 @@ func (d dice) vector(depth int) string {
 			"rate(latency_bucket[5m])", "max by (le, Zone) (latency_bucket)", "(sum by (le) (rate(latency_bucket[5m])))", "sum(rate(native[5m]))"))
 	case 10:
 		return fmt.Sprintf("%s((%s)[%s] %s)", d.of("max_over_time", "count_over_time"), inner, d.of("5m:", "3m:20s", "10s:1m"), d.of("", "offset 70s"))
+	case 11:
+		return fmt.Sprintf("(%s) %s %s (%s)", inner, d.of("and", "or", "unless"), d.of("", "on (host)", "on ()", "ignoring (code, le)"), d.vector(depth-1))
+	case 12:
+		return d.join(exact)
+	case 13:
+		return fmt.Sprintf("quantile %s (%s, %s)", grouping, d.of("0", "0.5", "0.9", "1", "-1"), inner)
+	case 14:
+		return fmt.Sprintf(`label_replace(%s, %s, "host", %s)`, inner,
+			d.of(`"x", "$1"`, `"A", "a$1"`, `"code", ""`, `"host", "all"`, `"__name__", "n$1"`, `"", "$1"`), d.of(`"h(.)"`, `"h([12])"`, `"h"`, `"("`))
 	}
-	return strings.Replace(d.of("(%s) or cpu.load", "(%s) unless on (host) odd", "timestamp(%s)", `label_replace(%s, "x", "$1", "host", "h(.)")`,
-		"quantile by (Zone) (0.5, %s)", "(%s) * on (host) group_left cpu.load", "(%s) + scalar(sum(cpu.load @ start()))"), "%s", inner, 1)
+	return fmt.Sprintf(d.of("timestamp(%s)", "timestamp(%s)", "(%s) + scalar(sum(cpu.load @ start()))"), inner)
+}
+
+// join has partners that are unique, that are not, and that take turns with different labels.
+func (d dice) join(many string) string {
+	one := d.of("cpu.load", "odd", "topk by (host) (1, requests_total)", "topk(1, cpu.load)", "requests_total")
+	op := d.of("*", "-", ">", "<= bool") + d.of(" on (host)", " on (host)", " on ()", " ignoring (code, le)")
+	include := d.of("()", "(code)", "(Zone, code, none)", "(__name__)")
+	if d.IntN(2) == 0 {
+		return fmt.Sprintf("%s %s group_left %s %s", many, op, include, one)
+	}
+	return fmt.Sprintf("%s %s group_right %s %s", one, op, include, many)
 }

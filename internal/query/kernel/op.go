@@ -42,12 +42,13 @@ func (o Op) Apply(g Grid, row []float64) {
 	}
 }
 
-// Pair is Apply with another row in the scalar's place.
-func (o Op) Pair(row, right []float64) {
+// Pair combines two rows into dst, which may be either of them.
+func (o Op) Pair(dst, left, right []float64) {
 	compute, test := arithmetic(o.Func), comparison(o.Func)
-	for i, v := range row {
-		if row[i] = Absent(); Present(v) && Present(right[i]) {
-			row[i] = o.result(compute, test, v, right[i], v)
+	for i, a := range left {
+		b := right[i]
+		if dst[i] = Absent(); Present(a) && Present(b) {
+			dst[i] = o.result(compute, test, a, b, a)
 		}
 	}
 }
@@ -93,16 +94,33 @@ func arithmetic(name string) func(a, b float64) float64 {
 		return math.Min
 	case "round":
 		return func(a, nearest float64) float64 { return math.Floor(a*(1/nearest)+0.5) / (1 / nearest) }
+	}
+	if f := unary(name); f != nil {
+		return func(a, _ float64) float64 { return f(a) }
+	}
+	return nil
+}
+
+func unary(name string) func(float64) float64 {
+	switch name {
 	case Negate:
-		return func(a, _ float64) float64 { return -a }
+		return func(a float64) float64 { return -a }
 	case "abs":
-		return func(a, _ float64) float64 { return math.Abs(a) }
+		return math.Abs
 	case "ceil":
-		return func(a, _ float64) float64 { return math.Ceil(a) }
+		return math.Ceil
 	case "floor":
-		return func(a, _ float64) float64 { return math.Floor(a) }
+		return math.Floor
 	case "sqrt":
-		return func(a, _ float64) float64 { return math.Sqrt(a) }
+		return math.Sqrt
+	case "exp":
+		return math.Exp
+	case "ln":
+		return math.Log
+	case "log2":
+		return math.Log2
+	case "log10":
+		return math.Log10
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package kernel
 
 import (
+	"cmp"
 	"math"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -47,4 +49,49 @@ func interpolate(sorted []float64, q float64) float64 {
 		return sorted[int(whole)]
 	}
 	return sorted[int(whole)]*(1-part) + sorted[int(whole)+1]*part
+}
+
+// QuantileAt is the aggregation quantile, for a q from 0 to 1, at one step of a
+// group's rows. It returns its buffer for the next call.
+func QuantileAt(q float64, rows [][]float64, step int, buffer []float64) (float64, []float64) {
+	values := buffer[:0]
+	for _, row := range rows {
+		if v := row[step]; Present(v) {
+			values = append(values, v)
+		}
+	}
+	if len(values) == 0 {
+		return Absent(), values
+	}
+	below := int(q * float64(len(values)-1))
+	settle(values, below)
+	settle(values[below+1:], 0)
+	return interpolate(values, q), values
+}
+
+// settle puts at k the value that sorting would, with none greater before it and none less after.
+func settle(values []float64, k int) {
+	for len(values) > 1 {
+		pivot, i, j := values[rand.IntN(len(values))], 0, len(values)-1
+		for i <= j {
+			for cmp.Less(values[i], pivot) {
+				i++
+			}
+			for cmp.Less(pivot, values[j]) {
+				j--
+			}
+			if i <= j {
+				values[i], values[j] = values[j], values[i]
+				i, j = i+1, j-1
+			}
+		}
+		switch {
+		case k <= j:
+			values = values[:j+1]
+		case k >= i:
+			values, k = values[i:], k-i
+		default:
+			return
+		}
+	}
 }

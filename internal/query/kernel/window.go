@@ -9,8 +9,11 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 )
 
-// Latest is the Func of a plain selector, whose Range is the lookback.
-const Latest = ""
+// The Funcs that take a series' newest point, for its value or its time.
+const (
+	Latest    = ""
+	Timestamp = "timestamp"
+)
 
 // maxEffort bounds the work on one series, during which a core is not given up.
 const maxEffort = 2_000_000
@@ -27,6 +30,10 @@ type Window struct {
 func (w Window) Span(g Grid) (minT, maxT int64) {
 	return g.Start - w.Offset - w.Range + 1, g.At(g.Count-1) - w.Offset
 }
+
+// LooksBack reports whether the window is a plain selector's: its Range is the
+// lookback, and a staleness marker ends the series.
+func (w Window) LooksBack() bool { return w.Func == Latest || w.Func == Timestamp }
 
 // KeepsName reports whether the results are still points of the metric.
 func (w Window) KeepsName() bool {
@@ -45,6 +52,8 @@ func (w Window) loop() func(*Slider, []float64) error {
 	switch w.Func {
 	case Latest, "last_over_time":
 		return (*Slider).last
+	case Timestamp:
+		return (*Slider).timestamp
 	case "rate", "increase", "delta":
 		return (*Slider).extrapolate
 	case "irate":
@@ -97,7 +106,7 @@ func NewSlider(p *Pipeline) *Slider {
 // Slide fills row from a series' points, which it may change. It returns the
 // effort taken, in units of about one point read.
 func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err error) {
-	if s.window.Func != Latest {
+	if !s.window.LooksBack() {
 		t, v = withoutMarkers(t, v)
 	}
 	s.t, s.v, s.effort = t, v, len(row)
@@ -148,6 +157,15 @@ func (s *Slider) last(row []float64) error {
 	for i, b := range s.bounds {
 		if row[i] = Absent(); b.lo < b.hi {
 			row[i] = s.v[b.hi-1]
+		}
+	}
+	return nil
+}
+
+func (s *Slider) timestamp(row []float64) error {
+	for i, b := range s.bounds {
+		if row[i] = Absent(); b.lo < b.hi && Present(s.v[b.hi-1]) {
+			row[i] = seconds(s.t[b.hi-1])
 		}
 	}
 	return nil

@@ -1,16 +1,11 @@
 package plan
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -55,10 +50,15 @@ func (e *evaluation) take(t kernel.Table, f func() error) error {
 	if err := f(); err != nil {
 		return err
 	}
+	return e.grow(int(t.Size() - before))
+}
+
+// grow accounts for more memory, and is where an evaluation that is no longer wanted stops.
+func (e *evaluation) grow(bytes int) error {
 	if err := e.ctx.Err(); err != nil {
 		return err
 	}
-	return e.Grow(t.Size() - before)
+	return e.Grow(int64(bytes))
 }
 
 type leaf struct {
@@ -115,7 +115,7 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 
 // repeat gives rows of one value that value at every step.
 func (e *evaluation) repeat(rows []kernel.Row) error {
-	if err := e.Grow(8 * int64(len(rows)) * int64(e.Grid.Count)); err != nil {
+	if err := e.grow(8 * len(rows) * e.Grid.Count); err != nil {
 		return err
 	}
 	for i, r := range rows {
@@ -145,20 +145,16 @@ func distinct(rows []kernel.Row) ([]kernel.Row, error) {
 	return kept, nil
 }
 
-// overlay copies values into a row, unless it has one at the same step.
-func overlay(row, values []float64) bool {
+// overlay copies values into a row, and reports whether it had none at their steps.
+func overlay(row, values []float64) (apart bool) {
+	apart = true
 	for i, v := range values {
 		if kernel.Present(v) {
-			if kernel.Present(row[i]) {
-				return false
-			}
-			row[i] = v
+			apart, row[i] = apart && !kernel.Present(row[i]), v
 		}
 	}
-	return true
+	return apart
 }
-
-func nameless(l series.Labels) series.Labels { return kernel.Grouping{Without: true}.Append(nil, l) }
 
 type applied struct {
 	op kernel.Op
@@ -217,139 +213,4 @@ func (a *absent) evaluate(e *evaluation) ([]kernel.Row, error) {
 		}
 	}
 	return distinct([]kernel.Row{{Labels: a.labels, Values: row}})
-}
-
-// pair is an operator between two vectors whose series match one to one. If they
-// do not, the engine is left to say what is wrong.
-type pair struct {
-	op          kernel.Op
-	on          kernel.Grouping
-	left, right node
-}
-
-func (p *pair) evaluate(e *evaluation) ([]kernel.Row, error) {
-	left, err := p.left.evaluate(e)
-	if err != nil {
-		return nil, err
-	}
-	right, err := p.right.evaluate(e)
-	if err != nil {
-		return nil, err
-	}
-	partners, ok := p.index(right, false)
-	if _, unique := p.index(left, true); !ok || !unique {
-		return nil, kernel.ErrIrregular
-	}
-	var key series.Labels
-	matched := left[:0]
-	for _, r := range left {
-		key = p.on.Append(key[:0], r.Labels)
-		if partner, ok := partners[string(key)]; ok {
-			p.op.Pair(r.Values, partner)
-			matched = append(matched, kernel.Row{Labels: p.labels(r.Labels), Values: r.Values})
-		}
-	}
-	return distinct(matched)
-}
-
-// index joins the rows that match the same partner, and fails if two are present at once.
-func (p *pair) index(rows []kernel.Row, preserve bool) (map[string][]float64, bool) {
-	index := make(map[string][]float64, len(rows))
-	var key series.Labels
-	for _, r := range rows {
-		key = p.on.Append(key[:0], r.Labels)
-		joined, ok := index[string(key)]
-		if !ok {
-			index[string(key)] = r.Values
-			continue
-		}
-		if preserve {
-			joined = slices.Clone(joined)
-			index[string(key)] = joined
-		}
-		if !overlay(joined, r.Values) {
-			return nil, false
-		}
-	}
-	return index, true
-}
-
-func (p *pair) labels(left series.Labels) series.Labels {
-	switch {
-	case !p.op.KeepsName():
-		return p.on.Append(nil, nameless(left))
-	case p.on.Without:
-		return without(left, p.on.Labels...)
-	}
-	return p.on.Append(nil, left)
-}
-
-// without differs from a Grouping in keeping the metric's name.
-func without(l series.Labels, names ...string) (rest series.Labels) {
-	for name, value := range l.All() {
-		if !slices.Contains(names, string(name)) {
-			rest = series.AppendLabel(rest, name, value)
-		}
-	}
-	return rest
-}
-
-// quantile is histogram_quantile of classic buckets.
-type quantile struct {
-	q       float64
-	buckets node
-	at      posrange.PositionRange
-}
-
-type bucket struct {
-	bound  float64
-	counts []float64
-}
-
-func (q *quantile) evaluate(e *evaluation) ([]kernel.Row, error) {
-	rows, err := q.buckets.evaluate(e)
-	if err != nil {
-		return nil, err
-	}
-	histograms := map[string][]bucket{}
-	for _, r := range rows {
-		le := string(r.Labels.Get(labels.BucketLabel))
-		bound, err := strconv.ParseFloat(le, 64)
-		if err != nil || math.IsNaN(bound) {
-			e.annotations.Add(annotations.NewBadBucketLabelWarning("", le, q.at))
-			continue
-		}
-		key := string(without(r.Labels, labels.BucketLabel))
-		histograms[key] = append(histograms[key], bucket{bound, r.Values})
-	}
-	rows = rows[:0]
-	for key, buckets := range histograms {
-		if err := e.ctx.Err(); err != nil {
-			return nil, err
-		}
-		rows = append(rows, kernel.Row{Labels: nameless(series.Labels(key)), Values: q.of(e, buckets)})
-	}
-	return distinct(kernel.Sorted(rows))
-}
-
-// of overwrites the first bucket's counts with the result.
-func (q *quantile) of(e *evaluation, buckets []bucket) []float64 {
-	slices.SortStableFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
-	row, present := buckets[0].counts, make(promql.Buckets, 0, len(buckets))
-	for i := range row {
-		present = present[:0]
-		for _, b := range buckets {
-			if kernel.Present(b.counts[i]) {
-				present = append(present, promql.Bucket{UpperBound: b.bound, Count: b.counts[i]})
-			}
-		}
-		if len(present) == 0 {
-			continue
-		}
-		v, forced, _, lowest, highest, drop := promql.BucketQuantile(q.q, present)
-		if row[i] = v; forced {
-			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.at, e.Grid.At(i), lowest, highest, drop))
-		}
-	}
-	return row
 }

@@ -3,7 +3,7 @@
 //
 // Each selector becomes a leaf: a kernel.Pipeline that takes with it as much of
 // the expression above it as can be done one series, or one node, at a time. What
-// is left, such as a ratio of two sums or a quantile of buckets, is evaluated here
+// is left, such as a join or a quantile, is evaluated here
 // on the merged rows.
 //
 // An expression that has no plan is left to Prometheus's engine, and Carve finds
@@ -52,7 +52,7 @@ func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 	for i, l := range p.leaves {
 		scans[i] = l.Scan
 		scans[i].Pipeline.Grid = l.grid(g)
-		if w := &scans[i].Pipeline.Window; w.Func == kernel.Latest {
+		if w := &scans[i].Pipeline.Window; w.LooksBack() {
 			w.Range = lookback.Milliseconds()
 		}
 	}
@@ -132,8 +132,25 @@ func (p *Plan) call(e *parser.Call) node {
 	case "histogram_quantile":
 		if q, ok := constant(e.Args[0]); ok && q >= 0 && q <= 1 {
 			if buckets := p.compile(e.Args[1]); buckets != nil {
-				return &quantile{q: q, buckets: buckets, at: bare(e.Args[1]).PositionRange()}
+				return &bucketQuantile{q: q, buckets: buckets, at: bare(e.Args[1]).PositionRange()}
 			}
+		}
+		return nil
+	case kernel.Timestamp:
+		// With @, the engine ignores the selector's offset.
+		if s, ok := bare(e.Args[0]).(*parser.VectorSelector); ok && s.Timestamp == nil {
+			return p.selector(s, kernel.Window{Func: name}, s)
+		}
+		return nil
+	case "clamp":
+		least, ok := constant(e.Args[1])
+		if most, both := constant(e.Args[2]); ok && both && least <= most {
+			return apply(apply(p.compile(e.Args[0]), kernel.Op{Func: "clamp_max", Arg: most}), kernel.Op{Func: "clamp_min", Arg: least})
+		}
+		return nil
+	case "label_replace":
+		if in := p.compile(e.Args[0]); in != nil {
+			return &replaced{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
 		}
 		return nil
 	default:
@@ -152,31 +169,47 @@ func (p *Plan) call(e *parser.Call) node {
 
 func (p *Plan) binary(e *parser.BinaryExpr) node {
 	op := kernel.Op{Func: e.Op.String(), Bool: e.ReturnBool}
+	if !op.Valid() && !e.Op.IsSetOperator() {
+		return nil
+	}
 	vector, scalar := e.LHS, e.RHS
 	if op.Swap = vector.Type() == parser.ValueTypeScalar; op.Swap {
 		vector, scalar = scalar, vector
 	}
-	switch m := e.VectorMatching; {
-	case !op.Valid():
-		return nil
-	case scalar.Type() == parser.ValueTypeScalar:
-		call, _ := bare(scalar).(*parser.Call)
-		op.Time = call != nil && call.Func.Name == "time"
-		var ok bool
-		if op.Arg, ok = constant(scalar); !ok && !op.Time {
-			return nil
-		}
-		return apply(p.compile(vector), op)
-	case m.Card == parser.CardOneToOne && m.FillValues.LHS == nil && m.FillValues.RHS == nil:
-		if left, right := p.compile(e.LHS), p.compile(e.RHS); left != nil && right != nil {
-			return &pair{op: op, left: left, right: right, on: kernel.Grouping{Without: !m.On, Labels: m.MatchingLabels}}
-		}
+	if scalar.Type() != parser.ValueTypeScalar {
+		return p.betweenVectors(e, op)
 	}
-	return nil
+	call, _ := bare(scalar).(*parser.Call)
+	op.Time = call != nil && call.Func.Name == "time"
+	var ok bool
+	if op.Arg, ok = constant(scalar); !ok && !op.Time {
+		return nil
+	}
+	return apply(p.compile(vector), op)
+}
+
+func (p *Plan) betweenVectors(e *parser.BinaryExpr, op kernel.Op) node {
+	m := e.VectorMatching
+	sides := operands{left: p.compile(e.LHS), right: p.compile(e.RHS), on: kernel.Grouping{Without: !m.On, Labels: m.MatchingLabels}}
+	switch {
+	case sides.left == nil || sides.right == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil:
+		return nil
+	case e.Op.IsSetOperator():
+		return &set{sides, e.Op}
+	}
+	return &join{operands: sides, op: op, card: m.Card, include: kernel.Grouping{Labels: m.Include}}
 }
 
 func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 	f := kernel.Fold{Op: e.Op.String(), Grouping: kernel.Grouping{Without: e.Without, Labels: e.Grouping}}
+	if e.Op == parser.QUANTILE {
+		if q, ok := constant(e.Param); ok && q >= 0 && q <= 1 {
+			if of := p.compile(e.Expr); of != nil {
+				return &quantile{q: q, by: f.Grouping, of: of}
+			}
+		}
+		return nil
+	}
 	if e.Param != nil {
 		if k, ok := constant(e.Param); ok && k >= 1 && k <= math.MaxInt32 {
 			f.K = int(k)
@@ -256,4 +289,12 @@ func constant(expr parser.Expr) (v float64, ok bool) {
 		return row[0], ok
 	}
 	return 0, false
+}
+
+// text is the value of an expression of type string.
+func text(expr parser.Expr) string {
+	if invariant, ok := bare(expr).(*parser.StepInvariantExpr); ok {
+		return text(invariant.Expr)
+	}
+	return bare(expr).(*parser.StringLiteral).Val
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/query/budget"
-	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -108,7 +107,7 @@ func TooLong(limit time.Duration) error {
 func (x *execution) selection(t *Task) shard.Selection {
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
-		Latest: t.Kind == Series || t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.Func == kernel.Latest,
+		Latest: t.Kind == Series || t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.LooksBack(),
 	}
 }
 

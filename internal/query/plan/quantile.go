@@ -1,0 +1,107 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/series"
+)
+
+// quantile is the aggregation of that name. It needs every value, so all rows come here.
+type quantile struct {
+	q  float64
+	by kernel.Grouping
+	of node
+}
+
+func (q *quantile) evaluate(e *evaluation) ([]kernel.Row, error) {
+	rows, err := q.of.evaluate(e)
+	if err != nil {
+		return nil, err
+	}
+	groups := map[string][][]float64{}
+	for _, r := range rows {
+		key := string(q.by.Append(nil, r.Labels))
+		groups[key] = append(groups[key], r.Values)
+	}
+	rows = rows[:0]
+	var buffer []float64
+	for key, members := range groups {
+		for step := range members[0] {
+			if err := e.ctx.Err(); err != nil {
+				return nil, err
+			}
+			members[0][step], buffer = kernel.QuantileAt(q.q, members, step, buffer)
+		}
+		rows = append(rows, kernel.Row{Labels: series.Labels(key), Values: members[0]})
+	}
+	return kernel.Sorted(rows), nil
+}
+
+// bucketQuantile is histogram_quantile of classic buckets.
+type bucketQuantile struct {
+	q       float64
+	buckets node
+	at      posrange.PositionRange
+}
+
+type bucket struct {
+	bound  float64
+	counts []float64
+}
+
+func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
+	rows, err := q.buckets.evaluate(e)
+	if err != nil {
+		return nil, err
+	}
+	histograms := map[string][]bucket{}
+	for _, r := range rows {
+		le := string(r.Labels.Get(labels.BucketLabel))
+		bound, err := strconv.ParseFloat(le, 64)
+		if err != nil || math.IsNaN(bound) {
+			e.annotations.Add(annotations.NewBadBucketLabelWarning("", le, q.at))
+			continue
+		}
+		key := string(without(r.Labels, labels.BucketLabel))
+		histograms[key] = append(histograms[key], bucket{bound, r.Values})
+	}
+	rows = rows[:0]
+	for key, buckets := range histograms {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
+		rows = append(rows, kernel.Row{Labels: nameless(series.Labels(key)), Values: q.of(e, buckets)})
+	}
+	return distinct(kernel.Sorted(rows))
+}
+
+// of overwrites the first bucket's counts with the result.
+func (q *bucketQuantile) of(e *evaluation, buckets []bucket) []float64 {
+	slices.SortStableFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
+	row, present := buckets[0].counts, make(promql.Buckets, 0, len(buckets))
+	for i := range row {
+		present = present[:0]
+		for _, b := range buckets {
+			if kernel.Present(b.counts[i]) {
+				present = append(present, promql.Bucket{UpperBound: b.bound, Count: b.counts[i]})
+			}
+		}
+		if len(present) == 0 {
+			continue
+		}
+		v, forced, _, lowest, highest, drop := promql.BucketQuantile(q.q, present)
+		if row[i] = v; forced {
+			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.at, e.Grid.At(i), lowest, highest, drop))
+		}
+	}
+	return row
+}
