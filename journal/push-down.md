@@ -45,7 +45,9 @@ An hour of 22,000 series (3,700 for `timestamp`) on three nodes that shared four
 | `sum(ln(a))` | 2,967 (4,440) | 63 (84) |
 | `max(time() - timestamp(up))` | 485 (677) | 11 (12) |
 
-What is left is carrying every row to the asker. A sum could be taken below some of these joins, but that is exact only for finite values and would hide the errors that PromQL owes for duplicate series, so we did not try it.
+`changes` and `resets`, which every panel of restarts uses, were among the borrowed functions and went through each window in full. Counted once for the series, `sum(resets(a[1h]))` fell from 1,125 (1,666) to 34 (46).
+
+In a join, what is left is carrying every row to the asker. A sum could be taken below some of these joins, but that is exact only for finite values and would hide the errors that PromQL owes for duplicate series, so we did not try it.
 84,000 more random queries, with these shapes among them, found no difference from the engine.
 
 **Not done.** Native histograms and subqueries are not pushed down. There is no result cache.

@@ -66,8 +66,9 @@ func (w Window) loop() func(*Slider, []float64) error {
 		return (*Slider).extreme
 	case "quantile_over_time":
 		return (*Slider).quantile
-	case "changes", "deriv", "first_over_time", "idelta", "mad_over_time", "predict_linear",
-		"resets", "stddev_over_time", "stdvar_over_time":
+	case "changes", "resets":
+		return (*Slider).changes
+	case "deriv", "first_over_time", "idelta", "mad_over_time", "predict_linear", "stddev_over_time", "stdvar_over_time":
 		return (*Slider).borrow
 	}
 	return nil
@@ -179,6 +180,26 @@ func (s *Slider) count(row []float64) error {
 	for i, b := range s.bounds {
 		if row[i] = Absent(); b.lo < b.hi {
 			row[i] = float64(min(b.hi-b.lo, most))
+		}
+	}
+	return nil
+}
+
+// changes also serves resets. It counts them once for the whole series, and a window's is a difference.
+func (s *Slider) changes(row []float64) error {
+	onlyFalls := s.window.Func == "resets"
+	upTo := append(s.indexes[:0], 0)
+	for i := 1; i < len(s.v); i++ {
+		v, before, n := s.v[i], s.v[i-1], upTo[i-1]
+		if v < before || !onlyFalls && v != before && !(math.IsNaN(v) && math.IsNaN(before)) {
+			n++
+		}
+		upTo = append(upTo, n)
+	}
+	s.indexes = upTo
+	for i, b := range s.bounds {
+		if row[i] = Absent(); b.lo < b.hi {
+			row[i] = float64(upTo[b.hi-1] - upTo[b.lo])
 		}
 	}
 	return nil
