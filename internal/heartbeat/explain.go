@@ -85,6 +85,15 @@ func (m *Marks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) 
 	return mark, distinct(causes)
 }
 
+// CaughtUp returns the cluster's time if nothing holds a tenant, and every series that a roll call
+// would wait for has had a point stored since the given time. Otherwise it returns zero.
+func (m *Marks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64) (at int64) {
+	if mark, causes := m.Preview(ctx, t); len(causes) == 0 && mark >= since+watermark.Recent {
+		return mark + watermark.TermsOf(t).Lateness
+	}
+	return 0
+}
+
 // distinct sorts causes, and keeps one of those that many partitions repeat.
 func distinct(causes []Cause) []Cause {
 	type identity struct {

@@ -273,7 +273,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		}
 		err := in.writer.write(ctx, &j.write, r.tenant, class, j.batch.Series, in.limiter)
 		if refusal, ok := errors.AsType[*admit.Refusal](err); !r.Backfill && (err == nil || ok && refusal.Final) {
-			return cmp.Or(in.writer.signOff(ctx, &j.write), err)
+			return cmp.Or(in.writer.handOver(ctx, &j.write, in.beacon.Now()), err)
 		}
 		if !errors.Is(err, errStale) {
 			return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -264,7 +265,7 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 	})
 }
 
-func TestASeriesThatMovedStaysOnItsOldRollForAWhileAndThenIsOnOneOnly(t *testing.T) {
+func TestASeriesThatMovedStaysOnItsOldRollUntilTheWideningIsSettled(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		wide := *c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 })
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
@@ -282,8 +283,18 @@ func TestASeriesThatMovedStaysOnItsOldRollForAWhileAndThenIsOnOneOnly(t *testing
 		}
 		require.GreaterOrEqual(t, onRolls(2), 60, "only the old partitions know what the sender may still owe")
 
-		time.Sleep(15 * time.Minute)
-		c.post("team", hosts("up", 0, 40, time.Now(), 4), hosts("new", 0, 30, time.Now(), 4)).is(t, 204, "")
+		send := func() {
+			c.post("team", hosts("up", 0, 40, time.Now(), 4), hosts("new", 0, 30, time.Now(), 4)).is(t, 204, "")
+		}
+		time.Sleep(16 * time.Minute)
+		send()
+		require.GreaterOrEqual(t, onRolls(2), 60, "time alone settles nothing")
+
+		settled := wide
+		settled.Layout.Spans = slices.Clone(wide.Layout.Spans)
+		settled.Layout.Spans[1].Settled = time.Now().UnixMilli()
+		c.change(func() { c.tenants["team"] = &settled })
+		send()
 		require.Equal(t, 90, onRolls(9))
 		require.Len(t, c.stored("team"), 90)
 	})

@@ -51,7 +51,7 @@ func (l *life) assemble() error {
 	clerk := l.assembleGlossary()
 	writer := l.assembleWrites(clerk)
 	l.assembleAlerts(marks, l.assembleQueries(store, marks, clerk), writer)
-	l.assembleUpkeep()
+	l.assembleUpkeep(marks)
 	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
 	l.guard.TurnedAway = l.missed
 	l.routes = append(l.routes, l.guard.Routes()...)
@@ -217,7 +217,7 @@ func (c steadyClock) Now() time.Time {
 	return c.beacon.Now()
 }
 
-func (l *life) assembleUpkeep() {
+func (l *life) assembleUpkeep(marks *heartbeat.Marks) {
 	l.exportGauges()
 	survey.Serve(l.network, l.report)
 	catalog.ServeFences(l.network, func(ctx context.Context, f catalog.Fence) (tenant.Span, error) {
@@ -228,7 +228,7 @@ func (l *life) assembleUpkeep() {
 		return r.Fence(ctx, f.Tenant, f.Narrow, f.Width, f.NotBefore)
 	})
 	upkeep := steward.New(steward.Config{
-		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter,
+		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, CaughtUp: marks.CaughtUp,
 		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
 		Leading: func() bool {
 			status, _ := l.host.Status(catalog.Group)

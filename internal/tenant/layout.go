@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 
@@ -13,6 +14,8 @@ import (
 type Span struct {
 	From  int64 `json:"from"`
 	Width int   `json:"width"`
+	// Settled is when the tenant was first seen to have caught up with the span, or zero. See Layout.Handovers.
+	Settled int64 `json:"settled,omitzero"`
 }
 
 // FirstSpan is the span of a new tenant, which covers all time.
@@ -30,7 +33,8 @@ type Layout struct {
 func NewLayout(id string, clusterSeed uint64, clusterPartitions int, spans ...Span) Layout {
 	l := Layout{Spans: make([]Span, len(spans))}
 	for i, s := range spans {
-		l.Spans[i] = Span{From: s.From, Width: min(s.Width, clusterPartitions)}
+		s.Width = min(s.Width, clusterPartitions)
+		l.Spans[i] = s
 	}
 	// Stored data depends on this order, so it uses PCG's raw output, which no release of Go may change.
 	random := rand.NewPCG(clusterSeed, xxh3.HashString(id))
@@ -65,6 +69,31 @@ func (l Layout) Route(id series.ID, t int64) series.Partition {
 		i--
 	}
 	return l.order[(id.Hi>>32)*uint64(l.Spans[i].Width)>>32]
+}
+
+// signOffFor is a stretch of time in which every live series has a point.
+const signOffFor = 2 * 60_000
+
+// Handovers yields the partitions that widenings have taken a series out of, and that must still
+// hear of this write of it. With true they are to take it off their rolls, and with false to keep it on.
+//
+// The watermark of a series' new partition may be past what its sender still owes, since that
+// partition never waited for it. So the old one goes on holding for it until the span is settled.
+func (l Layout) Handovers(s *series.Series, now int64) iter.Seq2[series.Partition, bool] {
+	return func(yield func(series.Partition, bool) bool) {
+		for _, span := range l.Spans[1:] {
+			until := span.Settled + signOffFor
+			if span.Settled == 0 || now < until {
+				until = math.MaxInt64
+			}
+			if !s.HasPointIn(span.From, until) {
+				continue
+			}
+			if old := l.Route(s.ID, span.From-1); old != l.Route(s.ID, span.From) && !yield(old, span.Settled != 0) {
+				return
+			}
+		}
+	}
 }
 
 // Straddles reports whether the points of one series between minT and maxT,

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// recent is how lately a series must have come through an intake to be on its
+	// Recent is how lately a series must have come through an intake to be on its
 	// roll: long enough for a sender with an interval of a minute.
-	recent = 62 * second
+	Recent = 62 * second
 	// longestCall is how long a roll is called for an intake that stays away.
 	longestCall = 10 * minute
 	// afterReturn is how long a roll is still called once an intake that said
@@ -59,7 +59,7 @@ func (l *loss) open(census Census, refused func(tenant string) bool) {
 			l.rolls[tenant] = &roll{series: series, missing: series, stale: stale, tail: never, early: never}
 		}
 	}
-	for tenant, n := range census(uint32(l.intake), l.clock-recent) {
+	for tenant, n := range census(uint32(l.intake), l.clock-Recent) {
 		add(tenant, n, false)
 	}
 	var all map[string]int
@@ -79,7 +79,7 @@ func (l *loss) open(census Census, refused func(tenant string) bool) {
 // is alone gains new series, but none of them can have moved.
 func (l *loss) call(now int64, others company, census Census) {
 	via := uint32(l.intake)
-	lately := census(via, l.clock-recent)
+	lately := census(via, l.clock-Recent)
 	var all, anew map[string]int
 	if l.back != 0 {
 		anew = l.writtenSince(census)
@@ -144,10 +144,10 @@ func (s *State) excuseRoamers(l *loss, residents Census) {
 		return
 	}
 	since := s.othersServeSince(l)
-	if l.back == 0 && s.now-recent < since {
+	if l.back == 0 && s.now-Recent < since {
 		return
 	}
-	missing := residents(uint32(l.intake), l.clock-recent)
+	missing := residents(uint32(l.intake), l.clock-Recent)
 	for tenant, r := range l.rolls {
 		switch {
 		case r.done || r.stale:
@@ -215,7 +215,7 @@ func (s *State) reopenRolls(in *Intake, how manner, census Census) {
 // for those whose series turned up only there, since older requests may still have been backing off.
 func (l *loss) reopen(now, clock int64, away bool, census Census) {
 	anew, back := l.writtenSince(census), l.back
-	for tenant, series := range census(uint32(l.intake), l.clock-recent) {
+	for tenant, series := range census(uint32(l.intake), l.clock-Recent) {
 		r := l.rolls[tenant]
 		if r == nil && l.manner != saidGoodbye {
 			r = &roll{series: series, done: true, tail: l.at, early: never}

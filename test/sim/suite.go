@@ -27,12 +27,17 @@ const (
 // A tally is what the seeds have come to so far.
 type tally struct {
 	sync.Mutex
-	begun, failed          uint64
+	wanted, begun, failed  uint64
 	times, seeds, failures map[string]int
 }
 
 // Run plays the seeds that the flags ask for, on all cores. Enough of them must reach all the rare paths.
 func Run(t *testing.T, rarePaths []string, play func(*testing.T, *World)) {
+	RunFewer(t, 1, rarePaths, play)
+}
+
+// RunFewer is Run for a long story, of which it plays one seed for every so many that are asked for.
+func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testing.T, *World)) {
 	if *seed != 0 {
 		w := newWorld(*seed, func(line string) { fmt.Println(line) })
 		if play(t, w); w.err != nil {
@@ -41,7 +46,7 @@ func Run(t *testing.T, rarePaths []string, play func(*testing.T, *World)) {
 		return
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	all := &tally{times: map[string]int{}, seeds: map[string]int{}, failures: map[string]int{}}
+	all := &tally{wanted: (*seeds + oneFor - 1) / oneFor, times: map[string]int{}, seeds: map[string]int{}, failures: map[string]int{}}
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -72,7 +77,7 @@ func Run(t *testing.T, rarePaths []string, play func(*testing.T, *World)) {
 func (a *tally) next() (i uint64, ok bool) {
 	a.Lock()
 	defer a.Unlock()
-	if a.begun == *seeds || a.failed >= enoughFailures {
+	if a.begun == a.wanted || a.failed >= enoughFailures {
 		return 0, false
 	}
 	a.begun++

@@ -79,6 +79,11 @@ func TestATenantWidensInTwoStepsAndNeverNarrows(t *testing.T) {
 		require.NoError(t, s.apply(Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: from, Width: 4}}}))
 	}
 	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, Width: 4}}, s.tenants["a"].Layout.Spans)
+
+	for _, settled := range []int64{300, 0, 400} {
+		require.NoError(t, s.apply(Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: 100, Width: 4, Settled: settled}}}))
+	}
+	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, Width: 4, Settled: 300}}, s.tenants["a"].Layout.Spans, "it is settled once")
 }
 
 func TestANewDiskAtAnOldAddressInheritsItsReplicas(t *testing.T) {

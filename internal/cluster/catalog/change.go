@@ -80,7 +80,7 @@ type Configure struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 }
 
-// Widen adds a span to a tenant's layout. All its partitions must have been fenced for it.
+// Widen adds a span to a tenant's layout, for which all its partitions must have been fenced, or settles one that it has.
 type Widen struct {
 	Tenant string      `json:"tenant"`
 	Span   tenant.Span `json:"span"`
@@ -238,7 +238,12 @@ func (s *state) widen(c Widen) error {
 	if !ok {
 		return invalid("there is no tenant %s", c.Tenant)
 	}
+	unsettled := slices.Index(record.Spans, tenant.Span{From: c.Span.From, Width: c.Span.Width})
 	switch last := record.Spans[len(record.Spans)-1]; {
+	case unsettled > 0:
+		record.Spans = slices.Clone(record.Spans)
+		record.Spans[unsettled] = c.Span
+		return s.setTenant(c.Tenant, record)
 	case c.Span.Width <= last.Width:
 		return nil
 	case c.Span.From <= last.From || c.Span.Width > s.Charter.Cluster.Partitions:

@@ -32,6 +32,8 @@ const (
 	// It is longer in a cluster so large that surveying it is work.
 	idleRound, idlePerMember = 3 * time.Second, 20 * time.Millisecond
 	weighEvery               = time.Minute
+	// settleWithin keeps silent replicas from slowing a round that asks about many tenants.
+	settleWithin = time.Second
 )
 
 // Config connects a steward to its node.
@@ -40,6 +42,8 @@ type Config struct {
 	Network *peer.Network
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
+	// CaughtUp is heartbeat.Marks.CaughtUp.
+	CaughtUp func(ctx context.Context, t *tenant.Tenant, since int64) (at int64)
 	// DeadAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
 	Clock     clock.Clock
@@ -104,6 +108,7 @@ func (s *Steward) round(ctx context.Context, now time.Duration) error {
 	if moves := s.judge.moves(v); moves != nil {
 		changes = append(changes, catalog.Change{Moves: moves})
 	}
+	changes = append(changes, s.settlements(ctx)...)
 	var errs []error
 	for _, change := range changes {
 		if err := c.Apply(ctx, change); err != nil {
@@ -140,4 +145,21 @@ func (s *Steward) widen(ctx context.Context, v view, t *tenant.Tenant) error {
 	span := wider.Layout.Spans[len(t.Layout.Spans)]
 	s.cfg.Logger.Info("widening a tenant", "tenant", t.ID, "partitions", span.Width, "from", time.UnixMilli(span.From))
 	return s.cfg.Catalog.Apply(ctx, catalog.Change{Widen: &catalog.Widen{Tenant: t.ID, Span: span}})
+}
+
+// settlements ends the hand-over of each widening that its tenant has caught up with.
+func (s *Steward) settlements(ctx context.Context) (changes []catalog.Change) {
+	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+	defer cancel()
+	for _, t := range s.cfg.Catalog.Tenants() {
+		for _, span := range t.Layout.Spans[1:] {
+			if span.Settled != 0 || ctx.Err() != nil {
+				continue
+			}
+			if span.Settled = s.cfg.CaughtUp(ctx, t, span.From); span.Settled != 0 {
+				changes = append(changes, catalog.Change{Widen: &catalog.Widen{Tenant: t.ID, Span: span}})
+			}
+		}
+	}
+	return changes
 }

@@ -24,7 +24,7 @@ const (
 
 	// SeriesIdle is how long a series stays active without a point, at least.
 	SeriesIdle = 20 * time.Minute
-	// After a widening each series is in two partitions until the old one forgets it.
+	// After a widening each series is in two partitions until it is settled and the old one has forgotten it.
 	wideningOverlap = 2 * SeriesIdle
 	wideningRush    = 5 * time.Minute
 )
@@ -236,7 +236,7 @@ func (l *Limiter) seriesClaim(t *tenant.Tenant) claim {
 	c := claim{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
 	for _, span := range t.Layout.Spans[1:] {
 		age := l.clock.Now().Sub(time.UnixMilli(span.From))
-		if -time.Minute < age && age < wideningOverlap {
+		if -time.Minute < age && (span.Settled == 0 || l.clock.Now().Sub(time.UnixMilli(span.Settled)) < wideningOverlap) {
 			c.maxSeries += s.MaxSeries
 		}
 		if -time.Minute < age && age < wideningRush {

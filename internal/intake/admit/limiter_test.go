@@ -175,6 +175,8 @@ func TestAWideningIsNotMistakenForABurst(t *testing.T) {
 		w.tenant.Layout = tenant.NewLayout("team", 1, 512, tenant.FirstSpan(8), tenant.Span{From: time.Now().UnixMilli(), Width: 64})
 		require.Nil(t, w.create(0, numbered("moved", 0, 100)))
 		time.Sleep(wideningOverlap)
+		w.tenant.Layout.Spans[1].Settled = time.Now().UnixMilli()
+		time.Sleep(wideningOverlap)
 		require.Equal(t, MaxSeries, w.create(0, numbered("more", 0, 1)).Reason)
 	})
 }

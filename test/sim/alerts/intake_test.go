@@ -75,7 +75,7 @@ func (l *life) accept(r *request) {
 					l.widened(r.team, t)
 					l.after(w.UpTo(sec), try)
 				case err == nil:
-					l.ship(t, uint32(l.id), w.mention(t, batch), deadline, finish)
+					l.handOver(t, route(t, batch), deadline, finish)
 				default:
 					finish(err)
 				}

@@ -53,11 +53,11 @@ func (w *world) watch(d time.Duration) {
 }
 
 // calm waits for the faults to end. Every group must then catch up, and the pager hear all that was due.
-func (w *world) calm() {
+func (w *world) calm(latest time.Duration) {
 	w.Tell("a calm begins")
 	for w.watch(sec); w.Now < w.troubledUntil+20*sec || w.behind() != ""; w.watch(2 * sec) {
 		w.Require(w.Now < w.troubledUntil+catchUpTime || w.awaitsRollCall(), "alerts stalled: %s", w.behind())
-		w.Require(w.Now < 20*time.Minute, "writes stalled: they are still being refused")
+		w.Require(w.Now < latest, "writes stalled: they are still being refused")
 	}
 	for began := w.Now; !w.allHeard(w.Now - began); {
 		w.Pass(2 * sec)

@@ -50,6 +50,7 @@ type life struct {
 	set      *partition.Set
 	beacon   *heartbeat.Beacon
 	recorder *heartbeat.Recorder
+	marks    *heartbeat.Marks
 	replicas [partitions]*replica
 
 	stopBeating      context.CancelFunc
@@ -93,9 +94,10 @@ func (n *node) start() {
 	l.recorder = heartbeat.NewRecorder(heartbeat.RecorderConfig{
 		Replicas: local, Intakes: func() []peer.ID { return l.view.Load().members }, Network: l, Clock: l,
 	})
+	l.marks = heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
 	scheduler := alert.NewScheduler(alert.Config{
 		Catalog: l, Replicas: alert.ReplicasOf(l.set), Engine: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
-		Marks:    heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l, Network: l, Clock: l}),
+		Marks:    l.marks,
 		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l}),
 	})
 	n.life = l

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"testing"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/series"
@@ -12,9 +14,35 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
-// handOver is the stretch of timestamps after a widening in which intakes keep moved series on their old
-// partitions' rolls. A seed is over before they are signed off.
-const handOver = 900_000
+// TestAWideningBetweenTwoLosses is a story too long for a storm. A sender knows one node, and its tenant
+// is widened while that is away. The node is lost again before the sender has worked off its backlog.
+func TestAWideningBetweenTwoLosses(t *testing.T) {
+	sim.RunFewer(t, 50, []string{"series_handed_over", "series_signed_off"}, playing(func(w *world) {
+		w.found(3)
+		w.Pass(8 * sec)
+		team := w.newTeam("a")
+		w.teams, w.pinned = append(w.teams, team), true
+		for _, a := range team.agents {
+			a.home = w.nodes[1]
+		}
+		slow, home := team.agents[0], w.nodes[0]
+		slow.home, slow.slow, slow.batchSize, slow.parallel = home, true, 1, 1
+		w.Pass(20 * sec)
+
+		away := sim.Pick(w, 2*time.Minute, 9*time.Minute, 9*time.Minute)
+		w.After(w.UpTo(20*sec), func() { team.steward(partitions) })
+		home.kill(w.OneIn(2))
+		w.Pass(away)
+		home.start()
+		// The replay takes as long as the node was away.
+		w.Pass(away - sim.Pick(w, 20*sec+w.UpTo(40*sec), w.UpTo(away)))
+		home.kill(w.OneIn(2))
+		w.Pass(2 * time.Minute)
+		home.start()
+		w.trouble(0)
+		w.calm(w.Now + 20*time.Minute)
+	}))
+}
 
 // steward tries until the catalog has the width that the tenant is to have. It may die before it tells the catalog.
 func (t *team) steward(width int) {
@@ -30,6 +58,7 @@ func (t *team) steward(width int) {
 			if w.catalog.tenants[t.id] == listed && w.OneIn(2) {
 				w.Reached["widened"]++
 				w.amend(func(v *view) { v.tenants[t.id] = wider })
+				t.settle(len(listed.Layout.Spans))
 			}
 		})
 	}
@@ -65,7 +94,8 @@ func (l *life) widen(t *team, narrow *tenant.Tenant, width int, then func(*tenan
 			w.Tell("tenant %s is widened to %d from %v", t.id, span.Width, w.when(span.From))
 			t.widest = &wider
 		}
-		w.Require(slices.Equal(spans, t.widest.Layout.Spans[:len(spans)]), "two layouts: %v and %v", spans, t.widest.Layout.Spans)
+		routesAlike := func(a, b tenant.Span) bool { return a.From == b.From && a.Width == b.Width }
+		w.Require(slices.EqualFunc(spans, t.widest.Layout.Spans[:len(spans)], routesAlike), "two layouts: %v and %v", spans, t.widest.Layout.Spans)
 		then(&wider)
 	})
 }
@@ -92,17 +122,51 @@ func (l *life) fence(ctx context.Context, f catalog.Fence) (tenant.Span, error) 
 	})
 }
 
-// mention tells partitions of the series that a widening has just taken from them.
-func (w *world) mention(t *tenant.Tenant, batch []series.Series) (s shipment) {
-	for _, span := range t.Layout.Spans[1:] {
-		for _, moved := range batch {
-			id := series.NewHasher(0, t.ID).ID(moved.Labels)
-			old := t.Layout.Route(id, span.From-1)
-			if old != t.Layout.Route(id, span.From) && moved.HasPointIn(span.From, span.From+handOver-1) {
-				s[old] = append(s[old], series.Series{ID: id})
-				w.Reached["series_handed_over"]++
+// settle asks, as the steward does, until the tenant has caught up with one of its spans.
+func (t *team) settle(span int) {
+	w := t.w
+	listed := w.catalog.tenants[t.id]
+	if listed.Layout.Spans[span].Settled != 0 {
+		return
+	}
+	w.After(2*sec+w.UpTo(2*sec), func() { t.settle(span) })
+	n := sim.Pick(w, w.nodes...)
+	if !n.running() {
+		return
+	}
+	var at int64
+	l := n.life
+	l.block(fmt.Sprint("settle ", t.id, span), sec, func(ctx context.Context) { at = l.marks.CaughtUp(ctx, listed, listed.Layout.Spans[span].From) }, func() {
+		if at != 0 && w.catalog.tenants[t.id] == listed {
+			w.Tell("tenant %s has caught up with its span %d", t.id, span)
+			settled := *listed
+			settled.Layout.Spans = slices.Clone(listed.Layout.Spans)
+			settled.Layout.Spans[span].Settled = at
+			w.amend(func(v *view) { v.tenants[t.id] = &settled })
+		}
+	})
+}
+
+// handOver tells partitions of the series that widenings have lately taken from them.
+func (l *life) handOver(t *tenant.Tenant, stored shipment, deadline time.Duration, done func(error)) {
+	var kept, signedOff shipment
+	for _, s := range slices.Concat(stored[:]...) {
+		for old, signOff := range t.Layout.Handovers(&s, l.beacon.Now().UnixMilli()) {
+			to, path := &kept, "series_handed_over"
+			if signOff {
+				to, path = &signedOff, "series_signed_off"
+			}
+			if !slices.ContainsFunc(to[old], func(named series.Series) bool { return named.ID == s.ID }) {
+				to[old] = append(to[old], series.Series{ID: s.ID})
+				l.w.Reached[path]++
 			}
 		}
 	}
-	return s
+	l.ship(t, uint32(l.id), kept, deadline, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			l.ship(t, 0, signedOff, deadline, done)
+		}
+	})
 }

@@ -33,22 +33,26 @@ func TestSimulation(t *testing.T) {
 	paths := []string{
 		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "checkpoint_restored", "replica_moved",
 		"joined", "drained", "lost_for_good", "wiped", "goodbye", "widened", "widened_without_catalog",
-		"write_met_fence", "read_met_fence", "series_handed_over",
+		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
 		"beat_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved",
 	}
-	sim.Run(t, paths, func(t *testing.T, seeded *sim.World) {
+	sim.Run(t, paths, playing((*world).script))
+}
+
+func playing(script func(*world)) func(*testing.T, *sim.World) {
+	return func(t *testing.T, seeded *sim.World) {
 		bubble.Test(t, func(*testing.T) {
 			w := &world{World: seeded, began: time.Now(), timer: time.NewTimer(0), posted: make(chan struct{}, 1)}
 			w.Sleep = w.sleep
-			w.Play(w.script, w.describe)
+			w.Play(func() { script(w) }, w.describe)
 			for _, n := range w.nodes {
 				n.halt()
 			}
 			time.Sleep(time.Minute)
 		})
-	})
+	}
 }
 
 // world is one run.
@@ -133,21 +137,22 @@ func (w *world) team(id string) *team {
 
 func (w *world) script() {
 	w.Pass(w.UpTo(time.Minute))
-	w.found()
+	w.found(1, 3, 3, 4, 4, 5)
 	w.Pass(8 * sec)
 	for _, name := range []string{"a", "b"} {
 		w.teams = append(w.teams, w.newTeam(name))
 	}
 	w.Pass(20 * sec)
 	w.storm(30*sec + w.UpTo(90*sec))
-	w.calm()
+	w.calm(20 * time.Minute)
 }
 
-func (w *world) found() {
+// found starts a cluster of one of the given sizes.
+func (w *world) found(sizes ...int) {
 	w.latency, w.pinned, w.cut = sim.Pick(w, ms/5, 2*ms, 20*ms), w.OneIn(3), map[[2]*node]time.Duration{}
 	w.catalog = &view{tenants: map[string]*tenant.Tenant{}}
 	w.pager = newPager()
-	for range sim.Pick(w, 1, 3, 3, 4, 4, 5) {
+	for range sim.Pick(w, sizes...) {
 		w.After(w.UpTo(sec), w.addNode().start)
 	}
 	for p := range series.Partition(partitions) {
