@@ -291,6 +291,10 @@ func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
 	if b.asleep(beat.At) {
 		b.woke = beat.At
 	}
+	if b.missed != "" && beat.At-b.run >= missedEvery {
+		b.interrupt(b.missed) // Not before now, as it may have been a request for which this beat has waited.
+		b.missed, beat.Run = "", b.run
+	}
 	b.vouched = beat.At
 	holds := b.book.holds(beat.At)
 	leads := make(map[peer.ID]partitionSet, len(b.listeners))
@@ -343,19 +347,22 @@ func (b *Beacon) checkContinuity() {
 		why = "it was paused"
 	case lostTouch:
 		why = "no partition records its heartbeats"
-	case b.missed != "" && b.now()-b.run >= missedEvery:
-		why, b.missed = b.missed, ""
 	case b.time.step != 0 && !wasStepped:
 		b.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(b.time.step)*time.Millisecond)
 	}
 	b.last = max(b.now(), b.last+1)
-	if why != "" && b.run != 0 {
-		b.cfg.Logger.Warn("this intake may have missed senders, so watermarks will freeze", "because", why)
-		b.runs.Inc()
-	}
-	if why != "" || b.run == 0 {
+	if b.run == 0 {
 		b.run = b.last
+	} else if why != "" {
+		b.interrupt(why)
 	}
+}
+
+// interrupt starts a new run with the latest beat.
+func (b *Beacon) interrupt(why string) {
+	b.cfg.Logger.Warn("this intake may have missed senders, so watermarks will freeze", "because", why)
+	b.runs.Inc()
+	b.run = b.last
 }
 
 // forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.
@@ -459,7 +466,10 @@ func (b *Beacon) send(ctx context.Context, to, via peer.ID, m *message) {
 
 // acknowledge counts a receipt towards readiness only if it came directly, as writes take no detour.
 func (b *Beacon) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
-	l := &listener{answered: beatAt, skew: rc.skew}
+	l := &listener{answered: beatAt}
+	if b.now()-beatAt <= longPause { // Any older, and it looked like the beat of a slow clock.
+		l.skew = rc.skew
+	}
 	mono, progress := b.mono(), false
 	for _, s := range rc.led {
 		if int(s.partition) >= len(b.waitedFor) {

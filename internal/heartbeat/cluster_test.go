@@ -50,6 +50,8 @@ type node struct {
 	draining bool
 	unread   atomic.Bool  // requests lie in its sockets
 	skew     atomic.Int64 // of the wall clock
+	// buffered, unless it is nil, collects the calls that reach it while it is paused.
+	buffered []func()
 
 	handlers map[peer.Method]peer.Handler
 	beacon   *heartbeat.Beacon
@@ -197,6 +199,10 @@ func (n *node) resume() {
 	if n.intake {
 		go n.beacon.Run(ctx)
 	}
+	for _, call := range n.buffered {
+		n.yield(func() { go call() })
+	}
+	n.buffered = nil
 	n.yield(func() {})
 }
 
@@ -229,6 +235,9 @@ func (n *node) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method,
 	n.calls, n.sent = n.calls+1, n.sent+len(body)
 	to := n.nodes[slices.IndexFunc(n.nodes, func(n *node) bool { return n.id == id })]
 	handler, dead, reached := to.handlers[m], to.down, n.reaches(to)
+	if to.buffered != nil && !n.cuts[[2]*node{n, to}] {
+		to.buffered = append(to.buffered, func() { _, _ = handler(context.Background(), n.id, body) })
+	}
 	requestLost, answerLost := n.lose != nil && n.lose(), n.lose != nil && n.lose()
 	n.mu.Unlock()
 	switch {

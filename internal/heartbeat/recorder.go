@@ -45,11 +45,16 @@ type Recorder struct {
 
 	mu       sync.Mutex
 	arrivals map[peer.ID]*arrival
+	bearings map[peer.ID]bearing
 	skews    map[peer.ID]int64 // of the intakes whose beats are ignored
 	dockets  map[series.Partition]*docket
 	next     *outcome
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
 }
+
+// A bearing is an intake's time less this node's monotonic time. Within a run
+// it hardly changes, so a beat that gives a far lower one was long on its way.
+type bearing struct{ run, offset int64 }
 
 // An outcome is what a round left behind, for the receipts of the beats that it used.
 type outcome struct {
@@ -61,7 +66,7 @@ type outcome struct {
 // NewRecorder returns a Recorder that takes beats at once, and writes them during Run.
 func NewRecorder(cfg RecorderConfig) *Recorder {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	r := &Recorder{cfg: cfg, arrivals: map[peer.ID]*arrival{}, next: &outcome{done: make(chan struct{})}}
+	r := &Recorder{cfg: cfg, arrivals: map[peer.ID]*arrival{}, bearings: map[peer.ID]bearing{}, next: &outcome{done: make(chan struct{})}}
 	r.loggedBytes = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
@@ -82,6 +87,9 @@ func (r *Recorder) receive(ctx context.Context, _ peer.ID, body []byte) ([]byte,
 	r.mu.Lock()
 	if last := r.arrivals[from]; last == nil || last.beat.Run != m.Run || last.beat.At < m.At {
 		r.arrivals[from] = a
+		if last, offset := r.bearings[from], m.At-a.received; last.run != m.Run || offset > last.offset-tolerance {
+			r.bearings[from] = bearing{m.Run, offset}
+		}
 	}
 	next := r.next
 	r.mu.Unlock()
@@ -189,14 +197,13 @@ func (r *Recorder) propose(replica Replica, d *docket, round *round, finished ch
 }
 
 // convene finds the cluster's time, which is the median of the clocks that this
-// node hears, and sets aside the intakes that a majority of them contradict.
+// node hears, and sets aside the beats that a majority of them contradict.
 func (r *Recorder) convene(members []peer.ID) *round {
 	mono := r.mono()
 	maps.DeleteFunc(r.arrivals, func(_ peer.ID, a *arrival) bool { return mono-a.received > fresh })
-	reads := func(a *arrival) int64 { return a.beat.At + mono - a.received }
 	var clocks []int64
-	for _, a := range r.arrivals {
-		clocks = append(clocks, reads(a))
+	for id := range r.arrivals {
+		clocks = append(clocks, mono+r.bearings[id].offset)
 	}
 	if len(clocks) == 0 && r.offset != 0 {
 		clocks = append(clocks, mono+r.offset) // Nobody could contradict a step of the wall clock.
@@ -213,7 +220,7 @@ func (r *Recorder) convene(members []peer.ID) *round {
 
 	r.skews = map[peer.ID]int64{}
 	for id, a := range r.arrivals {
-		if skew := reads(a) - round.now; abs(skew) > tolerance && 2*agreeing > voices {
+		if skew := a.beat.At + mono - a.received - round.now; abs(skew) > tolerance && 2*agreeing > voices {
 			r.skews[id] = skew
 			delete(round.arrivals, id)
 		}

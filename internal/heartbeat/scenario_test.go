@@ -122,6 +122,7 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		n.start()
 	case "pause":
 		n.pause()
+		n.buffered = []func(){}
 	case "resume":
 		n.resume()
 	case "clock":

@@ -59,9 +59,7 @@ func (s *State) ExplainOn(t Terms) []Cause {
 			causes = append(causes, s.explainPin(p, mark))
 		}
 	}
-	for l := range s.lossesHolding(t) {
-		causes = append(causes, l.explain(t, s.Clock()))
-	}
+	causes = append(causes, s.explainLosses(t)...)
 	for _, in := range s.roster {
 		if !in.Away && s.now-in.At > overdue {
 			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))
@@ -97,6 +95,21 @@ func (s *State) explainPin(p pin, mark int64) Cause {
 		c.Detail = fmt.Sprintf("sender %s is sending points about %s old to %s: it has a backlog, or a slow clock", p.sender, span(s.Clock()-mark), intake)
 	}
 	return c
+}
+
+// explainLosses gives a loss that holds only because an outage followed it that outage's reason.
+func (s *State) explainLosses(t Terms) (causes []Cause) {
+	var outage string
+	for l := range s.lossesHolding(t) {
+		c := l.explain(t, s.Clock())
+		if !l.holds(t, s.Clock()) {
+			c.Reason, c.Detail = outage, c.Detail+" until the outage that followed holds no more"
+		} else if l.total && outage == "" {
+			outage = c.Reason
+		}
+		causes = append(causes, c)
+	}
+	return causes
 }
 
 func (l *loss) explain(t Terms, clock int64) Cause {

@@ -47,8 +47,11 @@ type roll struct {
 }
 
 func (r *roll) holds(t Terms, clock int64) bool {
-	return clock < r.early && clock-t.Horizon < r.tail && (r.gap == 0 || r.gap < t.Horizon)
+	return !r.cutShort(clock) && clock-t.Horizon < r.tail && (r.gap == 0 || r.gap < t.Horizon)
 }
+
+// cutShort goes by whole seconds, as the clock does. A loss is recorded just after one, and would wait out the next.
+func (r *roll) cutShort(clock int64) bool { return clock/second >= r.early/second }
 
 func (c *rollCall) calling() bool { return c.unanswered > 0 }
 
@@ -75,8 +78,8 @@ func (l *loss) open(census Census, refused func(tenant string) bool) {
 }
 
 // call counts who is still missing. A census reads every series of the
-// partition, so calls grow rarer as the hope of an answer fades. An intake that
-// is alone gains new series, but none of them can have moved.
+// partition, so calls grow rarer as the hope of an answer fades. Only a fall in
+// the count shows that series have moved: a rise may be new ones.
 func (l *loss) call(now int64, others company, census Census) {
 	via := uint32(l.intake)
 	lately := census(via, l.clock-Recent)
@@ -85,7 +88,7 @@ func (l *loss) call(now int64, others company, census Census) {
 		anew = l.writtenSince(census)
 	}
 	for tenant, r := range l.rolls {
-		l.moved = l.moved || others != alone && !r.stale && lately[tenant] != r.series
+		l.moved = l.moved || others != alone && !r.stale && lately[tenant] < r.series
 	}
 	for tenant, r := range l.rolls {
 		if r.done {
@@ -221,7 +224,7 @@ func (l *loss) reopen(now, clock int64, away bool, census Census) {
 			r = &roll{series: series, done: true, tail: l.at, early: never}
 		}
 		missing := series - anew[tenant]
-		if r == nil || clock >= r.early || missing*10 <= r.series && (!away || r.tail < back) {
+		if r == nil || r.cutShort(clock) || missing*10 <= r.series && (!away || r.tail < back) {
 			continue
 		}
 		if r.done {

@@ -21,7 +21,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -30,7 +29,8 @@ import (
 
 const (
 	// A token is prefix, its ID, an underscore and a secret.
-	prefix     = "tm_"
+	prefix = "tm_"
+	// A write that waits for its token has no tenant to be held for, so heartbeats wait with it. This is too short to cost an intake its place.
 	syncWithin = time.Second
 )
 
@@ -128,7 +128,6 @@ func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
 }
 
 func (g *Guard) sync(ctx context.Context) error {
-	inbox.Seen(ctx) // Or anyone could delay heartbeats with made-up tokens.
 	ctx, cancel := context.WithTimeout(ctx, syncWithin)
 	defer cancel()
 	return g.catalog.Sync(ctx)

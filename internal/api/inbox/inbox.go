@@ -163,7 +163,8 @@ func Equip(server *http.Server) {
 }
 
 // Seen reports that heartbeats need not wait for the request whose context this is:
-// it is no write, or is under a hold. A handler must call it before it waits for anything.
+// it is no write, or is under a hold. A handler must call it before it waits for
+// anything but the catalog's word on a write's token, which takes a second at most.
 func Seen(ctx context.Context) {
 	if c, ok := ctx.Value(key{}).(*conn); ok {
 		c.attended.Store(true)
