@@ -77,8 +77,9 @@ type Beacon struct {
 	missed          string // how senders were turned away unidentified in this run
 	listeners       map[peer.ID]*listener
 	detours         detours
-	waitedFor       []bool // by partition
-	skew            int64  // how far most nodes say this clock is ahead, or zero
+	silent          map[peer.ID]bool // nodes whose last direct call failed, though they may be running
+	waitedFor       []bool           // by partition
+	skew            int64            // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a beat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, inTouch, ready bool
@@ -104,7 +105,8 @@ func NewBeacon(cfg BeaconConfig) *Beacon {
 	}
 	b := &Beacon{
 		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
-		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, detours: detours{}, waitedFor: make([]bool, cfg.Partitions),
+		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, detours: detours{}, silent: map[peer.ID]bool{},
+		waitedFor: make([]bool, cfg.Partitions),
 	}
 	b.time.adopt(cfg.Clock.Now().UnixMilli(), b.mono())
 	metrics := promauto.With(cfg.Metrics)
@@ -307,28 +309,14 @@ func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
 			abreast.add(series.Partition(p))
 		}
 	}
+	beyondReach := b.beyondReach()
 	b.mu.Unlock()
+	beat.Split = mayBeSplit(beyondReach, abreast, b.cfg.Partitions, b.cfg.Placement)
 	messages := address(beat, holds, leads, b.cfg.Partitions, b.cfg.Placement)
 	if len(messages) > manyListeners && !beat.Goodbye {
 		spareFollowers(messages, leads, abreast, b.cfg.Partitions, b.cfg.Placement)
 	}
 	return messages
-}
-
-// spareFollowers drops the messages to nodes that only follow, in partitions whose leader has committed the
-// last beat. When one fails, the next beat but one goes to all its replicas, about as soon as they have elected another.
-func spareFollowers(messages map[peer.ID]*message, leads map[peer.ID]partitionSet, abreast partitionSet, partitions int, placement Placement) {
-	needed := map[peer.ID]bool{}
-	for p := range series.Partition(partitions) {
-		replicas := placement.Replicas(p)
-		led := abreast.has(p) && slices.ContainsFunc(replicas, func(id peer.ID) bool { return leads[id].has(p) })
-		for _, id := range replicas {
-			if !led || leads[id].has(p) {
-				needed[id] = true
-			}
-		}
-	}
-	maps.DeleteFunc(messages, func(id peer.ID, _ *message) bool { return !needed[id] })
 }
 
 func (b *Beacon) asleep(now int64) bool { return b.vouched != 0 && now-b.vouched > longPause }
@@ -385,55 +373,6 @@ func (b *Beacon) checkTouch(mono int64) (lost bool) {
 	lost, b.inTouch, b.ready = b.inTouch, false, false
 	clear(b.waitedFor)
 	return lost
-}
-
-// address splits a beat among the nodes. All replicas get it, so that a new
-// leader has it already. But holds go only to a node known to lead, and to the
-// others the beat does not vouch for a partition that has any.
-func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSet, partitions int, placement Placement) map[peer.ID]*message {
-	var held partitionSet
-	var everywhere []watermark.Hold
-	for _, h := range holds {
-		for _, p := range h.partitions {
-			held.add(p)
-		}
-		if h.partitions == nil {
-			everywhere = append(everywhere, h.Hold)
-		}
-	}
-	messages := map[peer.ID]*message{}
-	leaders := make([][]*message, partitions)
-	for p := range series.Partition(partitions) {
-		for _, id := range placement.Replicas(p) {
-			m := messages[id]
-			if m == nil {
-				m = &message{Beat: beat}
-				if leads[id] != nil {
-					m.Holds, m.targets = slices.Clone(everywhere), make([][]series.Partition, len(everywhere))
-				}
-				messages[id] = m
-			}
-			if leads[id].has(p) {
-				leaders[p] = append(leaders[p], m)
-			}
-			if leads[id].has(p) || !held.has(p) && everywhere == nil {
-				m.vouches.add(p)
-			}
-		}
-	}
-	var touched []*message
-	for _, h := range holds {
-		touched = touched[:0]
-		for _, p := range h.partitions {
-			for _, m := range leaders[p] {
-				if !slices.Contains(touched, m) {
-					touched, m.Holds, m.targets = append(touched, m), append(m.Holds, h.Hold), append(m.targets, nil)
-				}
-				m.targets[len(m.targets)-1] = append(m.targets[len(m.targets)-1], p)
-			}
-		}
-	}
-	return messages
 }
 
 func (b *Beacon) send(ctx context.Context, to, via peer.ID, m *message) {

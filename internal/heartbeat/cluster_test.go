@@ -162,6 +162,15 @@ func (c *cluster) cut(a, b *node, cut bool) {
 	c.cuts[[2]*node{a, b}], c.cuts[[2]*node{b, a}] = cut, cut
 }
 
+// split cuts the first few nodes off from the others, or mends that.
+func (c *cluster) split(few int, cut bool) {
+	for _, a := range c.nodes[:few] {
+		for _, b := range c.nodes[few:] {
+			c.cut(a, b, cut)
+		}
+	}
+}
+
 func (n *node) isolate(cut bool) {
 	for _, other := range n.nodes {
 		n.cut(n, other, cut && other != n)
@@ -241,7 +250,9 @@ func (n *node) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method,
 	requestLost, answerLost := n.lose != nil && n.lose(), n.lose != nil && n.lose()
 	n.mu.Unlock()
 	switch {
-	case dead, handler == nil, requestLost:
+	case dead:
+		return nil, peer.ErrAbsent
+	case handler == nil, requestLost:
 		return nil, peer.ErrUnreachable
 	case !reached:
 		<-ctx.Done()

@@ -16,7 +16,8 @@
 //   - Whenever an intake may have missed senders without a record, its next beat
 //     belongs to a new run, which partitions treat as a loss.
 //   - A beat that cannot reach a node goes through another, so an intake that is cut
-//     off from only some leaders still holds their partitions.
+//     off from only some leaders still holds their partitions. If it reaches none of
+//     a partition's majority, the cluster may have split, and its beats say so.
 //   - Within a run, an intake's time advances with its monotonic clock.
 //   - A leader counts an intake's silence in ticks that it has committed, never in
 //     time, so its own troubles cost no intake its place.

@@ -361,6 +361,11 @@ func intakeFaults() []fault {
 			w.pass(120 * sec)
 			w.each(func(n *node) { n.isolate(false) })
 		}},
+		{name: "split 2 from 3 for 300 s", nodes: 5, needs: freeze, script: func(w *trial) {
+			w.split(2, true)
+			w.pass(300 * sec)
+			w.split(2, false)
+		}},
 		{name: "intake misses some leaders", pinned: true, needs: holds, script: func(w *trial) {
 			w.cut(w.nodes[0], w.nodes[1], true)
 			w.pass(200 * sec)

@@ -3,15 +3,18 @@ package heartbeat
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/series"
 )
 
 // An intake that is cut off from only some nodes stays ready, and refuses the writes that
 // need them. Their partitions must hear of that, so its beats go to them through another node.
+// Where there is no such route, the partitions on each side must be told that the other may be alive.
 
 // detours has an entry for each node whose last direct call failed: the go-between, or zero if none has been chosen.
 type detours map[peer.ID]peer.ID
@@ -44,6 +47,11 @@ func (b *Beacon) goBetweenAfter(last peer.ID) peer.ID {
 
 // noteRoute takes the outcome of a call, which was direct if via is zero.
 func (b *Beacon) noteRoute(to, via peer.ID, err error) {
+	if via == 0 && err != nil && !errors.Is(err, peer.ErrAbsent) {
+		b.silent[to] = true
+	} else if via == 0 {
+		delete(b.silent, to)
+	}
 	switch current, far := b.detours[to]; {
 	case via == 0 && err == nil:
 		delete(b.detours, to)
@@ -52,6 +60,33 @@ func (b *Beacon) noteRoute(to, via peer.ID, err error) {
 	case via != 0 && via == current && err != nil:
 		b.detours[to] = b.goBetweenAfter(via)
 	}
+}
+
+// beyondReach returns the nodes that may be running, but answer by no route.
+func (b *Beacon) beyondReach() map[peer.ID]bool {
+	far := maps.Clone(b.silent)
+	maps.DeleteFunc(far, func(id peer.ID, _ bool) bool { return b.listeners[id] != nil })
+	return far
+}
+
+// mayBeSplit reports whether those could be a majority of a partition, which would keep the intakes among them
+// ready. Half will do, since a partition that is moving has a replica too many.
+func mayBeSplit(beyondReach map[peer.ID]bool, abreast partitionSet, partitions int, placement Placement) bool {
+	if len(beyondReach) == 0 {
+		return false
+	}
+	for p := range series.Partition(partitions) {
+		replicas, far := placement.Replicas(p), 0
+		for _, id := range replicas {
+			if beyondReach[id] {
+				far++
+			}
+		}
+		if 2*far >= len(replicas) && !abreast.has(p) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Beacon) call(ctx context.Context, to, via peer.ID, body []byte) ([]byte, error) {

@@ -16,7 +16,7 @@ const (
 	methodExplain peer.Method = "heartbeat.explain"
 	methodRelease peer.Method = "heartbeat.release"
 
-	wireVersion = 1
+	wireVersion = 2
 )
 
 // partitionSet is a bitmap.

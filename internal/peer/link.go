@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -115,6 +116,9 @@ func (l *link) closeIfIdle() {
 func (l *link) failure() error {
 	if l.to == 0 {
 		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
+	}
+	if errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED) {
+		return fmt.Errorf("node %s is %w: %w", l.to, ErrUnreachable, ErrAbsent)
 	}
 	return fmt.Errorf("node %s is %w: %v", l.to, ErrUnreachable, context.Cause(l.ctx))
 }

@@ -101,6 +101,8 @@ func TestAPeerThatReturnsIsReachedAgain(t *testing.T) {
 		require.NoError(t, call())
 		b.Close()
 		require.ErrorIs(t, call(), peer.ErrUnreachable)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, call(), peer.ErrAbsent)
 		start(2)
 		time.Sleep(time.Second)
 		require.NoError(t, call())

@@ -6,7 +6,8 @@
 //
 //   - holds, by which an intake reports requests that it refused, has not yet
 //     acknowledged, or accepted late, unless their series always come that late;
-//   - the freeze, after an intake was lost and may have turned senders away unrecorded;
+//   - the freeze, after an intake was lost and may have turned senders away unrecorded,
+//     and for as long as it may be doing so on the far side of a split;
 //   - the roll call, while the series that came through a departed intake have
 //     not turned up again.
 //

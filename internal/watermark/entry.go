@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	entryVersion = 1
+	entryVersion = 2
 
 	kindTick    = 1
 	kindRelease = 2
@@ -39,7 +39,9 @@ type Beat struct {
 	Name string
 	// Leaving says that it still serves, but has told load balancers to stay away. Goodbye follows.
 	Leaving, Goodbye bool
-	Holds            []Hold
+	// Split says that the nodes which it cannot reach may be a majority of some partition, and so be serving.
+	Split bool
+	Holds []Hold
 }
 
 // Kind is what an intake saw that made it place a hold.
@@ -107,7 +109,7 @@ func DecodeTick(entry []byte) (*Tick, error) {
 }
 
 const (
-	minBeatSize = 15
+	minBeatSize = 16
 	minHoldSize = 9
 )
 
@@ -118,7 +120,7 @@ func (beat *Beat) Append(b []byte) []byte {
 	b = binary.AppendVarint(b, beat.At)
 	b = binary.AppendVarint(b, beat.At-beat.Run)
 	b = codec.AppendString(b, beat.Name)
-	b = codec.AppendBool(codec.AppendBool(b, beat.Leaving), beat.Goodbye)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, beat.Leaving), beat.Goodbye), beat.Split)
 
 	numbers := map[string]int{}
 	var texts []string
@@ -153,7 +155,7 @@ func (beat *Beat) Append(b []byte) []byte {
 // ReadBeat reads what Beat.Append wrote.
 func ReadBeat(r *codec.Reader) Beat {
 	beat := Beat{Intake: peer.ID(r.Uint64()), At: r.Varint()}
-	beat.Run, beat.Name, beat.Leaving, beat.Goodbye = beat.At-r.Varint(), r.Text(), r.Bool(), r.Bool()
+	beat.Run, beat.Name, beat.Leaving, beat.Goodbye, beat.Split = beat.At-r.Varint(), r.Text(), r.Bool(), r.Bool(), r.Bool()
 
 	texts := make([]string, r.Count(1))
 	for i := range texts {

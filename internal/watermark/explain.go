@@ -121,6 +121,9 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		saidGoodbye:  intake + " was stopped",
 		nobodyServed: "no intake was in service",
 	}[l.manner]
+	if l.frozen > l.at && l.back == 0 {
+		what += " with others, and may be serving beyond a split"
+	}
 	end := l.thaw(t)
 	if r := l.rolls[t.Tenant]; r != nil && r.holds(t, clock) {
 		if !l.freezes(t, clock) {

@@ -41,9 +41,10 @@ type loss struct {
 	clock int64              // the partition's, when it happened
 	held  map[string]ceiling // the holds of that moment, which may expire before the loss does
 
-	at   int64 // when it was recorded
-	back int64 // when the intake returned, or zero
-	last int64 // the latest time from which any tenant's retry horizon runs
+	at     int64 // when it was recorded
+	frozen int64 // when its freeze runs from: that, or the last sign of a split
+	back   int64 // when the intake returned, or zero
+	last   int64 // the latest time from which any tenant's retry horizon runs
 
 	rollCall
 }
@@ -68,10 +69,13 @@ func (l *loss) freezes(t Terms, clock int64) bool {
 // thaw is when the freeze ends. A silent intake may be alive and cut off. Then it
 // keeps senders waiting before it refuses them, and their horizon starts only then.
 func (l *loss) thaw(t Terms) int64 {
-	if l.manner == silent && l.back == 0 && t.Horizon > 0 {
-		return l.at + max(t.Horizon, min(t.Horizon+lastRefusal, roomyHorizon))
+	switch {
+	case t.Horizon == 0:
+		return l.at
+	case l.manner == silent && l.back == 0:
+		return l.frozen + max(t.Horizon, min(t.Horizon+lastRefusal, roomyHorizon))
 	}
-	return l.at + t.Horizon
+	return l.frozen + t.Horizon
 }
 
 func (l *loss) holds(t Terms, clock int64) bool {
@@ -125,6 +129,16 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	}
 }
 
+// prolongFreezes is for a sign of a split. A silent intake on its far side stays ready, and goes on turning away
+// senders that a load balancer sends there. A freeze that may have ended for some tenant is left alone.
+func (s *State) prolongFreezes() {
+	for _, l := range s.losses {
+		if l.manner == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+longestCall {
+			l.frozen, l.last = s.now, max(l.last, s.now)
+		}
+	}
+}
+
 // succeeded reports whether another intake has taken this one's name since its last beat, as a wiped node does.
 func (s *State) succeeded(in *Intake) bool {
 	return in.Name != "" && slices.ContainsFunc(s.roster, func(other Intake) bool {
@@ -147,7 +161,7 @@ func (s *State) recordOutage() {
 }
 
 func (s *State) record(how manner) *loss {
-	l := &loss{manner: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, last: s.now}
+	l := &loss{manner: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
 	for id, pins := range s.pins {
 		c := pins[0].ceiling
 		for _, p := range pins[1:] {

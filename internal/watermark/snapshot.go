@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 )
 
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // Snapshot returns the whole state. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
@@ -75,14 +75,14 @@ func readPin(r *codec.Reader) pin {
 func appendLoss(b []byte, l *loss) []byte {
 	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(l.intake)), l.name)
 	b = codec.AppendBool(append(b, byte(l.manner)), l.total)
-	b = codec.AppendBool(codec.AppendVarints(b, l.clock, l.at, l.back, l.last, l.nextCall, l.deadline), l.moved)
+	b = codec.AppendBool(codec.AppendVarints(b, l.clock, l.at, l.frozen, l.back, l.last, l.nextCall, l.deadline), l.moved)
 	return appendByTenant(appendByTenant(b, l.held, appendCeiling), l.rolls, appendRoll)
 }
 
 func readLoss(r *codec.Reader) *loss {
 	l := &loss{
 		intake: peer.ID(r.Uint64()), name: r.Text(), manner: manner(r.Byte()), total: r.Bool(),
-		clock: r.Varint(), at: r.Varint(), back: r.Varint(), last: r.Varint(),
+		clock: r.Varint(), at: r.Varint(), frozen: r.Varint(), back: r.Varint(), last: r.Varint(),
 	}
 	if l.manner > nobodyServed {
 		r.Fail("loss of unknown manner %d", l.manner)

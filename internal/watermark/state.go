@@ -166,6 +166,9 @@ func (s *State) tick(t *Tick, census, residents Census) {
 	for _, b := range beats {
 		s.hear(b, census)
 	}
+	if slices.ContainsFunc(beats, func(b Beat) bool { return b.Split }) {
+		s.prolongFreezes()
+	}
 	for _, l := range s.losses {
 		if l.calling() && s.now >= l.nextCall {
 			l.call(s.now, s.company(), census)

@@ -157,6 +157,7 @@ func (s *Steward) settlements(ctx context.Context) (changes []catalog.Change) {
 				continue
 			}
 			if span.Settled = s.cfg.CaughtUp(ctx, t, span.From); span.Settled != 0 {
+				s.cfg.Logger.Info("a tenant has caught up with its widening", "tenant", t.ID, "partitions", span.Width)
 				changes = append(changes, catalog.Change{Widen: &catalog.Widen{Tenant: t.ID, Span: span}})
 			}
 		}
