@@ -12,6 +12,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -120,9 +121,15 @@ func (a *Agents) StopAt(t int64) {
 func (a *Agents) Settled(t *fleet.Tenant) int64 {
 	settled := int64(math.MaxInt64)
 	for _, s := range a.byTenant[t.Index] {
-		settled = min(settled, s.settled.Load())
+		settled = min(settled, s.Settled())
 	}
 	return settled
+}
+
+// SenderOf returns the sender of one of the fleet's hosts.
+func (a *Agents) SenderOf(h *fleet.Host) *Sender {
+	senders := a.byTenant[h.Tenant.Index]
+	return senders[slices.IndexFunc(senders, func(s *Sender) bool { return slices.Contains(s.Hosts, h) })]
 }
 
 // drain is one of a sender's parallel workers.

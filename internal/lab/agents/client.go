@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"sync"
@@ -118,8 +119,9 @@ type Request struct {
 type Reply struct {
 	Node         int
 	Began, Ended time.Time
-	Status       int    // 0 if no answer came
-	Message      string // the start of a refusal's body, or why no answer came
+	Sent         time.Time // when its headers were written to a connection; zero if they never were
+	Status       int       // 0 if no answer came
+	Message      string    // the start of a refusal's body, or why no answer came
 	RetryAfter   time.Duration
 }
 
@@ -135,7 +137,12 @@ func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
 	}
 	defer c.open[node].Add(-1)
 	reply := Reply{Node: node, Began: time.Now()}
-	resp, err := c.roundTrip(ctx, node, r)
+	var sent atomic.Int64
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(time.Now().UnixNano()) }}
+	resp, err := c.roundTrip(httptrace.WithClientTrace(ctx, trace), node, r)
+	if at := sent.Load(); at != 0 {
+		reply.Sent = time.Unix(0, at)
+	}
 	if err != nil {
 		reply.Ended, reply.Message = time.Now(), err.Error()
 		return reply

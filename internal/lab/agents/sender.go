@@ -68,6 +68,9 @@ func newSender(cfg Config, hosts []*fleet.Host, now int64, rng *rand.Rand) *Send
 	return s
 }
 
+// Settled returns a time such that all its points before it have been acknowledged.
+func (s *Sender) Settled() int64 { return s.settled.Load() }
+
 // nextWake returns when, by the true clock, it should send the next scrapes from t on.
 func (s *Sender) nextWake(t int64) int64 {
 	if s.flush > 0 {

@@ -27,6 +27,7 @@ type report struct {
 	MachineCores int              `json:"machine_cores"`
 	Phases       []*phase         `json:"phases"`
 	Pages        pager.Verdict    `json:"pages"`
+	Findings     []finding        `json:"false_pages,omitempty"`
 	PageDelay    latency          `json:"page_delay"`
 	Checked      int              `json:"answers_checked"`
 	Wrong        int              `json:"answers_wrong"`
@@ -110,6 +111,9 @@ func (r *run) report() *report {
 		rep.Problems = append(rep.Problems, fmt.Sprintf("%d writes had to wait for a connection inside the benchmark, where no watermark can cover them", queued))
 	}
 	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
+	for _, page := range rep.Pages.FalsePages[:min(rep.Pages.False, maxFindings)] {
+		rep.Findings = append(rep.Findings, r.trail.explain(page, r.agents))
+	}
 	rep.DiskByKind, rep.Crashed, rep.Slowest = diskUse(r.servers.dirs()), r.servers.crashed(), r.slowest.list()
 	for _, bytes := range rep.DiskByKind {
 		rep.DiskBytes += bytes
@@ -234,6 +238,7 @@ func (r *report) print(w io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "  !", problem)
 	}
+	printFindings(w, r.Findings)
 	fmt.Fprintf(w, "\n%s\n", r.summary())
 }
 

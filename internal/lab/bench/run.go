@@ -40,6 +40,7 @@ type run struct {
 
 	writes, queries, probes, audits record
 	slowest                         slowest
+	trail                           trail
 	noise                           record // the requests of whoever floods the system
 }
 
@@ -91,7 +92,11 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err != nil {
 		return err
 	}
-	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Observe: r.observer(&r.writes)})
+	observe := r.observer(&r.writes)
+	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Observe: func(a agents.Attempt) {
+		observe(a)
+		r.trail.note(a)
+	}})
 	r.live.Store(true)
 	background.Go(func() { _ = r.agents.Run(ctx) })
 	if r.system.tidemark {

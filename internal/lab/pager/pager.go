@@ -42,6 +42,16 @@ type Verdict struct {
 	Examples         []string `json:"examples,omitempty"`
 	// Delays run from the moment at which the data showed an incident to each of its pages.
 	Delays []time.Duration `json:"-"`
+	// FalsePages has each that False counts.
+	FalsePages []FalsePage `json:"-"`
+}
+
+// A FalsePage is an alert that no incident explains.
+type FalsePage struct {
+	Rule     string
+	Hosts    []*fleet.Host // that it watches
+	From, To time.Time     // the window in which each of them must have a point: (From, To]
+	Heard    time.Time
 }
 
 // New writes n rules for the fleet.
@@ -147,7 +157,10 @@ func (p *Pager) receive(a alert, now time.Time) {
 	due, expected := p.due[r]
 	switch {
 	case !expected || a.StartsAt.Before(due.Add(-time.Second)):
-		p.fault(&p.verdict.False, fmt.Sprintf("false page at %s: %s: %s", a.StartsAt.Format(time.TimeOnly), name, r.expr))
+		if p.fault(&p.verdict.False, fmt.Sprintf("false page at %s: %s: %s", a.StartsAt.Format(time.TimeOnly), name, r.expr)) {
+			page := FalsePage{Rule: name, Hosts: r.hosts, From: a.StartsAt.Add(-p.gap), To: a.StartsAt, Heard: now}
+			p.verdict.FalsePages = append(p.verdict.FalsePages, page)
+		}
 		return
 	case !a.EndsAt.IsZero() && !a.EndsAt.After(now) && !r.fleeting:
 		p.fault(&p.verdict.FalseResolutions, fmt.Sprintf("false resolution at %s: %s: %s", a.EndsAt.Format(time.TimeOnly), name, r.expr))
@@ -159,14 +172,15 @@ func (p *Pager) receive(a alert, now time.Time) {
 }
 
 // fault counts a wrong notification once, however often it is sent.
-func (p *Pager) fault(count *int, what string) {
+func (p *Pager) fault(count *int, what string) (first bool) {
 	if p.wrong[what] {
-		return
+		return false
 	}
 	p.wrong[what] = true
 	if *count++; *count <= 3 {
 		p.verdict.Examples = append(p.verdict.Examples, what)
 	}
+	return true
 }
 
 // Verdict counts every page that has not come yet as missed.
@@ -175,6 +189,7 @@ func (p *Pager) Verdict() Verdict {
 	defer p.mu.Unlock()
 	v := p.verdict
 	v.Examples, v.Delays, v.Expected = slices.Clone(v.Examples), slices.Clone(v.Delays), len(p.due)
+	v.FalsePages = slices.Clone(v.FalsePages)
 	for r, due := range p.due {
 		if !p.paged[r].IsZero() {
 			continue
