@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -202,4 +203,27 @@ func TestRequestsThatWaitForAConnectionAreCounted(t *testing.T) {
 		}
 		require.EqualValues(t, 2, client.Queued())
 	})
+}
+
+func TestOneSlowNodeMayHaveEveryConnection(t *testing.T) {
+	const connections = 14
+	var arrived sync.WaitGroup
+	arrived.Add(connections)
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		arrived.Done()
+		arrived.Wait()
+	}))
+	defer server.Close()
+	client := agents.NewClient(agents.ClientConfig{URLs: []string{server.URL, "http://b"}, Connections: connections})
+	defer client.Close()
+	var posts sync.WaitGroup
+	for range connections {
+		posts.Go(func() {
+			reply := client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute})
+			assert.True(t, reply.Acknowledged(), reply.Message)
+			assert.WithinRange(t, reply.Sent, reply.Began, reply.Ended)
+		})
+	}
+	posts.Wait()
+	require.Zero(t, client.Queued())
 }

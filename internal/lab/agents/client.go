@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/lab/fleet"
@@ -22,7 +24,7 @@ type ClientConfig struct {
 	// URLs are the addresses of remote write, one for each node, such as
 	// http://127.0.0.1:9400/api/v1/write. See Expand for what they may contain.
 	URLs []string
-	// Connections bounds those open to all the nodes together. The default is 12,000.
+	// Connections bounds the requests under way, to all the nodes together. The default is as many as the process can bear.
 	Connections int
 	// Token is sent as a bearer token, if it is not empty.
 	Token string
@@ -30,36 +32,41 @@ type ClientConfig struct {
 	Transport http.RoundTripper
 }
 
-// A Client is the network between senders and nodes: a pool of connections, and a load
-// balancer that takes the nodes in turn. It is safe for concurrent use.
+// A Client is the network between senders and nodes, and a load balancer that takes
+// the nodes in turn. It is safe for concurrent use.
+//
+// Real agents each have their own connection, so none waits for another's request. A process
+// can't keep that many open, so a request borrows an idle one, or else opens its own.
 type Client struct {
 	cfg      ClientConfig
 	turn     atomic.Uint64
 	down     []atomic.Bool
 	encoders sync.Pool
 
-	each   int64          // connections to one node
-	open   []atomic.Int64 // requests, by node
+	open   chan struct{} // a token for each request under way
 	queued atomic.Int64
 }
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
-	each := max(1, cmp.Or(cfg.Connections, 12000)/len(cfg.URLs))
-	if cfg.Transport == nil {
+	limit := syscall.Rlimit{Cur: math.MaxInt32}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If there is no telling, there is no bound.
+	// With the idle ones that leaves a tenth of the files for everything else.
+	busy := cmp.Or(cfg.Connections, int(min(limit.Cur, math.MaxInt32)/10*7))
+	if idle := busy / 7 * 2; cfg.Transport == nil {
 		cfg.Transport = &http.Transport{
-			DialContext:     (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-			MaxConnsPerHost: each, MaxIdleConnsPerHost: each, IdleConnTimeout: time.Minute,
+			DialContext:  (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			MaxIdleConns: idle, MaxIdleConnsPerHost: idle, IdleConnTimeout: time.Minute,
 			DisableCompression: true,
 		}
 	}
 	return &Client{
-		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), each: int64(each), open: make([]atomic.Int64, len(cfg.URLs)),
+		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), open: make(chan struct{}, busy),
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
 }
 
-// Queued counts the requests that found all their node's connections in use. They
+// Queued counts the requests that found the client at its bound. They
 // waited here, where no node could know of them, as real agents would not have.
 func (c *Client) Queued() int64 { return c.queued.Load() }
 
@@ -132,10 +139,6 @@ func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	if c.open[node].Add(1) > c.each {
-		c.queued.Add(1)
-	}
-	defer c.open[node].Add(-1)
 	reply := Reply{Node: node, Began: time.Now()}
 	var sent atomic.Int64
 	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(time.Now().UnixNano()) }}
@@ -177,6 +180,17 @@ func (c *Client) roundTrip(ctx context.Context, node int, r Request) (*http.Resp
 	if c.cfg.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	}
+	select {
+	case c.open <- struct{}{}:
+	default:
+		c.queued.Add(1)
+		select {
+		case c.open <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer func() { <-c.open }()
 	return c.cfg.Transport.RoundTrip(req)
 }
 
