@@ -85,13 +85,14 @@ func (c *Courier) dispatch(ctx context.Context, onBeat bool) {
 		clear(items)
 	}
 	c.prompt = ready[:0]
-	if onBeat {
-		c.tempo.sent(len(loading), now)
-	}
-	for _, f := range loading {
-		if f != nil {
+	leaders := make([]peer.ID, 0, len(loading))
+	for to, f := range loading {
+		if leaders = append(leaders, to.node); f != nil {
 			c.launch(ctx, f)
 		}
+	}
+	if onBeat {
+		c.tempo.sent(leaders, now)
 	}
 }
 

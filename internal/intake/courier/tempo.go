@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/peer"
@@ -52,8 +53,8 @@ type tempo struct {
 	since     time.Duration
 
 	rotaUntil    [3]time.Duration
-	last, before uint64 // the last two beats, counted from 1970
-	messages     int    // since every leader last had its turn
+	last, before uint64    // the last two beats, counted from 1970
+	leaders      []peer.ID // sent to since every one last had its turn
 }
 
 // turns is 1 unless a rota is in force.
@@ -102,21 +103,23 @@ func (t *tempo) departs(wall time.Time, mono time.Duration, open int) bool {
 	return false
 }
 
-// sent takes note of a beat, and of how many messages have left on it. A rota
+// sent takes note of a beat, and of whom its messages were for. A leader counts once, however many it gets. A rota
 // lasts until its leaders have been fewer than three quarters of its number for a second.
-func (t *tempo) sent(messages int, mono time.Duration) {
+func (t *tempo) sent(to []peer.ID, mono time.Duration) {
 	if t.eagerUntil = 0; t.score >= eagerScore {
 		t.eagerUntil = mono + time.Second
 	}
-	if t.messages += messages; !t.serves(0, mono) {
+	if t.leaders = append(t.leaders, to...); !t.serves(0, mono) {
 		return
 	}
+	slices.Sort(t.leaders)
+	leaders := len(slices.Compact(t.leaders))
 	for i, r := range rotas() {
-		if t.messages >= r.leaders || t.messages >= r.leaders*3/4 && mono < t.rotaUntil[i] {
+		if leaders >= r.leaders || leaders >= r.leaders*3/4 && mono < t.rotaUntil[i] {
 			t.rotaUntil[i] = mono + time.Second
 		}
 	}
-	t.messages = 0
+	t.leaders = t.leaders[:0]
 }
 
 // untilBeat returns the time from now to the next beat.

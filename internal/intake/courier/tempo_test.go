@@ -16,16 +16,16 @@ func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[peer.I
 	sent = map[peer.ID][]time.Duration{}
 	for n, now := 0, from; now < to; n++ {
 		t.strike(time.Unix(0, 0).Add(now))
-		messages := 0
+		var served []peer.ID
 		for leader := range peer.ID(leaders) {
 			if t.serves(leader, now) {
-				messages++
+				served = append(served, leader)
 				if now >= to-time.Second {
-					sent[leader], most = append(sent[leader], now), max(most, messages)
+					sent[leader], most = append(sent[leader], now), max(most, len(served))
 				}
 			}
 		}
-		t.sent(messages, now)
+		t.sent(served, now)
 		if now += t.untilBeat(time.Unix(0, 0).Add(now+time.Millisecond), now) + time.Millisecond; n%5 == 0 {
 			now += late
 		}
@@ -48,6 +48,13 @@ func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
 	}
 }
 
+func TestALeaderThatGetsTwoMessagesOnABeatCountsOnce(t *testing.T) {
+	var tempo tempo
+	twelve := []peer.ID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	tempo.sent(append(twelve, twelve...), 0)
+	require.Equal(t, 1, tempo.turns(0))
+}
+
 func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
 	sent, _ := drive(new(tempo), 480, 0, 4*time.Second, 2*beat)
 	require.Len(t, sent, 480)
@@ -67,7 +74,7 @@ func TestShipmentsThatComeAtRandomAreBackOnTheBeatWithinSeconds(t *testing.T) {
 		for now := time.Duration(0); now < span; now += time.Duration(rng.ExpFloat64() / rate * float64(time.Second)) {
 			wall := time.Unix(0, int64(now))
 			if now >= nextBeat {
-				tempo.sent(1, now)
+				tempo.sent(nil, now)
 				nextBeat = now + tempo.untilBeat(wall, now)
 			}
 			if tempo.departs(wall, now, 2) && now > settling {
