@@ -61,7 +61,7 @@ type finding struct {
 type journey struct {
 	acknowledged time.Time // the first of them, at the latest
 	seen         bool
-	story        []string
+	story, tries []string
 }
 
 // explain follows the hosts that had no point acknowledged when the page came. If all had, it follows the last of them.
@@ -89,7 +89,7 @@ func (t *trail) explain(page pager.FalsePage, a *agents.Agents) finding {
 			break
 		}
 		if i < hostsInFinding || j.seen && f.Unseen {
-			f.Story = append(f.Story, j.story...)
+			f.Story = slices.Concat(f.Story, j.story, j.tries)
 		}
 		f.Unseen = f.Unseen && !j.seen
 	}
@@ -100,7 +100,6 @@ func (t *trail) explain(page pager.FalsePage, a *agents.Agents) finding {
 // a request that carried it, or an earlier one that was still open or due to be sent again.
 func (j *journey) follow(s fleet.Scrape, sender *agents.Sender, attempts []attempt) {
 	taken := time.UnixMilli(s.T)
-	var tries []string
 	var first, sign *attempt
 	for _, a := range attempts {
 		carries, sent := a.oldest <= s.T && s.T <= a.newest, !a.Sent.IsZero()
@@ -108,7 +107,9 @@ func (j *journey) follow(s fleet.Scrape, sender *agents.Sender, attempts []attem
 		if !carries && !delays {
 			continue
 		}
-		tries = append(tries, "    "+a.describe(carries))
+		if try := a.describe(); !slices.Contains(j.tries, try) {
+			j.tries = append(j.tries, try)
+		}
 		if sent && a.Sent.Sub(taken) <= lateness && (sign == nil || carries) {
 			sign = &a
 		}
@@ -134,7 +135,6 @@ func (j *journey) follow(s fleet.Scrape, sender *agents.Sender, attempts []attem
 		outcome = fmt.Sprintf("was held in the sender for %.1f s, past the tenant's lateness", first.Sent.Sub(taken).Seconds())
 	}
 	j.story = append(j.story, fmt.Sprintf("%s (%s, %s): the point of %s %s", s.Host.Name, s.Host.Tenant.ID, sender.Style.Name, taken.Format(clockTime), outcome))
-	j.story = append(j.story, tries...)
 }
 
 func (j *journey) acknowledge(at time.Time) {
@@ -143,19 +143,16 @@ func (j *journey) acknowledge(at time.Time) {
 	}
 }
 
-func (a attempt) describe(carries bool) string {
-	which, sent, answer := "an earlier batch", "never written", "no answer"
-	if carries {
-		which = "its batch"
-	}
+func (a attempt) describe() string {
+	sent, answer := "never written", "no answer"
 	if !a.Sent.IsZero() {
 		sent = "written " + a.Sent.Format(clockTime)
 	}
 	if a.Status != 0 {
 		answer = fmt.Sprint("status ", a.Status)
 	}
-	return fmt.Sprintf("%s, for node %d: begun %s, %s, ended %s with %s %.100s",
-		which, a.Node, a.Began.Format(clockTime), sent, a.Ended.Format(clockTime), answer, a.Message)
+	return fmt.Sprintf("    the batch from %s, for node %d: begun %s, %s, ended %s with %s %.100q",
+		time.UnixMilli(a.oldest).Format(clockTime), a.Node, a.Began.Format(clockTime), sent, a.Ended.Format(clockTime), answer, a.Message)
 }
 
 // printFindings gives the first few, and the system's own faults before any others.

@@ -44,7 +44,7 @@ func TestAFalsePageIsTracedToWhoeverHeldItsPoints(t *testing.T) {
 	}{
 		"past the tenant's lateness":       {lasts: 2 * time.Minute, unseen: true},
 		"never left the sender":            {lasts: time.Hour, unseen: true},
-		"with no answer context deadline":  {lasts: 2 * time.Minute, connects: true},
+		`no answer "context deadline`:      {lasts: 2 * time.Minute, connects: true},
 		"waited behind a request that was": {lasts: 2 * time.Minute, connects: true, refuse: true},
 		"was acknowledged within":          {},
 	} {
