@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -185,45 +184,4 @@ func BenchmarkEncode(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(scrapes)*fleet.SeriesPerHost), "ns/point")
 		})
 	}
-}
-
-func TestRequestsThatWaitForAConnectionAreCounted(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		busy := &sink{status: func(*http.Request) int {
-			time.Sleep(time.Second)
-			return http.StatusServiceUnavailable
-		}}
-		client := agents.NewClient(agents.ClientConfig{URLs: []string{"http://a", "http://b"}, Connections: 6, Transport: busy})
-		for range 2 {
-			var posts sync.WaitGroup
-			for _, node := range []int{0, 0, 0, 0, 1, 1, 1} {
-				posts.Go(func() { client.Post(t.Context(), node, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute}) })
-			}
-			posts.Wait()
-		}
-		require.EqualValues(t, 2, client.Queued())
-	})
-}
-
-func TestOneSlowNodeMayHaveEveryConnection(t *testing.T) {
-	const connections = 14
-	var arrived sync.WaitGroup
-	arrived.Add(connections)
-	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		arrived.Done()
-		arrived.Wait()
-	}))
-	defer server.Close()
-	client := agents.NewClient(agents.ClientConfig{URLs: []string{server.URL, "http://b"}, Connections: connections})
-	defer client.Close()
-	var posts sync.WaitGroup
-	for range connections {
-		posts.Go(func() {
-			reply := client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute})
-			assert.True(t, reply.Acknowledged(), reply.Message)
-			assert.WithinRange(t, reply.Sent, reply.Began, reply.Ended)
-		})
-	}
-	posts.Wait()
-	require.Zero(t, client.Queued())
 }

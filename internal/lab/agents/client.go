@@ -2,18 +2,14 @@ package agents
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
-	"math"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/lab/fleet"
@@ -24,7 +20,7 @@ type ClientConfig struct {
 	// URLs are the addresses of remote write, one for each node, such as
 	// http://127.0.0.1:9400/api/v1/write. See Expand for what they may contain.
 	URLs []string
-	// Connections bounds the requests under way, to all the nodes together. The default is as many as the process can bear.
+	// Connections bounds those open to all the nodes together. The default is as many as the process can bear.
 	Connections int
 	// Token is sent as a bearer token, if it is not empty.
 	Token string
@@ -32,46 +28,34 @@ type ClientConfig struct {
 	Transport http.RoundTripper
 }
 
-// A Client is the network between senders and nodes, and a load balancer that takes
-// the nodes in turn. It is safe for concurrent use.
-//
-// Real agents each have their own connection, so none waits for another's request. A process
-// can't keep that many open, so a request borrows an idle one, or else opens its own.
+// A Client is the network between senders and nodes: a pool of connections, and a load
+// balancer that takes the nodes in turn. It is safe for concurrent use.
 type Client struct {
 	cfg      ClientConfig
 	turn     atomic.Uint64
 	down     []atomic.Bool
 	encoders sync.Pool
-
-	open   chan struct{} // a token for each request under way
-	queued atomic.Int64
+	pool     *pool
 }
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
-	limit := syscall.Rlimit{Cur: math.MaxInt32}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If there is no telling, there is no bound.
-	// With the idle ones that leaves a tenth of the files for everything else.
-	busy := cmp.Or(cfg.Connections, int(min(limit.Cur, math.MaxInt32)/10*7))
-	if idle := busy / 7 * 2; cfg.Transport == nil {
-		cfg.Transport = &http.Transport{
-			DialContext:  (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-			MaxIdleConns: idle, MaxIdleConnsPerHost: idle, IdleConnTimeout: time.Minute,
-			DisableCompression: true,
-		}
+	pool := newPool(cfg.Connections)
+	if cfg.Transport == nil {
+		cfg.Transport = pool
 	}
 	return &Client{
-		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), open: make(chan struct{}, busy),
+		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), pool: pool,
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
 }
 
-// Queued counts the requests that found the client at its bound. They
+// Queued counts the requests that found every connection in use. They
 // waited here, where no node could know of them, as real agents would not have.
-func (c *Client) Queued() int64 { return c.queued.Load() }
+func (c *Client) Queued() int64 { return c.pool.queued.Load() }
 
 // Close closes the idle connections.
-func (c *Client) Close() { (&http.Client{Transport: c.cfg.Transport}).CloseIdleConnections() }
+func (c *Client) Close() { c.pool.close() }
 
 // Expand replaces {tenant} in a URL with the tenant's ID, and {n} with its number.
 func Expand(url string, t *fleet.Tenant) string {
@@ -180,17 +164,6 @@ func (c *Client) roundTrip(ctx context.Context, node int, r Request) (*http.Resp
 	if c.cfg.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	}
-	select {
-	case c.open <- struct{}{}:
-	default:
-		c.queued.Add(1)
-		select {
-		case c.open <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	defer func() { <-c.open }()
 	return c.cfg.Transport.RoundTrip(req)
 }
 

@@ -156,7 +156,7 @@ func (a *act) surge(sending context.Context) error {
 // before they are done, they leave with their backlog. It then audits what was acknowledged.
 func (a *act) pour(sending context.Context, f *fleet.Fleet) {
 	origin := time.Now().UnixMilli()
-	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Token: a.token})
+	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Token: a.token, Connections: 4000})
 	defer client.Close()
 	relays := agents.New(agents.Config{
 		Fleet: f, Client: client, From: origin, Relayed: 1, RelayHosts: 50,
