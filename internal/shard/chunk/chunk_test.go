@@ -3,6 +3,7 @@ package chunk
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -124,6 +125,26 @@ func TestSettleKeepsTheFirstOfATimestamp(t *testing.T) {
 	p.AddFloat(2, 20)
 	p.Settle()
 	require.Equal(t, Points{T: []int64{1, 2, 3, 5}, V: []float64{10, 20, 0, 50}, H: [][]byte{nil, nil, []byte("first"), nil}}, p)
+}
+
+func TestSettleAgreesWithAMap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	for _, n := range []int{2, 3, 50, mostInserted, 3 * mostInserted} {
+		var p, want Points
+		first := map[int64]float64{}
+		for i := range n {
+			at := int64(i - rng.IntN(40))
+			if _, seen := first[at]; !seen {
+				first[at] = float64(i)
+			}
+			p.AddFloat(at, float64(i))
+		}
+		for _, at := range slices.Sorted(maps.Keys(first)) {
+			want.AddFloat(at, first[at])
+		}
+		p.Settle()
+		require.Equal(t, want, p)
+	}
 }
 
 func TestRebaseChangesOnlyTheEpoch(t *testing.T) {

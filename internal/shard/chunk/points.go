@@ -92,7 +92,11 @@ func (p *Points) Settle() {
 	}
 	// Disorder is nearly always a few late or repeated points, so most of p stays where it is.
 	from, _ := slices.BinarySearch(p.T[:sorted], slices.Min(p.T[sorted:]))
-	sort.Stable(tail{p, from})
+	if len(p.H) == 0 && len(p.T)-from <= mostInserted {
+		p.insertLate(sorted)
+	} else {
+		sort.Stable(tail{p, from})
+	}
 	n := from + 1
 	for i := n; i < len(p.T); i++ {
 		if p.T[i] != p.T[n-1] {
@@ -101,6 +105,21 @@ func (p *Points) Settle() {
 		}
 	}
 	p.Keep(0, n)
+}
+
+// Up to so many floats, moving each late one to its place is quicker than sorting.
+const mostInserted = 2048
+
+// insertLate sorts floats of which the first so many are in order. It is stable.
+func (p *Points) insertLate(sorted int) {
+	for i := sorted; i < len(p.T); i++ {
+		if t, v := p.T[i], p.V[i]; t < p.T[i-1] {
+			at, _ := slices.BinarySearch(p.T[:i], t+1)
+			copy(p.T[at+1:], p.T[at:i])
+			copy(p.V[at+1:], p.V[at:i])
+			p.T[at], p.V[at] = t, v
+		}
+	}
 }
 
 func (p *Points) swap(i, j int) {
