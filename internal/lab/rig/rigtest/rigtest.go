@@ -19,6 +19,11 @@ func Binary(t testing.TB) string {
 	if path := os.Getenv("TEST_TIDEMARK"); path != "" {
 		return path
 	}
+	return Build(t)
+}
+
+// Build builds the program with its fault endpoint, and without the race detector.
+func Build(t testing.TB) string {
 	path := filepath.Join(t.TempDir(), "tidemark")
 	build := exec.Command("go", "build", "-tags", "faults", "-o", path, "github.com/harborlight/tidemark/cmd/tidemark")
 	if out, err := build.CombinedOutput(); err != nil {
