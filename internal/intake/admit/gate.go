@@ -15,6 +15,8 @@ const (
 	// Each waiter keeps a connection and a goroutine, and all together may keep as much as the Gate's capacity.
 	waiterBytes               = 32 << 10
 	leastWaiters, mostWaiters = 1024, 8192
+	// The next waiter to enter is the best of so many tenants'.
+	fewTenants = 8
 )
 
 // A Gate bounds the bytes that requests hold at once, and shares them between tenants.
@@ -36,14 +38,14 @@ type Gate struct {
 	pace    *pace // nil unless the Gate is paced
 	shares  map[shareKey]*share
 	queued  []*share // those that have waiters
-	cursor  int      // in queued
+	cursor  int      // goes round queued
 	waiters int
 	// places is how many may wait. A tenant may have a quarter of them.
 	places int
 
-	// dropped are the passes that found mu taken. Requests never queue for droppedMu.
-	droppedMu sync.Mutex
-	dropped   []Pass
+	// left are the passes that found mu taken. Nobody who asks for room takes leftMu.
+	leftMu sync.Mutex
+	left   []Pass
 }
 
 type shareKey struct {
@@ -91,7 +93,9 @@ func (g *Gate) Turn(capacity int) {
 			delete(g.shares, key)
 		}
 	}
-	g.serve()
+	for range len(g.queued)/fewTenants + 1 {
+		g.serve(nil)
+	}
 }
 
 // Load returns the bytes held and the number of requests waiting.
@@ -145,7 +149,7 @@ func (g *Gate) Enter(ctx context.Context, tenant string, backfill bool, bytes in
 		return <-w.entered, nil
 	}
 	g.dismiss(s, place)
-	g.serve()
+	g.serve(s)
 	return Pass{}, g.refuse(s)
 }
 
@@ -173,57 +177,43 @@ func (p *Pass) Resize(bytes int) *Refusal {
 	}
 	s.recent = max(0, s.recent+float64(bytes-p.bytes-p.beyond))
 	if p.hold(within, beyond); more < 0 {
-		g.serve()
+		g.serve(s)
 	}
 	return nil
 }
 
-// Leave gives the room back. p must not be used again.
+// Leave gives the room back. p must not be used again. It never waits, since the log's loop
+// calls it: in a rush thousands queue for the Gate's lock, and then the room comes back a little later.
 func (p *Pass) Leave() {
-	p.gate.mu.Lock()
-	defer p.gate.mu.Unlock()
-	p.leave()
-}
-
-// Drop is Leave for a caller that must never wait, as the log's loop must not. In
-// a rush thousands queue for the Gate's lock, and then the room comes back a little later.
-func (p *Pass) Drop() {
 	g := p.gate
 	if g.mu.TryLock() {
 		defer g.mu.Unlock()
 		p.leave()
 		return
 	}
-	g.droppedMu.Lock()
-	defer g.droppedMu.Unlock()
-	if g.dropped = append(g.dropped, *p); len(g.dropped) == 1 {
+	g.leftMu.Lock()
+	defer g.leftMu.Unlock()
+	if g.left = append(g.left, *p); len(g.left) == 1 {
 		go g.collect()
 	}
 }
 
-// collect takes back all the dropped passes for one wait at the lock.
+// collect takes back all those passes for one wait at the lock.
 func (g *Gate) collect() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.droppedMu.Lock()
-	dropped := g.dropped
-	g.dropped = nil
-	g.droppedMu.Unlock()
-	for i := range dropped {
-		dropped[i].leave()
+	g.leftMu.Lock()
+	left := g.left
+	g.left = nil
+	g.leftMu.Unlock()
+	for i := range left {
+		left[i].leave()
 	}
 }
 
 func (p *Pass) leave() {
-	g := p.gate
-	if p.hold(0, 0); g.pace != nil {
-		g.pace.ended(p.stamp)
-	}
-	g.serve()
-	// The rotation would seldom come to the one tenant that has most of the waiters.
-	for s := p.share; g.pace == nil && s.waiters.Len() > 0 && g.fits(s, s.first().bytes); {
-		g.admit(s)
-	}
+	p.hold(0, 0)
+	p.gate.serve(p.share)
 }
 
 func (p *Pass) hold(within, beyond int) {
@@ -286,39 +276,30 @@ func (g *Gate) start(s *share, bytes int) Pass {
 	return p
 }
 
-// serve lets waiters in for as long as any fits.
-func (g *Gate) serve() {
-	for {
-		var next *share
-		for _, s := range g.candidates() {
-			if (next == nil || s.before(next)) && g.fits(s, s.first().bytes) {
-				next = s
-			}
+// serve lets waiters in for as long as one fits. It is called for every request, and from within the log's loop,
+// so it chooses among only a few tenants, in rotation, and the one that has made room, which may have most of the waiters.
+func (g *Gate) serve(freed *share) {
+	for len(g.queued) > 0 {
+		next := g.better(nil, freed)
+		for range min(fewTenants, len(g.queued)) {
+			next = g.better(next, g.queued[g.cursor%len(g.queued)])
+			g.cursor++
 		}
 		if next == nil {
 			return
 		}
-		g.admit(next)
+		w := next.first()
+		w.entered <- g.start(next, w.bytes)
+		g.dismiss(next, next.waiters.Front())
 	}
 }
 
-func (g *Gate) admit(s *share) {
-	w := s.first()
-	w.entered <- g.start(s, w.bytes)
-	g.dismiss(s, s.waiters.Front())
-}
-
-// candidates returns the waiting shares to choose from. A leader's gates are left from
-// within the log's loop, which must not be kept, so they look at only a few, in rotation.
-func (g *Gate) candidates() []*share {
-	const few = 8
-	if g.pace != nil || len(g.queued) <= few {
-		return g.queued
+// better returns s if it has a waiter that fits, and that goes before those of best.
+func (g *Gate) better(best, s *share) *share {
+	if s != nil && s.waiters.Len() > 0 && (best == nil || s.before(best)) && g.fits(s, s.first().bytes) {
+		return s
 	}
-	if g.cursor += few; g.cursor >= len(g.queued) {
-		g.cursor = 0
-	}
-	return g.queued[g.cursor:min(g.cursor+few, len(g.queued))]
+	return best
 }
 
 func (s *share) first() *waiter { return s.waiters.Front().Value.(*waiter) }
@@ -327,7 +308,7 @@ func (s *share) before(other *share) bool {
 	if s.backfill != other.backfill {
 		return other.backfill
 	}
-	return s.recent-s.usual < other.recent-other.usual
+	return s.excess() < other.excess()
 }
 
 func (g *Gate) dismiss(s *share, place *list.Element) {

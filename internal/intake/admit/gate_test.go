@@ -185,6 +185,7 @@ func allRoomComesBack(t *testing.T, largest, mostHeld int) {
 			})
 		}
 		senders.Wait()
+		synctest.Wait()
 		held, waiting := g.Load()
 		require.Equal(t, []int{0, 0}, []int{held, waiting})
 	})
@@ -216,22 +217,21 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	require.Nil(t, g.MayCreate("burst", 1))
 }
 
-// The log's loop drops passes. When it queued for the lock behind a rush of requests, its node lost every group.
-func TestDropNeverWaitsForTheGate(t *testing.T) {
+// The log's loop gives passes back. When it queued for the lock behind a rush of requests, its node lost every group.
+func TestLeavingNeverWaitsForTheGate(t *testing.T) {
 	g := NewGate(1000)
 	for range 3 {
 		passes := grab(g, "a", false)
 		require.Len(t, passes, 50)
 		g.mu.Lock()
 		for i := range passes {
-			passes[i].Drop()
+			passes[i].Leave()
 		}
 		g.mu.Unlock()
 
 		pass, refusal := g.Enter(t.Context(), "a", false, 250)
 		require.Nil(t, refusal, "the room must come back with nobody's help")
 		pass.Leave()
-		held, _ := g.Load()
-		require.Zero(t, held)
+		require.Eventually(t, func() bool { held, _ := g.Load(); return held == 0 }, time.Minute, time.Millisecond)
 	}
 }

@@ -146,12 +146,31 @@ func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
 	})
 }
 
-func TestTheNarrowestWindowStillHoldsManySmallRequests(t *testing.T) {
-	g, entered := NewGuard(64<<30, clock.System()).Requests, 0
-	for ok := true; ok; entered++ {
-		_, ok = g.Try("fleet", false, 40<<10)
+func TestSmallRequestsAreNoSurge(t *testing.T) {
+	g := NewGuard(64<<30, clock.System()).Requests
+	fill := func(tenant string, backfill bool, bytes int) (entered int) {
+		for ok := true; ok; entered++ {
+			_, ok = g.Try(tenant, backfill, bytes)
+		}
+		return entered - 1
 	}
-	require.InDelta(t, 300, entered, 50)
+	require.Equal(t, 2, fill("relay", false, megabyte))
+	require.Zero(t, fill("history", true, 40<<10))
+	require.Greater(t, fill("fleet", false, 40<<10), 3000)
+}
+
+func TestAFloodOfSmallRequestsIsNoiseAllTheSame(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		neighbours := tenants(10, 1, megabyte/2)
+		m.noise = 2 * busyLag
+		m.run(400, neighbours...)
+		flood := append(neighbours, load{tenant: "flood", requests: 400, bytes: 32 << 10})
+		m.run(30, flood...)
+		// Held back, it is far less than a third of everything, and must not be let go for that.
+		m.run(100, flood...)
+		require.Less(t, m.done["flood"], 100*megabyte*3/2)
+		require.Zero(t, m.waited["surge-0"])
+	})
 }
 
 func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
@@ -160,7 +179,7 @@ func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
 		m.noise = 2 * busyLag
 		m.run(300, neighbour)
 		m.run(100, neighbour, flood)
-		require.Less(t, m.done["flood"], 100*narrowest)
+		require.Less(t, m.done["flood"], 100*2*megabyte)
 		require.Zero(t, m.waited["neighbour"])
 
 		m.run(200, flood)

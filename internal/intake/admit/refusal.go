@@ -8,7 +8,8 @@
 //     can take its place at any moment, at the price of one more burst.
 //   - Fair shares. A [Gate] bounds the bytes in flight, and leaves room for
 //     everyone else however much one tenant sends. The intake's also keeps an
-//     overload outside: see [Gate.Pace].
+//     overload outside, by ranking requests against what their tenant usually
+//     sends, and giving each rank a window: see [Gate.Pace].
 //   - The node's memory. A [Guard] watches it, and turns away whoever fills it.
 //
 // docs/limits.md states what users can rely on.

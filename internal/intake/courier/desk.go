@@ -146,8 +146,8 @@ type ticket struct {
 
 // leave is called from the log's loop. While that waits, the node leads and follows nothing.
 func (t *ticket) leave() {
-	if t.memory.Drop(); t.fresh > 0 {
-		t.births.Drop()
+	if t.memory.Leave(); t.fresh > 0 {
+		t.births.Leave()
 	}
 }
 
