@@ -39,6 +39,8 @@ const (
 	Patience = 8 * time.Second
 
 	maxMessageBytes = 2 << 20
+	// So many open shipments are a rush.
+	rush = 256
 )
 
 // Network is the part of peer.Network that this package uses.
@@ -164,13 +166,14 @@ func (c *Courier) Open(s *Shipment, class Class) {
 	c.open++
 }
 
-// Send queues items. Only a shipment's first ones wait for the beat: the later have waited once already.
+// Send queues items. A shipment's later ones have waited for the beat once already, and do so again only
+// in a rush, when each would otherwise make messages and entries of its own.
 func (s *Shipment) Send(items []*Item) {
 	c := s.courier
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	prompt := s.sent || s.class == Backfill
-	if !prompt {
+	prompt := s.class == Backfill || s.sent && c.open <= rush
+	if !prompt && !s.sent {
 		s.hurry = c.tempo.departs(c.clock.Now(), c.clock.Mono(), c.open)
 		prompt = s.hurry
 	}
