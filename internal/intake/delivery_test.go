@@ -59,6 +59,21 @@ func TestRequestsShareMessages(t *testing.T) {
 	})
 }
 
+func TestInARushLabelsShareMessagesToo(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const requests, each = 1000, 8
+		c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 0, 0 })
+		for _, n := range c.nodes {
+			n.delay.Store(int64(300 * time.Millisecond))
+		}
+		for _, r := range c.crowd(requests, func(i int) response { return c.post("team", hosts("up", i*each, (i+1)*each, time.Now(), 1)) }) {
+			r.is(t, 204, "")
+		}
+		require.Less(t, c.traffic().messages, int64(requests/3))
+		c.expect("team", requests*each, 1)
+	})
+}
+
 func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheBeat(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const senders, each = 8, 200
