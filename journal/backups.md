@@ -17,6 +17,19 @@ historic series count as active for a while. The two ways were not timed against
 
 A trap on the way: Prometheus's generated protobuf code leaves out a value that equals 0, and -0 does, so it would have come back as 0. The restore encodes samples itself.
 
+## How long it takes
+
+One run (a9013d8), with everything on two cores of a shared machine: three nodes with 512 partitions and three copies, under `tidemark bench --scale 0.06`. That is 60 tenants and 300,000 series, with an hour of history.
+
+| | |
+|---|---|
+| The backup, under that load | 9 s for 131 MB, which is 2.0 bytes a point. The command itself used under a second of processor time. |
+| The load meanwhile | No write failed, no answer was marked or wrong, and no page was false or missed. Dashboard p99 was 341 ms in those 30 s, and 609 in the 30 before. |
+| The restore, onto two nodes with 64 partitions and one copy | 25 s for 66 million points. The command used 19 s of processor time, more than half of what there was. |
+| Comparing the two clusters | No difference in any tenant's limits or rules, nor in the count, least, greatest and sum of each metric and service over 66 million points. Three tenants' 1.3 million points were compared one by one. |
+
+So the command is the first bottleneck of a restore, at 3.6 million points for each second of its processor time. Nothing larger has been tried.
+
 ## A restore that deleted points
 
 Restoring into a cluster that is in use has a danger that the physical way does not: the backup's settings replace those in force. A reading of the code found that this included `retention_days`. If the retention had been raised

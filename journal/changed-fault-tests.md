@@ -31,6 +31,7 @@ two questions: was the old test really wrong, and is the new one as strict? Thos
 | Query: an overload is ten times the capacity, not five | **No** | **No**: the system changed, and the test now says how |
 | Alert simulation: health checks, short deaths, resolutions, a mended split | Yes | Yes, for what is promised |
 | `verify`: a fault that only some nodes took, a failed run settles | Yes | Yes |
+| `bench`: the agents' pool of connections | Yes | Yes |
 
 ## The heartbeat simulation
 
@@ -177,3 +178,8 @@ That is 17 s during the outage and for the other tenants, which had 26 s. Holds 
 By itself this did not notice holds of 11 or 12 s, which the old bound does. So the first fleet, the one that CI runs, is held to 26 s as well. A second reader agrees: for CI's fleet nothing was taken away, and the new check is made every second.
 
 With that, `TestFaults` passes with ten fleets. With twenty, the quick rolling restart as hosts die misses its 47 s by a millisecond, as it did before this review's fixes. No page is false. The limit stands, and the miss has not been traced.
+
+## The benchmark's pool
+
+**The old test was wrong.** Its agents shared 4,000 connections to each of three nodes, so behind a slow node their writes timed out without being sent, which no real agent's would. The false pages that followed [were traced](scale.md#tracing-the-false-pages) to that.
+One node may now have all 15,000. That asks more of a slow node, which gets the writes that it used to be spared. A second reader found it as strict: a write that does queue is still reported, and a false page still fails the run, whoever is to blame.

@@ -46,6 +46,14 @@ Backfill does not wait for turns, since that would leave an importer with four c
 The two runs before it had refusals at that moment too. The window's floor did not allow for the wait for turns, and now does (7ad93e4). With that, 24 nodes still had windows up to 55 s late there, after some seconds of refusals: a fleet that starts all at once has no usual rate yet, so all of it counts as a surge.
 And on 45 nodes an intake again fell silent at that moment. So the floor was not the whole cause.
 
+**Twelve nodes took turns,** though that is meant to begin at 16 leaders. An intake counted messages, and a leader gets one for each class of points, so a beat with the agents' points and the rules' could count 24.
+Turns then last while three quarters of 16 remain, which twelve always do. It now counts leaders (703a3f7). The gain is small, and hardly shown: with twelve nodes and a quarter of the stand-in on nine shared cores, write p50 was
+139, 117 and 112 ms before, and 107, 95 and 121 after, run alternately. In one more pair, one intake of the twelve was taking turns before and none after, but other work spoiled the times (85 and 374 ms).
+A pair on separate machines (367 and 167 ms) shows nothing either, as the first lost three times as much to steal.
+
+The wait for turns itself stays. Nearly every write needs several leaders, so it waits for nearly a whole round of turns, and only a common beat or more turns would shorten that. Both lost above, in processor time.
+A second request for 48 machines, of one core each, was refused too.
+
 ## A thousand nodes on one machine
 
 `tidemark bench --nodes 1000 --intakes N`, with `GOMAXPROCS=1` for the nodes that are no intakes. The beats that this part speaks of have since become turns.
@@ -128,7 +136,7 @@ No function stood out in the profiles. A third was system calls, and storing poi
 That may be what the burst above met, too, since its tenant is created just before. Loading the 15,000 rules takes 9 to 21 s here. On the one machine it had timed out, which we had put down to the catalog's design; it was the machine.
 
 **Idle,** an intake now beats only to leaders, and to a partition's followers once its leader has missed one. A new leader has its first beat a tick or two late, of the four that it allows. The intake also stops timing its processors while nobody writes,
-and the catalog's polls last longer. The catalog's nodes went from 4.5 to 6.4% of a core to under 4%. **Intakes went from 8% to between 4.9 and 6.1%, which still misses the aim of 5%.** What is left is 512 calls a second.
+and the catalog's polls last longer. The catalog's nodes went from 4.5 to 6.4% of a core to under 4%. **Intakes went from 8% to between 4.9 and 6.1%, which still misses the aim of 5%.** What is left is 512 calls a second. Two later clusters gave 4.7 to 6.2%. In a profile a quarter was system calls, a fifth the scheduler's wake-ups and a twentieth making the beats, so only fewer messages would help, and we left it.
 
 ### The three failures
 
@@ -136,9 +144,38 @@ and the catalog's polls last longer. The catalog's nodes went from 4.5 to 6.4% o
 
 **The first run failed, with 20 false pages.** It had an hour of history, on the seven machines, whose host was by then taking 10 of their 56 cores. The steady p99 was 821 ms. As the burst was about to begin, the intake on a machine that was losing half its time fell behind.
 Its 4,000 connections from the benchmark filled up, and further writes queued *inside the benchmark*, for up to 23 s: the intake timed 1,108 requests at over 10 s in the whole run, while the agents gave up on 36,931 in that phase. Its heartbeats went on, as it had read all that reached it.
-We infer that the pages were for points which had reached no node, and which [no watermark can cover](../docs/on-call.md). We did not trace those points. A load balancer that queues would do the same. The benchmark now counts such waits; its load is unchanged.
+We inferred that the pages were for points which had reached no node, and which [no watermark can cover](../docs/on-call.md). That run had not recorded enough to show it; [a later one did](#tracing-the-false-pages).
 
 The second run (7ad93e4) had the same flags but for a faster fill, the later fixes, and 15 machines where the first had seven. The machines probably did more than the fixes. It passed, with a steady p99 of 123 ms; [capacity](../docs/capacity.md#a-thousand-nodes) has its table.
+
+### Tracing the false pages
+
+Passing on twice the machines proved nothing about the failure. So the benchmark now keeps every attempt of a sender that is in trouble: when it began, when its headers were written to a connection, to which node, and what came back.
+For each false page it finds the hosts whose points were missing, and says whether a node could have known of them within the lateness. If in doubt it blames the system. The page fails the run either way.
+
+We then ran the same 1,000 nodes on seven machines, with the old pool (fc66da3, on the servers of 5593792) and 20 minutes of history. The hosts were calmer than before, so a real-time process took 35 to 65% of every core of one intake's machine,
+in slices of some milliseconds, for most of the run. That left it about the 3.4 cores that it had had in the failure. **It paged falsely 14 times, for seven hosts, and all seven have the same story:**
+
+| cart-0-82518, whose point was taken at 09:49:38.4 | To | Written to a connection | Ended |
+|---|---|---|---|
+| 09:49:38.6 | the slow intake | never | timed out after 5 s |
+| 09:49:53.6 | the slow intake | never | the same |
+| 09:50:09.6 | the slow intake | never | the same |
+| 09:50:25.4 | *the page, for the window that ended at 09:50:09.0* | | |
+| 09:50:26.8 | another | at once | 204 |
+
+Each was a Telegraf, which gives up after 5 s and waits 10 or more, and the balancer had dealt it the slow intake three times running. Each time it waited out its 5 s for one of the pool's 4,000 connections to that node.
+No node saw a byte of those points until they were 18 to 54 s old, and the window over 15 s past. 436,511 writes had queued in the pool. The intake's machine had turned no connection away: its accept queue never overflowed.
+**The fault was the benchmark's.** The first run's 20 pages can't be traced now, but they came of the same queue under the same conditions. A real load balancer that queues would do the same, which [the on-call page](../docs/on-call.md#what-to-set) now says.
+
+A real agent has its own connection, and never waits for another's answer. One process can't keep 83,000, so a request now borrows an idle one or opens its own, and one slow node may have them all.
+
+**The first version of that was worse** (08fb372). It only took the bound off Go's transport, which dials for every request that finds no idle connection, and goes on dialling after the request has been given another. The surplus was closed,
+each closed one kept its port for a minute, and the machine had 16,000 ports. The benchmark then spent three of its four cores in the kernel looking for one, and sent almost nothing. We stopped that run in its third minute, without a verdict.
+The pool is now our own (a9013d8), and closes nothing that it could use. Against three stubs, one of which took 8 s over each write, it kept the whole stand-in going on 1.3 cores, with 13,600 connections to the slow one and no write queued.
+
+**The seven machines have not been run to the end with that pool.** We had given them back, and could not get them again. So the cause of those pages is known, but not how Tidemark fares when all those writes do reach so starved an intake.
+Three nodes on one machine, with a fifth of the load and one of them slowed, are no substitute: no write queued there with either pool, and no page was false.
 
 ## 30,000 tenants, 400,000 rules
 
