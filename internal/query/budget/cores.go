@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+
+	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
@@ -77,7 +79,18 @@ func (c *Cores) greed(a *account) int {
 	if c.halved >= c.sharedUntil {
 		return 0
 	}
-	return min(bits.Len64(uint64(max(0, a.lately+a.coming, c.modestly/2)/modest)), maxGreed)
+	all := c.modestly / 2
+	if trial.On(trial.NoCollectiveGreed) {
+		all = 0
+	}
+	return min(bits.Len64(uint64(max(0, a.lately+a.coming, all)/c.modest())), maxGreed)
+}
+
+func (c *Cores) modest() time.Duration {
+	if trial.On(trial.ModestByCores) {
+		return max(modest, time.Duration(c.count)*modest/10)
+	}
+	return modest
 }
 
 // NewCores returns a scheduler for a machine.
@@ -197,7 +210,7 @@ func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 		c.small--
 		return
 	}
-	if c.large--; j.account.lately+j.account.coming < modest {
+	if c.large--; j.account.lately+j.account.coming < c.modest() {
 		c.modestly += served
 	}
 	greed := c.greed(j.account)

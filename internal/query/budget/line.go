@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+
+	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
@@ -30,6 +32,7 @@ type line struct {
 	mu              sync.Mutex
 	inside, waiting int
 	busySince       time.Duration // when there was last nobody waiting
+	impatientUntil  time.Duration
 	rows            map[string][]*waiter
 }
 
@@ -83,8 +86,12 @@ func (l *line) join(tenant string) (*waiter, error) {
 	return w, nil
 }
 
+func (l *line) overrun() bool {
+	return l.waiting >= overrun || trial.On(trial.NewestFirst) && l.clock.Mono() < l.impatientUntil
+}
+
 func (l *line) patience() time.Duration {
-	if l.waiting < overrun {
+	if !l.overrun() {
 		return hopeless
 	}
 	return overdue
@@ -112,6 +119,9 @@ func (l *line) withdraw(tenant string, w *waiter) bool {
 	i := slices.Index(l.rows[tenant], w)
 	if i >= 0 {
 		l.remove(tenant, i)
+		if now := l.clock.Mono(); now-w.since > overdue {
+			l.impatientUntil = 2*now - w.since
+		}
 	}
 	return i >= 0
 }
@@ -132,7 +142,7 @@ func (l *line) next() (tenant string, i int) {
 			tenant, best = name, row
 		}
 	}
-	if l.waiting >= overrun && l.clock.Mono()-best[0].since > stale {
+	if l.overrun() && l.clock.Mono()-best[0].since > stale {
 		return tenant, len(best) - 1
 	}
 	return tenant, 0

@@ -3,6 +3,8 @@ package budget
 import (
 	"context"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
@@ -43,7 +45,7 @@ func (t *Turn) Pause() error {
 	switch now := c.clock.Mono(); {
 	case !t.holding || now-t.began-t.given >= turnLength:
 		return t.renew()
-	case t.level > 0 && now-t.paused >= slice && t.given < turnLength<<t.greed:
+	case t.level > 0 && !trial.On(trial.NoYield) && (t.greed > 0 || !trial.On(trial.OnlyGreedyGiveWay)) && now-t.paused >= slice && t.given < turnLength<<t.greed:
 		t.given += c.machine.GiveWay()
 		t.paused = c.clock.Mono()
 	}
@@ -57,9 +59,14 @@ func (t *Turn) End() { t.swap(false) }
 // both at once lets a job keep its core for as long as nobody has a better claim.
 func (t *Turn) swap(again bool) (now time.Duration) {
 	c, wanted := t.job.cores, t.given
+	var taken time.Duration
 	if t.offProcessor != nil {
+		taken = max(0, t.offProcessor()-t.given)
 		// Time that was taken counts for less than time that was given: some is taken even on an idle machine.
-		wanted += max(0, t.offProcessor()-t.given-slice) / 4
+		wanted += max(0, taken-slice) / 4
+		if trial.On(trial.NoYield) {
+			wanted *= 4
+		}
 		t.offProcessor = nil
 	}
 	if t.holding && t.level > 0 && c.machine.Crowded() {
@@ -68,12 +75,15 @@ func (t *Turn) swap(again bool) (now time.Duration) {
 	if t.alarm != nil {
 		t.alarm.Stop()
 	}
+	if !trial.On(trial.ProcessorTime) {
+		taken = 0
+	}
 	now = c.clock.Mono()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forget(now)
 	if t.holding {
-		c.release(t, now-t.began-t.given, wanted)
+		c.release(t, max(0, now-t.began-t.given-taken), wanted)
 	}
 	if t.holding = false; again {
 		c.enqueue(t)
@@ -95,7 +105,7 @@ func (t *Turn) renew() error {
 		t.withdraw()
 		return context.Cause(t.ctx)
 	}
-	if t.level > 0 && t.greed > 0 {
+	if t.level > 0 && (t.greed > 0 || trial.On(trial.ProcessorTime)) {
 		t.offProcessor = c.machine.Watch()
 	}
 	if t.job.limit > 0 {

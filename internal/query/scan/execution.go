@@ -16,6 +16,8 @@ import (
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
+
+	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
@@ -174,7 +176,11 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	s.next.Store(int64(first.at))
 	turns := s.set.Len() / (2 * s.claim)
 	x.job.Expect(turns)
-	for range min(x.cfg.Cores.Count(), (turns+turnsPerWorker-1)/turnsPerWorker) - 1 {
+	workers := (turns + turnsPerWorker - 1) / turnsPerWorker
+	if trial.On(trial.FewerWorkers) {
+		workers = int(math.Sqrt(float64(turns)))
+	}
+	for range min(x.cfg.Cores.Count(), workers) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
 		group.Go(func() error { return (&worker{sweep: s, visitor: v}).run(ctx) })
