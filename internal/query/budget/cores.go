@@ -87,8 +87,11 @@ func (c *Cores) greed(a *account) int {
 }
 
 func (c *Cores) modest() time.Duration {
+	if trial.On(trial.MoreModest) {
+		return max(modest, time.Duration(c.count)*modest/4)
+	}
 	if trial.On(trial.ModestByCores) {
-		return max(modest, time.Duration(c.count)*modest/10)
+		return max(modest, time.Duration(c.count)*modest/8)
 	}
 	return modest
 }

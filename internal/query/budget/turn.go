@@ -45,7 +45,7 @@ func (t *Turn) Pause() error {
 	switch now := c.clock.Mono(); {
 	case !t.holding || now-t.began-t.given >= turnLength:
 		return t.renew()
-	case t.level > 0 && !trial.On(trial.NoYield) && (t.greed > 0 || !trial.On(trial.OnlyGreedyGiveWay)) && now-t.paused >= slice && t.given < turnLength<<t.greed:
+	case t.level > 0 && !trial.On(trial.NoYield) && (t.greed > 0 || t.level > 2 || !trial.On(trial.OnlyGreedyGiveWay)) && now-t.paused >= slice && t.given < turnLength<<t.greed:
 		t.given += c.machine.GiveWay()
 		t.paused = c.clock.Mono()
 	}

@@ -15,41 +15,44 @@ func (s *Slider) extrapolate(row []float64) error {
 	}
 	// Resets are found once for the series, not once for each window that has them.
 	resets := s.indexes[:0]
-	for i := 1; counter && i < len(v); i++ {
+	for i := max(1, s.rising); counter && i < len(v); i++ {
 		if v[i] < v[i-1] {
 			resets = append(resets, int32(i))
 		}
 	}
 	resets = append(resets, math.MaxInt32)
 	if s.indexes = resets; len(resets) > maxEffort/len(row) {
+		s.bound()
 		if err := s.spend(1); err != nil {
 			return err
 		}
 	}
 
+	lo, hi := 0, 0
 	for i := 0; i < len(row); i++ {
-		if s.summed {
-			if i = s.steady(row, i, resets[0], float64(width)/per); i == len(row) {
-				break
-			}
-		}
-		b, end := s.bounds[i], s.grid.At(i)-s.window.Offset
-		if b.hi-b.lo < 2 {
+		end, was := s.grid.At(i)-s.window.Offset, hi
+		if lo, hi = past(t, lo, end-width), past(t, hi, end); hi-lo < 2 {
 			row[i] = Absent()
 			continue
 		}
-		first, toZero := v[b.lo], math.Inf(1)
-		rise := v[b.hi-1] - first
-		for resets[0] <= b.lo {
+		for int(resets[0]) <= lo {
 			resets = resets[1:]
 		}
-		for r := 0; resets[r] < b.hi; r++ {
+		if stride := hi - was; s.summed && hi <= int(resets[0]) {
+			if n := s.steady(row[i:], end, lo, hi-1, stride, int(resets[0]), float64(width)/per); n > 0 {
+				i, lo, hi = i+n-1, lo+(n-1)*stride, hi+(n-1)*stride
+				continue
+			}
+		}
+		first, toZero := v[lo], math.Inf(1)
+		rise := v[hi-1] - first
+		for r := 0; int(resets[r]) < hi; r++ {
 			rise += v[resets[r]-1]
 		}
 		if counter && first >= 0 && first < 2*rise {
 			toZero = first / rise
 		}
-		row[i] = rise * (stretch(t[b.lo]-(end-width), t[b.hi-1]-t[b.lo], end-t[b.hi-1], b.hi-b.lo-1, toZero) / per)
+		row[i] = rise * (stretch(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], hi-lo-1, toZero) / per)
 	}
 	return nil
 }
@@ -58,7 +61,7 @@ func (s *Slider) extrapolate(row []float64) error {
 // times before, between and after the points. A series that seems to start or
 // stop inside is carried half a gap. A counter is not carried back below zero,
 // which it would reach after toZero times the points' span.
-func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int32, toZero float64) float64 {
+func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float64) float64 {
 	before, span, after := seconds(beforeMillis), seconds(spanMillis), seconds(afterMillis)
 	gap := span / float64(gaps)
 	if before >= gap*1.1 {
@@ -73,24 +76,29 @@ func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int32, toZero flo
 	return (span + before + after) / span
 }
 
-// steady fills the row from step i on for as long as the windows are of the usual
-// kind, and returns the first step that is not. They end before the next reset,
-// are far from zero, and have points near both ends, so the stretch is just their
-// width over their points' span: one division in place of six.
-func (s *Slider) steady(row []float64, i int, nextReset int32, scale float64) int {
-	t, v, all := s.t, s.v[:len(s.t)], s.bounds[:len(row)]
-	width, step, end := s.window.Range, s.grid.Step, s.grid.At(i)-s.window.Offset
-	for ; i < len(row); i, end = i+1, end+step {
-		lo, last := int(all[i].lo), int(all[i].hi)-1
-		if last <= lo || last >= int(nextReset) {
-			break
-		}
-		span, after, rise := t[last]-t[lo], end-t[last], v[last]-v[lo]
-		// A sixteenth of a gap is safely less than the tenth that stretch allows.
-		if max(after, width-span-after)*int64(last-lo) > span+span>>4 || !(v[lo] >= 2*rise) {
-			break
-		}
-		row[i] = rise * (scale / float64(span))
+// steady fills the row for as long as the windows are of the usual kind, and counts
+// those steps. The first has the points from lo to last, and each next one is stride
+// points on. They end before the next reset, are far from zero, and have points near both ends,
+// so the stretch is just their width over their points' span: one division in place of six.
+func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset int, scale float64) int {
+	n := min(nextReset, len(s.t)-1) - last
+	if lo == 0 || n <= 0 {
+		return 0
 	}
-	return i
+	earlier, firstT, firstV := s.t[lo-1:][:n], s.t[lo:][:n], s.v[lo:][:n]
+	later, lastT, lastV := s.t[last+1:][:n], s.t[last:][:n], s.v[last:][:n]
+	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
+	// the tenth that stretch allows. The span is then at least the width less two such distances.
+	width, step := s.window.Range, s.grid.Step
+	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))
+	for i, j := 0, 0; ; i, j, end = i+1, j+stride, end+step {
+		if i >= len(row) || uint(j) >= uint(n) {
+			return i
+		}
+		start, rise := end-width, lastV[j]-firstV[j]
+		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
+			return i
+		}
+		row[i] = rise * (scale / float64(lastT[j]-firstT[j]))
+	}
 }

@@ -40,6 +40,10 @@ func (w Window) KeepsName() bool {
 	return w.Func == Latest || w.Func == "last_over_time" || w.Func == "first_over_time"
 }
 
+func (w Window) extrapolates() bool {
+	return w.Func == "rate" || w.Func == "increase" || w.Func == "delta"
+}
+
 // Valid reports whether a Slider can run the window.
 func (w Window) Valid() bool {
 	if w.Func == Latest {
@@ -84,7 +88,8 @@ type Slider struct {
 
 	t      []int64
 	v      []float64
-	bounds []bounds // for each step
+	rising int
+	bounds []bounds // for each step, unless the window extrapolates
 	effort int
 
 	indexes  []int32
@@ -107,29 +112,33 @@ func NewSlider(p *Pipeline) *Slider {
 // Slide fills row from a series' points, which it may change. It returns the
 // effort taken, in units of about one point read.
 func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err error) {
+	s.rising = rising(v)
 	if !s.window.LooksBack() {
-		t, v = withoutMarkers(t, v)
+		t, v = withoutMarkers(t, v, s.rising)
 	}
 	s.t, s.v, s.effort = t, v, len(row)
-	lo, hi, end := 0, 0, s.grid.Start-s.window.Offset
-	all, width, step := s.bounds, s.window.Range, s.grid.Step
-	for i := range all {
-		for hi < len(t) && t[hi] <= end {
-			hi++
-		}
-		for lo < hi && t[lo] <= end-width {
-			lo++
-		}
-		all[i] = bounds{int32(lo), int32(hi)}
-		end += step
+	if !s.window.extrapolates() {
+		s.bound()
 	}
 	err = s.loop(s, row)
 	return s.effort, err
 }
 
-// withoutMarkers drops staleness markers, which no range function sees.
-func withoutMarkers(t []int64, v []float64) ([]int64, []float64) {
-	n := 0
+// rising counts the first values that never fall. For most counters that is all of
+// them, and spares the searches for resets and for staleness markers.
+func rising(v []float64) int {
+	before := math.Inf(-1)
+	for i, next := range v {
+		if !(next >= before) {
+			return i
+		}
+		before = next
+	}
+	return len(v)
+}
+
+// withoutMarkers drops staleness markers, which no range function sees. There is none before n.
+func withoutMarkers(t []int64, v []float64, n int) ([]int64, []float64) {
 	for n < len(v) && Present(v[n]) {
 		n++
 	}
@@ -140,6 +149,25 @@ func withoutMarkers(t []int64, v []float64) ([]int64, []float64) {
 		}
 	}
 	return t[:n], v[:n]
+}
+
+// bound finds the points of every window.
+func (s *Slider) bound() {
+	t, lo, hi, end := s.t, 0, 0, s.grid.Start-s.window.Offset
+	all, width, step := s.bounds, s.window.Range, s.grid.Step
+	for i := range all {
+		hi, lo = past(t, hi, end), past(t, lo, end-width)
+		all[i] = bounds{int32(lo), int32(hi)}
+		end += step
+	}
+}
+
+// past moves i on to the first point after a time.
+func past(t []int64, i int, at int64) int {
+	for uint(i) < uint(len(t)) && t[i] <= at {
+		i++
+	}
+	return i
 }
 
 // spend accounts for a loop that goes through every window in full.
