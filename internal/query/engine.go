@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/query/trial"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
 	"github.com/harborlight/tidemark/internal/series"
@@ -158,11 +155,6 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 		r.lease.Release()
 	}
 	stats := r.finish()
-	if !o.Background && stats.Total > 40*time.Millisecond && len(stats.Calls) > 0 {
-		c := slices.MaxFunc(stats.Calls, func(a, b CallStats) int { return cmp.Compare(a.Took, b.Took) })
-		trial.Note(fmt.Sprintf("%.4s s%d t%d p%d q%d f%d n%d/%s| s%d b%d q%d u%d", id[max(0, len(id)-3):], stats.Series, stats.Total.Milliseconds(), stats.Probe.Milliseconds(), stats.Queue.Milliseconds(), stats.Fetch.Milliseconds(),
-			len(stats.Calls), stats.Calls[len(stats.Calls)-1].Why[:1], c.Series, c.Behind.Milliseconds(), c.Queued.Milliseconds(), c.Busy.Milliseconds()))
-	}
 	e.metrics.observe(o, r.coverage, stats, err)
 	return r.coverage, stats, err
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/scan"
-
-	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 // enter probes, passes the door and takes a seat. The probe comes first, so that queries
@@ -64,9 +62,6 @@ func (r *read) queue(enter func() (func(), error)) (func(), error) {
 // Meanwhile its seat is free for a small query.
 func (r *read) lineUp(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
 	cost := r.costs.recall(shapeOf(r.id, tasks))
-	if r.options.Background && trial.On(trial.RulesLineUp) && budget.Large(cost) {
-		return r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, "/"+r.id, cost, func() {}) })
-	}
 	if r.options.Background || !budget.Large(cost) {
 		return func() {}, nil
 	}

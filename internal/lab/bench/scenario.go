@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,8 +94,7 @@ type step struct {
 func planScenarios(o options) (plan []step, err error) {
 	all := scenarios()
 	for _, word := range o.scenarios {
-		plain, _, _ := strings.Cut(word, "@")
-		name, arg, _ := strings.Cut(plain, "=")
+		name, arg, _ := strings.Cut(word, "=")
 		i := slices.IndexFunc(all, func(s scenario) bool { return s.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no scenario %q; these are:\n%s", name, describeScenarios())
@@ -137,9 +135,6 @@ type act struct {
 }
 
 func (r *run) play(ctx context.Context, s step) (err error) {
-	if _, switches, ok := strings.Cut(s.name, "@"); ok {
-		_ = os.WriteFile(os.Getenv("TIDEMARK_TRIAL"), []byte(switches), 0o600)
-	}
 	p := &phase{Name: s.name, fault: s.needs&fault != 0, Figures: map[string]float64{}}
 	if s.needs&noisy != 0 {
 		if p.sharing, err = r.neighbours(ctx, r.noisyTenant(s.culprit).ID); err != nil {

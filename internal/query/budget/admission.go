@@ -52,10 +52,10 @@ func NewAdmission(c clock.Clock, m Machine) *Admission {
 // Enter waits at the door, and returns a function that makes room for the next query. That happens
 // by itself if this one turns out to be waiting for something other than a processor.
 func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err error) {
-	if err := a.door.enter(ctx, tenant, func() {}); err != nil {
+	leave, err := a.door.enter(ctx, tenant, func() {})
+	if err != nil {
 		return nil, err
 	}
-	leave := sync.OnceFunc(a.door.leave)
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(glance, func() {
 		defer leave()
@@ -80,12 +80,13 @@ func Large(cost time.Duration) bool { return cost == 0 || cost >= large }
 func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Duration, beforeWaiting func()) (leave func(), err error) {
 	key := size{tenant, (bits.Len64(uint64(cost/large)) + 2) / 3}
 	l := a.use(key)
-	if err := l.enter(ctx, tenant, beforeWaiting); err != nil {
+	leaveLine, err := l.enter(ctx, tenant, beforeWaiting)
+	if err != nil {
 		a.drop(key)
 		return nil, err
 	}
 	return sync.OnceFunc(func() {
-		l.leave()
+		leaveLine()
 		a.drop(key)
 	}), nil
 }

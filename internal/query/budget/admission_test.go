@@ -112,6 +112,30 @@ func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
 	}
 }
 
+// There is room for 240 queries in a minute. The line never gets long, since its clients give up after 10 s.
+func TestClientsThatGiveUpDoNotWasteTheLinesTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := budget.NewAdmission(clock.System(), budget.Spare(8))
+		var answered atomic.Int64
+		var queries sync.WaitGroup
+		for range 1200 {
+			queries.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				if leave, err := a.EnterLarge(ctx, "t", time.Second, nothing); err == nil {
+					defer leave()
+					if clock.Sleep(ctx, 500*time.Millisecond) {
+						answered.Add(1)
+					}
+				}
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		queries.Wait()
+		require.Greater(t, int(answered.Load()), 220)
+	})
+}
+
 func TestTheDoorIsFairAndNarrowOnlyWhileProcessorsAreShort(t *testing.T) {
 	for crowded, want := range map[bool]time.Duration{false: 5 * time.Millisecond, true: 40 * time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {

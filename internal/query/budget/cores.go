@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-
-	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
@@ -22,40 +20,20 @@ const (
 
 	// halfLife is how fast the time that a tenant has had is forgotten.
 	halfLife = 2 * time.Second
-	// company is for how long after two tenants have used a node it counts as shared.
-	company = time.Minute
-	// A tenant's greed rises by one when that time reaches modest, and at each doubling of it.
-	modest   = 400 * time.Millisecond
-	maxGreed = 3
-	// restFactor is how many times as long as others wanted a core it then rests, at a greed of one. Each more doubles that.
-	restFactor = 16
-
-	// maxRest bounds a rest. The last core's is so short that large jobs still
-	// get on where other programs leave nothing to spare.
-	maxRest, maxLastRest = 50 * time.Millisecond, 12 * turnLength
 )
 
 // Cores hands out turns on the processors. When one is free it goes to dashboards
 // before background work; among those to the tenant that has had least lately; and among
 // a tenant's jobs to a small one.
-//
-// Writes, the log and other programs take no turns. So a large job gives way to them
-// several times in each of its own, and if any took up the offer, that core then rests: for
-// longer the more they took, and the greedier the tenant. Large jobs thus have all of an
-// idle machine, and of a busy one what nobody else wants.
 type Cores struct {
 	clock   clock.Clock
 	machine Machine
 
-	mu                     sync.Mutex
-	count                  int
-	small, large           int               // turns under way
-	resting                [maxGreed + 1]int // cores, by the greed of the turn before
+	mu sync.Mutex
+	restraint
+	small, large           int // turns under way
 	jobs                   uint64
-	lastTenant             string
-	sharedUntil            time.Duration
 	halved                 time.Duration
-	modestly               time.Duration // what the large turns of modest tenants have had lately
 	dashboards, background class
 }
 
@@ -71,29 +49,6 @@ type account struct {
 	lately time.Duration
 	coming time.Duration // what its jobs are expected to need yet
 	queue  queue
-}
-
-// greed includes work that is yet to come, so that a flood is one from its start.
-// An overload by many modest tenants counts against them all. Nobody is greedy who is alone.
-func (c *Cores) greed(a *account) int {
-	if c.halved >= c.sharedUntil {
-		return 0
-	}
-	all := c.modestly / 2
-	if trial.On(trial.NoCollectiveGreed) {
-		all = 0
-	}
-	return min(bits.Len64(uint64(max(0, a.lately+a.coming, all)/c.modest())), maxGreed)
-}
-
-func (c *Cores) modest() time.Duration {
-	if trial.On(trial.MoreModest) {
-		return max(modest, time.Duration(c.count)*modest/4)
-	}
-	if trial.On(trial.ModestByCores) {
-		return max(modest, time.Duration(c.count)*modest/8)
-	}
-	return modest
 }
 
 // NewCores returns a scheduler for a machine.
@@ -131,10 +86,7 @@ func (c *Cores) Open(tenant string, background bool) *Job {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forget(c.clock.Mono())
-	if c.jobs > 0 && tenant != c.lastTenant {
-		c.sharedUntil = c.halved + company
-	}
-	c.lastTenant = tenant
+	c.meet(tenant)
 	if j.account = j.class.accounts[tenant]; j.account == nil {
 		j.account = &account{}
 		j.class.accounts[tenant] = j.account
@@ -151,16 +103,14 @@ func (c *Cores) forget(now time.Duration) {
 		return
 	}
 	c.halved += halvings * halfLife
-	c.modestly >>= halvings
-	for _, cl := range c.classes() {
+	c.age(halvings)
+	for _, cl := range [...]*class{&c.dashboards, &c.background} {
 		maps.DeleteFunc(cl.accounts, func(_ string, a *account) bool {
 			a.lately >>= halvings
 			return a.jobs == 0 && a.lately < turnLength
 		})
 	}
 }
-
-func (c *Cores) classes() [2]*class { return [...]*class{&c.dashboards, &c.background} }
 
 // Limit, before the first turn, has f called if the turns take longer than d in all, even in the middle of one. 0 is no limit.
 func (j *Job) Limit(d time.Duration, f func()) { j.limit, j.overLimit = d, f }
@@ -213,31 +163,15 @@ func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 		c.small--
 		return
 	}
-	if c.large--; j.account.lately+j.account.coming < c.modest() {
-		c.modestly += served
+	c.large--
+	if d, greed := c.rest(j.account, served, wanted); d > 0 {
+		time.AfterFunc(d, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.resting[greed]--
+			c.dispatch()
+		})
 	}
-	greed := c.greed(j.account)
-	rest := min(wanted*time.Duration(1<<greed/2*restFactor), maxRest)
-	if rest == 0 {
-		return
-	}
-	if c.resting[greed]++; c.restingFor(greed) >= c.count {
-		rest = min(rest, maxLastRest)
-	}
-	time.AfterFunc(rest, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.resting[greed]--
-		c.dispatch()
-	})
-}
-
-// restingFor counts the cores that a tenant can't have. It need not wait out the rests of greedier ones.
-func (c *Cores) restingFor(greed int) (n int) {
-	for _, cores := range c.resting[:greed+1] {
-		n += cores
-	}
-	return n
 }
 
 // dispatch hands out the free cores.
@@ -267,16 +201,16 @@ func (c *Cores) next(cl *class) (best *Turn) {
 	return best
 }
 
-// hasRoom lets a small turn begin beside large ones, which are about to give way.
+// hasRoom lets a small turn begin beside large ones, which will soon be over.
 func (c *Cores) hasRoom(t *Turn) bool {
-	return t.level == 0 || c.small+c.large+c.restingFor(c.greed(t.job.account)) < c.count
+	return t.level == 0 || c.small+c.large+c.restingFor(t.job.account) < c.count
 }
 
 // grant charges a whole turn in advance, so that cores that fall free together
 // do not all go to one tenant. release makes up the difference.
 func (c *Cores) grant(t *Turn) {
 	t.dequeue()
-	t.greed = c.greed(t.job.account)
+	t.greed, t.allowed = c.greed(t.job.account), t.job.limit-t.job.served
 	if t.job.charge(turnLength); t.level == 0 {
 		c.small++
 	} else {

@@ -29,7 +29,11 @@ func (m *machine) Cores() int    { return int(m.cores.Load()) }
 func (m *machine) Crowded() bool { return m.crowded.Load() }
 
 func (m *machine) Watch() func() time.Duration {
-	return func() time.Duration { return time.Duration(m.stolen.Load()) }
+	return func() time.Duration {
+		stolen := time.Duration(m.stolen.Load())
+		time.Sleep(stolen)
+		return stolen
+	}
 }
 
 func (m *machine) GiveWay() time.Duration {
@@ -130,12 +134,13 @@ func TestAFloodHasAllOfAnIdleMachineAndLittleOfABusyOne(t *testing.T) {
 			flood := n.flood("t", false, 64)
 			require.InDelta(t, 8, busy(flood)[0], 0.1, name)
 			makeBusy(n.machine, true)
-			require.Greater(t, busy(flood)[0], 4.0, "alone, it takes no rests")
+			slowdown := 1 + time.Duration(n.stolen.Load())/time.Millisecond
+			require.Greater(t, busy(flood)[0], 4/float64(slowdown), "alone, it takes no rests")
 			n.Open("neighbour", false).Close()
 			require.InDelta(t, 0.3, busy(flood)[0], 0.2, name)
 
 			require.Equal(t, step, n.work("t", false, 1, &meter{}), "its own small queries are not held back")
-			require.Less(t, n.work("neighbour", false, 400, &meter{}), 2*400*step, "and others' large ones take no rests")
+			require.Less(t, n.work("neighbour", false, 400, &meter{}), slowdown*2*400*step, "and others' large ones take no rests")
 
 			makeBusy(n.machine, false)
 			time.Sleep(50 * time.Millisecond)
@@ -154,6 +159,31 @@ func TestAHugeJobRestsFromItsStartAndCountsNoLongerThanItRuns(t *testing.T) {
 		huge.Close()
 		time.Sleep(time.Second)
 		require.Equal(t, 100*step, n.work("t", false, 100, &meter{}))
+	})
+}
+
+func TestOnALargeNodeALargeQueryEverySecondIsNoFlood(t *testing.T) {
+	withCores(t, 32, func(n node) {
+		n.crowded.Store(true)
+		n.Open("neighbour", false).Close()
+		for range 10 {
+			require.Equal(t, 1000*step, n.work("t", false, 1000, &meter{}))
+			time.Sleep(time.Second - 1000*step)
+		}
+	})
+}
+
+func TestTimeOffTheProcessorIsNotAJobsOwn(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		n.stolen.Store(int64(time.Second))
+		job := n.Open("t", true)
+		job.Expect(100)
+		turn, err := job.Begin(n.ctx)
+		require.NoError(t, err)
+		time.Sleep(step)
+		turn.End()
+		served, _ := job.Close()
+		require.Equal(t, step, served)
 	})
 }
 

@@ -7,16 +7,14 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-
-	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
-	// A line shorter than overrun may be only so many clients that each wait for their answer. It is served
+	// A line shorter than longLine may be only so many clients that each wait for their answer. It is served
 	// in order, since putting the newest first would starve the rest. A newcomer has only the hopeless refused.
-	overrun, hopeless = 256, 20 * time.Second
-	// In a longer one, a tenant whose oldest query has waited for stale has its newest served first, so that
-	// some answers are prompt, and not all late. From overdue on, a newcomer has it refused.
+	longLine, hopeless = 256, 20 * time.Second
+	// A longer one is overrun, as is one whose clients have lately given up. There a tenant whose oldest query has waited
+	// for stale has its newest served first, so that some answers are prompt, and not all late. From overdue on, a newcomer has it refused.
 	stale, overdue = 250 * time.Millisecond, 2 * time.Second
 	// A line holds so many queries of one tenant, and in all.
 	longestRow, longestLine = 512, 4096
@@ -41,23 +39,47 @@ type waiter struct {
 	called chan error
 }
 
-// enter waits for a place. Unless it fails, leave must follow.
-func (l *line) enter(ctx context.Context, tenant string, beforeWaiting func()) error {
+// enter waits for a place, and returns the function that leaves it, which may be called again.
+func (l *line) enter(ctx context.Context, tenant string, beforeWaiting func()) (leave func(), err error) {
 	w, err := l.join(tenant)
-	if w == nil {
-		return err
+	if err != nil {
+		return nil, err
+	} else if w == nil {
+		return sync.OnceFunc(l.leave), nil
 	}
 	beforeWaiting()
 	select {
-	case err := <-w.called:
-		return err
+	case err = <-w.called:
 	case <-ctx.Done():
 		if !l.withdraw(tenant, w) && <-w.called == nil {
 			l.leave()
 		}
-		return context.Cause(ctx)
+		l.abandonedAfter(l.clock.Mono() - w.since)
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	waited := l.clock.Mono() - w.since
+	return sync.OnceFunc(func() {
+		// In a line served in order, it is here that clients give up: each one's place goes to the next, whose time is all but up too.
+		if ctx.Err() != nil {
+			l.abandonedAfter(waited)
+		}
+		l.leave()
+	}), nil
+}
+
+// abandonedAfter notes that a client has given up a query that had waited so long.
+func (l *line) abandonedAfter(waited time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if waited > overdue {
+		l.impatientUntil = l.clock.Mono() + waited
 	}
 }
+
+func (l *line) overrun() bool { return l.waiting >= longLine || l.clock.Mono() < l.impatientUntil }
 
 func (l *line) join(tenant string) (*waiter, error) {
 	room := l.room()
@@ -86,15 +108,11 @@ func (l *line) join(tenant string) (*waiter, error) {
 	return w, nil
 }
 
-func (l *line) overrun() bool {
-	return l.waiting >= overrun || trial.On(trial.NewestFirst) && l.clock.Mono() < l.impatientUntil
-}
-
 func (l *line) patience() time.Duration {
-	if !l.overrun() {
-		return hopeless
+	if l.overrun() {
+		return overdue
 	}
-	return overdue
+	return hopeless
 }
 
 func (l *line) swamped() bool {
@@ -119,9 +137,6 @@ func (l *line) withdraw(tenant string, w *waiter) bool {
 	i := slices.Index(l.rows[tenant], w)
 	if i >= 0 {
 		l.remove(tenant, i)
-		if now := l.clock.Mono(); now-w.since > overdue {
-			l.impatientUntil = 2*now - w.since
-		}
 	}
 	return i >= 0
 }

@@ -3,14 +3,14 @@ package budget
 import (
 	"context"
 	"time"
-
-	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
 	turnLength = time.Millisecond
-	// slice is how long a large job runs before it gives way.
+	// slice is how long a turn that gives way runs before it does.
 	slice = turnLength / 8
+	// From longLevel, which is 32 turns, a modest tenant's job gives way too.
+	longLevel = 3
 )
 
 // Turn is one goroutine's claim to a core, for one turn after another.
@@ -20,16 +20,16 @@ type Turn struct {
 	granted chan struct{}
 
 	// Guarded by the Cores' lock while the turn is in a queue:
-	level int // rises each time the job's size has quadrupled; 0 is small
-	greed int
-	index int // in its account's queue; -1 once out of it
+	level   int // rises each time the job's size has quadrupled; 0 is small
+	greed   int
+	allowed time.Duration // what is left of the job's limit
+	index   int           // in its account's queue; -1 once out of it
 
 	holding       bool
-	allowed       time.Duration // what is left of the job's limit
-	alarm         *time.Timer
 	began, paused time.Duration
 	given         time.Duration        // to other threads, since it began
-	offProcessor  func() time.Duration // nil unless the turn may be followed by a rest
+	offProcessor  func() time.Duration // nil for a small turn
+	alarm         *time.Timer          // nil without a limit
 }
 
 // Begin waits for a core. End must follow, and does nothing if Begin has failed.
@@ -45,50 +45,55 @@ func (t *Turn) Pause() error {
 	switch now := c.clock.Mono(); {
 	case !t.holding || now-t.began-t.given >= turnLength:
 		return t.renew()
-	case t.level > 0 && !trial.On(trial.NoYield) && (t.greed > 0 || t.level > 2 || !trial.On(trial.OnlyGreedyGiveWay)) && now-t.paused >= slice && t.given < turnLength<<t.greed:
+	case t.givesWay() && now-t.paused >= slice && t.given < turnLength<<t.greed:
 		t.given += c.machine.GiveWay()
 		t.paused = c.clock.Mono()
 	}
 	return nil
 }
 
+func (t *Turn) givesWay() bool { return t.level >= longLevel || t.level > 0 && t.greed > 0 }
+
 // End gives the core back.
 func (t *Turn) End() { t.swap(false) }
+
+// tally says for how long the turn has worked, and for how long others wanted its core.
+func (t *Turn) tally() (served, wanted time.Duration) {
+	c := t.job.cores
+	if t.alarm != nil {
+		t.alarm.Stop()
+	}
+	if t.offProcessor == nil {
+		return c.clock.Mono() - t.began, 0
+	}
+	off := max(t.offProcessor(), t.given)
+	t.offProcessor = nil
+	// Time that was taken counts for less than time that was given: some is taken even on an idle machine.
+	wanted = t.given + max(0, off-t.given-slice)/4
+	if t.greed > 0 && c.machine.Crowded() {
+		wanted += turnLength
+	}
+	return max(0, c.clock.Mono()-t.began-off), wanted
+}
 
 // swap gives back the core, if the turn has one, and may ask for another. Doing
 // both at once lets a job keep its core for as long as nobody has a better claim.
 func (t *Turn) swap(again bool) (now time.Duration) {
-	c, wanted := t.job.cores, t.given
-	var taken time.Duration
-	if t.offProcessor != nil {
-		taken = max(0, t.offProcessor()-t.given)
-		// Time that was taken counts for less than time that was given: some is taken even on an idle machine.
-		wanted += max(0, taken-slice) / 4
-		if trial.On(trial.NoYield) {
-			wanted *= 4
-		}
-		t.offProcessor = nil
+	var served, wanted time.Duration
+	if t.holding {
+		served, wanted = t.tally()
 	}
-	if t.holding && t.level > 0 && c.machine.Crowded() {
-		wanted += turnLength
-	}
-	if t.alarm != nil {
-		t.alarm.Stop()
-	}
-	if !trial.On(trial.ProcessorTime) {
-		taken = 0
-	}
+	c := t.job.cores
 	now = c.clock.Mono()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.forget(now)
 	if t.holding {
-		c.release(t, max(0, now-t.began-t.given-taken), wanted)
+		c.release(t, served, wanted)
 	}
 	if t.holding = false; again {
 		c.enqueue(t)
 	}
-	t.allowed = t.job.limit - t.job.served
 	c.dispatch()
 	return now
 }
@@ -105,13 +110,13 @@ func (t *Turn) renew() error {
 		t.withdraw()
 		return context.Cause(t.ctx)
 	}
-	if t.level > 0 && (t.greed > 0 || trial.On(trial.ProcessorTime)) {
+	now := c.clock.Mono()
+	if t.level > 0 {
 		t.offProcessor = c.machine.Watch()
 	}
 	if t.job.limit > 0 {
 		t.alarm = time.AfterFunc(t.allowed, t.job.overLimit)
 	}
-	now := c.clock.Mono()
 	t.holding, t.began, t.paused, t.given = true, now, now, 0
 	t.job.waited.Add(int64(now - asked))
 	return nil

@@ -118,30 +118,32 @@ func (r *run[R]) assign(partitions []series.Partition, tried []peer.ID, why Why)
 // cover pursues some calls side by side.
 func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []series.Partition, tried []peer.ID) Result[R] {
 	all := Result[R]{Unserved: unserved}
+	field := field{calls: len(calls)}
 	if len(calls) == 1 {
-		all.add(r.pursue(ctx, calls[0], tried))
+		all.add(r.pursue(ctx, calls[0], tried, &field))
 		return all
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan Result[R], len(calls))
 	for _, c := range calls {
-		go func() { results <- r.pursue(ctx, c, tried) }()
+		go func() { results <- r.pursue(ctx, c, tried, &field) }()
 	}
 	for range calls {
 		if all.add(<-results); all.Err != nil {
 			break
 		}
+		field.ended.Add(1)
 	}
 	return all
 }
 
 // pursue makes a call, hedges it if need be, and covers elsewhere what it leaves unserved.
-func (r *run[R]) pursue(ctx context.Context, c Call, tried []peer.ID) Result[R] {
+func (r *run[R]) pursue(ctx context.Context, c Call, tried []peer.ID, f *field) Result[R] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tried = append(slices.Clip(tried), c.Node)
-	own, hedge := r.race(ctx, c, tried)
+	own, hedge := r.race(ctx, c, tried, f)
 	switch {
 	case own.Err != nil || len(own.Unserved) == 0:
 		return own
@@ -156,7 +158,7 @@ func (r *run[R]) pursue(ctx context.Context, c Call, tried []peer.ID) Result[R] 
 
 // race returns the call's result, or a whole one of its hedge if that comes first.
 // If there is a hedge that has not won, the function waits for its result.
-func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R], hedge func() Result[R]) {
+func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID, f *field) (_ Result[R], hedge func() Result[R]) {
 	began, cost := r.cfg.Clock.Mono(), r.job.Cost*time.Duration(len(c.Partitions))/time.Duration(r.partitions)
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
@@ -179,7 +181,7 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID) (_ Result[R]
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
 			look.Reset(nextLook(elapsed, r.job.Patient) + r.crush)
-			if why, payer, price := r.reasonToHedge(cost, elapsed-r.crush, silence-r.crush, r.job.Patient); payer != nil && hedge == nil {
+			if why, payer, price := r.reasonToHedge(cost, f.lateness(elapsed-r.crush), silence-r.crush, r.job.Patient); payer != nil && hedge == nil {
 				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && payer.take(price) {
 					rival = make(chan Result[R], 1)
 					go func() { rival <- r.cover(ctx, calls, nil, tried) }()

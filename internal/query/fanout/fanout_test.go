@@ -139,6 +139,26 @@ func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
 	})
 }
 
+func TestOnlyAStragglerIsHedgedSoon(t *testing.T) {
+	for slowNodes, want := range map[peer.ID]bool{1: true, 2: true, 6: false} {
+		bubble.Test(t, func(t *testing.T) {
+			var hedged atomic.Bool
+			fanout.Run(t.Context(), newFanout(alive), job{
+				Survey: ring(6), Cost: 30 * time.Millisecond,
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+					if c.Why == fanout.Late {
+						hedged.Store(true)
+					} else if c.Node <= slowNodes {
+						wait(ctx, 200*time.Millisecond)
+					}
+					return c.Partitions, nil, nil
+				},
+			}, upTo(60))
+			require.Equal(t, want, hedged.Load(), slowNodes)
+		})
+	}
+}
+
 func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const jobs = 3000

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 	perCall, fewCalls = 100 * time.Microsecond, 16
 	// patientFactor stretches the waits of a job that nobody is watching.
 	patientFactor = 10
+	// togetherFactor stretches the wait for a call whose fellows are as late.
+	togetherFactor = 8
 )
 
 // Why says why a call was made.
@@ -38,6 +41,21 @@ func nextLook(elapsed time.Duration, patient bool) time.Duration {
 		return patientFactor * firstLook
 	}
 	return min(max(firstLook, elapsed/8), lostAfter/8)
+}
+
+// A field is calls that were made side by side.
+type field struct {
+	calls int
+	ended atomic.Int64
+}
+
+// lateness is how much of its time counts against one of them. While most are
+// out, it is the job that is slow and not a node, and a hedge would only add to the work.
+func (f *field) lateness(elapsed time.Duration) time.Duration {
+	if int(f.ended.Load()) < f.calls/2 {
+		return elapsed / togetherFactor
+	}
+	return elapsed
 }
 
 // reasonToHedge says whether a call that should cost so much is due a hedge, by

@@ -16,18 +16,14 @@ import (
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
-
-	"github.com/harborlight/tidemark/internal/query/trial"
 )
 
 const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
-	turnEffort = 60_000
+	turnEffort = 30_000
 	// A task's first turn is short, to learn soon whether it could use more cores.
 	firstEffort  = turnEffort / 4
 	seriesEffort = 50
-	// Each worker has a table to fill and merge, which fewer turns are not worth.
-	turnsPerWorker = 3
 
 	maxResults = peer.MaxBody - 1<<20
 )
@@ -152,7 +148,7 @@ type sweep struct {
 }
 
 // each shows every selected series to one of the visitors that it returns.
-// Work that outlasts its first turn is shared between as many cores as it can keep busy.
+// Work that outlasts its first turn is shared between several cores.
 func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func() V) ([]V, error) {
 	s := &sweep{execution: x}
 	defer func() {
@@ -176,11 +172,8 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	s.next.Store(int64(first.at))
 	turns := s.set.Len() / (2 * s.claim)
 	x.job.Expect(turns)
-	workers := (turns + turnsPerWorker - 1) / turnsPerWorker
-	if trial.On(trial.FewerWorkers) {
-		workers = int(math.Sqrt(float64(turns)))
-	}
-	for range min(x.cfg.Cores.Count(), workers) - 1 {
+	// Each worker has a table to fill and merge, so n of them take about n + turns/n.
+	for range min(x.cfg.Cores.Count(), int(math.Sqrt(float64(turns)))) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
 		group.Go(func() error { return (&worker{sweep: s, visitor: v}).run(ctx) })

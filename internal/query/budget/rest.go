@@ -1,0 +1,81 @@
+package budget
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// company is for how long after two tenants have used a node it counts as shared.
+	company = time.Minute
+	// A tenant is modest until it has lately had modestPerCore for each core, and leastModest in all.
+	// Its greed then is one, and rises by one at each doubling.
+	modestPerCore, leastModest = 50 * time.Millisecond, 400 * time.Millisecond
+	maxGreed                   = 3
+	// restFactor is how many times as long as others wanted a core it then rests, at a greed of one. Each more doubles that.
+	restFactor = 16
+	// maxRest bounds a rest. The last core's is so short that large jobs still
+	// get on where other programs leave nothing to spare.
+	maxRest, maxLastRest = 50 * time.Millisecond, 12 * turnLength
+)
+
+// restraint keeps floods out of the way of writes, the log and other programs, which
+// take no turns. If any of those wanted a core during a greedy tenant's large turn, the core
+// then rests: for longer the more they wanted it, and the greedier the tenant. A flood thus
+// has all of an idle machine, and of a busy one what nobody else wants.
+type restraint struct {
+	count      int               // of the cores
+	resting    [maxGreed + 1]int // cores, by the greed of the turn before
+	modestly   time.Duration     // what the large turns of modest tenants have had lately
+	lastTenant string
+	sharedFor  time.Duration
+}
+
+func (r *restraint) meet(tenant string) {
+	if r.lastTenant != "" && tenant != r.lastTenant {
+		r.sharedFor = company
+	}
+	r.lastTenant = tenant
+}
+
+func (r *restraint) age(halvings time.Duration) {
+	r.modestly >>= halvings
+	r.sharedFor = max(0, r.sharedFor-halvings*halfLife)
+}
+
+func (r *restraint) modest() time.Duration {
+	return max(leastModest, time.Duration(r.count)*modestPerCore)
+}
+
+// greed includes work that is yet to come, so that a flood is one from its start.
+// An overload by many modest tenants counts against them all. Nobody is greedy who is alone.
+func (r *restraint) greed(a *account) int {
+	if r.sharedFor == 0 {
+		return 0
+	}
+	return min(bits.Len64(uint64(max(a.lately+a.coming, r.modestly/2)/r.modest())), maxGreed)
+}
+
+// rest follows a large turn. Unless the time that it returns is 0, the core is now
+// among the resting of the greed that it returns.
+func (r *restraint) rest(a *account, served, wanted time.Duration) (d time.Duration, greed int) {
+	if a.lately+a.coming < r.modest() {
+		r.modestly += served
+	}
+	if greed = r.greed(a); greed == 0 || wanted == 0 {
+		return 0, 0
+	}
+	d = wanted * restFactor << (greed - 1)
+	if r.resting[greed]++; r.restingFor(a) >= r.count {
+		return min(d, maxLastRest), greed
+	}
+	return min(d, maxRest), greed
+}
+
+// restingFor counts the cores that a tenant can't have. It need not wait out the rests of greedier ones.
+func (r *restraint) restingFor(a *account) (n int) {
+	for _, cores := range r.resting[:r.greed(a)+1] {
+		n += cores
+	}
+	return n
+}
