@@ -142,7 +142,7 @@ func (c *cursor) points() (*shard.Samples, error) {
 type sweep struct {
 	*execution
 	set *shard.Set
-	// Workers claim half a turn's worth of neighbouring series at a time, which lie together on disk.
+	// Workers claim a turn's worth of neighbouring series at a time, which lie together on disk.
 	claim int
 	next  atomic.Int64
 }
@@ -168,9 +168,9 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 		return visitors, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	s.claim, first.end = first.at*(turnEffort/firstEffort)/2, first.at
+	s.claim, first.end = first.at*(turnEffort/firstEffort), first.at
 	s.next.Store(int64(first.at))
-	turns := s.set.Len() / (2 * s.claim)
+	turns := s.set.Len() / s.claim
 	x.job.Expect(turns)
 	// Each worker has a table to fill and merge, so n of them take about n + turns/n.
 	for range min(x.cfg.Cores.Count(), int(math.Sqrt(float64(turns)))) - 1 {
