@@ -111,8 +111,8 @@ func newBook(partitions int) *book {
 // accept holds the watermark for as long again as the request was late, up to
 // backlogHold. A request less than half its tenant's lateness old therefore holds nothing.
 //
-// After a slow answer the limit is a retry horizon. The sender may just have given up, and then
-// backs off with the rest of its backlog, for the longer the older that is.
+// After a slow answer it holds twice as long, up to a retry horizon. The sender may just have given
+// up, and then doubles its backoff with the rest of its points still to send.
 //
 // An oldest point far from the newest has a hold of its own, since a relay mixes
 // one sender's backlog with the fresh points of others.
@@ -120,12 +120,12 @@ func (b *book) accept(f *flight, now int64) {
 	if !f.covered {
 		return
 	}
-	longest := int64(backlogHold)
+	times, longest := int64(1), int64(backlogHold)
 	if now-f.arrived > slowAnswer {
-		longest = max(longest, f.terms.Horizon)
+		times, longest = 2, max(longest, f.terms.Horizon)
 	}
 	hold := func(t int64, streams []watermark.Stream) {
-		if until := now + min(now-t, longest); t <= until-f.terms.Lateness && until > now {
+		if until := now + min(times*(now-t), longest); t <= until-f.terms.Lateness && until > now {
 			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: until}, now)
 		}
 	}

@@ -60,10 +60,12 @@ func (t *team) newAgent(host string) *agent {
 	return a
 }
 
-// unsent returns the points from the oldest that is not acknowledged.
+// unsent returns the points from the oldest that no node has acknowledged.
 func (a *agent) unsent() []series.Point {
-	if len(a.open) > 0 {
-		return a.scraped[a.open[0].first:]
+	for _, b := range a.open {
+		if !b.stored {
+			return a.scraped[b.first:]
+		}
 	}
 	return a.scraped[a.batched:]
 }
@@ -86,6 +88,7 @@ type batch struct {
 	first   int // in scraped
 	points  []series.Point
 	backoff time.Duration
+	stored  bool // though the answer that said so was lost
 }
 
 // A request is one attempt.

@@ -16,6 +16,9 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
+// slowAnswer is how long an answer must take for its loss to be within the promise.
+const slowAnswer = 2*sec + 2*ms
+
 var (
 	errFenced  = errors.New("the tenant is being widened")
 	errTimeout = errors.New("no majority")
@@ -43,6 +46,13 @@ func (l *life) accept(r *request) {
 			w.Reached["write_refused"]++
 			watch.Refused("unavailable", err.Error())
 			r.fail(fmt.Sprintf("node %d: %v", l.id, err))
+		case w.Now < w.answersLostUntil && w.OneIn(2):
+			w.Reached["answer_lost"]++
+			l.after(slowAnswer+w.UpTo(3*sec), func() {
+				watch.Accepted()
+				r.stored = true
+				r.fail("the answer is lost")
+			})
 		default:
 			watch.Accepted()
 			r.succeed()

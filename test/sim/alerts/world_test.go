@@ -41,6 +41,20 @@ func TestSimulation(t *testing.T) {
 	sim.Run(t, paths, playing((*world).script))
 }
 
+// TestLostAnswers has senders come back from an outage to nodes whose answers are slow, and cross with their timeouts.
+func TestLostAnswers(t *testing.T) {
+	sim.RunFewer(t, 20, []string{"answer_lost"}, playing(func(w *world) {
+		w.found(1, 3)
+		w.Pass(8 * sec)
+		w.teams = append(w.teams, w.newTeam("a"))
+		w.Pass(20 * sec)
+		sim.Pick(w, limit, stall, crash, blackout)(w)
+		w.answersLostUntil = w.troubledUntil + w.UpTo(2*time.Minute)
+		w.trouble(w.answersLostUntil - w.Now + sendTimeout)
+		w.calm(20 * time.Minute)
+	}))
+}
+
 func playing(script func(*world)) func(*testing.T, *sim.World) {
 	return func(t *testing.T, seeded *sim.World) {
 		bubble.Test(t, func(*testing.T) {
@@ -70,9 +84,9 @@ type world struct {
 	// pinned says that each agent knows one address, and not a load balancer's.
 	pinned bool
 
-	latency    time.Duration
-	cut        map[[2]*node]time.Duration // until when
-	lossyUntil time.Duration
+	latency                      time.Duration
+	cut                          map[[2]*node]time.Duration // until when
+	lossyUntil, answersLostUntil time.Duration
 	// troubledUntil is the end of the last fault, or the time of the last refusal.
 	troubledUntil time.Duration
 
