@@ -201,6 +201,7 @@ func (r *Recorder) propose(replica Replica, d *docket, round *round, finished ch
 func (r *Recorder) convene(members []peer.ID) *round {
 	mono := r.mono()
 	maps.DeleteFunc(r.arrivals, func(_ peer.ID, a *arrival) bool { return mono-a.received > fresh })
+	maps.DeleteFunc(r.bearings, func(id peer.ID, _ bearing) bool { return r.arrivals[id] == nil && !slices.Contains(members, id) })
 	var clocks []int64
 	for id := range r.arrivals {
 		clocks = append(clocks, mono+r.bearings[id].offset)

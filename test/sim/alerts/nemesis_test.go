@@ -226,22 +226,6 @@ func (w *world) sever(n *node, deaf, whole bool) {
 	}
 }
 
-// mendSplits ends the cuts once a node has stayed ready for long, though not even a detour leads
-// from it to some leader. Each side then takes the other for dead, and nothing is promised.
-func (w *world) mendSplits() {
-	for _, n := range w.nodes {
-		beyondReach := func(g *log) bool {
-			return g.serves() && !slices.ContainsFunc(w.nodes, func(via *node) bool { return n.reaches(via) && via.reaches(g.leader.node) })
-		}
-		if n.splitFor += checkEvery; !n.healthy || !n.running() || !slices.ContainsFunc(w.logs[:], beyondReach) {
-			n.splitFor = 0
-		} else if n.splitFor > 12*sec {
-			w.Tell("the split is mended")
-			clear(w.cut)
-		}
-	}
-}
-
 func lossy(w *world) {
 	w.Tell("fault: lossy")
 	w.lossyUntil = w.Now + w.aWhile()

@@ -27,8 +27,8 @@ type node struct {
 	life  *life // nil while it is down
 
 	// healthy is the load balancer's opinion.
-	healthy, retired          bool
-	uninformedUntil, splitFor time.Duration
+	healthy, retired bool
+	uninformedUntil  time.Duration
 }
 
 // life is one process, and all that its parts are handed. Its exported methods are for their goroutines.

@@ -193,7 +193,6 @@ func (w *world) found(sizes ...int) {
 				n.healthy = n.running() && !l.stopping && l.beacon.Ready()
 			}
 		}
-		w.mendSplits()
 		w.After(checkEvery, check)
 	}
 	check()
