@@ -8,7 +8,7 @@ back off for as long as their settings allow, behind a balancer or with one addr
 a few simulated minutes in a quarter of a core-second.
 
     go test ./test/sim/alerts -v -seeds 500 -replay 500    # each twice, and the rare paths that they reached
-    go test ./test/sim/alerts -v -seed 1234                # one seed's story
+    go test ./test/sim/alerts -v -run Simul -seed 1234     # one seed's story
 
 Storms mix crashes, relapses, blackouts, clean stops, pauses, starved sockets, clock steps, cuts, loss, stalled partitions, lagging and deposed replicas, old catalogs, refusals, a slow or absent Alertmanager, joins, drains, wipes,
 nodes lost for good, widenings and rules sent again.
@@ -52,11 +52,11 @@ fence and shard; Prometheus's engine evaluates. The log is a model of what [its 
 | Ten minutes' delay | Seed 4455 of the long run | A lone node's wall clock was stepped ten minutes ahead while its own intake was starved. With no beat to go by, the leader dated the loss by that clock, and the freeze ran from then. | It goes on from the last time that it heard. |
 
 For the cut link, failing `/-/ready` was the other choice. But then one leader that only its followers reach would take every other intake out of the balancer. A split in which both sides have a majority of some partitions
-has no cure, and [is listed](../docs/on-call.md#where-the-promise-ends).
+was long thought to have no cure. [It has one](watermarks.md#a-split-with-two-live-sides).
 
 Four failures were the simulation's own, and it was changed. Its balancer dropped a paused node on the instant, which no health check can; it now waits 5 s, and the page on call asks for that. A host with one address was dead for 108 s and
 came back while its node was away, which is the documented sender that sends less than once a minute; such hosts now die for 50 s at most. And a fixed 150 s for resolutions forgot that a late page is left firing for as long as it fired; each page now gets just that, and 70 s.
-The first long run met the split that has no cure, at seed 966; a split in which a node stays ready is now mended after 12 s. These changes [have been reviewed](changed-fault-tests.md#a-third-review).
+The first long run met a split with two live sides, at seed 966, and such splits were then mended after 12 s; since their cure they are not. These changes [have been reviewed](changed-fault-tests.md#a-third-review).
 
 A fifth came at seed 7372, where a node was drained in the middle of an outage. Its senders got through elsewhere 79 s after their last refusal, and its roll call, which no return could end, then held for their horizon of 90 s. That is as designed, and
 [the guarantees](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) do not promise the 120 s to a group that has not been on time since a node was removed. The simulation did demand them. Such a group now has its 120 s
@@ -118,8 +118,10 @@ So once the old one's holds run out, the watermark passes points that the sender
 
 With the storm replaced by just that story (three nodes, away for 110 s, back for 2 to 22 s, away for 120 s), 6 of 100 seeds had an early watermark; without the widening, none of 100.
 
-Reopening the roll regardless would hold senders behind a balancer for ten minutes. Instead the sign-off now comes later. For the points of the first 15 minutes, an intake names a moved series to its old partition under its own id, so that
-partition follows the series as if it had never left. With that, none of 300 seeds of the story fails. The story is not among the storms; a test of the intake checks both steps, and no seed lasts long enough to reach the second.
+Reopening the roll regardless would hold senders behind a balancer for ten minutes. So the sign-off was first put off by 15 minutes (aee6398), which only made the story longer: with the node away for nine minutes and a sender that
+replays at twice real time, 12 of 48 seeds had an early watermark. That story is now `TestAWideningBetweenTwoLosses`, and [the sign-off waits for a fact](widening.md#when-the-old-partition-may-let-go), not for a time.
 
-The price is a second round for the tenant's writes during 17 minutes after a widening, where it was 2; that has not been measured. And **the hole is narrowed, not closed.** By reasoning, it remains for a sender that is still replaying
-its backlog when it comes to the points of 15 minutes after the widening, and whose node is lost again then. That takes a first outage of many minutes and a slow replay.
+## Lost answers
+
+A node may store a request and answer just as its sender gives up. `TestLostAnswers` follows an outage with up to two minutes in which every second answer takes 2 to 5 s and is lost. Without the longer hold after a slow answer,
+10 of 54 seeds had an early watermark. With it, 5 of 1,000 still did: it lasted as long as the points were old, and a sender that doubles its backoff stays away a little longer than that. It now lasts twice as long, and 1,500 seeds pass.

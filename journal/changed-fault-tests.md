@@ -167,7 +167,7 @@ the same to the millisecond, and that real sockets are waited for is tested in `
 excuses anything, and a fault that spares a majority counts as a minority: both are stricter. The tests of pacing in `admit`, `budget` and `courier` went with their mechanisms, and their successors have their own. Nothing else lost an assertion.
 
 **The simulation of alerts.** These four were judged by reading. A balancer that needs no time, and a sender that is silent for over a minute, are outside the promise, and the time for a resolution is now each page's own. Mending a split after 12 s
-is sound too, but shows less than the guarantees then seemed to say: a sender that is refused late in the freeze is not waited for. The page now says so. That simulation checks nothing of a longer split of that kind.
+is sound too, but shows less than the guarantees then seemed to say: a sender that is refused late in the freeze is not waited for. The page now says so. Such splits have since [found a cure](watermarks.md#a-split-with-two-live-sides), and the simulation no longer mends them.
 
 **An overload of queries.** When short lines began to be served in order, the test's load was doubled so that it would pass. The old test was not wrong: the system has become worse at this, for the sake of clients that wait for their answers. At five times
 the capacity 466 answers in 30 s are prompt, where 600 were, and at twice the capacity 300. Refusals then take up to 3.2 and 11.6 s, not 2. Both loads are now in the test with those figures, so it is **weaker than it was**, but no longer silent about it.
@@ -177,7 +177,7 @@ To pass it would be to page for data that is known to be on its way, so the boun
 That is 17 s during the outage and for the other tenants, which had 26 s. Holds in a row are bounded only by their causes: of 30 fleets the worst waited 30 s.
 By itself this did not notice holds of 11 or 12 s, which the old bound does. So the first fleet, the one that CI runs, is held to 26 s as well. A second reader agrees: for CI's fleet nothing was taken away, and the new check is made every second.
 
-With that, `TestFaults` passes with ten fleets. With twenty, the quick rolling restart as hosts die misses its 47 s by a millisecond, as it did before this review's fixes. No page is false. The limit stands, and the miss has not been traced.
+With that, `TestFaults` passes with ten fleets. With twenty, the quick rolling restart as hosts die misses its 47 s by a millisecond, as it did before this review's fixes. No page is false. The limit stands, and [the miss has since been traced and mended](watermarks.md#four-things-that-looked-wrong).
 
 ## The benchmark's pool
 

@@ -269,7 +269,7 @@ The mix shows again what safety costs. With faults this close together, almost n
 
 The third had broken nothing when it was stopped, under four minutes after its last fault, but the noisy tenant was still held by a roll call, with over five minutes to go. It waited for series last sent through a node that had been removed, probably those of a burst or flood
 that had ended. That wait is within the documented ten minutes, and the tenant was not the widened one. The test releases such a tenant only if every cause in `held_by` is a roll call, and here `intake_lost` was listed too, three minutes after the last
-restart with a horizon of 18 s. Why it was still listed was not looked into.
+restart with a horizon of 18 s. [Such a listing](watermarks.md#four-things-that-looked-wrong) came of a misleading label.
 
 ## The promises, listed again
 

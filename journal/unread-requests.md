@@ -26,14 +26,14 @@ So a heartbeat first notes the time, then waits until `api/inbox` finds the acce
 runs above, so they traded false pages for delayed ones. It also covers a node without file descriptors, whose accept queue never empties. That used to start freezes but no roll call.
 
 **No client may cause that.** A half-sent header leaves the socket empty, so it counts as the sender's lateness. A client that reads no answers makes its socket unwritable, and is passed over. A handler
-reports its request before it waits for anything, such as the catalog's word on a made-up token. And the server no longer offers HTTP/2, where a request changes goroutines twice out of sight.
+reports its request before it waits for anything, but for that second in which a write's token is looked up. And the server no longer offers HTTP/2, where a request changes goroutines twice out of sight.
 
 **A second hole** showed in the simulation. Until its body is decoded, a request was assumed to hold points no older than its tenant's lateness, counted from when it was found. It is now counted from just after the last beat.
 
 **Three more** were found by review, each with a test that failed first. All need a short lateness, or a retry in the last seconds of its horizon.
 
 - A request was reported before its tenant was known, on the ground that a new tenant has no rules. But it may only be new to that node. With 1 s of lateness and a look-up of 6 s, the watermark went 4 s past its point.
-  A look-up of over 250 ms now holds the tenant in every partition for as long as it lasts. A token that has to be looked up names no tenant, and still holds nothing for that second.
+  A look-up of over 250 ms now holds the tenant in every partition for as long as it lasts. A token that has to be looked up names no tenant, so the beat itself waits for it, a second at most, and starts a freeze if the request is then turned away.
 - A refusal that is kept from its sender for up to a second, to slow its retries, was kept from the watermark too, and the last one's hold could run out meanwhile. It is now reported before that wait and after it.
 - So could it while a retry waited for its turn to be read. Such a request now holds the watermark where it is, if the same intake has refused its tenant.
 

@@ -94,13 +94,38 @@ A review found that the roll then ended the moment that the second intake was ba
 
 One change of intake is not enough, since a wiped node returns under a new ID. A header that a proxy adds would not do either: the proxy may stand before one node. A balancer that keeps each connection on one node gives no sign, and there the wait remains.
 
+## A split with two live sides
+
+Five nodes split into two and three, and each side has a majority of some partitions. Both stay ready, so the balancer uses both. A tenant that lies wholly on one side is refused on the other, where none of its partitions can hear of it,
+and the freeze ends after one horizon. We listed that as beyond help, until we counted: 461 false pages in five fleets of `TestFaults`, in a split of 300 s (`-seeds 5 -largest 280`).
+
+Making the smaller side unready would stop all writes when most nodes are really dead. Watching for late requests is only a likelihood. But an intake can tell when a split is *possible*: the nodes that answer it by no route hold half the replicas of some
+partition. It says so in its beats, and the freeze of each silent intake then goes on, for ten minutes at most. The same fleets now have no false page and no short window, and catch up 96 s after the split.
+
+The price is that two paused or powerless nodes which share a partition delay every tenant, and not just that partition's. A node that refuses connections is known not to be running, and does not count. On five real processes with a horizon of 5 s,
+a tenant that kept its majority was 42 s behind after two nodes had been paused for 40 s, and on time 25 s after they were killed.
+
+## Four things that looked wrong
+
+**`intake_lost`, three minutes after the last restart, with a horizon of 18 s.** A loss that leaves no intake standing keeps the ceilings of those just before it, for as long as it holds itself. If that is by a roll call, they all last as long, but were still
+listed as freezes. A scenario gives the same listing; the run itself did not when it was repeated. They now carry the reason of the outage that keeps them.
+
+**A paused node said that its clock was wrong.** It woke cut off, found old beats in its sockets, and took their median for the time. An intake's time keeps step with monotonic time, so a leader now remembers how far apart the two were,
+and an old beat votes with that. An intake also ignores a verdict on a beat that it sent before a pause.
+
+**A rolling restart missed its 47 s by a millisecond.** One sender had been sent to stopped nodes until it was 20 s late, and the next goodbye rightly kept that hold for its 25 s. But those took 26, since a loss is recorded just after the second and
+the clock moves by whole ones. With that mended twenty fleets pass. Of a hundred, four do not: three by up to a second, each with a sender so late that heartbeats alone would have missed its point, and one for the next reason.
+In a fifth, before and after, a window lacks a point of a sender that was away for longer than the 25 s. That test's balancer is 5 s slow, and its nodes give no notice.
+
+**New series passed for a balancer.** A change in the number of series at a node that had come back was taken as a sign that they move, which cuts the wait after a clean stop. Only a fall proves that. It costs one fleet in those hundred a whole horizon.
+
 ## Faults in a row
 
 Each loss has its own ceiling, yet pauses of 40 s, 80 s apart, stopped alerts for as long as they went on: 710 s for eight of them in `TestFaults`. The link was the senders that had given up on the paused node. It found their requests
 when it woke and held the watermark *where it stood*, which was the freeze's ceiling, and the next loss took that hold over. Such a request now holds at its own points, and the longest delay is 228 s however many pauses come.
 
 The same for every refusal would end the delay under any run of faults, and was dropped on paper. A sender that tries its newest points first is refused with fresh ones all through an outage, and would be passed.
-So refusals less than a horizon apart still hold a tenant for as long as they go on.
+So refusals less than a horizon apart still hold a tenant for as long as they go on. That is why alerts were up to 13 minutes late in an hour of mixed faults, though they caught up 47 s after the last.
 
 ## Slow clocks
 

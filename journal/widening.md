@@ -26,3 +26,21 @@ every point. A multiply and a shift does the job.
 
 **By itself.** A tenant is widened once it has had over 100,000 series in each partition for two hours without a break. A burst's series go idle well before that, so a bad deploy never makes its tenant
 wider for good.
+
+## When the old partition may let go
+
+A partition holds a watermark for a lost node's senders by [calling the roll](late-data.md) of their series. A series that has moved is on its new partition's roll, but that partition may never have waited for it, and a watermark
+can't go back. So the old partition has to go on holding, and intakes name moved series to it, without points. The question is when to stop. Two minutes after the widening [paged falsely](alert-simulation.md#a-widening-between-two-losses-of-one-node), and so did fifteen.
+
+These were weighed by argument:
+
+1. *Never.* A second round for every write of the largest tenants, and their series count twice for good.
+2. *Name only the series of late requests.* No state, but nothing signs a series off once its sender has caught up, so a node that is lost just then holds the tenant for ten minutes.
+3. *Let the old partition hold for any backlog that it has heard of.* With no series to watch, it can't tell when to stop.
+4. *Start the new partitions where the old ones stand.* Series also move between old partitions, whose watermarks are public already.
+5. *Stop once the tenant has been seen to catch up.* Chosen.
+
+When nothing holds a tenant and its watermark is 62 s past the widening, every sender that a roll would wait for has reached its new partitions, and owes nothing that those have passed. The steward asks in each round, and then
+marks the span as settled in the catalog. Intakes keep moved series on the old rolls until they hear of that, and sign them off for two minutes afterwards. If the catalog is down or the tenant stays held, the hand-over just lasts longer.
+
+On five real processes a widening was settled 80 s after it took effect, so the second round is paid for about 200 s, where it was 17 minutes. What that round costs has not been measured.
