@@ -12,6 +12,8 @@ const (
 	Recent = 62 * second
 	// longestCall is how long a roll is called for an intake that stays away.
 	longestCall = 10 * minute
+	// longestRecall is how long it is called in all for one that comes back and is lost again.
+	longestRecall = 2 * longestCall
 	// afterReturn is how long a roll is still called once an intake that said
 	// goodbye is back, in the hope of ending it before the retry horizon does.
 	afterReturn = minute
@@ -208,7 +210,7 @@ func (s *State) reopenRolls(in *Intake, how manner, census Census) {
 			continue
 		}
 		// A roll that the previous loss did not reopen has been answered.
-		if previous = max(previous, l.at); l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestCall {
+		if previous = max(previous, l.at); l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
 			l.reopen(s.now, s.Clock(), how != restarted, census)
 		}
 	}
@@ -234,7 +236,7 @@ func (l *loss) reopen(now, clock int64, away bool, census Census) {
 			l.rolls = map[string]*roll{}
 		}
 		l.rolls[tenant] = &roll{series: series, missing: missing, tail: never, early: never, gap: max(r.gap, clock-r.tail)}
-		l.back, l.nextCall, l.deadline = 0, now+second, l.at+longestCall
+		l.back, l.nextCall, l.deadline = 0, now+second, min(now+longestCall, l.at+longestRecall)
 	}
 	if l.back == 0 && l.manner == silent {
 		l.manner = restarted // Its freeze is not to grow again.
