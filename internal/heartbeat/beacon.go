@@ -284,7 +284,10 @@ func (b *Beacon) next() (watermark.Beat, bool) {
 	}
 	b.checkContinuity()
 	b.unanswered++
-	return watermark.Beat{Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name, Leaving: b.leaving, Goodbye: b.goodbye != 0}, true
+	return watermark.Beat{
+		Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name,
+		Unready: !b.ready, Leaving: b.leaving, Goodbye: b.goodbye != 0,
+	}, true
 }
 
 // vouch returns a beat's message for every node that holds a replica.

@@ -110,7 +110,8 @@ func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[pe
 		if in.Name == beat.Name {
 			beat.Name = ""
 		}
-		if tick.All == 0 || in.Away || in.Run != beat.Run || beat.Leaving || beat.Goodbye || beat.Split || len(beat.Holds) > 0 {
+		changed := in.Away || in.Run != beat.Run || in.Unready != beat.Unready
+		if tick.All == 0 || changed || beat.Leaving || beat.Goodbye || beat.Split || len(beat.Holds) > 0 {
 			tick.Beats = append(tick.Beats, beat)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	methodExplain peer.Method = "heartbeat.explain"
 	methodRelease peer.Method = "heartbeat.release"
 
-	wireVersion = 2
+	wireVersion = 3
 )
 
 // partitionSet is a bitmap.

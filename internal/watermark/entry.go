@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	entryVersion = 2
+	entryVersion = 3
 
 	kindTick    = 1
 	kindRelease = 2
@@ -37,6 +37,8 @@ type Beat struct {
 	At  int64
 	// Name is the address at which senders know the intake.
 	Name string
+	// Unready says that it has yet to tell load balancers to come.
+	Unready bool
 	// Leaving says that it still serves, but has told load balancers to stay away. Goodbye follows.
 	Leaving, Goodbye bool
 	// Split says that the nodes which it cannot reach may be a majority of some partition, and so be serving.
@@ -109,9 +111,14 @@ func DecodeTick(entry []byte) (*Tick, error) {
 }
 
 const (
-	minBeatSize = 16
+	minBeatSize = 14
 	minHoldSize = 9
 )
+
+// flags are in the order of their bits, the lowest first.
+func (beat *Beat) flags() [4]*bool {
+	return [...]*bool{&beat.Unready, &beat.Leaving, &beat.Goodbye, &beat.Split}
+}
 
 // Append appends the beat. Holds share their texts, since a thousand tenants
 // are usually refused for one reason.
@@ -120,7 +127,13 @@ func (beat *Beat) Append(b []byte) []byte {
 	b = binary.AppendVarint(b, beat.At)
 	b = binary.AppendVarint(b, beat.At-beat.Run)
 	b = codec.AppendString(b, beat.Name)
-	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, beat.Leaving), beat.Goodbye), beat.Split)
+	var bits byte
+	for i, flag := range beat.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	b = append(b, bits)
 
 	numbers := map[string]int{}
 	var texts []string
@@ -155,7 +168,14 @@ func (beat *Beat) Append(b []byte) []byte {
 // ReadBeat reads what Beat.Append wrote.
 func ReadBeat(r *codec.Reader) Beat {
 	beat := Beat{Intake: peer.ID(r.Uint64()), At: r.Varint()}
-	beat.Run, beat.Name, beat.Leaving, beat.Goodbye, beat.Split = beat.At-r.Varint(), r.Text(), r.Bool(), r.Bool(), r.Bool()
+	beat.Run, beat.Name = beat.At-r.Varint(), r.Text()
+	bits := r.Byte()
+	for _, flag := range beat.flags() {
+		*flag, bits = bits&1 != 0, bits>>1
+	}
+	if bits != 0 {
+		r.Fail("a beat with unknown flags")
+	}
 
 	texts := make([]string, r.Count(1))
 	for i := range texts {

@@ -67,7 +67,7 @@ func (s *State) ExplainOn(t Terms) []Cause {
 		}
 	}
 	if !s.anyInService() {
-		causes = append(causes, Cause{Reason: ReasonNoIntake, Since: s.Clock(), Detail: "every intake is silent or stopping", Ceiling: max(free, 0)})
+		causes = append(causes, Cause{Reason: ReasonNoIntake, Since: s.Clock(), Detail: "every intake is silent, starting or stopping", Ceiling: max(free, 0)})
 	}
 	slices.SortStableFunc(causes, func(a, b Cause) int { return cmp.Compare(a.Ceiling, b.Ceiling) })
 	return causes

@@ -25,6 +25,7 @@ const zero = 1_800_000_000 * second
 //	wait S              one tick a second, with a beat from each running intake
 //	gap S               time passes without a tick
 //	start I [NAME]      also restarts; lose I, goodbye I, return I
+//	unready I, ready I  I has yet to tell load balancers to come, and does; notice I sends them away
 //	split I, whole I    I's beats say that the cluster may have split, and no longer do
 //	write I FROM TO     series FROM to TO come through intake I
 //	roam I FROM TO      the same, as one of many intakes that they take in turn
@@ -99,6 +100,10 @@ func (s *scenario) play(words []string) {
 		delete(s.intakes, id)
 	case "return":
 		s.intakes[id] = s.idle[id]
+	case "unready", "ready":
+		s.intakes[id].Unready = words[0] == "unready"
+	case "notice":
+		s.intakes[id].Leaving = true
 	case "split", "whole":
 		s.intakes[id].Split = words[0] == "split"
 	case "goodbye":

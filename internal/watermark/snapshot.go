@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/peer"
 )
 
-const snapshotVersion = 3
+const snapshotVersion = 4
 
 // Snapshot returns the whole state. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
@@ -48,11 +48,15 @@ func Restore(snapshot []byte) (*State, error) {
 
 func appendIntake(b []byte, in Intake) []byte {
 	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(in.ID)), in.Name)
-	return codec.AppendBool(codec.AppendBool(codec.AppendVarints(b, in.Run, in.Joined, in.At), in.Away), in.Leaving)
+	b = codec.AppendVarints(b, in.Run, in.Joined, in.At)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, in.Away), in.Unready), in.Leaving)
 }
 
 func readIntake(r *codec.Reader) Intake {
-	return Intake{ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(), Away: r.Bool(), Leaving: r.Bool()}
+	return Intake{
+		ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(),
+		Away: r.Bool(), Unready: r.Bool(), Leaving: r.Bool(),
+	}
 }
 
 func appendCeiling(b []byte, c ceiling) []byte { return codec.AppendVarints(b, c.mark, c.clock) }

@@ -36,8 +36,8 @@ type Intake struct {
 	Joined, At int64
 	// Away says that the partition no longer waits for it.
 	Away bool
-	// Leaving says that it has told load balancers to stay away.
-	Leaving bool
+	// Unready and Leaving say that it tells load balancers to stay away: as yet, and from now on.
+	Unready, Leaving bool
 }
 
 // State is one partition's watermarks. Apply has one caller at a time; all else
@@ -139,7 +139,7 @@ func (s *State) Apply(entry []byte, census, residents Census) any {
 // ceilings from where things stood before the clock moves.
 func (s *State) tick(t *Tick, census, residents Census) {
 	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
-	before := s.now
+	before, served := s.now, s.anyInService()
 	s.now = max(t.Now, t.All)
 	if !s.anyPresent() || s.now-before > outage {
 		s.pauseRollCalls(s.now - before)
@@ -165,6 +165,9 @@ func (s *State) tick(t *Tick, census, residents Census) {
 	}
 	for _, b := range beats {
 		s.hear(b, census)
+	}
+	if !served && s.anyInService() && s.anyLeaving() {
+		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
 	}
 	if slices.ContainsFunc(beats, func(b Beat) bool { return b.Split }) {
 		s.prolongFreezes()
@@ -192,7 +195,11 @@ func (s *State) anyPresent() bool {
 }
 
 func (s *State) anyInService() bool {
-	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && !in.Leaving })
+	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && !in.Unready && !in.Leaving })
+}
+
+func (s *State) anyLeaving() bool {
+	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && in.Leaving })
 }
 
 // anySurvivor reports whether some intake has been in service ever since the time on the clock.
@@ -221,7 +228,7 @@ func (s *State) hear(b Beat, census Census) {
 	case in.Run != b.Run:
 		s.depart(in, restarted, census)
 	}
-	in.Run, in.At, in.Leaving, in.Name = b.Run, b.At, b.Leaving, cmp.Or(b.Name, in.Name)
+	in.Run, in.At, in.Name, in.Unready, in.Leaving = b.Run, b.At, cmp.Or(b.Name, in.Name), b.Unready, b.Leaving
 	switch {
 	case b.Goodbye:
 		s.depart(in, saidGoodbye, census)
