@@ -59,7 +59,7 @@ func (w *world) calm(latest time.Duration) {
 		w.Require(w.Now < w.troubledUntil+catchUpTime || w.awaitsRollCall(), "alerts stalled: %s", w.behind())
 		w.Require(w.Now < latest, "writes stalled: they are still being refused")
 	}
-	for began := w.Now; !w.allHeard(w.Now - began); {
+	for began := w.Now; !w.allHeard(began); {
 		w.Pass(2 * sec)
 	}
 	for _, t := range w.teams {

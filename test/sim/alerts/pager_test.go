@@ -48,8 +48,9 @@ type pager struct {
 	// stragglersUntil is the time until which a request may come after ones that were sent later.
 	stragglersUntil time.Duration
 
-	paged, resolved map[page]bool
-	firing          map[alertOn]int64 // since when
+	paged    map[page]bool
+	resolved map[page]time.Duration // when first
+	firing   map[alertOn]int64      // since when
 }
 
 type alertOn struct{ alert, host string }
@@ -60,7 +61,7 @@ type page struct {
 }
 
 func newPager() pager {
-	return pager{paged: map[page]bool{}, resolved: map[page]bool{}, firing: map[alertOn]int64{}}
+	return pager{paged: map[page]bool{}, resolved: map[page]time.Duration{}, firing: map[alertOn]int64{}}
 }
 
 type notice struct {
@@ -111,14 +112,14 @@ func (w *world) hear(n notice) {
 	w.Require(due.start != 0, "false page: %v", p)
 	inOrder := w.Now >= pager.stragglersUntil
 	if end := n.EndsAt.UnixMilli(); end > w.clock()+time.Hour.Milliseconds() {
-		w.Require(!pager.resolved[p] || !inOrder, "double page: %v", p)
+		w.Require(pager.resolved[p] == 0 || !inOrder, "double page: %v", p)
 		w.count("paged", !pager.paged[p])
 		pager.paged[p], pager.firing[p.alertOn] = true, p.start
 	} else {
 		w.Require(end == due.end && (pager.firing[p.alertOn] <= p.start || !inOrder), "false resolution: %v at %d, which ends at %d", p, end, due.end)
 		w.Require(pager.paged[p], "missed page: %v is resolved first", p)
-		w.count("resolved", !pager.resolved[p])
-		pager.resolved[p] = true
+		w.count("resolved", pager.resolved[p] == 0)
+		pager.resolved[p] = cmp.Or(pager.resolved[p], w.Now)
 		delete(pager.firing, p.alertOn)
 	}
 }
@@ -129,23 +130,32 @@ func (w *world) count(path string, reached bool) {
 	}
 }
 
-// allHeard reports whether every page has come and been resolved, some time after the groups have caught up.
-func (w *world) allHeard(waited time.Duration) bool {
+// allHeard reports whether every page has come and been resolved, given when the groups caught up.
+func (w *world) allHeard(caughtUp time.Duration) bool {
 	all := true
 	for _, t := range w.teams {
 		for _, a := range t.agents {
 			for _, on := range []alertOn{{"Silent", a.host}, {"Busy", a.host}} {
-				var hold time.Duration
-				for _, s := range a.spells(on.alert) {
-					paged := w.pager.paged[page{on, s.start}]
-					w.Require(paged || waited < pagingTime, "missed page: %v from %v", on, w.when(s.start))
-					all, hold = all && paged, time.Duration(cmp.Or(s.end, s.start)-s.start)*ms
-				}
-				start, firing := w.pager.firing[on]
-				w.Require(!firing || waited < pagingTime+hold, "stuck alert: %v from %v", on, w.when(start))
-				all = all && !firing
+				all = w.heard(on, a.spells(on.alert), caughtUp) && all
 			}
 		}
 	}
 	return all
+}
+
+// heard gives each spell of an alert its time from when the one before was resolved, if that is later.
+func (w *world) heard(on alertOn, spells []spell, since time.Duration) bool {
+	for _, s := range spells {
+		p, hold := page{on, s.start}, time.Duration(cmp.Or(s.end, s.start)-s.start)*ms
+		switch {
+		case !w.pager.paged[p]:
+			w.Require(w.Now-since < pagingTime, "missed page: %v from %v", on, w.when(s.start))
+			return false
+		case w.pager.firing[on] == s.start:
+			w.Require(w.Now-since < pagingTime+hold, "stuck alert: %v from %v", on, w.when(s.start))
+			return false
+		}
+		since = max(since, w.pager.resolved[p])
+	}
+	return true
 }
