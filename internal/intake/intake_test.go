@@ -119,7 +119,7 @@ func TestAWriteHoldsTheWatermarkWhileItsTenantIsLookedUp(t *testing.T) {
 		mark := c.mark(team)
 		(<-answered).is(t, 204, "")
 		require.Less(t, mark, scraped.UnixMilli())
-		time.Sleep(9 * time.Second)
+		time.Sleep(2*c.lookUp + time.Second) // A slow answer holds for twice its age.
 		require.Empty(t, c.holds("team"), "it was not refused, so no retry is awaited")
 	})
 }
