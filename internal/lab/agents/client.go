@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
@@ -100,8 +101,9 @@ func (c *Client) Watch(ctx context.Context, readyURLs []string) {
 // A Request is one remote write call.
 type Request struct {
 	Tenant   *fleet.Tenant
-	Body     []byte // from an Encoder
-	Agent    string // the User-Agent
+	Body     []byte      // from an Encoder
+	Header   http.Header // says what the Body is instead, if it is not remote write 1.0
+	Agent    string      // the User-Agent
 	Backfill bool
 	Timeout  time.Duration
 }
@@ -158,6 +160,7 @@ func (c *Client) roundTrip(ctx context.Context, node int, r Request) (*http.Resp
 		"X-Scope-Orgid":                     {r.Tenant.ID},
 		"User-Agent":                        {r.Agent},
 	}
+	maps.Copy(req.Header, r.Header)
 	if r.Backfill {
 		req.Header.Set("X-Tidemark-Backfill", "true")
 	}

@@ -44,7 +44,7 @@ func New(b record.Begin) *Checker {
 	return &Checker{
 		w:       w,
 		report:  Report{Broken: map[Check]int{}, Faults: map[string]int{}},
-		faults:  faults{tolerated: (b.Replicas - 1) / 2, active: map[int]fault{}, touched: map[int]bool{}},
+		faults:  faults{tolerated: (b.Replicas - 1) / 2, active: map[int]fault{}, touched: map[int]bool{}, tenantChanged: map[int]time.Duration{}},
 		hosts:   make([][]state, len(w.Hosts)),
 		tenants: make([]tenant, len(w.Tenants)),
 		alerts: alerts{
@@ -99,6 +99,7 @@ func (c *Checker) enter(p record.Phase) {
 		c.judgeAlerts()
 	case record.Audit:
 		c.judgeBacklog()
+		c.judgeRecovery()
 	case record.Done:
 		c.confirm()
 		c.report.Finished = true

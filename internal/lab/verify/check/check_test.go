@@ -45,6 +45,9 @@ func wrongAnswers() []forgery {
 		{"a point is missing at the end", func(s *story) { without(s.ask(auditAt, world.Raw), 2) }, breaks(check.LostPoint)},
 		{"a count is short", func(s *story) { s.ask(midway, world.Count).Series[3].Values[1]-- }, breaks(check.ShortAnswer)},
 		{"a sum is short at the end", func(s *story) { s.ask(auditAt, world.Sum).Series[3].Values[1] -= 0.01 }, breaks(check.LostPoint)},
+		{"a join and histograms are right", func(s *story) { s.ask(midway, world.Joined); s.ask(midway, world.Histograms) }, nil},
+		{"a join loses a host", func(s *story) { r := s.ask(midway, world.Joined); r.Series = r.Series[1:] }, breaks(check.ShortAnswer)},
+		{"a histogram is missing at the end", func(s *story) { without(s.ask(auditAt, world.Histograms), 1) }, breaks(check.LostPoint)},
 		{"a count is too high", func(s *story) { s.ask(midway, world.Count).Series[3].Values[1]++ }, breaks(check.Duplicate)},
 		{"a point comes twice", func(s *story) {
 			p := &raw(s).Series[0]
@@ -96,6 +99,10 @@ func wrongAnswers() []forgery {
 
 func wrongService() []forgery {
 	fault := func(s *story, at time.Duration, f record.Fault) { f.Kind = "kill"; s.add(at, record.Event{Fault: &f}) }
+	unready := func(s *story, at time.Duration, node int) {
+		s.add(at, record.Event{Fault: &record.Fault{Kind: record.NotReady, Nodes: []int{node}}})
+		s.add(at+time.Minute, record.Event{Fault: &record.Fault{Kind: record.NotReady, Over: true}})
+	}
 	since := func(d time.Duration) record.Attempt { return record.Attempt{Since: midway - d, Status: 503} }
 	return []forgery{
 		{"a query fails briefly", func(s *story) { s.fail(midway, 9*time.Second, 0) }, nil},
@@ -127,16 +134,34 @@ func wrongService() []forgery {
 		}, nil},
 		{"just before its node is seen to have failed", func(s *story) {
 			s.fail(midway, time.Minute, 0)
-			s.add(midway+time.Second, record.Event{Fault: &record.Fault{Kind: record.NotReady, Nodes: []int{0}}})
+			unready(s, midway+time.Second, 0)
 		}, nil},
 		{"just before another is", func(s *story) {
 			s.fail(midway, time.Minute, 0)
-			s.add(midway+time.Second, record.Event{Fault: &record.Fault{Kind: record.NotReady, Nodes: []int{1}}})
+			unready(s, midway+time.Second, 1)
 		}, breaks(check.NotVisible)},
 		{"just before its node is killed", func(s *story) {
 			s.fail(midway, time.Minute, 0)
 			fault(s, midway+time.Second, record.Fault{Nodes: []int{0}})
 		}, breaks(check.NotVisible)},
+		{"just after a neighbour's fault began", func(s *story) {
+			fault(s, midway-time.Second, record.Fault{Tenants: []int{1}})
+			s.fail(midway, time.Minute, 0)
+		}, breaks(check.NotVisible)},
+		{"just after its own ended", func(s *story) {
+			fault(s, 0, record.Fault{Tenants: []int{0}})
+			fault(s, midway-time.Second, record.Fault{Over: true})
+			s.fail(midway, time.Minute, 0)
+		}, nil},
+		{"in the audit, at a node that is unready", func(s *story) {
+			fault(s, 0, record.Fault{Nodes: []int{0}})
+			s.fail(auditAt+20*time.Second, 11*time.Second, 0)
+		}, breaks(check.NotVisible)},
+		{"a node is still unready at the end", func(s *story) { unready(s, auditAt-time.Second, 0) }, breaks(check.NoRecovery)},
+		{"a query succeeds after long", func(s *story) { s.ask(midway, world.Raw).Start -= 11 * time.Second }, breaks(check.NotVisible)},
+		{"a write succeeds after long", func(s *story) {
+			s.refuse(midway, record.Attempt{Start: midway - 11*time.Second, Status: 204}, 0)
+		}, breaks(check.WritesStalled)},
 		{"a write is refused briefly", func(s *story) { s.refuse(midway, since(time.Second), 5) }, nil},
 		{"a write is refused for long", func(s *story) { s.refuse(midway, since(time.Minute), 5) }, breaks(check.WritesStalled)},
 		{"its tenant is over a limit", func(s *story) { fault(s, 0, record.Fault{Tenants: []int{0}}); s.refuse(midway, since(time.Minute), 5) }, nil},
@@ -155,7 +180,7 @@ func wrongService() []forgery {
 		{"a write is never taken", func(s *story) { s.delay(10, 0, time.Hour) }, breaks(check.WritesStalled)},
 		{"a refusal is a 429", func(s *story) { s.refuse(midway, record.Attempt{Since: midway, Status: 429}, 5) }, breaks(check.WrongRefusal)},
 		{"a refusal lacks Retry-After", func(s *story) { s.refuse(midway, since(0), -1) }, breaks(check.WrongRefusal)},
-		{"Retry-After is too long", func(s *story) { s.refuse(midway, since(0), 31) }, breaks(check.WrongRefusal)},
+		{"Retry-After is over a third of the horizon", func(s *story) { s.refuse(midway, since(0), 7) }, breaks(check.WrongRefusal)},
 		{"a write is acknowledged with no disks", func(s *story) {
 			s.add(midway, record.Event{NoQuorum: &record.NoQuorum{Until: midway + 5*time.Second}})
 		}, breaks(check.AckWithoutQuorum)},

@@ -34,6 +34,10 @@ type faults struct {
 	changed   time.Duration
 	last      record.Fault
 
+	// A wait is counted from the last time that a fault of nodes, or one aimed at the tenant, began or ended.
+	nodesChanged  time.Duration
+	tenantChanged map[int]time.Duration
+
 	touched    map[int]bool // tenants that some fault has been aimed at
 	allTouched bool
 	gentle     bool // there have been faults, and none but Gentle ones
@@ -45,13 +49,14 @@ type faults struct {
 }
 
 func (c *Checker) fault(f record.Fault) {
-	fs := &c.faults
+	fs, touches := &c.faults, f
 	switch {
 	case f.Retired:
 		fs.retired, fs.last = append(fs.retired, f.Nodes...), f
 	case f.Over:
 		fs.last = fs.active[f.ID].Fault
 		delete(fs.active, f.ID)
+		touches = fs.last
 	default:
 		fs.active[f.ID] = fault{f, c.now}
 		fs.gentle = f.Gentle && (fs.gentle || fs.changed == 0)
@@ -63,6 +68,12 @@ func (c *Checker) fault(f record.Fault) {
 		}
 	}
 	fs.changed = c.now
+	if len(touches.Nodes) > 0 {
+		fs.nodesChanged = c.now
+	}
+	for _, t := range touches.Tenants {
+		fs.tenantChanged[t] = c.now
+	}
 	if f.Kind == record.NotReady {
 		fs.suspicions = slices.DeleteFunc(fs.suspicions, func(s suspicion) bool { return !fs.owed(s.node, s.tenant) })
 	}
@@ -113,10 +124,24 @@ func (fs *faults) outFor(d, now time.Duration) bool {
 
 // overdue reports whether a failed attempt ended a longer wait than the faults can excuse.
 func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool {
-	if a.Status == 0 && a.Start < fs.changed && strings.Contains(a.Error, "connection reset") {
+	if a.Status == 0 && a.Start < fs.nodesChanged && strings.Contains(a.Error, "connection reset") {
 		return false // it was sent to a machine that was off, and TCP took this long to find out
 	}
-	return now-max(a.Since, fs.changed) >= patience && fs.owed(a.Node, tenant)
+	return now-max(a.Since, fs.nodesChanged, fs.tenantChanged[tenant]) >= patience && fs.owed(a.Node, tenant)
+}
+
+// dragged reports whether an attempt that succeeded took too long, with no fault beginning or ending to explain it.
+func (fs *faults) dragged(a record.Attempt, tenant int, now time.Duration) bool {
+	return now-a.Start >= patience && a.Start > max(fs.nodesChanged, fs.tenantChanged[tenant])
+}
+
+// judgeRecovery requires that no node is still failing its health check, which nothing else would hold against it.
+func (c *Checker) judgeRecovery() {
+	for _, id := range slices.Sorted(maps.Keys(c.faults.active)) {
+		if f := c.faults.active[id]; f.Kind == record.NotReady {
+			c.broke(NoRecovery, "node %v has not been ready since %s", f.Nodes, seconds(f.since))
+		}
+	}
 }
 
 func (fs *faults) describe(now time.Duration) string {

@@ -21,6 +21,9 @@ func (c *Checker) read(r *record.Read) {
 		c.fellShort(r)
 	} else if c.judgingAlerts() && !c.w.Tenants[r.Tenant].Noisy && c.faults.owed(r.Node, r.Tenant) {
 		c.report.SlowestRead = max(c.report.SlowestRead, c.now-max(r.Start, c.faults.changed))
+		if c.faults.dragged(r.Attempt, r.Tenant, c.now) {
+			c.suspect(NotVisible, r.Node, r.Tenant, "the answer took %s, with a live majority; %s", seconds(c.now-r.Start), c.asked(r))
+		}
 	}
 	if !r.OK() {
 		return
@@ -53,6 +56,8 @@ func (c *Checker) fellShort(r *record.Read) {
 		c.broke(Unmarked, "an incomplete answer had no warning; %s", c.asked(r))
 	case !r.OK() && r.Status != 0 && r.Status != http.StatusServiceUnavailable:
 		c.broke(NotVisible, "status %d: %s; %s", r.Status, r.Error, c.asked(r))
+	case c.phase == record.Audit && c.now-r.Since >= patience:
+		c.broke(NotVisible, "no complete answer since %s, so these points were not read back (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
 	case c.faults.overdue(r.Attempt, r.Tenant, c.now):
 		c.suspect(NotVisible, r.Node, r.Tenant, "no complete answer since %s, with a live majority (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
 	}
@@ -219,7 +224,7 @@ func (c *Checker) addBounds(r *record.Read, host int, steps []bounds) {
 			continue
 		}
 		total := float64(last - first)
-		if r.Shape == world.Sum {
+		if r.Shape != world.Count {
 			total = 0
 			for slot := first; slot < last; slot++ {
 				total += c.w.Value(host, slot, s)

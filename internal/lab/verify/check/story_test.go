@@ -95,7 +95,7 @@ func (s *story) ask(at time.Duration, shape world.Shape) *record.Read {
 				case !s.w.Alive(host, scrape):
 				case shape == world.Raw:
 					series.Slot, series.Times, series.Values = world.LoadSlot, append(series.Times, s.w.Timestamp(host, scrape)), append(series.Values, v)
-				case shape == world.Sum:
+				case shape != world.Count:
 					total += v
 				default:
 					total++
@@ -137,6 +137,7 @@ func (s *story) delay(scrape int, send, ack time.Duration) {
 			s.events[i].At += send
 		} else if e.Write != nil && e.Write.Batch == b {
 			s.events[i].At += ack
+			e.Write.Start += ack
 		}
 	}
 }

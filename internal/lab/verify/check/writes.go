@@ -8,8 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/lab/verify/world"
 )
 
-const maxRetryAfter = 30
-
 // state is how far a scrape has got: unsent, sent, or the positive time at which it was first acknowledged.
 type state time.Duration
 
@@ -68,6 +66,9 @@ func (c *Checker) write(w *record.Write) {
 	c.report.Points += int64(w.To-w.From) * int64(c.w.SeriesPerHost)
 	if tenant := c.w.Hosts[w.Host].Tenant; !c.w.Tenants[tenant].Noisy && c.faults.owed(w.Node, tenant) {
 		c.report.SlowestWrite = max(c.report.SlowestWrite, c.now-max(w.Start, c.faults.changed))
+		if c.faults.dragged(w.Attempt, tenant, c.now) {
+			c.suspect(WritesStalled, w.Node, tenant, "node %d took %s over %s, with a live majority", w.Node, seconds(c.now-w.Start), c.point(w.Host, 0, w.From))
+		}
 	}
 }
 
@@ -81,7 +82,7 @@ func (c *Checker) refused(w *record.Write) {
 	if !w.Rewrite {
 		c.alerts.lastRefusal = c.now
 	}
-	switch {
+	switch maxRetryAfter := min(30, int(c.w.Horizon/time.Second)/3); {
 	case w.Status != 0 && w.Status != http.StatusServiceUnavailable:
 		c.broke(WrongRefusal, "node %d answered %d, on which senders drop data, for %s: %s", w.Node, w.Status, c.point(w.Host, 0, w.From), w.Error)
 	case w.RetryAfter < 0 || w.RetryAfter > maxRetryAfter:

@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/lab/agents"
 	"github.com/harborlight/tidemark/internal/lab/verify/record"
+	"github.com/harborlight/tidemark/internal/lab/verify/world"
 )
 
 // Recorder takes events, and stamps them with its own clock.
@@ -38,7 +39,7 @@ type Nodes struct {
 
 type node struct {
 	url            string
-	writer         *agents.Client
+	writers        [world.Formats]*agents.Client
 	ready, retired atomic.Bool
 }
 
@@ -67,7 +68,10 @@ func (n *Nodes) all() []*node { return *n.list.Load() }
 
 // Add puts one more node behind the balancer, once it is seen to be ready. Calls must not overlap.
 func (n *Nodes) Add(url string) {
-	added := &node{url: url, writer: agents.NewClient(agents.ClientConfig{URLs: []string{url + "/api/v1/write"}, Transport: n.http.Transport})}
+	added := &node{url: url}
+	for f := range added.writers {
+		added.writers[f] = agents.NewClient(agents.ClientConfig{URLs: []string{url + formats[f].path}, Transport: n.http.Transport})
+	}
 	list := append(slices.Clone(n.all()), added)
 	n.list.Store(&list)
 }

@@ -141,7 +141,7 @@ func answer(w *world.World, q world.Question, r *reply) record.Answer {
 }
 
 func identify(w *world.World, q world.Question, ls map[string]string) (record.Series, bool) {
-	if q.Shape == world.Count || q.Shape == world.Sum {
+	if q.Shape != world.Raw && q.Shape != world.List {
 		key, ok := number(ls["host"]+ls["rack"], len(w.Hosts))
 		return record.Series{Key: key}, ok && len(ls) == 1
 	}

@@ -17,6 +17,7 @@ import (
 const (
 	maxReaders = 1024
 	listEvery  = 10 // one look for a fresh point in so many comes with a listing of its series
+	againEvery = 5  // one dashboard's total in so many is also asked for by a join, and as many from histograms
 
 	auditPoints    = 200_000   // covered by one of the audit's queries
 	rawAuditPoints = 1_000_000 // a larger run is audited by counts and sums
@@ -69,7 +70,17 @@ func (r *Readers) Run(ctx context.Context, perSecond int) {
 		}
 	})
 	for rnd, beat := rand.New(rand.NewPCG(r.w.Seed, 2)), time.Tick(gap); tick(ctx, beat); {
-		ask(r.dashboard(rnd))
+		q := r.dashboard(rnd)
+		if ask(q); q.Shape == world.Raw {
+			continue
+		}
+		switch rand.IntN(againEvery) {
+		case 0:
+			q.Shape = world.Joined
+			ask(q)
+		case 1:
+			ask(histograms(q))
+		}
 	}
 	wg.Wait()
 	_ = asking.Wait() // no reader returns an error
@@ -89,6 +100,11 @@ func (r *Readers) about(b record.Batch) world.Question {
 	h := r.w.Hosts[b.Host]
 	return world.Question{Shape: world.Raw, Tenant: h.Tenant, Rack: h.Rack, Host: b.Host, Metric: world.Any,
 		End: r.w.Timestamp(b.Host, b.To-1), Window: r.w.Scrape.Milliseconds(), Steps: 1}
+}
+
+func histograms(q world.Question) world.Question {
+	q.Shape, q.Metric = world.Histograms, world.LoadSlot
+	return q
 }
 
 // dashboard draws a question, from one host's points up to a whole tenant's totals. Most end now.
@@ -155,6 +171,9 @@ func (r *Readers) Audit(ctx context.Context, senders *Senders) {
 	}
 	for rack := range r.w.Racks {
 		for _, q := range r.everything(rack, senders.sent) {
+			if h := histograms(q); len(r.w.Covered(h)) > 0 {
+				ask(r.nodes.any(), h, h.Shape)
+			}
 			if points > rawAuditPoints {
 				ask(r.nodes.any(), q, world.Count)
 				ask(r.nodes.any(), q, world.Sum)

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/harborlight/tidemark/internal/lab/agents"
 	"github.com/harborlight/tidemark/internal/lab/fleet"
 	"github.com/harborlight/tidemark/internal/lab/verify/record"
@@ -44,7 +42,7 @@ type Senders struct {
 // NewSenders returns agents that call acked, from many goroutines, after each acknowledgement.
 func NewSenders(w *world.World, nodes *Nodes, rec Recorder, acked func(record.Batch)) *Senders {
 	s := &Senders{w: w, nodes: nodes, rec: rec, acked: acked, styles: agents.Styles(), sent: make([]int, len(w.Hosts))}
-	s.encoders.New = func() any { return agents.NewEncoder() }
+	s.encoders.New = func() any { return newEncoder(w) }
 	for _, t := range w.Tenants {
 		s.requests = append(s.requests, make(chan struct{}, max(maxRequests*t.Series/w.SeriesPerHost/w.Spec.Hosts, 5)))
 	}
@@ -170,8 +168,10 @@ func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.
 	}
 	reply := agents.Reply{Message: "the load balancer has no ready node"}
 	if write.Node != record.NoNode {
-		reply = s.nodes.all()[write.Node].writer.Post(ctx, 0, agents.Request{
-			Tenant: &fleet.Tenant{ID: tenant.Name}, Body: body, Agent: style.Name, Backfill: write.Rewrite, Timeout: style.Timeout,
+		format := s.w.Format(write.Host)
+		reply = s.nodes.all()[write.Node].writers[format].Post(ctx, 0, agents.Request{
+			Tenant: &fleet.Tenant{ID: tenant.Name}, Body: body, Header: formats[format].header,
+			Agent: style.Name, Backfill: write.Rewrite, Timeout: style.Timeout,
 		})
 	}
 	if reply.Status == 0 && ctx.Err() != nil {
@@ -187,16 +187,7 @@ func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.
 
 // encode makes a batch's request, with off added to every value.
 func (s *Senders) encode(b record.Batch, off float64) []byte {
-	e := s.encoders.Get().(*agents.Encoder)
+	e := s.encoders.Get().(*encoder)
 	defer s.encoders.Put(e)
-	var ls [5]labels.Label
-	for slot := range s.w.SeriesPerHost {
-		for i, l := range s.w.Labels(b.Host, slot) {
-			ls[i] = labels.Label(l)
-		}
-		for scrape := b.From; scrape < b.To; scrape++ {
-			e.AddPoint(ls[:], s.w.Timestamp(b.Host, scrape), s.w.Value(b.Host, slot, scrape)+off)
-		}
-	}
-	return e.Finish()
+	return formats[s.w.Format(b.Host)].encode(e, b, off)
 }

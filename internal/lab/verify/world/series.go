@@ -14,6 +14,7 @@ const (
 
 	slotsPerMetric = 8
 	breachLevel    = 100
+	histogramName  = "histogram_verify"
 )
 
 // Any stands for every host, rack or metric.
@@ -65,6 +66,32 @@ func (w *World) Labels(host, slot int) [5]Label {
 	}
 }
 
+// HistogramLabels returns the labels of a host's native histogram, whose sum is the value of its LoadSlot.
+func (w *World) HistogramLabels(host int) [5]Label {
+	ls := w.Labels(host, LoadSlot)
+	ls[0].Value = histogramName
+	return ls
+}
+
+// Format is how a host writes its requests.
+type Format int
+
+const (
+	RemoteWrite2 Format = iota // these hosts alone have a native histogram
+	RemoteWrite1
+	OTLP
+	LineProtocol
+	Formats = iota
+)
+
+// Format deals the formats to the steady hosts in turn. A surge takes the one that is cheapest to send.
+func (w *World) Format(host int) Format {
+	if w.Hosts[host].Role != Steady {
+		return RemoteWrite1
+	}
+	return Format(host % Formats)
+}
+
 // Value is what a series measures at a scrape. It is never under 1, so a sum misses any point that is left out.
 func (w *World) Value(host, slot, scrape int) float64 {
 	noise := mix(w.Seed ^ uint64(host)<<40 ^ uint64(slot)<<28 ^ uint64(scrape))
@@ -97,6 +124,9 @@ const (
 	Count Shape = "count" // how many, for each host of a rack or each rack of a tenant
 	Sum   Shape = "sum"   // their sum, grouped as Count
 	List  Shape = "list"  // only the labels of the series that have any
+
+	Joined     Shape = "joined"     // the Sum, by way of a join and each set operator
+	Histograms Shape = "histograms" // the Sum of the LoadSlot, from the hosts' native histograms
 )
 
 // A Question is a query whose right answer is known. It covers Steps windows
@@ -113,24 +143,30 @@ func (q Question) Begin() int64 { return q.End - int64(q.Steps)*q.Window }
 
 // PromQL is the question's expression, or a List's selector.
 func (q Question) PromQL() string {
-	matchers, by := `__name__=~"verify_.+"`, "rack"
+	name, scope, by := `__name__=~"verify_.+"`, "", "rack"
 	if q.Metric != Any {
-		matchers = fmt.Sprintf("__name__=%q", metricName(q.Metric))
+		name = fmt.Sprintf("__name__=%q", metricName(q.Metric))
 	}
 	if q.Rack != Any {
-		matchers, by = fmt.Sprintf(`%s,rack="%d"`, matchers, q.Rack), "host"
+		scope, by = fmt.Sprintf(`,rack="%d"`, q.Rack), "host"
 	}
 	if q.Host != Any {
-		matchers = fmt.Sprintf(`%s,host="%d"`, matchers, q.Host)
+		scope += fmt.Sprintf(`,host="%d"`, q.Host)
 	}
-	if q.Shape == List {
-		return "{" + matchers + "}"
+	points := func(name string) string { return fmt.Sprintf("{%s%s}[%dms]", name, scope, q.Window) }
+	switch q.Shape {
+	case List:
+		return "{" + name + scope + "}"
+	case Raw:
+		return points(name)
+	case Joined: // a host is up, with 1, in any window in which it has an acknowledged point
+		return fmt.Sprintf("sum by (%[1]s) (sum_over_time(%[2]s) * on (host) group_left (region) max_over_time(%[3]s)"+
+			" and on (host) count_over_time(%[3]s) unless on (host) min_over_time(%[3]s) > 1 or 0 * count_over_time(%[2]s))",
+			by, points(name), points(`__name__="verify_up"`))
+	case Histograms:
+		return fmt.Sprintf("sum by (%s) (histogram_sum(sum_over_time(%s)))", by, points(`__name__="`+histogramName+`"`))
 	}
-	points := fmt.Sprintf("{%s}[%dms]", matchers, q.Window)
-	if q.Shape == Raw {
-		return points
-	}
-	return fmt.Sprintf("sum by (%s) (%s_over_time(%s))", by, q.Shape, points)
+	return fmt.Sprintf("sum by (%s) (%s_over_time(%s))", by, q.Shape, points(name))
 }
 
 // Covered returns the hosts that a question reads.
@@ -145,7 +181,9 @@ func (w *World) Covered(q Question) []int {
 	var hosts []int
 	for _, r := range racks {
 		for h := w.Racks[r].From; h < w.Racks[r].To; h++ {
-			hosts = append(hosts, h)
+			if q.Shape != Histograms || w.Format(h) == RemoteWrite2 {
+				hosts = append(hosts, h)
+			}
 		}
 	}
 	return hosts

@@ -88,6 +88,21 @@ func TestRulesMeanWhatTheCheckerThinks(t *testing.T) {
 	}
 }
 
+func TestAJoinedQuestionMeansItsSum(t *testing.T) {
+	w := world.New(spec())
+	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute})
+	ask := func(shape world.Shape) promql.Vector {
+		question := world.Question{Shape: shape, Host: world.Any, Metric: world.Any, Window: 9000}
+		q, err := engine.NewInstantQuery(t.Context(), measurements(w), nil, "sort("+question.PromQL()+")", time.UnixMilli(w.Armed))
+		require.NoError(t, err)
+		result, err := q.Exec(t.Context()).Vector()
+		require.NoError(t, err)
+		require.Len(t, result, w.Racks[0].To)
+		return result
+	}
+	require.Equal(t, ask(world.Sum).String(), ask(world.Joined).String())
+}
+
 // measurements is all that the first rack measured.
 func measurements(w *world.World) storage.Queryable {
 	var all []promql.Series
