@@ -181,6 +181,9 @@ func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.
 	if reply.Status == http.StatusServiceUnavailable && reply.RetryAfter == 0 {
 		write.RetryAfter = -1
 	}
+	if reply.Status == 0 && !reply.Sent.IsZero() {
+		write.Left = write.Start + reply.Sent.Sub(reply.Began)
+	}
 	s.rec.Note(record.Event{Write: &write})
 	return reply
 }
