@@ -38,7 +38,11 @@ func (s *script) RoundTrip(r *http.Request) (*http.Response, error) {
 	if len(answers) > 1 {
 		s.answers[key] = answers[1:]
 	}
-	_, _ = w.WriteString(answers[0])
+	answer, unavailable := strings.CutPrefix(answers[0], "503 ")
+	if unavailable {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_, _ = w.WriteString(answer)
 	return w.Result(), nil
 }
 
@@ -67,7 +71,7 @@ func (s *script) run(t *testing.T, line string) string {
 
 // TestCommands runs testdata/commands, at Unix time 946684800. What test/cluster has from real nodes is not repeated.
 //
-//	answer: the first line is a method and a path, and the rest is the answers, with "then" between them
+//	answer: the first line is a method and a path, and the rest is the answers, with "then" between them. One may begin with "503 "
 //	file:   the first line is a name, and the rest is the file
 //	run:    a command line. It prints the requests, the output and any exit code
 func TestCommands(t *testing.T) {

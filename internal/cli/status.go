@@ -24,7 +24,7 @@ type status struct {
 	// Nodes and Partitions are left out for a tenant's token.
 	Nodes      []adminapi.Node      `json:"nodes,omitempty"`
 	Partitions []adminapi.Partition `json:"partitions,omitempty"`
-	Tenant     markapi.Status       `json:"tenant"`
+	Tenant     markapi.Status       `json:"tenant,omitzero"`
 	Problems   []string             `json:"problems"`
 }
 
@@ -37,8 +37,10 @@ func statusCommand(c *invocation) *cobra.Command {
 
 func (c *invocation) status([]string) (err error) {
 	s := status{Problems: []string{}}
-	if s.Tenant, err = get[markapi.Status](c, "/api/v1/watermark"); err != nil {
-		return err
+	// A node without a majority may be unable to look up the tenant, just when the nodes are most worth showing.
+	var unknown error
+	if s.Tenant, unknown = get[markapi.Status](c, "/api/v1/watermark"); unknown != nil && client.StatusOf(unknown) != http.StatusServiceUnavailable {
+		return unknown
 	}
 	if s.Nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err == nil {
 		s.Partitions, err = get[[]adminapi.Partition](c, "/admin/partitions")
@@ -57,6 +59,9 @@ func (c *invocation) status([]string) (err error) {
 	}
 	if len(s.Tenant.HeldBy) > 0 {
 		s.Problems = append(s.Problems, "the watermark is held")
+	}
+	if unknown != nil {
+		s.Problems = append(s.Problems, "the watermark is unknown: "+unknown.Error())
 	}
 	if err := c.show(s, func(t table) { s.print(t, c.cluster.Tenant, lagging) }); err != nil || len(s.Problems) == 0 {
 		return err
@@ -88,7 +93,9 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 		}
 		t.row()
 	}
-	printWatermark(t, tenant, s.Tenant)
+	if s.Tenant.HeldBy != nil {
+		printWatermark(t, tenant, s.Tenant)
+	}
 }
 
 func printWatermark(t table, tenant string, s markapi.Status) {
