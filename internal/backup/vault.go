@@ -85,16 +85,22 @@ func (b bucket) Put(ctx context.Context, name string, r io.Reader) (int64, error
 	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, -1, minio.PutObjectOptions{
 		PartSize: partSize, DisableContentSha256: true, SendContentMd5: true,
 	})
-	if minio.ToErrorResponse(err).StatusCode/100 == 4 {
-		err = final{err}
-	}
-	return info.Size, err
+	return info.Size, b.refusal(err)
 }
 
 func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
 	}
-	return body, err
+	return body, b.refusal(err)
+}
+
+// refusal names the store in its refusals, which would otherwise read as the cluster's.
+func (b bucket) refusal(err error) error {
+	if minio.ToErrorResponse(err).StatusCode/100 != 4 {
+		return err
+	}
+	return final{fmt.Errorf("bucket %s at %s refused; check its name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION: %w",
+		b.name, b.client.EndpointURL(), err)}
 }
