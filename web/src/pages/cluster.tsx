@@ -130,10 +130,10 @@ function Survey({ nodes, partitions, tenant }: { nodes: Node[]; partitions: Meas
               ))}
               <span class="spacer" />
               {tenant && (
-                <>
+                <span class="row">
                   <span class="key lag0 own" />
                   used by {tenant.id}
-                </>
+                </span>
               )}
             </div>
           </div>
@@ -211,7 +211,7 @@ function Details({ partition: p, nodes }: { partition: Measured; nodes: Node[] }
 function Nodes({ nodes, point }: { nodes: Node[]; point: (id: string) => void }) {
   return (
     <section class="panel">
-      <table>
+      <table class="members">
         <thead>
           <tr>
             {["Node", "State", "ID", "Zone", "Roles", "Release"].map((name) => (
