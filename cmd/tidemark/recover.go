@@ -25,13 +25,14 @@ func recoverCommand() *cobra.Command {
 
 Stop every surviving node, run this on each with the same --lost, and start them
 again. It only says what is at stake until --accept-loss is given. The lost nodes
-must never be started with their disks again.
+must never be started with their disks again. Without --lost it lists the nodes
+that empty ones have replaced, whose ids tidemark node list no longer shows.
 
 A partition that has no replica left, or whose only replica is damaged, can start
 again empty. Give --reset for it on one node only.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if len(ids)+len(numbers) == 0 {
+			if accept && len(ids)+len(numbers) == 0 {
 				return misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 			}
 			lost := make([]peer.ID, len(ids))
@@ -86,6 +87,9 @@ func printRecovery(out io.Writer, r node.Recovery, done bool) {
 			len(r.Beyond), r.Beyond)
 	}
 	fmt.Fprintf(out, "Tenants concerned: %v\n", r.Tenants)
+	if len(r.Replaced) > 0 {
+		fmt.Fprintf(out, "Empty nodes have replaced these, which count as lost only if --lost names them: %v\n", r.Replaced)
+	}
 	if done {
 		fmt.Fprintln(out, "Done. Start the nodes once this has been run on all of them.")
 	} else {

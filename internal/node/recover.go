@@ -28,6 +28,9 @@ type Recovery struct {
 	Beyond []series.Partition `json:"beyond_recovery"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
+	// Replaced were not named as lost, though empty nodes have taken their addresses. Nothing else lists them any more.
+	// They are not added unasked, since all survivors must go by the same names, and their catalogs may differ.
+	Replaced []peer.ID `json:"replaced"`
 }
 
 // Recover revives the groups on a stopped node that have no majority without the lost nodes.
@@ -113,7 +116,13 @@ func assess(s catalog.Snapshot, lost []peer.ID, reset []series.Partition, surviv
 			r.Tenants = append(r.Tenants, id)
 		}
 	}
+	for id, m := range s.Members {
+		if m.State == catalog.Replaced && !slices.Contains(lost, id) {
+			r.Replaced = append(r.Replaced, id)
+		}
+	}
 	slices.Sort(r.Tenants)
+	slices.Sort(r.Replaced)
 	return r
 }
 

@@ -166,6 +166,30 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 	}
 }
 
+// Starting an empty node in a lost one's place comes naturally, and takes the lost one's id off the list of nodes.
+func TestRecoverNamesALostNodeThatWasAlreadyReplaced(t *testing.T) {
+	t.Parallel()
+	c, f := rigtest.Start(t, rig.Config{Nodes: 3, Replicas: 2, Partitions: 6}), &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	lost, id := c.Nodes[2], c.Nodes[2].ID()
+	lost.Kill()
+	require.NoError(t, lost.Wipe())
+	require.NoError(t, lost.Restart(patiently(t)))
+	c.Stop()
+
+	shell{node: lost}.run(t, "recover --data "+lost.Data, 0, "replaced", id, "Nothing has been changed")
+	shell{node: lost}.run(t, "recover --accept-loss --data "+lost.Data, 2, "--lost must")
+	for _, n := range c.Nodes {
+		shell{node: n}.run(t, "recover --accept-loss --data "+n.Data+" --lost "+id, 0, "Done")
+	}
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	settle(t, 2, c.Nodes...)
+	f.write(t, lost.URL)
+	f.check(t, c.Nodes...)
+}
+
 func TestAnOnlyReplicaIsReset(t *testing.T) {
 	t.Parallel()
 	n := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 1}).Nodes[0]
