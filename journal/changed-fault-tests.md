@@ -182,4 +182,4 @@ With that, `TestFaults` passes with ten fleets. With twenty, the quick rolling r
 ## The benchmark's pool
 
 **The old test was wrong.** Its agents shared 4,000 connections to each of three nodes, so behind a slow node their writes timed out without being sent, which no real agent's would. The false pages that followed [were traced](scale.md#tracing-the-false-pages) to that.
-One node may now have all 15,000. That asks more of a slow node, which gets the writes that it used to be spared. A second reader found it as strict: a write that does queue is still reported, and a false page still fails the run, whoever is to blame.
+One node may now have all of them, which is 15,000 at a limit of 20,000 files. That asks more of a slow node, which gets the writes that it used to be spared. A second reader found it as strict: a write that does queue is still reported, and a false page still fails the run, whoever is to blame.

@@ -168,14 +168,30 @@ Each was a Telegraf, which gives up after 5 s and waits 10 or more, and the bala
 No node saw a byte of those points until they were 18 to 54 s old, and the window over 15 s past. 436,511 writes had queued in the pool. The intake's machine had turned no connection away: its accept queue never overflowed.
 **The fault was the benchmark's.** The first run's 20 pages can't be traced now, but they came of the same queue under the same conditions. A real load balancer that queues would do the same, which [the on-call page](../docs/on-call.md#what-to-set) now says.
 
-A real agent has its own connection, and never waits for another's answer. One process can't keep 83,000, so a request now borrows an idle one or opens its own, and one slow node may have them all.
+A real agent has its own connection, and never waits for another's answer. One process can't keep 83,000, so a request now borrows an idle one or opens its own, up to a bound for all nodes together.
 
 **The first version of that was worse** (08fb372). It only took the bound off Go's transport, which dials for every request that finds no idle connection, and goes on dialling after the request has been given another. The surplus was closed,
 each closed one kept its port for a minute, and the machine had 16,000 ports. The benchmark then spent three of its four cores in the kernel looking for one, and sent almost nothing. We stopped that run in its third minute, without a verdict.
 The pool is now our own (a9013d8), and closes nothing that it could use. Against three stubs, one of which took 8 s over each write, it kept the whole stand-in going on 1.3 cores, with 13,600 connections to the slow one and no write queued.
 
-**The seven machines have not been run to the end with that pool.** We had given them back, and could not get them again. So the cause of those pages is known, but not how Tidemark fares when all those writes do reach so starved an intake.
-Three nodes on one machine, with a fifth of the load and one of them slowed, are no substitute: no write queued there with either pool, and no page was false.
+Then the seven machines again, with that pool and the same theft of processor time. Two things differed: the servers were newer (2755b05), and as no eighth machine was to be had, the benchmark ran on one of the seven, whose share of the nodes was cut from 151 to 111.
+
+| One run each | The old pool | The new |
+|---|---|---|
+| False pages | 14 | **0** |
+| Missed, of 87; wrong answers, of 22,000 | 0; 0 | 0; 0 |
+| Writes refused | 30,931 | 154,643 |
+| Writes without an answer | 89,347 | 40,505 |
+| Writes that waited for a connection, of 2.1 million | 436,511 | 427,550 |
+| A page's delay: median and worst, s | 76 and 513 | 159 and 641 |
+
+The slow intake now got the load that it had been spared, on up to 12,000 connections or so. It refused what it could not take, and many times fell too far behind to send a heartbeat. Both hold the watermark, so alerts were late and not wrong.
+Dashboard p99 was over the 10 s limit in both runs, as a third of the queries were put to that intake.
+
+**That pass shows less than it seems to.** The intake's silences froze all tenants for most of the run. And as many writes as before waited in the benchmark, since at the worst all 15,000 connections were busy, which is what a limit of 20,000 files allows.
+They now wait for any connection, not for the slow node's, but one could still time out there and page. The report would say so. `--part` spreads the agents over several processes, and we did not try that here.
+
+Three nodes on one machine, with a fifth of the load and one of them slowed, showed nothing: no write queued with either pool, and no page was false.
 
 ## 30,000 tenants, 400,000 rules
 
