@@ -66,6 +66,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
 | [What if there are too many writes?](overload.md) | One window for all that is above the usual | A window for each tenant (5b0d83f) |
 | [What if queries flood a node?](query-floods.md) | Large ones give way, and rest | Pacing, and idle threads (7078b84) |
+| [What if a rule finds no room?](rules-short-of-room.md) | It starts again in a reserve, one at a time | Blaming it; retrying for ever |
 | [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
 | [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
 
