@@ -48,6 +48,8 @@ fence and shard; Prometheus's engine evaluates. The log is a model of what [its 
 | **False page** | Seed 7600 | A node that had long been cut off got one link back for a second, turned ready, and was cut off again before the tenant's partition had begun to wait for it. That partition recorded no loss, while the balancer sent the node a request. | An intake that went unheard starts over: it is ready when all partitions wait for it, or after 5 s of being heard. |
 | **False page** | Seeds 6773, 8800 and 9759, after that fix | Only an intake that had been ready started a new run when it lost touch. One that was waited for but not yet ready did not, so a total outage made of clean stops left no freeze. | Losing touch always starts a run. |
 | **False page** | Seeds 8697 and 9914 | A node restarted and was stopped again while a partition had no majority, so the first beat of its new run that was recorded was its goodbye. The partition took that for a restart, which calls no roll because the intake is back, and then ignored the goodbye of an intake that was already away. | It counts as a silent loss: a freeze and a roll call. |
+| **False page** | Seed 184 of [the long story](#a-widening-between-two-losses-of-one-node) | A node was away for nine minutes, back for half of one, and away for two more. The reopened roll ran out ten minutes after the first loss. | It has its ten minutes anew, and twenty in all. |
+| **False page** | Seed 6985, once other changes had reshuffled it | The last node in service gave notice while another was beating but not yet ready. The balancer had nowhere to send for 6 s, and the clock went on. | Beats say whether their intake is ready. Service that resumes beside one that is leaving starts a freeze. |
 | Ten minutes' delay | 1 of 1,000 | The first fix's own. A wiped node's old id was struck off after the new one had arrived, and reopened a roll that no return would close. | A loss that has a successor reopens nothing. |
 | Ten minutes' delay | Seed 4455 of the long run | A lone node's wall clock was stepped ten minutes ahead while its own intake was starved. With no beat to go by, the leader dated the loss by that clock, and the freeze ran from then. | It goes on from the last time that it heard. |
 
@@ -93,19 +95,19 @@ Several show in one seed of hundreds, so the 500 of CI may miss their like. Run 
 
 ## The long run
 
-It was begun again after each fix above. On the code of `aee6398`, **all of seeds 1 to 10,000 pass**, in eleven minutes on four cores. Seed 7372 passes because the simulation was changed, as told above, and not the system.
-The seeds evaluated 750,493 windows and sent 33,636 pages, and reached every path that is counted. Some of them:
+It was begun again after each fix above. On the code of `4cc4af9`, **all of seeds 1 to 10,000 pass**, in under ten minutes on five cores, and so do 200 of the long story and 500 of lost answers. Seeds 7372 and [9536](changed-fault-tests.md#the-simulation-of-alerts-once-more) pass because the simulation was changed, and not the system.
+The seeds evaluated 755,911 windows and sent 33,674 pages, and reached every path that is counted. Some of them:
 
 | Path | Times | Seeds |
 |---|---|---|
-| A replica restored from a checkpoint | 111,293 | 7,068 |
-| A proposal committed after its leader had gone | 24,566 | 4,386 |
-| A deposed leader in use | 47,910 | 3,489 |
-| A tenant widened | 5,370 | 2,065 |
-| A window computed again | 5,641 | 1,405 |
-| A node joined | 2,505 | 1,180 |
-| A node drained | 1,447 | 1,040 |
-| A query that met a fence | 156 | 141 |
+| A replica restored from a checkpoint | 111,568 | 7,071 |
+| A proposal committed after its leader had gone | 24,324 | 4,361 |
+| A deposed leader in use | 50,368 | 3,490 |
+| A tenant widened | 5,397 | 2,064 |
+| A window computed again | 5,694 | 1,381 |
+| A node joined | 2,531 | 1,187 |
+| A node drained | 1,443 | 1,035 |
+| A query that met a fence | 147 | 128 |
 
 ## A widening between two losses of one node
 

@@ -183,3 +183,12 @@ With that, `TestFaults` passes with ten fleets. With twenty, the quick rolling r
 
 **The old test was wrong.** Its agents shared 4,000 connections to each of three nodes, so behind a slow node their writes timed out without being sent, which no real agent's would. The false pages that followed [were traced](scale.md#tracing-the-false-pages) to that.
 One node may now have all of them, which is 15,000 at a limit of 20,000 files. That asks more of a slow node, which gets the writes that it used to be spared. A second reader found it as strict: a write that does queue is still reported, and a false page still fails the run, whoever is to blame.
+
+## The simulation of alerts, once more
+
+**Splits are no longer mended after 12 s** (f82a37f). A second reader found that stricter.
+
+**A late page's next spell** (43392ff). Since 8ed7b1f it is sent only when the spell before it has been left firing for its time, and seed 9536 took that for a missed page. Each spell now has its 70 s from when the one before was resolved, if that is later.
+The second reader's verdict: it is looser in time for a later spell (by its predecessor's hold, during which the same labels are firing), which follows the documented change of 8ed7b1f, and as strict otherwise.
+
+**A slow look-up.** A unit test of the intake wanted no hold 9 s after an answer that took 6 s. [Such an answer](alert-simulation.md#lost-answers) now holds for 12 s, so the test waits 13, of a horizon of 90.

@@ -114,7 +114,7 @@ listed as freezes. A scenario gives the same listing; the run itself did not whe
 and an old beat votes with that. An intake also ignores a verdict on a beat that it sent before a pause.
 
 **A rolling restart missed its 47 s by a millisecond.** One sender had been sent to stopped nodes until it was 20 s late, and the next goodbye rightly kept that hold for its 25 s. But those took 26, since a loss is recorded just after the second and
-the clock moves by whole ones. With that mended twenty fleets pass. Of a hundred, four do not: three by up to a second, each with a sender so late that heartbeats alone would have missed its point, and one for the next reason.
+the clock moves by whole ones. With that mended twenty fleets passed. Of a hundred, four do not: three by up to a second, each with a sender so late that heartbeats alone would have missed its point, and one for the next reason.
 In a fifth, before and after, a window lacks a point of a sender that was away for longer than the 25 s. That test's balancer is 5 s slow, and its nodes give no notice.
 
 **New series passed for a balancer.** A change in the number of series at a node that had come back was taken as a sign that they move, which cuts the wait after a clean stop. Only a fall proves that. It costs one fleet in those hundred a whole horizon.
