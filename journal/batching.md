@@ -60,7 +60,7 @@ With more than 64 requests open a node keeps the beat, whoever sends them. So th
 | hashes; labels when the leader asks | 5.1, 5.2 | 24.6 | 24.6 |
 
 On loopback the processor time differs less than expected. The eightfold traffic decides it (at 8 million points a second it would be 13 Gbit/s), and so does a side effect: the leader's "I don't know these" is
-exactly the list that the series limits need. The intake keeps no cache of what leaders know, so nothing can be stale. A new series costs one more round trip, which does not wait for the beat.
+exactly the list that the series limits need. The intake keeps no cache of what leaders know, so nothing can be stale. A new series costs one more round trip, which does not wait for the beat [except in a rush](overload.md#a-cold-start-again).
 
 The intake encodes a parcel once, and those bytes go into the log. Values are written as decimal differences when that is lossless, so an hour's backfill of two-place gauges takes 3.1 bytes a point.
 At the stand-in a parcel has only a few series, so with its header a point still takes 24.6.

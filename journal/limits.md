@@ -78,7 +78,7 @@ The loop gives back each parcel's room as it acknowledges it. Each parcel with n
 so the loop went to the back of that queue for every parcel. Meanwhile its node neither led nor followed, and the queue grew with the retries. Others were elected, inherited the rush, and one of them froze in turn.
 Making the work under the lock shorter (c941c0e) had not helped: the queue was the trouble.
 
-Now the loop only tries the lock. If it is taken, the pass goes on a list, and one goroutine takes the whole list back for one wait (`Pass.Drop`, d28cf2f). The first 38 s of `verify --scenario three-failures` at full size, with the pause, on five virtual machines of 8 cores:
+Now the loop only tries the lock. If it is taken, the pass goes on a list, and one goroutine takes the whole list back for one wait (d28cf2f; every `Pass.Leave` now works so). The first 38 s of `verify --scenario three-failures` at full size, with the pause, on five virtual machines of 8 cores:
 
 | | Writes refused with a live majority | Slowest write |
 |---|---|---|
@@ -87,7 +87,7 @@ Now the loop only tries the lock. If it is taken, the pass goes on a list, and o
 | With it, four runs | 0, 0, 0, 0 | 1.8, 2.9, 4.1 and 3.1 s |
 
 Up to 2,500 goroutines still queue at that lock for a moment, but the log goes on. With only 3 cores a node, on a shared machine, the same run still fails the promise: 14,827 refused and 295 counted as stalled,
-against 36,358 and 19,787 (one run each). No dump had the loop waiting there, and leaders were giving up their partitions as too slow or too far. That looks like too few cores for this rush, and was not looked into further.
+against 36,358 and 19,787 (one run each). No dump had the loop waiting there, and leaders were giving up their partitions as too slow or too far. That is too few cores for this rush, and [work that multiplied](overload.md#a-cold-start-again).
 
 ## Connections
 

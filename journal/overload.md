@@ -46,11 +46,59 @@ refused unread. And 503s beyond 50 a second are kept back: 64 senders that retri
 
 ## Ten minutes, and a cold start
 
-[Ten minutes at three times one core's capacity](../docs/benchmarks.md#ten-minutes-of-overload) refused no neighbour and kept memory flat, and the first 30 s after the backlog were as before it. The worst half-minute was only 59% of the best, twice.
+Ten minutes at three times one core's capacity (9e9559d and before) refused no neighbour and kept memory flat, and the first 30 s after the backlog were as before it. The worst half-minute was only 59% of the best, twice.
 The backlog also went more slowly than the overload had. In its last minutes one tenant was left with most of it, and was held back as noisy.
 
 On five machines, the start of the full stand-in with its largest tenant on all 512 partitions once stalled all writes for 36 s, and pausing every node for 3 s during that start gets some 12,000 refused. Reading the code showed that we had made a leader's gate
-look at every waiting tenant from within the log's loop, and had cut its places for waiters. That is undone (c941c0e, 4f48cc0), but the first of those did not cure it. **The cause is not known.**
+look at every waiting tenant from within the log's loop, and had cut its places for waiters. That is undone (c941c0e, 4f48cc0), but the first of those did not cure it. The cause was [a lock](limits.md#the-lock-that-stopped-the-log).
+
+## Three ranks
+
+By then a request could be held by a window with four rates of change, by a leash, or by a falling *trust* in usual traffic, and small ones were weighed apart. Trust was the harmful one. It cut a rate and not a window, to a hundredth in
+three seconds, and what it cut joined the surge's queue. With the stand-in on six cores, of which it needs five, a surge got 131,300 of the neighbours' writes refused (5593792; we did not repeat that run afterwards).
+
+All three said the same thing: this traffic gives way when that happens. So a request now has a rank, *usual*, *surge* or *noise*, and each rank a window of one kind, closed by a signal of its own (a1772e3).
+Could the usual window go? No: load that creeps up to the limit has all become usual, and without that window the test of it has writes take 4.7 s. The gate's two ways of choosing a waiter became one, and so did its two ways of leaving,
+so the log's loop can no longer be handed the one that waits. A noisy tenant also used to be let go as soon as holding it back had worked. The code is no shorter, 572 lines against 554.
+
+## Small requests again
+
+We profiled three nodes on one core, under 60-point requests of which three in four were refused. Half of the time went to serving HTTP, and more than half of that lay outside our handler, in `net/http` and the kernel. One cost was ours:
+each request that left looked at every waiting tenant, for 5.5%. It now looks at nine. The rest cannot be refused more cheaply, so a small request that has been heard is no longer surge, and waits only if writes are stuck.
+
+| Offered a second | Accepted, side by side on a core each | |
+|---|---|---|
+| 210,000 | 145,000 before, with 83,791 refusals | 196,000 with ranks, and 17,706 |
+| 330,000 | 39,000 with ranks | 51,000 once small requests were no surge |
+
+These are single runs of 60 s, and in the second row most writes also queued inside the benchmark. **That row is still a collapse**, to a quarter of the first. On so starved a node the pace's turns stretch too, so it sees lateness late.
+
+## A cold start again
+
+Five nodes on ten cores, 5 million new series in 15 s, and every node paused for 3 s in the sixth second. Failed attempts in the first 30 s:
+
+| | |
+|---|---|
+| Before (5593792) | 16,293 and 15,832 |
+| With ranks | 18,957 |
+| And small requests as usual | 38,832 and 33,684 |
+| And labels on the beat (c68b909) | **8,857** |
+| Labels on the beat, but small requests as surge, with a window of 8 MiB | 15,512 |
+
+So letting small requests in first made it worse. Dumps and counters showed why: each of 3,000 open requests sent its labels the moment that it was asked for them, so a node sent 1,500 messages a second, and up to 8,000 parcels waited at
+one leader to become an entry each. With over 256 shipments open, labels now wait for the beat. That halves the refusals, in one run, and does not end them. Those parcels still enter one by one, and letting a tenant's enter together is what we would try next.
+
+## Ten minutes at full size
+
+[The run](../docs/benchmarks.md#ten-minutes-of-overload) refused no neighbour, and its worst 30 s were 44% of its best. We had three suspects. It is not the window: the cores were never more than a few percent idle. It is not the collector, at 2%.
+
+**Mostly it is the machine.** The same steady load took from 3.2 to 5.8 cores that day, as others came and went. The surge gets only what the stand-in leaves, which about doubles each swing. So we ran a fixed chase through memory on the same cores.
+Its time varied by 26%, and the half-minutes' rates followed it with a correlation of -0.91. Divided by the fitted line, the worst half-minute is 74% of the best. That is a correction, and no substitute for a quiet machine.
+
+**The rest is work put off.** The first three half-minutes lie 12 to 16% above that line. Checkpoints and merges take some 15% of the time at first and 23% later, and they run at the surge's expense. A quarter of theirs was sorting, since refused requests
+come back out of order. Moving late points to their places is 2.5 times as quick in a small benchmark, and took that from 6.3% of the profile to 2.7%. Larger heads would mean fewer checkpoints, for more memory. We did not try it.
+
+The end of a backlog is still slow: 1 million points a second for its last 130 s, with cores to spare. We take that to be the one tenant that is left, held back as noisy.
 
 ## `--memory`
 
@@ -72,6 +120,8 @@ Before, the quiet tenant got 503 in five of the nine. Now it got none, but lost 
 a huge request counted as a large one however many there were, and that a slab was there twice while it grew past 64 MiB. The 50 tenants taught us to count series when they are allowed, and to ask less of a culprit the tighter it gets.
 
 **It comes back.** A node with `--memory 512MiB` was resident at 45 MiB, and at 373 once a burst had been stopped by the guard. It stayed near 300 for 22 minutes, and was at 41 after 27.
+
+A test in `test/cluster` now fills a real node of 192 MiB, and checks who is refused, what was kept and the most that was resident.
 
 It is a limit kept by measuring, and not by the kernel. Replicas that a node is given, or replays at its start, are not refused.
 
