@@ -188,6 +188,8 @@ One node may now have all of them, which is 15,000 at a limit of 20,000 files. T
 
 **Splits are no longer mended after 12 s** (f82a37f). A second reader found that stricter.
 
+**Two late spells at an Alertmanager that was down** (8ed7b1f). The scenario `alertmanagers` expected the first to be resolved at once, which was [the bug](fault-testing.md#the-four-that-failed). A second reader agreed with the change: the same notices, in the same order, with a longer hold. That reader also agreed with 7a40a92.
+
 **A late page's next spell** (43392ff). Since 8ed7b1f it is sent only when the spell before it has been left firing for its time, and seed 9536 took that for a missed page. Each spell now has its 70 s from when the one before was resolved, if that is later.
 The second reader's verdict: it is looser in time for a later spell (by its predecessor's hold, during which the same labels are firing), which follows the documented change of 8ed7b1f, and as strict otherwise.
 

@@ -70,9 +70,19 @@ The old disk taught something. Seed 5 caught it, but lost no data, since a forge
 were added to arrange that, and then acknowledged points vanished as they should. (A wiped node returns under a new id, so an old disk is the form that this breakage takes.)
 Also, `kill -9` can't show a missing fsync, since the page cache survives it. What caught that breakage was stalling every disk and seeing writes acknowledged anyway.
 
+The first five were broken again on ce1ba02, with new patches of a few lines each, and run once as before. **All were caught.** The two marked runs were stopped while waiting for alerts to settle.
+
+| Breakage | Patch | Run | Caught by |
+|---|---|---|---|
+| Acknowledge before fsync | `wal.Write` queues the write and returns | seed 4 | 1,489 `ack-without-quorum` |
+| Read from one replica | A `quorum` majority is 1 | seed 3 | 5,024 `short-answer` |
+| Skip a shard | `scan` leaves out partition 7 | `partition-down`, stopped | 89,531 `short-answer`, 251 `wrong-window`, 12 `false-page` |
+| A node with an old disk votes | Neighbours don't compare its progress | seed 8, stopped | 2,733 `short-answer`, 1 `false-page`, 1 `no-recovery`, and stalls |
+| Ignore holds | No hold becomes a pin | `partition-down` | 1 `early-watermark`, 2 `false-page` |
+
 ## Bugs found
 
-None lost a point or shortened an answer. Only the sixth paged falsely.
+None lost a point or shortened an answer. Only the sixth paged falsely. [Three more](#the-four-that-failed) came with 15,000 rules.
 
 1. **A widened tenant's alerts waited ten minutes** after any node left for good. Its series had moved to new partitions, so they never turned up in the old ones' roll call. Seven of nine mixed runs ended so.
    They passed, since ten minutes is the documented limit; it showed as runs that would not end. Series that move now sign off.
@@ -130,6 +140,67 @@ Catching up counts from the end of the fault or the last refusal.
 | `overload` | 40 | 0 | 233 s | 97 s |
 
 One partition of 512 fools the control so little because few tenants use any one partition, and because the control watches one rack of each tenant.
+
+## Late data with 15,000 rules
+
+The table above is of 108 rules. A fourth reader ran the same stories with 15,003 rules on 1,000 tenants, 512 partitions and three nodes, at true speed. Three runs at a time shared 11 cores, so each had
+600,000 series (40,000 points a second in 2,000 requests), an eighth of the stand-in's. Most of a run's cost goes with its requests and rules.
+
+    tidemark verify --scenario NAME --seed SEED --scale 1 --series 600000 --speed 1 --partitions 512
+    go test -tags e2e -timeout 30m ./test/e2e -v -run TestAnOutagePagesOnlyForARealBreach/NAME -crowd 600000
+
+The second command is for the last two rows. **No run in this table had a false page, a false resolution or a missed page, broke any other promise, or took a scrape late.** Each was run once on its commit; [four earlier runs failed](#the-four-that-failed).
+The control watches 128 of the 1,667 groups. Times are in seconds, from a window's end to its page, and the p99 is of the windows before the first fault.
+
+| Case | Name | Commit; seed | Real pages | Control's false pages | Healthy p99 | Longest delay | Caught up in |
+|---|---|---|---|---|---|---|---|
+| No fault, for 4 minutes | `--faults none` | 4cc4af9; 7138 | 5,105 | 0 | 17.4 | 18 |  |
+| One of 512 partitions 90 s behind in a failover | `lagging-partition` | 8da5318; 7102 | 4,109 | 53 | 16.7 | 201 | 97 |
+| A partition down for 90 s | `partition-down` | 4cc4af9; 7136 | 4,077 | 57 | 16.7 | 206 | 103 |
+| The same for 300 s, and a slow replay | `slow-replay` | 11158a2; 7140 | 7,714 | 38 | 18.0 | 416 | **292** |
+| A tenant refused for 180 s | `tenant-refused` | 2755b05; 7130 | 5,389 | 21 | 16.7 | 290 | 95 |
+| A node paused for 120 s | `intake-paused` | 4cc4af9; 7132 | 4,401 | 53 | 16.7 | 226 | 96 |
+| Every node down for 120 s | `cluster-down` | 8da5318; 7104 | 4,374 | 727 | 16.7 | 234 | 101 |
+| No balancer, a node down for 300 s | `pinned-down` | a9013d8; 7128 | 7,768 | 870 | 16.7 | 427 | 118 |
+| No balancer, a clean stop of 120 s | `pinned-clean-stop` | 2755b05; 7134 | 4,560 | 870 | 16.8 | 232 | 96 |
+| A node reaches some leaders only | `partial-reach` | a9013d8; 7118 | 4,384 | 1,394 | 16.7 | 232 | 102 |
+| A node starts while a partition is down | `late-intake` | 2755b05; 7124 | 4,398 | 57 | 16.7 | 236 | 100 |
+| Agents' clocks 3 minutes fast or slow | `skewed-agents` | 098f8b8; 7120 | 4,213 | 16 | 17.2 | 202 | 98 |
+| Nodes' clocks stepped | `stepped-clock` | 8015dc8; 7126 | 6,316 | 0 | 16.6 | 17 | 0 |
+| Evaluators killed in a `for` | `evaluator-killed` | 098f8b8; 7116 | 7,285 | 40 | 17.5 | 204 | 104 |
+| Readers of recording rules catch up | `recording-chain` | a9013d8; 7122 | 7,241 | 44 | 16.6 | 361 | 89 |
+| Prometheus through HAProxy, every node down for 90 s | `every_node_is_killed` | 6ef29ef; 561940 | 4,347 | 888 | 16.7 | 210 | 113 |
+| The same, a partition down for 90 s | `one_partition_stalls` | a9013d8; 77599 | 4,253 | 0 | 16.8 | 198 | 98 |
+
+- **Catching up** counts from the fault's end or the last failed write, until no window is over 45 s late. Counting until none is over 20 s late adds under 2 s, but 30 s to `slow-replay`. That run **misses the 120 s**, and must: its agents take 300 s to hand over their backlog. `pinned-down` meets it with 1 s to spare.
+- **A failover refused no write.** `evaluator-killed` kills each node in turn and then all, with 1,211 alerts pending at its kills, and had no 503. The slowest write with a majority took 3.9 s. The 918 requests that met one dead node before the balancer knew got no answer, and were sent again.
+- **The control is not fooled by a stepped clock**, since no data is late. In the last row the stalled partition was Prometheus's, and tripped none of the racks that the control watches.
+- **Prometheus** is one more tenant, with 40 series, four rules that any gap trips, and a real Alertmanager. The 15,003 rules beside it read simulated agents. Its one breach paged 115 and 105 s after the outage, and nothing else did. A fixed delay tripped one of its rules, and then all four.
+- **`recording-chain`** means to kill a node during the catch-up. At true speed the kill came just before it, and put it off by a freeze.
+
+### The four that failed
+
+The first runs were four at a time, beside two small ones, and left under half a core of the eleven idle. That was a mistake, and it found two bugs.
+
+| Run | Commit; seed | Broke | Then |
+|---|---|---|---|
+| `cluster-down` | 5593792; 7104 | 3 `false-page`, 2 `wrong-window`, 13 `early-watermark`, 17 `missed-page`, 45,008 `writes-stalled` | Passed on 8da5318 |
+| `lagging-partition` | 5593792; 7102 | 1 `missed-page` | Passed on 8da5318 |
+| `pinned-cut-off` | ce1ba02; 7114 | 1,434 `writes-stalled` | On e7b8220 it stalled no write and caught up in 99 s, but was stopped before missed pages were judged or points read back |
+| `every_node_is_killed`, three at a time | 098f8b8; 203033 | 816 `writes-stalled` | Passed on 6ef29ef, with no write refused |
+
+The later runs had more processor time as well as the fixes, so they don't show by themselves that the fixes work. The first two bugs each have a unit scenario that fails without its fix.
+A `slow-replay` among the crowded runs kept every promise, but its healthy p99 was 21.3 s.
+
+**A lost answer paged falsely.** After the outage one agent, backing off by a minute, sent its oldest scrape. The node stored it, as the next window's count showed, and held the watermark the usual 10 s for the rest. But the agent saw an error after 2.9 s,
+slept 58 s more with all its later scrapes, and the freeze ended. Its timeout is 60 s, so the error probably came from another request's timeout, through the test's shared connections. A real sender's timeout can cross with its answer just so.
+Holding a horizon after *every* backlog would put catching up at over 150 s. Since 7a40a92 and c7a4011 an answer that took over 2 s does. The record can't tell whether the node took that long over this one, and a lost answer that was prompt is now a stated end of the promise.
+
+**A late page was taken back at once if its alert had fired again.** The next spell followed two commits later, which the checker allows 2 s, and in the case traced it took 2.1. Reading the code showed worse: five minutes of firing followed by 30 s were replayed as 30 s, which Alertmanager can sit out.
+Since 8ed7b1f a spell is passed over only if later ones fill five minutes. The checker was not changed.
+
+**Agents that all return at once got 503 for over 10 s**, on nodes with 0.6 to 1.5 cores. In the last of those runs they came at three times the usual rate, and were refused for 13 s. After a restart no tenant had a usual rate, so small live writes counted as a surge; since 2755b05 they don't.
+The crowded runs were not repeated, so nodes that short of cores may still do it.
 
 ## Runs on one machine
 

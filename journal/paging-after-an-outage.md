@@ -24,7 +24,7 @@ another alert, and puts a 30 s breach inside a 90 s outage. With replay the brea
 the retry horizon plus the lateness. With the hold taken out, Alertmanager never paged, in either of two runs.
 
 The price is that a late alert's resolution is late by the same amount. A spell is passed over only if the same alert's later spells
-fill the 5 minutes, or a flapping alert would take as long to replay as the outage lasted. At first only the newest spell was held, and [that could miss a page](fault-testing.md#late-data-with-15000-rules).
+fill the 5 minutes, or a flapping alert would take as long to replay as the outage lasted. At first only the newest spell was held, and [that could miss a page](fault-testing.md#the-four-that-failed).
 
 ## A bug in the hold
 
