@@ -149,7 +149,7 @@ The table above is of 108 rules. A fourth reader ran the same stories with 15,00
     tidemark verify --scenario NAME --seed SEED --scale 1 --series 600000 --speed 1 --partitions 512
     go test -tags e2e -timeout 30m ./test/e2e -v -run TestAnOutagePagesOnlyForARealBreach/NAME -crowd 600000
 
-The second command is for the last two rows. **No run in this table had a false page, a false resolution or a missed page, broke any other promise, or took a scrape late.** Each was run once on its commit; [four earlier runs failed](#the-four-that-failed).
+The second command is for the last two rows. **No run in this table had a false page, a false resolution or a missed page, broke any other promise, or took a scrape late.** Each was run once on its commit; [four other runs failed](#the-four-that-failed).
 The control watches 128 of the 1,667 groups. Times are in seconds, from a window's end to its page, and the p99 is of the windows before the first fault.
 
 | Case | Name | Commit; seed | Real pages | Control's false pages | Healthy p99 | Longest delay | Caught up in |
@@ -199,7 +199,7 @@ Holding a horizon after *every* backlog would put catching up at over 150 s. Sin
 **A late page was taken back at once if its alert had fired again.** The next spell followed two commits later, which the checker allows 2 s, and in the case traced it took 2.1. Reading the code showed worse: five minutes of firing followed by 30 s were replayed as 30 s, which Alertmanager can sit out.
 Since 8ed7b1f a spell is passed over only if later ones fill five minutes. The checker was not changed.
 
-**Agents that all return at once got 503 for over 10 s**, on nodes with 0.6 to 1.5 cores. In the last of those runs they came at three times the usual rate, and were refused for 13 s. After a restart no tenant had a usual rate, so small live writes counted as a surge; since 2755b05 they don't.
+**Agents that all return at once got 503 for over 10 s**, on nodes with 0.6 to 1.5 cores. In the last of those runs they came at three times the usual rate, and were refused for 13 s. After a restart no tenant had a usual rate, so small live writes counted as a surge; since a1772e3 they don't.
 The crowded runs were not repeated, so nodes that short of cores may still do it.
 
 ## Runs on one machine
