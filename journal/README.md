@@ -13,7 +13,7 @@ These five take half an hour, and the rest build on them.
 5. [The log's simulation](simulation.md): the bugs that were left after every ordinary test had passed.
 
 For what went wrong, read about [an optimisation that vanished at full size](cores.md#reading-requests-together-and-why-it-came-out),
-[the lock that stopped the log](limits.md#the-lock-that-stopped-the-log), [seven ways to page falsely](alert-simulation.md#bugs-found),
+[the lock that stopped the log](limits.md#the-lock-that-stopped-the-log), [nine ways to page falsely](alert-simulation.md#bugs-found),
 and [the fault tests that were changed after they failed](changed-fault-tests.md).
 
 **Figures.** Most were taken on a shared machine, to choose between two designs, so trust their ratios. The ones to quote are in [the benchmarks](../docs/benchmarks.md).
@@ -66,7 +66,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
 | [What if there are too many writes?](overload.md) | Three ranks by what is usual, and a window for each | A window for each tenant (5b0d83f); a falling trust in usual traffic (5593792) |
 | [What if queries flood a node?](query-floods.md) | Large ones give way, and rest | Pacing, and idle threads (7078b84) |
-| [What if a rule finds no room?](rules-short-of-room.md) | It starts again in a reserve, one at a time | Blaming it; retrying for ever |
+| [What if a rule finds no room?](rules-short-of-room.md) | It starts again in a reserve, one at a time | Blaming it (before 57b5710); retrying for ever |
 | [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
 | [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
 
@@ -76,7 +76,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 |---|---|---|
 | [Where is what all nodes must know?](catalog.md) | In one log, with a whole copy on each node | Keeping leaders in it |
 | [Who is a node, and where do replicas go?](membership.md) | The disk has the identity; replicas are spread | Refilling under the old identity; copysets |
-| [How does a tenant get more partitions?](widening.md) | From a timestamp that its partitions name | Moving data; a fixed margin of time |
+| [How does a tenant get more partitions?](widening.md) | From a timestamp that its partitions name | Moving data; fixed margins of time (aee6398) |
 | [How do nodes talk?](transport.md) | A small transport of our own | gRPC, which was not measured |
 | [How to ask several replicas?](asking-replicas.md) | One rule for when to stop | Six hand-written loops (before 35fb4f8) |
 

@@ -32,6 +32,10 @@ two questions: was the old test really wrong, and is the new one as strict? Thos
 | Alert simulation: health checks, short deaths, resolutions, a mended split | Yes | Yes, for what is promised |
 | `verify`: a fault that only some nodes took, a failed run settles | Yes | Yes |
 | `bench`: the agents' pool of connections | Yes | Yes |
+| Alert simulation: splits are no longer mended early | It excused too much | Stricter |
+| `alertmanagers` scenario: two late spells | It expected the bug | Yes |
+| Alert simulation: a late page's next spell | It became so | Looser in time for that spell |
+| Intake: the hold after a slow look-up | It became so | Looser by 4 s, which is the new rule |
 
 ## The heartbeat simulation
 
@@ -193,4 +197,4 @@ One node may now have all of them, which is 15,000 at a limit of 20,000 files. T
 **A late page's next spell** (43392ff). Since 8ed7b1f it is sent only when the spell before it has been left firing for its time, and seed 9536 took that for a missed page. Each spell now has its 70 s from when the one before was resolved, if that is later.
 The second reader's verdict: it is looser in time for a later spell (by its predecessor's hold, during which the same labels are firing), which follows the documented change of 8ed7b1f, and as strict otherwise.
 
-**A slow look-up.** A unit test of the intake wanted no hold 9 s after an answer that took 6 s. [Such an answer](alert-simulation.md#lost-answers) now holds for 12 s, so the test waits 13, of a horizon of 90.
+**A slow look-up.** A unit test of the intake wanted no hold 9 s after an answer that took 6 s. [Such an answer](alert-simulation.md#lost-answers) now holds for 12 s, so the test waits 13, of a horizon of 90. A second reader agreed: it still tells that hold from a refusal's, and the demand on the watermark is unchanged.

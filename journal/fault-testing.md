@@ -5,6 +5,9 @@ can't be talked round. `tidemark verify` is both. Its author wrote the [list of 
 documents, and has not read the server. All figures here are from its own reports. The runs on one machine shared it with other
 work, often at a load average of 100 to 300, so their times are rough.
 
+The page is long. [The decisions](#decisions) and [the bugs](#bugs-found) are the story; [breaking Tidemark on purpose](#breaking-tidemark-on-purpose) shows that the checker can fail.
+The rest is the record of the runs, the failed ones included, and at the end [what is still not judged](#the-promises-listed-again).
+
 ## Decisions
 
 **The right answers are a function of the seed.** The first idea was to store what was sent and compare. An hour at the stand-in's load is 1.2 billion points, so that

@@ -1,5 +1,8 @@
 # Limits and fair shares before the log
 
+**Problem.** One tenant's burst must neither fill a node nor slow its neighbours. Since an acknowledged point may never be dropped, all of that has to be decided before the log, by many intakes at once.
+What bounds the requests that a node is working on, and makes the others wait, we call a *gate*.
+
 All figures are from a machine that others were using heavily. "The small rig" is three nodes confined to two or three cores, with 23 quiet tenants sending 230 requests a second, and a throw-away flooder.
 
 ## Who counts a tenant's series

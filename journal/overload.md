@@ -1,5 +1,8 @@
 # More writes than it can take, and a limit on memory that holds
 
+**Problem.** A cluster that is offered more than it can take should go on taking what it can, and refuse the newcomers and not their neighbours. Ours took less than before.
+The cure is a *window*: a bound on the requests under way, which narrows while they are slow. It took three designs, and [three ranks](#three-ranks) is the one that runs.
+
 Unless it says otherwise, a figure is from one run on a few fenced cores of a machine that others were using. There the same steady load gave a query p99
 of 39 to 200 ms within four minutes, so the neighbours' figures were taken on another machine, and are in [the benchmarks](../docs/benchmarks.md#surges-of-writes).
 

@@ -34,7 +34,7 @@ On rows, two series are matched once. Functions of one value went to the nodes, 
 
 An hour of 22,000 series (3,700 for `timestamp`) on three nodes that shared four busy cores. Milliseconds, the median and the worst of three alternating rounds, each the better of two tries:
 
-| | By the engine | On rows |
+| | By the engine | On rows (3caae8e) |
 |---|---|---|
 | `sum by (region) (rate(a[5m]))`, which did not change | 52 (64) | 56 (57) |
 | `sum by (os) (rate(a[5m]) * on (instance) group_left (os) info)` | 5,967 (6,493) | 386 (467) |

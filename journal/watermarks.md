@@ -1,13 +1,11 @@
-# Watermarks: waiting for data that is still in the agents
+# Watermarks outside the model
 
-The obvious way is heartbeats: inject one at each intake, and a partition that has seen it has seen all that came before. A model written before
-the system showed why that is not enough. During an outage the late data is not in the log or on the wire. It is in agents that are backing off, and
-heartbeats resume up to a minute before they do. So a watermark is also kept behind holds, the freeze and the roll call, which
-[the page for people on call](../docs/on-call.md) describes. This entry is about what it took to make those work outside a model.
+**Problem.** [A model](late-data.md) showed that heartbeats are not enough, and that a watermark must also be kept behind holds, a freeze and a roll call. Read that page first.
+This one is about what it took to make those rules work with real leaders, clocks, restarts and senders. [The page for people on call](../docs/on-call.md) has the rules as they now stand.
 
 ## Does each rule earn its place?
 
-`TestFaults` in `internal/heartbeat` runs the production beacon, recorder and state machine on simulated time, with an ideal log, four nodes, 16 partitions,
+`TestFaults` in `internal/heartbeat` runs the production code that sends, logs and applies heartbeats on simulated time, with an ideal log, four nodes, 16 partitions,
 and agents that retry like Prometheus, vmagent and the OpenTelemetry Collector. Every window is judged against what the agents had really
 scraped, under five policies at once. These are false "no data" pages, summed over 5 seeds with 879 agents
 (`go test ./internal/heartbeat -run Faults -v -seeds 5 -largest 280`; the paused intake has four times as many):
@@ -62,7 +60,7 @@ counted in ticks that the leader has *committed*, not in time. A stalled or isol
 
 **Two outages in a row.** Each loss has its own ceiling, so that a flapping node cannot stop alerts for good. But the clock jumps over a second outage, and the first freeze would expire in that jump. A loss that leaves no intake standing now keeps the ceiling of the one before, for ten minutes at most.
 
-**Clocks.** The plan was to limit the partition's clock to monotonic speed, which needs an exception for every kind of outage. It was simpler to do it at the source: an intake's time is its wall clock at start plus monotonic time,
+**[Clocks](clocks.md).** The plan was to limit the partition's clock to monotonic speed, which needs an exception for every kind of outage. It was simpler to do it at the source: an intake's time is its wall clock at start plus monotonic time,
 so a step changes nothing. A step is believed once senders' timestamps have agreed with it for 30 s, which also works on a single node. An intake that starts wrong is outvoted by the median of the clocks that each leader hears.
 
 **The drain.** A flat 10 s hold on each accepted request would hold healthy traffic whenever lateness is short. A request now holds for as long again as it was late, up to 10 s, so anything younger than half the lateness holds nothing, without a threshold.
@@ -70,7 +68,7 @@ Holding at each request's oldest point as well let one backlog prolong the next:
 
 ## A clean stop
 
-In the model a roll call always ends one horizon after the series turn up, so every rolling restart would delay every alert by about 105 s. After a goodbye nobody was cut off, and real senders' backoff grows with the time they have been failing, so the wait is now in proportion: 25 s at least, or 2.5 times the absence.
+A node that is [stopped cleanly](stopping.md) says goodbye, and causes no freeze. But its roll is still called. In the model a roll call always ends one horizon after the series turn up, so every rolling restart would delay every alert by about 105 s. After a goodbye nobody was cut off, and real senders' backoff grows with the time they have been failing, so the wait is now in proportion: 25 s at least, or 2.5 times the absence.
 
 The first version shortened the wait only if nine tenths of a roll had turned up and some had moved while the node was away. It passed the simulation and failed on real processes, where a node is back in one second and hosts come and go: all five tenants waited out the horizon. Now any sign of series changing intakes is enough. The same restart then left
 the watermark at most 42.9 s behind, 27 s more than in good health.

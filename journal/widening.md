@@ -14,7 +14,7 @@ The steward sends each old partition a fence. Applying it, the partition answers
 read that assumes the old width and reaches that time. The new span starts at the latest of the answers. It rests on the logs' order alone, not on clocks or on how fast the
 catalog spreads, and as a bonus it takes about five seconds instead of ten minutes.
 
-**Who finishes it.** At first only the steward could, by entering the span in the catalog. Points past the fence were refused until then, so a catalog that lost its majority in that gap stopped
+**Who finishes it.** At first (until 90ee36a) only the steward could, by entering the span in the catalog. Points past the fence were refused until then, so a catalog that lost its majority in that gap stopped
 the tenant's writes. But the span follows from the fences alone, provided that all agree on the width. So the tenant's first partition now decides the width, a fence never changes, and any node that is
 turned back asks the partitions, sets the fences that are missing, and keeps the answer. The catalog only spreads the news. A query has to do the same, since it can no longer assume that nothing is written
 under a width that the catalog lacks. `TestAWideningThatLosesTheCatalogHalfwayStopsNoWrite` kills the catalog's followers just after the setting is changed.
@@ -30,7 +30,7 @@ wider for good.
 ## When the old partition may let go
 
 A partition holds a watermark for a lost node's senders by [calling the roll](late-data.md) of their series. A series that has moved is on its new partition's roll, but that partition may never have waited for it, and a watermark
-can't go back. So the old partition has to go on holding, and intakes name moved series to it, without points. The question is when to stop. Two minutes after the widening [paged falsely](alert-simulation.md#a-widening-between-two-losses-of-one-node), and so did fifteen.
+can't go back. So the old partition has to go on holding, and intakes name moved series to it, without points. The question is when to stop. Two minutes after the widening (472e863) [paged falsely](alert-simulation.md#a-widening-between-two-losses-of-one-node), and so did fifteen (aee6398).
 
 These were weighed by argument:
 
@@ -38,7 +38,7 @@ These were weighed by argument:
 2. *Name only the series of late requests.* No state, but nothing signs a series off once its sender has caught up, so a node that is lost just then holds the tenant for ten minutes.
 3. *Let the old partition hold for any backlog that it has heard of.* With no series to watch, it can't tell when to stop.
 4. *Start the new partitions where the old ones stand.* Series also move between old partitions, whose watermarks are public already.
-5. *Stop once the tenant has been seen to catch up.* Chosen.
+5. *Stop once the tenant has been seen to catch up.* Chosen (165d809).
 
 When nothing holds a tenant and its watermark is 62 s past the widening, every sender that a roll would wait for has reached its new partitions, and owes nothing that those have passed. The steward asks in each round, and then
 marks the span as settled in the catalog. Intakes keep moved series on the old rolls until they hear of that, and sign them off for two minutes afterwards. If the catalog is down or the tenant stays held, the hand-over just lasts longer.
