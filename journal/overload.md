@@ -64,6 +64,10 @@ All three said the same thing: this traffic gives way when that happens. So a re
 Could the usual window go? No: load that creeps up to the limit has all become usual, and without that window the test of it has writes take 4.7 s. The gate's two ways of choosing a waiter became one, and so did its two ways of leaving,
 so the log's loop can no longer be handed the one that waits. A noisy tenant also used to be let go as soon as holding it back had worked. The code is no shorter, 572 lines against 554.
 
+The rewrite had a flaw that showed only when a test ran on one core. The next waiter is the best of eight neighbours in a list, and tenants that came together stood together. Where ten with large requests stood in a row,
+one of them won even when all were ahead, and they got half as much again as the rest. Our first guess, that they had learnt a higher usual rate, was wrong: with no learning it was the same.
+The list is now shuffled, and they get 15% more, which is what the size of one request explains.
+
 ## Small requests again
 
 We profiled three nodes on one core, under 60-point requests of which three in four were refused. Half of the time went to serving HTTP, and more than half of that lay outside our handler, in `net/http` and the kernel. One cost was ours:

@@ -3,6 +3,7 @@ package admit
 import (
 	"container/list"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -137,7 +138,7 @@ func (g *Gate) Enter(ctx context.Context, tenant string, backfill bool, bytes in
 	w := &waiter{bytes: bytes, since: time.Now(), entered: make(chan Pass, 1)}
 	place := s.waiters.PushBack(w)
 	if g.waiters++; s.waiters.Len() == 1 {
-		s.position, g.queued = len(g.queued), append(g.queued, s)
+		g.queue(s)
 	}
 	g.mu.Unlock()
 	pass, entered := w.await(ctx)
@@ -311,13 +312,27 @@ func (s *share) before(other *share) bool {
 	return s.excess() < other.excess()
 }
 
+// queue mixes the tenants once serve sees only some of them. Those that come
+// together tend to be alike, and the best of a few must not be the best of the greedy.
+func (g *Gate) queue(s *share) {
+	s.position, g.queued = len(g.queued), append(g.queued, s)
+	if len(g.queued) > fewTenants {
+		g.swap(s.position, rand.IntN(len(g.queued)))
+	}
+}
+
 func (g *Gate) dismiss(s *share, place *list.Element) {
 	s.waiters.Remove(place)
 	if g.waiters--; s.waiters.Len() == 0 {
 		last := len(g.queued) - 1
-		g.queued[s.position], g.queued[last].position = g.queued[last], s.position
+		g.swap(s.position, last)
 		g.queued[last], g.queued = nil, g.queued[:last]
 	}
+}
+
+func (g *Gate) swap(i, j int) {
+	g.queued[i], g.queued[j] = g.queued[j], g.queued[i]
+	g.queued[i].position, g.queued[j].position = i, j
 }
 
 func (g *Gate) refuse(s *share) *Refusal {
