@@ -198,3 +198,13 @@ One node may now have all of them, which is 15,000 at a limit of 20,000 files. T
 The second reader's verdict: it is looser in time for a later spell (by its predecessor's hold, during which the same labels are firing), which follows the documented change of 8ed7b1f, and as strict otherwise.
 
 **A slow look-up.** A unit test of the intake wanted no hold 9 s after an answer that took 6 s. [Such an answer](alert-simulation.md#lost-answers) now holds for 12 s, so the test waits 13, of a horizon of 90. A second reader agreed: it still tells that hold from a refusal's, and the demand on the watermark is unchanged.
+
+**A killed node in the heartbeats' tests** now refuses the connection, as a real one does, where it used to be silent. The two have differed only since a silent node counts as a possible split. A second reader agreed; paused and cut-off nodes are still silent.
+The two unit tests of widening now settle the span, where they let time pass, and one also shows that time alone settles nothing. The same reader found them as strict.
+
+## Small requests, and a stricter checker
+
+**The narrowest window** (a1772e3). A unit test held that about 300 small requests fit it. They are now meant to pass that window by, so its successor wants over 3,000, and still only two large ones and no backfill. A new test shows that a flood of them is held back all the same.
+A second reader agreed that the test followed the design, and not a failure.
+
+**`verify` excuses less** (6a2f6e6). A slow success counts as a wait, a neighbour's fault no longer restarts the ten seconds, and nodes must be ready at the end. A second reader found every change to the checks stricter.
