@@ -82,19 +82,48 @@ installed on the idle machine that most runs used. It ran on the development mac
 
 ## The last comparison
 
-Every run behind [the table](../docs/benchmarks.md#against-the-baseline), in the order in which they ran. Times are in milliseconds. The baseline and Prometheus timed out on all 16 of the largest panels in each.
+Every run behind [the tables](../docs/benchmarks.md#against-the-baseline), in the order in which they ran, on one machine that ran nothing else. Times are in milliseconds.
+Of the 16 largest panels in a run, Prometheus timed out on all, and the baseline on 8, 5 and 4.
 
-| Round | | Query p50 / p99 | Host, service and tenant p99 | Largest, p50 / worst | Write p50 / p99 | Cores | GiB |
+| Round | | Query p50 / p99 | Host, service and tenant p99 | Largest, p50 / worst | Write p50 / p99 | Visible, p99 | Evaluated, p99, s | Cores | GiB | Bytes a point | Fill, million a second |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `8d60165` | 6.3 / 701 | 110, 219, 896 | 9,827 / timeout | 42 / 441 | 15 | 16.4 | 11.87 | 14.48 | 5.62 | 17.6 |
+| | Prometheus | 3.8 / 902 | 29, 86, 1,381 | timeout | 1.2 / 307 | 6.5 | 16.0 | 11.84 | 24.72 | 10.75 | 7.5 |
+| | `d65c620` | 4.2 / 35 | 10, 14, 90 | 70 / 91 | 86 / 147 | 9.2 | 16.4 | 5.75 | 6.80 | 4.25 | 19.5 |
+| 2 | `8d60165` | 6.3 / 706 | 64, 102, 896 | 9,868 / timeout | 41 / 408 | 16 | 17.1 | 11.83 | 14.10 | 5.38 | 18.4 |
+| | Prometheus | 4.4 / 1,011 | 12, 74, 1,474 | timeout | 1.4 / 13 | 6.2 | 15.0 | 13.04 | 25.63 | 10.56 | 7.8 |
+| | `d65c620` | 3.9 / 31 | 10, 13, 79 | 61 / 100 | 84 / 146 | 3.8 | 16.4 | 5.43 | 6.83 | 4.31 | 18.5 |
+| 3 | `8d60165` | 6.2 / 658 | 39, 119, 881 | 9,023 / timeout | 41 / 316 | 9.2 | 16.4 | 11.56 | 13.95 | 5.35 | 19.7 |
+| | Prometheus | 4.3 / 994 | 29, 101, 1,464 | timeout | 1.4 / 23 | 64 | 15.0 | 12.98 | 25.15 | 10.89 | 8.0 |
+| | `d65c620` | 3.7 / 31 | 10, 15, 69 | 64 / 92 | 84 / 146 | 3.8 | 16.4 | 5.23 | 6.79 | 4.28 | 19.7 |
+
+The host withheld 0.20, 0.21 and 0.08 cores while the baseline and Prometheus ran, and 0.10, 0.03 and 0.20 while `d65c620` did.
+
+Each run of `d65c620` went on through five faults, and the baseline's first through two (`--scenario pause,kill`), so their disk was measured later than the others'.
+Each fault lasted 20 s and saw about 1,000 queries. Writes are those to the five other nodes, which refused none.
+
+| Round | Fault | Query p99 / worst | Limit for that p99 | Query p99 just after | Write p99 | Last held-up write ended, s | Ready after its start, s |
 |---|---|---|---|---|---|---|---|
-| 1 | `8d60165` | 7.7 / 837 | 87, 128, 1,165 | | 46 / 420 | 13.61 | 13.20 |
-| | Prometheus | 6.2 / 1,933 | 764, 802, 2,438 | | 2.0 / 1,831 | 15.15 | 26.51 |
-| | `d246919` | 5.1 / 52 | 15, 17, 90 | 151 / 300 | 91 / 155 | 6.86 | 6.94 |
-| 2 | `8d60165` | 8.6 / 873 | 119, 155, 1,166 | | 48 / 513 | 14.25 | 14.02 |
-| | Prometheus | 6.7 / 1,830 | 95, 142, 2,544 | | 2.1 / 456 | 14.10 | 27.49 |
-| | `d246919` | 4.8 / 50 | 13, 16, 98 | 125 / 244 | 89 / 153 | 6.60 | 6.91 |
-| 3 | `8d60165` | 7.3 / 850 | 92, 165, 1,064 | | 44 / 407 | 13.38 | 14.47 |
-| | Prometheus | 6.2 / 1,497 | 155, 267, 1,930 | | 2.0 / 963 | 14.93 | 28.11 |
-| | `d246919` | 4.9 / 56 | 12, 17, 89 | 126 / 252 | 89 / 153 | 6.73 | 6.92 |
+| 1, `8d60165` | `pause` | 694 / one timeout | | 956 | 1,122 | 2.3 | |
+| | `kill` | 687 / 9,608 | | 684 | 1,155 | 8.8 | 4.2 |
+| 1 | `kill` | 38 / 79 | 90 | 61 | 1,212 | 1.6 | 3.0 |
+| | `pause` | 33 / 67 | | 24 | 1,742 | 6.0 | |
+| | `stutter` | 58 / 89 | | 40 | 388 | | |
+| | `slow` | 39 / 80 | | 30 | 244 | | |
+| | `rejoin` | 40 / 82 | | 57 | 1,225 | 1.6 | 10.0 |
+| 2 | `kill` | 43 / 78 | 82 | 61 | 1,270 | 1.7 | 2.8 |
+| | `pause` | 33 / 73 | | 40 | 1,746 | 4.7 | |
+| | `stutter` | 57 / 113 | | 37 | 430 | | |
+| | `slow` | 44 / 106 | | 38 | 277 | 3.1 | |
+| | `rejoin` | 45 / 106 | | 64 | 1,254 | 1.6 | 9.6 |
+| 3 | `kill` | 45 / 80 | 82 | 52 | 1,262 | 1.7 | 2.6 |
+| | `pause` | 40 / 135 | | 38 | 1,744 | 3.7 | |
+| | `stutter` | 56 / 99 | | 36 | 421 | | |
+| | `slow` | 39 / 97 | | 40 | 262 | | |
+| | `rejoin` | 38 / 92 | | 57 | 1,231 | 1.6 | 9.8 |
 
-Just before, on another machine whose host withheld 0.1 to 0.4 cores, nearly the same code had [a p99 of 31 to 35 on 4.6 to 5.2 cores](cores.md#reading-requests-together-and-why-it-came-out),
-but with ten minutes of history and not an hour. Figures from two machines can't be set against each other, even when the machines are of one kind.
+Each run of `d65c620` had about 12,100 answers checked and 87 pages due, the latest of which took 211, 235 and 245 s. The baseline's run with faults had 7,826 and 87, the latest taking 161 s.
+The other five had about 5,000 and 29, which came within 46 s. No answer was wrong, no page false or missed, and no window skipped.
+
+The same comparison of `d246919`, on a host that withheld 1.4 to 2.6 cores, gave query p99s of 850, 1,830 and 52, and missed the targets for the mix and for the largest panel (252),
+partly through [a slowdown since undone](query-floods.md#a-large-panel-is-no-flood). The unchanged baseline and Prometheus were slower there too, so figures from two machines can't be set against each other, even when the machines are of one kind.
