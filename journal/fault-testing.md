@@ -383,3 +383,31 @@ A third reading found these promised as well, and not judged by `verify`. Whethe
 | Metadata is replicated; a restore brings back settings and rules | It reads back only points. |
 
 This list comes from the documents and a search of the checker's source, not a full reading of it.
+
+## A fourth reading
+
+A fourth reader listed the promises from the documents again, and then read all of the checker. What it judged, it judged rightly. But it sent one format, and excused five things too readily. Since 6a2f6e6:
+
+| Before | Now |
+|---|---|
+| Only remote write 1.0, of floats | The steady hosts send remote write 1.0, 2.0 with a native histogram, OTLP and line protocol in turn. Bursts and floods are as they were. |
+| Joins and set operators only in rules, over one rack | One total in five is asked for again through `group_left`, `and`, `unless` and `or`, up to a whole tenant, and as many from histograms. The final read-back covers histograms too. |
+| A write or query that succeeded was never too slow | One that takes 10 s is, if no fault began or ended meanwhile. |
+| Any fault restarted the 10 s, even a neighbour's burst or Alertmanager's being down | Only a fault of nodes does, or one aimed at that tenant. |
+| A node that was not ready excused its part of the final read-back, which was then never read | Nothing excuses that. |
+| On a cluster elsewhere, a node that never came back from a power cut excused itself for good | It fails `no-recovery`. |
+| `Retry-After` was held to 30 s | And to a third of the horizon. |
+
+Each new check has a forgery in the checker's tests. In one pair of small runs the test and the nodes used as much processor time as before. [The guarantees](../docs/guarantees.md#what-it-does-not-judge) list what is still not judged.
+
+**The first full run of CI's seeds with it failed 18 of 37**, with early watermarks, false pages and stalls, but no point lost and no answer short. It ran six at a time in one process, at low priority, on four cores that other work had filled.
+In all 18 the test's own timers fired 2 to 10 s late, where the lateness is 4 s. In the records that were read, nearly every late point was a Telegraf's, which gives up after 2 s at that speed. They could not say whether a request had ever left the test, so a record now notes that.
+Thirteen healthy runs were then starved on purpose, by SIGSTOP or by crowding them onto one core:
+
+| Starved | Runs | Stalls | Early watermarks or false pages |
+|---|---|---|---|
+| The nodes | 3 | in all | none |
+| The nodes and the test | 8 | in all | none |
+| The test | 2 | in one | 35 early watermarks in that one; its requests left up to 9 s late, and 22 never did |
+
+So those failures are probably the test's: an agent that reaches no node is outside the promise. That is not proved for the 18 themselves, and no excuse was added for it.
