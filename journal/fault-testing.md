@@ -411,3 +411,35 @@ Thirteen healthy runs were then starved on purpose, by SIGSTOP or by crowding th
 | The test | 2 | in one | 35 early watermarks in that one; its requests left up to 9 s late, and 22 never did |
 
 So those failures are probably the test's: an agent that reaches no node is outside the promise. That is not proved for the 18 themselves, and no excuse was added for it.
+
+## The runs on d65c620
+
+The fourth reader ran two tests with that checker, at the stand-in's load and true speed, on five and six machines of 8 cores with one more for the test. Each had a new seed and was run once.
+
+**Both kept every promise.**
+
+| | `three-failures` | 20 minutes of mixed faults |
+|---|---|---|
+| Seed | 8128: the burst has no limits | 5171: bursts and the flood meet limits |
+| Points acknowledged; queries | 254,154,960; 97,546 | 628,843,260; 220,035 |
+| Windows; real pages | 34,165; 8,093 | 94,275; 22,411 |
+| Violations of any check | 0 | 0 |
+| Writes; refused; unanswered | 4,296,636; 21,093; 4,048 | 12,511,859; 905,352; 1,618,729 |
+| With a live majority: writes refused; answers marked or failed. None for 10 s. | 0; 0 | 742; 63 |
+| The slowest write and query with a live majority | 4.78 s and 0.55 s | 3.08 s and 1.45 s |
+| The control's false pages, on 128 of the 1,667 groups; those from complete answers | 27; 0 | 868; 549 |
+| Longest delay; time to catch up | 3 min 28 s; 98 s | 21 min 5 s; 101 s |
+| Scrapes that the test took late; verdicts left out | 0; 0 | 0; 0 |
+
+In the mix `verify` injected 29 faults, among them two bursts, a flood and two widenings. From outside came a power cut of all six machines and three of one, one of those with its disk held to 20 operations a second;
+a split of two from four and a one-way partition; loss and delay on a real link; a new node, an empty disk, and a node drained and removed. No node logged an error.
+
+**What was excused.** For 37% of the 20 minutes no fault was in force, and for 38% at most one node was out. In the other 25% waiting was excused, though never a wrong answer. So were the bursting tenant's refusals, throughout.
+A node that fails its health check excuses itself, so each of the 37 times that one did was held against the list of faults, by hand. Each had its cause there.
+
+**What it cost.** No window at all was evaluated in the first six minutes of faults, the worst waited 21 minutes, and all 1,000 tenants were sent `TidemarkAlertsDelayed`. The earlier mixes' worst were 11 and 13 minutes. The faults differ,
+and a split now freezes every tenant; which of the two accounts for it was not looked into. Nor was why the slowest write of `three-failures` took 4.78 s, where it had taken 1.85.
+
+The control's 27 false pages in `three-failures` all came from answers that were marked incomplete, so an evaluator that only heeded the mark would have passed that run. It would not have passed the mix.
+
+**Neither run has b763ee3**, which changes the order of the writes that wait at a node's gate. The records were not kept, only the reports.
