@@ -431,13 +431,13 @@ The fourth reader ran two tests with that checker, at the stand-in's load and tr
 | Longest delay; time to catch up | 3 min 28 s; 98 s | 21 min 5 s; 101 s |
 | Scrapes that the test took late; verdicts left out | 0; 0 | 0; 0 |
 
-In the mix `verify` injected 29 faults, among them two bursts, a flood and two widenings. From outside came a power cut of all six machines and three of one, one of those with its disk held to 20 operations a second;
+In the mix `verify` injected 28 faults, among them two bursts, a flood and two widenings. From outside came a power cut of all six machines and three of one, one of those with its disk held to 20 operations a second;
 a split of two from four and a one-way partition; loss and delay on a real link; a new node, an empty disk, and a node drained and removed. No node logged an error.
 
 **What was excused.** For 37% of the 20 minutes no fault was in force, and for 38% at most one node was out. In the other 25% waiting was excused, though never a wrong answer. So were the bursting tenant's refusals, throughout.
 A node that fails its health check excuses itself, so each of the 37 times that one did was held against the list of faults, by hand. Each had its cause there.
 
-**What it cost.** No window at all was evaluated in the first six minutes of faults, the worst waited 21 minutes, and all 1,000 tenants were sent `TidemarkAlertsDelayed`. The earlier mixes' worst were 11 and 13 minutes. The faults differ,
+**What it cost.** No window was reported in the first six minutes of faults, the worst waited 21 minutes, and all 1,000 tenants were sent `TidemarkAlertsDelayed`. The earlier mixes' worst were 11 and 13 minutes. The faults differ,
 and a split now freezes every tenant; which of the two accounts for it was not looked into. Nor was why the slowest write of `three-failures` took 4.78 s, where it had taken 1.85.
 
 The control's 27 false pages in `three-failures` all came from answers that were marked incomplete, so an evaluator that only heeded the mark would have passed that run. It would not have passed the mix.
