@@ -74,7 +74,7 @@ compared. So we can't say whether VictoriaMetrics gave short dashboard answers, 
 
 The benchmark had `--dialect --visible-after 35s`. We did not try other memory sizes at full scale; smaller caches might
 lower its memory, at a cost in processor time. The Go module proxy refused the cluster's version, so it could not be
-installed on the idle machine that most runs used. It ran on the development machine, alternately with Tidemark: once while all other work stood still, and later three times beside it.
+installed on the idle machine that most runs used. It ran on the development machine, alternately with Tidemark: once while all other work stood still, three times beside other work, and last three times with the machine to itself.
 
 **Prometheus 3.16** (module v0.316.0): `--web.enable-remote-write-receiver --web.max-connections=15000
 --query.max-samples=500000000 --query.max-concurrency=32`, an out-of-order window of 30 minutes and a

@@ -203,7 +203,11 @@ Holding a horizon after *every* backlog would put catching up at over 150 s. Sin
 Since 8ed7b1f a spell is passed over only if later ones fill five minutes. The checker was not changed.
 
 **Agents that all return at once got 503 for over 10 s**, on nodes with 0.6 to 1.5 cores. In the last of those runs they came at three times the usual rate, and were refused for 13 s. After a restart no tenant had a usual rate, so small live writes counted as a surge; since a1772e3 they don't.
-The crowded runs were not repeated, so nodes that short of cores may still do it.
+Nodes that short of cores still do it.
+
+**The crowding was repeated on b763ee3, and failed again, sooner.** Four of these scenarios and two small mixes were started in the same second on 11 cores. The mixes kept every promise. The four broke promise 5 in their cold start, with 2,564 to 9,900
+`writes-stalled` each, and ended before their first fault. So they say nothing of the two fixes above. One also had 2 early watermarks, both for one scrape. Its request spent 6.4 s inside the test, and had its headers written 1.4 s after
+its own timeout, so it probably never reached a node. The record can't prove that.
 
 ## Runs on one machine
 
@@ -443,3 +447,5 @@ and a split now freezes every tenant; which of the two accounts for it was not l
 The control's 27 false pages in `three-failures` all came from answers that were marked incomplete, so an evaluator that only heeded the mark would have passed that run. It would not have passed the mix.
 
 **Neither run has b763ee3**, which changes the order of the writes that wait at a node's gate. The records were not kept, only the reports.
+So `three-failures` was run once on that commit too, with seed 9274, and **kept every promise**: 250,209,360 points, 8,114 real pages, and 40 false ones from the control. No write was refused and no answer marked while a majority lived,
+the slowest write took 1.88 s, and catching up 97 s. The mix was not repeated.
