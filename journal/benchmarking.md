@@ -127,3 +127,16 @@ The other five had about 5,000 and 29, which came within 46 s. No answer was wro
 
 The same comparison of `d246919`, on a host that withheld 1.4 to 2.6 cores, gave query p99s of 850, 1,830 and 52, and missed the targets for the mix and for the largest panel (252),
 partly through [a slowdown since undone](query-floods.md#a-large-panel-is-no-flood). The unchanged baseline and Prometheus were slower there too, so figures from two machines can't be set against each other, even when the machines are of one kind.
+
+## The last pairs with VictoriaMetrics
+
+Every run behind [that table](../docs/benchmarks.md#against-victoriametrics-cluster), in order. Between the first two pairs the machine did other work, and one run of VictoriaMetrics was stopped in its fill to make room for it.
+
+| Pair | | Query p50 / p99 | Largest, p50 / worst | Write p99 | Cores | GiB |
+|---|---|---|---|---|---|---|
+| 1 | VictoriaMetrics | 5.4 / 161 | 826 / 1,200 | 3.4 | 12.71 | 34.45 |
+| | `b763ee3` | 2.2 / 16 | 35 / 40 | 137 | 3.83 | 6.78 |
+| 2 | VictoriaMetrics | 8.1 / 259 | 1,188 / 1,700 | 6.1 | 15.95 | 34.50 |
+| | `b763ee3` | 3.9 / 30 | 57 / 143 | 150 | 6.72 | 6.84 |
+| 3 | VictoriaMetrics | 7.7 / 255 | 1,170 / 1,797 | 6.0 | 15.44 | 35.24 |
+| | `b763ee3` | 3.8 / 29 | 49 / 96 | 148 | 6.55 | 6.80 |

@@ -42,6 +42,19 @@ It costs 12 to 19% more CPU, presumably because fewer windows share a probe or a
 A group's rules run one after the other, so a single group whose queries take longer than its interval falls behind for good, however many cores there are. It raises
 `TidemarkAlertsDelayed`, and has to be split.
 
+## Beside the whole stand-in
+
+Four runs of b763ee3 with `--rules 400000`. No window was skipped, and no page was false or missed.
+
+| Cores for the nodes and the benchmark | Dashboard p99, ms | Windows evaluated after, p99, s | Cores used |
+|---|---|---|---|
+| 32 | 55, 49 | 17.3, 16.6 | 12.8, 13.3 |
+| 21 | 1,618 | 35 | 17.4 |
+| 21, begun beside other load on the rest | 5,031 | 87 | 13.7 |
+
+We first took the last two rows for a regression, but the first is about what an earlier build did. In the middle run the p99 was still falling when it ended, so the groups were probably catching up with the time that loading them took.
+Rules are meant to get a fifth of the cores when dashboards want them all. Why dashboards suffered so much all the same is not known.
+
 ## A group's first window
 
 A group judges no time before it was made, and that moment was read from the wall clock of the node that took it. With that clock stepped 15 minutes back, an `absent` rule fired for a quarter of an hour in which nothing
