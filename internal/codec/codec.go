@@ -16,6 +16,19 @@ import (
 // ErrMalformed is wrapped by every error of a Reader.
 var ErrMalformed = errors.New("malformed data")
 
+// ErrVersion is matched by the errors that say that data is in another release's format. Such data
+// is not damaged, so it must not be erased, repaired or skipped.
+var ErrVersion = errors.New("written by another release")
+
+// A VersionError reports a format version that this build does not read. It matches ErrVersion and ErrMalformed.
+type VersionError struct{ Got, Want int }
+
+func (e *VersionError) Error() string {
+	return fmt.Sprintf("format version %d, but this build reads version %d", e.Got, e.Want)
+}
+
+func (e *VersionError) Unwrap() []error { return []error{ErrVersion, ErrMalformed} }
+
 // Double makes room in s for n more elements. Where append would enlarge a long slice by
 // a quarter, and so allocate five times its final size on the way, it doubles it.
 func Double[S ~[]E, E any](s S, n int) S {
@@ -82,10 +95,11 @@ func (r *Reader) Fail(format string, args ...any) {
 	r.rest = nil
 }
 
-// Version reads one byte and fails unless it is want.
+// Version reads one byte and fails with a *VersionError unless it is want.
 func (r *Reader) Version(want byte) {
-	if got := r.Byte(); got != want {
-		r.Fail("format version %d, but this build reads version %d", got, want)
+	if got := r.Byte(); got != want && r.err == nil {
+		r.err = &VersionError{Got: int(got), Want: int(want)}
+		r.rest = nil
 	}
 }
 

@@ -59,6 +59,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
+	if err := checkFormats(cfg.Data); err != nil {
+		return err
+	}
 	unlock, err := datadir.Lock(cfg.Data)
 	if err != nil {
 		return err

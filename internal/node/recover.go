@@ -40,6 +40,9 @@ func Recover(data string, lost []peer.ID, reset []series.Partition, rehearse boo
 	if !dir.HasLogs() {
 		return r, fmt.Errorf("%s is not the data folder of a node", data)
 	}
+	if err := checkFormats(data); err != nil {
+		return r, err
+	}
 	unlock, err := datadir.Lock(data)
 	if err != nil {
 		return r, fmt.Errorf("stop the node first: %w", err)

@@ -31,9 +31,15 @@ const (
 	logDir       = nodeDir + "/log"
 	lostFile     = nodeDir + "/lost"
 	discardedDir = "discarded"
-
-	formatVersion = 1
 )
+
+// FormatVersion is the version of the whole data folder. Raise it with any change to what a node keeps
+// on disk: checkpoints, blocks, the write-ahead log, log entries or the catalog. A node refuses a
+// folder of any other version before it touches it.
+//
+// It is the first byte of both the identity and the catalog, under their checksums, so damage to one
+// file neither hides the version nor passes for another.
+const FormatVersion = 2
 
 // ErrDamaged says that one of this package's files has failed its checksum, or is missing.
 var ErrDamaged = errors.New("damaged")
@@ -56,6 +62,17 @@ func Lock(path string) (unlock func(), err error) {
 
 // Dir is a data folder.
 type Dir struct{ FS disk.FS }
+
+// CheckFormat returns an error that matches codec.ErrVersion if the folder has another FormatVersion.
+// It only reads. A missing or damaged file is no error here, and is reported when the file is needed.
+func (d Dir) CheckFormat() error {
+	for _, name := range []string{identityFile, catalogFile} {
+		if err := d.load(name, new(json.RawMessage)); errors.Is(err, codec.ErrVersion) {
+			return err
+		}
+	}
+	return nil
+}
 
 // Identity returns the node's ID, and makes one if the folder has never had logs.
 func (d Dir) Identity() (peer.ID, error) {
@@ -133,7 +150,7 @@ func (d Dir) save(name string, v any) error {
 	if err != nil {
 		return err
 	}
-	data := append([]byte{formatVersion}, body...)
+	data := append([]byte{FormatVersion}, body...)
 	return disk.WriteAtomic(d.FS, name, binary.LittleEndian.AppendUint32(data, codec.Checksum(0, data)))
 }
 
@@ -146,9 +163,8 @@ func (d Dir) load(name string, v any) error {
 	if end < 1 || codec.Checksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%s is %w: its checksum is wrong", name, ErrDamaged)
 	}
-	if data[0] != formatVersion {
-		return fmt.Errorf("%s has format %d, but this build reads %d; run the release that wrote it",
-			name, data[0], formatVersion)
+	if data[0] != FormatVersion {
+		return fmt.Errorf("%s: %w", name, &codec.VersionError{Got: int(data[0]), Want: FormatVersion})
 	}
 	return json.Unmarshal(data[1:end], v)
 }

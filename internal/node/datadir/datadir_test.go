@@ -72,7 +72,7 @@ func TestAFolderServesOneProcess(t *testing.T) {
 
 func FuzzFiles(f *testing.F) {
 	for _, body := range []string{`{"version": 3}`, `"0000000000000007"`, `["0000000000000007"]`} {
-		f.Add(append([]byte{formatVersion}, body...))
+		f.Add(append([]byte{FormatVersion}, body...))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		for _, data := range [][]byte{b, binary.LittleEndian.AppendUint32(slices.Clip(b), codec.Checksum(0, b))} {
