@@ -3,6 +3,7 @@
 // A backup is physical: each partition's checkpoint, as it lies on a replica's
 // disk. A restore is logical: it reads the checkpoints and sends their points as
 // any sender would, so the new cluster may have any shape, and be in use.
+// A backup of one tenant holds that tenant's series in place of the checkpoints.
 //
 // Invariants:
 //   - A backup holds everything that was acknowledged before it began.
@@ -32,19 +33,23 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/series"
 )
 
 const (
 	formatVersion = 1
 	manifestName  = "manifest.json"
+	catalogPath   = "/admin/backup/catalog"
 	// atOnce is how many partitions are copied at a time.
 	atOnce = 4
 )
 
 // Manifest describes a backup.
 type Manifest struct {
-	Format   int              `json:"format"`
-	Began    time.Time        `json:"began"`
+	Format int       `json:"format"`
+	Began  time.Time `json:"began"`
+	// Tenant is set in a backup of one tenant.
+	Tenant   string           `json:"tenant,omitempty"`
 	Catalog  catalog.Snapshot `json:"catalog"`
 	Archives []Archive        `json:"archives"`
 }
@@ -55,7 +60,14 @@ type Archive struct {
 	SHA256 string `json:"sha256"`
 }
 
-func archiveName(partition int) string { return fmt.Sprintf("partition-%04d.tar", partition) }
+func archiveName(p series.Partition) string { return fmt.Sprintf("partition-%04d.tar", p) }
+
+func (m Manifest) fileName(p series.Partition) string {
+	if m.Tenant != "" {
+		return extractName(p)
+	}
+	return archiveName(p)
+}
 
 // sealed is the manifest's file.
 type sealed struct {
@@ -66,24 +78,73 @@ type sealed struct {
 // Progress is called, from several goroutines, each time that one of so many partitions is done.
 type Progress func(of int)
 
-// Take backs a cluster up into a vault that holds no backup yet.
-func Take(ctx context.Context, from client.Cluster, to Vault, progress Progress) (m Manifest, err error) {
+// Take backs a cluster up into a vault that holds no backup yet. If only names a tenant, the backup holds no other.
+func Take(ctx context.Context, from client.Cluster, to Vault, only string, progress Progress) (m Manifest, err error) {
 	if r, err := to.Open(ctx, manifestName); err == nil {
 		_ = r.Close()
 		return m, errors.New("there is a backup there already; give each backup a place of its own")
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return m, err
 	}
+	m = Manifest{Format: formatVersion, Began: time.Now(), Tenant: only}
+	if only != "" {
+		err = m.takeTenant(ctx, from, to, progress)
+	} else {
+		err = m.takeAll(ctx, from, to, progress)
+	}
+	if err != nil {
+		return m, err
+	}
+	return m, m.save(ctx, to)
+}
+
+func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Vault, progress Progress) error {
+	err := m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p series.Partition) (Archive, error) {
+		body, err := openArchive(ctx, node, p)
+		if err != nil {
+			return Archive{}, err
+		}
+		defer body.Close()
+		return put(ctx, to, archiveName(p), body)
+	})
+	if err != nil {
+		return err
+	}
+	// The catalog comes last, so that it knows every tenant that the archives do, and how wide it is to be.
+	return get(ctx, from, catalogPath, &m.Catalog)
+}
+
+func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Vault, progress Progress) error {
+	// The catalog comes first, since it says which partitions to read.
+	if err := get(ctx, from, catalogPath, &m.Catalog); err != nil {
+		return err
+	}
+	t, err := m.narrow()
+	if err != nil {
+		return err
+	}
+	return m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p series.Partition) (Archive, error) {
+		if !mayHold(p, t) {
+			return Archive{}, nil
+		}
+		return copyExtract(ctx, node, p, t, to)
+	})
+}
+
+// A copier stores the file of one partition, which it reads from the given node.
+type copier func(context.Context, client.Cluster, series.Partition) (Archive, error)
+
+func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, progress Progress, copyOne copier) error {
 	var partitions []struct{ Replicas []string }
 	var nodes []struct{ ID, URL string }
 	if err := errors.Join(from.Get(ctx, "/admin/partitions", &partitions), from.Get(ctx, "/admin/nodes", &nodes)); err != nil {
-		return m, err
+		return err
 	}
 	urls := map[string]string{}
 	for _, n := range nodes {
 		urls[n.ID] = n.URL
 	}
-	m = Manifest{Format: formatVersion, Began: time.Now(), Archives: make([]Archive, len(partitions))}
+	m.Archives = make([]Archive, len(partitions))
 	copies, copying := errgroup.WithContext(ctx)
 	copies.SetLimit(atOnce)
 	for p, placed := range partitions {
@@ -95,30 +156,22 @@ func Take(ctx context.Context, from client.Cluster, to Vault, progress Progress)
 				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
 					node.URL = urls[placed.Replicas[(p+i)%len(placed.Replicas)]]
 				}
-				m.Archives[p], err = copyArchive(copying, node, p, to)
+				m.Archives[p], err = copyOne(copying, node, series.Partition(p))
 				return err
 			})
 		})
 	}
-	if err := copies.Wait(); err != nil {
-		return m, err
-	}
-	// The catalog comes last, so that it knows every tenant that the archives do, and how wide it is to be.
-	if err := get(ctx, from, "/admin/backup/catalog", &m.Catalog); err != nil {
-		return m, err
-	}
-	return m, m.save(ctx, to)
+	return copies.Wait()
 }
 
-func copyArchive(ctx context.Context, node client.Cluster, p int, to Vault) (Archive, error) {
+func openArchive(ctx context.Context, node client.Cluster, p series.Partition) (io.ReadCloser, error) {
 	// The files are compressed already.
-	body, err := node.Open(ctx, http.MethodGet, fmt.Sprint("/admin/backup/partitions/", p), nil, "Accept-Encoding", "identity")
-	if err != nil {
-		return Archive{}, err
-	}
-	defer body.Close()
+	return node.Open(ctx, http.MethodGet, fmt.Sprintf("/admin/backup/partitions/%d", p), nil, "Accept-Encoding", "identity")
+}
+
+func put(ctx context.Context, to Vault, name string, body io.Reader) (Archive, error) {
 	sum := sha256.New()
-	size, err := to.Put(ctx, archiveName(p), io.TeeReader(body, sum))
+	size, err := to.Put(ctx, name, io.TeeReader(body, sum))
 	return Archive{Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil))}, err
 }
 

@@ -39,15 +39,12 @@ type sender struct {
 	request, labels, samples, message []byte
 }
 
-// resend sends a set's points as backfill, and returns how many.
-func resend(ctx context.Context, set *shard.Set, to client.Cluster, t *tenant.Tenant) (int64, error) {
+// resend sends a tenant's points as backfill, and returns how many.
+func resend(ctx context.Context, each eachSeries, to client.Cluster, t *tenant.Tenant) (int64, error) {
 	s := sender{to: to, tenant: t}
-	var samples shard.Samples
 	err := s.flush(ctx)
-	for i := 0; i < set.Len() && err == nil; i++ {
-		if err = set.Read(i, &samples); err == nil {
-			err = s.add(ctx, set.Labels(i, nil), &samples)
-		}
+	if err == nil {
+		err = each(func(ls series.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	}
 	if err == nil {
 		err = s.flush(ctx)

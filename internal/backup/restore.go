@@ -2,16 +2,10 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"math"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -19,11 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -52,7 +42,7 @@ func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, 
 	if err := r.plan(ctx, only); err != nil {
 		return done, err
 	}
-	if len(only) == 0 {
+	if len(only) == 0 && r.Tenant == "" {
 		if err := r.restoreTemplate(ctx); err != nil {
 			return done, err
 		}
@@ -66,7 +56,7 @@ func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, 
 		replays.Go(func() error {
 			defer progress(len(r.Archives))
 			if err := r.replay(replaying, series.Partition(p)); err != nil {
-				return fmt.Errorf("%s: %w; the tenants' limits stay lifted until a restore ends", archiveName(p), err)
+				return fmt.Errorf("%s: %w; the tenants' limits stay lifted until a restore ends", r.fileName(series.Partition(p)), err)
 			}
 			return nil
 		})
@@ -189,58 +179,33 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 }
 
 func (r *restore) replay(ctx context.Context, p series.Partition) error {
-	// A tenant that is being widened may have written to partitions that the catalog has yet to give it.
-	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool {
-		return t.Settings.Partitions <= t.Layout.Width() && !slices.Contains(t.Layout.Partitions(), p)
-	})
+	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
 	if len(users) == 0 {
 		return nil
 	}
-	scratch, err := os.MkdirTemp("", "tidemark-restore-")
+	body, err := r.from.Open(ctx, r.fileName(p))
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(scratch)
-	cp, err := r.fetch(ctx, p, disk.OS(scratch))
-	if err != nil {
-		return err
+	defer body.Close()
+	if r.Tenant != "" {
+		return r.resend(ctx, readExtract(body, r.Archives[p].SHA256), users[0])
 	}
-	store := shard.New(shard.Config{})
-	replica, err := partition.NewSet(partition.Config{Store: store}).Open(replog.Group(p), disk.OS(scratch), cp)
+	replica, err := unpackReplica(p, body, &r.Archives[p].SHA256)
 	if err != nil {
 		return err
 	}
 	defer replica.Close()
 	for _, t := range users {
-		set, err := store.Select(ctx, shard.Selection{
-			Tenant: t.ID, Partitions: []series.Partition{p}, MinT: math.MinInt64, MaxT: math.MaxInt64,
-		})
-		if err != nil {
-			return err
-		}
-		sent, err := resend(ctx, set, r.to, t)
-		set.Close()
-		r.points.Add(sent)
-		if err != nil {
+		if err := r.resend(ctx, replica.seriesOf(ctx, t), t); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *restore) fetch(ctx context.Context, p series.Partition, into disk.FS) (replog.Checkpoint, error) {
-	body, err := r.from.Open(ctx, archiveName(int(p)))
-	if err != nil {
-		return replog.Checkpoint{}, err
-	}
-	defer body.Close()
-	sum := sha256.New()
-	cp, err := readArchive(io.TeeReader(body, sum), into)
-	if err == nil {
-		_, err = io.Copy(sum, body)
-	}
-	if err == nil && hex.EncodeToString(sum.Sum(nil)) != r.Archives[p].SHA256 {
-		err = errors.New("it is damaged: its checksum is not the manifest's")
-	}
-	return cp, err
+func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant) error {
+	sent, err := resend(ctx, each, r.to, t)
+	r.points.Add(sent)
+	return err
 }

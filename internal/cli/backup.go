@@ -17,7 +17,7 @@ PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
 AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
-	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules", 1, 1, c.backup)
+	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules; with --tenant, only that tenant's", 1, 1, c.backup)
 	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark backup s3://backups/tidemark/$(date +%F)"
 	return cmd
 }
@@ -35,7 +35,7 @@ func (c *invocation) backup(args []string) error {
 	if err != nil {
 		return err
 	}
-	m, err := backup.Take(c.ctx, c.cluster.As(""), vault, c.progress())
+	m, err := backup.Take(c.ctx, c.cluster.As(""), vault, c.cluster.Tenant, c.progress())
 	if err != nil {
 		return err
 	}
@@ -44,9 +44,13 @@ func (c *invocation) backup(args []string) error {
 		bytes += a.Bytes
 	}
 	tenants := len(m.Catalog.Tenants)
+	whose := plural(tenants, "tenant")
+	if m.Tenant != "" {
+		whose = "only tenant " + m.Tenant
+	}
 	return c.show(map[string]any{"began": m.Began, "tenants": tenants, "bytes": bytes}, func(t table) {
 		t.printf("%s holds all that was acknowledged before %s: %s in %s.",
-			place, m.Began.Format(time.RFC3339), plural(tenants, "tenant"), byteSize(bytes))
+			place, m.Began.Format(time.RFC3339), whose, byteSize(bytes))
 	})
 }
 

@@ -77,6 +77,46 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 	}
 }
 
+func TestABackupOfOneTenantHoldsNothingOfAnother(t *testing.T) {
+	t.Parallel()
+	old, place, asA := start(t, 1).Nodes[0], t.TempDir(), []string{"X-Scope-OrgID", "a"}
+	const rules, odd = "/prometheus/config/v1/rules/n", "/api/v1/query?query=odd[1h]"
+	require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/_default", `{"alertmanager_urls": ["http://stranger.invalid"]}`).status)
+	require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/a", `{"max_series": 500}`).status)
+	feeds := []*feed{{tenant: "a"}, {tenant: "stranger"}}
+	for _, f := range feeds {
+		f.write(t, old.URL)
+		group := "{name: " + f.tenant + ", rules: [{alert: A, expr: cpu.load < 0}]}"
+		require.Equal(t, http.StatusAccepted, call("POST", old.URL+rules, group, "X-Scope-OrgID", f.tenant).status)
+	}
+	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
+	require.Equal(t, 2, post(old.URL, remoteWrite(prompb.TimeSeries{
+		Labels:     []prompb.Label{{Name: "__name__", Value: "odd"}},
+		Histograms: []prompb.Histogram{prompb.FromFloatHistogram(time.Now().UnixMilli()-1, h)},
+	}), asA...).status/100)
+
+	shell{node: old}.run(t, "backup --tenant nobody "+place, 1, `no tenant "nobody"`)
+	shell{node: old}.run(t, "backup --tenant a "+place, 0, "only tenant a")
+	files, err := filepath.Glob(place + "/*")
+	require.NoError(t, err)
+	for _, name := range files {
+		data, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.NotContains(t, string(data), "stranger", name)
+	}
+
+	fresh := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 5}).Nodes[0]
+	shell{node: fresh}.run(t, "restore --tenant stranger "+place, 1, "has no tenant")
+	shell{node: fresh}.run(t, "restore "+place, 0, "1 tenant, 1 rule group and 101 points")
+	feeds[0].check(t, fresh)
+	data := func(base string) any { return decode[map[string]any](t, call("GET", base+odd, "", asA...))["data"] }
+	require.Equal(t, data(old.URL), data(fresh.URL))
+	require.Equal(t, 500.0, decode[map[string]any](t, call("GET", fresh.URL+"/admin/tenants/a", ""))["max_series"])
+
+	require.NoError(t, os.WriteFile(files[len(files)-1], []byte("other bytes"), 0o644))
+	shell{node: fresh}.run(t, "restore "+place, 1, "is damaged")
+}
+
 func TestARestoreShortensNobodysRetention(t *testing.T) {
 	t.Parallel()
 	n, place := start(t, 1).Nodes[0], t.TempDir()

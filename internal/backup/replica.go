@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+var errDamaged = errors.New("it is damaged: its checksum is not the manifest's")
+
+// An eachSeries calls visit for each series of one tenant in one partition, until that fails.
+type eachSeries func(visit func(series.Labels, *shard.Samples) error) error
+
+// mayHold reports whether a partition may have series of a tenant. A tenant that is being
+// widened may have written to partitions that the catalog has yet to give it.
+func mayHold(p series.Partition, t *tenant.Tenant) bool {
+	return t.Settings.Partitions > t.Layout.Width() || slices.Contains(t.Layout.Partitions(), p)
+}
+
+// A tempReplica is a partition's archive, unpacked into a temporary folder and opened for reading.
+type tempReplica struct {
+	partition series.Partition
+	folder    string
+	store     *shard.Store
+	machine   replog.Machine
+}
+
+// unpackReplica reads an archive to its end. The checksum is nil for one that comes straight from a node.
+func unpackReplica(p series.Partition, archive io.Reader, checksum *string) (*tempReplica, error) {
+	folder, err := os.MkdirTemp("", "tidemark-partition-")
+	if err != nil {
+		return nil, final{err}
+	}
+	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{})}
+	sum := sha256.New()
+	cp, err := readArchive(io.TeeReader(archive, sum), disk.OS(folder))
+	if err == nil {
+		_, err = io.Copy(sum, archive)
+	}
+	if err == nil && checksum != nil && hex.EncodeToString(sum.Sum(nil)) != *checksum {
+		err = errDamaged
+	}
+	if err == nil {
+		r.machine, err = partition.NewSet(partition.Config{Store: r.store}).Open(replog.Group(p), disk.OS(folder), cp)
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(folder))
+	}
+	return r, nil
+}
+
+// Close deletes the folder.
+func (r *tempReplica) Close() {
+	r.machine.Close()
+	_ = os.RemoveAll(r.folder) // The system clears its temporary folder in the end.
+}
+
+func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries {
+	return func(visit func(series.Labels, *shard.Samples) error) error {
+		set, err := r.store.Select(ctx, shard.Selection{
+			Tenant: t.ID, Partitions: []series.Partition{r.partition}, MinT: math.MinInt64, MaxT: math.MaxInt64,
+		})
+		if err != nil {
+			return err
+		}
+		defer set.Close()
+		var samples shard.Samples
+		for i := range set.Len() {
+			if err := set.Read(i, &samples); err != nil {
+				return err
+			}
+			if err := visit(set.Labels(i, nil), &samples); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
