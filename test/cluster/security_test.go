@@ -150,3 +150,23 @@ func TestANodeSetUpByItsEnvironmentServesHTTPS(t *testing.T) {
 	})
 	require.DirExists(t, filepath.Join(dir, "data"))
 }
+
+func TestATenantCannotReadTheAddressOfItsAlertmanager(t *testing.T) {
+	t.Parallel()
+	base := startGuarded(t, 1).Nodes[0].URL
+	const settings = `{"alertmanager_urls": ["http://hush:hush@hush.invalid/hush?key=hush"]}`
+	for _, id := range []string{"_default", "own"} {
+		require.Contains(t, call("PUT", base+"/admin/tenants/"+id, settings, bearer(adminToken)...).body, "hush")
+	}
+	for _, id := range []string{"own", "inheriting"} {
+		token := bearer(issue(t, base, id, "read", "rules").Token)
+		group := "{name: g, rules: [{alert: A, expr: vector(1)}]}"
+		require.Equal(t, http.StatusAccepted, call("POST", base+"/prometheus/config/v1/rules/n", group, token...).status)
+		require.Contains(t, call("GET", base+"/api/v1/status/tenant", "", token...).body, "alertmanager_urls")
+		for pattern := range decode[map[string]string](t, call("GET", base+"/admin/routes", "", bearer(adminToken)...)) {
+			if path, ok := strings.CutPrefix(pattern, "GET "); ok {
+				require.NotContains(t, call("GET", base+path, "", token...).body, "hush", path)
+			}
+		}
+	}
+}

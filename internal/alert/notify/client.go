@@ -16,6 +16,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -139,14 +140,19 @@ func (c *Client) post(ctx context.Context, destination, tenant string, alerts []
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Tidemark")
 	request.Header.Set("X-Scope-OrgID", tenant)
+	// Errors are logged, and the user, path and query of an address may all be credentials.
+	shown := target.Scheme + "://" + target.Host
 	response, err := c.http.Do(request)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		failure.URL = shown
+	}
 	if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()
 	reply, _ := io.ReadAll(io.LimitReader(response.Body, 512))
 	if response.StatusCode/100 != 2 {
-		return response.StatusCode, fmt.Errorf("%s answered %s: %s", target.Redacted(), response.Status, bytes.TrimSpace(reply))
+		return response.StatusCode, fmt.Errorf("%s answered %s: %s", shown, response.Status, bytes.TrimSpace(reply))
 	}
 	return response.StatusCode, nil
 }

@@ -99,3 +99,14 @@ func TestTheOutboxIsBounded(t *testing.T) {
 	require.Equal(t, []uint64{4}, ids)
 	require.Equal(t, 1, lost)
 }
+
+func TestAnErrorNamesOnlyTheHostOfAnAlertmanager(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	address := strings.Replace(server.URL, "//", "//secret:secret@", 1) + "/secret?key=secret"
+	refused := newClient().Post(t.Context(), address, "acme", nil)
+	server.Close()
+	for _, err := range []error{refused, newClient().Post(t.Context(), address, "acme", nil)} {
+		require.ErrorContains(t, err, server.URL)
+		require.NotContains(t, err.Error(), "secret")
+	}
+}

@@ -38,7 +38,7 @@ func Routes(c *catalog.Catalog, network *peer.Network) []rest.Route {
 		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},
 		{Pattern: "PUT /admin/tenants/{id}", Scope: rest.Admin, Serve: s.configure},
-		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.describe},
+		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.ownTenant},
 	}
 }
 

@@ -58,20 +58,32 @@ func (s server) tenants(w http.ResponseWriter, r *http.Request, _ string) {
 }
 
 func (s server) tenant(w http.ResponseWriter, r *http.Request, _ string) {
-	s.describe(w, r, r.PathValue("id"))
+	if view, ok := s.describe(w, r, r.PathValue("id")); ok {
+		rest.JSON(w, http.StatusOK, view)
+	}
 }
 
-func (s server) describe(w http.ResponseWriter, r *http.Request, id string) {
+// ownTenant shows a tenant to itself. Any part of an Alertmanager's address may be a credential of the operator's.
+func (s server) ownTenant(w http.ResponseWriter, r *http.Request, id string) {
+	if view, ok := s.describe(w, r, id); ok {
+		view.AlertmanagerURLs = slices.Repeat([]string{"<secret>"}, len(view.AlertmanagerURLs))
+		rest.JSON(w, http.StatusOK, view)
+	}
+}
+
+// describe returns a tenant, or answers with the reason why it can't.
+func (s server) describe(w http.ResponseWriter, r *http.Request, id string) (Tenant, bool) {
 	err := s.refresh(r.Context())
 	t, ok := s.lookUp(id)
 	switch {
 	case ok:
-		rest.JSON(w, http.StatusOK, s.surveyed(r.Context(), t))
+		return s.surveyed(r.Context(), t), true
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no tenant %q, and %v", id, err)
 	default:
 		rest.Fail(w, http.StatusNotFound, "there is no tenant %q; its first write, rule or setting creates it", id)
 	}
+	return Tenant{}, false
 }
 
 // surveyed is view, after asking only the nodes that hold the tenant.
