@@ -68,6 +68,8 @@ const patience = 5 * time.Minute
 type invocation struct {
 	cluster client.Cluster
 	json    bool
+	// tenantFlag is true if --tenant was given. TIDEMARK_TENANT is only a default, which a command may have no use for.
+	tenantFlag bool
 
 	ctx      context.Context
 	out, log io.Writer
@@ -82,12 +84,29 @@ func (c *invocation) bind(cmd *cobra.Command) {
 	f.BoolVar(&c.json, "json", false, "print JSON")
 	cmd.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
 		c.ctx, c.out, c.log = cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+		c.tenantFlag = cmd.Flags().Changed("tenant") && c.cluster.Tenant != ""
 		c.cluster.Token = cmp.Or(c.cluster.Token, os.Getenv("TIDEMARK_TOKEN"))
 		c.cluster.URL = strings.TrimSuffix(c.cluster.URL, "/")
 		if !strings.Contains(c.cluster.URL, "://") {
 			c.cluster.URL = "http://" + c.cluster.URL
 		}
 	}
+}
+
+// refuseTenantFlag returns an error if --tenant was given to a command that acts on more than that tenant.
+func (c *invocation) refuseTenantFlag(why string) error {
+	if c.tenantFlag {
+		return misuse("%s; leave out --tenant", why)
+	}
+	return nil
+}
+
+// checkTenantFlag returns an error if --tenant contradicts the tenant that an argument names.
+func (c *invocation) checkTenantFlag(id string) error {
+	if c.tenantFlag && c.cluster.Tenant != id {
+		return misuse("--tenant names %s, but the command is for %s; name one tenant", c.cluster.Tenant, id)
+	}
+	return nil
 }
 
 // many is the most arguments of a command that takes any number.

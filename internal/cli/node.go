@@ -13,8 +13,13 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 )
 
+const nodesAreShared = "nodes serve all tenants"
+
 func nodeCommand(c *invocation) *cobra.Command {
 	list := func([]string) error {
+		if err := c.refuseTenantFlag(nodesAreShared); err != nil {
+			return err
+		}
 		nodes, err := get[[]adminapi.Node](c, "/admin/nodes")
 		if err != nil {
 			return err
@@ -74,6 +79,9 @@ func findNode(nodes []adminapi.Node, name string) (adminapi.Node, error) {
 }
 
 func (c *invocation) changeNode(name string, change nodeChange, detach bool) error {
+	if err := c.refuseTenantFlag(nodesAreShared); err != nil {
+		return err
+	}
 	nodes, err := get[[]adminapi.Node](c, "/admin/nodes")
 	if err != nil {
 		return err

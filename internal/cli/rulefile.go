@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -37,7 +38,24 @@ func (s ruleSet) add(namespace string, g rulefmt.RuleGroup) error {
 	return nil
 }
 
-// readRuleFiles reads ordinary Prometheus rule files. Each file's name, less its extension, is its namespace.
+// namespaceOf returns a file's path less its extension. The path is relative to the working
+// directory if the file is below it, so that each way to spell it gives the same namespace.
+func namespaceOf(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	here, err := os.Getwd()
+	if err != nil {
+		return "", err
+	}
+	if relative, err := filepath.Rel(here, path); err == nil && filepath.IsLocal(relative) {
+		path = relative
+	}
+	return filepath.ToSlash(strings.TrimSuffix(path, filepath.Ext(path))), nil
+}
+
+// readRuleFiles reads ordinary Prometheus rule files. A file may name its namespace, as mimirtool's do.
 func readRuleFiles(paths []string) (ruleSet, error) {
 	set := ruleSet{}
 	var errs []error
@@ -54,7 +72,10 @@ func (s ruleSet) read(path string) error {
 	if err != nil {
 		return err
 	}
-	var file struct{ Groups []rulefmt.RuleGroup }
+	var file struct {
+		Namespace string
+		Groups    []rulefmt.RuleGroup
+	}
 	strict := yaml.NewDecoder(bytes.NewReader(text))
 	strict.KnownFields(true)
 	if err := strict.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
@@ -64,7 +85,11 @@ func (s ruleSet) read(path string) error {
 	if err := yaml.Unmarshal(text, &located); err != nil {
 		return err
 	}
-	namespace := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+	namespace, err := namespaceOf(path)
+	if err != nil {
+		return err
+	}
+	namespace = cmp.Or(file.Namespace, namespace)
 	if s[namespace] == nil {
 		s[namespace] = map[string]string{}
 	}
@@ -104,6 +129,19 @@ type ruleChange struct {
 	Group     string `json:"group"`
 	Before    string `json:"before,omitempty"`
 	After     string `json:"after,omitempty"`
+}
+
+// checkRelated returns an error if applying s would delete every running group of a namespace.
+// That is how it looks when two different files have been given the same namespace.
+func (s ruleSet) checkRelated(running ruleSet) error {
+	for _, namespace := range slices.Sorted(maps.Keys(s)) {
+		names := slices.Sorted(maps.Keys(running[namespace]))
+		if len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return s[namespace][name] != "" }) {
+			return fmt.Errorf("this would delete every running group of namespace %s, such as %q, so nothing was changed. "+
+				`If they are another file's, begin this file with "namespace: NAME"; otherwise add --replace`, namespace, names[0])
+		}
+	}
+	return nil
 }
 
 // changesFrom compares only the namespaces that s has.

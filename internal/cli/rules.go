@@ -21,14 +21,21 @@ func rulesCommand(c *invocation) *cobra.Command {
 	cmd := action("rules", "Check, compare and load Prometheus rule files, and show the rules' state", 0, 0, list)
 	cmd.Long = cmd.Short + `.
 
-Each file is a namespace, named after it. Applying a file makes that namespace
-like it, deleting the groups that it lacks, and leaves other namespaces alone.`
+Each file is a namespace, named after its path from the working directory:
+team/alerts.yml is team/alerts. A file may name its own with "namespace: NAME".
+Applying a file makes that namespace like it, deleting the groups that it lacks,
+and leaves other namespaces alone.`
 	cmd.Example = "  tidemark rules diff --tenant team-a rules/*.yaml\n  tidemark rules apply --tenant team-a rules/*.yaml"
+	var replace bool
+	apply := action("apply FILE...", "Make the running rules like the files", 1, many, func(paths []string) error {
+		return c.applyRules(paths, replace)
+	})
+	apply.Flags().BoolVar(&replace, "replace", false, "go ahead even if every running group of a namespace is deleted")
 	cmd.AddCommand(
 		action("list", "Show each rule's state, and how far it has been evaluated", 0, 0, list),
 		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
 		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
-		action("apply FILE...", "Make the running rules like the files", 1, many, c.applyRules),
+		apply,
 	)
 	return cmd
 }
@@ -45,11 +52,8 @@ func (c *invocation) checkRules(paths []string) error {
 	return c.show(map[string]int{"groups": groups}, func(t table) { t.row("Valid: " + plural(groups, "group") + ".") })
 }
 
-func (c *invocation) ruleChanges(paths []string) ([]ruleChange, error) {
-	wanted, err := readRuleFiles(paths)
-	if err != nil {
-		return nil, err
-	}
+// runningRules fails if the node cannot tell that its list is current.
+func (c *invocation) runningRules() (ruleSet, error) {
 	text, err := c.send(http.MethodGet, rulesPath, nil)
 	if err != nil {
 		return nil, err
@@ -66,14 +70,19 @@ func (c *invocation) ruleChanges(paths []string) ([]ruleChange, error) {
 			}
 		}
 	}
-	return wanted.changesFrom(running), nil
+	return running, nil
 }
 
 func (c *invocation) diffRules(paths []string) error {
-	changes, err := c.ruleChanges(paths)
+	wanted, err := readRuleFiles(paths)
 	if err != nil {
 		return err
 	}
+	running, err := c.runningRules()
+	if err != nil {
+		return err
+	}
+	changes := wanted.changesFrom(running)
 	err = c.show(changes, func(t table) {
 		for _, change := range changes {
 			name := change.Namespace + "/" + change.Group
@@ -88,11 +97,19 @@ func (c *invocation) diffRules(paths []string) error {
 	return err
 }
 
-func (c *invocation) applyRules(paths []string) error {
-	changes, err := c.ruleChanges(paths)
+func (c *invocation) applyRules(paths []string, replace bool) error {
+	wanted, err := readRuleFiles(paths)
 	if err != nil {
 		return err
 	}
+	running, err := c.runningRules()
+	if err != nil {
+		return err
+	}
+	if err := wanted.checkRelated(running); err != nil && !replace {
+		return err
+	}
+	changes := wanted.changesFrom(running)
 	// New groups go in before old ones go out, so that a renamed group leaves nothing unwatched.
 	for _, deleting := range []bool{false, true} {
 		for _, change := range changes {

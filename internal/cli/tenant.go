@@ -55,6 +55,9 @@ func tenantCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) releaseTenant(args []string) error {
+	if err := c.checkTenantFlag(args[0]); err != nil {
+		return err
+	}
 	s, err := call[markapi.Status](c, http.MethodPost, "/admin/tenants/"+url.PathEscape(args[0])+"/release", nil)
 	if err != nil {
 		return err
@@ -63,6 +66,9 @@ func (c *invocation) releaseTenant(args []string) error {
 }
 
 func (c *invocation) listTenants() error {
+	if err := c.refuseTenantFlag("the list is of all tenants, and tidemark tenant show is for one"); err != nil {
+		return err
+	}
 	tenants, err := get[[]adminapi.Tenant](c, "/admin/tenants")
 	if err != nil {
 		return err
@@ -100,6 +106,9 @@ type cardinality struct {
 }
 
 func (c *invocation) showTenant(id string) error {
+	if err := c.checkTenantFlag(id); err != nil {
+		return err
+	}
 	var shown struct {
 		adminapi.Tenant
 		Cardinality cardinality `json:"cardinality"`
@@ -168,6 +177,9 @@ func printSettings(t table, x adminapi.Tenant) {
 }
 
 func (c *invocation) setTenant(args []string) error {
+	if err := c.checkTenantFlag(args[0]); err != nil {
+		return err
+	}
 	overrides := map[string]any{}
 	for _, arg := range args[1:] {
 		switch name, value, ok := strings.Cut(arg, "="); {

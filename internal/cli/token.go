@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +26,7 @@ func tokenCommand(c *invocation) *cobra.Command {
 	cmd := action("token", "Create, list and revoke tokens", 0, 0, c.listTokens)
 	cmd.AddCommand(
 		create,
-		action("list", "List the tokens", 0, 0, c.listTokens),
+		action("list", "List the tokens; with --tenant, only that tenant's", 0, 0, c.listTokens),
 		action("revoke ID", "Revoke a token", 1, 1, c.revokeToken),
 	)
 	return cmd
@@ -39,8 +41,14 @@ func (c *invocation) createToken(grant access.Grant) error {
 	return c.show(issued, func(t table) { t.row(issued.Secret) })
 }
 
-func (c *invocation) listTokens([]string) error {
+// tokens returns all tokens, or with --tenant those of that tenant.
+func (c *invocation) tokens() ([]catalog.Token, error) {
 	tokens, err := get[[]catalog.Token](c, "/admin/tokens")
+	return slices.DeleteFunc(tokens, func(t catalog.Token) bool { return c.tenantFlag && t.Tenant != c.cluster.Tenant }), err
+}
+
+func (c *invocation) listTokens([]string) error {
+	tokens, err := c.tokens()
 	if err != nil {
 		return err
 	}
@@ -54,6 +62,15 @@ func (c *invocation) listTokens([]string) error {
 
 func (c *invocation) revokeToken(args []string) error {
 	id := args[0]
+	if c.tenantFlag {
+		tokens, err := c.tokens()
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(tokens, func(t catalog.Token) bool { return t.ID == id }) {
+			return fmt.Errorf("tenant %s has no token %s", c.cluster.Tenant, id)
+		}
+	}
 	if _, err := c.send(http.MethodDelete, "/admin/tokens/"+url.PathEscape(id), nil); err != nil {
 		return err
 	}

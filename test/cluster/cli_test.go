@@ -98,3 +98,54 @@ func TestRuleFilesAreCheckedComparedAndApplied(t *testing.T) {
 	sh.run(t, "rules apply hosts.yml", 0, "deleted  hosts/second/two")
 	sh.run(t, "node list", 1, "needs the admin scope")
 }
+
+func TestRuleFilesOfTheSameNameDoNotReplaceEachOther(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	sh := shell{node: start(t, 1).Nodes[0], dir: root}
+	write := func(path, head string, groups ...string) {
+		text := head + "groups:\n"
+		for _, name := range groups {
+			text += "- {name: " + name + ", rules: [{alert: Down, expr: up == 0}]}\n"
+		}
+		path = filepath.Join(root, path)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+	}
+	write("a/alerts.yml", "", "common", "of-a")
+	write("b/alerts.yml", "", "common", "of-b")
+	sh.run(t, "rules apply a/alerts.yml", 0)
+	sh.run(t, "rules apply b/alerts.yml", 0)
+	sh.run(t, "rules diff ./a/alerts.yml "+filepath.Join(root, "b/alerts.yml"), 0)
+
+	// From inside their folders, two files do have the same path.
+	write("c/alerts.yml", "", "of-c")
+	write("d/alerts.yml", "", "of-d")
+	sh.dir = filepath.Join(root, "c")
+	sh.run(t, "rules apply alerts.yml", 0)
+	sh.dir = filepath.Join(root, "d")
+	sh.run(t, "rules apply alerts.yml", 1, "--replace")
+	write("d/alerts.yml", "namespace: team-d\n", "of-d")
+	sh.run(t, "rules apply alerts.yml", 0, "created  team-d/of-d")
+	write("d/alerts.yml", "", "of-d")
+	sh.run(t, "rules apply --replace alerts.yml", 0, "deleted  alerts/of-c")
+}
+
+func TestNoCommandIgnoresTheTenantFlag(t *testing.T) {
+	t.Parallel()
+	sh := shell{node: startGuarded(t, 1).Nodes[0], env: []string{"TIDEMARK_TOKEN=" + adminToken}}
+	sh.run(t, "tenant set first max_series=100", 0)
+	sh.run(t, "tenant set second max_series=100", 0)
+	first, second := issue(t, sh.node.URL, "first", "read"), issue(t, sh.node.URL, "second", "read")
+
+	require.NotContains(t, sh.run(t, "token list --tenant first", 0, first.ID), second.ID)
+	sh.run(t, "token revoke --tenant first "+second.ID, 1, "tenant first has no token")
+	sh.run(t, "token revoke --tenant second "+second.ID, 0)
+	for _, line := range []string{
+		"node", "node drain " + sh.node.URL, "tenant list", "tenant second", "tenant show second",
+		"tenant set second max_series=1", "tenant release second",
+	} {
+		sh.run(t, line+" --tenant first", 2, "--tenant")
+	}
+	sh.run(t, "tenant set first max_series=1 --tenant first", 0)
+}

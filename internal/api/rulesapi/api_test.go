@@ -99,3 +99,13 @@ func TestAFilterHasTheLimitsOfAQuery(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, w.Code)
 	require.Contains(t, w.Body.String(), "regex_size")
 }
+
+func TestConfigurationThatMayBeStaleIsNotServed(t *testing.T) {
+	f := &fake{}
+	const root = "/prometheus/config/v1/rules"
+	require.Equal(t, http.StatusAccepted, serve(f, "POST", root+"/ns", "{name: g, rules: [{alert: A, expr: up}]}").Code)
+	f.err = catalog.ErrUnavailable
+	for _, path := range []string{root, root + "/ns", root + "/ns/g"} {
+		require.Equal(t, http.StatusServiceUnavailable, serve(f, "GET", path, "").Code, path)
+	}
+}

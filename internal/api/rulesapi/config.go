@@ -24,7 +24,7 @@ import (
 
 const (
 	maxNamespaceBytes = 1024
-	// syncTimeout is how long a read waits for the catalog before it makes do with this node's copy.
+	// syncTimeout is how long a read of the state waits for the catalog before it makes do with this node's copy.
 	syncTimeout = time.Second
 )
 
@@ -65,29 +65,40 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 	}
 }
 
-// groups returns the tenant's groups that the path names, and whether the list is sure to be current.
+// groups returns the tenant's groups, and whether the list is sure to be current.
 func (a api) groups(r *http.Request, tenant string) (groups []*catalog.RuleGroup, current bool) {
 	ctx, cancel := context.WithTimeout(r.Context(), syncTimeout)
 	defer cancel()
 	current = a.catalog.Sync(ctx) == nil
-	namespace, name := r.PathValue("namespace"), r.PathValue("group")
-	return slices.DeleteFunc(slices.Clone(a.catalog.RuleGroups(tenant)), func(g *catalog.RuleGroup) bool {
-		return namespace != "" && g.Namespace != namespace || name != "" && g.Name != name
-	}), current
+	return a.named(r, tenant), current
 }
 
-func notFound(w http.ResponseWriter, current bool) {
-	if current {
-		rest.Fail(w, http.StatusNotFound, "no rule groups found")
-	} else {
-		fail(w, catalog.ErrUnavailable)
+// named returns the tenant's groups that the path names, from this node's copy of the catalog.
+func (a api) named(r *http.Request, tenant string) []*catalog.RuleGroup {
+	namespace, name := r.PathValue("namespace"), r.PathValue("group")
+	return slices.DeleteFunc(slices.Clone(a.catalog.RuleGroups(tenant)), func(g *catalog.RuleGroup) bool {
+		return (namespace != "" && g.Namespace != namespace) || (name != "" && g.Name != name)
+	})
+}
+
+// configured is groups for the configuration endpoints. Their YAML has no place for a warning, and tools
+// decide from it what to delete. So it answers 503 and returns false unless the list is sure to be current.
+func (a api) configured(w http.ResponseWriter, r *http.Request, tenant string) ([]*catalog.RuleGroup, bool) {
+	if err := a.catalog.Sync(r.Context()); err != nil {
+		fail(w, err)
+		return nil, false
 	}
+	groups := a.named(r, tenant)
+	if len(groups) == 0 && r.PathValue("namespace") != "" {
+		rest.Fail(w, http.StatusNotFound, "no rule groups found")
+		return nil, false
+	}
+	return groups, true
 }
 
 func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
-	groups, current := a.groups(r, tenant)
-	if len(groups) == 0 && (r.PathValue("namespace") != "" || !current) {
-		notFound(w, current)
+	groups, ok := a.configured(w, r, tenant)
+	if !ok {
 		return
 	}
 	namespaces := map[string][]rulefmt.RuleGroup{}
@@ -108,10 +119,8 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
-	if groups, current := a.groups(r, tenant); len(groups) > 0 {
+	if groups, ok := a.configured(w, r, tenant); ok {
 		writeYAML(w, groups[0].YAML)
-	} else {
-		notFound(w, current)
 	}
 }
 
@@ -150,8 +159,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
-	if groups, current := a.groups(r, tenant); len(groups) == 0 {
-		notFound(w, current)
+	if _, ok := a.configured(w, r, tenant); !ok {
 		return
 	}
 	accepted(w, a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group")))
