@@ -12,14 +12,18 @@ import (
 // the result would depend on the order of the series.
 const huge = 1e140
 
-// A reducer keeps a group's state in a few columns, each as long as a row.
+// maxColumns is more than exact sums of values below huge can need.
+const maxColumns = 256
+
+// A reducer keeps a group's state in a few columns, each as long as a row. Those that
+// keep exact sums append columns when they need more, so add and merge return the state.
 type reducer interface {
 	// blank returns the value that each column starts with.
 	blank() []float64
-	add(state, row []float64) error
-	merge(state, other []float64)
+	add(state, row []float64) ([]float64, error)
+	merge(state, other []float64, steps int) []float64
 	// finish leaves the result in the first column.
-	finish(state []float64)
+	finish(state []float64, steps int)
 }
 
 func reducerFor(op string) reducer {
@@ -71,15 +75,26 @@ func (t *groups) state(key series.Labels) []float64 {
 	return state
 }
 
+// update stores a group's state again if it has grown.
+func (t *groups) update(key series.Labels, before, after []float64) {
+	if len(after) > len(before) {
+		t.states[string(key)] = after
+		t.size += int64(8 * (len(after) - len(before)))
+	}
+}
+
 func (t *groups) Add(l series.Labels, row []float64) error {
 	t.key = t.Append(t.key[:0], l)
-	return t.add(t.state(t.key), row)
+	before := t.state(t.key)
+	after, err := t.add(before, row)
+	t.update(t.key, before, after)
+	return err
 }
 
 func (t *groups) AppendTo(dst []byte) []byte {
 	dst = slices.Grow(dst, int(t.size))
 	for key, state := range t.states {
-		dst = codec.AppendString(dst, key)
+		dst = codec.AppendCount(codec.AppendString(dst, key), len(state)/t.steps)
 		for column := range slices.Chunk(state, t.steps) {
 			dst = appendColumn(dst, column)
 		}
@@ -88,21 +103,24 @@ func (t *groups) AppendTo(dst []byte) []byte {
 }
 
 func (t *groups) Merge(r *codec.Reader) error {
-	state := t.state(r.Bytes())
-	if t.other == nil {
-		t.other = make([]float64, len(state))
+	key, columns := r.Bytes(), r.Count(1)
+	if columns < len(t.initial) || columns > maxColumns {
+		r.Fail("a group of %d columns", columns)
+		return r.Err()
 	}
+	t.other = slices.Grow(t.other[:0], columns*t.steps)[:columns*t.steps]
 	for column := range slices.Chunk(t.other, t.steps) {
 		readColumn(r, column)
 	}
-	t.merge(state, t.other)
+	before := t.state(key)
+	t.update(key, before, t.merge(before, t.other, t.steps))
 	return r.Err()
 }
 
 func (t *groups) Rows() []Row {
 	rows := make([]Row, 0, len(t.states))
 	for key, state := range t.states {
-		t.finish(state)
+		t.finish(state, t.steps)
 		rows = append(rows, Row{series.Labels(key), state[:t.steps]})
 	}
 	return Sorted(rows)
@@ -110,60 +128,88 @@ func (t *groups) Rows() []Row {
 
 func (t *groups) Size() int64 { return t.size }
 
-func thirds(state []float64) (a, b, c []float64) {
-	n := len(state) / 3
-	return state[:n], state[n:][:n], state[2*n:][:n]
+// addCounts adds the first column of other to that of state.
+func addCounts(state, other []float64, steps int) {
+	for i, n := range other[:steps] {
+		state[i] += n
+	}
 }
 
-// summer keeps a sum, what its roundings lost, and a count.
+// mergeSums merges states that have a column of counts and then the terms of some exact sums for each step.
+func mergeSums(state, other []float64, steps, sums int) []float64 {
+	addCounts(state, other, steps)
+	stride := sums * steps
+	for terms := range slices.Chunk(other[steps:], stride) {
+		for i, v := range terms {
+			if v != 0 {
+				state = addExactly(state, steps+i, stride, v)
+			}
+		}
+	}
+	return state
+}
+
+// summer keeps a count, and then the terms of the exact sum.
 type summer struct{ mean bool }
 
 func (summer) blank() []float64 { return []float64{0, 0, 0} }
 
-func (summer) add(state, row []float64) error {
-	sums, losses, counts := thirds(state)
-	sums, losses, counts = sums[:len(row)], losses[:len(row)], counts[:len(row)]
-	for i, v := range row {
-		if !(math.Abs(v) < huge) {
-			if !Present(v) {
-				continue
-			}
-			if math.Abs(v) <= math.MaxFloat64 {
-				return ErrIrregular
-			}
+func (summer) add(state, row []float64) ([]float64, error) {
+	steps := len(row)
+	for i := addToTwoTerms(state, row, 0); i < steps; i = addToTwoTerms(state, row, i+1) {
+		if isHuge(row[i]) {
+			return state, ErrIrregular
 		}
-		sum, lost := twoSum(sums[i], v)
-		sums[i] = sum
-		losses[i] += lost
+		state[i]++
+		state = addExactly(state, steps+i, steps, row[i])
+	}
+	return state, nil
+}
+
+// addToTwoTerms adds the row's values from step i on. It returns the first step
+// at which a value is out of the ordinary or the sum needs a third term.
+func addToTwoTerms(state, row []float64, i int) int {
+	steps := len(row)
+	counts := state[:steps]
+	firsts := state[steps:][:steps]
+	seconds := state[2*steps:][:steps]
+	for ; uint(i) < uint(steps); i++ {
+		v := row[i]
+		if !(math.Abs(v) < huge) {
+			if Present(v) {
+				return i
+			}
+			continue
+		}
+		first, lost := twoSum(firsts[i], v)
+		second := seconds[i] + lost
+		if second-lost != seconds[i] || second-seconds[i] != lost {
+			return i
+		}
+		firsts[i], seconds[i] = first, second
 		counts[i]++
 	}
-	return nil
+	return i
 }
 
-func (summer) merge(state, other []float64) {
-	sums, losses, counts := thirds(state)
-	otherSums, otherLosses, otherCounts := thirds(other)
-	for i := range sums {
-		sum, lost := twoSum(sums[i], otherSums[i])
-		sums[i] = sum
-		losses[i] += lost + otherLosses[i]
-		counts[i] += otherCounts[i]
-	}
+func isHuge(v float64) bool { return math.Abs(v) >= huge && !math.IsInf(v, 0) }
+
+func (summer) merge(state, other []float64, steps int) []float64 {
+	return mergeSums(state, other, steps, 1)
 }
 
-func (s summer) finish(state []float64) {
-	sums, losses, counts := thirds(state)
-	for i, n := range counts {
+func (s summer) finish(state []float64, steps int) {
+	var buffer [maxColumns]float64
+	for i, n := range state[:steps] {
+		sum, rest := round(appendTerms(buffer[:0], state, steps+i, steps))
 		switch {
 		case n == 0:
-			sums[i] = Absent()
-		case math.IsInf(sums[i], 0):
+			state[i] = Absent()
 		case s.mean:
-			// Split afresh, so that the result does not depend on who added what.
-			sum, lost := twoSum(sums[i], losses[i])
-			sums[i] = sum/n + lost/n
+			lost, _ := round(rest)
+			state[i] = sum/n + lost/n
 		default:
-			sums[i] += losses[i]
+			state[i] = sum
 		}
 	}
 }
@@ -172,22 +218,21 @@ type counter struct{ one bool }
 
 func (counter) blank() []float64 { return []float64{0} }
 
-func (counter) add(counts, row []float64) error {
+func (counter) add(counts, row []float64) ([]float64, error) {
 	for i, v := range row {
 		if Present(v) {
 			counts[i]++
 		}
 	}
-	return nil
+	return counts, nil
 }
 
-func (counter) merge(counts, other []float64) {
-	for i, n := range other {
-		counts[i] += n
-	}
+func (counter) merge(counts, other []float64, steps int) []float64 {
+	addCounts(counts, other, steps)
+	return counts
 }
 
-func (c counter) finish(counts []float64) {
+func (c counter) finish(counts []float64, _ int) {
 	for i, n := range counts {
 		if n == 0 {
 			counts[i] = Absent()
@@ -197,68 +242,86 @@ func (c counter) finish(counts []float64) {
 	}
 }
 
-// extremer keeps the largest value, or with a negative sign the smallest. Any value beats NaN.
+// extremer keeps the largest value, or with a negative sign the smallest. Any
+// value beats NaN, and zero counts as larger than negative zero.
 type extremer struct{ sign float64 }
 
 func (extremer) blank() []float64 { return []float64{Absent()} }
 
-func (e extremer) add(best, row []float64) error {
-	e.merge(best, row)
-	return nil
+func (e extremer) add(best, row []float64) ([]float64, error) {
+	return e.merge(best, row, len(row)), nil
 }
 
-func (e extremer) merge(best, row []float64) {
-	for i, v := range row {
-		if e.sign*v > e.sign*best[i] || math.IsNaN(best[i]) && Present(v) {
+func (e extremer) merge(best, row []float64, steps int) []float64 {
+	for i, v := range row[:steps] {
+		score, rival := e.sign*v, e.sign*best[i]
+		if score > rival || (score == rival && !math.Signbit(score)) || (math.IsNaN(rival) && Present(v)) {
 			best[i] = v
 		}
 	}
+	return best
 }
 
-func (extremer) finish([]float64) {}
+func (extremer) finish([]float64, int) {}
 
-// spreader keeps the sum of squared deviations, the mean and a count, by
-// Welford's method within a table and Chan's between tables.
+// spreader keeps a count, and then in alternate columns the terms of two exact sums: of the
+// values and of their squares. Because they are exact, their difference loses no digits.
 type spreader struct{ root bool }
 
 func (spreader) blank() []float64 { return []float64{0, 0, 0} }
 
-func (spreader) add(state, row []float64) error {
-	squares, means, counts := thirds(state)
+func (spreader) add(state, row []float64) ([]float64, error) {
+	steps := len(row)
 	for i, v := range row {
-		if size := math.Abs(v); size >= huge && size <= math.MaxFloat64 {
-			return ErrIrregular
+		if isHuge(v) {
+			return state, ErrIrregular
 		}
 		if Present(v) {
-			counts[i]++
-			off := v - means[i]
-			means[i] += off / counts[i]
-			squares[i] += off * (v - means[i])
+			square, lost := twoProduct(v, v)
+			state[i]++
+			state = addExactly(state, steps+i, 2*steps, v)
+			state = addExactly(state, 2*steps+i, 2*steps, square)
+			state = addExactly(state, 2*steps+i, 2*steps, lost)
 		}
 	}
-	return nil
+	return state, nil
 }
 
-func (spreader) merge(state, other []float64) {
-	squares, means, counts := thirds(state)
-	otherSquares, otherMeans, otherCounts := thirds(other)
-	for i, n := range otherCounts {
-		if n > 0 {
-			off, share := otherMeans[i]-means[i], n/(counts[i]+n)
-			squares[i] += otherSquares[i] + off*off*counts[i]*share
-			means[i] += off * share
-			counts[i] += n
+func (spreader) merge(state, other []float64, steps int) []float64 {
+	return mergeSums(state, other, steps, 2)
+}
+
+func (s spreader) finish(state []float64, steps int) {
+	var values, squares [maxColumns]float64
+	for i, n := range state[:steps] {
+		if n == 0 {
+			state[i] = Absent()
+			continue
+		}
+		state[i] = variance(n, appendTerms(values[:0], state, steps+i, 2*steps), appendTerms(squares[:0], state, 2*steps+i, 2*steps))
+		if s.root {
+			state[i] = math.Sqrt(state[i])
 		}
 	}
 }
 
-func (s spreader) finish(state []float64) {
-	squares, _, counts := thirds(state)
-	for i, n := range counts {
-		if squares[i] /= n; n == 0 {
-			squares[i] = Absent()
-		} else if s.root {
-			squares[i] = math.Sqrt(squares[i])
-		}
+// variance takes the terms of the sums of n values and of their squares, and overwrites them.
+func variance(n float64, values, squares []float64) float64 {
+	sum, values := round(values)
+	low, _ := round(values)
+	// The terms add up to n times the sum of the squares, less the square of the sum.
+	var terms [12]float64
+	terms[0], terms[1] = twoProduct(-sum, sum)
+	terms[2], terms[3] = twoProduct(-2*sum, low)
+	terms[4], terms[5] = twoProduct(-low, low)
+	for i := 6; i < len(terms); i += 2 {
+		var part float64
+		part, squares = round(squares)
+		terms[i], terms[i+1] = twoProduct(n, part)
 	}
+	if math.IsInf(sum, 0) {
+		return math.NaN()
+	}
+	scaled, _ := round(terms[:])
+	return max(0, scaled) / (n * n)
 }

@@ -5,10 +5,11 @@
 // runs all three on one series before it reads the next, in buffers that stay in
 // the processor's cache, and sends only the table.
 //
-// The results are those of Prometheus's engine: bit for bit at a single step of a
-// series, and but for the last digit where many steps or series are added up. Where
-// that would take more than a tight loop, a kernel returns ErrIrregular, and the
-// engine itself must answer.
+// A value at one step never depends on the other steps, so a graph and a rule agree to the bit.
+// Each series' values are those of Prometheus's engine, also to the bit. Sums over several series are
+// exact until they are rounded at the end, so they do not depend on where the series are stored.
+// Where all that would take more than a tight loop, a kernel returns ErrIrregular, and the engine
+// itself must answer.
 package kernel
 
 import (
@@ -63,11 +64,4 @@ func Fill(row []float64, v float64) {
 	for i := range row {
 		row[i] = v
 	}
-}
-
-// twoSum returns a+b as rounded, and exactly what the rounding lost.
-func twoSum(a, b float64) (sum, lost float64) {
-	sum = a + b
-	fromB := sum - a
-	return sum, (a - (sum - fromB)) + (b - fromB)
 }

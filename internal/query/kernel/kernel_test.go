@@ -3,6 +3,7 @@ package kernel_test
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -41,21 +42,20 @@ func pipeline(function, fold string) *kernel.Pipeline {
 
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 	random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
-	loose := slices.Clone(row)
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: 5 * time.Minute}}
 	for _, name := range functions {
-		slider, summed := kernel.NewSlider(pipeline(name, "")), kernel.NewSlider(pipeline(name, "sum"))
+		slider := kernel.NewSlider(pipeline(name, "sum"))
 		for round := range 40 {
 			times, values := counter(random, int64(round%2*5000))
+			for i := 0; round%3 == 0 && i < len(values); i++ {
+				values[i] = math.Round(values[i])
+			}
 			if round%5 == 0 {
 				values[random.IntN(len(values))] = []float64{math.NaN(), math.Inf(1), 1e30, -3}[round/5%4]
 			}
 			_, err := slider.Slide(times, values, row)
 			require.NoError(t, err)
-			_, err = summed.Slide(times, values, loose)
-			require.NoError(t, err)
 			for step, got := range row {
-				require.False(t, math.Abs(loose[step]-got) > 1e-15*math.Abs(got), "%s for a sum, round %d, step %d", name, round, step)
 				var window promql.Series
 				for i, at := range times {
 					if at > hour.At(step)-300_000 && at <= hour.At(step) {
@@ -64,8 +64,7 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 				}
 				out, _ := promql.FunctionCalls[name](nil, promql.Matrix{window}, args, &promql.EvalNodeHelper{Ts: hour.At(step)})
 				want := out[0].F
-				lastBit := name == "avg_over_time" && math.Nextafter(got, want) == want
-				if got != want && !lastBit && !(math.IsNaN(got) && math.IsNaN(want)) {
+				if got != want && !(math.IsNaN(got) && math.IsNaN(want)) {
 					t.Fatalf("%s, round %d, step %d: want %v, got %v", name, round, step, want, got)
 				}
 			}
@@ -91,6 +90,58 @@ func TestASumLosesNothingBetweenNodes(t *testing.T) {
 		encoding = table.AppendTo(encoding)
 	}
 	require.Equal(t, []float64{3}, merged(t, kernel.Fold{Op: "sum"}, 1, encoding).Rows()[0].Values)
+}
+
+// spread folds values in a random order on a few nodes, and merges the nodes' tables.
+func spread(t *testing.T, random *rand.Rand, op string, values []float64) float64 {
+	fold := kernel.Fold{Op: op}
+	tables := make([]kernel.Table, 1+random.IntN(4))
+	for i := range tables {
+		tables[i] = kernel.NewTable(fold, 1)
+	}
+	for _, i := range random.Perm(len(values)) {
+		require.NoError(t, tables[random.IntN(len(tables))].Add(nil, values[i:i+1]))
+	}
+	var encoding []byte
+	for _, table := range tables {
+		encoding = table.AppendTo(encoding)
+	}
+	return merged(t, fold, 1, encoding).Rows()[0].Values[0]
+}
+
+func TestAggregationsDoNotDependOnOrderOrPlacement(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for round := range 600 {
+		var values []float64
+		exact := new(big.Float).SetPrec(4096)
+		for range 1 + random.IntN(12) {
+			v := []float64{random.NormFloat64(), 1, -1, 0}[random.IntN(4)]
+			v = math.Ldexp(v, []int{0, random.IntN(800) - 400, -53 * random.IntN(4)}[round%3])
+			values = append(values, v)
+			if random.IntN(2) == 0 {
+				values = append(values, -v)
+			} else {
+				exact.Add(exact, big.NewFloat(v))
+			}
+		}
+		for _, op := range []string{"sum", "avg", "stddev", "min", "max"} {
+			want := spread(t, random, op, values)
+			if op == "sum" {
+				want, _ = exact.Float64()
+			}
+			for range 5 {
+				got := spread(t, random, op, values)
+				require.Equal(t, math.Float64bits(want), math.Float64bits(got), "%s of %v: want %v, got %v", op, values, want, got)
+			}
+		}
+	}
+}
+
+func TestEqualValuesDoNotDeviate(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 100 {
+		require.Zero(t, spread(t, random, "stdvar", slices.Repeat([]float64{random.Float64() * 1e9}, 1+random.IntN(300))))
+	}
 }
 
 func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
@@ -159,6 +210,25 @@ func BenchmarkSeries(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkFold adds one row of 241 steps to a group.
+func BenchmarkFold(b *testing.B) {
+	for _, op := range []string{"sum", "max", "stddev"} {
+		b.Run("op="+op, func(b *testing.B) {
+			random := rand.New(rand.NewPCG(1, 1))
+			var rows [256][]float64
+			for i := range rows {
+				for range hour.Count {
+					rows[i] = append(rows[i], random.ExpFloat64())
+				}
+			}
+			table := kernel.NewTable(kernel.Fold{Op: op}, hour.Count)
+			for i := uint8(0); b.Loop(); i++ {
+				_ = table.Add(nil, rows[i])
+			}
+		})
 	}
 }
 

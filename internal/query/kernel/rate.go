@@ -38,8 +38,8 @@ func (s *Slider) extrapolate(row []float64) error {
 		for int(resets[0]) <= lo {
 			resets = resets[1:]
 		}
-		if stride := hi - was; s.summed && hi <= int(resets[0]) {
-			if n := s.steady(row[i:], end, lo, hi-1, stride, int(resets[0]), float64(width)/per); n > 0 {
+		if stride := hi - was; hi <= int(resets[0]) {
+			if n := s.steady(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
 				i, lo, hi = i+n-1, lo+(n-1)*stride, hi+(n-1)*stride
 				continue
 			}
@@ -79,8 +79,9 @@ func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float
 // steady fills the row for as long as the windows are of the usual kind, and counts
 // those steps. The first has the points from lo to last, and each next one is stride
 // points on. They end before the next reset, are far from zero, and have points near both ends,
-// so the stretch is just their width over their points' span: one division in place of six.
-func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset int, scale float64) int {
+// so none of the cases in stretch applies. The arithmetic that is left must stay as it is there:
+// dividing the width by the span gives the same number on paper, but not always the same last bit.
+func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
 	n := min(nextReset, len(s.t)-1) - last
 	if lo == 0 || n <= 0 {
 		return 0
@@ -99,6 +100,7 @@ func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset in
 		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
 			return i
 		}
-		row[i] = rise * (scale / float64(lastT[j]-firstT[j]))
+		span := seconds(lastT[j] - firstT[j])
+		row[i] = rise * ((span + seconds(firstT[j]-start) + seconds(end-lastT[j])) / span / per)
 	}
 }

@@ -83,8 +83,6 @@ type Slider struct {
 	window Window
 	grid   Grid
 	loop   func(*Slider, []float64) error
-	// summed says that the rows only go into a graph of their sum, where their last bit does not matter.
-	summed bool
 
 	t      []int64
 	v      []float64
@@ -103,10 +101,7 @@ type bounds struct{ lo, hi int32 }
 
 // NewSlider returns a Slider for the window of a valid pipeline.
 func NewSlider(p *Pipeline) *Slider {
-	return &Slider{
-		window: p.Window, grid: p.Grid, loop: p.Window.loop(), bounds: make([]bounds, p.Grid.Count),
-		summed: p.Grid.Count > 1 && len(p.Ops) == 0 && (p.Fold.Op == "sum" || p.Fold.Op == "avg"),
-	}
+	return &Slider{window: p.Window, grid: p.Grid, loop: p.Window.loop(), bounds: make([]bounds, p.Grid.Count)}
 }
 
 // Slide fills row from a series' points, which it may change. It returns the
@@ -171,10 +166,12 @@ func past(t []int64, i int, at int64) int {
 }
 
 // spend accounts for a loop that goes through every window in full.
-func (s *Slider) spend(effortPerPoint int) error {
+func (s *Slider) spend(effortPerPoint float64) error {
+	points := 0
 	for _, b := range s.bounds {
-		s.effort += int(b.hi-b.lo) * effortPerPoint
+		points += int(b.hi - b.lo)
 	}
+	s.effort += int(float64(points) * effortPerPoint)
 	if s.effort > maxEffort {
 		return ErrIrregular
 	}
@@ -248,12 +245,22 @@ func (s *Slider) irate(row []float64) error {
 
 func seconds(millis int64) float64 { return float64(millis) / 1000 }
 
-// sum is sum_over_time and avg_over_time.
+// sum is sum_over_time and avg_over_time. Prometheus adds up each window from its first point, and
+// keeps the total apart from what its roundings lost. Where running sums are exact, they give the
+// same two parts with less work.
 func (s *Slider) sum(row []float64) error {
 	mean := s.window.Func == "avg_over_time"
-	exact, err := s.accumulate()
-	if err == nil && !exact {
+	exact, whole, err := s.accumulate()
+	if err != nil {
+		return err
+	}
+	// A mean divides the two parts separately, so it matters how the sum is split between them.
+	split := exact && mean && !whole
+	if !exact {
 		err = s.spend(1)
+	} else if split {
+		const additionsPerEffort = 16
+		err = s.spend(1.0 / additionsPerEffort)
 	}
 	if err != nil {
 		return err
@@ -263,44 +270,59 @@ func (s *Slider) sum(row []float64) error {
 			row[i] = Absent()
 			continue
 		}
-		var total, lost, more float64
+		var total, lost float64
 		if exact {
 			from, to := s.prefixes[b.lo], s.prefixes[b.hi]
 			total, lost = twoSum(to[0], -from[0])
 			lost += to[1] - from[1]
 		} else {
-			for _, v := range s.v[b.lo:b.hi] {
-				total, more = twoSum(total, v)
-				lost += more
-			}
+			total, lost = compensatedSum(s.v[b.lo:b.hi])
+		}
+		if split {
+			plain := plainSum(s.v[b.lo:b.hi])
+			difference, more := twoSum(total, -plain)
+			total, lost = plain, difference+more+lost
 		}
 		switch n := float64(b.hi - b.lo); {
 		case math.IsInf(total, 0):
 			row[i] = total
-		case !mean:
-			row[i] = total + lost
-		case exact:
-			// The engine splits the same exact sum otherwise, so the last bit may differ.
-			total, lost = twoSum(total, lost)
-			fallthrough
-		default:
+		case mean:
 			row[i] = total/n + lost/n
+		default:
+			row[i] = total + lost
 		}
 	}
 	return nil
 }
 
-// accumulate makes running sums in twice a float's precision, if there are many
-// windows and the values are so alike in size that the sums are exact.
-func (s *Slider) accumulate() (exact bool, err error) {
+func plainSum(values []float64) (total float64) {
+	for _, v := range values {
+		total += v
+	}
+	return total
+}
+
+func compensatedSum(values []float64) (total, lost float64) {
+	for _, v := range values {
+		var more float64
+		total, more = twoSum(total, v)
+		lost += more
+	}
+	return total, lost
+}
+
+// accumulate makes running sums in twice a float's precision, if there are many windows and the values
+// are so alike in size that the sums are exact. If whole is set, no sum of the values needs rounding at all.
+func (s *Slider) accumulate() (exact, whole bool, err error) {
 	const maxSpread, maxPoints, fewSteps = 1 << 20, 1 << 15, 4
-	least, most, finite := math.MaxFloat64, 0.0, true
+	least, most := math.MaxFloat64, 0.0
+	finite := true
 	for _, v := range s.v {
 		switch size := math.Abs(v); {
 		case !(size <= math.MaxFloat64):
 			finite = false
 		case size > huge:
-			return false, ErrIrregular
+			return false, false, ErrIrregular
 		case size > 0:
 			if size < least {
 				least = size
@@ -311,7 +333,7 @@ func (s *Slider) accumulate() (exact bool, err error) {
 		}
 	}
 	if !finite || most/maxSpread > least || len(s.v) > maxPoints || len(s.bounds) <= fewSteps {
-		return false, nil
+		return false, false, nil
 	}
 	s.prefixes = append(slices.Grow(s.prefixes[:0], len(s.v)+1), [2]float64{})
 	var total, lost, more float64
@@ -320,7 +342,8 @@ func (s *Slider) accumulate() (exact bool, err error) {
 		lost += more
 		s.prefixes = append(s.prefixes, [2]float64{total, lost})
 	}
-	return true, nil
+	whole = most*float64(len(s.v)) < 1<<53 && !slices.ContainsFunc(s.v, func(v float64) bool { return v != float64(int64(v)) })
+	return true, whole, nil
 }
 
 // extreme is max_over_time and min_over_time. It keeps, in order, the points

@@ -27,7 +27,7 @@ import (
 // Method is the call that takes a Request and answers with a Reply.
 const Method peer.Method = "query.scan"
 
-const wireVersion = 2
+const wireVersion = 3
 
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {

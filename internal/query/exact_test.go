@@ -1,0 +1,117 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/teststorage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// TestGraphsAndRulesAgreeToTheBit asks for each expression as a range query, and at each of its steps
+// as an instant query, from different nodes of clusters that place the series differently.
+func TestGraphsAndRulesAgreeToTheBit(t *testing.T) {
+	t.Parallel()
+	d := dice{rand.New(rand.NewPCG(4, 0))}
+	fleet := d.floatFleet()
+	reference := teststorage.New(t)
+	appender := reference.Appender(t.Context())
+	for _, s := range fleet {
+		for _, p := range s.Points {
+			_, err := appender.Append(0, s.Labels.Prometheus(), p.T, p.V)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, appender.Commit())
+	var nodes []*querytest.Node
+	for _, cfg := range []querytest.Config{{Nodes: 1, Partitions: 1}, {Nodes: 5, Partitions: 16}} {
+		cluster := querytest.New(t, cfg)
+		cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = cfg.Partitions })
+		cluster.Write("t", fleet...)
+		nodes = append(nodes, cluster.Nodes...)
+	}
+	ask := func(q question) *promql.Result {
+		result, path := q.askCluster(t, nodes[d.IntN(len(nodes))], "t")
+		require.NoError(t, result.Err, q)
+		require.Equal(t, query.Fused, path, q)
+		return result
+	}
+
+	engine := stockEngine()
+	for _, function := range strings.Fields(`rate increase delta irate idelta changes resets deriv sum_over_time avg_over_time
+		min_over_time max_over_time stddev_over_time last_over_time quantile_over_time`) {
+		for _, outer := range []string{"%s", "sum(%s)", "sum by (Zone) (%s) >= 1", "max(%s)", "avg(%s)", "stddev(%s)"} {
+			argument := d.of("ticks", "requests_total", "cpu.load", "odd") + d.of("[1m]", "[5m]", "[17m]")
+			switch function {
+			case "rate":
+				argument = "ticks[1m]"
+			case "quantile_over_time":
+				argument = "0.9, " + argument
+			}
+			graph := question{expr: fmt.Sprintf(outer, function+"("+argument+")"), step: 15 * time.Second}
+			graph.start = time.UnixMilli(epoch + d.Int64N(hour))
+			graph.end = graph.start.Add(16 * graph.step)
+			got := bitsOf(ask(graph))
+
+			rules := map[string]uint64{}
+			for at := graph.start; !at.After(graph.end); at = at.Add(graph.step) {
+				for key, bits := range bitsOf(ask(question{expr: graph.expr, start: at})) {
+					rules[key] = bits
+				}
+			}
+			require.Equal(t, rules, got, "instant and range queries differ: %v", graph)
+			// Prometheus's own mean and deviation depend on the order in which it meets the series.
+			if !strings.HasPrefix(outer, "avg") && !strings.HasPrefix(outer, "stddev") {
+				require.Equal(t, bitsOf(graph.askPrometheus(t.Context(), engine, reference)), got, "Prometheus differs: %v", graph)
+			}
+		}
+	}
+}
+
+// floatFleet has no native histograms, and has counters that rise by exactly one a second.
+func (d dice) floatFleet() []series.Series {
+	all := slices.DeleteFunc(d.fleet(), func(s series.Series) bool { return len(s.Histograms) > 0 })
+	for host := range int64(3) {
+		s := series.Series{Labels: series.FromStrings(series.MetricName, "ticks", "Zone", fmt.Sprint("z", host))}
+		for second := int64(0); second < hour/1000; second += 5 * (host + 1) {
+			s.Points = append(s.Points, series.Point{T: epoch + second*1000, V: float64(1000 + second)})
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+// bitsOf keys the values of a vector or a matrix by series and time. All NaNs count as one.
+func bitsOf(r *promql.Result) map[string]uint64 {
+	bits := map[string]uint64{}
+	add := func(metric fmt.Stringer, t int64, v float64) {
+		if math.IsNaN(v) {
+			v = math.NaN()
+		}
+		bits[fmt.Sprint(metric, " @", t)] = math.Float64bits(v)
+	}
+	switch v := r.Value.(type) {
+	case promql.Vector:
+		for _, s := range v {
+			add(s.Metric, s.T, s.F)
+		}
+	case promql.Matrix:
+		for _, s := range v {
+			for _, p := range s.Floats {
+				add(s.Metric, p.T, p.F)
+			}
+		}
+	}
+	return bits
+}
