@@ -94,6 +94,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write to its disk."}
 
+      - alert: TidemarkReplicaHalted
+        expr: tidemark_log_halted_replicas > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has a replica that cannot apply its log."}
+
       - alert: TidemarkDataDamaged
         expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_log_damaged_replicas > 0
         labels: {severity: warning}

@@ -52,6 +52,9 @@ func (c *invocation) status([]string) (err error) {
 		if n.State == "down" || n.State == "dead" {
 			s.Problems = append(s.Problems, fmt.Sprintf("%s is %s", n.URL, n.State))
 		}
+		if n.Halted > 0 {
+			s.Problems = append(s.Problems, fmt.Sprintf("%d of the replicas on %s cannot apply a log entry, as its log explains", n.Halted, n.URL))
+		}
 	}
 	lagging := laggards(s.Partitions)
 	if len(lagging) > 0 {

@@ -172,12 +172,13 @@ func (n *node) Propose(g replog.Group, entry []byte, done func(any, error)) {
 			c.onCommit(series.Partition(g))
 		}
 		var result any
+		var err error
 		for _, other := range c.nodes {
 			replica, _ := other.set.Get(series.Partition(g))
-			result = replica.Apply(0, entry)
+			result, err = replica.Apply(0, entry)
 		}
 		c.mu.Unlock()
-		done(result, nil)
+		done(result, err)
 	})
 }
 

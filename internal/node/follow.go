@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 )
 
@@ -116,10 +117,19 @@ func (l *life) steer(before, s catalog.Snapshot) {
 	}
 	l.steered.Store(s.Version)
 	if settled && !s.Members[l.self.ID].State.Gone() {
-		if err := l.dir.Purge(); err != nil {
+		if err := l.dir.Purge(func(id peer.ID) bool { return holdsReplica(s, id) }); err != nil {
 			l.cfg.Logger.Warn("cannot delete the discarded logs", "error", err)
 		}
 	}
+}
+
+func holdsReplica(s catalog.Snapshot, id peer.ID) bool {
+	for _, p := range s.Placements {
+		if slices.Contains(p.Holders(), id) {
+			return true
+		}
+	}
+	return false
 }
 
 // announce tells the catalog if the node has restarted with other addresses, another zone or other roles.

@@ -5,8 +5,8 @@
 // if the disk turns out to be old or damaged; the next begins empty, and is
 // filled from the other replicas.
 //
-// In the order of a start: config.go checks the flags and opens the ports; node.go finds the
-// cluster; assemble.go connects the parts; life.go runs them, says when the node is ready, and
+// In the order of a start: config.go checks the flags and opens the ports; formats.go refuses another
+// release's data; node.go finds the cluster; assemble.go connects the parts; life.go runs them, says when the node is ready, and
 // stops it gently; follow.go keeps its replicas where the catalog wants them. recover.go is for
 // a cluster that has lost a majority.
 package node
@@ -122,7 +122,6 @@ func (p *process) disown(why error) error {
 	}
 	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)
 	if saved == nil {
-		p.cfg.Expect = 0
 		if err := p.dir.ForgetCatalog(); err != nil {
 			return err
 		}
@@ -201,6 +200,12 @@ func (p *process) gather(
 	saved, err := p.dir.Catalog()
 	if err != nil {
 		return nil, catalog.Snapshot{}, err
+	}
+	if saved == nil && p.dir.HasDiscarded() {
+		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.
+		p.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
+			"to start afresh, move the folder discarded/ out of its --data")
+		cfg.Expect = 0
 	}
 	if saved != nil {
 		cfg.Expect = 0

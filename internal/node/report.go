@@ -23,7 +23,7 @@ func (l *life) report(q survey.Question) survey.Report {
 		}
 		r := survey.Replica{
 			Group: g, Leading: s.Leading, Term: s.Term, Applied: s.Applied,
-			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes,
+			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes, Halted: s.HaltedAt != 0,
 		}
 		if replica, ok := l.replicas.Get(series.Partition(g)); ok {
 			r.Watermark = replica.Mark(typical)

@@ -41,12 +41,23 @@ func (r *Replica) Stale(id string, assumedWidth int, maxT int64) bool {
 	return false
 }
 
+// A fenceEntry holds the arguments of Fence.
+type fenceEntry struct {
+	tenant        string
+	narrow, width int
+	notBefore     int64
+}
+
+func readFenceEntry(in *codec.Reader) fenceEntry {
+	return fenceEntry{tenant: in.Text(), narrow: int(in.Uvarint()), width: int(in.Uvarint()), notBefore: in.Varint()}
+}
+
 func (r *Replica) applyFence(in *codec.Reader) tenant.Span {
-	id, narrow, width, notBefore := in.Text(), int(in.Uvarint()), int(in.Uvarint()), in.Varint()
-	fence, ok := r.fences.beyond(id, narrow)
+	e := readFenceEntry(in)
+	fence, ok := r.fences.beyond(e.tenant, e.narrow)
 	if !ok && in.Finish() == nil {
-		fence = tenant.Span{Width: width, From: max(notBefore, r.shard.Newest(id)+1)}
-		r.fences.add(id, fence)
+		fence = tenant.Span{Width: e.width, From: max(e.notBefore, r.shard.Newest(e.tenant)+1)}
+		r.fences.add(e.tenant, fence)
 	}
 	return fence
 }

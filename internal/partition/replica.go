@@ -1,9 +1,9 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
@@ -98,7 +98,14 @@ func newEntry(kind byte, room int) []byte {
 	return append(make([]byte, 0, 2+room), entryVersion, kind)
 }
 
+// propose keeps out of the log any entry that would halt the replicas.
 func (r *Replica) propose(entry []byte, done func(result any, err error)) {
+	if err := CheckEntry(entry); err != nil {
+		r.set.logger.Error("refused to propose a log entry that could not be applied; please report this bug",
+			"partition", r.id, "error", err)
+		done(nil, err)
+		return
+	}
 	host := r.set.host.Load()
 	if host == nil {
 		done(nil, &replog.NotLeader{})
@@ -123,14 +130,13 @@ func (r *Replica) commit(ctx context.Context, entry []byte) (any, error) {
 	}
 }
 
-// Apply implements replog.Machine. The result of a malformed entry is an error.
-func (r *Replica) Apply(index uint64, entry []byte) any {
+// Apply implements replog.Machine.
+func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	in := codec.NewReader(entry)
 	in.Version(entryVersion)
-	var result any
 	switch kind := in.Byte(); kind {
 	case kindWrite:
-		result = r.applyWrite(in)
+		result, err = r.applyWrite(in)
 	case kindWatermark:
 		result = r.watermark.Apply(in.Rest(), r.shard.Census, r.shard.Residents)
 	case kindRules:
@@ -142,17 +148,15 @@ func (r *Replica) Apply(index uint64, entry []byte) any {
 			r.shard.Forget(before)
 		}
 	case kindGlossary:
-		if err := r.glossary.Apply(in.Rest()); err != nil {
-			in.Fail("%v", err)
-		}
+		err = r.glossary.Apply(in.Rest())
 	default:
-		in.Fail("unknown kind %d", kind)
+		err = unknownKind(kind)
 	}
-	if err := in.Finish(); err != nil {
-		r.set.logger.Error("cannot apply a log entry", "partition", r.id, "index", index, "error", err)
-		return fmt.Errorf("entry %d of partition %d: %w", index, r.id, err)
+	// The watermark and the rules return their errors as results.
+	if malformed, ok := result.(error); ok {
+		return nil, malformed
 	}
-	return result
+	return result, cmp.Or(in.Err(), err, in.Finish())
 }
 
 // Capture implements replog.Machine.
@@ -174,30 +178,37 @@ func (r *Replica) Capture() (write func() (replog.Checkpoint, error)) {
 // Unsaved implements replog.Hoarder.
 func (r *Replica) Unsaved() int64 { return r.shard.Unsaved() }
 
-func (r *Replica) restore(dir disk.FS, state []byte) (err error) {
+func (r *Replica) restore(dir disk.FS, state []byte) error {
+	shardState, err := r.restoreAllButShard(state)
+	if err != nil {
+		return err
+	}
+	r.shard, err = r.set.store.Open(r.id, dir, shardState)
+	return err
+}
+
+func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error) {
 	if len(state) == 0 {
 		r.watermark, r.rules = watermark.New(), rulestate.New()
-		r.shard, err = r.set.store.Open(r.id, dir, nil)
-		return err
+		return nil, nil
 	}
 	in := codec.NewReader(state)
 	in.Version(checkpointVersion)
 	r.fences.read(in)
 	marks, rules, descriptions, shardState := in.Bytes(), in.Bytes(), in.Bytes(), in.Rest()
+	if len(shardState) == 0 {
+		in.Fail("the shard's state is missing")
+	}
 	if err := in.Finish(); err != nil {
-		return err
+		return nil, err
 	}
 	if r.watermark, err = watermark.Restore(marks); err != nil {
-		return err
+		return nil, err
 	}
 	if r.rules, err = rulestate.Restore(rules); err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.glossary.Restore(descriptions); err != nil {
-		return err
-	}
-	r.shard, err = r.set.store.Open(r.id, dir, shardState)
-	return err
+	return shardState, r.glossary.Restore(descriptions)
 }
 
 // Close implements replog.Machine.

@@ -4,11 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/partition/parcel"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -48,7 +51,7 @@ func (host) Linger(time.Duration) {}
 
 func (h host) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 	h.entries = append(h.entries, entry)
-	done(h.Apply(uint64(len(h.entries)), entry), nil)
+	done(h.Apply(uint64(len(h.entries)), entry))
 }
 
 func (s *solo) write(t testing.TB, parcels ...[]byte) (short []Shortfall) {
@@ -82,7 +85,7 @@ func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s.ProposeForget(2_000_000, func(any, error) {})
 	require.Equal(t, []Shortfall{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
 
-	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []Shortfall, err error) { require.ErrorContains(t, err, "malformed") })
+	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []Shortfall, err error) { require.ErrorIs(t, err, codec.ErrMalformed) })
 }
 
 func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
@@ -95,7 +98,9 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, tenant.Span{From: 501, Width: 16}, fence, "after the newest point, and the same when asked for another")
 	}
-	require.Equal(t, tenant.Span{From: 501, Width: 16}, s.Apply(9, s.entries[1]), "or when two proposals race")
+	raced, err := s.Apply(9, s.entries[1])
+	require.NoError(t, err)
+	require.Equal(t, tenant.Span{From: 501, Width: 16}, raced, "or when two proposals race")
 	require.Equal(t, []Shortfall{{Parcel: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
 	require.EqualValues(t, 600, s.Shard().Newest("team"))
 	require.False(t, s.Stale("another", 8, 700))
@@ -130,12 +135,43 @@ func TestACheckpointHoldsEverythingAsOfItsCapture(t *testing.T) {
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
 
+func TestAnEntryThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
+	for name, c := range map[string]struct {
+		entry []byte
+		want  error
+	}{
+		"another version":             {[]byte{99, kindForget, 0}, codec.ErrVersion},
+		"another kind":                {newEntry(99, 0), codec.ErrVersion},
+		"a parcel of another version": {append(newEntry(kindWrite, 0), 0, 0, 0, 0, 1, 99), codec.ErrVersion},
+		"a tick of another version":   {append(newEntry(kindWatermark, 0), 99), codec.ErrVersion},
+		"rules of another version":    {append(newEntry(kindRules, 0), 99), codec.ErrVersion},
+		"a page of another version":   {append(newEntry(kindGlossary, 0), 99), codec.ErrVersion},
+		"a short fence":               {newEntry(kindFence, 0), codec.ErrMalformed},
+		"a long forget":               {append(newEntry(kindForget, 0), 0, 0), codec.ErrMalformed},
+	} {
+		s := empty(t)
+		_, err := s.Apply(1, c.entry)
+		assert.ErrorIs(t, err, c.want, name)
+		_, err = s.commit(t.Context(), c.entry)
+		assert.ErrorIs(t, err, c.want, name)
+		assert.Empty(t, s.entries, name)
+	}
+}
+
 func FuzzApply(f *testing.F) {
 	s, _ := busy(f)
 	for _, entry := range s.entries {
 		f.Add(entry)
 	}
-	f.Fuzz(func(t *testing.T, entry []byte) { empty(t).Apply(1, entry) })
+	f.Add(append(newEntry(kindRules, 0), rulestate.Entry(rulestate.Define{Group: 1, Revision: 1, Next: 1})...))
+	f.Add(append(newEntry(kindWatermark, 0), watermark.Release("team", 1)...))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		_, err := empty(t).Apply(1, entry)
+		refused := CheckEntry(entry)
+		if refused != nil || entry[1] != kindWrite {
+			require.Equal(t, refused != nil, err != nil, "the check before a proposal says %v, and Apply %v", refused, err)
+		}
+	})
 }
 
 func FuzzRestore(f *testing.F) {

@@ -4,7 +4,8 @@
 // shard, the watermark, the rule ledger or the glossary, and its checkpoint holds
 // all four as of the same entry. Applying depends on nothing but the entries before it:
 // not on the node, its clock or the catalog. So every replica of a partition
-// reaches the same state and gives the same result for each entry.
+// reaches the same state and gives the same result for each entry. An entry that
+// cannot be decoded is never proposed, and halts a replica that finds it committed.
 // docs/formats/partition.md gives the bytes.
 package partition
 

@@ -1,8 +1,8 @@
 package partition
 
 import (
-	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -24,6 +24,7 @@ type Shortfall struct {
 
 // ProposeWrite proposes one entry that holds the given parcels, which came through
 // the intake via. If done gets no error, each parcel without a Shortfall is durable.
+// The caller must have decoded each parcel: one that is malformed halts every replica.
 func (r *Replica) ProposeWrite(via uint32, parcels [][]byte, done func([]Shortfall, error)) {
 	room := 4
 	for _, p := range parcels {
@@ -42,8 +43,7 @@ func resultOf[T any](result any, err error) (T, error) {
 	if err != nil || applied {
 		return value, err
 	}
-	malformed, _ := result.(error)
-	return value, cmp.Or(malformed, replog.ErrUnknownOutcome)
+	return value, replog.ErrUnknownOutcome
 }
 
 // firsts fills ids with the first series of each parcel. The others mostly lie beside it.
@@ -61,7 +61,7 @@ func (r *Replica) Warm(parcels [][]byte) {
 	r.shard.WarmUnknown(firsts(make([]series.ID, 0, shard.WarmAtOnce), parcels))
 }
 
-func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
+func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall, err error) {
 	p := r.set.parcels.Get().(*parcel.Parcel)
 	defer r.set.parcels.Put(p)
 	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
@@ -74,13 +74,13 @@ func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall) {
 			r.shard.WarmAppend(firsts(make([]series.ID, 0, shard.WarmAtOnce), parcels[i:]))
 		}
 		if err := p.Decode(data); err != nil {
-			in.Fail("parcel %d: %v", i, err)
-			break
-		} else if r.Stale(p.Tenant, p.Width, p.MaxT) {
+			return nil, fmt.Errorf("parcel %d: %w", i, err)
+		}
+		if r.Stale(p.Tenant, p.Width, p.MaxT) {
 			short = append(short, Shortfall{Parcel: i, Stale: true})
 		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 && !p.Empty() {
 			short = append(short, Shortfall{Parcel: i, Unknown: slices.Clone(unknown)})
 		}
 	}
-	return short
+	return short, nil
 }

@@ -20,6 +20,7 @@ type (
 	Hoarder    = core.Hoarder
 	Limits     = core.Limits
 	NotLeader  = core.NotLeader
+	Inspector  = core.Inspector
 )
 
 // Why a proposal fails, apart from *NotLeader. Only after ErrUnknownOutcome may
@@ -39,6 +40,9 @@ var (
 	ErrStaleDisk = core.ErrStaleDisk
 	ErrDamaged   = core.ErrDamaged
 )
+
+// Inspect looks for another release's formats in the folder of a host that is not running. See core.Inspect.
+func Inspect(fsys disk.FS, inspector Inspector) error { return core.Inspect(fsys, inspector) }
 
 // DefaultLimits returns the limits of a Config that has none.
 func DefaultLimits() Limits { return core.DefaultLimits() }
@@ -63,7 +67,7 @@ type Config struct {
 	Network Network
 	// Open makes a group's machine from a checkpoint, which is zero for an empty
 	// one. It is called for many groups at once. An error counts as damage, and
-	// the replica is fetched again from another node.
+	// the replica is fetched again from another node, unless it matches codec.ErrVersion.
 	Open func(g Group, dir disk.FS, from Checkpoint) (Machine, error)
 
 	// The rest is optional.

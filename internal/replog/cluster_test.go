@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -29,7 +30,14 @@ type list struct {
 	files    []string
 	filed    int
 	captured int
+	outdated bool // it cannot apply novelEntry
 }
+
+const (
+	novelEntry = "novel"
+	// novelFile is the content of a file that a later release wrote.
+	novelFile = "version-2"
+)
 
 func openList(dir disk.FS, from replog.Checkpoint) (*list, error) {
 	l := &list{dir: dir, files: from.Files}
@@ -37,6 +45,9 @@ func openList(dir disk.FS, from replog.Checkpoint) (*list, error) {
 		data, err := disk.ReadFile(dir, name)
 		if err != nil {
 			return nil, err
+		}
+		if string(data) == novelFile {
+			return nil, &codec.VersionError{Got: 2, Want: 1}
 		}
 		l.entries = append(l.entries, strings.Fields(string(data))...)
 	}
@@ -46,11 +57,14 @@ func openList(dir disk.FS, from replog.Checkpoint) (*list, error) {
 	return l, nil
 }
 
-func (l *list) Apply(_ uint64, entry []byte) any {
+func (l *list) Apply(_ uint64, entry []byte) (any, error) {
+	if l.outdated && string(entry) == novelEntry {
+		return nil, errors.New("an entry of an unknown kind")
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.entries = append(l.entries, string(entry))
-	return len(l.entries)
+	return len(l.entries), nil
 }
 
 func (l *list) Capture() func() (replog.Checkpoint, error) {
@@ -93,6 +107,8 @@ type cluster struct {
 	lag    map[peer.ID]time.Duration // of all that a node sends
 	// lacks names a call to the file system, and the start of a path for which it finds no descriptor.
 	lacks atomic.Pointer[string]
+	// outdated are the nodes that, from their next start, cannot apply novelEntry.
+	outdated []peer.ID
 }
 
 type scarce struct {
@@ -167,12 +183,17 @@ func (c *cluster) founded(groups int, voters ...peer.ID) *cluster {
 
 func (c *cluster) start(id peer.ID, memory *disktest.Memory) *node {
 	n := &node{c: c, id: id, memory: memory, disk: disk.NewFaulty(memory), done: make(chan struct{})}
+	outdated := slices.Contains(c.outdated, id)
 	var err error
 	n.Host, err = replog.Open(replog.Config{Self: id, FS: scarce{n.disk, c}, Network: n, Limits: c.limits,
 		Open: func(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
 			l, err := openList(dir, from)
+			if err != nil {
+				return nil, err
+			}
+			l.outdated = outdated
 			n.lists.Store(g, l)
-			return l, err
+			return l, nil
 		}})
 	require.NoError(c.t, err)
 	ctx, stop := context.WithCancel(context.Background())

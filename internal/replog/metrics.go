@@ -43,6 +43,9 @@ func newMetrics() *metrics {
 	gauge("leading_replicas", "Replicas that lead their group.", func(s *core.Stats) float64 { return float64(s.Leading) })
 	gauge("leaderless_replicas", "Replicas that know of no leader.", func(s *core.Stats) float64 { return float64(s.Leaderless) })
 	gauge("damaged_replicas", "Replicas that wait to be repaired.", func(s *core.Stats) float64 { return float64(s.Damaged) })
+	gauge("halted_replicas", "Replicas that cannot apply a committed entry, and do not serve.", func(s *core.Stats) float64 {
+		return float64(s.Halted)
+	})
 	gauge("fetches", "Checkpoints being fetched from other nodes.", func(s *core.Stats) float64 { return float64(s.Fetching) })
 	gauge("disk_bytes", "Size of the write-ahead log.", func(s *core.Stats) float64 { return float64(s.LogBytes) })
 	gauge("memory_bytes", "Size of the entries in memory.", func(s *core.Stats) float64 { return float64(s.MemoryBytes) })

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/roster"
@@ -80,18 +81,36 @@ type restorer struct {
 	labels  []byte
 }
 
-func (sh *Shard) restore(state []byte) error {
+// CheckCheckpoint reports whether this build can read a checkpoint's state and the footers
+// of its files. It loads no series, so it is much quicker than Store.Open, and it only reads.
+func CheckCheckpoint(dir disk.FS, state []byte) error {
+	sh := newShard(New(Config{}), 0, dir)
+	defer sh.Close()
+	_, err := sh.restoreFiles(state)
+	return err
+}
+
+// restoreFiles reads a state as far as its tenants, and opens the files that it names.
+func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
 	n := len(state) - 4
 	if n < 0 || crc32.ChecksumIEEE(state[:n]) != binary.LittleEndian.Uint32(state[n:]) {
-		return fmt.Errorf("%w: the checkpoint's state fails its checksum", ErrDamaged)
+		return nil, fmt.Errorf("%w: the checkpoint's state fails its checksum", ErrDamaged)
 	}
-	r := restorer{Shard: sh, state: codec.NewReader(state[:n])}
+	r := &restorer{Shard: sh, state: codec.NewReader(state[:n])}
 	r.state.Version(stateVersion)
 	clock := r.state.Varint()
 	sh.serial = r.state.Uvarint()
 	sh.growth = growth{older: sh.serial, newer: sh.serial}
 	sh.advance(clock)
 	if err := r.openFiles(); err != nil {
+		return nil, err
+	}
+	return r, r.state.Err()
+}
+
+func (sh *Shard) restore(state []byte) error {
+	r, err := sh.restoreFiles(state)
+	if err != nil {
 		return err
 	}
 	for range r.state.Count(3) {

@@ -230,3 +230,13 @@ func decodeRelease(entry []byte) (tenant string, at int64, err error) {
 	at, tenant = r.Varint(), r.Text()
 	return tenant, at, r.Finish()
 }
+
+// CheckEntry returns the error that State.Apply would return for an entry.
+func CheckEntry(entry []byte) error {
+	if isRelease(entry) {
+		_, _, err := decodeRelease(entry)
+		return err
+	}
+	_, err := DecodeTick(entry)
+	return err
+}

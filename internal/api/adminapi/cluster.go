@@ -60,6 +60,8 @@ type Node struct {
 	Leaving       int   `json:"leaving"`
 	DiskBytes     int64 `json:"disk_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
+	// Halted counts its replicas, the catalog's included, that cannot apply a committed entry.
+	Halted int `json:"halted,omitempty"`
 
 	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
@@ -110,6 +112,9 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes
+			if replica.Halted {
+				nodes[i].Halted++
+			}
 		}
 		byID[m.ID] = &nodes[i]
 	}

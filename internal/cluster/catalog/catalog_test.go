@@ -138,7 +138,7 @@ func (l *soleLog) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 		l.stragglers = append(l.stragglers, entry)
 		return
 	}
-	done(l.replica.Apply(0, entry), nil)
+	done(l.replica.Apply(0, entry))
 }
 
 func (l *soleLog) Barrier(context.Context, replog.Group) (uint64, error) {

@@ -5,11 +5,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -26,11 +28,35 @@ type attempt struct {
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
 
-func (s *state) applyEntry(entry []byte) error {
+// decodeEntry is strict. A replica that ignored a field which it does not know would differ from one that knows it.
+func decodeEntry(entry []byte) (attempt, error) {
 	var a attempt
-	if err := json.Unmarshal(entry, &a); err != nil {
-		return invalid("%v", err)
+	if !json.Valid(entry) {
+		return a, fmt.Errorf("%w: a change of the catalog is not JSON", codec.ErrMalformed)
 	}
+	decoder := json.NewDecoder(bytes.NewReader(entry))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&a); err != nil {
+		return a, fmt.Errorf("a change of the catalog was %w: %w", codec.ErrVersion, err)
+	}
+	return a, nil
+}
+
+// CheckEntry returns an error if this build cannot decode an entry of the catalog's log.
+func CheckEntry(entry []byte) error {
+	_, err := decodeEntry(entry)
+	return err
+}
+
+func (s *state) applyEntry(entry []byte) error {
+	a, err := decodeEntry(entry)
+	if err != nil {
+		return err
+	}
+	return s.applyAttempt(a)
+}
+
+func (s *state) applyAttempt(a attempt) error {
 	if a.After < s.Fence {
 		return errVoid
 	}
@@ -120,7 +146,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.Lost != nil:
 		s.lose(c.Lost)
 	default:
-		err = invalid("the change is empty, or of a kind that this build does not know")
+		err = invalid("the change is empty")
 	}
 	if err != nil {
 		s.Version--

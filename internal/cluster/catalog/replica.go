@@ -52,11 +52,15 @@ func (r *Replica) Open(_ replog.Group, _ disk.FS, from replog.Checkpoint) (replo
 }
 
 // Apply makes a change. Its result is an *Invalid, errVoid or nil.
-func (r *Replica) Apply(_ uint64, entry []byte) any {
+func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
+	a, err := decodeEntry(entry)
+	if err != nil {
+		return nil, err
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.state.applyEntry(entry); err != nil {
-		return err
+	if refusal := r.state.applyAttempt(a); refusal != nil {
+		return refusal, nil
 	}
 	if len(r.recent) == 2*keptChanges {
 		r.recent = slices.Clone(r.recent[keptChanges:])
@@ -64,7 +68,7 @@ func (r *Replica) Apply(_ uint64, entry []byte) any {
 	r.recent = append(r.recent, bytes.Clone(entry))
 	close(r.changed)
 	r.changed = make(chan struct{})
-	return nil
+	return nil, nil
 }
 
 // Capture takes a checkpoint.
@@ -131,7 +135,11 @@ func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, er
 	return rep, err
 }
 
+// propose keeps out of the log any entry that would halt the replicas.
 func propose(ctx context.Context, log Log, entry []byte) error {
+	if err := CheckEntry(entry); err != nil {
+		return invalid("%v", err)
+	}
 	outcome := make(chan error, 1)
 	log.Propose(Group, entry, func(result any, err error) {
 		if err == nil {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/series"
@@ -78,6 +79,12 @@ type state struct {
 	homes    map[series.Partition][]*RuleGroup
 }
 
+// CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
+func CheckSnapshot(data []byte) error {
+	_, err := decodeState(data)
+	return err
+}
+
 func decodeState(data []byte) (*state, error) {
 	var s Snapshot
 	if err := json.Unmarshal(data, &s); err != nil {
@@ -105,7 +112,7 @@ func newState(from Snapshot) (*state, error) {
 
 func (s Snapshot) check() error {
 	if s.Format != formatVersion {
-		return fmt.Errorf("it has format %d, but this build reads %d", s.Format, formatVersion)
+		return &codec.VersionError{Got: s.Format, Want: formatVersion}
 	}
 	n := s.Charter.Cluster.Partitions
 	if n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil || s.Tokens == nil {

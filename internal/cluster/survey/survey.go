@@ -50,6 +50,8 @@ type Replica struct {
 	Voters      []peer.ID    `json:"voters"`
 	Learners    []peer.ID    `json:"learners,omitempty"`
 	Bytes       int64        `json:"bytes,omitempty"`
+	// Halted says that it cannot apply the entry after Applied, and does not serve.
+	Halted bool `json:"halted,omitempty"`
 	// Watermark is that of a tenant with the default settings and no holds of its own.
 	Watermark int64 `json:"watermark,omitempty"`
 	// Usage is reported by the leader alone.

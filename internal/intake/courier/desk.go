@@ -215,7 +215,8 @@ func (d *Desk) enter(replica *partition.Replica, parcels [][]byte, tickets []tic
 
 // check takes memory for a parcel, or says why it can't be proposed as it is.
 func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *parcel.Parcel) (ticket, *Receipt) {
-	if err := p.Peek(data); err != nil {
+	// The points are decoded too, because a committed parcel that cannot be would halt every replica.
+	if err := p.Decode(data); err != nil {
 		return ticket{}, &Receipt{Verdict: Malformed, Detail: err.Error()}
 	}
 	var unknown []int
@@ -236,7 +237,7 @@ func (d *Desk) check(replica *partition.Replica, class Class, data []byte, p *pa
 		return ticket{}, throttled(p.Tenant, replica)
 	}
 	if class == Live {
-		d.countLate(replica, data, p)
+		d.countLate(replica, p)
 	}
 	return ticket{tenant: p.Tenant, fresh: fresh, memory: pass}, nil
 }
@@ -245,13 +246,13 @@ func throttled(tenant string, replica *partition.Replica) *Receipt {
 	return &Receipt{Verdict: Throttled, Detail: fmt.Sprintf("tenant %s has its share of the leader of partition %d", tenant, replica.ID())}
 }
 
-func (d *Desk) countLate(replica *partition.Replica, data []byte, p *parcel.Parcel) {
+func (d *Desk) countLate(replica *partition.Replica, p *parcel.Parcel) {
 	t, ok := d.cfg.Tenant(p.Tenant)
 	if !ok || p.MinT > replica.Watermark().Clock()-t.Settings.Lateness().Milliseconds() {
 		return
 	}
 	mark := replica.Mark(t)
-	if p.MinT > mark || p.Decode(data) != nil {
+	if p.MinT > mark {
 		return
 	}
 	late := 0

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path"
 	"path/filepath"
 	"syscall"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/replog"
 )
 
 const (
@@ -63,15 +65,21 @@ func Lock(path string) (unlock func(), err error) {
 // Dir is a data folder.
 type Dir struct{ FS disk.FS }
 
-// CheckFormat returns an error that matches codec.ErrVersion if the folder has another FormatVersion.
-// It only reads. A missing or damaged file is no error here, and is reported when the file is needed.
-func (d Dir) CheckFormat() error {
-	for _, name := range []string{identityFile, catalogFile} {
-		if err := d.load(name, new(json.RawMessage)); errors.Is(err, codec.ErrVersion) {
+// CheckFormat returns an error that matches codec.ErrVersion if the folder has another FormatVersion,
+// or holds a file or a log entry in another release's format all the same. It only reads. A missing
+// or damaged file is no error here, and is reported when the file is needed.
+func (d Dir) CheckFormat(logs replog.Inspector) error {
+	for _, name := range []string{identityFile, catalogFile, lostFile} {
+		var body json.RawMessage
+		err := d.load(name, &body)
+		if err == nil && name == catalogFile {
+			err = catalog.CheckSnapshot(body)
+		}
+		if errors.Is(err, codec.ErrVersion) {
 			return err
 		}
 	}
-	return nil
+	return replog.Inspect(disk.Sub(d.FS, logDir), logs)
 }
 
 // Identity returns the node's ID, and makes one if the folder has never had logs.
@@ -142,8 +150,23 @@ func (d Dir) Disown() error {
 	return errors.Join(d.FS.SyncDir(discardedDir), d.FS.SyncDir("."))
 }
 
-// Purge deletes what Disown has put aside.
-func (d Dir) Purge() error { return d.FS.RemoveAll(discardedDir) }
+// HasDiscarded reports whether anything that Disown has put aside is still on the disk.
+func (d Dir) HasDiscarded() bool {
+	names, _ := d.FS.List(discardedDir)
+	return len(names) > 0
+}
+
+// Purge deletes what Disown has put aside, unless the cluster still counts on one of those former identities.
+func (d Dir) Purge(needed func(peer.ID) bool) error {
+	names, _ := d.FS.List(discardedDir)
+	for _, name := range names {
+		var id peer.ID
+		if d.load(path.Join(discardedDir, name, path.Base(identityFile)), &id) == nil && needed(id) {
+			return nil
+		}
+	}
+	return d.FS.RemoveAll(discardedDir)
+}
 
 func (d Dir) save(name string, v any) error {
 	body, err := json.Marshal(v)

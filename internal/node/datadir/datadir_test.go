@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/disk/disktest"
+	"github.com/harborlight/tidemark/internal/peer"
 )
 
 func TestAnIdentityOutlivesACrash(t *testing.T) {
@@ -34,6 +35,18 @@ func TestAnIdentityGoesWithItsLogs(t *testing.T) {
 	next, err := d.Identity()
 	require.NoError(t, err)
 	require.NotEqual(t, first, next)
+}
+
+func TestDiscardedLogsStayWhileTheClusterCountsOnThem(t *testing.T) {
+	d := Dir{disk.OS(t.TempDir())}
+	former, err := d.Identity()
+	require.NoError(t, err)
+	require.NoError(t, d.Disown())
+
+	require.NoError(t, d.Purge(func(id peer.ID) bool { return id == former }))
+	require.True(t, d.HasDiscarded())
+	require.NoError(t, d.Purge(func(peer.ID) bool { return false }))
+	require.False(t, d.HasDiscarded())
 }
 
 func TestDamageIsNotMistakenForAnEmptyDisk(t *testing.T) {

@@ -65,6 +65,12 @@ func decode(page []byte) (tenant string, all []series.Description, err error) {
 	return tenant, all, in.Finish()
 }
 
+// CheckEntry returns the error that Book.Apply would return for a page.
+func CheckEntry(page []byte) error {
+	_, _, err := decode(page)
+	return err
+}
+
 // A Book is one partition's descriptions. It may be read while it is applied to. The zero value is empty.
 type Book struct {
 	mu      sync.RWMutex

@@ -2,8 +2,7 @@
 //
 // A parcel is made once, by the intake that received the points, and the same
 // bytes cross the network and enter the log. It names series by their IDs and
-// carries labels only for those that the partition has asked for. The IDs come
-// first, so that a leader can check them without reading any point. Values come
+// carries labels only for those that the partition has asked for. Values come
 // back bit for bit. docs/formats/parcel.md gives the bytes.
 package parcel
 
@@ -79,6 +78,13 @@ func First(data []byte) (id series.ID, ok bool) {
 	return id, count > 0 && r.Err() == nil
 }
 
+// CheckVersion returns an error unless a parcel is in this build's format.
+func CheckVersion(data []byte) error {
+	r := codec.NewReader(data)
+	r.Version(version)
+	return r.Err()
+}
+
 // A Parcel is a decoded parcel, and reuses its memory from one to the next.
 // Its labels and histograms point into the encoded bytes.
 type Parcel struct {
@@ -87,7 +93,7 @@ type Parcel struct {
 	Series []series.Series
 	// Labelled counts the series that came with labels.
 	Labelled int
-	// MinT and MaxT bound the timestamps. Only Decode sets MaxT.
+	// MinT and MaxT bound the timestamps.
 	MinT, MaxT int64
 
 	points     []series.Point
@@ -97,13 +103,6 @@ type Parcel struct {
 
 // Empty reports whether the parcel only names series, and has no point of any.
 func (p *Parcel) Empty() bool { return p.MinT == math.MaxInt64 }
-
-// Peek decodes all but the points.
-func (p *Parcel) Peek(data []byte) error {
-	r := codec.NewReader(data)
-	p.readSeries(r)
-	return r.Err()
-}
 
 // Decode decodes everything.
 func (p *Parcel) Decode(data []byte) error {

@@ -69,18 +69,15 @@ func TestEverythingComesBackBitForBit(t *testing.T) {
 		require.Equal(t, []any{"team", 8}, []any{p.Tenant, p.Width})
 
 		minT, maxT := int64(math.MaxInt64), int64(math.MinInt64)
-		for i, s := range batch {
+		for _, s := range batch {
 			for _, point := range s.Points {
 				minT, maxT = min(minT, point.T), max(maxT, point.T)
 			}
 			for _, h := range s.Histograms {
 				minT, maxT = min(minT, h.T), max(maxT, h.T)
 			}
-			batch[i].Points, batch[i].Histograms = nil, nil
 		}
 		require.Equal(t, maxT, p.MaxT)
-		require.NoError(t, p.Peek(data))
-		require.Equal(t, spell(batch), spell(p.Series))
 		require.Equal(t, minT, p.MinT)
 	}
 }
@@ -139,7 +136,6 @@ func FuzzDecode(f *testing.F) {
 		if require.Equal(t, len(first.Series) > 0, named); named {
 			require.Equal(t, first.Series[0].ID, id)
 		}
-		require.NoError(t, second.Peek(data))
 		require.NoError(t, second.Decode(Append(nil, first.Tenant, first.Width, first.Series)))
 		require.Equal(t, spell(first.Series), spell(second.Series))
 	})

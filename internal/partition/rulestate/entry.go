@@ -31,6 +31,12 @@ func Append(entry []byte, ops ...Op) []byte {
 	return entry
 }
 
+// CheckEntry returns the error that Ledger.Apply would return for an entry.
+func CheckEntry(entry []byte) error {
+	_, err := decodeEntry(entry)
+	return err
+}
+
 func decodeEntry(entry []byte) ([]Op, error) {
 	r := codec.NewReader(entry)
 	r.Version(entryVersion)

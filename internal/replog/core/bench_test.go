@@ -58,9 +58,9 @@ type sink struct{ disk.FS }
 
 type sinkFile struct{ disk.File }
 
-func (sink) Apply(uint64, []byte) any { return nil }
-func (sink) Close()                   {}
-func (sink) Free() (int64, error)     { return 1 << 40, nil }
+func (sink) Apply(uint64, []byte) (any, error) { return nil, nil }
+func (sink) Close()                            {}
+func (sink) Free() (int64, error)              { return 1 << 40, nil }
 
 func (sink) Capture() func() (Checkpoint, error) {
 	return func() (Checkpoint, error) { return Checkpoint{}, nil }

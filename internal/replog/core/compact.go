@@ -207,7 +207,9 @@ func (r *replica) needsLogBefore(segment wal.Offset, urgent bool) bool {
 		return false
 	case last > r.handed:
 		return true
-	case urgent:
+	case urgent && m.haltedAt == 0:
+		// Every replica may have halted at the same entry, and then the log is the only copy of
+		// what was acknowledged since the checkpoint. So only a damaged machine gives it up.
 		return last > m.checkpointed && (m.state != machineDamaged || m.busy)
 	}
 	return last > m.checkpointed || r.n.now < r.keepUntil

@@ -26,7 +26,8 @@
 // The other files are for when something changes: election.go and handover.go choose leaders,
 // by what condition.go and distance.go measure; steer.go moves replicas; compact.go takes
 // checkpoints and trims the log; fetch.go, lend.go and shipment.go copy a checkpoint to
-// another node; recover.go starts from the disk; force.go does without a lost majority.
+// another node; recover.go starts from the disk, once inspect.go has found its formats
+// readable; force.go does without a lost majority.
 //
 // # Words
 //
@@ -52,6 +53,8 @@
 //     that covers an entry proposed after it asked, and so all that it may ever
 //     have acknowledged (fetch.go, lend.go).
 //   - Within one process a machine never goes back to an earlier state (machine.go).
+//   - No committed entry is skipped. A machine that cannot apply one stops serving,
+//     and takes no further checkpoint (machine.go).
 //   - The write-ahead log is trimmed only behind every local checkpoint, and
 //     waits for no absent node (compact.go).
 package core

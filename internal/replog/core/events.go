@@ -29,6 +29,7 @@ const (
 	FetchAbandoned      Event = "fetch_abandoned"
 	FilesReused         Event = "files_reused"
 	MachineDamaged      Event = "machine_damaged"
+	MachineHalted       Event = "machine_halted"
 	MachineRebuilt      Event = "machine_rebuilt_from_log"
 	LearnerAdded        Event = "learner_added"
 	LearnerPromoted     Event = "learner_promoted"
@@ -44,7 +45,7 @@ func Events() []Event {
 		Campaigned, Elected, CommitLearned, LostQuorum, HandedBack, Abdicated, TooSlowToLead, TooFarToLead, HandoverAbandoned,
 		EntriesOverwritten, EntriesReread, EntriesWithheld, TailRewritten, TailTorn, LogTrimmed, LogOutOfRoom,
 		CheckpointTaken, CheckpointFailed, CheckpointAhead, CheckpointLent, CheckpointInstalled, FetchAbandoned, FilesReused,
-		MachineDamaged, MachineRebuilt, LearnerAdded, LearnerPromoted,
+		MachineDamaged, MachineHalted, MachineRebuilt, LearnerAdded, LearnerPromoted,
 		VoterDemoted, LearnerRemoved, ReplicaDeleted, StalePeerIgnored,
 	}
 }

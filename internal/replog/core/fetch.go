@@ -92,8 +92,11 @@ func (r *replica) lender() peer.ID {
 }
 
 // oldestUseful is the least index that a fetched checkpoint may have: the log
-// must join on to it, and readers must not see the machine go back.
-func (r *replica) oldestUseful() uint64 { return max(r.machine.applied, r.log.base) }
+// must join on to it, readers must not see the machine go back, and it must
+// cover the entry at which the machine has halted.
+func (r *replica) oldestUseful() uint64 {
+	return max(r.machine.applied, r.machine.haltedAt, r.log.base)
+}
 
 func (f *fetch) request() {
 	r, n := f.r, f.r.n

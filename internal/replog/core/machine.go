@@ -2,10 +2,12 @@ package core
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 	"github.com/harborlight/tidemark/internal/replog/checkpoint"
 	"github.com/harborlight/tidemark/internal/replog/wal"
@@ -34,6 +36,9 @@ type machine struct {
 	open    Machine // lingers in other states until it has been closed
 	busy    bool
 	applied uint64
+	// haltedAt is the committed entry that could not be applied, or 0. A halted machine is
+	// in the state machineDamaged, but its checkpoint and its log are sound and must be kept.
+	haltedAt uint64
 
 	replayed bool // has caught up since it was opened
 	current  bool // is no more than two ticks behind
@@ -135,7 +140,9 @@ type applyJob struct {
 	collect bool
 	results []any
 	unsaved int64
-	err     error
+	err     error // from reading the log
+	// applyErr is why the entry after the last in entries could not be applied.
+	applyErr error
 }
 
 func (j *applyJob) run() {
@@ -146,7 +153,13 @@ func (j *applyJob) run() {
 		if e.GetType() != pb.EntryNormal || len(e.Data) == 0 {
 			continue
 		}
-		if result := j.machine.Apply(e.GetIndex(), e.Data); j.collect {
+		result, err := j.machine.Apply(e.GetIndex(), e.Data)
+		if err != nil {
+			j.applyErr = err
+			j.entries = j.entries[:i]
+			break
+		}
+		if j.collect {
 			j.results[i] = result
 		}
 	}
@@ -165,10 +178,29 @@ func (r *replica) applied(job *applyJob) {
 	if r.lead != nil {
 		r.lead.record(job.from, job.results)
 	}
+	if job.applyErr != nil {
+		r.halt(m.applied+1, job.applyErr)
+	}
+}
+
+// halt stops serving from a machine that cannot apply a committed entry. The replica still logs and
+// votes. It serves again if another replica has applied the entry and lends it a checkpoint.
+func (r *replica) halt(index uint64, cause error) {
+	m := &r.machine
+	if r.raft == nil {
+		return
+	}
+	r.n.note(MachineHalted)
+	r.n.cfg.Logger.Error("a replica cannot apply a committed log entry, and has stopped serving; "+
+		"see TidemarkReplicaHalted in the runbook", "group", r.group, "index", index, "error", cause)
+	m.state = machineDamaged
+	m.current = false
+	m.haltedAt = index
 }
 
 // openMachine opens the checkpoint on disk. Failing that, a log that still
-// starts at the beginning can rebuild the machine from nothing.
+// starts at the beginning can rebuild the machine from nothing. A checkpoint in
+// another release's format is not damaged: it is kept, and the node stops.
 func (r *replica) openMachine() {
 	var (
 		open, group, folder = r.n.cfg.Open, r.group, r.folder
@@ -183,7 +215,7 @@ func (r *replica) openMachine() {
 		} else if err == nil {
 			opened, err = openFrom(open, group, folder, manifest)
 		}
-		if err != nil && base == emptyIndex && !disk.IsOutOfFiles(err) {
+		if err != nil && base == emptyIndex && !disk.IsOutOfFiles(err) && !errors.Is(err, codec.ErrVersion) {
 			if manifest.Index != 0 || !errors.Is(err, fs.ErrNotExist) {
 				cause, _ = err, folder.Erase()
 			}
@@ -198,6 +230,8 @@ func (r *replica) openMachine() {
 		switch m := &r.machine; {
 		case m.state != machineUnopened:
 			m.open, m.generation = opened, manifest.Generation
+		case errors.Is(err, codec.ErrVersion):
+			r.n.fail(fmt.Errorf("the checkpoint of group %d: %w", group, err))
 		case disk.IsOutOfFiles(err):
 			if m.due.notBefore == 0 {
 				r.n.cfg.Logger.Error("cannot open a replica, and will keep trying; raise the limit on open files",
@@ -235,6 +269,7 @@ func (r *replica) adopt(opened Machine, manifest checkpoint.Manifest, err error)
 		return
 	}
 	m.state, m.applied, m.replayed, m.capture = machineOpen, manifest.Index, false, false
+	m.haltedAt = 0
 	m.checkpointed, m.files, m.bytes = manifest.Index, manifest.Files, manifest.Bytes()
 	m.due = n.scheduleIn(n.cfg.Rand.Float64())
 	r.view.setApplied(manifest.Index)

@@ -196,10 +196,10 @@ func (n *Node) Close() error { return n.journal.log.Close() }
 
 // Stats are a node's gauges.
 type Stats struct {
-	Replicas, Leading, Leaderless, Damaged, Fetching int
-	LogBytes, MemoryBytes, PendingBytes              int64
-	Unapplied                                        uint64
-	DiskFull, DiskStalled                            bool
+	Replicas, Leading, Leaderless, Damaged, Halted, Fetching int
+	LogBytes, MemoryBytes, PendingBytes                      int64
+	Unapplied                                                uint64
+	DiskFull, DiskStalled                                    bool
 	// Unwritten says that records wait for room on the disk.
 	Unwritten bool
 }
@@ -221,9 +221,12 @@ func (n *Node) Stats() Stats {
 		} else if r.leader == 0 {
 			s.Leaderless++
 		}
-		if m := &r.machine; m.state == machineDamaged {
+		switch m := &r.machine; {
+		case m.haltedAt != 0:
+			s.Halted++
+		case m.state == machineDamaged:
 			s.Damaged++
-		} else if m.state == machineOpen {
+		case m.state == machineOpen:
 			s.Unapplied += r.commit - m.applied
 		}
 	}

@@ -26,7 +26,12 @@ type Checkpoint struct {
 type Machine interface {
 	// Apply takes the entries in order, on one goroutine at a time. It must
 	// neither keep nor change entry. Its result goes to the proposer.
-	Apply(index uint64, entry []byte) any
+	//
+	// An error says that this build cannot apply the entry. Skipping it would
+	// change the meaning of every later one, so the replica halts: the machine is
+	// closed without another Capture. A request that every replica refuses alike
+	// is a result, and not an error.
+	Apply(index uint64, entry []byte) (result any, err error)
 	// Capture runs between Applies and must be quick. The write that it returns
 	// runs in the background, one at a time, and is the only place where the
 	// machine may create files. If it fails, a later Capture tries again. Files

@@ -21,6 +21,8 @@ type Status struct {
 	Voters, Learners      []peer.ID // shared; not to be modified
 	ConfigIndex           uint64    // where the membership last changed
 	Bytes                 int64     // of the latest checkpoint
+	// HaltedAt is the committed entry that the machine could not apply, or 0.
+	HaltedAt uint64
 }
 
 // Views is what a Node publishes of its replicas. Unlike the Node it may be
@@ -156,7 +158,7 @@ func (r *replica) publish() {
 		Serving: v.counts && v.readable && r.machine.replayed,
 		Term:    r.term, Commit: r.commit, Applied: v.status.Applied,
 		Voters: r.members.Voters, Learners: r.members.Learners, ConfigIndex: r.members.Index,
-		Bytes: r.machine.bytes,
+		Bytes: r.machine.bytes, HaltedAt: r.machine.haltedAt,
 	}
 	v.leadFrom = 0
 	if active {

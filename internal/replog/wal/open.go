@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/disk"
 )
 
@@ -32,7 +33,15 @@ func Open(fsys disk.FS, visit Visitor) (*Log, Recovery, error) {
 	return l, found, nil
 }
 
-func (l *Log) recover(visit Visitor) (found Recovery, err error) {
+// Scan reads and checks the whole log as Open does, but changes nothing.
+func Scan(fsys disk.FS, visit Visitor) error {
+	l := &Log{fs: fsys}
+	_, err := l.scan(visit)
+	return errors.Join(err, l.Close())
+}
+
+// scan opens every segment, and visits its records.
+func (l *Log) scan(visit Visitor) (found Recovery, err error) {
 	starts, err := listSegments(l.fs)
 	if err != nil {
 		return found, err
@@ -52,7 +61,15 @@ func (l *Log) recover(visit Visitor) (found Recovery, err error) {
 			return found, err
 		}
 	}
-	if len(starts) > 0 {
+	return found, nil
+}
+
+func (l *Log) recover(visit Visitor) (Recovery, error) {
+	found, err := l.scan(visit)
+	if err != nil {
+		return found, err
+	}
+	if len(l.segments) > 0 {
 		if err := l.settleLast(found.End); err != nil {
 			return found, err
 		}
@@ -132,8 +149,7 @@ func (s *scanner) batch(seg segment, at, size int64) (length int64, good bool, e
 	case !ok:
 		return 1, false, nil
 	case header[3] != version:
-		return 0, false, fmt.Errorf("%s has format version %d, but this build reads version %d",
-			segmentName(seg.start), header[3], version)
+		return 0, false, fmt.Errorf("%s: %w", segmentName(seg.start), &codec.VersionError{Got: int(header[3]), Want: version})
 	case at+batchHeader+length > size:
 		return size - at, false, nil
 	}

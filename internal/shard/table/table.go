@@ -122,9 +122,13 @@ func Open(dir disk.FS, name string, sum uint32) (*Table, error) {
 }
 
 // Damaged turns a failure to read or decode the table into an ErrDamaged that names it.
+// Another release's format is not damage.
 func (t *Table) Damaged(err error) error {
 	if err == nil || errors.Is(err, fs.ErrClosed) {
 		return err
+	}
+	if errors.Is(err, codec.ErrVersion) {
+		return fmt.Errorf("%s: %w", t.name, err)
 	}
 	return fmt.Errorf("%w %s: %v", ErrDamaged, t.name, err)
 }

@@ -261,9 +261,9 @@ func (r *replica) catchUp() (result any) {
 		if r.applied == len(g.states) {
 			groups = r.machine.Rules().Groups()
 		}
-		result = r.machine.Apply(uint64(r.applied+1), g.entries[r.applied])
-		_, malformed := result.(error)
-		w.Require(!malformed, "entry: %v", result)
+		var err error
+		result, err = r.machine.Apply(uint64(r.applied+1), g.entries[r.applied])
+		w.Require(err == nil, "entry: %v", err)
 		state := r.state()
 		if r.applied == len(g.states) {
 			g.states = append(g.states, state)

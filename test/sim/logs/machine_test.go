@@ -79,7 +79,7 @@ type state struct {
 
 func (m *machine) state() state { return state{m.chain, len(m.points)} }
 
-func (m *machine) Apply(index uint64, entry []byte) any {
+func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 	w, g := m.life.w, m.g
 	w.Require(m.life.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.life.id, index)
 	r := codec.NewReader(entry)
@@ -103,7 +103,7 @@ func (m *machine) Apply(index uint64, entry []byte) any {
 		m.chain = xxh3.HashSeed(m.rules.Snapshot(), m.chain)
 	}
 	g.applied(w, m, number)
-	return index
+	return index, nil
 }
 
 // Capture writes new points to a file of their own, or merges all into one.

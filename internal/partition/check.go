@@ -1,0 +1,55 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/partition/glossary"
+	"github.com/harborlight/tidemark/internal/partition/parcel"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// CheckEntry returns an error if Replica.Apply could not decode an entry. Of a write's
+// parcels it checks only the versions, because the caller of ProposeWrite has decoded them.
+func CheckEntry(entry []byte) (err error) {
+	in := codec.NewReader(entry)
+	in.Version(entryVersion)
+	switch kind := in.Byte(); kind {
+	case kindWrite:
+		in.Uint32()
+		for in.Len() > 0 && err == nil {
+			err = parcel.CheckVersion(in.Bytes())
+		}
+	case kindWatermark:
+		err = watermark.CheckEntry(in.Rest())
+	case kindRules:
+		err = rulestate.CheckEntry(in.Rest())
+	case kindFence:
+		readFenceEntry(in)
+	case kindForget:
+		in.Varint()
+	case kindGlossary:
+		err = glossary.CheckEntry(in.Rest())
+	default:
+		err = unknownKind(kind)
+	}
+	return cmp.Or(in.Err(), err, in.Finish())
+}
+
+func unknownKind(kind byte) error {
+	return fmt.Errorf("an entry of kind %d was %w", kind, codec.ErrVersion)
+}
+
+// CheckCheckpoint returns an error if a checkpoint is not in this build's formats. It only reads.
+func CheckCheckpoint(dir disk.FS, from replog.Checkpoint) error {
+	shardState, err := new(Replica).restoreAllButShard(from.State)
+	if err != nil || shardState == nil {
+		return err
+	}
+	return shard.CheckCheckpoint(dir, shardState)
+}
