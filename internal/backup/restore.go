@@ -115,7 +115,7 @@ func tenantPath(id string) string { return tenantsPath + "/" + url.PathEscape(id
 func writeLimits() []string {
 	return []string{
 		"max_series", "max_new_series_per_second", "max_points_per_second",
-		"max_labels_per_series", "max_label_bytes", "max_rules",
+		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes",
 	}
 }
 

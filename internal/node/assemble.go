@@ -201,7 +201,7 @@ func (l *life) assembleAlerts(marks *heartbeat.Marks, engine *query.Engine, writ
 		Clock: steadyClock{l.machine.clock, l.beacon}, Logger: l.cfg.Logger, Metrics: l.metrics,
 	})
 	l.tasks = append(l.tasks, scheduler.Run)
-	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler, l.watermarkBy(marks))...)
+	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler, l.watermarkBy(marks), l.cfg.MemoryBytes)...)
 }
 
 // A steadyClock goes by the intake's time, if the node has that role, because a step of the wall clock does not move it.

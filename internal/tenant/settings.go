@@ -40,6 +40,8 @@ type Settings struct {
 	MaxConcurrentQueries int     `json:"max_concurrent_queries"`
 
 	MaxRules int `json:"max_rules"`
+	// MaxRuleBytes bounds the memory of all the tenant's rule groups, once they are parsed.
+	MaxRuleBytes int `json:"max_rule_bytes"`
 	// AlertmanagerURLs replace the cluster's for this tenant.
 	AlertmanagerURLs []string `json:"alertmanager_urls"`
 }
@@ -62,6 +64,7 @@ func Defaults() Settings {
 		MaxQuerySeconds:       60,
 		MaxConcurrentQueries:  64,
 		MaxRules:              100_000,
+		MaxRuleBytes:          256 << 20,
 		AlertmanagerURLs:      []string{},
 	}
 }

@@ -7,14 +7,13 @@
 package rule
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -36,6 +35,9 @@ const (
 	minInterval   = 100 * time.Millisecond
 	maxNameBytes  = 1024
 	maxFieldBytes = 8 << 20
+	maxTemplates  = 15_000
+
+	maxParseErrorBytes = 2048
 )
 
 // A Group is a parsed rule group. It is immutable.
@@ -48,6 +50,8 @@ type Group struct {
 	Ahead time.Duration
 	// Pinned is the latest fixed time that they read, by @, or 0.
 	Pinned int64
+	// Bytes is an estimate, on the high side, of the memory that the group takes on the node that evaluates it.
+	Bytes int
 }
 
 // A Rule is a recording or an alerting rule.
@@ -68,29 +72,27 @@ type Rule struct {
 }
 
 // Parse reads one group in Prometheus's YAML. An error names the line at fault.
+// The memory and the work that it takes are bounded, whatever the text.
 func Parse(text []byte) (*Group, error) {
+	g, err := parseGroup(text)
+	if err != nil {
+		// An error may quote any amount of the text.
+		return nil, errors.New(clipTo(err.Error(), maxParseErrorBytes))
+	}
+	return g, nil
+}
+
+func parseGroup(text []byte) (*Group, error) {
 	if len(text) > MaxBytes {
 		return nil, fmt.Errorf("a rule group may have %d bytes at most: split it", MaxBytes)
 	}
-	var head rulefmt.RuleGroup
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&head); err != nil && !errors.Is(err, io.EOF) {
-		return nil, locate(text, err)
-	}
-	var extra yaml.Node
-	if err := decoder.Decode(&extra); !errors.Is(err, io.EOF) {
-		return nil, cmp.Or(err, fmt.Errorf("line %d: send one rule group at a time", extra.Line))
-	}
-	var nodes struct {
-		Name, Interval, Limit, Labels yaml.Node
-		Rules                         []yaml.Node
-	}
-	if err := yaml.Unmarshal(text, &nodes); err != nil {
+	head, nodes, err := decodeYAML(text)
+	if err != nil {
 		return nil, err
 	}
-
 	g := &Group{Name: head.Name, Interval: cmp.Or(time.Duration(head.Interval), DefaultInterval), Limit: head.Limit}
+	// A node has the text in its copy of the catalog, and perhaps in a replica of it.
+	g.Bytes = groupOverhead + 2*len(text)
 	if head.QueryOffset != nil {
 		g.QueryOffset = time.Duration(*head.QueryOffset)
 	}
@@ -104,10 +106,8 @@ func Parse(text []byte) (*Group, error) {
 	case len(nodes.Rules) == 0:
 		return nil, fmt.Errorf("line %d: group %q has no rules", nodes.Name.Line, g.Name)
 	}
-	for name, value := range head.Labels {
-		if !model.UTF8Validation.IsValidLabelName(name) || name == model.MetricNameLabel || !model.LabelValue(value).IsValid() {
-			return nil, fmt.Errorf("line %d: invalid label %s=%q", nodes.Labels.Line, name, value)
-		}
+	if err := checkLabels(head.Labels); err != nil {
+		return nil, fmt.Errorf("line %d: %w", nodes.Labels.Line, err)
 	}
 	if err := weighTogether(head); err != nil {
 		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
@@ -117,8 +117,21 @@ func Parse(text []byte) (*Group, error) {
 		if err := g.add(&nodes.Rules[i], head.Labels, twins); err != nil {
 			return nil, err
 		}
+		if g.Bytes > maxGroupBytes {
+			return nil, fmt.Errorf("line %d: once parsed, the rules up to here take over %d bytes of memory: split the group", nodes.Rules[i].Line, maxGroupBytes)
+		}
 	}
+	g.Bytes = max(g.Bytes, textCopies*len(text))
 	return g, nil
+}
+
+func checkLabels(ls map[string]string) error {
+	for name, value := range ls {
+		if !model.UTF8Validation.IsValidLabelName(name) || name == model.MetricNameLabel || !model.LabelValue(value).IsValid() {
+			return fmt.Errorf("invalid label %s=%q", name, value)
+		}
+	}
+	return nil
 }
 
 // weighTogether bounds what a group becomes in memory. That can be thousands of times its text,
@@ -132,9 +145,14 @@ func weighTogether(g rulefmt.RuleGroup) error {
 		return bytes
 	}
 	exprs, bytes := make([]string, len(g.Rules)), len(g.Rules)*size(g.Labels)
+	templates := len(g.Rules) * countTemplates(g.Labels)
 	for i, r := range g.Rules {
 		exprs[i] = r.Expr
 		bytes += size(r.Labels) + size(r.Annotations)
+		templates += countTemplates(r.Labels) + countTemplates(r.Annotations)
+	}
+	if templates > maxTemplates {
+		return fmt.Errorf("written out for each rule, it has over %d templates: split it", maxTemplates)
 	}
 	if bytes > maxFieldBytes {
 		return fmt.Errorf("written out for each rule, its labels and annotations have over %d bytes: split it", maxFieldBytes)
@@ -142,35 +160,13 @@ func weighTogether(g rulefmt.RuleGroup) error {
 	return query.Weigh(exprs...)
 }
 
-// locate adds the line to an error about a duration, which the decoder reports without.
-func locate(text []byte, err error) error {
-	var root yaml.Node
-	if yaml.Unmarshal(text, &root) != nil {
-		return err
-	}
-	if node := badDuration(&root); node != nil {
-		return fmt.Errorf("line %d: %w", node.Line, err)
-	}
-	return err
-}
-
-func badDuration(n *yaml.Node) *yaml.Node {
-	for i, child := range n.Content {
-		if n.Kind == yaml.MappingNode && i%2 == 1 {
-			switch n.Content[i-1].Value {
-			case "labels", "annotations":
-				continue
-			case "interval", "query_offset", "for", "keep_firing_for":
-				if child.Decode(new(model.Duration)) != nil {
-					return child
-				}
-			}
-		}
-		if bad := badDuration(child); bad != nil {
-			return bad
+func countTemplates(fields map[string]string) (n int) {
+	for _, text := range fields {
+		if strings.Contains(text, "{{") {
+			n++
 		}
 	}
-	return nil
+	return n
 }
 
 // add parses the group's next rule. twins counts the rules so far that share a kind, name and labels.
@@ -188,28 +184,21 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	fail := func(line int, err error) error {
 		return fmt.Errorf("line %d: rule %d (%s): %w", cmp.Or(line, node.Line), len(g.Rules)+1, r.Name, err)
 	}
+	if len(r.Name) > maxNameBytes {
+		return fmt.Errorf("line %d: rule %d: its name is longer than %d bytes", node.Line, len(g.Rules)+1, maxNameBytes)
+	}
 	expr, err := query.Parse(written.Expr)
 	if err != nil && written.Expr != "" {
 		return fail(places.Expr.Line, fmt.Errorf("could not parse expression: %w", err))
 	}
-	if errs := written.Validate(places, model.UTF8Validation, query.Parser()); len(errs) > 0 {
-		return fail(0, errs[0].Unwrap())
+	if err := r.setLabels(written, groupLabels); err != nil {
+		return fail(0, err)
+	}
+	if err := r.validate(written, places); err != nil {
+		return fail(0, err)
 	}
 	if r.Expr, err = query.Prepare(written.Expr); err != nil {
 		return fail(places.Expr.Line, err)
-	}
-
-	merged := map[string]string{}
-	maps.Copy(merged, groupLabels)
-	maps.Copy(merged, written.Labels)
-	r.Labels = labels.FromMap(merged)
-	if !r.Recording {
-		if r.labels, err = compileFields(r.Labels); err != nil {
-			return fail(0, fmt.Errorf("label %w", err))
-		}
-		if r.annotations, err = compileFields(r.Annotations); err != nil {
-			return fail(0, fmt.Errorf("annotation %w", err))
-		}
 	}
 	var ahead time.Duration
 	r.reads, ahead = inspect(expr)
@@ -221,7 +210,52 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	r.Key = rulestate.RuleKey(xxh3.HashString(identity + strconv.Itoa(twins[kin])))
 	twins[kin]++
 	g.Rules = append(g.Rules, r)
+	g.Bytes += ruleOverhead + heapBytes(r) + alternativeBytes*strings.Count(written.Expr, "|")
 	return nil
+}
+
+// setLabels gives the rule its own labels and the group's, and compiles the templates of an alerting rule.
+func (r *Rule) setLabels(written rulefmt.Rule, groupLabels map[string]string) (err error) {
+	if err := checkLabels(written.Labels); err != nil {
+		return err
+	}
+	merged := map[string]string{}
+	maps.Copy(merged, groupLabels)
+	maps.Copy(merged, written.Labels)
+	r.Labels = labels.FromMap(merged)
+	if r.Recording {
+		return nil
+	}
+	if r.labels, err = compileFields(r.Labels); err != nil {
+		return fmt.Errorf("label %w", err)
+	}
+	if r.annotations, err = compileFields(r.Annotations); err != nil {
+		return fmt.Errorf("annotation %w", err)
+	}
+	return nil
+}
+
+// validate runs Prometheus's checks. They would parse the expression again, and set up a template
+// engine for each label and annotation, so they are not shown what is already known to be valid.
+func (r *Rule) validate(written rulefmt.Rule, places rulefmt.RuleNode) error {
+	if written.Expr != "" {
+		written.Expr = "0"
+	}
+	dropPlain(written.Labels, r.labels)
+	dropPlain(written.Annotations, r.annotations)
+	if errs := written.Validate(places, model.UTF8Validation, query.Parser()); len(errs) > 0 {
+		return errs[0].Unwrap()
+	}
+	return nil
+}
+
+// dropPlain deletes the fields that have a valid name and call no function.
+func dropPlain(written map[string]string, fields []field) {
+	for _, f := range fields {
+		if f.program == "" && model.UTF8Validation.IsValidLabelName(f.name) {
+			delete(written, f.name)
+		}
+	}
 }
 
 // CheckPinned refuses a group that reads a fixed time later than now.

@@ -52,10 +52,11 @@ func isFault(err error) bool {
 		errors.Is(err, query.ErrBadQuery) || errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrLimit)
 }
 
-func clip(err error) string {
-	text := err.Error()
-	if len(text) > maxErrorBytes {
-		text = text[:maxErrorBytes] + "..."
+func clip(err error) string { return clipTo(err.Error(), maxErrorBytes) }
+
+func clipTo(text string, limit int) string {
+	if len(text) > limit {
+		text = text[:limit] + "..."
 	}
 	return strings.ToValidUTF8(text, "")
 }

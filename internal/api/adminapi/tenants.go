@@ -32,6 +32,8 @@ type Tenant struct {
 type Usage struct {
 	survey.Usage
 	Rules int `json:"rules"`
+	// RuleBytes is what max_rule_bytes limits.
+	RuleBytes int `json:"rule_bytes"`
 	// Complete is false if a partition has no leader, so that its share is left out.
 	Complete bool `json:"complete"`
 }
@@ -43,6 +45,7 @@ func (s server) view(t *tenant.Tenant, groups survey.Groups) Tenant {
 	v.PartitionIDs = append([]series.Partition{}, t.Layout.Partitions()...)
 	for _, g := range s.catalog.RuleGroups(t.ID) {
 		v.Usage.Rules += g.Rules
+		v.Usage.RuleBytes += g.Bytes
 	}
 	return v
 }

@@ -3,19 +3,26 @@ package rulesapi
 import (
 	"context"
 	"fmt"
+	"io"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/alert"
 	"github.com/harborlight/tidemark/internal/alert/rule"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/series"
@@ -66,13 +73,18 @@ func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses 
 	return statuses
 }
 
-func serve(f *fake, method, target, body string) *httptest.ResponseRecorder {
+// handlerOf serves the tenant that X-Scope-OrgID names.
+func handlerOf(f *fake) http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range Routes(f, f, func(context.Context, string) int64 { return 75_250 }) {
-		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, "acme") })
+	for _, route := range Routes(f, f, func(context.Context, string) int64 { return 75_250 }, 1<<30) {
+		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, r.Header.Get("X-Scope-OrgID")) })
 	}
+	return mux
+}
+
+func serve(f *fake, method, target, body string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	mux.ServeHTTP(w, httptest.NewRequest(method, target, strings.NewReader(body)))
+	handlerOf(f).ServeHTTP(w, httptest.NewRequest(method, target, strings.NewReader(body)))
 	return w
 }
 
@@ -108,4 +120,57 @@ func TestConfigurationThatMayBeStaleIsNotServed(t *testing.T) {
 	for _, path := range []string{root, root + "/ns", root + "/ns/g"} {
 		require.Equal(t, http.StatusServiceUnavailable, serve(f, "GET", path, "").Code, path)
 	}
+}
+
+func TestTheListIsValidYAMLForAnyNamespace(t *testing.T) {
+	f := &fake{}
+	namespaces := []string{"123", "a: b", "line\nbreak\n", strings.Repeat("long ", 100), "y"}
+	for _, namespace := range namespaces {
+		for _, name := range []string{"first", "second"} {
+			group := "{name: " + name + `, rules: [{alert: A, expr: "up\n\n"}]}`
+			require.Equal(t, http.StatusAccepted, serve(f, "POST", "/prometheus/config/v1/rules/"+url.PathEscape(namespace), group).Code)
+		}
+	}
+	var listed map[string][]struct{ Rules []struct{ Expr string } }
+	require.NoError(t, yaml.Unmarshal(serve(f, "GET", "/prometheus/config/v1/rules", "").Body.Bytes(), &listed))
+	require.Equal(t, namespaces, slices.Sorted(maps.Keys(listed)))
+	for _, groups := range listed {
+		require.Len(t, groups, 2)
+		require.Equal(t, "up\n\n", groups[1].Rules[0].Expr)
+	}
+}
+
+// A stalledBody counts its readers, and gives them nothing until it is released.
+type stalledBody struct {
+	readers  *atomic.Int64
+	released chan struct{}
+}
+
+func (b stalledBody) Read([]byte) (int, error) {
+	b.readers.Add(1)
+	<-b.released
+	return 0, io.EOF
+}
+
+func TestAFloodOfGroupsWaitsUnreadAndHoldsUpNoOtherTenant(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := handlerOf(&fake{})
+		post := func(tenant string, body io.Reader) int {
+			w, r := httptest.NewRecorder(), httptest.NewRequest("POST", "/prometheus/config/v1/rules/ns", body)
+			r.Header.Set("X-Scope-OrgID", tenant)
+			h.ServeHTTP(w, r)
+			return w.Code
+		}
+		body := stalledBody{readers: new(atomic.Int64), released: make(chan struct{})}
+		defer close(body.released)
+		statuses := make(chan int, 64)
+		for range cap(statuses) {
+			go func() { statuses <- post("flood", body) }()
+		}
+		synctest.Wait()
+		require.EqualValues(t, requestsPerTenant, body.readers.Load())
+		require.Equal(t, http.StatusAccepted, post("other", strings.NewReader("{name: g, rules: [{alert: A, expr: up}]}")))
+		require.Empty(t, statuses)
+		require.Equal(t, http.StatusServiceUnavailable, <-statuses)
+	})
 }

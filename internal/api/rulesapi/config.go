@@ -1,10 +1,12 @@
 // Package rulesapi serves a tenant's rule groups over HTTP: their definitions, as
 // Mimir's ruler does, and their state, as Prometheus does. Any node answers.
 //
-// A group is stored as it was sent, and only if it parses.
+// A group is stored as it was sent, and only if it parses. Lists are sent one group at a time,
+// so no request holds all of a tenant's rules in memory.
 package rulesapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -47,21 +49,23 @@ type api struct {
 	catalog   Catalog
 	reporter  Reporter
 	watermark func(ctx context.Context, tenant string) int64
+	admission *admission
 }
 
-// Routes returns the endpoints for rules and alerts. watermark gives a tenant's, or 0.
-func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64) []rest.Route {
-	a := api{c, r, watermark}
+// Routes returns the endpoints for rules and alerts. watermark gives a tenant's, or 0. memory is the node's, in bytes.
+func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64, memory int64) []rest.Route {
+	a := api{c, r, watermark, newAdmission(memory)}
+	limit := a.admission.limit
 	const root = "/prometheus/config/v1/rules"
 	return []rest.Route{
-		{Pattern: "GET " + root, Scope: rest.Rules, Serve: a.list},
-		{Pattern: "GET " + root + "/{namespace}", Scope: rest.Rules, Serve: a.list},
+		{Pattern: "GET " + root, Scope: rest.Rules, Serve: limit(a.list)},
+		{Pattern: "GET " + root + "/{namespace}", Scope: rest.Rules, Serve: limit(a.list)},
 		{Pattern: "GET " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.get},
-		{Pattern: "POST " + root + "/{namespace}", Scope: rest.Rules, Serve: a.put},
+		{Pattern: "POST " + root + "/{namespace}", Scope: rest.Rules, Serve: limit(a.put)},
 		{Pattern: "DELETE " + root + "/{namespace}", Scope: rest.Rules, Serve: a.delete},
 		{Pattern: "DELETE " + root + "/{namespace}/{group}", Scope: rest.Rules, Serve: a.delete},
-		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: a.rules},
-		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: a.alerts},
+		{Pattern: "GET /api/v1/rules", Scope: rest.Read, Serve: limit(a.rules)},
+		{Pattern: "GET /api/v1/alerts", Scope: rest.Read, Serve: limit(a.alerts)},
 	}
 }
 
@@ -101,21 +105,40 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 	if !ok {
 		return
 	}
-	namespaces := map[string][]rulefmt.RuleGroup{}
-	for _, g := range groups {
-		var written rulefmt.RuleGroup
-		if err := yaml.Unmarshal(g.YAML, &written); err != nil {
-			rest.Fail(w, http.StatusInternalServerError, "group %s/%s: %v", g.Namespace, g.Name, err)
-			return
+	if len(groups) == 0 {
+		writeYAML(w, []byte("{}\n"))
+	}
+	for i, g := range groups {
+		var text []byte
+		var err error
+		first := i == 0 || groups[i-1].Namespace != g.Namespace
+		a.admission.withParser(r.Context(), func() { text, err = listEntry(g, first) })
+		if err != nil {
+			panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
 		}
-		namespaces[g.Namespace] = append(namespaces[g.Namespace], written)
+		writeYAML(w, text)
 	}
-	text, err := yaml.Marshal(namespaces)
+}
+
+// listEntry returns a group's part of the list. The first group of a namespace brings its heading.
+func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
+	var written rulefmt.RuleGroup
+	if err := yaml.Unmarshal(g.YAML, &written); err != nil {
+		return nil, err
+	}
+	// Groups are encoded under a heading that is then cut off, so that they are indented to fit under any other.
+	const placeholder = "x:\n"
+	text, err := yaml.Marshal(map[string][]rulefmt.RuleGroup{"x": {written}})
 	if err != nil {
-		rest.Fail(w, http.StatusInternalServerError, "%v", err)
-		return
+		return nil, err
 	}
-	writeYAML(w, text)
+	text = bytes.TrimPrefix(text, []byte(placeholder))
+	if !first {
+		return text, nil
+	}
+	// The heading is what comes before the empty list. It has several lines if the namespace is long.
+	heading, err := yaml.Marshal(map[string][]rulefmt.RuleGroup{g.Namespace: {}})
+	return slices.Concat(bytes.TrimSuffix(heading, []byte(" []\n")), []byte("\n"), text), err
 }
 
 func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
@@ -144,18 +167,26 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "reading the rule group: %v", err)
 		return
 	}
-	now := a.reporter.Now()
-	g, err := rule.Parse(text)
-	if err == nil {
-		err = g.CheckPinned(now)
-	}
+	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text}
+	a.admission.withParser(r.Context(), func() { err = a.check(&group) })
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)
 		return
 	}
-	accepted(w, a.catalog.PutRuleGroup(r.Context(), catalog.RuleGroup{
-		Tenant: tenant, Namespace: namespace, Name: g.Name, YAML: text, Rules: len(g.Rules), UpdatedAt: now,
-	}))
+	accepted(w, a.catalog.PutRuleGroup(r.Context(), group))
+}
+
+// check parses a group's YAML, and fills in what the catalog must know of it.
+func (a api) check(group *catalog.RuleGroup) error {
+	g, err := rule.Parse(group.YAML)
+	if err != nil {
+		return err
+	}
+	group.Name = g.Name
+	group.Rules = len(g.Rules)
+	group.Bytes = g.Bytes
+	group.UpdatedAt = a.reporter.Now()
+	return g.CheckPinned(group.UpdatedAt)
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {

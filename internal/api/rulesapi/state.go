@@ -2,9 +2,12 @@ package rulesapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -75,51 +78,99 @@ type alertJSON struct {
 func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 	groups, current := a.groups(r, tenant)
 	statuses := a.reporter.Status(r.Context(), groups)
-	alerts := []alertJSON{}
+	var alerts []alertJSON
 	for _, g := range statuses {
 		for _, status := range g.Rules {
 			alerts = append(alerts, alertsJSON(status.Alerts)...)
 		}
 	}
 	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
-	a.answer(w, r, tenant, map[string]any{"alerts": alerts}, statuses, current)
+	a.answer(w, r, tenant, statuses, current, func() {
+		list := jsonList{w: w}
+		fmt.Fprint(w, `"alerts":[`)
+		for _, alert := range alerts {
+			list.add(alert)
+		}
+		fmt.Fprint(w, `]`)
+	})
 }
 
 func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
-	f, err := parseFilter(r.URL.Query())
+	var f filter
+	var err error
+	// The filter's regular expressions can cost as much as a group's.
+	a.admission.withParser(r.Context(), func() { f, err = parseFilter(r.URL.Query()) })
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
 	all, current := a.groups(r, tenant)
-	data := map[string]any{}
-	var sources []*catalog.RuleGroup
-	parsed := map[*catalog.RuleGroup]*rule.Group{}
-	for _, source := range slices.DeleteFunc(all, f.skipsGroup) {
-		g, err := rule.Parse(source.YAML)
-		if err != nil {
-			// Its status says what is wrong with it.
-			g = &rule.Group{}
-		} else if g.Rules = slices.DeleteFunc(g.Rules, f.skipsRule); len(g.Rules) == 0 {
-			continue
-		}
-		if len(sources) == f.limit {
-			data["groupNextToken"] = base64.RawURLEncoding.EncodeToString([]byte(position(source)))
-			break
-		}
-		sources, parsed[source] = append(sources, source), g
-	}
+	sources, next := a.page(r.Context(), all, f)
 	statuses := a.reporter.Status(r.Context(), sources)
-	groups := make([]groupJSON, len(statuses))
-	for i, status := range statuses {
-		groups[i] = describe(parsed[status.Source], status, f.excludeAlerts)
-	}
-	data["groups"] = groups
-	a.answer(w, r, tenant, data, statuses, current)
+	a.answer(w, r, tenant, statuses, current, func() {
+		if next != nil {
+			fmt.Fprintf(w, `"groupNextToken":%q,`, base64.RawURLEncoding.EncodeToString([]byte(position(next))))
+		}
+		list := jsonList{w: w}
+		fmt.Fprint(w, `"groups":[`)
+		for _, status := range statuses {
+			var described groupJSON
+			a.admission.withParser(r.Context(), func() {
+				g, _ := f.parse(status.Source)
+				described = describe(g, status, f.excludeAlerts)
+			})
+			list.add(described)
+		}
+		fmt.Fprint(w, `]`)
+	})
 }
 
-// answer marks the data as incomplete if the list of groups may not be current, or the state of one is unknown.
-func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, data any, statuses []alert.GroupStatus, current bool) {
+// page returns the groups that pass the filter up to its limit, and the first one beyond that, if any.
+func (a api) page(ctx context.Context, all []*catalog.RuleGroup, f filter) (page []*catalog.RuleGroup, next *catalog.RuleGroup) {
+	for _, source := range all {
+		wanted := !f.skipsGroup(source)
+		if wanted && !f.keepsAllRules() {
+			a.admission.withParser(ctx, func() { _, wanted = f.parse(source) })
+		}
+		if !wanted {
+			continue
+		}
+		if len(page) == f.limit {
+			return page, source
+		}
+		page = append(page, source)
+	}
+	return page, nil
+}
+
+// A jsonList writes the elements of a JSON array as they come.
+type jsonList struct {
+	w      io.Writer
+	length int
+}
+
+func (l *jsonList) add(element any) {
+	if l.length > 0 {
+		fmt.Fprint(l.w, ",")
+	}
+	l.length++
+	writeJSON(l.w, element)
+}
+
+// writeJSON writes a part of an answer that has begun, so it can only break the connection if that fails.
+func writeJSON(w io.Writer, v any) {
+	text, err := json.Marshal(v)
+	if err == nil {
+		_, err = w.Write(text)
+	}
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// answer writes Prometheus's envelope around the fields that writeData writes. It marks them
+// as incomplete if the list of groups may not be current, or the state of one is unknown.
+func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statuses []alert.GroupStatus, current bool, writeData func()) {
 	missing := unknownPartitions(statuses)
 	var warnings []string
 	if len(missing) > 0 {
@@ -139,13 +190,19 @@ func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, data 
 		return
 	}
 
-	body := map[string]any{"status": "success", "data": data, "tidemark": map[string]any{
+	coverage := map[string]any{
 		"complete": warnings == nil, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": missing,
-	}}
-	if warnings != nil {
-		body["warnings"] = warnings
 	}
-	rest.JSON(w, http.StatusOK, body)
+	w.Header().Set("Content-Type", "application/json")
+	fmt.Fprint(w, `{"data":{`)
+	writeData()
+	fmt.Fprint(w, `},"status":"success","tidemark":`)
+	writeJSON(w, coverage)
+	if warnings != nil {
+		fmt.Fprint(w, `,"warnings":`)
+		writeJSON(w, warnings)
+	}
+	fmt.Fprintln(w, `}`)
 }
 
 func unknownPartitions(statuses []alert.GroupStatus) []series.Partition {
@@ -271,6 +328,20 @@ func excludes(wanted []string, name string) bool {
 
 func (f filter) skipsGroup(g *catalog.RuleGroup) bool {
 	return excludes(f.files, g.Namespace) || excludes(f.groups, g.Name) || position(g) < f.from
+}
+
+// parse returns a group with only the rules that pass the filter, and whether it is to be listed.
+func (f filter) parse(source *catalog.RuleGroup) (*rule.Group, bool) {
+	g, err := rule.Parse(source.YAML)
+	if err != nil {
+		return &rule.Group{}, true // Its status says what is wrong with it.
+	}
+	g.Rules = slices.DeleteFunc(g.Rules, f.skipsRule)
+	return g, len(g.Rules) > 0
+}
+
+func (f filter) keepsAllRules() bool {
+	return f.kind == "" && len(f.rules) == 0 && len(f.matchers) == 0
 }
 
 func (f filter) skipsRule(r *rule.Rule) bool {

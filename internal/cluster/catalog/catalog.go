@@ -111,6 +111,8 @@ type RuleGroup struct {
 	Name      string `json:"name"`
 	YAML      []byte `json:"yaml"`
 	Rules     int    `json:"rules"`
+	// Bytes is the memory that the group takes once it is parsed, as the node that took it estimated.
+	Bytes int `json:"bytes"`
 	// Home is the partition whose leader evaluates the group and whose log keeps its state.
 	Home series.Partition `json:"home"`
 	// Created and Revision are the catalog's versions at the group's first and last change.

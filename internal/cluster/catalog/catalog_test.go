@@ -104,6 +104,27 @@ func TestAMoveCountsOnlyForThePlacementItWasDecidedOn(t *testing.T) {
 	require.Equal(t, []peer.ID{1, 2}, s.Placements[0].Holders())
 }
 
+func TestATenantsGroupsShareOneBudgetOfMemory(t *testing.T) {
+	sized := func(name string, bytes int) Change {
+		c := put("n", name, fmt.Sprint(bytes), 1)
+		c.PutGroup.Bytes = bytes
+		return c
+	}
+	s := testState(t, configure("a", `{"max_rule_bytes": 100}`), sized("large", 70), sized("small", 30))
+	requireRefused(t, s, sized("third", 1), "the largest, n/large, takes 70")
+	requireRefused(t, s, sized("small", 31), "over its max_rule_bytes of 100")
+	require.NoError(t, s.apply(configure("a", `{"max_rule_bytes": 10}`)))
+	require.NoError(t, s.apply(sized("large", 60)), "a tenant over its limit can shrink a group")
+}
+
+func TestAGroupThatIsReplacedOftenIsNotKeptEachTime(t *testing.T) {
+	var recent recentChanges
+	for range 100 {
+		recent.add(make([]byte, 1<<20))
+	}
+	require.Len(t, recent.entries, keptBytes>>20)
+}
+
 func TestARuleGroupKeepsItsHome(t *testing.T) {
 	s := testState(t, configure("a", `{"partitions": 1, "max_rules": 5}`), put("n", "g", "old", 2), put("m", "g", "other", 1),
 		Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: 1, Width: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))

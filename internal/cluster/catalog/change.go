@@ -289,7 +289,7 @@ func (s *state) putGroup(g RuleGroup) error {
 		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
 	})
 	var old *RuleGroup
-	after, total := groups[i:], g.Rules
+	after := groups[i:]
 	if exists {
 		old, after = groups[i], groups[i+1:]
 		if bytes.Equal(old.YAML, g.YAML) {
@@ -302,15 +302,35 @@ func (s *state) putGroup(g RuleGroup) error {
 		g.Created, g.CreatedAt = s.Version, g.UpdatedAt
 	}
 	others := slices.Concat(groups[:i], after)
-	for _, other := range others {
-		total += other.Rules
-	}
-	if limit := t.Settings.MaxRules; limit > 0 && total > limit && (old == nil || g.Rules > old.Rules) {
-		return invalid("tenant %s would have %d rules, over its max_rules of %d", g.Tenant, total, limit)
+	if err := checkRuleLimits(t, others, old, &g); err != nil {
+		return err
 	}
 	g.Revision, s.RulesVersion = s.Version, s.Version
 	s.RuleGroups[g.Tenant] = slices.Insert(others, i, &g)
 	s.homes[g.Home] = append(without(s.homes[g.Home], old), &g)
+	return nil
+}
+
+// checkRuleLimits refuses a group that takes its tenant over a limit. A group may always be replaced by
+// one that is no larger, so that a tenant whose limits were lowered can still work its way down.
+func checkRuleLimits(t *tenant.Tenant, others []*RuleGroup, old, g *RuleGroup) error {
+	rules, size := g.Rules, g.Bytes
+	largest := g
+	for _, other := range others {
+		rules += other.Rules
+		size += other.Bytes
+		if other.Bytes > largest.Bytes {
+			largest = other
+		}
+	}
+	if limit := t.Settings.MaxRules; limit > 0 && rules > limit && (old == nil || g.Rules > old.Rules) {
+		return invalid("tenant %s would have %d rules, over its max_rules of %d", t.ID, rules, limit)
+	}
+	if limit := t.Settings.MaxRuleBytes; limit > 0 && size > limit && (old == nil || g.Bytes > old.Bytes) {
+		return invalid("the rules of tenant %s would take %d bytes of memory once parsed, over its max_rule_bytes of %d. "+
+			"This group takes %d, and the largest, %s/%s, takes %d. Delete groups, shorten their regular expressions and labels, "+
+			"or ask an administrator to raise the limit", t.ID, size, limit, g.Bytes, largest.Namespace, largest.Name, largest.Bytes)
+	}
 	return nil
 }
 

@@ -127,7 +127,7 @@ func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, 
 	return t, nil
 }
 
-// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules and UpdatedAt.
+// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes and UpdatedAt.
 func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err

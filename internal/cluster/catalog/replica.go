@@ -14,8 +14,11 @@ import (
 	"github.com/harborlight/tidemark/internal/replog"
 )
 
-// keptChanges is how many changes a replica has at hand for followers. One that is further behind takes a snapshot.
-const keptChanges = 8192
+// A replica has its latest changes at hand for followers, up to a number and a size. One that is further behind takes a snapshot.
+const (
+	keptChanges = 16384
+	keptBytes   = 16 << 20
+)
 
 // Log is the part of replog.Host that a Replica uses.
 type Log interface {
@@ -29,8 +32,23 @@ type Replica struct {
 
 	mu      sync.Mutex
 	state   *state // nil while this node holds no replica
-	recent  []json.RawMessage
+	recent  recentChanges
 	changed chan struct{}
+}
+
+type recentChanges struct {
+	entries []json.RawMessage
+	bytes   int
+}
+
+func (c *recentChanges) add(entry []byte) {
+	c.entries = append(c.entries, bytes.Clone(entry))
+	c.bytes += len(entry)
+	for len(c.entries) > keptChanges || c.bytes > keptBytes {
+		c.bytes -= len(c.entries[0])
+		c.entries[0] = nil
+		c.entries = c.entries[1:]
+	}
 }
 
 // NewReplica returns a replica that is not open yet.
@@ -47,7 +65,7 @@ func (r *Replica) Open(_ replog.Group, _ disk.FS, from replog.Checkpoint) (replo
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.state, r.recent = s, nil
+	r.state, r.recent = s, recentChanges{}
 	return r, nil
 }
 
@@ -62,10 +80,7 @@ func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
 	if refusal := r.state.applyAttempt(a); refusal != nil {
 		return refusal, nil
 	}
-	if len(r.recent) == 2*keptChanges {
-		r.recent = slices.Clone(r.recent[keptChanges:])
-	}
-	r.recent = append(r.recent, bytes.Clone(entry))
+	r.recent.add(entry)
 	close(r.changed)
 	r.changed = make(chan struct{})
 	return nil, nil
@@ -84,7 +99,7 @@ func (r *Replica) Capture() func() (replog.Checkpoint, error) {
 func (r *Replica) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.state, r.recent = nil, nil
+	r.state, r.recent = nil, recentChanges{}
 }
 
 func (r *Replica) snapshot() (Snapshot, error) {
@@ -177,8 +192,8 @@ func (r *Replica) since(after uint64) (reply, error) {
 		return reply{}, replog.ErrNoReplica
 	}
 	rep := reply{Version: r.state.Version}
-	if kept := uint64(len(r.recent)); after < rep.Version && rep.Version-after <= kept {
-		rep.Changes = slices.Clip(r.recent[kept-(rep.Version-after):])
+	if kept := uint64(len(r.recent.entries)); after < rep.Version && rep.Version-after <= kept {
+		rep.Changes = slices.Clone(r.recent.entries[kept-(rep.Version-after):])
 	}
 	return rep, nil
 }

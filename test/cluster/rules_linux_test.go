@@ -1,0 +1,61 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+)
+
+func TestARuleWriterCannotFillANode(t *testing.T) {
+	t.Parallel()
+	const limit = 512 << 20
+	// The race detector's own memory would be most of what is resident.
+	args := func(int) []string { return []string{fmt.Sprintf("--memory=%dMiB", limit>>20)} }
+	n := rigtest.Start(t, rig.Config{Binary: rigtest.Build(t), Nodes: 1, Partitions: 16, Args: args}).Nodes[0]
+	// A group that has waited too long for its turn is sent again, as a client would.
+	put := func(tenant, group string) (a answer) {
+		for a.status = http.StatusServiceUnavailable; a.status == http.StatusServiceUnavailable; {
+			a = call("POST", n.URL+"/prometheus/config/v1/rules/n", group, "X-Scope-OrgID", tenant)
+		}
+		return a
+	}
+	requireWithinLimit := func() {
+		process, err := procfs.NewProc(n.PID())
+		require.NoError(t, err)
+		status, err := process.NewStatus()
+		require.NoError(t, err)
+		t.Logf("at most %d MiB were resident", status.VmHWM>>20)
+		require.LessOrEqual(t, status.VmHWM, uint64(limit))
+	}
+
+	invalid := "name: g\nrules: {" + strings.Repeat("abc,", 240_000) + "}"
+	var flood sync.WaitGroup
+	for range 32 {
+		flood.Go(func() { assert.Equal(t, http.StatusBadRequest, put("culprit", invalid).status) })
+	}
+	flood.Wait()
+	requireWithinLimit()
+
+	// Each of these has 8 kB of text, and takes 10 MB once parsed.
+	rules := strings.Repeat(`- {alert: A, expr: 'a{`+strings.Repeat(`b=~"[a-p][a-p]",`, 100)+"}'}\n", 5)
+	var last answer
+	for i := 0; i < 50 && last.status != http.StatusBadRequest; i++ {
+		last = put("culprit", fmt.Sprintf("name: g%d\nrules:\n%s", i, rules))
+	}
+	require.Contains(t, last.body, "max_rule_bytes")
+	require.Equal(t, http.StatusAccepted, put("neighbour", "name: g\nrules:\n"+rules).status)
+	for _, path := range []string{"/api/v1/rules", "/prometheus/config/v1/rules"} {
+		flood.Go(func() { assert.Equal(t, http.StatusOK, call("GET", n.URL+path, "", "X-Scope-OrgID", "culprit").status) })
+	}
+	flood.Wait()
+	requireWithinLimit()
+}
