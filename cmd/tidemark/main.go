@@ -21,9 +21,11 @@ import (
 	"github.com/harborlight/tidemark/internal/lab/bench"
 	"github.com/harborlight/tidemark/internal/lab/demo"
 	"github.com/harborlight/tidemark/internal/lab/verify"
+	"github.com/harborlight/tidemark/internal/query"
 )
 
 func main() {
+	query.ServeSandbox()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)

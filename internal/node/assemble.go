@@ -166,8 +166,10 @@ func (l *life) assembleQueries(store *shard.Store, marks *heartbeat.Marks, clerk
 	engine := query.New(query.Config{
 		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics, Network: l.network,
 		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4, Free: l.memory.Free,
-		Replica: func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
+		Replica:         func(p series.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
+		AccountChildren: l.memory.AccountChildren,
 	})
+	l.tasks = append(l.tasks, engine.Run)
 	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{
 		Engine: engine, Glossary: clerk, Clock: l.machine.clock, Version: l.cfg.Release, Watermark: l.watermarkBy(marks),
 	}))

@@ -40,6 +40,10 @@ func TestPrometheusCorpus(t *testing.T) {
 		flagged: promqltest.NewTestEngine(t, false, 0, 50_000_000), stock: stockEngine(),
 		exceptions: map[string]bool{}, paths: map[query.Path]int{},
 	}
+	// The cases are asked of each node in turn, so some go each way.
+	for _, n := range c.cluster.Nodes[:2] {
+		n.SandboxEverything()
+	}
 	text, err := os.ReadFile("testdata/corpus-exceptions.txt")
 	require.NoError(t, err)
 	for line := range strings.Lines(string(text)) {

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/query/stock"
 	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/replog/quorum"
 	"github.com/harborlight/tidemark/internal/series"
@@ -50,7 +51,7 @@ type Log interface {
 // Replica is this node's copy of a partition.
 type Replica = scan.Replica
 
-// Config configures an Engine. Clock, Machine, Logger, Metrics, Memory and Free are optional.
+// Config configures an Engine. Clock, Machine, Logger, Metrics, Memory, Free and AccountChildren are optional.
 type Config struct {
 	Clock   clock.Clock
 	Machine budget.Machine
@@ -65,6 +66,8 @@ type Config struct {
 	Memory int64
 	// Free says how much memory the whole node has left. Queries hold no more than half of that.
 	Free func() int64
+	// AccountChildren is told of each change in the bytes that the engine's child processes may hold.
+	AccountChildren func(bytes int64)
 }
 
 // Engine answers queries for any tenant, and serves this node's part in those
@@ -74,7 +77,8 @@ type Engine struct {
 	prober    *probe.Prober
 	fanout    *fanout.Fanout
 	server    *scan.Server
-	stock     *stock
+	stock     *stock.Engine
+	sandboxes *sandboxes
 	costs     costs
 	seats     *budget.Seats
 	admission *budget.Admission
@@ -91,6 +95,9 @@ func New(cfg Config) *Engine {
 	if cfg.Machine == nil {
 		cfg.Machine = budget.Process{}
 	}
+	if cfg.AccountChildren == nil {
+		cfg.AccountChildren = func(int64) {}
+	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cores := budget.NewCores(cfg.Clock, cfg.Machine)
 
@@ -101,7 +108,8 @@ func New(cfg Config) *Engine {
 	}
 	e.reserve = e.memory.NewReserve()
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
-	e.stock = newStock(cfg, e.memory)
+	e.stock = stock.NewEngine(promQL)
+	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
@@ -116,6 +124,13 @@ func New(cfg Config) *Engine {
 	})
 	cfg.Network.Handle(scan.Method, e.server.Serve)
 	return e
+}
+
+// Run waits for ctx to end, and then ends the engine's idle child processes.
+func (e *Engine) Run(ctx context.Context) error {
+	<-ctx.Done()
+	e.sandboxes.Close()
+	return nil
 }
 
 func (e *Engine) positions(partitions []uint32) []quorum.Position {

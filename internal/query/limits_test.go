@@ -117,21 +117,37 @@ func TestQueriesThatStandInLineLeaveTheirSeatsToOthers(t *testing.T) {
 	})
 }
 
-func TestHostileQueriesAreRefusedBeforeTheyRun(t *testing.T) {
+func TestQueriesThatMakeTheirOwnDataRunOutOfMemory(t *testing.T) {
 	relabel := "up"
 	for range 8 {
 		relabel = fmt.Sprintf(`label_replace(%s, "host", "$1$1$1$1$1$1$1$1$1$1", "host", "(.*)")`, relabel)
 	}
+	simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
+		for _, expr := range []string{
+			relabel,
+			"sort(" + relabel + ")",
+			strings.ReplaceAll(relabel, "(up,", "(vector(1) * on () group_right count_values(\"host\", up),"),
+			"max_over_time(vector(1)[1y:1ms])",
+		} {
+			for _, o := range []query.Options{{}, asRule} {
+				_, err := w.Nodes[0].Instant(w.Context(), "t", expr, time.UnixMilli(epoch), o)
+				require.ErrorContains(w, err, "limit memory:", expr)
+			}
+		}
+		// This is too much for the first child that is tried, and fits in a later one.
+		require.EqualValues(w, 100_000, sumOf(w.ask("count_over_time(vector(time())[100s:1ms])")))
+	})
+}
+
+func TestHostileQueriesAreRefusedBeforeTheyRun(t *testing.T) {
 	simulate(t, func(w world) {
 		for expr, limit := range map[string]string{
-			"max_over_time(vector(1)[1y:1ms])":                          "subquery_steps",
 			`up{host=~"` + strings.Repeat("a{1000}", 300) + `"}`:        "regex_size",
 			`up{host=~"` + strings.Repeat(`a\x7b999}`, 300) + `"}`:      "regex_size",
 			`up{host="` + strings.Repeat("a", 300_000) + `"}`:           "query_length",
 			strings.Repeat("(", 9000) + "1" + strings.Repeat(")", 9000): "query_length",
 			strings.Repeat("up+", 80_000) + "up":                        "query_length",
 			strings.Repeat("-", 200_000) + "up":                         "query_length",
-			relabel:                                                     "label_size",
 		} {
 			w.requireOver(limit, expr, query.Options{})
 		}

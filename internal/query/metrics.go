@@ -10,10 +10,11 @@ import (
 )
 
 type metrics struct {
-	queries  *prometheus.CounterVec
-	duration *prometheus.HistogramVec
-	calls    *prometheus.CounterVec
-	points   prometheus.Counter
+	queries   *prometheus.CounterVec
+	duration  *prometheus.HistogramVec
+	calls     *prometheus.CounterVec
+	sandboxed *prometheus.CounterVec
+	points    prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
@@ -32,6 +33,9 @@ func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
 		calls: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_query_calls_total", Help: "Calls made to nodes for their part in a query, by why they were made.",
 		}, []string{"why"}),
+		sandboxed: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_query_sandbox_runs_total", Help: "Evaluations in a child process, by how they ended.",
+		}, []string{"outcome"}),
 		points: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
 		}),

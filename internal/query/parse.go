@@ -21,7 +21,6 @@ const (
 	maxTotalBytes = 1 << 20 // of a rule group's expressions, which YAML's aliases can repeat
 	maxTerms      = 5000    // names, numbers and operators; the parser's time grows with their square
 	maxRegexSize  = 200_000 // of all a query's regular expressions, with repetitions written out
-	maxLabelGain  = 1000    // by which label_replace and label_join may multiply a label's length
 )
 
 var promQL = parser.NewParser(parser.Options{
@@ -39,9 +38,6 @@ func Parse(text string) (parser.Expr, error) {
 	expr, err := promQL.ParseExpr(text)
 	if err != nil {
 		return nil, failure{ErrBadQuery, err}
-	}
-	if labelGain(expr) > maxLabelGain {
-		return nil, budget.Exceeded("label_size", "its label_replace and label_join calls could make a label over %d times as long", maxLabelGain)
 	}
 	return expr, nil
 }
@@ -131,23 +127,6 @@ func regexSize(pattern string) int {
 		return n
 	}
 	return size(re)
-}
-
-// labelGain bounds the factor by which evaluating n can lengthen a label.
-func labelGain(n parser.Node) float64 {
-	gain := 1.0
-	for child := range parser.ChildrenIter(n) {
-		gain = max(gain, labelGain(child))
-	}
-	if call, ok := n.(*parser.Call); ok {
-		switch call.Func.Name {
-		case "label_replace":
-			gain *= float64(max(1, strings.Count(call.Args[2].String(), "$")))
-		case "label_join":
-			gain *= float64(max(1, len(call.Args)-3))
-		}
-	}
-	return gain
 }
 
 // Prepared is an expression that is known to parse. It is safe for concurrent use.

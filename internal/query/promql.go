@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/stock"
 )
 
 const (
@@ -25,9 +26,7 @@ type span struct {
 }
 
 func (s span) grid() kernel.Grid {
-	g := kernel.Grid{Start: s.start.UnixMilli(), Step: max(1, s.step.Milliseconds())}
-	g.Count = int((s.end.UnixMilli()-g.Start)/g.Step) + 1
-	return g
+	return stock.Request{Start: s.start, End: s.end, Step: s.step}.Grid()
 }
 
 // Instant evaluates expr at one time.
@@ -73,11 +72,11 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 		if r.stats.Path = Fused; p.plan != nil {
 			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)
 		} else {
-			a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s, true)
+			a.Value, a.Warnings, err = r.evaluateStock(ctx, p.text, s, true)
 		}
 		if errors.Is(err, kernel.ErrIrregular) {
 			r.stats.Series, r.stats.Points = 0, 0
-			a.Value, a.Warnings, err = e.stock.evaluate(ctx, r, p.text, s, false)
+			a.Value, a.Warnings, err = r.evaluateStock(ctx, p.text, s, false)
 		}
 		return err
 	})

@@ -36,6 +36,9 @@ var (
 	ErrExecution = errors.New("query cannot be evaluated")
 	// ErrLimit: the query is over the limit that the error's text names.
 	ErrLimit = budget.ErrExceeded
+	// ErrTooCostly comes with ErrLimit or ErrExecution: the query took all the memory or time
+	// that it could have, or crashed the process that it ran in. Asking again would cost as much.
+	ErrTooCostly = errors.New("query too costly")
 	// ErrUnavailable: the cluster can't take the query now; it may later.
 	ErrUnavailable = errors.New("query unavailable")
 )

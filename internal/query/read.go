@@ -48,8 +48,6 @@ type read struct {
 	began   time.Duration
 	lease   *budget.Lease
 	batch   int // the most partitions to read at once
-	// stop ends the read with an error.
-	stop context.CancelCauseFunc
 	// passDoor makes room for another query to come in.
 	passDoor  func()
 	leaveSeat func() // nil without one
@@ -91,8 +89,6 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	r.maxSeries, r.maxPoints, r.maxConcurrent = int64(settings.MaxQuerySeries), settings.MaxQueryPoints, settings.MaxConcurrentQueries
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
-	ctx, r.stop = context.WithCancelCause(ctx)
-	defer r.stop(nil)
 	defer func() {
 		if bug := recover(); bug != nil {
 			r.cfg.Logger.Error("a query met a bug; please report it", "tenant", r.id, "panic", bug, "stack", string(debug.Stack()))

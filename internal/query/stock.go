@@ -1,109 +1,211 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/query/budget"
-	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/query/plan"
+	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/query/sandbox"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/query/stock"
 )
 
 const (
-	maxSubquerySteps = 1_000_000
-
-	// What the engine holds, roughly: for a sample with its share of the results
-	// made from it, and for a series.
-	bytesPerSample = 32
-	bytesPerSeries = 512
-	// heavyAbove is the number of samples handled above which an evaluation waits for a core of its own.
-	heavyAbove     = 500_000
-	handledPerTurn = 20_000
+	// reusedSandboxMemory is the limit with which most sandboxed queries start, on a node that is not small.
+	reusedSandboxMemory = 32 << 20
+	// sandboxGrowth is how much more memory a query gets each time it has run out.
+	sandboxGrowth = 4
 )
 
-// stock runs queries on Prometheus's own engine.
-type stock struct {
-	engine     *promql.Engine
-	maxSamples int64
-	// heavy is for the large evaluations. The engine's turns may be long, so
-	// they have cores of their own, and small evaluations go without.
-	heavy *budget.Cores
+// ServeSandbox must be the first thing that a program with an Engine calls. It returns
+// at once, unless an Engine has started this process to evaluate queries in.
+func ServeSandbox() { sandbox.Main(stock.NewEngine(promQL).Serve) }
+
+// sandboxes are the child processes in which Prometheus's engine does all work that is not known to be small.
+type sandboxes struct {
+	*sandbox.Pool
+	reusedMemory int64
+	// perTenant is how many of a tenant's queries, and how many of its rules, may have a child at once.
+	// Together they start with at most half of the tenant's share of memory. That share keeps room for other tenants.
+	perTenant int
+	// always leaves nothing to be evaluated in this process, so that tests can compare the two ways.
+	always bool
 }
 
-func newStock(cfg Config, memory *budget.Memory) *stock {
-	s := &stock{maxSamples: memory.Most() / 2 / bytesPerSample, heavy: budget.NewCores(cfg.Clock, budget.Half{Machine: cfg.Machine})}
-	s.engine = promql.NewEngine(promql.EngineOpts{
-		Logger: cfg.Logger, Parser: promQL, MaxSamples: int(s.maxSamples),
-		Timeout:                  365 * 24 * time.Hour, // The tenant's limit comes with the context.
-		NoStepSubqueryIntervalFn: func(int64) int64 { return plan.SubqueryStep.Milliseconds() },
-		EnableAtModifier:         true, EnableNegativeOffset: true,
-	})
+func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
+	s := &sandboxes{reusedMemory: min(reusedSandboxMemory, memory.Most()/8)}
+	s.perTenant = max(1, min(max(2, cfg.Machine.Cores()/2), int(memory.Most()/s.reusedMemory/4)))
+	s.Pool = sandbox.NewPool(sandbox.Config{ReusedMemory: s.reusedMemory, MaxIdle: s.perTenant, Account: cfg.AccountChildren})
 	return s
 }
 
-// evaluate runs a query. With carve, the parts of it that have a plan reach the engine ready made.
-func (s *stock) evaluate(ctx context.Context, r *read, text string, at span, carve bool) (parser.Value, annotations.Annotations, error) {
-	source := &source{stock: s, read: r, ctx: ctx}
-	defer source.leave()
-	options := promql.NewPrometheusQueryOpts(false, at.lookback, nil)
-	var q promql.Query
-	var err error
-	if at.step == 0 {
-		q, err = s.engine.NewInstantQuery(ctx, source, options, text, at.start)
-	} else {
-		q, err = s.engine.NewRangeQuery(ctx, source, options, text, at.start, at.end, at.step)
-	}
+// evaluateStock answers a query with Prometheus's engine. With carve, the parts that have a plan reach it ready made.
+func (r *read) evaluateStock(ctx context.Context, text string, s span, carve bool) (parser.Value, annotations.Annotations, error) {
+	q, err := r.stock.Prepare(ctx, stock.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, Carve: carve})
 	if err != nil {
 		return nil, nil, failure{ErrBadQuery, err}
 	}
-	statement := q.Statement().(*parser.EvalStmt)
-	var subqueries float64
-	source.steps, subqueries = steps(statement.Expr, at.end.Sub(at.start).Seconds(), at.step)
-	if subqueries > maxSubquerySteps {
-		return nil, nil, budget.Exceeded("subquery_steps", "its subqueries have %.0f steps, and the most is %d; give them a longer step", subqueries, maxSubquerySteps)
-	}
-	if err := source.reserve(0, int64(subqueries), subqueries*float64(at.grid().Count)); err != nil {
+	r.stats.Path = Raw
+	data, warnings, err := r.fetchSelections(ctx, q.Selections, s.lookback)
+	if err != nil {
 		return nil, nil, err
 	}
-	if r.stats.Path = Raw; carve {
-		plan.Carve(&statement.Expr, at.grid(), func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
-			r.stats.Path, *part = Mixed, source.standIn(*part, p, g, at.lookback)
-		})
+	var result stock.Result
+	cost := q.Cost(data)
+	// The bound can be far above the need, so it is no reason to refuse a query.
+	if cost.Small && cost.Memory <= r.memory.Most()/4 && !r.sandboxes.always {
+		if err := r.lease.Grow(cost.Memory); err != nil {
+			return nil, nil, err
+		}
+		result = q.Evaluate(ctx, data)
+	} else if result, err = r.evaluateInSandbox(ctx, q, data, cost.Memory); err != nil {
+		return nil, nil, r.blameSandbox(text, err)
 	}
-	// The query is not closed, which would hand its result to the next one.
-	result := q.Exec(ctx)
-	switch _, tooLarge := errors.AsType[promql.ErrTooManySamples](result.Err); {
-	case source.err != nil:
-		return nil, nil, source.err
-	case tooLarge:
-		return nil, nil, budget.Exceeded(budget.QueryMemory, "it would hold more than %d samples at once; select fewer series, aggregate, or use a longer step", s.maxSamples)
-	case result.Err != nil:
+	if result.Err != nil {
 		return nil, nil, failure{ErrExecution, result.Err}
 	}
-	return result.Value, result.Warnings, nil
+	return result.Value, result.Warnings.Merge(warnings), nil
 }
 
-// steps returns the most steps at which any part of n is evaluated, and the sum over its subqueries.
-func steps(n parser.Node, seconds float64, step time.Duration) (most, subqueries float64) {
-	q, isSubquery := n.(*parser.SubqueryExpr)
-	if isSubquery {
-		seconds, step = seconds+q.Range.Seconds(), cmp.Or(q.Step, plan.SubqueryStep)
+// fetchSelections gets the data for all the selections with one call to each node.
+func (r *read) fetchSelections(ctx context.Context, selections []stock.Selection, lookback time.Duration) ([]stock.Data, annotations.Annotations, error) {
+	if len(selections) == 0 {
+		return nil, nil, nil
 	}
-	if most = 1; step > 0 {
-		most += seconds / step.Seconds()
+	var tasks []scan.Task
+	for _, s := range selections {
+		if s.Plan != nil {
+			r.stats.Path = Mixed
+			tasks = append(tasks, tasksOf(s.Plan, s.Grid, lookback)...)
+		} else {
+			tasks = append(tasks, scan.Task{Kind: scan.Points, Matchers: s.Matchers, MinT: s.MinT, MaxT: s.MaxT})
+		}
 	}
-	if isSubquery {
-		subqueries = most
+	results, err := r.fetch(ctx, tasks)
+	if err != nil {
+		return nil, nil, err
 	}
-	for child := range parser.ChildrenIter(n) {
-		m, s := steps(child, seconds, step)
-		most, subqueries = max(most, m), subqueries+s
+	data := make([]stock.Data, len(selections))
+	var all annotations.Annotations
+	for i, s := range selections {
+		if s.Plan == nil {
+			data[i].Batches = results[0]
+			results = results[1:]
+			continue
+		}
+		rows, warnings, err := r.finishPlan(ctx, s.Plan, s.Grid, results[:s.Plan.Leaves()])
+		if err != nil {
+			return nil, nil, err
+		}
+		data[i].Rows = rows
+		all.Merge(warnings)
+		results = results[s.Plan.Leaves():]
 	}
-	return most, subqueries
+	return data, all, nil
+}
+
+// evaluateInSandbox borrows memory from the query's lease, and has the kernel hold a child to it. Nobody
+// knows how much a query needs, so one that runs out starts again with more, until there is no more to be had.
+func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []stock.Data, guess int64) (stock.Result, error) {
+	if r.passDoor != nil {
+		r.passDoor()
+	}
+	leave, err := r.queue(func() (func(), error) {
+		return r.admission.EnterSandbox(ctx, r.id, r.options.Background, r.sandboxes.perTenant)
+	})
+	if err != nil {
+		return stock.Result{}, err
+	}
+	defer leave()
+
+	// Rows are copied on their way to the child.
+	for _, d := range data {
+		if err := r.lease.Grow(int64(raw.Measure(nil, d.Rows).Bytes)); err != nil {
+			return stock.Result{}, err
+		}
+	}
+	parent := stock.Parent{Grow: r.lease.Grow, Fetch: r.fetchOnce(ctx)}
+	limits := sandbox.Limits{CPUTime: r.maxWork}
+	least, most := r.sandboxes.reusedMemory, max(guess, r.sandboxes.reusedMemory)
+	for {
+		var giveBack func()
+		limits.Memory, giveBack, err = r.lease.Borrow(least, most)
+		if err != nil {
+			return stock.Result{}, err
+		}
+		var reply stock.Reply
+		used, err := r.sandboxes.Run(ctx, limits, func(conn *sandbox.Conn) (err error) {
+			reply, err = q.EvaluateIn(conn, data, parent)
+			return err
+		})
+		giveBack()
+		r.metrics.sandboxed.WithLabelValues(sandboxOutcome(err)).Inc()
+		if err == nil {
+			return reply.Decode(r.lease.Grow)
+		}
+		if !errors.Is(err, sandbox.ErrMemory) {
+			return stock.Result{}, err
+		}
+		least, most = limits.Memory+limits.Memory/4, limits.Memory*sandboxGrowth
+		if limits.CPUTime > 0 {
+			limits.CPUTime = max(1, limits.CPUTime-used)
+		}
+	}
+}
+
+// fetchOnce returns a function that fetches a selection, and remembers it in case the query starts again.
+func (r *read) fetchOnce(ctx context.Context) func(stock.Selection) (stock.Data, error) {
+	fetched := map[string][]stock.Data{}
+	return func(s stock.Selection) (stock.Data, error) {
+		key := fmt.Sprint(s.MinT, s.MaxT, s.Matchers)
+		if fetched[key] == nil {
+			data, _, err := r.fetchSelections(ctx, []stock.Selection{s}, 0)
+			if err != nil {
+				return stock.Data{}, err
+			}
+			fetched[key] = data
+		}
+		return fetched[key][0], nil
+	}
+}
+
+func sandboxOutcome(err error) string {
+	switch {
+	case err == nil:
+		return "finished"
+	case errors.Is(err, sandbox.ErrMemory):
+		return "memory"
+	case errors.Is(err, sandbox.ErrCrashed):
+		return "crashed"
+	case errors.Is(err, sandbox.ErrUnavailable):
+		return "unavailable"
+	}
+	return "stopped"
+}
+
+// blameSandbox gives the error of a sandboxed query its kind, and tells the operator whose query it was.
+func (r *read) blameSandbox(text string, err error) error {
+	switch {
+	case errors.Is(err, sandbox.ErrUnavailable):
+		r.cfg.Logger.Error("a query could not be given a process to run in", "tenant", r.id, "error", err)
+		return failure{ErrUnavailable, err}
+	case errors.Is(err, sandbox.ErrCrashed):
+		err = failure{ErrExecution, err}
+	case errors.Is(err, sandbox.ErrCPUTime):
+		err = scan.TooLong(r.maxWork)
+	case !errors.Is(err, ErrLimit):
+		return err
+	}
+	// A query that lacked only what others held has not shown that it is too costly.
+	if excess, ok := errors.AsType[*budget.Excess](err); ok && (excess.Limit == budget.NodeMemory || (r.options.Background && r.lease.Crowded())) {
+		return err
+	}
+	r.cfg.Logger.Warn("a query was stopped in its sandbox", "tenant", r.id, "rule", r.options.Background, "query", fmt.Sprintf("%.200s", text), "error", err)
+	return failure{ErrTooCostly, err}
 }

@@ -27,6 +27,8 @@ const (
 type Gauge struct {
 	limit int64
 	used  atomic.Int64
+	// children is the most that the process's children may hold.
+	children atomic.Int64
 
 	percent     int64
 	collectedAt time.Time
@@ -42,8 +44,11 @@ func Within(limit int64) *Gauge {
 	return g
 }
 
-// Used returns the last measure. It is cheap, and safe for concurrent use.
-func (g *Gauge) Used() int64 { return g.used.Load() }
+// Used returns the last measure, with the children as they are now. It is cheap, and safe for concurrent use.
+func (g *Gauge) Used() int64 { return g.used.Load() + g.children.Load() }
+
+// AccountChildren adds bytes, which may be negative, to what child processes may hold. It is safe for concurrent use.
+func (g *Gauge) AccountChildren(bytes int64) { g.children.Add(bytes) }
 
 // Free returns what that leaves of the limit.
 func (g *Gauge) Free() int64 { return max(0, g.limit-g.Used()) }
@@ -59,13 +64,13 @@ func (g *Gauge) Measure() int64 {
 		u = measure()
 	}
 	// With no headroom at all, the collector would run without pause.
-	debug.SetMemoryLimit(max(g.limit/100*85-u.outside, u.runtime+u.runtime/8))
+	debug.SetMemoryLimit(max(g.limit/100*85-u.outside-g.children.Load(), u.runtime+u.runtime/8))
 	if p := max(100, 100*min(roomyHeap, g.limit/32)/max(u.live, 16<<20)); p != g.percent {
 		g.percent = p
 		debug.SetGCPercent(int(p))
 	}
 	g.used.Store(u.runtime + u.outside)
-	return u.runtime + u.outside
+	return g.Used()
 }
 
 type usage struct {

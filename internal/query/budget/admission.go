@@ -38,6 +38,12 @@ type size struct {
 	class  int // 0 if the cost is not known, then one more for each factor of eight
 }
 
+// The classes of the lines for a sandbox, which are apart from those for a size.
+const (
+	sandboxedQueries = -1
+	sandboxedRules   = -2
+)
+
 type sizedLine struct {
 	line
 	users int // guarded by the Admission's lock
@@ -79,8 +85,22 @@ func Large(cost time.Duration) bool { return cost == 0 || cost >= large }
 // It calls beforeWaiting if that is not at once.
 func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Duration, beforeWaiting func()) (leave func(), err error) {
 	key := size{tenant, (bits.Len64(uint64(cost/large)) + 2) / 3}
-	l := a.use(key)
-	leaveLine, err := l.enter(ctx, tenant, beforeWaiting)
+	return a.enterLine(ctx, key, max(2, 8>>key.class), beforeWaiting)
+}
+
+// EnterSandbox waits until fewer than room of a tenant's queries, or of its rules, are in a
+// sandbox, and returns a function for when this one has left. No tenant waits for another.
+func (a *Admission) EnterSandbox(ctx context.Context, tenant string, background bool, room int) (leave func(), err error) {
+	key := size{tenant, sandboxedQueries}
+	if background {
+		key.class = sandboxedRules
+	}
+	return a.enterLine(ctx, key, room, func() {})
+}
+
+func (a *Admission) enterLine(ctx context.Context, key size, room int, beforeWaiting func()) (leave func(), err error) {
+	l := a.use(key, room)
+	leaveLine, err := l.enter(ctx, key.tenant, beforeWaiting)
 	if err != nil {
 		a.drop(key)
 		return nil, err
@@ -91,12 +111,12 @@ func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Dur
 	}), nil
 }
 
-func (a *Admission) use(key size) *sizedLine {
+func (a *Admission) use(key size, room int) *sizedLine {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	l := a.lines[key]
 	if l == nil {
-		l = &sizedLine{line: line{clock: a.clock, room: func() int { return max(2, 8>>key.class) }}}
+		l = &sizedLine{line: line{clock: a.clock, room: func() int { return room }}}
 		a.lines[key] = l
 	}
 	l.users++

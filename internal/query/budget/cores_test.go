@@ -223,5 +223,5 @@ func TestCoresFollowTheMachine(t *testing.T) {
 func TestThisProcessCanBeAsked(t *testing.T) {
 	var p budget.Process
 	require.NotPanics(t, func() { p.Watch()(); p.GiveWay(); p.Crowded() })
-	require.Positive(t, budget.Half{Machine: p}.Cores())
+	require.Positive(t, p.Cores())
 }

@@ -28,11 +28,6 @@ func (Spare) GiveWay() time.Duration      { return 0 }
 func (Spare) Watch() func() time.Duration { return func() time.Duration { return 0 } }
 func (Spare) Crowded() bool               { return false }
 
-// Half is half of a Machine.
-type Half struct{ Machine }
-
-func (h Half) Cores() int { return max(1, h.Machine.Cores()/2) }
-
 // Process is the Machine that this program runs on.
 type Process struct{}
 

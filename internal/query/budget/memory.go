@@ -73,11 +73,41 @@ func (l *Lease) Grow(n int64) error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return l.take(n)
+}
+
+// Borrow takes between least and most bytes for a while, and returns how many. It leaves
+// a quarter of what the lease could still get, for whatever the borrower produces.
+func (l *Lease) Borrow(least, most int64) (n int64, giveBack func(), err error) {
+	m := l.pool
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if least > (m.Most()-l.held)/4*3 {
+		return 0, nil, m.tooLarge()
+	}
+	available := m.nodeFree() - m.reserved
+	if l.reserve == nil {
+		available = (min(m.size, m.nodeFree()/2) - m.shared - m.held[l.tenant]) / 2
+	}
+	n = max(least, min(most, min(available, m.Most()-l.held)/4*3))
+	if err := l.take(n); err != nil {
+		return 0, nil, err
+	}
+	return n, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		l.give(n)
+	}, nil
+}
+
+// take and give are called with the pool's lock held.
+func (l *Lease) take(n int64) error {
+	m := l.pool
 	switch need := l.held + n; {
 	case l.released:
 		return nil
 	case need > m.Most():
-		return Exceeded(QueryMemory, "it needs over %d MiB on one node; %s", m.Most()>>20, needLess)
+		return m.tooLarge()
 	case l.reserve != nil:
 		if m.reserved+n > m.nodeFree() {
 			return nodeIsFull()
@@ -91,6 +121,27 @@ func (l *Lease) Grow(n int64) error {
 	}
 	l.held += n
 	return nil
+}
+
+func (l *Lease) give(n int64) {
+	m := l.pool
+	switch {
+	case l.released:
+		return
+	case l.reserve != nil:
+		m.reserved -= n
+	default:
+		m.shared -= n
+		m.held[l.tenant] -= n
+		if m.held[l.tenant] == 0 {
+			delete(m.held, l.tenant)
+		}
+	}
+	l.held -= n
+}
+
+func (m *Memory) tooLarge() error {
+	return Exceeded(QueryMemory, "it needs over %d MiB on one node; %s", m.Most()>>20, needLess)
 }
 
 const needLess = "select fewer series, aggregate, or use a shorter range or a longer step"
@@ -127,16 +178,9 @@ func (l *Lease) Release() {
 	m := l.pool
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	switch {
-	case l.released:
-	case l.reserve != nil:
-		m.reserved -= l.held
+	l.give(l.held)
+	if l.reserve != nil && !l.released {
 		<-l.reserve.taken
-	default:
-		m.shared -= l.held
-		if m.held[l.tenant] -= l.held; m.held[l.tenant] == 0 {
-			delete(m.held, l.tenant)
-		}
 	}
 	l.released = true
 }

@@ -27,6 +27,9 @@ import (
 
 const seed = 1
 
+// The engines start the test program itself as their sandbox.
+func init() { query.ServeSandbox() }
+
 // Config is the size of a cluster.
 type Config struct {
 	Nodes, Partitions int
@@ -82,6 +85,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 				return r, ok
 			},
 		})
+		go n.Run(t.Context())
 	}
 	return c
 }

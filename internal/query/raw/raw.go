@@ -113,3 +113,42 @@ func (s *computed) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	}
 	return it
 }
+
+// Size says how much data there is.
+type Size struct {
+	// Series counts a series once for each of its parts.
+	Series, Points, Bytes int
+	// LongestLabels is the most bytes of labels that any series has.
+	LongestLabels int
+	Histograms    bool
+}
+
+// Measure returns the size of batches and rows together, without taking any memory.
+// It stops reading a batch that is malformed, which Join will refuse.
+func Measure(batches [][]byte, rows []kernel.Row) Size {
+	var size Size
+	add := func(l series.Labels, points int) {
+		size.Series++
+		size.Points += points
+		size.LongestLabels = max(size.LongestLabels, len(l))
+	}
+	for _, row := range rows {
+		add(row.Labels, len(row.Values))
+		size.Bytes += len(row.Labels) + 8*len(row.Values)
+	}
+	for _, batch := range batches {
+		size.Bytes += len(batch)
+		for r := codec.NewReader(batch); r.Len() > 0 && r.Err() == nil; {
+			l := r.Bytes()
+			points := codec.NewReader(r.Take(int(r.Uint32())))
+			floats := points.Count(9)
+			add(l, floats)
+			for range floats {
+				points.Uvarint()
+				points.Float()
+			}
+			size.Histograms = size.Histograms || points.Count(2) > 0
+		}
+	}
+	return size
+}
