@@ -111,6 +111,7 @@ func (r replica) Clock() int64 { return r.Watermark().Clock() }
 type metrics struct {
 	delay, duration       prometheus.Histogram
 	evaluations, failures prometheus.Counter
+	setAside              *prometheus.CounterVec
 	waits                 *prometheus.CounterVec
 	groups, behind, pages prometheus.Gauge
 	delayed               *prometheus.GaugeVec
@@ -136,6 +137,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		failures: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_evaluation_failures_total", Help: "Evaluations that failed by the rule's own fault.",
 		}),
+		setAside: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_rules_set_aside_total", Help: "Times that a rule was set aside for taking too much memory or time.",
+		}, []string{"tenant"}),
 		waits: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_rule_waits_total", Help: "Times that a window behind the watermark had to be tried again.",
 		}, []string{"reason"}),

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -71,6 +73,11 @@ func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at ti
 	switch {
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
+	case w.fails("sandbox") && strings.Contains(p.String(), "costly"):
+		time.Sleep(20 * time.Second)
+		return nil, query.ErrTooCostly
+	case w.fails("kernels") && strings.Contains(p.String(), "costly"):
+		return nil, budget.Exceeded("max_query_seconds", "too long")
 	case w.fails("answers"):
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []series.Partition{1}}}, nil
 	}

@@ -29,7 +29,7 @@ import (
 //	put home=P         creates or replaces the group that follows
 //	delete NAME        deletes a group
 //	run to=T           lets time pass, and prints what changed at the Alertmanagers, a and b
-//	fail WHAT...       puts out of order: agents, queries, answers, writes, room, log, acks, posts, a, b; or cut, for the last node's network
+//	fail WHAT...       puts out of order: agents, queries, sandbox and kernels (for queries of the metric costly), answers, writes, room, log, acks, posts, a, b; or cut, for the last node's network
 //	mend WHAT...       the opposite
 //	arrive             lets the requests through that hung while posts failed
 //	elect p=P node=N   moves a leadership; with "unaware" the old leader is not told

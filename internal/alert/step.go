@@ -28,6 +28,7 @@ type work struct {
 	group    *rule.Group
 	revision uint64
 	window   *rule.Window
+	costly   costlyQueries
 
 	took time.Duration
 }
@@ -247,7 +248,7 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ par
 			return nil, waitf(WaitQuery, "%v", err)
 		}
 	}
-	answer, err := s.cfg.Engine.Evaluate(ctx, s.tenantID, expr, time.UnixMilli(at), query.Options{Background: true, View: s.view})
+	answer, err := s.evaluateUnlessSetAside(ctx, expr, at)
 	if err != nil {
 		return nil, err
 	}

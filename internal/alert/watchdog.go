@@ -29,7 +29,8 @@ const (
 // The watchdog raises TidemarkAlertsDelayed for the groups of every replica that this node holds.
 type watchdog struct {
 	*Scheduler
-	raised map[string]*raised
+	raised  map[string]*raised
+	notices map[uint64]*setAsideNotice
 }
 
 type raised struct {
@@ -48,6 +49,7 @@ func (w *watchdog) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			w.watch(ctx)
+			w.announceSetAside(ctx)
 		}
 	}
 }
