@@ -75,10 +75,10 @@ type Engine interface {
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
 }
 
-// Writer stores the output of rules. It leaves out, and returns, the new series
-// beyond max_series that are not vital. Without an error all the rest is acknowledged.
+// Writer stores the output of rules. It leaves out, and returns, each new series that would take
+// the tenant over max_series by more than its headroom. Without an error all the rest is acknowledged.
 type Writer interface {
-	Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, vital func(series.Labels) bool) ([]series.Labels, error)
+	Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, headroom func(series.Labels) int) ([]series.Labels, error)
 }
 
 // A Replica is this node's copy of a partition.

@@ -22,6 +22,7 @@ type home struct {
 	ctx        context.Context
 	resign     context.CancelFunc
 	dispatcher *notify.Dispatcher
+	room       stateRoom
 
 	// Only the scheduler's loop uses these.
 	jobs         map[uint64]*job

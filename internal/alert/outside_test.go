@@ -93,7 +93,7 @@ func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at ti
 	return &query.Answer{Value: result.Value, Coverage: query.Coverage{Complete: true}}, nil
 }
 
-func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []series.Series, vital func(series.Labels) bool) (leftOut []series.Labels, _ error) {
+func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []series.Series, headroom func(series.Labels) int) (leftOut []series.Labels, _ error) {
 	time.Sleep(commitTime)
 	if w.fails("writes") {
 		return nil, errors.New("no majority")
@@ -102,7 +102,7 @@ func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []series.Series
 		w.lock.Lock()
 		known := w.recorded[string(s.Labels)] != nil
 		w.lock.Unlock()
-		if w.fails("room") && !known && !vital(s.Labels) {
+		if w.fails("room") && !known && headroom(s.Labels) <= 0 {
 			leftOut = append(leftOut, s.Labels)
 		} else {
 			w.store(w.recorded, s.Labels, s.Points[0].T, s.Points[0].V)

@@ -259,9 +259,11 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ par
 }
 
 // Write implements rule.Store.
-func (s *step) Write(ctx context.Context, batch []series.Series) ([]series.Labels, error) {
+func (s *step) Write(ctx context.Context, batch []series.Series, priority func(series.Labels) rule.Priority) ([]series.Labels, error) {
 	s.view, s.wrote = nil, true
-	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, rule.IsAlertState)
+	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, func(ls series.Labels) int {
+		return priority(ls).Headroom(s.tenant.Settings.MaxSeries)
+	})
 	if err != nil {
 		return nil, waitf(WaitWrite, "%v", err)
 	}

@@ -184,14 +184,18 @@ func TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed(t *testing.T) {
 			for _, name := range names {
 				batch = append(batch, series.Series{Labels: named(name), Points: []series.Point{{T: time.Now().UnixMilli(), V: 1}}})
 			}
-			leftOut, err := c.nodes[1].service.Writer().Write(t.Context(), team, batch, func(ls series.Labels) bool { return bytes.Equal(ls, named("vital")) })
+			leftOut, err := c.nodes[1].service.Writer().Write(t.Context(), team, batch, func(ls series.Labels) int {
+				return map[string]int{"spare": -1, "vital": 1, "late": 1}[string(ls.Get("__name__"))]
+			})
 			require.NoError(t, err)
 			time.Sleep(time.Minute)
 			return leftOut
 		}
+		require.Equal(t, []series.Labels{named("spare")}, write("a", "spare"))
 		require.Empty(t, write("a", "b"), "the limit on the rate of new series does not apply")
 		require.Equal(t, []series.Labels{named("c")}, write("a", "c", "vital"))
-		require.Equal(t, map[string][]float64{`{__name__="a"}`: {1, 1}, `{__name__="b"}`: {1}, `{__name__="vital"}`: {1}}, c.stored("team"))
+		require.Equal(t, []series.Labels{named("late")}, write("late"))
+		require.Equal(t, map[string][]float64{`{__name__="a"}`: {1, 1, 1}, `{__name__="b"}`: {1}, `{__name__="vital"}`: {1}}, c.stored("team"))
 	})
 }
 
@@ -259,7 +263,7 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 		c.expect("team", 60, 1, 2)
 
 		derived := []series.Series{{Labels: series.FromStrings("__name__", "job:up:sum"), Points: []series.Point{{T: now.UnixMilli(), V: 3}, {T: 5000, V: 4}}}}
-		_, err := c.nodes[1].service.Writer().Write(t.Context(), narrow, derived, func(series.Labels) bool { return false })
+		_, err := c.nodes[1].service.Writer().Write(t.Context(), narrow, derived, func(series.Labels) int { return 0 })
 		require.NoError(t, err)
 		require.ElementsMatch(t, []float64{3, 4}, c.stored("team")[`{__name__="job:up:sum"}`])
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,15 +40,15 @@ type Writer struct {
 	writes  pools[write]
 }
 
-// Write stores a batch whose Labels are set, and does not change it. New series
-// beyond max_series are left out, unless they are vital. It returns those once every other
+// Write stores a batch whose Labels are set, and does not change it. A new series is left out if it would take the
+// tenant over max_series by more than its headroom, which may be negative. Write returns those once every other
 // point is acknowledged. After an error some may be stored, and it is safe to write them all again.
-func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, vital func(series.Labels) bool) (leftOut []series.Labels, _ error) {
+func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, headroom func(series.Labels) int) (leftOut []series.Labels, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
 	defer cancel()
 	const bytesPerSeries = 256
 	job := w.writes.get(len(batch) * bytesPerSeries)
-	quota := &derivedQuota{limiter: w.limiter, vital: vital}
+	quota := &derivedQuota{limiter: w.limiter, headroom: headroom}
 	err := w.write(ctx, job, t, courier.Derived, batch, quota)
 	for errors.Is(err, errStale) {
 		if t, err = w.widened(ctx, t); err == nil {
@@ -71,19 +72,33 @@ type seriesLimiter interface {
 
 // A derivedQuota is the seriesLimiter of one Write.
 type derivedQuota struct {
-	limiter *admit.Limiter
-	vital   func(series.Labels) bool
-	leftOut []series.Labels
-	refusal admit.Refusal
+	limiter  *admit.Limiter
+	headroom func(series.Labels) int
+	leftOut  []series.Labels
+	refusal  admit.Refusal
 }
 
 func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []series.Series) ([]byte, *admit.Refusal) {
-	allowed := q.limiter.Room(ctx, t, fresh)
-	for i, yes := range allowed {
-		if yes == 0 && q.vital(fresh[i].Labels) {
-			allowed[i] = 1
-		} else if yes == 0 {
-			q.leftOut = append(q.leftOut, slices.Clone(fresh[i].Labels))
+	if t.Settings.MaxSeries == 0 {
+		return nil, nil
+	}
+	byHeadroom := map[int][]int{}
+	for i := range fresh {
+		headroom := q.headroom(fresh[i].Labels)
+		byHeadroom[headroom] = append(byHeadroom[headroom], i)
+	}
+	allowed := make([]byte, len(fresh))
+	for _, headroom := range slices.Backward(slices.Sorted(maps.Keys(byHeadroom))) {
+		positions := byHeadroom[headroom]
+		asked := make([]series.Series, len(positions))
+		for n, i := range positions {
+			asked[n] = fresh[i]
+		}
+		for n, yes := range q.limiter.Room(ctx, t, asked, headroom) {
+			allowed[positions[n]] = yes
+			if yes == 0 {
+				q.leftOut = append(q.leftOut, slices.Clone(asked[n].Labels))
+			}
 		}
 	}
 	q.refusal = admit.Refusal{Reason: admit.MaxSeries, Final: true}

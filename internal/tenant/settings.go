@@ -42,6 +42,8 @@ type Settings struct {
 	MaxRules int `json:"max_rules"`
 	// MaxRuleBytes bounds the memory of all the tenant's rule groups, once they are parsed.
 	MaxRuleBytes int `json:"max_rule_bytes"`
+	// MaxAlertStateBytes bounds, in each of its partitions, the alerts, unsent pages and recorded series that its rules remember.
+	MaxAlertStateBytes int `json:"max_alert_state_bytes"`
 	// AlertmanagerURLs replace the cluster's for this tenant.
 	AlertmanagerURLs []string `json:"alertmanager_urls"`
 }
@@ -65,6 +67,7 @@ func Defaults() Settings {
 		MaxConcurrentQueries:  64,
 		MaxRules:              100_000,
 		MaxRuleBytes:          256 << 20,
+		MaxAlertStateBytes:    32 << 20,
 		AlertmanagerURLs:      []string{},
 	}
 }

@@ -106,12 +106,6 @@ func State(a rulestate.Alert) string {
 	return "pending"
 }
 
-// IsAlertState reports whether a series is one of ALERTS or ALERTS_FOR_STATE.
-func IsAlertState(ls series.Labels) bool {
-	name := string(ls.Get(model.MetricNameLabel))
-	return name == alertsMetric || name == forStateMetric
-}
-
 func stateSeries(a rulestate.Alert) series.Labels {
 	b := labels.NewBuilder(a.Labels.Prometheus())
 	return series.FromPrometheus(b.Set(model.MetricNameLabel, alertsMetric).Set("alertstate", State(a)).Labels())

@@ -125,6 +125,9 @@ type Feeder struct {
 type Graph struct {
 	flows           map[uint64]Flow
 	records, alerts map[string][]uint64
+	// readByName are the metrics that any group names, and broadReads the selectors that name none or can see ALERTS.
+	readByName map[string]bool
+	broadReads []selector
 
 	mu      sync.Mutex
 	feeders map[uint64][]Feeder
@@ -133,7 +136,15 @@ type Graph struct {
 // NewGraph indexes the groups, which are keyed by ID.
 func NewGraph(flows map[uint64]Flow) *Graph {
 	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, feeders: map[uint64][]Feeder{}}
+	g.readByName = map[string]bool{}
 	for id, f := range flows {
+		for _, s := range f.reads {
+			if s.name == "" || s.seesAlerts() {
+				g.broadReads = append(g.broadReads, s)
+			} else {
+				g.readByName[s.name] = true
+			}
+		}
 		for _, name := range f.records {
 			g.records[name] = append(g.records[name], id)
 		}
@@ -142,6 +153,19 @@ func NewGraph(flows map[uint64]Flow) *Graph {
 		}
 	}
 	return g
+}
+
+// isRead reports whether any rule of the tenant may read the series that r writes.
+func (g *Graph) isRead(r *Rule) bool {
+	if r.Recording && g.readByName[r.Name] {
+		return true
+	}
+	return slices.ContainsFunc(g.broadReads, func(s selector) bool {
+		if r.Recording {
+			return s.admits(model.MetricNameLabel, r.Name)
+		}
+		return s.seesAlerts() && s.admits(model.AlertNameLabel, r.Name)
+	})
 }
 
 // Feeders returns the other groups whose output a group may read, in order of ID.

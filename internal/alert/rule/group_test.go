@@ -115,10 +115,12 @@ func (s *cannedStore) Query(context.Context, *query.Prepared, int64) (parser.Val
 	return s.vector, nil
 }
 
-func (s *cannedStore) Write(_ context.Context, batch []series.Series) ([]series.Labels, error) {
+func (s *cannedStore) Write(_ context.Context, batch []series.Series, _ func(series.Labels) Priority) ([]series.Labels, error) {
 	s.written = append(s.written, batch...)
 	return nil, nil
 }
+
+func (s *cannedStore) Reserve(_ *rulestate.Group, _ *Rule, bytes int) int { return bytes }
 
 func hosts(n int) (v promql.Vector) {
 	for i := range n {

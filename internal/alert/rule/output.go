@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/value"
@@ -20,11 +21,17 @@ type output struct {
 	points  []series.Series
 	markers []series.Labels
 	names   map[string]struct{}
-	// leftOut are the series that the flushes so far had no room for.
-	leftOut []series.Labels
+	// bytes is roughly the size of the points and markers.
+	bytes int
+	// writers has the rule of each point that was merged in, and graph tells whether others read its series.
+	writers []*Rule
+	graph   *Graph
+	// leftOut counts the series of each rule that the flushes so far had no room for.
+	leftOut map[*Rule]int
 }
 
 func (o *output) note(ls series.Labels) {
+	o.bytes += itemBytes + len(ls)
 	name := ls.Get(model.MetricNameLabel)
 	if _, ok := o.names[string(name)]; !ok {
 		if o.names == nil {
@@ -60,10 +67,11 @@ func (o *output) ended(a rulestate.Alert) {
 	o.stale(forStateSeries(a))
 }
 
-func (o *output) merge(other output) {
+func (o *output) merge(r *Rule, other output) {
 	o.points = append(o.points, other.points...)
 	for _, p := range other.points {
 		o.note(p.Labels)
+		o.writers = append(o.writers, r)
 	}
 	for _, ls := range other.markers {
 		o.stale(ls)
@@ -100,12 +108,36 @@ func (o *output) flush(ctx context.Context, store Store) error {
 	if len(o.names) == 0 {
 		return nil
 	}
-	leftOut, err := store.Write(ctx, o.batch())
+	// Only new series are asked about, and most windows have none.
+	writerOf := sync.OnceValue(o.indexWriters)
+	priorities := map[*Rule]Priority{nil: Expendable}
+	leftOut, err := store.Write(ctx, o.batch(), func(ls series.Labels) Priority {
+		r := writerOf()[string(ls)]
+		if _, known := priorities[r]; !known {
+			priorities[r] = r.priority(o.graph)
+		}
+		return priorities[r]
+	})
 	if err != nil {
 		return err
 	}
-	*o = output{at: o.at, leftOut: append(o.leftOut, leftOut...)}
+	for _, ls := range leftOut {
+		if o.leftOut == nil {
+			o.leftOut = map[*Rule]int{}
+		}
+		o.leftOut[writerOf()[string(ls)]]++
+	}
+	*o = output{at: o.at, graph: o.graph, leftOut: o.leftOut}
 	return nil
+}
+
+// indexWriters finds the rule of each series. A series that has only a marker has none.
+func (o *output) indexWriters() map[string]*Rule {
+	index := make(map[string]*Rule, len(o.writers))
+	for i, r := range o.writers {
+		index[string(o.points[i].Labels)] = r
+	}
+	return index
 }
 
 // EndAlerts marks stale, just after the group's last window, the ALERTS series

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"text/template/parse"
@@ -36,6 +37,8 @@ const (
 	preamble  = "{{$labels := .Labels}}{{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}{{$value := .Value}}"
 )
 
+var valueWords = regexp.MustCompile(`\$value\b|\.Value\b|[{(| ](query|now)\b`)
+
 var errTemplateLimit = errors.New("the template does too much work")
 
 // A field is a label or an annotation of an alerting rule.
@@ -45,6 +48,8 @@ type field struct {
 	pieces []piece
 	// program is any other value, metered.
 	program string
+	// printsValue is set if the text may differ with each value of the sample, and not only choose among a few.
+	printsValue bool
 }
 
 type piece struct {
@@ -76,8 +81,9 @@ func compileField(name, text string) (field, error) {
 		return field{}, err
 	}
 	if pieces, ok := simplify(main.Root.Nodes[strings.Count(preamble, "{{"):]); ok {
-		return field{name: name, pieces: pieces}, nil
+		return field{name: name, pieces: pieces, printsValue: slices.ContainsFunc(pieces, func(p piece) bool { return p.value })}, nil
 	}
+	printsValue := usesValue(main.Root.Nodes[strings.Count(preamble, "{{"):])
 	var w rewriter
 	w.list(main.Root)
 	for defined, tree := range trees {
@@ -87,7 +93,20 @@ func compileField(name, text string) (field, error) {
 			w.WriteString("{{end}}")
 		}
 	}
-	return field{name: name, program: w.String()}, w.err
+	return field{name: name, program: w.String(), printsValue: printsValue}, w.err
+}
+
+// usesValue reports whether a template mentions the value, a query or the time anywhere but in the condition of an "if".
+func usesValue(nodes []parse.Node) bool {
+	return slices.ContainsFunc(nodes, func(node parse.Node) bool {
+		switch n := node.(type) {
+		case *parse.TextNode:
+			return false
+		case *parse.IfNode:
+			return usesValue(n.List.Nodes) || (n.ElseList != nil && usesValue(n.ElseList.Nodes))
+		}
+		return valueWords.MatchString(node.String())
+	})
 }
 
 // simplify recognises the templates that nearly all rules have, which need no interpreter.

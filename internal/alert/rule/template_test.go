@@ -83,3 +83,19 @@ func FuzzTemplate(f *testing.F) {
 		}
 	})
 }
+
+func TestALabelThatPrintsTheValueIsToldFromOneThatChoosesByIt(t *testing.T) {
+	for text, want := range map[string]bool{
+		`{{ $value }}`:                                                               true,
+		`at {{ .Value | humanize }}`:                                                 true,
+		`{{ $v := $value }}{{ $v }}`:                                                 true,
+		`{{ if $labels.host }}{{ else }}{{ now }}{{ end }}`:                          true,
+		`{{ with query "up" }}{{ . | first | value }}{{ end }}`:                      true,
+		`$value of {{ $labels.value | toUpper }}`:                                    false,
+		`{{ if gt $value 90.0 }}critical{{ else if gt $value 1.0 }}warning{{ end }}`: false,
+	} {
+		f, err := compileField("f", text)
+		require.NoError(t, err)
+		require.Equal(t, want, f.printsValue, text)
+	}
+}

@@ -38,8 +38,10 @@ type Store interface {
 	// any other makes the window wait.
 	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
 	// Write returns once the points are acknowledged, but for those of the new
-	// series that the tenant has no room for. It never leaves out an alert's state.
-	Write(ctx context.Context, batch []series.Series) (leftOut []series.Labels, _ error)
+	// series that the tenant has no room for.
+	Write(ctx context.Context, batch []series.Series, priority func(series.Labels) Priority) (leftOut []series.Labels, _ error)
+	// Reserve returns how many of the bytes a rule may add to its state, in the window that follows the group's.
+	Reserve(group *rulestate.Group, r *Rule, bytes int) int
 }
 
 // A fault is a rule's own failure, which waiting would not cure.
@@ -77,7 +79,7 @@ type Window struct {
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external *url.URL) *Window {
-	w := &Window{group: g, state: state, external: external, out: output{at: state.Next}}
+	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}}
 	for _, r := range state.Rules {
 		if r.Retired && w.logged <= maxChangeBytes-maxResultBytes {
 			w.out.retire(state.ID, r, graph)
@@ -107,7 +109,7 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 	if err := w.out.flush(ctx, store); err != nil {
 		return rulestate.Advance{}, err
 	}
-	w.blame(w.out.leftOut)
+	w.blame()
 	return rulestate.Advance{
 		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
 		Window: w.state.Next, Next: w.state.Next + w.group.Interval.Milliseconds(),
@@ -115,7 +117,7 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 }
 
 func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rulestate.Rule) error {
-	if slices.ContainsFunc(r.reads, w.out.visibleTo) {
+	if w.out.bytes > maxResultBytes || slices.ContainsFunc(r.reads, w.out.visibleTo) {
 		if err := w.out.flush(ctx, store); err != nil {
 			return err
 		}
@@ -139,44 +141,35 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 			out.alert(a)
 		}
 	}
-	w.out.merge(out)
+	w.out.merge(r, out)
 	if size(change) > 0 || change.Error != before.Error {
 		w.keep(change)
 	}
 	return nil
 }
 
-// blame gives an error to each recording rule that has series among those left out.
+// blame gives an error to each rule of which series were left out.
 // Its other series are stored, since a gap in them could page.
-func (w *Window) blame(leftOut []series.Labels) {
-	if len(leftOut) == 0 {
+func (w *Window) blame() {
+	if len(w.out.leftOut) == 0 {
 		return
 	}
+	changeOf := make(map[rulestate.RuleKey]int, len(w.changes))
+	for i, c := range w.changes {
+		changeOf[c.Rule] = i
+	}
 	for _, r := range w.group.Rules {
-		c := rulestate.Change{Rule: r.Key}
-		i := slices.IndexFunc(w.changes, func(c rulestate.Change) bool { return c.Rule == r.Key })
-		if i >= 0 {
-			c = w.changes[i]
-		}
-		before, n := w.state.Rule(r.Key), 0
-		for _, ls := range leftOut {
-			_, had := before.Outputs[string(ls)]
-			_, appeared := slices.BinarySearchFunc(c.Appeared, ls, slices.Compare)
-			_, vanished := slices.BinarySearchFunc(c.Vanished, ls, slices.Compare)
-			if appeared || had && !vanished {
-				n++
-			}
-		}
+		n := w.out.leftOut[r]
 		if n == 0 {
 			continue
 		}
-		c.Error = fmt.Sprintf("max_series: the tenant is at its limit, so %d new series of this rule were not recorded; its others were", n)
-		if i >= 0 {
-			w.changes[i] = c
+		if i, changed := changeOf[r.Key]; changed {
+			w.changes[i].Error = r.seriesError(w.changes[i].Error, n)
 		} else {
-			w.keep(c)
+			w.keep(rulestate.Change{Rule: r.Key, Error: r.seriesError(w.state.Rule(r.Key).Error, n)})
 		}
 	}
+	w.out.leftOut = nil
 }
 
 func (w *Window) keep(c rulestate.Change) {
@@ -208,14 +201,20 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		return rulestate.Change{}, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
 	}
+	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
-		return r.record(vector, before, out)
+		change, err := r.record(vector, before, out)
+		change.Error = r.stateError(fitOutputs(&change, reserve))
+		return change, err
 	}
 	breaches, err := r.breaches(ctx, vector, &expander{store: store, external: w.external, at: out.at})
 	if err != nil {
 		return rulestate.Change{}, err
 	}
-	return r.transition(breaches, before, out), nil
+	leftOut := fitAlerts(breaches, before, reserve)
+	change := r.transition(breaches, before, out)
+	change.Error = r.stateError(leftOut)
+	return change, nil
 }
 
 func instant(ctx context.Context, store Store, expr *query.Prepared, at int64) (promql.Vector, error) {

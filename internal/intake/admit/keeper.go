@@ -148,7 +148,7 @@ func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
 		_, older := a.older[id]
 		switch {
 		case recent || older:
-		case c.maxSeries > 0 && a.estimate >= c.maxSeries:
+		case c.maxSeries > 0 && a.estimate >= c.maxSeries+c.headroom:
 			continue
 		case c.seriesRate > 0 && tokens.level < 1:
 			g.byRate = true

@@ -212,12 +212,10 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []series.S
 	return g.allowed, refusal
 }
 
-// Room is Series by max_series alone. It returns nil if the tenant has no such limit.
-func (l *Limiter) Room(ctx context.Context, t *tenant.Tenant, fresh []series.Series) (allowed []byte) {
+// Room is Series by max_series alone, which the headroom raises or, if negative, lowers.
+func (l *Limiter) Room(ctx context.Context, t *tenant.Tenant, fresh []series.Series, headroom int) (allowed []byte) {
 	c := l.seriesClaim(t)
-	if c.maxSeries == 0 {
-		return nil
-	}
+	c.headroom = headroom
 	c.seriesRate, c.fresh = 0, idsOf(fresh)
 	return l.ask(ctx, t, &c).allowed
 }

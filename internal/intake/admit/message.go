@@ -16,7 +16,7 @@ const (
 	methodClaim peer.Method = "admit.claim"
 	methodCount peer.Method = "admit.count"
 
-	version = 1
+	version = 2
 )
 
 // Network is the part of peer.Network that this package uses.
@@ -38,6 +38,7 @@ type claim struct {
 	tenant     string
 	partitions []series.Partition
 	maxSeries  int
+	headroom   int // added to maxSeries for the output of rules
 	seriesRate float64
 	pointsRate float64
 	points     int      // let in since the last claim
@@ -57,6 +58,7 @@ type grant struct {
 func (c *claim) encode() []byte {
 	out := series.AppendPartitions(codec.AppendString([]byte{version}, c.tenant), c.partitions)
 	out = codec.AppendFloat(codec.AppendFloat(codec.AppendCount(out, c.maxSeries), c.seriesRate), c.pointsRate)
+	out = binary.AppendVarint(out, int64(c.headroom))
 	out = codec.AppendCount(codec.AppendCount(out, c.points), len(c.fresh))
 	for _, id := range c.fresh {
 		out = binary.LittleEndian.AppendUint64(out, id)
@@ -68,7 +70,11 @@ func (c *claim) decode(body []byte) error {
 	r := codec.NewReader(body)
 	r.Version(version)
 	c.tenant, c.partitions = r.Text(), series.ReadPartitions(r)
-	c.maxSeries, c.seriesRate, c.pointsRate, c.points = readInt(r), r.Float(), r.Float(), readInt(r)
+	c.maxSeries = readInt(r)
+	c.seriesRate = r.Float()
+	c.pointsRate = r.Float()
+	c.headroom = int(r.Varint())
+	c.points = readInt(r)
 	c.fresh = make([]uint64, r.Count(8))
 	for i := range c.fresh {
 		c.fresh[i] = r.Uint64()

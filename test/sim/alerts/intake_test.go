@@ -96,7 +96,7 @@ func (l *life) accept(r *request) {
 }
 
 // Write stores the output of rules.
-func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, _ func(series.Labels) bool) ([]series.Labels, error) {
+func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, _ func(series.Labels) int) ([]series.Labels, error) {
 	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]series.Labels, error)) {
 		l.ship(t, 0, route(t, batch), l.w.Now+courier.Patience, func(err error) {
 			if errors.Is(err, errFenced) {
