@@ -39,7 +39,7 @@ func (w *heapWalk) charge(address unsafe.Pointer, size int) bool {
 		return false
 	}
 	w.seen[address] = struct{}{}
-	w.bytes += size + size/8 + 8
+	w.bytes += size + size/8 + 16
 	return true
 }
 

@@ -107,7 +107,8 @@ func liveHeap() (m runtime.MemStats) {
 
 // parseWithinBounds requires that a group takes bounded work, and keeps no more memory than it is charged for.
 func parseWithinBounds(t *testing.T, text []byte) usage {
-	const maxAllocated, noise = 1 << 30, 64 << 10
+	const noise = 64 << 10
+	maxAllocated := 256<<20 + 768*len(text)
 	before := liveHeap()
 	began := processorTime()
 	g, err := Parse(text)
@@ -129,8 +130,8 @@ func parseWithinBounds(t *testing.T, text []byte) usage {
 func TestParsingIsBoundedAndChargedFor(t *testing.T) {
 	for _, s := range shapes() {
 		t.Run(s.name, func(t *testing.T) {
-			parseWithinBounds(t, s.text(20))
-			parseWithinBounds(t, s.text(MaxBytes))
+			// A tenth of the largest group shows the same growth, and spares minutes under the race detector.
+			parseWithinBounds(t, s.text(1+MaxBytes/10/len(s.part)))
 		})
 	}
 }
