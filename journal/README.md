@@ -45,6 +45,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How to refuse a write?](refusing.md) | Always 503 | 429 and 500 |
 | [What if a point comes twice?](repeated-points.md) | Append it, and drop it when reading | Looking for the first copy |
 | [What if a disk is old, damaged or full?](forgetful-disks.md) | Peers remember one number; replicas fetch for themselves | An index for each group; pushed snapshots |
+| [What if a node cannot read its data?](unreadable-data.md) | Refuse to start; halt the replica | Replaying the log; skipping the entry |
 | [What if a leader's link is bad?](slow-links.md) | It gives up its partitions | More patience at the intake (d056cea) |
 | [How to back up?](backups.md) | Copy files out, and write points back | Restoring the files (aacabd5) |
 

@@ -208,3 +208,9 @@ The two unit tests of widening now settle the span, where they let time pass, an
 A second reader agreed that the test followed the design, and not a failure.
 
 **`verify` excuses less** (6a2f6e6). A slow success counts as a wait, a neighbour's fault no longer restarts the ten seconds, and nodes must be ready at the end. A second reader found every change to the checks stricter.
+
+## An entry that cannot be applied
+
+The log's simulation demands that its seeds reach every event, and it failed when `machine_halted` was added. It has gained a fault: when a running node's checkpoint is damaged, another of that node's
+machines fails its next entry. That machine must get no further entry and take no checkpoint, and the replica must heal within the usual 90 s. No fault, limit or check was removed.
+The simulation of alerts now reads an entry's error from the second result of `Apply`. A second reader has yet to judge these.

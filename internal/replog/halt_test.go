@@ -68,3 +68,18 @@ func TestACheckpointOfAnotherReleaseIsNotTakenForADamagedOne(t *testing.T) {
 		require.ErrorIs(t, n.err, codec.ErrVersion)
 	})
 }
+
+func TestALogThatIsOverwrittenFromItsStartIsNotTakenForANewOne(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.founded(1, 1).write(0, "a")
+		memory := c.crash(1)
+		const segment = "wal/0000000000000000.wal"
+		require.NoError(t, disk.WriteFile(memory, segment, []byte("rubbish")))
+
+		_, err := replog.Open(replog.Config{Self: 1, FS: memory, Network: &node{}})
+		require.ErrorIs(t, err, replog.ErrDamaged)
+		left, err := disk.ReadFile(memory, segment)
+		require.NoError(t, err)
+		require.Equal(t, "rubbish", string(left))
+	})
+}

@@ -49,7 +49,7 @@ func (n *Node) tickFetches() {
 
 // startFetches begins at a random replica, so that none that keeps failing can starve the rest.
 func (n *Node) startFetches() {
-	if len(n.order) == 0 || n.stopped || n.condition&full != 0 {
+	if len(n.order) == 0 || n.stopped || n.condition&full != 0 || !n.journal.begun() {
 		return
 	}
 	first := n.cfg.Rand.IntN(len(n.order))

@@ -38,6 +38,9 @@ type journal struct {
 	trimming        bool
 }
 
+// begun reports whether this disk's first records are durable.
+func (j *journal) begun() bool { return j.synced > 0 }
+
 type segment struct {
 	start  wal.Offset
 	opened ticks

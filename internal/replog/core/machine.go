@@ -94,7 +94,7 @@ func (r *replica) drive() {
 		if !m.writing {
 			r.install()
 		}
-	case m.state == machineUnopened && r.n.now >= m.due.notBefore:
+	case m.state == machineUnopened && r.n.now >= m.due.notBefore && r.n.journal.begun():
 		r.openMachine()
 	case m.state != machineOpen:
 	case r.checkpointIsNext():

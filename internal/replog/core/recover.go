@@ -34,8 +34,8 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if segments, err := cfg.FS.List(walDir); err == nil && len(segments) == 0 && len(folders) > 0 {
-		return nil, fmt.Errorf("%w: it is missing, though there are checkpoints", ErrDamaged)
+	if len(folders) > 0 && holdsNoRecord(disk.Sub(cfg.FS, walDir)) {
+		return nil, fmt.Errorf("%w: it is missing or holds no record, though there are replicas", ErrDamaged)
 	}
 	log, found, err := wal.Open(disk.Sub(cfg.FS, walDir), n.replay)
 	if err != nil {
@@ -50,6 +50,13 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.openJournal(log, found.End)
 	return n, nil
+}
+
+// holdsNoRecord reports whether a write-ahead log would open as an empty one. That is damage if any
+// replica has a folder, because none is made before the first records are durable (see journal.begun).
+func holdsNoRecord(fsys disk.FS) bool {
+	found := errors.New("found a record")
+	return wal.Scan(fsys, func(wal.Offset, wal.Ref, []byte) error { return found }) == nil
 }
 
 // replay takes one record of the write-ahead log into the replicas' state.

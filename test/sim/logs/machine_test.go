@@ -39,6 +39,8 @@ type machine struct {
 	files   []string
 	filed   int
 	writing bool
+
+	failing, failed bool // its next entry is to fail; one has
 }
 
 func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Machine, error) {
@@ -82,6 +84,11 @@ func (m *machine) state() state { return state{m.chain, len(m.points)} }
 func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 	w, g := m.life.w, m.g
 	w.Require(m.life.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.life.id, index)
+	w.Require(!m.failed, "machine contract: node %d applies %d after an entry has failed", m.life.id, index)
+	if m.failing {
+		m.failed = true
+		return nil, errors.New("an entry of an unknown kind")
+	}
 	r := codec.NewReader(entry)
 	kind, number := r.Byte(), r.Uint64()
 	m.index, m.chain = index, xxh3.HashSeed(entry, m.chain)
@@ -110,6 +117,7 @@ func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 func (m *machine) Capture() func() (core.Checkpoint, error) {
 	w := m.life.w
 	w.Require(!m.writing, "machine contract: node %d captures during a write", m.life.id)
+	w.Require(!m.failed, "machine contract: node %d captures after an entry has failed", m.life.id)
 	m.writing = true
 	points := slices.Clip(m.points)
 	state := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.index), m.chain)

@@ -300,7 +300,19 @@ func (w *world) loseData() {
 		n.spoilt = true
 		w.corrupt(n, "wal")
 	case 4:
-		w.damageCheckpoint(n, sim.Pick(w, groups...))
+		damaged := sim.Pick(w, groups...)
+		w.damageCheckpoint(n, damaged)
+		if last := groups[len(groups)-1]; last != damaged {
+			w.failNextEntry(n, last)
+		}
+	}
+}
+
+// failNextEntry makes a machine unable to apply its next entry.
+func (w *world) failNextEntry(n *node, g *group) {
+	if n.life != nil && n.life.machines[g.id] != nil {
+		w.Tell("node %d cannot apply the next entry of group %d", n.id, g.id)
+		n.life.machines[g.id].failing = true
 	}
 }
 
