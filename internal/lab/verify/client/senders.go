@@ -167,9 +167,10 @@ func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.
 		write.Node = s.nodes.home(write.Host)
 	}
 	reply := agents.Reply{Message: "the load balancer has no ready node"}
+	left := &departure{clock: s.rec.Now}
 	if write.Node != record.NoNode {
 		format := s.w.Format(write.Host)
-		reply = s.nodes.all()[write.Node].writers[format].Post(ctx, 0, agents.Request{
+		reply = s.nodes.all()[write.Node].writers[format].Post(left.watch(ctx), 0, agents.Request{
 			Tenant: &fleet.Tenant{ID: tenant.Name}, Body: body, Header: formats[format].header,
 			Agent: style.Name, Backfill: write.Rewrite, Timeout: style.Timeout,
 		})
@@ -181,9 +182,8 @@ func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.
 	if reply.Status == http.StatusServiceUnavailable && reply.RetryAfter == 0 {
 		write.RetryAfter = -1
 	}
-	if reply.Status == 0 && !reply.Sent.IsZero() {
-		write.Left = write.Start + reply.Sent.Sub(reply.Began)
-	}
+	write.Left = time.Duration(left.earliest.Load())
+	write.LeftBy = time.Duration(left.latest.Load())
 	s.rec.Note(record.Event{Write: &write})
 	return reply
 }

@@ -78,9 +78,9 @@ type Write struct {
 	Attempt
 	RetryAfter int `json:",omitempty"` // seconds; -1 if a 503 lacked the header
 
-	// Left is when an attempt that got no answer was written to a connection, or 0 if it never was.
-	// It excuses nothing, and is there for whoever traces a failure.
-	Left time.Duration `json:",omitempty"`
+	// The attempt's first bytes were handed to the kernel between Left and LeftBy. Left is 0 if they never were.
+	// These times excuse nothing, and are there for whoever traces a failure.
+	Left, LeftBy time.Duration `json:",omitempty"`
 
 	// Rewrite is an acknowledged batch sent again with other values, which must never show.
 	Rewrite bool `json:",omitempty"`
