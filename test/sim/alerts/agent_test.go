@@ -18,25 +18,43 @@ const (
 // It keeps to its tenant's settings, with little to spare.
 type agent struct {
 	*team
-	host  string
-	cores []series.Labels
-	home  *node
+	style
+	host, service string
+	cores         []series.Labels
+	home          *node
 
+	// The time between two scrapes is every, plus up to jitter.
+	every, jitter        time.Duration
 	deadUntil, busyUntil time.Duration
-	scraped              []series.Point
-	batched              int
-	open                 []*batch // oldest first
+	// An agent that has ended scrapes no more, but may first send stale markers.
+	ended, marksStale bool
 
-	batchSize, parallel int
+	scraped []series.Point
+	// For each scrape, planned is the timestamp that the next was to have, and acknowledged when it was, or 0.
+	planned      []int64
+	acknowledged []time.Duration
+	batched      int
+	open         []*batch // oldest first
+
 	// A slow agent works off a backlog at twice real time.
-	slow                   bool
-	restUntil              time.Duration
+	slow      bool
+	restUntil time.Duration
+
+	// These make the agent itself a fault. It abandons every upload, or sends at half speed, or is over the series limit.
+	abandonsUntil, lagsUntil time.Duration
+	refused                  bool
+}
+
+// A style is how an agent batches and retries.
+type style struct {
+	batchSize, parallel    int
 	minBackoff, maxBackoff time.Duration
 }
 
 func (t *team) newAgent(host string) *agent {
 	w, settings := t.w, t.widest.Settings
-	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), batchSize: sim.Pick(w, 1, 2, 10), parallel: sim.Pick(w, 1, 1, 4)}
+	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), every: scrapeEvery}
+	a.batchSize, a.parallel = sim.Pick(w, 1, 2, 10), sim.Pick(w, 1, 1, 4)
 	a.minBackoff, a.maxBackoff = sim.Pick(w, 250*ms, sec, 4*sec), sim.Pick(w, 5*sec, settings.RetryHorizon()-sendTimeout-sec)
 	if a.slow = w.OneIn(8); a.slow {
 		a.batchSize, a.parallel = 1, 1
@@ -44,20 +62,42 @@ func (t *team) newAgent(host string) *agent {
 	for core := range 1 + w.Rand.IntN(3) {
 		a.cores = append(a.cores, series.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", host))
 	}
-	var scrape func()
-	scrape = func() {
-		if w.After(scrapeEvery, scrape); w.Now < a.deadUntil {
-			return
-		}
-		p := series.Point{T: w.clock()}
-		if w.Now < a.busyUntil {
-			p.V = 1
-		}
-		a.scraped = append(a.scraped, p)
-		w.After(w.UpTo(settings.Lateness()/3), a.send)
-	}
-	w.After(2*sec+w.UpTo(scrapeEvery), scrape)
+	a.expectBasicAlerts()
+	w.After(2*sec+w.UpTo(scrapeEvery), a.scrape)
 	return a
+}
+
+func (a *agent) scrape() {
+	w, gap := a.w, a.every
+	if a.jitter > 0 {
+		gap += w.UpTo(a.jitter)
+	}
+	if !a.ended {
+		w.After(gap, a.scrape)
+	}
+	p := series.Point{T: w.clock()}
+	switch {
+	case w.Now < a.deadUntil, a.ended && !a.marksStale:
+		return
+	case a.ended:
+		w.Reached["stale_marker_sent"]++
+		p = staleMarker(p.T)
+	case w.Now < a.busyUntil:
+		p.V = 1
+	}
+	a.scraped = append(a.scraped, p)
+	a.planned = append(a.planned, w.began.Add(w.Now+gap).UnixMilli())
+	a.acknowledged = append(a.acknowledged, 0)
+	w.After(w.UpTo(a.widest.Settings.Lateness()/3), a.send)
+}
+
+func (a *agent) faulty() bool { return a.abandonsUntil != 0 || a.lagsUntil != 0 || a.refused }
+
+// lagUntil has the agent send one point at a time at half the rate at which it scrapes, and then all that it has left.
+func (a *agent) lagUntil(end time.Duration) {
+	a.lagsUntil = end
+	a.batchSize, a.parallel = 1, 1
+	a.w.After(end-a.w.Now, func() { a.batchSize = 100 })
 }
 
 // unsent returns the points from the oldest that no node has acknowledged.
@@ -76,6 +116,9 @@ func (a *agent) address() *life {
 	if w.pinned {
 		return a.home.life
 	}
+	if w.Now < w.balancerDownUntil {
+		return nil
+	}
 	if healthy := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return !n.healthy }); len(healthy) > 0 {
 		return sim.Pick(w, healthy...).life
 	}
@@ -91,10 +134,22 @@ type batch struct {
 	stored  bool // though the answer that said so was lost
 }
 
+func (b *batch) series() (all []series.Series) {
+	for _, labels := range b.cores {
+		all = append(all, series.Series{Labels: labels, Points: b.points})
+	}
+	if b.fleet != nil {
+		all = append(all, b.probes()...)
+	}
+	return all
+}
+
 // A request is one attempt.
 type request struct {
 	*batch
 	over bool
+	// abandoned says that the sender hangs up in the middle of the body.
+	abandoned bool
 }
 
 func (a *agent) send() {
@@ -111,6 +166,8 @@ func (b *batch) try() {
 		r.fail("no connection")
 		return
 	}
+	r.abandoned = b.abandonNext || w.Now < b.abandonsUntil
+	b.abandonNext = false
 	l.connections = append(l.connections, func() { r.fail("reset") })
 	w.After(sendTimeout, func() { r.fail("timeout") })
 	l.after(w.UpTo(w.latency), func() { l.after(max(l.starvedUntil-w.Now, 0), func() { l.accept(r) }) })
@@ -119,6 +176,10 @@ func (b *batch) try() {
 func (r *request) succeed() {
 	r.over, r.open = true, slices.DeleteFunc(r.open, func(b *batch) bool { return b == r.batch })
 	w := r.w
+	w.count("delivered_out_of_order", len(r.open) > 0 && r.open[0].first < r.first)
+	for i := range r.points {
+		r.acknowledged[r.first+i] = w.Now
+	}
 	if r.backoff > 0 {
 		r.retriedAt = w.Now
 	}
@@ -126,6 +187,9 @@ func (r *request) succeed() {
 	if r.slow && len(r.unsent()) > 1 {
 		rest, r.restUntil = scrapeEvery/2, w.Now+scrapeEvery/2
 		w.trouble(0)
+	}
+	if w.Now < r.lagsUntil {
+		rest, r.restUntil = 2*r.every, w.Now+2*r.every
 	}
 	w.After(rest, r.send)
 }

@@ -23,15 +23,17 @@ var (
 	errFenced  = errors.New("the tenant is being widened")
 	errTimeout = errors.New("no majority")
 	errLimit   = errors.New("over the limit")
+	errFull    = errors.New("no room for new series")
 )
 
 // accept takes a request as intake.Intake does.
 func (l *life) accept(r *request) {
 	w, deadline := l.w, l.w.Now+courier.Patience
-	var batch []series.Series
-	for _, labels := range r.cores {
-		batch = append(batch, series.Series{Labels: labels, Points: r.points})
+	if r.abandoned {
+		l.acceptPart(r)
+		return
 	}
+	batch := r.series()
 	var (
 		watch heartbeat.Request
 		t     *tenant.Tenant
@@ -42,6 +44,9 @@ func (l *life) accept(r *request) {
 		case r.over:
 			w.Reached["sender_gave_up"]++
 			watch.Refused("unavailable", "the sender went away")
+		case errors.Is(err, errFull):
+			watch.Refused("max_series", err.Error())
+			r.fail(err.Error())
 		case err != nil:
 			w.Reached["write_refused"]++
 			watch.Refused("unavailable", err.Error())
@@ -72,6 +77,8 @@ func (l *life) accept(r *request) {
 		switch err := watch.Await(atOnce); {
 		case w.Now < r.limitedUntil:
 			finish(errLimit)
+		case r.refused && w.Now < r.fullUntil:
+			finish(errFull)
 		case w.Now >= deadline || r.over:
 			finish(errTimeout)
 		case errors.Is(err, context.Canceled):
@@ -93,6 +100,19 @@ func (l *life) accept(r *request) {
 		}
 	}
 	try()
+}
+
+// acceptPart takes a request whose sender hangs up in the middle of the body.
+func (l *life) acceptPart(r *request) {
+	w := l.w
+	t, _ := l.Tenant(r.id)
+	watch := l.beacon.Begin(t, "the balancer")
+	l.after(w.UpTo(sec), func() {
+		w.Reached["upload_abandoned"]++
+		watch.Refused("unavailable", "the sender went away")
+		r.fail("abandoned")
+		w.trouble(0)
+	})
 }
 
 // Write stores the output of rules.

@@ -59,6 +59,7 @@ func (w *world) calm(latest time.Duration) {
 		w.Require(w.Now < w.troubledUntil+catchUpTime || w.awaitsRollCall(), "alerts stalled: %s", w.behind())
 		w.Require(w.Now < latest, "writes stalled: they are still being refused")
 	}
+	w.outlastAlerts()
 	for began := w.Now; !w.allHeard(began); {
 		w.Pass(2 * sec)
 	}
@@ -69,7 +70,7 @@ func (w *world) calm(latest time.Duration) {
 
 func (w *world) behind() string {
 	for _, t := range w.teams {
-		for _, g := range []*group{t.hosts, t.peaks} {
+		for _, g := range t.groups {
 			if late := t.late(g); late > onTime {
 				return fmt.Sprintf("group %d of %s is %v late", g.id, t.id, late)
 			}
@@ -86,7 +87,7 @@ func (t *team) late(g *group) time.Duration {
 // that node's roll call, which holds for a horizon after its series have turned up. So the time runs from the last retry that got through.
 func (w *world) awaitsRollCall() (excused bool) {
 	for _, t := range w.teams {
-		for _, g := range []*group{t.hosts, t.peaks} {
+		for _, g := range t.groups {
 			if t.late(g) <= onTime {
 				continue
 			}
@@ -312,7 +313,9 @@ func (w *world) retire(how string, end func(*life)) {
 			}
 		}
 		for _, t := range w.teams {
-			t.hosts.lateSinceRemoval, t.peaks.lateSinceRemoval = t.late(t.hosts) > onTime, t.late(t.peaks) > onTime
+			for _, g := range t.groups {
+				g.lateSinceRemoval = t.late(g) > onTime
+			}
 			for _, a := range t.agents {
 				if a.home == l.node {
 					a.home = others[0]

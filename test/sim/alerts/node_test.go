@@ -29,6 +29,7 @@ type node struct {
 	// healthy is the load balancer's opinion.
 	healthy, retired bool
 	uninformedUntil  time.Duration
+	pagerLostUntil   time.Duration // until when it can't reach Alertmanager
 }
 
 // life is one process, and all that its parts are handed. Its exported methods are for their goroutines.

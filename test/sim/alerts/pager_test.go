@@ -8,39 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/test/sim"
 )
-
-// A spell is the windows at which an alert should start and stop firing. end is 0 if it has not stopped.
-type spell struct{ start, end int64 }
-
-// spells works out an alert's history from what its host really measured.
-func (a *agent) spells(alert string) (spells []spell) {
-	some := func(from, to int64, least float64) bool {
-		return slices.ContainsFunc(a.scraped, func(p series.Point) bool { return from < p.T && p.T <= to && p.V >= least })
-	}
-	busy := func(window int64) bool {
-		recorded := window - (window-a.hosts.state.First)%interval
-		return some(recorded-interval, recorded, 1)
-	}
-	g, holds := a.hosts, func(window int64) bool { return some(window-90_000, window, 0) && !some(window-7_000, window, 0) }
-	if alert == "Busy" {
-		g, holds = a.peaks, func(window int64) bool { return busy(window) && busy(window-interval) }
-	}
-	firing := false
-	for window := g.state.First; window != 0 && window <= a.w.clock(); window += interval {
-		if holds(window) == firing {
-			continue
-		}
-		if firing = !firing; firing {
-			spells = append(spells, spell{start: window})
-		} else {
-			spells[len(spells)-1].end = window
-		}
-	}
-	return spells
-}
 
 // A pager is the Alertmanager.
 type pager struct {
@@ -48,12 +17,10 @@ type pager struct {
 	// stragglersUntil is the time until which a request may come after ones that were sent later.
 	stragglersUntil time.Duration
 
-	paged    map[page]bool
-	resolved map[page]time.Duration // when first
-	firing   map[alertOn]int64      // since when
+	truths          map[alertOn]*truth
+	paged, resolved map[page]time.Duration // when first
+	firing          map[alertOn]int64      // since when
 }
-
-type alertOn struct{ alert, host string }
 
 type page struct {
 	alertOn
@@ -61,7 +28,7 @@ type page struct {
 }
 
 func newPager() pager {
-	return pager{paged: map[page]bool{}, resolved: map[page]time.Duration{}, firing: map[alertOn]int64{}}
+	return pager{truths: map[alertOn]*truth{}, paged: map[page]time.Duration{}, resolved: map[page]time.Duration{}, firing: map[alertOn]int64{}}
 }
 
 type notice struct {
@@ -73,6 +40,9 @@ func (l *life) RoundTrip(r *http.Request) (*http.Response, error) {
 	body, _ := io.ReadAll(r.Body)
 	return await(r.Context(), l, "post "+string(body), func(answer func(*http.Response, error)) {
 		w, delay := l.w, l.w.latency
+		if w.Now < l.pagerLostUntil {
+			return // Its packets are dropped.
+		}
 		if w.Now < w.pager.downUntil {
 			answer(&http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil)
 			return
@@ -95,29 +65,28 @@ func (l *life) RoundTrip(r *http.Request) (*http.Response, error) {
 const straggling = 30 * sec
 
 func (w *world) hear(n notice) {
-	p, pager := page{alertOn{n.Labels["alertname"], n.Labels["host"]}, n.StartsAt.UnixMilli()}, &w.pager
+	p, pager := page{alertOn{n.Labels["alertname"], cmp.Or(n.Labels["host"], n.Labels["service"])}, n.StartsAt.UnixMilli()}, &w.pager
 	if p.alert == "TidemarkAlertsDelayed" {
 		return
 	}
 	var due spell
-	for _, t := range w.teams {
-		for _, a := range t.agents {
-			if a.host == p.host {
-				spells := append(a.spells(p.alert), spell{})
-				due = spells[slices.IndexFunc(spells, func(s spell) bool { return s.start == p.start || s.start == 0 })]
-			}
+	if a := pager.truths[p.alertOn]; a != nil {
+		spells := a.spells(w.clock())
+		if i := slices.IndexFunc(spells, func(s spell) bool { return s.start == p.start }); i >= 0 {
+			due = spells[i]
 		}
 	}
 	w.Tell("the pager hears of %v from %v to %v", p.alertOn, w.when(p.start), w.when(n.EndsAt.UnixMilli()))
-	w.Require(due.start != 0, "false page: %v", p)
+	w.Require(due.start != 0, "false page: %v from %v", p.alertOn, w.when(p.start))
 	inOrder := w.Now >= pager.stragglersUntil
 	if end := n.EndsAt.UnixMilli(); end > w.clock()+time.Hour.Milliseconds() {
 		w.Require(pager.resolved[p] == 0 || !inOrder, "double page: %v", p)
-		w.count("paged", !pager.paged[p])
-		pager.paged[p], pager.firing[p.alertOn] = true, p.start
+		w.count("paged", pager.paged[p] == 0)
+		pager.paged[p] = cmp.Or(pager.paged[p], w.Now)
+		pager.firing[p.alertOn] = p.start
 	} else {
 		w.Require(end == due.end && (pager.firing[p.alertOn] <= p.start || !inOrder), "false resolution: %v at %d, which ends at %d", p, end, due.end)
-		w.Require(pager.paged[p], "missed page: %v is resolved first", p)
+		w.Require(pager.paged[p] != 0, "missed page: %v is resolved first", p)
 		w.count("resolved", pager.resolved[p] == 0)
 		pager.resolved[p] = cmp.Or(pager.resolved[p], w.Now)
 		delete(pager.firing, p.alertOn)
@@ -134,10 +103,8 @@ func (w *world) count(path string, reached bool) {
 func (w *world) allHeard(caughtUp time.Duration) bool {
 	all := true
 	for _, t := range w.teams {
-		for _, a := range t.agents {
-			for _, on := range []alertOn{{"Silent", a.host}, {"Busy", a.host}} {
-				all = w.heard(on, a.spells(on.alert), caughtUp) && all
-			}
+		for _, a := range t.truths {
+			all = w.heard(a.alertOn, a.spells(w.clock()), caughtUp) && all
 		}
 	}
 	return all
@@ -148,7 +115,7 @@ func (w *world) heard(on alertOn, spells []spell, since time.Duration) bool {
 	for _, s := range spells {
 		p, hold := page{on, s.start}, time.Duration(cmp.Or(s.end, s.start)-s.start)*ms
 		switch {
-		case !w.pager.paged[p]:
+		case w.pager.paged[p] == 0:
 			w.Require(w.Now-since < pagingTime, "missed page: %v from %v", on, w.when(s.start))
 			return false
 		case w.pager.firing[on] == s.start:

@@ -42,7 +42,16 @@ type team struct {
 	widest       *tenant.Tenant // that any node knows of
 	agents       []*agent
 	hosts, peaks *group
+	groups       []*group
+	truths       []*truth
 	engine       *promql.Engine
+
+	// These are set only in a fleet.
+	fleet    *group
+	services map[string][]*agent
+	// abandonNext has the next request of any agent abandoned. Until fullUntil, new pods are over the series limit.
+	abandonNext bool
+	fullUntil   time.Duration
 
 	limitedUntil time.Duration
 	retriedAt    time.Duration // when a request that had failed last got through
@@ -62,20 +71,31 @@ func (w *world) newTeam(id string) *team {
 	settings := tenant.Defaults()
 	settings.Partitions, settings.LatenessSeconds = sim.Pick(w, 1, 2), sim.Pick(w, 5.0, 15)
 	settings.RetryHorizonSeconds = sim.Pick(w, 20.0, 20, 30, 45, 90)
-	seed := w.Rand.Uint64()
-	created := tenant.New(id, settings, seed, partitions)
-	w.amend(func(v *view) { v.tenants[id] = created })
-	t := &team{w: w, id: id, seed: seed, widest: created, queried: map[string]bool{}}
-	t.engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
-	t.hosts, t.peaks = t.newGroup(hostRules), t.newGroup(peakRules)
-	for _, n := range w.nodes {
-		n.life.sync()
-	}
+	t := w.newTenant(id, settings)
+	w.announceTenant(t)
 	for i := range 1 + w.Rand.IntN(4) {
 		t.agents = append(t.agents, t.newAgent(fmt.Sprint(id, i)))
 	}
-	w.Tell("tenant %s: partitions %v, lateness %v, horizon %v", id, created.Layout.Partitions(), settings.Lateness(), settings.RetryHorizon())
 	return t
+}
+
+// newTenant returns a team with the basic rules and no agents.
+func (w *world) newTenant(id string, settings tenant.Settings) *team {
+	seed := w.Rand.Uint64()
+	created := tenant.New(id, settings, seed, partitions)
+	w.amend(func(v *view) { v.tenants[id] = created })
+	t := &team{w: w, id: id, seed: seed, widest: created, queried: map[string]bool{}, services: map[string][]*agent{}}
+	t.engine = promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
+	t.hosts, t.peaks = t.newGroup(hostRules), t.newGroup(peakRules)
+	return t
+}
+
+func (w *world) announceTenant(t *team) {
+	for _, n := range w.nodes {
+		n.life.sync()
+	}
+	settings := t.widest.Settings
+	w.Tell("tenant %s: partitions %v, lateness %v, horizon %v", t.id, t.widest.Layout.Partitions(), settings.Lateness(), settings.RetryHorizon())
 }
 
 func (t *team) newGroup(text string) *group {
@@ -87,6 +107,7 @@ func (t *team) newGroup(text string) *group {
 			Tenant: t.id, YAML: []byte(text), Home: g.home, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
 		})
 	})
+	t.groups = append(t.groups, g)
 	return g
 }
 
@@ -127,7 +148,7 @@ func (t *team) watermark() int64 {
 // judgeWindows sees them too, with the groups as they were before. A change replaces a group.
 func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 	w := t.w
-	for _, g := range []*group{t.hosts, t.peaks} {
+	for _, g := range t.groups {
 		now := m.Rules().Group(g.id)
 		if g.home != m.ID() || now == nil || slices.Contains(previous, now) {
 			continue
@@ -171,7 +192,9 @@ func (t *team) audit() {
 	for _, a := range t.agents {
 		for _, labels := range a.cores {
 			stored, sent := found[string(labels)], a.scraped[:len(a.scraped)-len(a.unsent())]
-			same := slices.EqualFunc(stored[:min(len(stored), len(sent))], sent, func(p promql.FPoint, q series.Point) bool { return p.T == q.T && p.F == q.V })
+			same := slices.EqualFunc(stored[:min(len(stored), len(sent))], sent, func(p promql.FPoint, q series.Point) bool {
+				return p.T == q.T && math.Float64bits(p.F) == math.Float64bits(q.V)
+			})
 			w.Require(same, "lost point: %v has %v, but sent %v", labels, stored, sent)
 		}
 	}

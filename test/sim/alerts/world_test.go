@@ -82,7 +82,8 @@ type world struct {
 	teams   []*team
 	pager   pager
 	// pinned says that each agent knows one address, and not a load balancer's.
-	pinned bool
+	pinned            bool
+	balancerDownUntil time.Duration
 
 	latency                      time.Duration
 	cut                          map[[2]*node]time.Duration // until when
