@@ -30,7 +30,40 @@ That left two gaps, both of a node that is cut off: it gave up on its seeds afte
 with a `--join` that names nodes yet to come, would never start. What tells the two apart is how the call fails. A refused connection or an unknown name proves that nothing runs there, and silence proves nothing, so the node now waits out
 silence only. And a log that names one voter now waits for a majority of the voters that the catalog wants, less those that are gone. That costs little: a moment later the group would have needed them anyway.
 
-This remains: a copy that knows no other address, and that nobody calls in its first second, serves its old data as complete until a peer reaches it. Nothing on its disk can tell it better.
+That left a copy that knows no other address, and that nobody calls in its first second. The next section takes it up.
+
+## When the catalog itself is wrong
+
+**Problem.** Three failures were reported, and we reproduced each on real processes before changing anything (`test/cluster/displaced_test.go`).
+
+- A node began without `--join`, grew to three, and was wiped. It founded an empty cluster, and gave 0 of 100 series as a complete answer. If the other two started after it, they exited, because their seed belonged to another cluster.
+- Its old disk, put back while the others were down, served old data and took writes. When they returned it exited, and told the operator to restore a backup.
+- A disk older than every member called its peers by IDs that no longer existed. It stayed unready and logged nothing.
+
+In all three the node's catalog is wrong, and the evidence was already arriving: members kept calling its address, and it hung up on them. So there is now one rule. A node that is called by one that its catalog does not list,
+or that can't reach those it does list, asks for the other's catalog and compares. A node with other members takes the newer catalog, and learns from it that it was replaced. A node that is alone is *displaced* if the other catalog has members that its own lacks.
+
+**Why members, and not versions or progress.** Both of those rise while a node runs alone, so an old disk can overtake what its peers remember. The list of members can't be overtaken, provided that a node never
+forgets a member that it has let in. It now saves its catalog before it answers a newcomer.
+
+**What happens to its writes.** We considered three answers, and built the third.
+
+| Option | Why not, or why |
+|---|---|
+| Always rejoin, and keep the old folder | A cluster that merely remembers a dead member at this address would take over a node that has nothing to do with it. |
+| Always wait for an operator | The usual case has nothing to lose, and a node should come back by itself. |
+| Rejoin only if nothing can be lost | It takes one small file, written before the first write of each run alone. If that is later than the cluster's growth, or the cluster is another, the node answers 503 and says how to back the data up. |
+
+**Strangers.** A hello alone does nothing: the node calls back and reads the caller's catalog. With a cluster secret, a stranger can't even say hello. Without one, an unchanged binary with `--advertise` set to the victim's address would do,
+so the catalog now records when each member joined, and a claim counts only if it is older than the victim's own cluster. A program that forges a catalog can still do it, but on such a port it could already join and change anything.
+
+**The wait.** A first start was ready in 0.82 to 0.89 s (five starts, 512 partitions, a shared machine). Listening for a second before founding would have added all of that second. A new cluster's disk can do no harm, so the node founds at once, starts its parts while it listens,
+and only keeps clients and newcomers out. That is ready in 1.05 to 1.47 s, with a median of 1.06. An old disk still waits before it opens its logs, since its rules could page.
+A member that has been dead for long shares no group and was called only every three seconds, so the catalog's replicas now call a lone founder's address ten times a second.
+
+**Safe by construction?** Only the flags outlive a disk. Refusing to let nodes join one that has no `--join` would close the gap, but would make growing need a restart. Instead the flag now suffices where it is given: before, an old disk with `--join` still served
+if its seeds refused the connection. It now waits, unless `--expect 1` says that the node may be alone. Without the flag, a node that no member can reach is the same in every respect as a node that really is alone, and no protocol can tell them apart.
+[The guarantees](../docs/guarantees.md#a-node-that-began-alone) list what follows from that.
 
 ## Checkpoints are pulled
 

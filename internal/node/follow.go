@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -52,7 +53,7 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 		l.awaitTurnToSave(ctx, saved)
 		began, arranged := time.Now(), l.catalog.Arranged()
 		now := l.catalog.Snapshot()
-		if err := l.dir.SaveCatalog(now); err != nil {
+		if err := l.saveCatalog(now); err != nil {
 			l.cfg.Logger.Warn("cannot save the catalog, so no replica moves to or from this node", "error", err)
 			clock.Sleep(ctx, retrySaveAfter)
 			continue
@@ -62,8 +63,29 @@ func (l *life) followCatalog(ctx context.Context, saved catalog.Snapshot) error 
 		l.restAfterSave(ctx, time.Since(began), arranged)
 	}
 	if l.catalog.Version() != saved.Version {
-		_ = l.dir.SaveCatalog(l.catalog.Snapshot()) // Only saves the next start some catching up.
+		_ = l.saveCatalog(l.catalog.Snapshot()) // Only saves the next start some catching up.
 	}
+	return nil
+}
+
+// savedCatalog keeps concurrent saves from replacing a catalog by an older one.
+type savedCatalog struct {
+	mu sync.Mutex
+	// next is the lowest version that is not on the disk yet.
+	next uint64
+}
+
+// saveCatalog returns once s, or a newer catalog, is on the disk.
+func (l *life) saveCatalog(s catalog.Snapshot) error {
+	l.saved.mu.Lock()
+	defer l.saved.mu.Unlock()
+	if s.Version < l.saved.next {
+		return nil
+	}
+	if err := l.dir.SaveCatalog(s); err != nil {
+		return err
+	}
+	l.saved.next = s.Version + 1
 	return nil
 }
 
@@ -138,6 +160,7 @@ func (l *life) announce(ctx context.Context) error {
 		listed, _ := l.catalog.Member(l.self.ID)
 		self := l.self
 		self.State = listed.State
+		self.Joined = listed.Joined
 		if reflect.DeepEqual(self, listed) || listed.State.Gone() {
 			return nil
 		}

@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/muster"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/peer"
@@ -35,7 +35,12 @@ type life struct {
 	self    catalog.Member
 	network *peer.Network
 	catalog *catalog.Catalog
+	muster  *muster.Muster
 	born    time.Duration
+	// founded says that this life began by founding a cluster alone.
+	founded bool
+	saved   savedCatalog
+	lone    loneWrites
 
 	metrics  *prometheus.Registry
 	host     *replog.Host
@@ -47,8 +52,8 @@ type life struct {
 	guard  *access.Guard
 
 	// steered is the version of the catalog whose placement the host has been given.
-	steered           atomic.Uint64
-	started, stopping atomic.Bool
+	steered                   atomic.Uint64
+	opened, started, stopping atomic.Bool
 }
 
 func (l *life) run(ctx context.Context) error {
@@ -58,9 +63,7 @@ func (l *life) run(ctx context.Context) error {
 	for _, task := range l.tasks {
 		tasks.Go(func() error { return task(working) })
 	}
-	l.door.Open(&api.Service{Node: l.self.ID.String(), Handler: api.Handler(l.routes, l.guard), Ready: l.ready})
 	l.listening.Store(l.beacon)
-	defer l.door.Open(nil)
 
 	tasks.Go(func() error {
 		for l.ready() != nil && clock.Sleep(working, 20*time.Millisecond) {
@@ -147,6 +150,8 @@ func (l *life) ready() error {
 	switch {
 	case l.stopping.Load():
 		return errors.New("stopping")
+	case !l.opened.Load():
+		return errors.New("listening for a cluster that this node may belong to")
 	case l.beacon != nil && !l.beacon.Ready():
 		return errors.New("the partitions do not hear this intake, or its clock is off")
 	case l.started.Load():

@@ -8,14 +8,16 @@
 // In the order of a start: config.go checks the flags and opens the ports; formats.go refuses another
 // release's data; node.go finds the cluster; assemble.go connects the parts; life.go runs them, says when the node is ready, and
 // stops it gently; follow.go keeps its replicas where the catalog wants them. recover.go is for
-// a cluster that has lost a majority.
+// a cluster that has lost a majority, and displaced.go for a node that was wrong to think itself alone.
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -35,8 +37,9 @@ import (
 )
 
 var (
-	errReplaced = errors.New("another disk has since taken this node's place")
-	errRemoved  = errors.New("this node has been removed from its cluster; to join again, start it with an empty --data")
+	errReplaced  = errors.New("another disk has since taken this node's place")
+	errDisplaced = errors.New("this node has given way to its real cluster")
+	errRemoved   = errors.New("this node has been removed from its cluster; to join again, start it with an empty --data")
 )
 
 // A process is what outlasts a life.
@@ -50,6 +53,8 @@ type process struct {
 	inbox   *inbox.Inbox
 	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
 	lost []peer.ID
+	// witness is the peer address of the member that has displaced this node, if one has.
+	witness string
 	// listening is the present life's beacon, if it has one.
 	listening atomic.Pointer[heartbeat.Beacon]
 }
@@ -93,6 +98,9 @@ func Run(ctx context.Context, cfg Config) error {
 		err := p.live(ctx)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
+		}
+		if errors.Is(err, errDisplaced) {
+			continue
 		}
 		if !untrusted(err) {
 			return err
@@ -145,6 +153,25 @@ func (p *process) live(ctx context.Context) error {
 	self := p.cfg.member(p.inbox.Addr(), listener.Addr())
 	self.ID = id
 
+	displaced, err := p.dir.Displaced()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	if displaced.Address == self.Peer {
+		_ = listener.Close() // To its cluster, the node is simply down.
+		return p.awaitOperator(ctx, displaced)
+	}
+
+	l := &life{process: p, self: self}
+	err = l.serve(ctx, listener)
+	if d, ok := errors.AsType[*muster.Displaced](err); ok {
+		return cmp.Or(p.giveWay(d, self.Peer, l.lone.taken.Load()), errDisplaced)
+	}
+	return err
+}
+
+// serve joins the network and the cluster, and runs the node's parts until the life ends.
+func (l *life) serve(ctx context.Context, listener net.Listener) (err error) {
 	var known atomic.Pointer[catalog.Catalog]
 	resolve := func(id peer.ID) (string, bool) {
 		c := known.Load()
@@ -154,77 +181,82 @@ func (p *process) live(ctx context.Context) error {
 		m, ok := c.Member(id)
 		return m.Peer, ok
 	}
-	network, err := peer.Start(peer.Config{
-		Self: id, Address: self.Peer, Listener: listener, Resolve: resolve,
-		Secret: p.cfg.ClusterSecret, Wrap: p.machine.wrap, Logger: p.cfg.Logger,
+	l.network, err = peer.Start(peer.Config{
+		Self: l.self.ID, Address: l.self.Peer, Listener: listener, Resolve: resolve, Alone: l.alone,
+		Secret: l.cfg.ClusterSecret, Wrap: l.machine.wrap, Logger: l.cfg.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	defer network.Close()
+	defer l.network.Close()
 
-	m, snapshot, err := p.gather(ctx, network, self)
+	snapshot, err := l.gather(ctx)
 	if err != nil {
 		return err
 	}
-	cat, err := catalog.New(catalog.Config{Network: network, Clock: p.machine.clock, Logger: p.cfg.Logger}, snapshot)
+	l.catalog, err = catalog.New(catalog.Config{Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger}, snapshot)
 	if err != nil {
 		return err
 	}
-	known.Store(cat)
-	network.Join(cat.Cluster().ID)
-	m.Serve(cat)
+	known.Store(l.catalog)
+	l.network.Join(l.catalog.Cluster().ID)
+	l.muster.Serve(l.catalog)
 
-	l := &life{process: p, self: self, network: network, catalog: cat, born: p.machine.clock.Mono()}
+	l.born = l.machine.clock.Mono()
 	if err := l.assemble(); err != nil {
 		return err
 	}
 	if err := l.place(snapshot); err != nil {
 		return err
 	}
-	l.tasks = append(l.tasks, m.CheckSeeds, func(ctx context.Context) error { return l.followCatalog(ctx, snapshot) })
+	l.recordLoneWrites()
+	follow := func(ctx context.Context) error { return l.followCatalog(ctx, snapshot) }
+	l.tasks = append(l.tasks, l.muster.CheckSeeds, l.muster.CallFounder, l.openOnceVerified, follow)
 	return l.run(ctx)
 }
 
 // gather returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
-func (p *process) gather(
-	ctx context.Context, network *peer.Network, self catalog.Member,
-) (*muster.Muster, catalog.Snapshot, error) {
+func (l *life) gather(ctx context.Context) (catalog.Snapshot, error) {
+	saved, err := l.dir.Catalog()
+	if err != nil {
+		return catalog.Snapshot{}, err
+	}
 	cfg := muster.Config{
-		Network: network, Self: self, Seeds: p.cfg.Join, Logger: p.cfg.Logger,
-		Expect: p.cfg.founders(), Partitions: p.cfg.Partitions, Replicas: p.cfg.Replicas,
+		Network: l.network, Self: l.self, Seeds: slices.Clip(l.cfg.Join), Logger: l.cfg.Logger,
+		Expect: l.cfg.founders(), Partitions: l.cfg.Partitions, Replicas: l.cfg.Replicas,
+		Saved: saved, Lost: l.lost, Save: l.saveCatalog,
 		Charter: func(founders []catalog.Member) (catalog.Charter, error) {
-			return steward.Charter(founders, p.cfg.Partitions, p.cfg.Replicas)
+			return steward.Charter(founders, l.cfg.Partitions, l.cfg.Replicas)
 		},
 	}
-	saved, err := p.dir.Catalog()
-	if err != nil {
-		return nil, catalog.Snapshot{}, err
-	}
-	if saved == nil && p.dir.HasDiscarded() {
+	if saved == nil && l.dir.HasDiscarded() {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.
-		p.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
+		l.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
 			"to start afresh, move the folder discarded/ out of its --data")
 		cfg.Expect = 0
 	}
 	if saved != nil {
-		cfg.Expect = 0
-		if _, member := saved.Members[self.ID]; member {
-			m := muster.New(cfg)
-			snapshot := m.Recall(ctx, *saved, p.lost)
-			if snapshot.Version != saved.Version {
-				err = p.dir.SaveCatalog(snapshot)
+		if _, member := saved.Members[l.self.ID]; member {
+			l.saved.next = saved.Version + 1
+			l.muster = muster.New(cfg)
+			snapshot, err := l.muster.Verify(ctx, *saved)
+			if err != nil {
+				return catalog.Snapshot{}, err
 			}
-			return m, snapshot, errors.Join(err, ctx.Err())
+			return snapshot, l.saveCatalog(snapshot)
 		}
 		for _, id := range saved.Placements[catalog.Group].Holders() {
-			cfg.Seeds = append(slices.Clip(cfg.Seeds), saved.Members[id].Peer)
+			cfg.Seeds = append(cfg.Seeds, saved.Members[id].Peer)
+		}
+		if l.witness != "" {
+			cfg.Seeds = append(cfg.Seeds, l.witness)
 		}
 	}
-	m := muster.New(cfg)
-	snapshot, err := m.Gather(ctx)
-	if err == nil {
-		err = p.dir.SaveCatalog(snapshot)
+	l.muster = muster.New(cfg)
+	snapshot, err := l.muster.Gather(ctx)
+	if err != nil {
+		return catalog.Snapshot{}, err
 	}
-	return m, snapshot, err
+	l.founded = snapshot.Alone(l.self.ID)
+	return snapshot, l.saveCatalog(snapshot)
 }

@@ -96,28 +96,32 @@ func (n *Network) admit(conn net.Conn) (hello, error) {
 }
 
 func (n *Network) check(h hello) error {
+	_, known := n.cfg.Resolve(h.from)
+	if h.to != 0 && (!known || h.cluster != n.cluster.Load()) {
+		select {
+		case n.unknown <- h.address:
+		default: // A caller that matters calls again.
+		}
+	}
 	switch cluster := n.cluster.Load(); {
 	case h.to == 0 && (h.cluster == 0 || cluster == 0):
 		return nil
 	case cluster == 0:
-		n.seeker.Store(&h.address)
 		return fmt.Errorf("node %s has not joined a cluster yet", n.cfg.Self)
 	case h.cluster != cluster:
 		return fmt.Errorf("the caller belongs to cluster %016x and this node to %016x; "+
 			"check --join, and that --data is this cluster's", h.cluster, cluster)
 	case h.to != 0 && h.to != n.cfg.Self:
 		return fmt.Errorf("the caller wants node %s, but this address is now node %s", h.to, n.cfg.Self)
+	case h.to != 0 && !known && n.cfg.Alone != nil && n.cfg.Alone():
+		return fmt.Errorf("node %s is alone in its catalog, so its disk may be old", n.cfg.Self)
 	}
 	return nil
 }
 
-// Seeker returns the address of the last node to look for a member of its cluster here while this node had none.
-func (n *Network) Seeker() (address string, ok bool) {
-	if last := n.seeker.Load(); last != nil {
-		return *last, true
-	}
-	return "", false
-}
+// UnknownCallers gives the addresses of nodes that have looked for a member of their cluster here,
+// and that this node does not know as members of its own. The addresses are the callers' own word.
+func (n *Network) UnknownCallers() <-chan string { return n.unknown }
 
 func writeAlone(conn net.Conn, f frame) error {
 	w := bufio.NewWriterSize(conn, 512)

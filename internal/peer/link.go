@@ -77,7 +77,7 @@ func (n *Network) openLink(r route) (*link, error) {
 	l := n.newLink(r.to)
 	n.links[r] = l
 	n.running.Go(func() {
-		if connected := l.run(n, address); !connected {
+		if connected := l.run(n, n.cluster.Load(), address); !connected {
 			clock.Sleep(n.ctx, redialAfter)
 		}
 		n.mu.Lock()
@@ -88,8 +88,8 @@ func (n *Network) openLink(r route) (*link, error) {
 }
 
 // run serves the link until it fails, and reports whether it ever connected.
-func (l *link) run(n *Network, address string) bool {
-	conn, err := n.dial(l.ctx, address, hello{cluster: n.cluster.Load(), from: n.cfg.Self, to: l.to, address: n.cfg.Address})
+func (l *link) run(n *Network, cluster uint64, address string) bool {
+	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, address: n.cfg.Address})
 	if err != nil {
 		l.stop(err)
 		return false

@@ -19,6 +19,8 @@ type Config struct {
 	Listener net.Listener
 	// Resolve gives a peer's address.
 	Resolve func(ID) (address string, ok bool)
+	// Alone, if set, reports whether this node is its cluster's only member. It then turns away callers that Resolve does not know.
+	Alone func() bool
 	// Secret, if set, authenticates and encrypts every connection.
 	Secret string
 	Logger *slog.Logger
@@ -34,7 +36,7 @@ type Network struct {
 	cfg     Config
 	tls     *tls.Config
 	cluster atomic.Uint64
-	seeker  atomic.Pointer[string]
+	unknown chan string
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -62,6 +64,7 @@ func Start(cfg Config) (*Network, error) {
 	}
 	n := &Network{
 		cfg:       cfg,
+		unknown:   make(chan string, 1),
 		handlers:  map[Method]Handler{},
 		receivers: map[Method]func(ID, []byte){},
 		links:     map[route]*link{},
@@ -136,11 +139,15 @@ func (n *Network) Call(ctx context.Context, to ID, lane Lane, m Method, body []b
 // Ask calls whichever node is at address, over a connection of its own. It is
 // how a node finds its cluster, and works only for methods that start with Open.
 func (n *Network) Ask(ctx context.Context, address string, m Method, body []byte) ([]byte, error) {
+	return n.ask(ctx, n.cluster.Load(), address, m, body)
+}
+
+func (n *Network) ask(ctx context.Context, cluster uint64, address string, m Method, body []byte) ([]byte, error) {
 	l := n.newLink(0)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer l.stop(nil)
-	running.Go(func() { l.run(n, address) })
+	running.Go(func() { l.run(n, cluster, address) })
 	return l.call(ctx, m, body)
 }
 
@@ -177,6 +184,11 @@ func CallJSON[Answer any](ctx context.Context, n Caller, to ID, lane Lane, m Met
 // AskJSON is to Ask as CallJSON is to Call.
 func AskJSON[Answer any](ctx context.Context, n *Network, address string, m Method, request any) (Answer, error) {
 	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.Ask(ctx, address, m, body) })
+}
+
+// AskAnyClusterJSON is AskJSON without naming this node's cluster, so that a node of another cluster answers too.
+func AskAnyClusterJSON[Answer any](ctx context.Context, n *Network, address string, m Method, request any) (Answer, error) {
+	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.ask(ctx, 0, address, m, body) })
 }
 
 func exchangeJSON[Answer any](request any, exchange func([]byte) ([]byte, error)) (answer Answer, err error) {

@@ -80,6 +80,8 @@ type Member struct {
 	Zone  string  `json:"zone,omitempty"`
 	Roles []Role  `json:"roles"`
 	State State   `json:"state"`
+	// Joined is when it became a member, in Unix milliseconds by the clock of the node that let it in.
+	Joined int64 `json:"joined,omitempty"`
 }
 
 // Has reports whether the member has a role.

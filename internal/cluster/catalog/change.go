@@ -160,6 +160,9 @@ func (s *state) join(m Member) error {
 		return invalid("node %s was %s; start it with an empty --data to join as a new node", m.ID, known.State)
 	}
 	m.State = cmp.Or(known.State, Active)
+	if returning {
+		m.Joined = known.Joined
+	}
 	for _, old := range s.members {
 		if !returning && old.Peer == m.Peer {
 			old.State = Replaced

@@ -188,16 +188,28 @@ func (c *Catalog) fetch(ctx context.Context, from peer.ID) error {
 		return err
 	}
 	s, err := decodeState(data)
-	if err != nil {
-		return err
+	if err == nil {
+		c.replace(s)
 	}
+	return err
+}
+
+// Adopt replaces this copy by a snapshot of the same cluster's catalog, if that is newer.
+func (c *Catalog) Adopt(from Snapshot) error {
+	s, err := newState(from)
+	if err == nil {
+		c.replace(s)
+	}
+	return err
+}
+
+func (c *Catalog) replace(s *state) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s.Version > c.state.Version {
 		c.state = s
 		c.announce()
 	}
-	return nil
 }
 
 func (c *Catalog) absorb(rep reply) error {

@@ -63,6 +63,26 @@ func Genesis(c Charter) Snapshot {
 	return s
 }
 
+// Alone reports whether every member but self has left for good.
+func (s Snapshot) Alone(self peer.ID) bool {
+	for id, m := range s.Members {
+		if id != self && !m.State.Gone() {
+			return false
+		}
+	}
+	return true
+}
+
+// MemberAt finds the member at a peer address, among those that have not left for good.
+func (s Snapshot) MemberAt(address string) (Member, bool) {
+	for _, m := range s.Members {
+		if m.Peer == address && !m.State.Gone() {
+			return m, true
+		}
+	}
+	return Member{}, false
+}
+
 func (s Snapshot) clone() Snapshot {
 	s.Members, s.Placements = maps.Clone(s.Members), maps.Clone(s.Placements)
 	s.Tenants, s.RuleGroups, s.Tokens = maps.Clone(s.Tenants), maps.Clone(s.RuleGroups), maps.Clone(s.Tokens)
@@ -94,7 +114,7 @@ func decodeState(data []byte) (*state, error) {
 }
 
 func newState(from Snapshot) (*state, error) {
-	if err := from.check(); err != nil {
+	if err := from.Check(); err != nil {
 		return nil, fmt.Errorf("reading the catalog: %w", err)
 	}
 	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, homes: map[series.Partition][]*RuleGroup{}}
@@ -110,7 +130,8 @@ func newState(from Snapshot) (*state, error) {
 	return s, nil
 }
 
-func (s Snapshot) check() error {
+// Check returns an error if a copy could not be made from the snapshot.
+func (s Snapshot) Check() error {
 	if s.Format != formatVersion {
 		return &codec.VersionError{Got: s.Format, Want: formatVersion}
 	}

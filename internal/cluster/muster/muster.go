@@ -5,6 +5,11 @@
 // of, the convener, and report to it. Once enough have, the convener asks each
 // for a pledge and writes the charter. A node pledges to one convener at a time,
 // so it is a founder of at most one cluster.
+//
+// A node's catalog can itself be wrong: its disk may be an old copy, or it may have lost its disk and
+// founded a cluster beside its own. Only other nodes can know. So a node that is called by one that its
+// catalog does not list, or that cannot reach those that it does list, asks for the other's catalog and
+// compares (inquiry.go, verify.go).
 package muster
 
 import (
@@ -48,12 +53,23 @@ type Config struct {
 	Partitions, Replicas int
 	// Charter writes the charter for some founders.
 	Charter func(founders []catalog.Member) (catalog.Charter, error)
-	Logger  *slog.Logger
+	// Saved is the catalog on the node's disk, if there is one. Such a node founds no cluster, whatever Expect says.
+	Saved *catalog.Snapshot
+	// Lost are the members that "tidemark recover" has given up.
+	Lost []peer.ID
+	// Save makes a catalog durable.
+	Save   func(catalog.Snapshot) error
+	Logger *slog.Logger
 }
 
 // Muster is one node's part in finding and founding.
 type Muster struct {
 	cfg Config
+	// verified is closed when Watch begins.
+	verified chan struct{}
+	// lastCaller and ignoredAt belong to Watch.
+	lastCaller string
+	ignoredAt  time.Time
 
 	mu       sync.Mutex
 	catalog  *catalog.Catalog
@@ -86,16 +102,14 @@ type meeting struct {
 	Formed   bool           `json:"formed,omitempty"`
 	Convener string         `json:"convener,omitempty"`
 	Pledged  bool           `json:"pledged,omitempty"`
-	// Cluster and Version are those of the node's catalog, if it is Formed.
-	Cluster uint64 `json:"cluster,omitempty"`
-	Version uint64 `json:"version,omitempty"`
 }
 
 // New starts to answer other nodes.
 func New(cfg Config) *Muster {
-	m := &Muster{cfg: cfg, convener: cfg.Self.Peer, reports: map[string]report{}}
+	m := &Muster{cfg: cfg, verified: make(chan struct{}), convener: cfg.Self.Peer, reports: map[string]report{}}
 	peer.HandleJSON(cfg.Network, methodMeet, m.greet)
 	peer.HandleJSON(cfg.Network, methodJoin, m.admit)
+	peer.HandleJSON(cfg.Network, methodInquire, m.answer)
 	return m
 }
 
@@ -104,6 +118,12 @@ func (m *Muster) Serve(c *catalog.Catalog) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.catalog, m.gathered = c, true
+}
+
+func (m *Muster) served() *catalog.Catalog {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.catalog
 }
 
 // Gather returns once the node is a member of a cluster, with that cluster's catalog.
@@ -130,8 +150,12 @@ func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
 			complaint = time.Now().Add(complainEvery)
 		}
 		hints = m.hints(met)
-		if address, ok := m.cfg.Network.Seeker(); ok && len(met) == 0 && time.Since(began) > seedsFirst {
-			hints = append(hints, address)
+		if len(met) == 0 && time.Since(began) > seedsFirst {
+			select {
+			case caller := <-m.cfg.Network.UnknownCallers():
+				hints = append(hints, caller)
+			default:
+			}
 		}
 		if !clock.Sleep(ctx, time.Duration(100+m.cfg.Expect)*time.Millisecond+min(time.Since(began)/10, time.Second)) {
 			return catalog.Snapshot{}, ctx.Err()
@@ -140,7 +164,8 @@ func (m *Muster) Gather(ctx context.Context) (catalog.Snapshot, error) {
 }
 
 // CheckSeeds greets every seed, which thereby learns this node's address. It
-// fails if one turns the node away as a stranger, and none accepts it.
+// fails if one turns the node away as a stranger, and none accepts it. A stranger at the address
+// of one of this node's own members does not count: it is that member, which has lost its disk.
 func (m *Muster) CheckSeeds(ctx context.Context) error {
 	var accepted atomic.Bool
 	var greetings sync.WaitGroup
@@ -152,6 +177,9 @@ func (m *Muster) CheckSeeds(ctx context.Context) error {
 			if len(met) > 0 {
 				accepted.Store(true)
 			}
+			if errors.Is(errs[i], peer.ErrStranger) && m.mayBeMember(ctx, seed) {
+				errs[i] = nil
+			}
 		})
 	}
 	greetings.Wait()
@@ -161,13 +189,18 @@ func (m *Muster) CheckSeeds(ctx context.Context) error {
 	return nil
 }
 
-// meet greets all addresses at once, and returns the answers of those that are not this node.
-func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]meeting, error) {
-	met, errs := m.meetEach(ctx, addresses, pledge)
-	return met, errors.Join(errs...)
+// mayBeMember asks a seed for its own address, which --join may spell differently, and looks for that in the catalog.
+func (m *Muster) mayBeMember(ctx context.Context, seed string) bool {
+	f, err := m.inquire(ctx, seed, inquiry{})
+	if err != nil {
+		return !errors.Is(err, peer.ErrStranger)
+	}
+	_, listed := m.served().Snapshot().MemberAt(f.Address)
+	return listed
 }
 
-func (m *Muster) meetEach(ctx context.Context, addresses []string, pledge bool) ([]meeting, []error) {
+// meet greets all addresses at once, and returns the answers of those that are not this node.
+func (m *Muster) meet(ctx context.Context, addresses []string, pledge bool) ([]meeting, error) {
 	ctx, cancel := context.WithTimeout(ctx, meetWithin+time.Duration(len(addresses))*10*time.Millisecond)
 	defer cancel()
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
@@ -185,10 +218,17 @@ func (m *Muster) meetEach(ctx context.Context, addresses []string, pledge bool) 
 		})
 	}
 	all.Wait()
-	return slices.DeleteFunc(met, func(x meeting) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID }), errs
+	met = slices.DeleteFunc(met, func(x meeting) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID })
+	return met, errors.Join(errs...)
 }
 
-func (m *Muster) terms() terms { return terms{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas} }
+func (m *Muster) terms() terms {
+	t := terms{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas}
+	if m.cfg.Saved != nil {
+		t.Expect = 0
+	}
+	return t
+}
 
 // converge picks the convener among the nodes that this one has heard from
 // itself, so that a dead one is forgotten. If that is this node, it returns who has reported.
@@ -226,7 +266,7 @@ func (m *Muster) hints(met []meeting) []string {
 
 func (m *Muster) found(ctx context.Context, present []catalog.Member) (catalog.Snapshot, error) {
 	switch {
-	case m.cfg.Expect == 0:
+	case m.terms().Expect == 0:
 		return catalog.Snapshot{}, errors.New("no node of --join belongs to a cluster; give --expect to found one")
 	case present == nil:
 		return catalog.Snapshot{}, errors.New("another node is to found the cluster, and has not yet")
@@ -250,6 +290,9 @@ func (m *Muster) found(ctx context.Context, present []catalog.Member) (catalog.S
 	if len(founders) < m.cfg.Expect || !m.pledge(m.cfg.Self.Peer) {
 		short := fmt.Errorf("%d of the %d expected nodes have pledged", len(founders), m.cfg.Expect)
 		return catalog.Snapshot{}, errors.Join(short, err)
+	}
+	for i := range founders {
+		founders[i].Joined = time.Now().UnixMilli()
 	}
 	charter, err := m.cfg.Charter(founders)
 	return catalog.Genesis(charter), err
@@ -282,7 +325,7 @@ func (m *Muster) note(g greeting) (meeting, error) {
 	defer m.mu.Unlock()
 	switch mine := m.terms(); {
 	case m.catalog != nil:
-		return meeting{Member: m.cfg.Self, Formed: true, Cluster: m.catalog.Cluster().ID, Version: m.catalog.Version()}, nil
+		return meeting{Member: m.cfg.Self, Formed: true}, nil
 	case mine.Expect == 0 || g.Terms.Expect == 0:
 		return meeting{Member: m.cfg.Self}, nil
 	case g.Terms != mine:
@@ -297,16 +340,22 @@ func (m *Muster) note(g greeting) (meeting, error) {
 }
 
 func (m *Muster) admit(ctx context.Context, _ peer.ID, newcomer catalog.Member) (catalog.Snapshot, error) {
-	m.mu.Lock()
-	c := m.catalog
-	m.mu.Unlock()
+	c := m.served()
 	if c == nil {
 		return catalog.Snapshot{}, errors.New("this node has not joined a cluster yet")
 	}
 	if _, founder := c.Member(newcomer.ID); !founder {
+		select {
+		case <-m.verified:
+		case <-ctx.Done():
+			return catalog.Snapshot{}, ctx.Err()
+		}
+		newcomer.Joined = time.Now().UnixMilli()
 		if err := c.Apply(ctx, catalog.Change{Join: &newcomer}); err != nil {
 			return catalog.Snapshot{}, err
 		}
 	}
-	return c.Snapshot(), nil
+	// Unsaved, the newcomer would look like proof of an old disk if this node restarted now.
+	s := c.Snapshot()
+	return s, m.cfg.Save(s)
 }

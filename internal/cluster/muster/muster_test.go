@@ -55,6 +55,7 @@ func (f *field) start(id peer.ID, after time.Duration, cfg Config, seeds ...peer
 		require.NoError(f.t, err)
 		m.cfg.Network.Join(c.Cluster().ID)
 		m.Serve(c)
+		close(m.verified)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.clusters[id] = c.Cluster().ID
@@ -64,6 +65,7 @@ func (f *field) start(id peer.ID, after time.Duration, cfg Config, seeds ...peer
 func (f *field) node(id peer.ID, cfg Config, seeds ...peer.ID) *Muster {
 	cfg.Network, cfg.Self = f.wires.Start(f.t, peer.Config{Self: id}), catalog.Member{ID: id, Peer: id.String()}
 	cfg.Charter, cfg.Logger = f.charter, slog.New(slog.DiscardHandler)
+	cfg.Save = func(catalog.Snapshot) error { return nil }
 	for _, seed := range seeds {
 		cfg.Seeds = append(cfg.Seeds, seed.String())
 	}
@@ -119,41 +121,110 @@ func TestANodeOfAnotherClusterIsTurnedAway(t *testing.T) {
 	onField(t, func(t *testing.T, f *field) {
 		f.start(1, 0, Config{Expect: 1})
 		f.nodes.Wait()
-		stranger := f.node(2, Config{}, 1)
-		stranger.cfg.Network.Join(2)
+		stranger := f.serve(2, snapshot(2, 0, 2), 1)
 		require.ErrorContains(t, stranger.CheckSeeds(t.Context()), "check --join")
 
-		member := f.node(3, Config{}, 1, 2)
-		member.cfg.Network.Join(1)
+		survivor := f.serve(4, snapshot(2, 0, 1, 4), 1)
+		require.NoError(t, survivor.CheckSeeds(t.Context()), "the seed is its own member, which has lost its disk")
+
+		member := f.serve(3, snapshot(1, 0, 3), 1, 2)
 		require.NoError(t, member.CheckSeeds(t.Context()))
 	})
 }
 
+// snapshot returns a catalog whose first member is the only voter. Each member's ID is also its address and when it joined.
+func snapshot(cluster, version uint64, ids ...peer.ID) catalog.Snapshot {
+	charter := catalog.Charter{
+		Cluster: catalog.Cluster{ID: cluster, Partitions: 1, Replicas: 1},
+		Voters:  map[replog.Group][]peer.ID{0: ids[:1], catalog.Group: ids[:1]},
+	}
+	for _, id := range ids {
+		member := catalog.Member{ID: id, Peer: id.String(), Joined: int64(id), Roles: []catalog.Role{catalog.Storage}}
+		charter.Members = append(charter.Members, member)
+	}
+	s := catalog.Genesis(charter)
+	s.Version = version
+	return s
+}
+
+func (f *field) serve(id peer.ID, s catalog.Snapshot, seeds ...peer.ID) *Muster {
+	m := f.node(id, Config{}, seeds...)
+	c, err := catalog.New(catalog.Config{Network: m.cfg.Network}, s)
+	require.NoError(f.t, err)
+	m.cfg.Network.Join(c.Cluster().ID)
+	m.Serve(c)
+	return m
+}
+
 func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
 	onField(t, func(t *testing.T, f *field) {
-		snapshot := func(cluster, version uint64) catalog.Snapshot {
-			charter, _ := f.charter([]catalog.Member{{ID: 1, Peer: peer.ID(1).String()}})
-			charter.Cluster.ID = cluster
-			s := catalog.Genesis(charter)
-			s.Version = version
-			return s
-		}
-		serve := func(id peer.ID, s catalog.Snapshot) {
-			m := f.node(id, Config{})
-			c, err := catalog.New(catalog.Config{Network: m.cfg.Network}, s)
+		m := f.node(1, Config{}, 2)
+		verified := func() uint64 {
+			s, err := m.Verify(t.Context(), snapshot(7, 5, 1, 2))
 			require.NoError(t, err)
-			m.cfg.Network.Join(c.Cluster().ID)
-			m.Serve(c)
+			return s.Version
 		}
-		m, saved := f.node(1, Config{}, 2), snapshot(7, 5)
-		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "nobody answers")
-		serve(2, snapshot(8, 9))
-		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "a stranger answers")
-		serve(2, snapshot(7, 4))
-		require.EqualValues(t, 5, m.Recall(t.Context(), saved, nil).Version, "a member is behind")
-		serve(2, snapshot(7, 9))
-		require.EqualValues(t, 9, m.Recall(t.Context(), saved, nil).Version)
+		require.EqualValues(t, 5, verified(), "nobody answers")
+		f.serve(2, snapshot(8, 9, 1, 2))
+		require.EqualValues(t, 5, verified(), "a stranger answers")
+		f.serve(2, snapshot(7, 4, 1, 2))
+		require.EqualValues(t, 5, verified(), "a member is behind")
+		f.serve(2, snapshot(7, 9, 1, 2))
+		require.EqualValues(t, 9, verified())
 	})
+}
+
+func TestAnOnlyVoterThatExpectsOthersWaitsForThem(t *testing.T) {
+	onField(t, func(t *testing.T, f *field) {
+		growing := snapshot(7, 5, 1, 2)
+		growing.Charter.Cluster.Replicas = 3
+		verify := func(cfg Config, s catalog.Snapshot) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := f.node(1, cfg, 2).Verify(ctx, s)
+			return err
+		}
+		require.ErrorIs(t, verify(Config{}, snapshot(7, 5, 1)), context.DeadlineExceeded, "it may only join")
+		require.NoError(t, verify(Config{Expect: 1}, snapshot(7, 5, 1)))
+		require.ErrorIs(t, verify(Config{Expect: 1}, growing), context.DeadlineExceeded, "a member was to get replicas")
+		require.NoError(t, verify(Config{Expect: 1, Lost: []peer.ID{2}}, growing))
+		f.node(2, Config{})
+		require.NoError(t, verify(Config{}, snapshot(7, 5, 1)), "its seed is an empty node that waits to join")
+	})
+}
+
+func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
+	// Node 5 is alone in cluster 7, which it founded at time 5.
+	listedSince := func(joined int64) catalog.Snapshot {
+		s := snapshot(8, 1, 2, 3)
+		s.Members[3] = catalog.Member{ID: 3, Peer: peer.ID(5).String(), Joined: joined, State: catalog.Dead}
+		return s
+	}
+	for name, c := range map[string]struct {
+		theirs    catalog.Snapshot
+		displaces bool
+		// The other cluster may lack writes from lacksFrom on.
+		lacksFrom int64
+	}{
+		"a cluster that listed its address before": {listedSince(4), true, 1},
+		"a cluster that listed it only later":      {listedSince(6), false, 0},
+		"a cluster that does not list it":          {snapshot(8, 1, 2, 3), false, 0},
+		"its own, grown, at a lower version":       {snapshot(7, 1, 20, 5, 30), true, 20},
+		"its own, grown, with no other copy":       {snapshot(7, 1, 5, 20), true, 0},
+	} {
+		onField(t, func(t *testing.T, f *field) {
+			f.serve(2, c.theirs)
+			_, err := f.node(5, Config{Expect: 1}, 2).Verify(t.Context(), snapshot(7, 100, 5))
+			if !c.displaces {
+				require.NoError(t, err, name)
+				return
+			}
+			var d *Displaced
+			require.ErrorAs(t, err, &d, name)
+			require.True(t, d.MayLack(5, c.lacksFrom), name)
+			require.Equal(t, c.lacksFrom == 0, d.MayLack(5, max(0, c.lacksFrom-1)), name)
+		})
+	}
 }
 
 func FuzzGreeting(f *testing.F) {

@@ -27,12 +27,14 @@ import (
 )
 
 const (
-	catalogFile  = "catalog"
-	nodeDir      = "node"
-	identityFile = nodeDir + "/identity"
-	logDir       = nodeDir + "/log"
-	lostFile     = nodeDir + "/lost"
-	discardedDir = "discarded"
+	catalogFile    = "catalog"
+	nodeDir        = "node"
+	identityFile   = nodeDir + "/identity"
+	logDir         = nodeDir + "/log"
+	lostFile       = nodeDir + "/lost"
+	wroteAloneFile = nodeDir + "/wrote-alone"
+	displacedFile  = nodeDir + "/displaced"
+	discardedDir   = "discarded"
 )
 
 // FormatVersion is the version of the whole data folder. Raise it with any change to what a node keeps
@@ -41,7 +43,7 @@ const (
 //
 // It is the first byte of both the identity and the catalog, under their checksums, so damage to one
 // file neither hides the version nor passes for another.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // ErrDamaged says that one of this package's files has failed its checksum, or is missing.
 var ErrDamaged = errors.New("damaged")
@@ -138,6 +140,38 @@ func (d Dir) Lost() (lost []peer.ID, err error) {
 
 // SaveLost sets what Lost returns.
 func (d Dir) SaveLost(lost []peer.ID) error { return d.save(lostFile, lost) }
+
+// WroteAlone returns when the node last began to take writes as its cluster's only member,
+// in Unix milliseconds, or 0 if it never has.
+func (d Dir) WroteAlone() (at int64, err error) {
+	err = d.load(wroteAloneFile, &at)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return at, err
+}
+
+// SaveWroteAlone sets what WroteAlone returns.
+func (d Dir) SaveWroteAlone(at int64) error { return d.save(wroteAloneFile, at) }
+
+// Displacement records that this folder must not be served at a peer address, which belongs to a cluster that may lack its data.
+type Displacement struct {
+	Address string `json:"address"`
+	// Witness is the peer address of the member that said so.
+	Witness string `json:"witness"`
+}
+
+// Displaced returns what SaveDisplaced has saved, or the zero value.
+func (d Dir) Displaced() (saved Displacement, err error) {
+	err = d.load(displacedFile, &saved)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Displacement{}, nil
+	}
+	return saved, err
+}
+
+// SaveDisplaced sets what Displaced returns.
+func (d Dir) SaveDisplaced(saved Displacement) error { return d.save(displacedFile, saved) }
 
 // Disown puts the identity and the logs aside in one step. They stay on the disk until Purge.
 func (d Dir) Disown() error {

@@ -1,0 +1,274 @@
+package cluster
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/node/datadir"
+)
+
+// A grownCluster began as one node without --join, and has three now.
+type grownCluster struct {
+	*rig.Cluster
+	feed   *feed
+	first  *rig.Node
+	others []*rig.Node
+	// oldDisk is a copy of the first node's data folder from when it was alone.
+	oldDisk string
+}
+
+func growFromOne(t *testing.T, args ...string) grownCluster {
+	c := grownCluster{Cluster: start(t, 1, args...), feed: &feed{tenant: "a"}, oldDisk: filepath.Join(t.TempDir(), "old")}
+	c.first = c.Nodes[0]
+	c.feed.write(t, c.first.URL)
+	c.first.Kill()
+	require.NoError(t, c.first.SaveDisk(c.oldDisk))
+	dropFlags(c.first, "--join", "--expect")
+	require.NoError(t, c.first.Restart(patiently(t)))
+	c.feed.write(t, c.first.URL)
+	for range 2 {
+		_, err := c.Add(patiently(t))
+		require.NoError(t, err)
+	}
+	c.others = c.Nodes[1:]
+	awaitNoMoves(t, c.Nodes...)
+	c.feed.write(t, c.first.URL)
+	return c
+}
+
+func dropFlags(n *rig.Node, flags ...string) {
+	for _, flag := range flags {
+		i := slices.Index(n.Command, flag)
+		n.Command = slices.Delete(n.Command, i, i+2)
+	}
+}
+
+// awaitNoMoves waits until each node has saved a catalog in which every group, the catalog's own too, is on these nodes.
+func awaitNoMoves(t *testing.T, nodes ...*rig.Node) {
+	t.Helper()
+	settle(t, len(nodes), nodes...)
+	eventually(t, func(t *assert.CollectT) {
+		for _, n := range nodes {
+			saved, err := datadir.Dir{FS: disk.OS(n.Data)}.Catalog()
+			require.NoError(t, err)
+			p := saved.Placements[catalog.Group]
+			require.False(t, p.Moving)
+			require.Len(t, p.Voters, len(nodes))
+			for _, voter := range p.Voters {
+				require.True(t, slices.ContainsFunc(nodes, func(n *rig.Node) bool { return n.ID() == voter.String() }))
+			}
+		}
+	})
+}
+
+// forgetfulDisks are the two ways for the first node to forget that its cluster has grown.
+func forgetfulDisks() map[string]func(grownCluster) error {
+	return map[string]func(grownCluster) error{
+		"wiped":    func(c grownCluster) error { return c.first.Wipe() },
+		"old disk": func(c grownCluster) error { return c.first.RestoreDisk(c.oldDisk) },
+	}
+}
+
+func awaitLog(t *testing.T, n *rig.Node, text string) {
+	t.Helper()
+	eventually(t, func(t *assert.CollectT) {
+		log, err := os.ReadFile(n.Log())
+		require.NoError(t, err)
+		require.True(t, strings.Contains(string(log), text), "%s has not logged %q", n.Name, text)
+	})
+}
+
+// awaitRejoin waits until the first node is ready under a new ID, and holds replicas of the cluster again.
+func (c grownCluster) awaitRejoin(t *testing.T, formerID string) {
+	t.Helper()
+	ctx := patiently(t)
+	eventually(t, func(t *assert.CollectT) {
+		require.NoError(t, c.first.WaitReady(ctx))
+		require.NotEqual(t, formerID, c.first.ID())
+		require.NotEmpty(t, stateOf(t, c.others[0], c.first.ID()))
+	})
+	settle(t, 3, c.Nodes...)
+	c.feed.write(t, c.first.URL)
+	c.feed.check(t, c.Nodes...)
+}
+
+// askUntilComplete queries a node from its first moment, ready or not, and fails on a short answer.
+func askUntilComplete(t *testing.T, f *feed, n *rig.Node) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+		if a := f.ask(n.URL, ""); a.status == http.StatusOK && f.judge(t, a) {
+			return
+		}
+		require.True(t, n.Running() && time.Now().Before(deadline), "%s gives no complete answer", n.Name)
+	}
+}
+
+func TestAWipedFirstNodeRejoinsInsteadOfFoundingACluster(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	formerID := c.first.ID()
+	c.first.Kill()
+	require.NoError(t, c.first.Wipe())
+	require.NoError(t, c.first.Start())
+	askUntilComplete(t, c.feed, c.first)
+	c.awaitRejoin(t, formerID)
+}
+
+func TestAFirstNodeThatIsReachedLateRejoinsIfItTookNoWrites(t *testing.T) {
+	t.Parallel()
+	for name, forget := range forgetfulDisks() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := growFromOne(t)
+			formerID := c.first.ID()
+			c.Kill()
+			require.NoError(t, forget(c))
+			require.NoError(t, c.first.Restart(patiently(t)))
+			for _, n := range c.others {
+				require.NoError(t, n.Start())
+			}
+			c.awaitRejoin(t, formerID)
+		})
+	}
+}
+
+func TestAFirstNodeThatIsReachedLateStopsServingAndKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	for name, forget := range forgetfulDisks() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, stray := growFromOne(t), &feed{tenant: "a"}
+			formerID := c.first.ID()
+			c.Kill()
+			require.NoError(t, forget(c))
+			require.NoError(t, c.first.Restart(patiently(t)))
+			stray.write(t, c.first.URL)
+			// After a restart, only its disk can tell the node that it has taken writes.
+			c.first.Kill()
+			require.NoError(t, c.first.Restart(patiently(t)))
+			for _, n := range c.others {
+				require.NoError(t, n.Start())
+			}
+			refusesAll := func() {
+				eventually(t, func(t *assert.CollectT) {
+					require.Contains(t, call("GET", c.first.URL+"/-/ready", "").body, "belongs to a cluster")
+				})
+				require.Equal(t, http.StatusServiceUnavailable, stray.ask(c.first.URL, "").status)
+				refused := stray.send(c.first.URL, time.Now().UnixMilli())
+				require.Equal(t, http.StatusServiceUnavailable, refused.status)
+				require.NotEmpty(t, refused.header.Get("Retry-After"))
+			}
+			refusesAll()
+			awaitLog(t, c.first, "tidemark backup")
+			require.NoError(t, c.others[0].WaitReady(patiently(t)))
+			c.feed.check(t, c.others[0])
+
+			// It remembers, though nobody is there to tell it again.
+			c.Kill()
+			require.NoError(t, c.first.Start())
+			refusesAll()
+
+			// The operator does what the log says.
+			c.first.Stop()
+			rescue := start(t, 1).Nodes[0]
+			rescue.Kill()
+			require.NoError(t, rescue.RestoreDisk(c.first.Data))
+			require.NoError(t, c.first.Wipe())
+			require.NoError(t, rescue.Restart(patiently(t)))
+			for _, n := range c.others {
+				require.NoError(t, n.Start())
+			}
+			require.NoError(t, c.WaitReady(patiently(t)))
+			require.NoError(t, c.first.Start())
+			c.awaitRejoin(t, formerID)
+			place := t.TempDir()
+			shell{node: rescue}.run(t, "backup "+place, 0, "1 tenant")
+			shell{node: c.first}.run(t, "restore "+place, 0, "points")
+			c.feed.acked = append(c.feed.acked, stray.acked...)
+			c.feed.check(t, c.Nodes...)
+		})
+	}
+}
+
+func TestAnOldDiskWithJoinWaitsForPeersThatAreDown(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	formerID := c.first.ID()
+	c.Kill()
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	c.first.Command = append(c.first.Command, "--join", c.others[0].Peer+","+c.others[1].Peer)
+	require.NoError(t, c.first.Start())
+	eventually(t, func(t *assert.CollectT) { require.NotZero(t, call("GET", c.first.URL+"/-/healthy", "").status) })
+	require.Equal(t, http.StatusServiceUnavailable, c.feed.send(c.first.URL, time.Now().UnixMilli()).status)
+	for _, n := range c.others {
+		require.NoError(t, n.Start())
+	}
+	askUntilComplete(t, c.feed, c.first)
+	c.awaitRejoin(t, formerID)
+}
+
+func TestADiskOlderThanEveryMemberRejoins(t *testing.T) {
+	t.Parallel()
+	c, f := start(t, 3), &feed{tenant: "a"}
+	n, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
+	f.write(t, n.URL)
+	n.Kill()
+	require.NoError(t, n.SaveDisk(old))
+	for _, replaced := range c.Nodes {
+		replaced.Kill()
+		require.NoError(t, replaced.Wipe())
+		require.NoError(t, replaced.Restart(patiently(t)))
+		awaitNoMoves(t, c.Nodes...)
+	}
+	f.write(t, n.URL)
+
+	c.Kill()
+	require.NoError(t, n.RestoreDisk(old))
+	require.NoError(t, n.Start())
+	awaitLog(t, n, "give --join a present member")
+	for _, other := range c.Nodes[1:] {
+		require.NoError(t, other.Start())
+	}
+	askUntilComplete(t, f, n)
+	require.NoError(t, n.WaitReady(patiently(t)))
+	settle(t, 3, c.Nodes...)
+}
+
+func TestAStrangerCannotDisplaceASingleNode(t *testing.T) {
+	t.Parallel()
+	t.Run("it lacks the secret", func(t *testing.T) {
+		t.Parallel()
+		c, f := growFromOne(t, "--cluster-secret", "the-secret-of-the-strangers"), &feed{tenant: "b"}
+		c.first.Kill()
+		require.NoError(t, c.first.Wipe())
+		c.first.Command = append(c.first.Command, "--cluster-secret", "the-secret-of-another-owner")
+		require.NoError(t, c.first.Restart(patiently(t)))
+		f.write(t, c.first.URL)
+		f.check(t, c.first)
+		require.Len(t, decode[[]nodeStatus](t, call("GET", c.first.URL+"/admin/nodes", "")), 1)
+	})
+	t.Run("it claims the address later", func(t *testing.T) {
+		t.Parallel()
+		n, f := start(t, 1).Nodes[0], &feed{tenant: "a"}
+		f.write(t, n.URL)
+		strangers := start(t, 2)
+		liar := strangers.Nodes[1]
+		liar.Kill()
+		liar.Command = append(liar.Command, "--advertise", n.Peer)
+		require.NoError(t, liar.Start())
+		awaitLog(t, n, "ignoring")
+		f.write(t, n.URL)
+		f.check(t, n)
+	})
+}
