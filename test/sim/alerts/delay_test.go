@@ -115,6 +115,7 @@ func (s scenario) test(t *testing.T) {
 func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 	w.found(3)
 	w.pinned = false
+	w.slowQuery = 30 * ms // Slow queries are a fault of their own, which the mixed runs have.
 	w.Pass(8 * sec)
 	settings := tenant.Defaults()
 	settings.Partitions = 2

@@ -57,7 +57,7 @@ func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at
 		w.Require(err == nil, "query: %v", err)
 		result := q.Exec(context.Background())
 		w.Require(result.Err == nil, "query: %v", result.Err)
-		l.after(w.UpTo(sim.Pick(w, 5*ms, 5*ms, 500*ms)), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
+		l.after(w.UpTo(sim.Pick(w, 5*ms, 5*ms, w.slowQuery)), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
 	})
 }
 

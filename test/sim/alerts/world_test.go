@@ -85,6 +85,7 @@ type world struct {
 	pinned            bool
 	balancerDownUntil time.Duration
 
+	slowQuery                    time.Duration // the longest that one query in three takes
 	latency                      time.Duration
 	cut                          map[[2]*node]time.Duration // until when
 	lossyUntil, answersLostUntil time.Duration
@@ -165,6 +166,7 @@ func (w *world) script() {
 // found starts a cluster of one of the given sizes.
 func (w *world) found(sizes ...int) {
 	w.latency, w.pinned, w.cut = sim.Pick(w, ms/5, 2*ms, 20*ms), w.OneIn(3), map[[2]*node]time.Duration{}
+	w.slowQuery = 500 * ms
 	w.catalog = &view{tenants: map[string]*tenant.Tenant{}}
 	w.pager = newPager()
 	for range sim.Pick(w, sizes...) {
