@@ -207,7 +207,7 @@ Nodes that short of cores still do it.
 
 **The crowding was repeated on b763ee3, and failed again, sooner.** Four of these scenarios and two small mixes were started in the same second on 11 cores. The mixes kept every promise. The four broke promise 5 in their cold start, with 2,564 to 9,900
 `writes-stalled` each, and ended before their first fault. So they say nothing of the two fixes above. One also had 2 early watermarks, both for one scrape. Its request spent 6.4 s inside the test, and had its headers written 1.4 s after
-its own timeout, so it probably never reached a node. The record can't prove that.
+its own timeout, so it probably never reached a node. That record can't prove it, but [a reproduction with a packet capture](crowded-cores.md) found that cause and one more, and none in the server.
 
 ## Runs on one machine
 

@@ -70,6 +70,8 @@ func TestSendersRetryWhatRealOnesWouldDrop(t *testing.T) {
 		case e.Write != nil:
 			require.Contains(t, acked, e.Write.Batch, "a batch must be noted before it leaves")
 			acked[e.Write.Batch] = acked[e.Write.Batch] || e.Write.OK()
+			require.Positive(t, e.Write.Left, "an answered request has left")
+			require.Positive(t, e.Write.LeftBy)
 			if e.Write.Status == http.StatusBadRequest {
 				refused++
 			}
