@@ -57,6 +57,9 @@ forgets a member that it has let in. It now saves its catalog before it answers 
 **Strangers.** A hello alone does nothing: the node calls back and reads the caller's catalog. With a cluster secret, a stranger can't even say hello. Without one, an unchanged binary with `--advertise` set to the victim's address would do,
 so the catalog now records when each member joined, and a claim counts only if it is older than the victim's own cluster. A program that forges a catalog can still do it, but on such a port it could already join and change anything.
 
+**Tokens.** While such a node runs alone, it knows none of the tokens issued since, and Prometheus drops its data on a 401. So a node that is alone now answers 503 to a write whose token has the right form and an ID that it has never seen.
+To go on giving 401 for a revoked token, the catalog keeps the IDs of those.
+
 **The wait.** A first start was ready in 0.82 to 0.89 s (five starts, 512 partitions, a shared machine). Listening for a second before founding would have added all of that second. A new cluster's disk can do no harm, so the node founds at once, starts its parts while it listens,
 and only keeps clients and newcomers out. That is ready in 1.05 to 1.47 s, with a median of 1.06. An old disk still waits before it opens its logs, since its rules could page.
 A member that has been dead for long shares no group and was called only every three seconds, so the catalog's replicas now call a lone founder's address ten times a second.

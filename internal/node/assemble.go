@@ -55,6 +55,7 @@ func (l *life) assemble() error {
 	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
 	l.guard.TurnedAway = l.missed
 	l.routes = append(l.routes, l.guard.Routes()...)
+	l.guard.MayHaveForgotten = l.mayHaveForgotten
 	return nil
 }
 

@@ -62,6 +62,13 @@ func (l *life) recordLoneWrite() error {
 
 func (l *life) alone() bool { return len(l.catalog.Members()) == 1 }
 
+// mayHaveForgotten reports whether a token may have been issued in a past that this disk lacks.
+// Only a node that is alone has nobody to ask.
+func (l *life) mayHaveForgotten(tokenID string) bool {
+	_, known := l.catalog.Token(tokenID)
+	return !known && l.alone() && !l.catalog.Revoked(tokenID)
+}
+
 // openOnceVerified lets clients in once the node has no reason to doubt its catalog, and shuts them out as soon as it has.
 func (l *life) openOnceVerified(ctx context.Context) error {
 	defer l.door.Open(nil)

@@ -201,6 +201,28 @@ func TestAFirstNodeThatIsReachedLateStopsServingAndKeepsItsWrites(t *testing.T) 
 	}
 }
 
+// Senders drop their data on a 401.
+func TestANodeThatIsAloneDoesNotCallATokenWrongThatItMayHaveForgotten(t *testing.T) {
+	t.Parallel()
+	n, old := startGuarded(t, 1).Nodes[0], filepath.Join(t.TempDir(), "old")
+	write := func(token string) int { return post(n.URL, remoteWrite(), bearer(token)...).status }
+	n.Kill()
+	require.NoError(t, n.SaveDisk(old))
+	require.NoError(t, n.Restart(patiently(t)))
+	token, revoked := issue(t, n.URL, "a", "write"), issue(t, n.URL, "a", "write")
+	require.Equal(t, http.StatusNoContent, call("DELETE", n.URL+"/admin/tokens/"+revoked.ID, "", bearer(adminToken)...).status)
+	for _, wrong := range []string{revoked.Token, token.Token + "x", "tm_x_x", "a guess"} {
+		require.Equal(t, http.StatusUnauthorized, write(wrong), wrong)
+	}
+
+	for _, forget := range []func() error{func() error { return n.RestoreDisk(old) }, n.Wipe} {
+		n.Kill()
+		require.NoError(t, forget())
+		require.NoError(t, n.Restart(patiently(t)))
+		require.Equal(t, http.StatusServiceUnavailable, write(token.Token))
+	}
+}
+
 func TestAnOldDiskWithJoinWaitsForPeersThatAreDown(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)

@@ -44,6 +44,10 @@ type Catalog interface {
 
 // Guard checks requests.
 type Guard struct {
+	// MayHaveForgotten, if set, reports whether the node may have lost the record of a token with this ID.
+	// A write with such a token is told to try again. It holds no watermark, since anyone can make one up.
+	MayHaveForgotten func(id string) bool
+
 	// TurnedAway, if set, is told when a write must be sent again because its token could not be looked up.
 	TurnedAway func(how string)
 
@@ -73,6 +77,10 @@ func deny(status int, format string, args ...any) *Denial {
 
 // Admit returns the tenant that a request acts for, or a Denial.
 func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
+	if need == rest.Write && g.mayBeForgotten(credential(r)) {
+		return "", deny(http.StatusServiceUnavailable, "this node has no record of the token; "+
+			"either the token is another cluster's, or the node has lost data and its cluster has yet to reach it")
+	}
 	if need == rest.Public {
 		return "", nil
 	}

@@ -142,7 +142,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.Grant != nil:
 		s.Tokens[c.Grant.ID] = *c.Grant
 	case c.Revoke != "":
-		delete(s.Tokens, c.Revoke)
+		s.revoke(c.Revoke)
 	case c.Lost != nil:
 		s.lose(c.Lost)
 	default:
@@ -152,6 +152,13 @@ func (s *state) apply(c Change) (err error) {
 		s.Version--
 	}
 	return err
+}
+
+func (s *state) revoke(id string) {
+	if _, issued := s.Tokens[id]; issued {
+		delete(s.Tokens, id)
+		s.Revoked = append(slices.Clip(s.Revoked), id)
+	}
 }
 
 func (s *state) join(m Member) error {

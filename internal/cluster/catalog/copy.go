@@ -160,6 +160,11 @@ func (c *Catalog) Token(id string) (Token, bool) {
 	return t, t.ID != ""
 }
 
+// Revoked reports whether a token with this ID has been revoked.
+func (c *Catalog) Revoked(id string) bool {
+	return read(c, func(s *state) bool { return slices.Contains(s.Revoked, id) })
+}
+
 // Tokens returns all tokens, oldest first.
 func (c *Catalog) Tokens() []Token {
 	all := read(c, func(s *state) []Token { return slices.Collect(maps.Values(s.Tokens)) })

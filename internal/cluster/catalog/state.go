@@ -30,6 +30,8 @@ type Snapshot struct {
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
 	Tokens       map[string]Token        `json:"tokens"`
+	// Revoked holds the IDs of the tokens that have been revoked.
+	Revoked []string `json:"revoked,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
 }

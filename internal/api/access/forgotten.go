@@ -1,0 +1,22 @@
+package access
+
+import (
+	"crypto/subtle"
+	"strings"
+)
+
+// secretLength is the least length of what crypto/rand.Text returns.
+const secretLength = 26
+
+// mayBeForgotten reports whether a token has the form of an issued one, and the node cannot be sure that it never was.
+func (g *Guard) mayBeForgotten(offered string) bool {
+	if g.adminHash == nil || g.MayHaveForgotten == nil {
+		return false
+	}
+	unprefixed, prefixed := strings.CutPrefix(offered, prefix)
+	id, secret, _ := strings.Cut(unprefixed, "_")
+	if !prefixed || len(id) != idLength || len(secret) < secretLength || !g.MayHaveForgotten(id) {
+		return false
+	}
+	return subtle.ConstantTimeCompare(hash(offered), g.adminHash) == 0
+}
