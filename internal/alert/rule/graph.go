@@ -121,6 +121,9 @@ type Feeder struct {
 	Named bool
 }
 
+// cachedPerGroup bounds the feeders that a Graph remembers. If every group reads every other, their number is quadratic.
+const cachedPerGroup = 128
+
 // A Graph tells which of a tenant's groups feed which. It is safe for concurrent use.
 type Graph struct {
 	flows           map[uint64]Flow
@@ -131,6 +134,11 @@ type Graph struct {
 
 	mu      sync.Mutex
 	feeders map[uint64][]Feeder
+	// cached counts the entries of feeders.
+	cached int
+
+	circlesMu sync.Mutex
+	circles   circles
 }
 
 // NewGraph indexes the groups, which are keyed by ID.
@@ -175,7 +183,10 @@ func (g *Graph) Feeders(id uint64) []Feeder {
 	feeders, ok := g.feeders[id]
 	if !ok {
 		feeders = g.findFeeders(id)
-		g.feeders[id] = feeders
+		if g.cached+len(feeders) <= cachedPerGroup*len(g.flows) {
+			g.feeders[id] = feeders
+			g.cached += len(feeders)
+		}
 	}
 	return feeders
 }
@@ -211,21 +222,55 @@ func (g *Graph) findFeeders(reader uint64) (feeders []Feeder) {
 	return feeders
 }
 
-// feeds reports whether one group's output reaches another, directly or not.
-func (g *Graph) feeds(from, to uint64) bool {
-	seen := map[uint64]bool{to: true}
-	for todo := []uint64{to}; len(todo) > 0; todo = todo[1:] {
-		for _, f := range g.Feeders(todo[0]) {
-			if f.ID == from {
-				return true
-			}
-			if !seen[f.ID] {
-				seen[f.ID] = true
-				todo = append(todo, f.ID)
-			}
+// inOneCircle reports whether the output of each of two groups reaches the other, directly or not.
+func (g *Graph) inOneCircle(a, b uint64) bool {
+	g.circlesMu.Lock()
+	defer g.circlesMu.Unlock()
+	return g.circles.of(g, a) == g.circles.of(g, b)
+}
+
+// circles finds the strongly connected components of a Graph by Tarjan's algorithm, as far as they are asked for.
+type circles struct {
+	visits map[uint64]*visit
+	stack  []*visit
+}
+
+type visit struct {
+	// low is the earliest visit that this one is known to reach. Once it is done, low names its circle.
+	low  int
+	done bool
+}
+
+func (c *circles) of(g *Graph, id uint64) int {
+	if v := c.visits[id]; v != nil {
+		return v.low
+	}
+	if c.visits == nil {
+		c.visits = map[uint64]*visit{}
+	}
+	order, depth := len(c.visits), len(c.stack)
+	v := &visit{low: order}
+	c.visits[id] = v
+	c.stack = append(c.stack, v)
+	feeders := g.Feeders(id)
+	for i := 0; i < len(feeders); i++ {
+		feeder := feeders[i].ID
+		if c.visits[feeder] == nil {
+			c.of(g, feeder)
+			// The list is not held during the descent, since a list for each level would be quadratic too.
+			feeders = g.Feeders(id)
+		}
+		if w := c.visits[feeder]; !w.done {
+			v.low = min(v.low, w.low)
 		}
 	}
-	return false
+	if v.low == order {
+		for _, w := range c.stack[depth:] {
+			*w = visit{low: order, done: true}
+		}
+		c.stack = c.stack[:depth]
+	}
+	return v.low
 }
 
 // Waits reports whether a reader's window, which reads data up to horizon, must
@@ -240,7 +285,7 @@ func (g *Graph) Waits(reader uint64, window, horizon int64, feeder uint64, next 
 	case next < window, next == window && feeder < reader:
 		return true
 	default:
-		return !g.feeds(reader, feeder)
+		return !g.inOneCircle(reader, feeder)
 	}
 }
 
@@ -251,5 +296,5 @@ const lookback = 5 * time.Minute
 // recorded anything, first being the feeder's first window or 0. Evaluating it
 // would find the series absent only because the two groups' phases differ.
 func (g *Graph) Precedes(reader uint64, window int64, f Feeder, first int64) bool {
-	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.feeds(reader, f.ID)
+	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.inOneCircle(reader, f.ID)
 }

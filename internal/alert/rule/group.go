@@ -113,8 +113,9 @@ func parseGroup(text []byte) (*Group, error) {
 		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
 	}
 	twins := map[rulestate.RuleKey]int{}
+	compiled := fieldCache{}
 	for i := range nodes.Rules {
-		if err := g.add(&nodes.Rules[i], head.Labels, twins); err != nil {
+		if err := g.add(&nodes.Rules[i], head.Labels, twins, compiled); err != nil {
 			return nil, err
 		}
 		if g.Bytes > maxGroupBytes {
@@ -170,7 +171,7 @@ func countTemplates(fields map[string]string) (n int) {
 }
 
 // add parses the group's next rule. twins counts the rules so far that share a kind, name and labels.
-func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[rulestate.RuleKey]int) error {
+func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[rulestate.RuleKey]int, compiled fieldCache) error {
 	var written rulefmt.Rule
 	var places rulefmt.RuleNode
 	if err := errors.Join(node.Decode(&written), node.Decode(&places)); err != nil {
@@ -191,10 +192,10 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	if err != nil && written.Expr != "" {
 		return fail(places.Expr.Line, fmt.Errorf("could not parse expression: %w", err))
 	}
-	if err := r.setLabels(written, groupLabels); err != nil {
+	if err := r.setLabels(written, groupLabels, compiled); err != nil {
 		return fail(0, err)
 	}
-	if err := r.validate(written, places); err != nil {
+	if err := r.validate(written, places, compiled); err != nil {
 		return fail(0, err)
 	}
 	if r.Expr, err = query.Prepare(written.Expr); err != nil {
@@ -215,7 +216,7 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 }
 
 // setLabels gives the rule its own labels and the group's, and compiles the templates of an alerting rule.
-func (r *Rule) setLabels(written rulefmt.Rule, groupLabels map[string]string) (err error) {
+func (r *Rule) setLabels(written rulefmt.Rule, groupLabels map[string]string, compiled fieldCache) (err error) {
 	if err := checkLabels(written.Labels); err != nil {
 		return err
 	}
@@ -226,10 +227,10 @@ func (r *Rule) setLabels(written rulefmt.Rule, groupLabels map[string]string) (e
 	if r.Recording {
 		return nil
 	}
-	if r.labels, err = compileFields(r.Labels); err != nil {
+	if r.labels, err = compiled.compile(r.Labels); err != nil {
 		return fmt.Errorf("label %w", err)
 	}
-	if r.annotations, err = compileFields(r.Annotations); err != nil {
+	if r.annotations, err = compiled.compile(r.Annotations); err != nil {
 		return fmt.Errorf("annotation %w", err)
 	}
 	return nil
@@ -237,25 +238,18 @@ func (r *Rule) setLabels(written rulefmt.Rule, groupLabels map[string]string) (e
 
 // validate runs Prometheus's checks. They would parse the expression again, and set up a template
 // engine for each label and annotation, so they are not shown what is already known to be valid.
-func (r *Rule) validate(written rulefmt.Rule, places rulefmt.RuleNode) error {
+func (r *Rule) validate(written rulefmt.Rule, places rulefmt.RuleNode, compiled fieldCache) error {
 	if written.Expr != "" {
 		written.Expr = "0"
 	}
-	dropPlain(written.Labels, r.labels)
-	dropPlain(written.Annotations, r.annotations)
+	if !r.Recording {
+		compiled.dropValidated(written.Labels)
+		compiled.dropValidated(written.Annotations)
+	}
 	if errs := written.Validate(places, model.UTF8Validation, query.Parser()); len(errs) > 0 {
 		return errs[0].Unwrap()
 	}
 	return nil
-}
-
-// dropPlain deletes the fields that have a valid name and call no function.
-func dropPlain(written map[string]string, fields []field) {
-	for _, f := range fields {
-		if f.program == "" && model.UTF8Validation.IsValidLabelName(f.name) {
-			delete(written, f.name)
-		}
-	}
 }
 
 // CheckPinned refuses a group that reads a fixed time later than now.

@@ -154,3 +154,20 @@ func FuzzParseResources(f *testing.F) {
 		require.Less(t, u.processor, 5*time.Second)
 	})
 }
+
+func TestGroupsThatAllFeedEachOtherTakeBoundedMemory(t *testing.T) {
+	const groups = 1000
+	flow := mustParse(t, "{record: a, expr: a}").Flow()
+	flows := map[uint64]Flow{}
+	for id := range uint64(groups) {
+		flows[id] = flow
+	}
+	before := liveHeap()
+	g := NewGraph(flows)
+	for id := range uint64(groups) {
+		require.Len(t, g.Feeders(id), groups-1)
+		require.False(t, g.Waits(id, 100, 200, (id+1)%groups, 150))
+	}
+	require.Less(t, int(liveHeap().HeapAlloc)-int(before.HeapAlloc), groups*groupOverhead*2)
+	runtime.KeepAlive(g)
+}

@@ -57,15 +57,38 @@ type piece struct {
 	value       bool
 }
 
-func compileFields(ls labels.Labels) (fields []field, err error) {
-	ls.Range(func(l labels.Label) {
-		f, fieldErr := compileField(l.Name, l.Value)
-		if fieldErr != nil && err == nil {
-			err = fmt.Errorf("%q: %w", l.Name, fieldErr)
+// A fieldCache holds the templates of one group. The group's labels, and YAML's aliases, can give each rule the same ones.
+type fieldCache map[labels.Label]*cachedField
+
+type cachedField struct {
+	field
+	validated bool
+}
+
+func (c fieldCache) compile(ls labels.Labels) (fields []field, _ error) {
+	err := ls.Validate(func(l labels.Label) error {
+		if c[l] == nil {
+			f, err := compileField(l.Name, l.Value)
+			if err != nil {
+				return fmt.Errorf("%q: %w", l.Name, err)
+			}
+			c[l] = &cachedField{field: f, validated: f.program == "" && model.UTF8Validation.IsValidLabelName(l.Name)}
 		}
-		fields = append(fields, f)
+		fields = append(fields, c[l].field)
+		return nil
 	})
 	return fields, err
+}
+
+// dropValidated deletes the compiled fields that call no function, or were validated before. The caller is to validate the rest.
+func (c fieldCache) dropValidated(written map[string]string) {
+	for name, text := range written {
+		f := c[labels.Label{Name: name, Value: text}]
+		if f.validated {
+			delete(written, name)
+		}
+		f.validated = true
+	}
 }
 
 func compileField(name, text string) (field, error) {
