@@ -191,7 +191,8 @@ func TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed(t *testing.T) {
 			time.Sleep(time.Minute)
 			return leftOut
 		}
-		require.Equal(t, []series.Labels{named("spare")}, write("a", "spare"))
+		require.Empty(t, write("a"))
+		require.Equal(t, []series.Labels{named("spare")}, write("spare"))
 		require.Empty(t, write("a", "b"), "the limit on the rate of new series does not apply")
 		require.Equal(t, []series.Labels{named("c")}, write("a", "c", "vital"))
 		require.Equal(t, []series.Labels{named("late")}, write("late"))
