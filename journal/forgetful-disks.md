@@ -63,6 +63,7 @@ To go on giving 401 for a revoked token, the catalog keeps the IDs of those.
 **The wait.** A first start was ready in 0.82 to 0.89 s (five starts, 512 partitions, a shared machine). Listening for a second before founding would have added all of that second. A new cluster's disk can do no harm, so the node founds at once, starts its parts while it listens,
 and only keeps clients and newcomers out. That is ready in 1.05 to 1.47 s, with a median of 1.06. An old disk still waits before it opens its logs, since its rules could page.
 A member that has been dead for long shares no group and was called only every three seconds, so the catalog's replicas now call a lone founder's address ten times a second.
+Without those calls, a node wiped 20 s after its replicas had moved gave an empty answer as complete in four runs of four, and with them in none of four.
 
 **Safe by construction?** Only the flags outlive a disk. Refusing to let nodes join one that has no `--join` would close the gap, but would make growing need a restart. Instead the flag now suffices where it is given: before, an old disk with `--join` still served
 if its seeds refused the connection. It now waits, unless `--expect 1` says that the node may be alone. Without the flag, a node that no member can reach is the same in every respect as a node that really is alone, and no protocol can tell them apart.

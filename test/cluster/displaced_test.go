@@ -125,6 +125,20 @@ func TestAWipedFirstNodeRejoinsInsteadOfFoundingACluster(t *testing.T) {
 	c.awaitRejoin(t, formerID)
 }
 
+// Once its replicas have been rebuilt elsewhere, no log has a reason to call it.
+func TestAWipedFirstNodeIsCalledThoughItHasBeenDeadForLong(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t, "--dead-after", "3s")
+	c.first.Kill()
+	_, err := c.Add(patiently(t))
+	require.NoError(t, err)
+	awaitNoMoves(t, c.Nodes[1:]...)
+	time.Sleep(7 * time.Second) // The logs go on calling a former neighbour for five seconds.
+	require.NoError(t, c.first.Wipe())
+	require.NoError(t, c.first.Start())
+	askUntilComplete(t, c.feed, c.first)
+}
+
 func TestAFirstNodeThatIsReachedLateRejoinsIfItTookNoWrites(t *testing.T) {
 	t.Parallel()
 	for name, forget := range forgetfulDisks() {
