@@ -186,7 +186,8 @@ func (r *read) again(ctx context.Context, err error) (*read, error) {
 	case !r.options.Background:
 		return nil, err
 	case r.lease.Crowded():
-		next.lease, err = r.reserve.Lease(ctx)
+		next.reserved = true
+		next.lease, err = r.awaitReserve(ctx)
 		return next, err
 	case errors.Is(err, errTooMuchForANode) && min(r.batch, r.tenant.Layout.Width()) > 1:
 		next.batch = max(1, min(r.batch, r.tenant.Layout.Width())/8)
@@ -194,4 +195,14 @@ func (r *read) again(ctx context.Context, err error) (*read, error) {
 		return nil, err
 	}
 	return next, nil
+}
+
+// awaitReserve lets only one of a tenant's rules wait for the reserve at a time, so that its others do not stand before another tenant's.
+func (r *read) awaitReserve(ctx context.Context) (*budget.Lease, error) {
+	leave, err := r.queue(func() (func(), error) { return r.admission.EnterReserveLine(ctx, r.id) })
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return r.reserve.Lease(ctx)
 }

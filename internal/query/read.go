@@ -43,11 +43,12 @@ var (
 // read is one query's dealings with the cluster.
 type read struct {
 	*Engine
-	id      string // the tenant's
-	options Options
-	began   time.Duration
-	lease   *budget.Lease
-	batch   int // the most partitions to read at once
+	id       string // the tenant's
+	options  Options
+	began    time.Duration
+	lease    *budget.Lease
+	reserved bool // whether the lease is of the reserve
+	batch    int  // the most partitions to read at once
 	// passDoor makes room for another query to come in.
 	passDoor  func()
 	leaveSeat func() // nil without one

@@ -118,3 +118,30 @@ func TestARuleThatWorksForTooLongFails(t *testing.T) {
 		require.ErrorContains(w, err, "max_query_seconds")
 	}
 }
+
+func TestARuleWaitsForTheReserveBehindFewOfAnotherTenants(t *testing.T) {
+	simulateWith(t, 16<<20, func(*tenant.Settings) {}, func(w world) {
+		w.AddTenant("crowd", func(*tenant.Settings) {})
+		for _, id := range []string{"t", "crowd"} {
+			for err := error(nil); err == nil; {
+				err = w.Nodes[0].Hold(id, 2<<20)
+			}
+		}
+		// Each of the crowd's rules keeps the reserve for a second.
+		var rules sync.WaitGroup
+		for range 10 {
+			rules.Go(func() {
+				ctx, cancel := context.WithCancel(w.Context())
+				defer cancel()
+				_, err := w.Nodes[0].Range(ctx, "crowd", "vector(time()) + vector(time())", time.UnixMilli(epoch), time.UnixMilli(epoch+10_000), time.Millisecond, query.Options{Background: true, Linger: true})
+				assert.NoError(w, err)
+				time.Sleep(time.Second)
+			})
+		}
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		require.NoError(w, w.sized(w.Context(), "up", 800, asRule))
+		require.Equal(w, 1500*time.Millisecond, time.Since(began).Round(500*time.Millisecond))
+		rules.Wait()
+	})
+}

@@ -113,12 +113,7 @@ func (r *read) fetchSelections(ctx context.Context, selections []stock.Selection
 // evaluateInSandbox borrows memory from the query's lease, and has the kernel hold a child to it. Nobody
 // knows how much a query needs, so one that runs out starts again with more, until there is no more to be had.
 func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []stock.Data, guess int64) (stock.Result, error) {
-	if r.passDoor != nil {
-		r.passDoor()
-	}
-	leave, err := r.queue(func() (func(), error) {
-		return r.admission.EnterSandbox(ctx, r.id, r.options.Background, r.sandboxes.perTenant)
-	})
+	leave, err := r.awaitSandbox(ctx)
 	if err != nil {
 		return stock.Result{}, err
 	}
@@ -157,6 +152,19 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []sto
 			limits.CPUTime = max(1, limits.CPUTime-used)
 		}
 	}
+}
+
+// awaitSandbox waits behind the tenant's own work. The holder of the reserve does not, since other tenants may be waiting for it.
+func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
+	if r.reserved {
+		return func() {}, nil
+	}
+	if r.passDoor != nil {
+		r.passDoor()
+	}
+	return r.queue(func() (func(), error) {
+		return r.admission.EnterSandbox(ctx, r.id, r.options.Background, r.sandboxes.perTenant)
+	})
 }
 
 // fetchOnce returns a function that fetches a selection, and remembers it in case the query starts again.

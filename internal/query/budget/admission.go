@@ -38,10 +38,11 @@ type size struct {
 	class  int // 0 if the cost is not known, then one more for each factor of eight
 }
 
-// The classes of the lines for a sandbox, which are apart from those for a size.
+// The classes of a tenant's lines for a sandbox and for the reserve, which are apart from those for a size.
 const (
 	sandboxedQueries = -1
 	sandboxedRules   = -2
+	crowdedRules     = -3
 )
 
 type sizedLine struct {
@@ -96,6 +97,11 @@ func (a *Admission) EnterSandbox(ctx context.Context, tenant string, background 
 		key.class = sandboxedRules
 	}
 	return a.enterLine(ctx, key, room, func() {})
+}
+
+// EnterReserveLine waits until none of a tenant's other rules is waiting for a Reserve.
+func (a *Admission) EnterReserveLine(ctx context.Context, tenant string) (leave func(), err error) {
+	return a.enterLine(ctx, size{tenant, crowdedRules}, 1, func() {})
 }
 
 func (a *Admission) enterLine(ctx context.Context, key size, room int, beforeWaiting func()) (leave func(), err error) {

@@ -82,3 +82,24 @@ func TestSeatsAreNotLostToQueriesThatGiveUp(t *testing.T) {
 	}
 	require.ErrorIs(t, errorOf(seats.Take(over, "t", 3, nothing)), context.Canceled)
 }
+
+func TestABorrowerLeavesRoomForItsResultAndForOtherTenants(t *testing.T) {
+	m := budget.NewMemory(64<<20, nil)
+	greedy := m.Lease("greedy")
+	n, giveBack, err := greedy.Borrow(4<<20, 1<<40)
+	require.NoError(t, err)
+	require.EqualValues(t, 24<<20, n)
+	require.NoError(t, greedy.Grow(8<<20))
+
+	other := m.Lease("other")
+	n, _, err = other.Borrow(4<<20, 1<<40)
+	require.NoError(t, err)
+	require.EqualValues(t, 12<<20, n)
+	other.Release()
+
+	giveBack()
+	require.EqualValues(t, 8<<20, m.Used())
+	_, _, err = greedy.Borrow(20<<20, 1<<40)
+	require.ErrorIs(t, err, budget.ErrExceeded)
+	require.False(t, greedy.Crowded(), "it would not fit on an idle node either")
+}

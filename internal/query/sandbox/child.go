@@ -54,7 +54,7 @@ func start(memory int64, account func(int64)) (*child, error) {
 		Path: executable(),
 		Args: []string{os.Args[0], childFlag, strconv.FormatInt(memory, 10)},
 		// The child sees none of the node's secrets. With cgo, the C library would otherwise reserve 64 MiB for each thread.
-		Env:   []string{"GOMAXPROCS=2", "GOTRACEBACK=none", "MALLOC_ARENA_MAX=1"},
+		Env:   []string{"GOMAXPROCS=2", "GOTRACEBACK=none", "GODEBUG=gcstoptheworld=2", "MALLOC_ARENA_MAX=1"},
 		Stdin: theirs[0], Stdout: theirs[1], Stderr: theirs[2], ExtraFiles: theirs[3:],
 		// In a group of its own, the child does not get the Ctrl-C that asks the node to stop cleanly.
 		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},

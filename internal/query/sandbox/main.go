@@ -35,7 +35,7 @@ func Main(serve func(*Conn) error) {
 		fmt.Fprintln(os.Stderr, "cannot limit memory:", err)
 		os.Exit(exitUnconfined)
 	}
-	collectBefore(memory)
+	paceCollector(memory)
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, 0, niceness) // It fails if the node's own priority is lower still.
 
 	conn := newConn(os.Stdin, os.Stdout)
@@ -53,10 +53,13 @@ func exitWithParent() {
 	os.Exit(1)
 }
 
-// collectBefore has the garbage collector run when most of so many more bytes are in use, so that garbage is not what reaches the limit.
-func collectBefore(memory int64) {
-	used := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(used)
-	debug.SetMemoryLimit(int64(used[0].Value.Uint64()-used[1].Value.Uint64()) + memory/4*3)
-	debug.SetGCPercent(100)
+// paceCollector has garbage collected before it fills a quarter of the limit. The child's collector stops the world, so
+// that holds however busy the machine is. Go's own soft limit would collect without pause as the heap neared it.
+func paceCollector(memory int64) {
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	// The percentage applies to the ballast too.
+	fullest := int64(heap[0].Value.Uint64()) + memory
+	debug.SetGCPercent(int(max(1, 100*(memory/4)/fullest)))
+	runtime.GC()
 }

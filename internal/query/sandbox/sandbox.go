@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A child's heap never outgrows the limit that it was started with. This
-//     holds on Linux; elsewhere the limit only steers the garbage collector.
+//     holds on Linux; elsewhere the limit only paces the garbage collector.
 //   - When Run returns, its child is either idle or gone, along with its memory.
 //   - A child exits when its parent does, however that happens.
 //   - An idle child costs the parent no goroutine.
@@ -22,7 +22,7 @@ import (
 
 const (
 	// overhead is what a child has resident before it is given work, apart from the program's text, which it shares.
-	overhead = 10 << 20
+	overhead = 8 << 20
 	// idleTimeout is how long a child is kept without work.
 	idleTimeout = time.Minute
 )
