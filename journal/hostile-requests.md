@@ -8,7 +8,7 @@ So whatever can be much larger in memory than on the wire is measured first, by 
 | Input | What it did | The check |
 |---|---|---|
 | `up+up+...` | The parser's time is quadratic in the depth: 172 s. A limit on depth after parsing was too late. | Terms are counted in the text. |
-| `vector(1)[1y:1ms]` | The engine allocates for each step before it counts samples. | A limit on the steps of subqueries |
+| `vector(1)[1y:1ms]` | The engine allocates for each step before it counts samples. | A limit on the steps of subqueries, since replaced by [a sandbox](sandbox.md) |
 | A regular expression such as `[ab]{1000}` | Compiling writes every repetition out. | Its size is worked out from its syntax tree. |
 | 1 MiB of empty OTLP points | 117 MiB in the generated types | [It is walked in place.](other-formats.md) |
 | A template with a loop | A core for hours | It can't be weighed, so [it is metered](bounded-templates.md). |

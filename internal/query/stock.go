@@ -39,7 +39,7 @@ type sandboxes struct {
 }
 
 func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
-	s := &sandboxes{reusedMemory: min(reusedSandboxMemory, memory.Most()/8)}
+	s := &sandboxes{reusedMemory: min(reusedSandboxMemory, max(sandbox.MinMemory, memory.Most()/8))}
 	s.perTenant = max(1, min(max(2, cfg.Machine.Cores()/2), int(memory.Most()/s.reusedMemory/4)))
 	s.Pool = sandbox.NewPool(sandbox.Config{ReusedMemory: s.reusedMemory, MaxIdle: s.perTenant, Account: cfg.AccountChildren})
 	return s

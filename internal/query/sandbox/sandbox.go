@@ -21,6 +21,8 @@ import (
 )
 
 const (
+	// MinMemory is the lowest limit that a child can be given, since Go's heap grows by 4 MiB at a time.
+	MinMemory = 5 << 20
 	// overhead is what a child has resident before it is given work, apart from the program's text, which it shares.
 	overhead = 8 << 20
 	// idleTimeout is how long a child is kept without work.

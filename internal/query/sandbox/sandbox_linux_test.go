@@ -165,3 +165,12 @@ func BenchmarkRun(b *testing.B) {
 		})
 	}
 }
+
+// The runtime starts its heap at a random place in an arena.
+func TestTheSmallestChildWorksWhereverItsHeapBegins(t *testing.T) {
+	p := newTestPool(t)
+	for range 20 {
+		_, err := p.ask(t.Context(), Limits{Memory: MinMemory}, "churn", 2000, 4096)
+		require.NoError(t, err)
+	}
+}
