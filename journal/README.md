@@ -72,6 +72,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What if a rule finds no room?](rules-short-of-room.md) | It starts again in a reserve, one at a time | Blaming it (before 57b5710); retrying for ever |
 | [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
 | [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
+| [And a tenant's rules, all together?](rule-limits.md) | Measure what each parsed rule holds, and add it up in the catalog | Counting rules or text; always storing `ALERTS` |
 
 ## Running a cluster
 

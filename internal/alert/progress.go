@@ -3,7 +3,6 @@ package alert
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -39,8 +38,10 @@ type progress struct {
 }
 
 type ruleProgress struct {
-	Error  string      `json:"error,omitempty"`
-	Alerts []wireAlert `json:"alerts,omitempty"`
+	Error   string      `json:"error,omitempty"`
+	Alerts  []wireAlert `json:"alerts,omitempty"`
+	Omitted int         `json:"omitted,omitempty"`
+	Firing  bool        `json:"firing,omitempty"`
 }
 
 // A wireAlert carries the bits of its value, since JSON has no NaN.
@@ -66,35 +67,19 @@ func (s *Scheduler) localProgress(home series.Partition, id uint64) (progress, b
 	if r == nil {
 		return progress{}, false
 	}
-	return progressOf(id, r.Rules().Group(id), false), true
+	return progressOf(id, r.Rules().Group(id)), true
 }
 
-func progressOf(id uint64, g *rulestate.Group, withRules bool) progress {
+func progressOf(id uint64, g *rulestate.Group) progress {
 	if g == nil {
 		return progress{ID: id}
 	}
-	p := progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay}
-	if !withRules {
-		return p
-	}
-	p.Rules = map[rulestate.RuleKey]ruleProgress{}
-	for _, r := range g.Rules {
-		if r.Error == "" && len(r.Alerts) == 0 {
-			continue
-		}
-		rp := ruleProgress{Error: r.Error}
-		for _, key := range slices.Sorted(maps.Keys(r.Alerts)) {
-			a := wireAlert{Alert: r.Alerts[key], Value: math.Float64bits(r.Alerts[key].Value)}
-			a.Alert.Value = 0
-			rp.Alerts = append(rp.Alerts, a)
-		}
-		p.Rules[r.Key] = rp
-	}
-	return p
+	return progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay}
 }
 
 func (s *Scheduler) serveProgress(_ context.Context, _ peer.ID, request progressRequest) (answer []progress, _ error) {
 	held := *s.held.Load()
+	var groups []*rulestate.Group
 	for home, ids := range request.Groups {
 		r := held[home]
 		if r == nil {
@@ -102,11 +87,20 @@ func (s *Scheduler) serveProgress(_ context.Context, _ peer.ID, request progress
 		}
 		leading := r.Status().Leading
 		for _, id := range ids {
-			p := progressOf(id, r.Rules().Group(id), request.Rules)
-			if p.Leading = leading; leading {
+			g := r.Rules().Group(id)
+			p := progressOf(id, g)
+			p.Leading = leading
+			if leading {
 				p.Note = s.noteOf(id)
 			}
 			answer = append(answer, p)
+			groups = append(groups, g)
+		}
+	}
+	if request.Rules {
+		quota := listingQuota(groups)
+		for i, g := range groups {
+			answer[i].Rules = listRules(g, quota)
 		}
 	}
 	return answer, nil

@@ -41,3 +41,32 @@ func TestRulesThatRunAwayStayWithinTheLimitAndLeaveRoomForAPage(t *testing.T) {
 		})
 	}
 }
+
+func TestAStatusListsOnlyAsManyAlertsAsFitAndCountsTheRest(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		const hosts = 400
+		for host := range hosts {
+			w.send(fmt.Sprintf(`load{host="%d"} 0-60=1`, host))
+		}
+		large := "{alert: Large, expr: load, annotations: {a: " + strings.Repeat("x", 15_000) + "}}"
+		w.load("{name: a, interval: 20s, rules: ["+large+"]}", 0)
+		w.load("{name: b, interval: 20s, rules: ["+large+", {alert: Small, expr: load}]}", 1)
+		w.runTo(40)
+
+		size, whole := 0, 0
+		for _, g := range w.nodes[0].scheduler.Status(t.Context(), w.RuleGroups(w.tenant.ID)) {
+			for _, r := range g.Rules {
+				require.Equal(t, hosts, len(r.Alerts)+r.Omitted)
+				for _, a := range r.Alerts {
+					size += len(a.Annotations)
+				}
+				if r.Omitted == 0 {
+					whole++
+				}
+			}
+		}
+		require.InDelta(t, maxListedBytes, size, maxListedBytes/10)
+		require.Equal(t, 1, whole, "the small rule is listed whole")
+	})
+}

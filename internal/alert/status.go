@@ -39,6 +39,10 @@ type GroupStatus struct {
 type RuleStatus struct {
 	Error  string
 	Alerts []rulestate.Alert
+	// Omitted counts the alerts beyond those, for which the answer had no room.
+	Omitted int
+	// Firing is set if any of them all fires.
+	Firing bool
 }
 
 // Status reports on some of a tenant's groups, wherever they are evaluated.
@@ -107,7 +111,7 @@ func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait
 func ruleStatuses(p progress) map[rulestate.RuleKey]RuleStatus {
 	rules := make(map[rulestate.RuleKey]RuleStatus, len(p.Rules))
 	for key, r := range p.Rules {
-		status := RuleStatus{Error: r.Error}
+		status := RuleStatus{Error: r.Error, Omitted: r.Omitted, Firing: r.Firing}
 		for _, a := range r.Alerts {
 			a.Alert.Value = math.Float64frombits(a.Value)
 			status.Alerts = append(status.Alerts, a.Alert)

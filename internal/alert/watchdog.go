@@ -84,7 +84,7 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 	for home, r := range *w.held.Load() {
 		leading := r.Status().Leading
 		for _, source := range w.cfg.Catalog.RuleGroupsAt(home) {
-			age := behind(source, progressOf(source.Created, r.Rules().Group(source.Created), false), now)
+			age := behind(source, progressOf(source.Created, r.Rules().Group(source.Created)), now)
 			if age > tooLong {
 				t, ok := w.cfg.Catalog.Tenant(source.Tenant)
 				suspects[source.Tenant] = suspects[source.Tenant] || ok && age > tooLong+t.Settings.Lateness()

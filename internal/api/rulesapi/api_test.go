@@ -31,8 +31,9 @@ import (
 // A fake is one tenant's catalog. The first rule of each group fires and the
 // others fail, except in the namespace "lost", of which nothing is known.
 type fake struct {
-	groups []*catalog.RuleGroup
-	err    error
+	groups  []*catalog.RuleGroup
+	err     error
+	omitted int
 }
 
 func (f *fake) Sync(context.Context) error             { return f.err }
@@ -64,7 +65,7 @@ func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses 
 			for _, r := range g.Rules {
 				status.Rules[r.Key] = alert.RuleStatus{Error: "many-to-many"}
 			}
-			status.Rules[g.Rules[0].Key] = alert.RuleStatus{Alerts: []rulestate.Alert{
+			status.Rules[g.Rules[0].Key] = alert.RuleStatus{Firing: true, Omitted: f.omitted, Alerts: []rulestate.Alert{
 				{Labels: series.FromStrings("alertname", g.Rules[0].Name), Value: math.NaN(), ActiveAt: 30_000, FiredAt: 60_000},
 			}}
 		}
@@ -173,4 +174,13 @@ func TestAFloodOfGroupsWaitsUnreadAndHoldsUpNoOtherTenant(t *testing.T) {
 		require.Empty(t, statuses)
 		require.Equal(t, http.StatusServiceUnavailable, <-statuses)
 	})
+}
+
+func TestAListThatLacksAlertsSaysSo(t *testing.T) {
+	f := &fake{omitted: 7}
+	serve(f, "POST", "/prometheus/config/v1/rules/ns", "{name: g, rules: [{alert: A, expr: up}]}")
+	for _, path := range []string{"/api/v1/alerts", "/api/v1/rules"} {
+		require.Contains(t, serve(f, "GET", path, "").Body.String(), "incomplete: 7 alerts", path)
+	}
+	require.Contains(t, serve(f, "GET", "/api/v1/rules?exclude_alerts=true", "").Body.String(), `"complete":true`)
 }

@@ -85,7 +85,7 @@ func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 		}
 	}
 	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
-	a.answer(w, r, tenant, statuses, current, func() {
+	a.answer(w, r, tenant, statuses, warningsAbout(statuses, current, true), func() {
 		list := jsonList{w: w}
 		fmt.Fprint(w, `"alerts":[`)
 		for _, alert := range alerts {
@@ -107,7 +107,7 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 	all, current := a.groups(r, tenant)
 	sources, next := a.page(r.Context(), all, f)
 	statuses := a.reporter.Status(r.Context(), sources)
-	a.answer(w, r, tenant, statuses, current, func() {
+	a.answer(w, r, tenant, statuses, warningsAbout(statuses, current, !f.excludeAlerts), func() {
 		if next != nil {
 			fmt.Fprintf(w, `"groupNextToken":%q,`, base64.RawURLEncoding.EncodeToString([]byte(position(next))))
 		}
@@ -168,12 +168,9 @@ func writeJSON(w io.Writer, v any) {
 	}
 }
 
-// answer writes Prometheus's envelope around the fields that writeData writes. It marks them
-// as incomplete if the list of groups may not be current, or the state of one is unknown.
-func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statuses []alert.GroupStatus, current bool, writeData func()) {
-	missing := unknownPartitions(statuses)
-	var warnings []string
-	if len(missing) > 0 {
+// warningsAbout says in what ways an answer is incomplete. current tells whether its list of groups is sure to be up to date.
+func warningsAbout(statuses []alert.GroupStatus, current, listsAlerts bool) (warnings []string) {
+	if missing := unknownPartitions(statuses); len(missing) > 0 {
 		warnings = append(warnings,
 			fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing))
 	}
@@ -181,6 +178,21 @@ func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statu
 		warnings = append(warnings,
 			"incomplete: the catalog cannot be reached, so the latest changes to the rules may be missing")
 	}
+	omitted := 0
+	for _, g := range statuses {
+		for _, r := range g.Rules {
+			omitted += r.Omitted
+		}
+	}
+	if listsAlerts && omitted > 0 {
+		warnings = append(warnings, fmt.Sprintf(
+			"incomplete: %d alerts of the rules with the most are not listed, as the answer would be too large; ask /api/v1/rules for one rule_group[]", omitted))
+	}
+	return warnings
+}
+
+// answer writes Prometheus's envelope around the fields that writeData writes.
+func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statuses []alert.GroupStatus, warnings []string, writeData func()) {
 	switch partial, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("partial_response"), "true")); {
 	case err != nil:
 		rest.Fail(w, http.StatusBadRequest, "partial_response must be true or false")
@@ -191,7 +203,7 @@ func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statu
 	}
 
 	coverage := map[string]any{
-		"complete": warnings == nil, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": missing,
+		"complete": warnings == nil, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": unknownPartitions(statuses),
 	}
 	w.Header().Set("Content-Type", "application/json")
 	fmt.Fprint(w, `{"data":{`)
@@ -238,7 +250,7 @@ func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) group
 		}
 		if !r.Recording {
 			j.Type, j.alertingJSON = "alerting", &alertingJSON{
-				State: ruleState(state.Alerts, status.Known), Duration: r.For.Seconds(),
+				State: ruleState(state, status.Known), Duration: r.For.Seconds(),
 				KeepFiringFor: r.KeepFiringFor.Seconds(), Annotations: r.Annotations,
 			}
 			if !excludeAlerts {
@@ -250,13 +262,13 @@ func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) group
 	return out
 }
 
-func ruleState(alerts []rulestate.Alert, known bool) string {
+func ruleState(state alert.RuleStatus, known bool) string {
 	switch {
 	case !known:
 		return "unknown"
-	case slices.ContainsFunc(alerts, rulestate.Alert.Firing):
+	case state.Firing:
 		return "firing"
-	case len(alerts) > 0:
+	case len(state.Alerts)+state.Omitted > 0:
 		return "pending"
 	default:
 		return "inactive"
