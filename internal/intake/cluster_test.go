@@ -323,4 +323,4 @@ func (c *cluster) holds(id string) string {
 // unread is a glossary that nobody looks into.
 type unread struct{}
 
-func (unread) Note(string, []series.Description) {}
+func (unread) Note(_ string, all []series.Description) int { return len(all) }

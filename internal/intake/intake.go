@@ -50,7 +50,8 @@ type Written struct {
 
 // Glossary takes the metadata that requests carry, and copies what it keeps.
 type Glossary interface {
-	Note(tenant string, all []series.Description)
+	// Note returns how many were new to it.
+	Note(tenant string, all []series.Description) int
 }
 
 // An Intake takes the writes of senders.
@@ -74,6 +75,8 @@ type request struct {
 	Request
 	tenant *tenant.Tenant
 	watch  heartbeat.Request
+	// newMetadata counts its descriptions that will go into a log. Each is charged as a point.
+	newMetadata int
 }
 
 // Accept stores a request's valid points. With a nil error they are all there,
@@ -182,11 +185,13 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	b := &j.batch
+	if cost := b.Cost() + r.newMetadata; cost > 0 {
+		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {
+			return Written{}, refusal
+		}
+	}
 	if len(b.Series) == 0 {
 		return Written{}, b.Invalid()
-	}
-	if refusal := in.limiter.Points(r.tenant, b.Series, b.Points+b.Histograms, r.Backfill); refusal != nil {
-		return Written{}, refusal
 	}
 	err = in.store(ctx, j, r)
 	if refusal, ok := errors.AsType[*admit.Refusal](err); err != nil && !(ok && refusal.Final) {
@@ -246,7 +251,7 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 		return err
 	}
 	if described := j.batch.Descriptions; len(described) > 0 {
-		in.glossary.Note(r.Tenant, described)
+		r.newMetadata = in.glossary.Note(r.Tenant, described)
 	}
 	// Sorting and encoding take about as much again as the batch.
 	return j.resize(requestOverhead + 2*j.batch.Size())

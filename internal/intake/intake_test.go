@@ -3,6 +3,7 @@ package intake_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
@@ -302,5 +304,47 @@ func TestASeriesThatMovedStaysOnItsOldRollUntilTheWideningIsSettled(t *testing.T
 		send()
 		require.Equal(t, 90, onRolls(9))
 		require.Len(t, c.stored("team"), 90)
+	})
+}
+
+func TestWhatIsLargeIsChargedByItsSize(t *testing.T) {
+	for name, enlarge := range map[string]func(*prompb.TimeSeries){
+		"a histogram": func(s *prompb.TimeSeries) {
+			s.Histograms = []prompb.Histogram{{
+				Timestamp: s.Samples[0].Timestamp + 1, PositiveSpans: []prompb.BucketSpan{{Length: 5000}}, PositiveDeltas: make([]int64, 5000),
+			}}
+		},
+		"labels": func(s *prompb.TimeSeries) {
+			for _, name := range []string{"a", "b", "c"} {
+				s.Labels = append(s.Labels, prompb.Label{Name: name, Value: strings.Repeat("x", 4000)})
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
+				large := hosts("large", 0, 1, time.Now(), 1)
+				enlarge(&large[0])
+				c.post("team", large).is(t, 204, "")
+				c.post("team", large).is(t, 503, "max_points_per_second")
+			})
+		})
+	}
+}
+
+func TestNewMetadataIsCharged(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
+		var described prompb.WriteRequest
+		for i := range 200 {
+			described.Metadata = append(described.Metadata, prompb.MetricMetadata{MetricFamilyName: fmt.Sprint("m", i), Help: "Something."})
+		}
+		body, err := described.Marshal()
+		require.NoError(t, err)
+		send := func() response {
+			return c.do("team", httptest.NewRequest("POST", "/api/v1/write", bytes.NewReader(snappy.Encode(nil, body))))
+		}
+		send().is(t, 204, "")
+		send().is(t, 503, "max_points_per_second")
 	})
 }

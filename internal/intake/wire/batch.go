@@ -23,8 +23,6 @@ import (
 	"unicode/utf8"
 	"unsafe"
 
-	"github.com/prometheus/prometheus/model/histogram"
-
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/series"
 )
@@ -139,6 +137,21 @@ func (b *Batch) Size() int {
 		len(b.histograms)*int(unsafe.Sizeof(series.Histogram{}))
 }
 
+// Cost is what b counts for against a limit on points. A float is one point. So is every
+// bytesPerPoint of a histogram, and of a series' labels beyond what is usual.
+func (b *Batch) Cost() int {
+	const bytesPerPoint, usualLabelBytes = 16, 4 << 10
+	cost := b.Points
+	for i := range b.Series {
+		s := &b.Series[i]
+		cost += max(0, len(s.Labels)-usualLabelBytes) / bytesPerPoint
+		for _, h := range s.Histograms {
+			cost += max(1, len(h.Data)/bytesPerPoint)
+		}
+	}
+	return cost
+}
+
 // Invalid names the first bad series and says what was wrong with it, or is nil if all were good.
 func (b *Batch) Invalid() error {
 	switch b.bad {
@@ -165,6 +178,9 @@ func (b *Batch) Point(t int64, v float64) {
 		b.outOfBounds(t)
 		return
 	}
+	if len(b.points) == cap(b.points) && !b.fits(0) {
+		return
+	}
 	b.points = append(codec.Double(b.points, 1), series.Point{T: t, V: v})
 }
 
@@ -185,26 +201,6 @@ func (b *Batch) Describe(d series.Description) {
 		}
 		b.Descriptions = append(b.Descriptions, d)
 	}
-}
-
-// Histogram adds a copy of a native histogram to the open series, unless it is invalid.
-// One that is finer than Prometheus allows has its buckets merged first.
-func (b *Batch) Histogram(t int64, h *histogram.FloatHistogram) {
-	if t < b.rules.MinT || t > b.rules.MaxT {
-		b.outOfBounds(t)
-		return
-	}
-	var err error
-	if histogram.IsExponentialSchemaReserved(h.Schema) && h.Schema > histogram.ExponentialSchemaMax {
-		err = h.ReduceResolution(histogram.ExponentialSchemaMax)
-	}
-	if err = cmp.Or(err, h.Validate()); err != nil {
-		b.Flaw("the histogram at %s is invalid: %v", stamp(t), err)
-		return
-	}
-	start := len(b.data)
-	b.data = series.AppendHistogram(b.data, h)
-	b.histograms = append(b.histograms, series.Histogram{T: t, Data: slices.Clip(b.data[start:])})
 }
 
 // Flaw reports something in the open series that is left out. Its other points are kept.

@@ -23,11 +23,14 @@ const (
 	// These bound what a format that repeats labels by reference can expand to.
 	maxBatchBytes = 128 << 20
 	maxPairs      = 1 << 16
-	// A decoded histogram takes several times its message's size.
-	maxHistogramBytes = 1 << 20
+	// maxBuckets bounds a native histogram's buckets, its spans and its custom bounds. At the finest schema it spans 11 orders of magnitude.
+	maxBuckets = 10_000
+	// maxHistogramBytes is checked first, because a decoded histogram takes several times its message's size.
+	maxHistogramBytes = 256 << 10
 
 	// The densest snappy element copies 64 bytes with 3.
 	maxSnappyRatio = 22
+	maxZstdBlock   = 128 << 10
 )
 
 // ErrInterrupted is wrapped by errors that are the connection's fault, not the request's.
@@ -150,7 +153,7 @@ func (f *Inflater) Plain(body *Body, e Encoding, room Room) (plain []byte, err e
 	case Gzip:
 		err = f.gunzip()
 	case Zstd:
-		err = f.unzstd()
+		err = f.unzstd(body)
 	}
 	if err != nil {
 		name := [...]string{Snappy: "snappy (block format)", Gzip: "gzip", Zstd: "zstd"}[e]
@@ -182,19 +185,31 @@ func (f *Inflater) gunzip() error {
 	return f.readAll(f.gzip)
 }
 
-func (f *Inflater) unzstd() (err error) {
+// unzstd decodes into the buffer, and starts again with twice the room if that is too small.
+// A streaming decoder would allocate whatever window the frame announces, however little follows.
+func (f *Inflater) unzstd(body *Body) (err error) {
 	if f.zstd == nil {
-		if f.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBodyBytes)); err != nil {
+		f.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBodyBytes), zstd.WithDecodeAllCapLimit(true))
+		if err != nil {
 			return err
 		}
 	}
-	if err = f.zstd.Reset(&f.source); err == nil {
-		err = f.readAll(f.zstd)
+	for size := max(body.Expected(Zstd), 8<<10); ; size = min(2*size, MaxBodyBytes) {
+		if err := f.grow(size); err != nil {
+			return err
+		}
+		plain, err := f.zstd.DecodeAll(body.bytes, f.bytes[:0:size])
+		switch {
+		case err == nil:
+			f.bytes = append(f.bytes, plain...) // It is normally there already.
+			return nil
+		// The library also reports a block that does not fit as a damaged one.
+		case !errors.Is(err, zstd.ErrDecoderSizeExceeded) && len(plain)+maxZstdBlock < size:
+			return err
+		case size == MaxBodyBytes:
+			return f.grow(MaxBodyBytes + 1)
+		}
 	}
-	if errors.Is(err, zstd.ErrDecoderSizeExceeded) {
-		return f.grow(MaxBodyBytes + 1)
-	}
-	return err
 }
 
 // CheckLength refuses a body of so many bytes if it is too large.

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"runtime"
+	"strings"
 	"testing"
 	"testing/iotest"
 
@@ -112,4 +115,30 @@ func FuzzBody(f *testing.F) {
 		plain, _ := b.read(bytes.NewReader(packed), Encoding(e%4), roomFor(most, ErrTooLarge))
 		require.LessOrEqual(t, len(plain), most)
 	})
+}
+
+func TestAnAnnouncedZstdWindowAllocatesNothing(t *testing.T) {
+	// The frame announces a window of 32 MiB, and has one raw block of one byte.
+	frame := []byte{0x28, 0xb5, 0x2f, 0xfd, 0, 15 << 3, 1<<3 | 1, 0, 0, 'x'}
+	var b reader
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	plain, err := b.read(bytes.NewReader(frame), Zstd, anyRoom)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Equal(t, "x", string(plain))
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1<<20))
+}
+
+func TestZstdOfUnknownSizeIsReadWhole(t *testing.T) {
+	var text []byte
+	for i := 0; len(text) < 3<<20; i++ {
+		text = fmt.Appendf(text, "cpu.load,host=web-%d,region=%s value=1\n", i%977, strings.Repeat("x", i%300))
+	}
+	var b reader
+	for size := 1; size < len(text); size += size/3 + 1 {
+		plain, err := b.read(bytes.NewReader(compress(t, Zstd, text[:size])), Zstd, anyRoom)
+		require.NoError(t, err, size)
+		require.True(t, bytes.Equal(text[:size], plain), size)
+	}
 }

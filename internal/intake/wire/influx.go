@@ -7,6 +7,7 @@ import (
 
 	"github.com/influxdata/line-protocol/v2/lineprotocol"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/series"
 )
 
@@ -58,7 +59,7 @@ type field struct {
 func (l *line) keep(parts ...[]byte) []byte {
 	start := len(l.text)
 	for _, part := range parts {
-		l.text = append(l.text, part...)
+		l.text = append(codec.Double(l.text, len(part)), part...)
 	}
 	return l.text[start:]
 }
@@ -88,11 +89,12 @@ func (l *line) read(in *lineprotocol.Decoder, b *Batch) error {
 		} else if name == nil {
 			break
 		}
+		// The slices double as they grow.
 		const fieldBytes = 40
-		if !b.fits(len(l.text) + len(measurement) + fieldBytes*len(l.fields)) {
+		if !b.fits(2 * (len(l.text) + len(measurement) + fieldBytes*len(l.fields))) {
 			return b.err
 		}
-		l.fields = append(l.fields, field{l.keep(measurement, []byte("_"), name), number(value), value.Kind() == lineprotocol.String})
+		l.fields = append(codec.Double(l.fields, 1), field{l.keep(measurement, []byte("_"), name), number(value), value.Kind() == lineprotocol.String})
 	}
 	digits, err := in.TimeBytes()
 	if err != nil {

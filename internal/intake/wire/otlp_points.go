@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -94,14 +95,15 @@ func (d *otlpDecoder) numberPoint(message []byte) error {
 
 // totals are the count and sum, which histograms and summaries keep in the same fields.
 type totals struct {
-	count, sum float64
-	summed     bool
+	count  uint64
+	sum    float64
+	summed bool
 }
 
 func (t *totals) read(f fields) {
 	switch f.tag {
 	case 4<<3 | wireFixed64:
-		t.count = float64(f.number)
+		t.count = f.number
 	case 5<<3 | wireFixed64:
 		t.sum, t.summed = math.Float64frombits(f.number), true
 	}
@@ -111,7 +113,7 @@ func (t *totals) read(f fields) {
 func (d *otlpDecoder) oversized(message []byte) bool {
 	if len(message) > maxHistogramBytes {
 		d.point.reset()
-		d.refuse("it has a histogram of over 1 MiB")
+		d.refuse(fmt.Sprintf("it has a histogram of %d bytes, and the limit is %d", len(message), maxHistogramBytes))
 	}
 	return len(message) > maxHistogramBytes
 }
@@ -144,8 +146,8 @@ func (d *otlpDecoder) histogramPoint(message []byte) error {
 			d.float("_bucket", le, bound, below)
 		}
 	}
-	d.float("_bucket", le, math.Inf(1), total.count)
-	d.float("_count", nil, 0, total.count)
+	d.float("_bucket", le, math.Inf(1), float64(total.count))
+	d.float("_count", nil, 0, float64(total.count))
 	if total.summed || d.stale {
 		d.float("_sum", nil, 0, total.sum)
 	}
@@ -172,7 +174,7 @@ func (d *otlpDecoder) summaryPoint(message []byte) error {
 		total.read(f)
 		return nil
 	})
-	d.float("_count", nil, 0, total.count)
+	d.float("_count", nil, 0, float64(total.count))
 	d.float("_sum", nil, 0, total.sum)
 	label := []byte("quantile")
 	return cmp.Or(err, each(message, 6, func(quantile []byte) error {
@@ -195,14 +197,14 @@ func (d *otlpDecoder) exponentialPoint(message []byte) error {
 	if d.oversized(message) {
 		return d.b.err
 	}
-	var h histogram.FloatHistogram
+	var h histogram.Histogram
 	var total totals
 	err := d.readPoint(message, pointLayout{attributes: 1, flags: 10, exemplars: 11}, func(f fields) (err error) {
 		switch total.read(f); f.tag {
 		case 6<<3 | wireVarint:
 			h.Schema = unzigzag(f.number)
 		case 7<<3 | wireFixed64:
-			h.ZeroCount = float64(f.number)
+			h.ZeroCount = f.number
 		case 8<<3 | wireBytes:
 			h.PositiveSpans, h.PositiveBuckets, err = exponentialBuckets(f.bytes)
 		case 9<<3 | wireBytes:
@@ -212,39 +214,46 @@ func (d *otlpDecoder) exponentialPoint(message []byte) error {
 		}
 		return err
 	})
-	if h.Count, h.Sum = total.count, total.sum; d.stale {
-		h = histogram.FloatHistogram{Sum: math.Float64frombits(value.StaleNaN)}
+	h.Count, h.Sum = total.count, total.sum
+	if d.stale {
+		h = histogram.Histogram{Sum: math.Float64frombits(value.StaleNaN)}
 	}
 	switch {
 	case err != nil:
 	case h.Schema < histogram.ExponentialSchemaMin || h.Schema > histogram.ExponentialSchemaMaxReserved:
 		d.refuse("its exponential histogram has a scale below -4 or above 52")
 	case d.open(""):
-		d.b.Histogram(d.t, h.Compact(2))
+		if d.b.checkIntegers(d.t, h) {
+			d.b.Histogram(d.t, h.ToFloat(nil).Compact(2))
+		}
 		d.b.End()
 	}
 	return err
 }
 
-func exponentialBuckets(message []byte) ([]histogram.Span, []float64, error) {
+// exponentialBuckets returns each count as its difference from the one before, as Prometheus keeps them.
+func exponentialBuckets(message []byte) ([]histogram.Span, []int64, error) {
 	var offset int32
-	var counts []float64
+	var counts []int64
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
 		case 1<<3 | wireVarint:
 			offset = unzigzag(f.number)
 		case 2<<3 | wireVarint:
-			counts = append(counts, float64(f.number))
+			counts = append(counts, int64(f.number))
 		case 2<<3 | wireBytes:
 			for packed := f.bytes; len(packed) > 0; {
 				count, n := binary.Uvarint(packed)
 				if n <= 0 {
 					return nil, nil, errProtobuf
 				}
-				counts, packed = append(counts, float64(count)), packed[n:]
+				counts, packed = append(counts, int64(count)), packed[n:]
 			}
 		}
+	}
+	for i := len(counts) - 1; i > 0; i-- {
+		counts[i] -= counts[i-1]
 	}
 	// OTLP numbers a bucket by its lower bound, and Prometheus by its upper one.
 	return []histogram.Span{{Offset: offset + 1, Length: uint32(len(counts))}}, counts, f.err

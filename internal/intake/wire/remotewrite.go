@@ -128,7 +128,9 @@ func nativeHistogram(message []byte, b *Batch) error {
 	if err := sent.Unmarshal(message); err != nil {
 		return fmt.Errorf("%w: histogram: %w", errProtobuf, err)
 	}
-	b.Histogram(sent.Timestamp, sent.ToFloatHistogram())
+	if sent.IsFloatHistogram() || b.checkIntegers(sent.Timestamp, *sent.ToIntHistogram()) {
+		b.Histogram(sent.Timestamp, sent.ToFloatHistogram())
+	}
 	return nil
 }
 

@@ -100,8 +100,8 @@ func (c *Clerk) fingerprint(tenant uint64, d series.Description) uint64 {
 	return sum
 }
 
-// Note copies the descriptions that are news, to be filed soon. It never waits, and allocates nothing if none is.
-func (c *Clerk) Note(tenant string, all []series.Description) {
+// Note copies the descriptions that are news, to be filed soon, and counts them. It never waits, and allocates nothing if none is.
+func (c *Clerk) Note(tenant string, all []series.Description) (added int) {
 	owner := maphash.String(c.seed, tenant)
 	c.mu.RLock()
 	first := slices.IndexFunc(all, func(d series.Description) bool {
@@ -110,7 +110,7 @@ func (c *Clerk) Note(tenant string, all []series.Description) {
 	})
 	c.mu.RUnlock()
 	if first < 0 {
-		return
+		return 0
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -130,12 +130,14 @@ func (c *Clerk) Note(tenant string, all []series.Description) {
 			clear(c.noted)
 		}
 		c.noted[key] = struct{}{}
+		added++
 		p.descriptions, p.bytes, c.waitingBytes = append(p.descriptions, clone(d)), p.bytes+size(d), c.waitingBytes+size(d)
 	}
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
+	return added
 }
 
 // Run files what is noted until ctx ends.
