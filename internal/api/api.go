@@ -1,7 +1,7 @@
 // Package api is the front door of a node: it works out who is calling, for
 // which tenant, and hands the request to one of the routes in the packages below.
 //
-// A request passes [Connections], which bounds how many are open; the [Door], which answers
+// A request passes package inbox, which bounds the connections; the [Door], which answers
 // health checks and holds all else until the node is assembled; and [Handler], which asks
 // package access. No route is served without that check.
 package api
@@ -63,6 +63,7 @@ func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {
 		}
 		tenant, denial := guard.Admit(r, route.Scope)
 		if denial == nil {
+			account(w, r, route.Scope, tenant)
 			route.Serve(w, r, tenant)
 			return
 		}
@@ -70,6 +71,22 @@ func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {
 			w.Header().Set("WWW-Authenticate", `Bearer realm="tidemark"`)
 		}
 		rest.Fail(w, denial.Status, "%s", denial.Reason)
+	}
+}
+
+// account says whose connection a request has come on.
+func account(w http.ResponseWriter, r *http.Request, scope rest.Scope, tenant string) {
+	// No tenant can have this name.
+	const administrators = "/admin"
+	switch scope {
+	case rest.Public:
+	case rest.Admin:
+		inbox.Identify(w, r, administrators)
+	case rest.Read:
+		inbox.ChargeBody(r.Context())
+		fallthrough
+	default:
+		inbox.Identify(w, r, tenant)
 	}
 }
 

@@ -24,20 +24,12 @@ type Service struct {
 // by itself, and all else through the node's Service, when there is one. The zero value is ready.
 type Door struct {
 	service atomic.Pointer[Service]
-	closing atomic.Bool
 }
 
 // Open lets requests through to s. With nil it makes them wait again.
 func (d *Door) Open(s *Service) { d.service.Store(s) }
 
-// GiveNotice makes each answer from now on the last on its connection. Closing
-// idle connections instead would fail the requests that are just setting out on them.
-func (d *Door) GiveNotice() { d.closing.Store(true) }
-
 func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if d.closing.Load() {
-		w.Header().Set("Connection", "close")
-	}
 	s := d.service.Load()
 	switch r.URL.Path {
 	case "/-/healthy", "/prometheus/-/healthy":

@@ -53,7 +53,7 @@ func (l *life) assemble() error {
 	l.assembleAlerts(marks, l.assembleQueries(store, marks, clerk), writer)
 	l.assembleUpkeep(marks)
 	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
-	l.guard.TurnedAway = l.missed
+	l.guard.TurnedAway = l.holdFor
 	l.routes = append(l.routes, l.guard.Routes()...)
 	l.guard.MayHaveForgotten = l.mayHaveForgotten
 	return nil

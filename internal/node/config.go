@@ -110,7 +110,7 @@ func (c Config) founders() int {
 }
 
 // listenForClients returns the port, and the listener to serve, which is the same unless there is TLS.
-func (c Config) listenForClients() (*inbox.Inbox, net.Listener, error) {
+func (c Config) listenForClients(limits inbox.Limits) (*inbox.Inbox, net.Listener, error) {
 	var secure *tls.Config
 	if c.TLSCert != "" {
 		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
@@ -119,7 +119,7 @@ func (c Config) listenForClients() (*inbox.Inbox, net.Listener, error) {
 		}
 		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
 	}
-	port, err := inbox.Listen(c.Listen)
+	port, err := inbox.Listen(c.Listen, limits)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}

@@ -126,7 +126,7 @@ func (l *life) leave(ctx context.Context) {
 		l.beacon.GiveNotice()
 	}
 	l.stopping.Store(true)
-	l.door.GiveNotice()
+	l.inbox.GiveNotice()
 	if len(l.catalog.Members()) > 1 {
 		within(noticePeriod, func(ctx context.Context) {
 			_ = l.host.Resign(ctx) // What is not handed over is taken over, a little later.

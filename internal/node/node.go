@@ -72,14 +72,17 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	port, listener, err := cfg.listenForClients()
-	if err != nil {
-		return err
-	}
-	p := &process{cfg: cfg, machine: newMachine(cfg.Data), memory: footprint.Within(cfg.MemoryBytes), inbox: port}
+	p := &process{cfg: cfg, machine: newMachine(cfg.Data), memory: footprint.Within(cfg.MemoryBytes)}
 	files := &disk.Counted{FS: p.machine.disk}
 	p.machine.disk = files
 	p.dir = datadir.Dir{FS: p.machine.disk}
+	port, listener, err := cfg.listenForClients(inbox.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
+	if err != nil {
+		return err
+	}
+	p.inbox = port
+	p.inbox.AcceptFailed = p.missed
+	p.inbox.Overflowed = p.overflowed
 	p.server = &http.Server{
 		Handler:           &p.door,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -90,8 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
 	inbox.Equip(p.server)
-	connections := api.ConnectionsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles, p.missed)
-	go func() { _ = connections.Serve(p.server, listener) }() // Returns only when closed.
+	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
 	defer p.server.Close()
 
 	for {

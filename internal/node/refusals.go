@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/intake/admit"
 	"github.com/harborlight/tidemark/internal/peer"
 	"github.com/harborlight/tidemark/internal/peer/canvass"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -21,6 +23,17 @@ func (p *process) missed(how string) {
 	if beacon := p.listening.Load(); beacon != nil {
 		beacon.Missed(how)
 	}
+}
+
+// holdFor holds the watermark of a tenant whose write was refused before it reached the intake.
+func (p *process) holdFor(id, sender, why string) {
+	if beacon := p.listening.Load(); beacon != nil && tenant.CheckID(id) == nil {
+		beacon.BeginStranger(id, sender).Refused(admit.Unavailable, why)
+	}
+}
+
+func (p *process) overflowed(id string) {
+	p.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
 // A refusal is a write that reached a node without the intake role.

@@ -41,6 +41,8 @@ type Network struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
+	handshakes handshakes
+
 	mu        sync.RWMutex
 	handlers  map[Method]Handler
 	receivers map[Method]func(from ID, body []byte)

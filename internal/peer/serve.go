@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"net"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -19,7 +18,8 @@ func (n *Network) accept() {
 	for {
 		conn, err := n.cfg.Listener.Accept()
 		if err == nil {
-			n.running.Go(func() { n.serve(conn) })
+			pending := n.handshakes.begin(n.ctx, conn)
+			n.running.Go(func() { n.serve(pending) })
 			continue
 		}
 		if !clock.Sleep(n.ctx, redialAfter) {
@@ -29,12 +29,14 @@ func (n *Network) accept() {
 	}
 }
 
-func (n *Network) serve(conn net.Conn) {
+func (n *Network) serve(pending *handshake) {
+	conn := pending.Conn
 	resendSoon(conn)
 	if n.tls != nil {
-		conn = tls.Server(conn, n.tls)
+		conn = tls.Server(pending, n.tls)
 	}
 	h, err := n.admit(conn)
+	n.handshakes.end(pending)
 	if err != nil {
 		n.cfg.Logger.Debug("turned a peer away", "address", conn.RemoteAddr(), "error", err)
 		_ = conn.Close()

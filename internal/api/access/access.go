@@ -8,6 +8,8 @@
 //   - Only the hash of a token is stored. It is random, so a fast hash is enough.
 //   - A token is called wrong only by a node whose catalog is current, because
 //     senders drop their data on a 401.
+//   - A token is signed, and names its tenant. So a node that has yet to learn of a token knows
+//     whose watermark to hold, and a made-up token holds nobody's. The signature grants nothing.
 package access
 
 import (
@@ -21,6 +23,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -28,14 +31,15 @@ import (
 )
 
 const (
-	// A token is prefix, its ID, an underscore and a secret.
+	// A token is prefix and then, joined by underscores, its ID, a secret, its tenant and a signature of all that.
 	prefix = "tm_"
-	// A write that waits for its token has no tenant to be held for, so heartbeats wait with it. This is too short to cost an intake its place.
+	// Heartbeats wait while a write's token is looked up, if it is signed. This is too short to cost an intake its place.
 	syncWithin = time.Second
 )
 
 // Catalog keeps the tokens.
 type Catalog interface {
+	Cluster() catalog.Cluster
 	Token(id string) (catalog.Token, bool)
 	Tokens() []catalog.Token
 	Sync(ctx context.Context) error
@@ -49,7 +53,7 @@ type Guard struct {
 	MayHaveForgotten func(id string) bool
 
 	// TurnedAway, if set, is told when a write must be sent again because its token could not be looked up.
-	TurnedAway func(how string)
+	TurnedAway func(tenant, sender, why string)
 
 	adminHash []byte
 	catalog   Catalog
@@ -84,14 +88,14 @@ func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 	if need == rest.Public {
 		return "", nil
 	}
+	named := r.Header.Get("X-Scope-OrgID")
 	token, denial := g.identify(r)
 	if denial != nil {
-		if denial.Status == http.StatusServiceUnavailable && need == rest.Write && g.TurnedAway != nil {
-			g.TurnedAway(denial.Reason)
+		if denial.Status == http.StatusServiceUnavailable && need == rest.Write && !rest.IsBackfill(r) {
+			g.reportRetry(r, named, denial.Reason)
 		}
 		return "", denial
 	}
-	named := r.Header.Get("X-Scope-OrgID")
 	switch admin := slices.Contains(token.Scopes, string(rest.Admin)); {
 	case !admin && !slices.Contains(token.Scopes, string(need)):
 		return "", deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
@@ -105,6 +109,15 @@ func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 		return "", deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
 	}
 	return id, nil
+}
+
+// reportRetry reports a write that will be sent again, unless its token is made up.
+func (g *Guard) reportRetry(r *http.Request, named, why string) {
+	owner, signed := g.verify(credential(r))
+	id := cmp.Or(owner, named, tenant.Default)
+	if signed && g.TurnedAway != nil && tenant.CheckID(id) == nil {
+		g.TurnedAway(id, r.RemoteAddr, why)
+	}
 }
 
 func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
@@ -124,7 +137,11 @@ func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
 	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
 	token, known := g.catalog.Token(id)
 	if !known && strings.HasPrefix(offered, prefix) {
-		if err := g.sync(r.Context()); err != nil {
+		if _, signed := g.verify(offered); !signed {
+			inbox.Seen(r.Context())
+		}
+		// A client that hangs up must not make the catalog look unreachable.
+		if err := g.sync(context.WithoutCancel(r.Context())); err != nil {
 			return catalog.Token{}, deny(http.StatusServiceUnavailable, "this node does not know the token, and %v", err)
 		}
 		token, _ = g.catalog.Token(id)

@@ -1,7 +1,10 @@
 package access
 
 import (
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/http"
@@ -59,7 +62,7 @@ func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
 		return
 	}
 	id := strings.ToLower(rand.Text()[:idLength])
-	secret := prefix + id + "_" + rand.Text()
+	secret := g.sign(prefix + id + "_" + rand.Text() + "_" + grant.Tenant)
 	token := catalog.Token{
 		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
 		CreatedAt: g.clock.Now().UnixMilli(),
@@ -70,6 +73,25 @@ func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 	token.Hash = nil
 	rest.JSON(w, http.StatusCreated, Issued{token, secret})
+}
+
+// sign appends a signature that every node of the cluster can check by itself. The cluster's
+// random ID is part of the key, so that a token is no means to test guesses of the administrator's.
+func (g *Guard) sign(text string) string {
+	const signatureBytes = 8
+	mac := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(slices.Clip(g.adminHash), g.catalog.Cluster().ID))
+	mac.Write([]byte(text))
+	return fmt.Sprintf("%s_%x", text, mac.Sum(nil)[:signatureBytes])
+}
+
+// verify reports whether this cluster once issued a token, and to which tenant. It may since have been revoked.
+func (g *Guard) verify(token string) (owner string, signed bool) {
+	text := token[:max(0, strings.LastIndexByte(token, '_'))]
+	parts := strings.SplitN(strings.TrimPrefix(text, prefix), "_", 3)
+	if len(parts) < 3 || !hmac.Equal([]byte(g.sign(text)), []byte(token)) {
+		return "", false
+	}
+	return parts[2], true
 }
 
 func (g Grant) check() error {

@@ -1,11 +1,19 @@
-// Package inbox knows when a node has seen every request that has reached its machine.
+// Package inbox is the listener for clients. It knows when a node has seen every request
+// that has reached its machine, and it keeps the connections within their [Limits].
 //
 // A heartbeat vouches for the time before it. On a node that is short of processor
 // time, a request of that time may still be in the kernel's accept queue, in a
 // socket, or in a goroutine that has read it and waits for its turn to run.
 // CatchUp waits for all three.
 //
+// Each connection is charged for the memory that its client can make it hold. It belongs to the
+// tenant that last authenticated on it, and until then to a stranger, who is known by address. At the
+// limit the node goes on accepting, and evicts connections of the client that holds the most.
+//
 // Invariants:
+//   - A connection is not evicted while it may hold a write that has reached the
+//     machine and has not been Seen. So an eviction need not hold any watermark.
+//   - Strangers cannot evict a tenant's connections, and tenants cannot keep new connections out.
 //   - A connection is marked before it takes bytes from the kernel, and cleared only
 //     when it comes back for more and finds none, or its request is reported as Seen.
 //   - CatchUp waits for the node alone. No client can prolong it, by sending
@@ -18,7 +26,6 @@ import (
 	"errors"
 	"maps"
 	"net"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -36,36 +43,65 @@ const (
 	pollAtOnce = 1024
 )
 
-// An Inbox is a listener that keeps track of what its connections have yet to read.
+// An Inbox is a listener that keeps track of what its connections hold, and have yet to read.
 type Inbox struct {
 	*net.TCPListener
-	fd int32
-	// round counts the calls of CatchUp, and emptied is the last in which the accept queue was found empty.
-	round, emptied atomic.Uint64
-	closed         atomic.Bool
+	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
+	AcceptFailed func(how string)
+	// Overflowed, likewise, is told of a tenant that opens connections so fast that the kernel may be turning some away.
+	Overflowed func(tenant string)
 
-	mu    sync.Mutex
-	conns map[*conn]struct{}
+	fd      int32
+	limits  Limits
+	started time.Time
+	// round counts the rounds of CatchUp, and drained is the last whose queued connections have all been accepted.
+	round, drained  atomic.Uint64
+	closing, closed atomic.Bool
+	// crowded says that the accept queue was still half full or more at the end of that round.
+	crowded atomic.Bool
+	// draining is the round that Accept is working on, and ahead is how many connections it has yet to accept for it.
+	draining uint64
+	ahead    int
+
+	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
+	open, identified, charged atomic.Int64
+
+	evicting sync.Mutex
+	nextScan time.Duration
+
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	tenants map[string]int // how many connections each has
+	// accepted counts the connections since the last round began, and opened counts those of them that each tenant has used.
+	accepted int
+	opened   map[string]int
 }
 
 // Listen opens a TCP port.
-func Listen(address string) (*Inbox, error) {
+func Listen(address string, limits Limits) (*Inbox, error) {
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	in := &Inbox{TCPListener: l.(*net.TCPListener), conns: map[*conn]struct{}{}}
+	in := &Inbox{
+		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
+		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
+	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
 }
 
-// Accept must have one caller at a time.
+func (in *Inbox) now() time.Duration { return time.Since(in.started) }
+
+// Accept must have one caller at a time. If no connection can be evicted, it waits until the
+// node has read their requests or their grace has run out. Heartbeats wait with it.
 func (in *Inbox) Accept() (net.Conn, error) {
 	for {
-		if round := in.round.Load(); in.emptied.Load() < round {
-			if queue := []unix.PollFd{{Fd: in.fd, Events: unix.POLLIN}}; poll(queue) && queue[0].Revents == 0 {
-				in.emptied.Store(round)
-			}
+		in.noteProgress()
+		in.makeRoom()
+		if in.full() && !in.closed.Load() {
+			time.Sleep(time.Millisecond)
+			continue
 		}
 		tcp, err := in.AcceptTCP()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -73,15 +109,55 @@ func (in *Inbox) Accept() (net.Conn, error) {
 			continue
 		}
 		if err != nil {
+			if in.AcceptFailed != nil && !errors.Is(err, net.ErrClosed) {
+				in.AcceptFailed(err.Error())
+			}
 			return nil, err
 		}
 		c := newConn(in, tcp)
+		in.ahead--
+		in.open.Add(1)
 		in.mu.Lock()
 		in.conns[c] = struct{}{}
+		in.accepted++
 		in.mu.Unlock()
 		return c, nil
 	}
 }
+
+// noteProgress tells CatchUp once the connections that were queued when it began have been accepted.
+// The queue need not be empty, or a steady stream of connections would stop the heartbeats.
+func (in *Inbox) noteProgress() {
+	round := in.round.Load()
+	if in.drained.Load() == round {
+		return
+	}
+	length, capacity := backlog(in.fd)
+	if in.draining != round {
+		in.draining = round
+		in.ahead = length
+	}
+	if length == 0 || (in.ahead <= 0 && capacity > 1) {
+		in.crowded.Store(length > 0 && length >= capacity/2)
+		in.drained.Store(round)
+	}
+}
+
+// count changes a tenant's number of connections. The caller holds mu.
+func (in *Inbox) count(tenant string, change int) {
+	if tenant == "" {
+		return
+	}
+	in.identified.Add(int64(change))
+	in.tenants[tenant] += change
+	if in.tenants[tenant] == 0 {
+		delete(in.tenants, tenant)
+	}
+}
+
+// GiveNotice makes each answer from now on the last on its connection. Closing
+// idle connections instead would fail the requests that are just setting out on them.
+func (in *Inbox) GiveNotice() { in.closing.Store(true) }
 
 // Close stops listening. Open connections are still kept track of.
 func (in *Inbox) Close() error {
@@ -92,12 +168,48 @@ func (in *Inbox) Close() error {
 // CatchUp waits until every request whose headers had reached the machine at the
 // time of the call has been Seen or answered. It reports false if ctx ends first.
 func (in *Inbox) CatchUp(ctx context.Context) bool {
+	for in.readAll(ctx) {
+		if !in.crowded.Load() || in.closed.Load() || in.blameOverflow() {
+			return true
+		}
+	}
+	return false
+}
+
+// blameOverflow decides what an accept queue that is nearly full means. The kernel may be turning senders away,
+// and nobody sees who they are. If strangers and one tenant open most of the connections, that is their doing, and
+// only that tenant's watermark is held. Otherwise the node is overloaded: it reports false, and sends no heartbeat.
+func (in *Inbox) blameOverflow() bool {
+	in.mu.Lock()
+	var largest string
+	total := 0
+	for tenant, n := range in.opened {
+		total += n
+		if n > in.opened[largest] {
+			largest = tenant
+		}
+	}
+	most := in.opened[largest]
+	quarter := in.accepted / 4
+	in.mu.Unlock()
+	if most > quarter && in.Overflowed != nil {
+		in.Overflowed(largest)
+	}
+	return total-most <= quarter
+}
+
+// readAll is one round of CatchUp.
+func (in *Inbox) readAll(ctx context.Context) bool {
+	in.mu.Lock()
+	in.accepted = 0
+	clear(in.opened)
+	in.mu.Unlock()
 	round, pause := in.round.Add(1), firstPause
 	wait := func() bool {
 		pause = min(2*pause, longestPause)
 		return clock.Sleep(ctx, pause)
 	}
-	for in.emptied.Load() < round && !in.closed.Load() {
+	for in.drained.Load() < round && !in.closed.Load() {
 		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
 		if !wait() {
 			return false
@@ -136,37 +248,16 @@ func behind(conns []*conn, round uint64) []*conn {
 	return kept
 }
 
+// pollBacklog is backlog for a system that tells only whether the queue is empty. If it is not, it counts as full, with a capacity of one.
+func pollBacklog(listener int32) (length, capacity int) {
+	queue := []unix.PollFd{{Fd: listener, Events: unix.POLLIN}}
+	if poll(queue) && queue[0].Revents == 0 {
+		return 0, 1
+	}
+	return 1, 1
+}
+
 func poll(fds []unix.PollFd) bool {
 	_, err := unix.Poll(fds, 0)
 	return err == nil
-}
-
-type key struct{}
-
-// Equip prepares a server, whose Handler must be set, to serve an Inbox, with or without TLS.
-func Equip(server *http.Server) {
-	server.DisableGeneralOptionsHandler = true
-	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		if secure, ok := c.(interface{ NetConn() net.Conn }); ok {
-			c = secure.NetConn()
-		}
-		return context.WithValue(ctx, key{}, c)
-	}
-	handler := server.Handler
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r)
-		if c, ok := r.Context().Value(key{}).(*conn); ok {
-			c.cleared.Store(c.inbox.round.Load())
-			c.attended.Store(false)
-		}
-	})
-}
-
-// Seen reports that heartbeats need not wait for the request whose context this is:
-// it is no write, or is under a hold. A handler must call it before it waits for
-// anything but the catalog's word on a write's token, which takes a second at most.
-func Seen(ctx context.Context) {
-	if c, ok := ctx.Value(key{}).(*conn); ok {
-		c.attended.Store(true)
-	}
 }

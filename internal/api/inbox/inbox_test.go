@@ -18,8 +18,10 @@ import (
 
 const request = "POST / HTTP/1.1\r\nHost: tidemark\r\nContent-Length: 2\r\n\r\nhi"
 
-func listen(t testing.TB) *Inbox {
-	in, err := Listen("127.0.0.1:0")
+func listen(t testing.TB) *Inbox { return listenWithin(t, limitsOf(10_000, 1<<30)) }
+
+func listenWithin(t testing.TB, limits Limits) *Inbox {
+	in, err := Listen("127.0.0.1:0", limits)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = in.Close() })
 	return in
