@@ -54,6 +54,7 @@ func (l *life) assemble() error {
 	l.assembleUpkeep(marks)
 	l.guard = access.NewGuard(l.cfg.AdminToken, l.catalog, l.machine.clock)
 	l.guard.TurnedAway = l.holdFor
+	l.inbox.Overflowed = l.overflowed
 	l.routes = append(l.routes, l.guard.Routes()...)
 	l.guard.MayHaveForgotten = l.mayHaveForgotten
 	return nil

@@ -82,7 +82,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	p.inbox = port
 	p.inbox.AcceptFailed = p.missed
-	p.inbox.Overflowed = p.overflowed
 	p.server = &http.Server{
 		Handler:           &p.door,
 		ReadHeaderTimeout: 10 * time.Second,

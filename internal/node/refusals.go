@@ -25,15 +25,20 @@ func (p *process) missed(how string) {
 	}
 }
 
-// holdFor holds the watermark of a tenant whose write was refused before it reached the intake.
-func (p *process) holdFor(id, sender, why string) {
-	if beacon := p.listening.Load(); beacon != nil && tenant.CheckID(id) == nil {
-		beacon.BeginStranger(id, sender).Refused(admit.Unavailable, why)
+// holdFor holds the watermark of a tenant whose write was turned away before it reached the intake.
+func (l *life) holdFor(id, sender, why string) {
+	if l.beacon == nil {
+		return
+	}
+	if t, known := l.catalog.Tenant(id); known {
+		l.beacon.Begin(t, sender).Refused(admit.Unavailable, why)
+	} else if tenant.CheckID(id) == nil {
+		l.beacon.BeginStranger(id, sender).Refused(admit.Unavailable, why)
 	}
 }
 
-func (p *process) overflowed(id string) {
-	p.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
+func (l *life) overflowed(id string) {
+	l.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
 // A refusal is a write that reached a node without the intake role.

@@ -8,6 +8,30 @@ import (
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
+// Parsing runs parse, which reads text from a tenant, once it is that tenant's turn.
+func (e *Engine) Parsing(ctx context.Context, tenant string, parse func() error) error {
+	leave, err := e.admission.EnterParser(ctx, tenant)
+	if errors.Is(err, budget.ErrFull) {
+		return failure{ErrUnavailable, err}
+	}
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return parse()
+}
+
+func (e *Engine) prepare(ctx context.Context, tenant, expr string, o Options) (p *Prepared, err error) {
+	if o.Background {
+		return Prepare(expr)
+	}
+	err = e.Parsing(ctx, tenant, func() (err error) {
+		p, err = Prepare(expr)
+		return err
+	})
+	return p, err
+}
+
 // enter probes, passes the door and takes a seat. The probe comes first, so that queries
 // share it, and hold nothing while they wait for a lost majority. But where many are
 // going to be refused, they are not to cost even that.

@@ -31,7 +31,7 @@ func (s span) grid() kernel.Grid {
 
 // Instant evaluates expr at one time.
 func (e *Engine) Instant(ctx context.Context, tenant, expr string, at time.Time, o Options) (*Answer, error) {
-	p, err := Prepare(expr)
+	p, err := e.prepare(ctx, tenant, expr, o)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (e *Engine) Range(ctx context.Context, tenant, expr string, start, end time
 	case end.Sub(start)/step.Truncate(time.Millisecond) > maxSteps:
 		return nil, failure{ErrBadQuery, errors.New("exceeded maximum resolution of 11,000 points per timeseries; use a longer step")}
 	}
-	p, err := Prepare(expr)
+	p, err := e.prepare(ctx, tenant, expr, o)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ type Inbox struct {
 	*net.TCPListener
 	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
 	AcceptFailed func(how string)
-	// Overflowed, likewise, is told of a tenant that opens connections so fast that the kernel may be turning some away.
+	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
 
 	fd      int32

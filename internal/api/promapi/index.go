@@ -13,7 +13,7 @@ import (
 
 func (a api) series(q *request) (*response, error) {
 	q.require("match[]")
-	search, o, err := q.search()
+	search, o, err := q.search(a.Engine)
 	if err != nil {
 		return nil, err
 	}
@@ -22,7 +22,7 @@ func (a api) series(q *request) (*response, error) {
 }
 
 func (a api) labelNames(q *request) (*response, error) {
-	search, o, err := q.search()
+	search, o, err := q.search(a.Engine)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (a api) labelValues(q *request) (*response, error) {
 	if !utf8.ValidString(name) {
 		q.fail("name", "%q is not valid UTF-8", name)
 	}
-	search, o, err := q.search()
+	search, o, err := q.search(a.Engine)
 	if err != nil {
 		return nil, err
 	}

@@ -133,7 +133,7 @@ func (q *request) options() query.Options {
 }
 
 // search reads the parameters of the series and label endpoints.
-func (q *request) search() (query.Search, query.Options, error) {
+func (q *request) search(engine Engine) (query.Search, query.Options, error) {
 	s := query.Search{MinT: q.millis("start", math.MinInt64), MaxT: q.millis("end", math.MaxInt64), Limit: q.limit()}
 	if s.MaxT < s.MinT {
 		q.fail("end", "end timestamp must not be before start time")
@@ -143,9 +143,13 @@ func (q *request) search() (query.Search, query.Options, error) {
 		q.fail("match[]", "there are %d selectors, and the most is %d", len(texts), maxSelectors)
 		texts = nil
 	}
-	selectors, err := query.ParseSelectors(texts)
+	var selectors [][]*labels.Matcher
+	err := engine.Parsing(q.ctx, q.tenant, func() (err error) {
+		selectors, err = query.ParseSelectors(texts)
+		return err
+	})
 	switch {
-	case errors.Is(err, query.ErrLimit):
+	case errors.Is(err, query.ErrLimit), errors.Is(err, query.ErrUnavailable), errors.Is(err, context.Canceled):
 		return s, query.Options{}, err
 	case err != nil:
 		q.fail("match[]", "%v", err)

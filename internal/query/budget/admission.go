@@ -38,11 +38,12 @@ type size struct {
 	class  int // 0 if the cost is not known, then one more for each factor of eight
 }
 
-// The classes of a tenant's lines for a sandbox and for the reserve, which are apart from those for a size.
+// The classes of a tenant's lines for a sandbox, the reserve and the parser, which are apart from those for a size.
 const (
 	sandboxedQueries = -1
 	sandboxedRules   = -2
 	crowdedRules     = -3
+	parsing          = -4
 )
 
 type sizedLine struct {
@@ -102,6 +103,12 @@ func (a *Admission) EnterSandbox(ctx context.Context, tenant string, background 
 // EnterReserveLine waits until none of a tenant's other rules is waiting for a Reserve.
 func (a *Admission) EnterReserveLine(ctx context.Context, tenant string) (leave func(), err error) {
 	return a.enterLine(ctx, size{tenant, crowdedRules}, 1, func() {})
+}
+
+// EnterParser waits until the tenant has few enough texts being parsed. Parsing comes before the door and can take
+// tens of milliseconds, so without this one tenant's connections could keep every other goroutine waiting for seconds.
+func (a *Admission) EnterParser(ctx context.Context, tenant string) (leave func(), err error) {
+	return a.enterLine(ctx, size{tenant, parsing}, max(2, a.machine.Cores()/4), func() {})
 }
 
 func (a *Admission) enterLine(ctx context.Context, key size, room int, beforeWaiting func()) (leave func(), err error) {
