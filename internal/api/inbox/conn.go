@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // A conn says whether it has taken bytes from the kernel that nobody has answered for yet,
@@ -34,7 +35,7 @@ type conn struct {
 	factor    atomic.Int64 // what each byte that it reads is charged
 	stalled   atomic.Bool  // it waits for its client to take an answer
 	oversized atomic.Bool  // its headers are too large to be a write's
-	evicted   atomic.Bool
+	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
 	// hasHadTurn says that it has not waited for its client since it last answered.
 	hasHadTurn atomic.Bool
 
@@ -83,6 +84,10 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.charge(factor * int64(c.n))
 		c.oversized.Store(factor == headerFactor && c.charged.Load() > c.largestWriteCharge())
 		c.inbox.makeRoom()
+	}
+	if c.oversized.Load() && c.tenant == "" && c.inbox.manyStrangers() {
+		c.cleared.Store(c.inbox.round.Load())
+		time.Sleep(oversizedPause)
 	}
 	return c.n, nil
 }
@@ -168,7 +173,7 @@ func (c *conn) CloseWrite() error {
 
 // evict cancels the connection's request first, so that a write that is under way counts as refused and holds its tenant's watermark.
 func (c *conn) evict() {
-	c.evicted.Store(true)
+	c.closing.Store(true)
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()
 	}
@@ -177,6 +182,7 @@ func (c *conn) evict() {
 
 func (c *conn) Close() error {
 	c.over.Store(true)
+	c.closing.Store(true)
 	err := c.Conn.Close()
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()

@@ -33,6 +33,9 @@ const (
 	// fewStrangers is enough for the health checks of load balancers. When there are more, each gets one answer
 	// and must connect again, so that together they cannot ask faster than one goroutine accepts.
 	fewStrangers = 32
+	// oversizedPause follows each read of longer headers than those from one of many strangers, since parsing them
+	// would take all the processors. The longest headers that are allowed still arrive before their deadline.
+	oversizedPause = 100 * time.Millisecond
 	// rescanAfter is the pause after a search that found too little to evict.
 	rescanAfter = 5 * time.Millisecond
 )
@@ -83,6 +86,8 @@ func (in *Inbox) full() bool {
 	return in.open.Load()*b.perConnection+in.charged.Load() > b.bytes
 }
 
+func (in *Inbox) manyStrangers() bool { return in.open.Load()-in.identified.Load() > fewStrangers }
+
 // mayKeepAlive reports whether a connection may stay open after its answer.
 // Near the limit, tenants that have the average number or more take turns instead.
 func (in *Inbox) mayKeepAlive(tenant string) bool {
@@ -90,7 +95,7 @@ func (in *Inbox) mayKeepAlive(tenant string) bool {
 		return false
 	}
 	if tenant == "" {
-		return in.open.Load()-in.identified.Load() <= fewStrangers
+		return !in.manyStrangers()
 	}
 	b := in.limits.budget()
 	if in.identified.Load()*b.perConnection <= b.keptAlive() {
@@ -151,7 +156,7 @@ func (in *Inbox) usage(b budget) (tenants, strangers *usage) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for c := range in.conns {
-		if c.evicted.Load() {
+		if c.closing.Load() {
 			continue
 		}
 		u := tenants

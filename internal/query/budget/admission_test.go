@@ -184,3 +184,17 @@ func TestPlacesAreNotLostToQueriesThatGiveUp(t *testing.T) {
 	require.NoError(t, errorOf(a.EnterLarge(over, "t", time.Second, nothing)))
 	require.ErrorIs(t, errorOf(a.EnterLarge(over, "t", time.Second, nothing)), context.Canceled)
 }
+
+func TestATenantThatFillsTheParserHoldsUpOnlyItself(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		a := budget.NewAdmission(clock.System(), budget.Spare(8))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for _, tenant := range []string{"greedy", "greedy", "other"} {
+			_, err := a.EnterParser(ctx, tenant)
+			require.NoError(t, err)
+		}
+		_, err := a.EnterParser(ctx, "greedy")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
