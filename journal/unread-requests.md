@@ -39,3 +39,5 @@ reports its request before it waits for anything, but for that second in which a
 
 **The cost** is one `poll` of all connections a second: about 1.1 µs of processor time each (`BenchmarkCatchUpWith5000Connections`).
 In `tidemark bench --scale 0.1 --nodes 3`, three alternating runs on eight crowded cores, it did not show: 1.61 to 1.72 cores before and 1.60 to 1.86 after, and windows were evaluated after 17.8 to 20.5 s at p99 before, and 16.8 to 18.7 s after.
+
+**Since then** the accept queue need not become empty, and a token names its tenant. Both had let a stranger freeze every watermark: see [Whose connection is closed?](connections.md)
