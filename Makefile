@@ -13,7 +13,7 @@ build: $(UI)/index.html
 
 ## run: three nodes, simulated agents and a few rules, until Ctrl-C.
 run: build
-	@bin/tidemark demo
+	@bin/tidemark-lab demo
 
 ## test: every package, and clusters of real processes, under the race detector.
 test: build raced
@@ -28,7 +28,7 @@ SEEDS ?= 500
 test-sim:
 	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
 
-## test-faults: a fixed set of runs of tidemark verify.
+## test-faults: a fixed set of runs of tidemark-lab verify.
 test-faults:
 	go test -tags faults -timeout 60m ./test/faults
 

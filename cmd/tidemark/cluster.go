@@ -6,11 +6,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 func clusterCommand() *cobra.Command {
-	var cfg rig.Config
+	var cfg localcluster.Config
 	cmd := &cobra.Command{
 		Use:   "cluster [flags] [-- flags for each node]",
 		Short: "Run a cluster on this machine, each node a process",
@@ -25,7 +25,7 @@ addresses, process id and command. A node that dies is not restarted; its comman
 				return fmt.Errorf("unexpected %q; flags for the nodes go after --", args[0])
 			}
 			cfg.Args, cfg.Output = func(int) []string { return args }, cmd.ErrOrStderr()
-			cluster, err := rig.Start(cmd.Context(), cfg)
+			cluster, err := localcluster.Start(cmd.Context(), cfg)
 			if err != nil {
 				return err
 			}

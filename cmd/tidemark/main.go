@@ -17,11 +17,11 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborlight/tidemark/internal/cli"
-	"github.com/harborlight/tidemark/internal/lab/agents"
-	"github.com/harborlight/tidemark/internal/lab/bench"
-	"github.com/harborlight/tidemark/internal/lab/demo"
-	"github.com/harborlight/tidemark/internal/lab/verify"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/lab/agents"
+	"github.com/harborlight/tidemark/lab/bench"
+	"github.com/harborlight/tidemark/lab/demo"
+	"github.com/harborlight/tidemark/lab/verify"
 )
 
 func main() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/harborlight/tidemark/internal/node"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server"
 )
 
 func recoverCommand() *cobra.Command {
@@ -35,20 +35,21 @@ again empty. Give --reset for it on one node only.`,
 			if accept && len(ids)+len(numbers) == 0 {
 				return misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 			}
-			lost := make([]peer.ID, len(ids))
+			lost := make([]rpc.NodeID, len(ids))
 			for i, id := range ids {
-				if lost[i], err = peer.ParseID(id); err != nil {
+				lost[i], err = rpc.ParseID(id)
+				if err != nil {
 					return misuse(err)
 				}
 			}
-			reset := make([]series.Partition, len(numbers))
+			reset := make([]model.Partition, len(numbers))
 			for i, n := range numbers {
-				reset[i] = series.Partition(n)
+				reset[i] = model.Partition(n)
 				if uint(reset[i]) != n {
 					return misuse(fmt.Errorf("--reset: there is no partition %d", n))
 				}
 			}
-			r, err := node.Recover(data, lost, reset, !accept)
+			r, err := server.Recover(data, lost, reset, !accept)
 			switch {
 			case err != nil:
 				return err
@@ -68,7 +69,7 @@ again empty. Give --reset for it on one node only.`,
 	return cmd
 }
 
-func printRecovery(out io.Writer, r node.Recovery, done bool) {
+func printRecovery(out io.Writer, r server.Recovery, done bool) {
 	fmt.Fprintf(out, "%d partitions on this node have no majority: %v\n", len(r.Partitions), r.Partitions)
 	if len(r.Partitions) > 0 {
 		fmt.Fprintln(out,

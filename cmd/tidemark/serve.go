@@ -11,13 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/node"
+	"github.com/harborlight/tidemark/internal/server"
 )
 
 const minMemory = 128 << 20
 
 func serveCommand() *cobra.Command {
-	cfg := node.Config{Release: release()}
+	cfg := server.Config{Release: release()}
 	var roles []string
 	var memory, level string
 	cmd := &cobra.Command{
@@ -34,7 +34,8 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 			for _, role := range roles {
 				cfg.Roles = append(cfg.Roles, catalog.Role(role))
 			}
-			if cfg.MemoryBytes, err = memoryLimit(memory); err != nil {
+			cfg.MemoryBytes, err = memoryLimit(memory)
+			if err != nil {
 				return err
 			}
 			var threshold slog.Level
@@ -42,7 +43,7 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", level)
 			}
 			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: threshold}))
-			return node.Run(cmd.Context(), cfg)
+			return server.Run(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()

@@ -1,7 +1,7 @@
 // Package api is the front door of a node: it works out who is calling, for
 // which tenant, and hands the request to one of the routes in the packages below.
 //
-// A request passes package inbox, which bounds the connections; the [Door], which answers
+// A request passes package inbox, which bounds the connections; the [FrontHandler], which answers
 // health checks and holds all else until the node is assembled; and [Handler], which asks
 // package access. No route is served without that check.
 package api
@@ -18,12 +18,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harborlight/tidemark/internal/api/access"
-	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/unread"
 )
 
 // Handler serves the routes to those whom the guard lets in. Routes under /api/v1 are also served under /prometheus.
-func Handler(routes []rest.Route, guard *access.Guard) http.Handler {
+func Handler(routes []rest.Route, guard *access.Authorizer) http.Handler {
 	mux := http.NewServeMux()
 	// Below this size, compression costs more time than it saves.
 	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
@@ -56,10 +56,10 @@ func withIndex(routes []rest.Route) []rest.Route {
 	return routes
 }
 
-func admit(route rest.Route, guard *access.Guard) http.HandlerFunc {
+func admit(route rest.Route, guard *access.Authorizer) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if route.Scope != rest.Write {
-			inbox.Seen(r.Context())
+			unread.Seen(r.Context())
 		}
 		tenant, denial := guard.Admit(r, route.Scope)
 		if denial == nil {
@@ -81,12 +81,12 @@ func account(w http.ResponseWriter, r *http.Request, scope rest.Scope, tenant st
 	switch scope {
 	case rest.Public:
 	case rest.Admin:
-		inbox.Identify(w, r, administrators)
+		unread.Identify(w, r, administrators)
 	case rest.Read:
-		inbox.ChargeBody(r.Context())
+		unread.ChargeBody(r.Context())
 		fallthrough
 	default:
-		inbox.Identify(w, r, tenant)
+		unread.Identify(w, r, tenant)
 	}
 }
 

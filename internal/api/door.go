@@ -20,16 +20,16 @@ type Service struct {
 	Ready func() error
 }
 
-// Door answers HTTP from the moment that the process starts: the health checks
+// FrontHandler answers HTTP from the moment that the process starts: the health checks
 // by itself, and all else through the node's Service, when there is one. The zero value is ready.
-type Door struct {
+type FrontHandler struct {
 	service atomic.Pointer[Service]
 }
 
 // Open lets requests through to s. With nil it makes them wait again.
-func (d *Door) Open(s *Service) { d.service.Store(s) }
+func (d *FrontHandler) Open(s *Service) { d.service.Store(s) }
 
-func (d *Door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (d *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s := d.service.Load()
 	switch r.URL.Path {
 	case "/-/healthy", "/prometheus/-/healthy":

@@ -9,8 +9,8 @@ import (
 	"io/fs"
 	"strings"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 )
 
 // WriteArchive writes a checkpoint and its files as a tar archive.
-func WriteArchive(w io.Writer, cp replog.Checkpoint, dir disk.FS) error {
+func WriteArchive(w io.Writer, cp multiraft.Snapshot, dir vfs.FS) error {
 	archive := tar.NewWriter(w)
 	add := func(name string, r io.ReaderAt, size int64) error {
 		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: size}); err != nil {
@@ -48,10 +48,11 @@ func WriteArchive(w io.Writer, cp replog.Checkpoint, dir disk.FS) error {
 }
 
 // readArchive unpacks what WriteArchive wrote into dir.
-func readArchive(r io.Reader, dir disk.FS) (cp replog.Checkpoint, err error) {
+func readArchive(r io.Reader, dir vfs.FS) (cp multiraft.Snapshot, err error) {
 	for archive := tar.NewReader(r); err == nil; {
 		var h *tar.Header
-		if h, err = archive.Next(); errors.Is(err, io.EOF) {
+		h, err = archive.Next()
+		if errors.Is(err, io.EOF) {
 			return cp, nil
 		} else if err != nil {
 			break
@@ -70,7 +71,7 @@ func readArchive(r io.Reader, dir disk.FS) (cp replog.Checkpoint, err error) {
 	return cp, err
 }
 
-func unpack(r io.Reader, dir disk.FS, name string) error {
+func unpack(r io.Reader, dir vfs.FS, name string) error {
 	f, err := dir.Create(name)
 	if err != nil {
 		return err

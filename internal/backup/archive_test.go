@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func TestAnArchiveCannotWriteOutsideItsFolder(t *testing.T) {
@@ -20,25 +20,25 @@ func TestAnArchiveCannotWriteOutsideItsFolder(t *testing.T) {
 		w := tar.NewWriter(&b)
 		require.NoError(t, w.WriteHeader(&tar.Header{Name: name}))
 		require.NoError(t, w.Close())
-		_, err := readArchive(&b, disktest.NewMemory())
+		_, err := readArchive(&b, vfstest.NewMemory())
 		require.ErrorContains(t, err, "does not belong", name)
 	}
 }
 
 func FuzzArchive(f *testing.F) {
 	var b bytes.Buffer
-	dir := disktest.NewMemory()
-	require.NoError(f, disk.WriteFile(dir, "block", []byte("points")))
-	require.NoError(f, WriteArchive(&b, replog.Checkpoint{State: []byte("state"), Files: []string{"block"}}, dir))
+	dir := vfstest.NewMemory()
+	require.NoError(f, vfs.WriteFile(dir, "block", []byte("points")))
+	require.NoError(f, WriteArchive(&b, multiraft.Snapshot{State: []byte("state"), Files: []string{"block"}}, dir))
 	f.Add(b.Bytes())
-	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), disktest.NewMemory()) })
+	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), vfstest.NewMemory()) })
 }
 
 func FuzzManifest(f *testing.F) {
 	f.Add([]byte(`{"format": 1, "catalog": {"charter": {"cluster": {"partitions": 2}}, "tenants": {"a": {"spans": [{"from": 0, "width": 1}]}}}}`))
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		vault := folder{disktest.NewMemory()}
-		require.NoError(t, disk.WriteFile(vault.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
+		vault := folder{vfstest.NewMemory()}
+		require.NoError(t, vfs.WriteFile(vault.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
 		_ = (&restore{from: vault}).plan(t.Context(), nil)
 	})
 }

@@ -1,4 +1,4 @@
-// Package backup copies a running cluster to a Vault, and replays such a copy into another.
+// Package backup copies a running cluster to a Store, and replays such a copy into another.
 //
 // A backup is physical: each partition's checkpoint, as it lies on a replica's
 // disk. A restore is logical: it reads the checkpoints and sends their points as
@@ -33,7 +33,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 const (
@@ -60,9 +60,9 @@ type Archive struct {
 	SHA256 string `json:"sha256"`
 }
 
-func archiveName(p series.Partition) string { return fmt.Sprintf("partition-%04d.tar", p) }
+func archiveName(p model.Partition) string { return fmt.Sprintf("partition-%04d.tar", p) }
 
-func (m Manifest) fileName(p series.Partition) string {
+func (m Manifest) fileName(p model.Partition) string {
 	if m.Tenant != "" {
 		return extractName(p)
 	}
@@ -79,7 +79,7 @@ type sealed struct {
 type Progress func(of int)
 
 // Take backs a cluster up into a vault that holds no backup yet. If only names a tenant, the backup holds no other.
-func Take(ctx context.Context, from client.Cluster, to Vault, only string, progress Progress) (m Manifest, err error) {
+func Take(ctx context.Context, from client.Cluster, to Store, only string, progress Progress) (m Manifest, err error) {
 	if r, err := to.Open(ctx, manifestName); err == nil {
 		_ = r.Close()
 		return m, errors.New("there is a backup there already; give each backup a place of its own")
@@ -98,8 +98,8 @@ func Take(ctx context.Context, from client.Cluster, to Vault, only string, progr
 	return m, m.save(ctx, to)
 }
 
-func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Vault, progress Progress) error {
-	err := m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p series.Partition) (Archive, error) {
+func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, progress Progress) error {
+	err := m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p model.Partition) (Archive, error) {
 		body, err := openArchive(ctx, node, p)
 		if err != nil {
 			return Archive{}, err
@@ -114,7 +114,7 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Vault, p
 	return get(ctx, from, catalogPath, &m.Catalog)
 }
 
-func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Vault, progress Progress) error {
+func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store, progress Progress) error {
 	// The catalog comes first, since it says which partitions to read.
 	if err := get(ctx, from, catalogPath, &m.Catalog); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Vault
 	if err != nil {
 		return err
 	}
-	return m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p series.Partition) (Archive, error) {
+	return m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p model.Partition) (Archive, error) {
 		if !mayHold(p, t) {
 			return Archive{}, nil
 		}
@@ -132,7 +132,7 @@ func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Vault
 }
 
 // A copier stores the file of one partition, which it reads from the given node.
-type copier func(context.Context, client.Cluster, series.Partition) (Archive, error)
+type copier func(context.Context, client.Cluster, model.Partition) (Archive, error)
 
 func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, progress Progress, copyOne copier) error {
 	var partitions []struct{ Replicas []string }
@@ -156,7 +156,7 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
 					node.URL = urls[placed.Replicas[(p+i)%len(placed.Replicas)]]
 				}
-				m.Archives[p], err = copyOne(copying, node, series.Partition(p))
+				m.Archives[p], err = copyOne(copying, node, model.Partition(p))
 				return err
 			})
 		})
@@ -164,18 +164,18 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 	return copies.Wait()
 }
 
-func openArchive(ctx context.Context, node client.Cluster, p series.Partition) (io.ReadCloser, error) {
+func openArchive(ctx context.Context, node client.Cluster, p model.Partition) (io.ReadCloser, error) {
 	// The files are compressed already.
 	return node.Open(ctx, http.MethodGet, fmt.Sprintf("/admin/backup/partitions/%d", p), nil, "Accept-Encoding", "identity")
 }
 
-func put(ctx context.Context, to Vault, name string, body io.Reader) (Archive, error) {
+func put(ctx context.Context, to Store, name string, body io.Reader) (Archive, error) {
 	sum := sha256.New()
 	size, err := to.Put(ctx, name, io.TeeReader(body, sum))
 	return Archive{Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil))}, err
 }
 
-func (m Manifest) save(ctx context.Context, to Vault) error {
+func (m Manifest) save(ctx context.Context, to Store) error {
 	data, err := json.Marshal(m)
 	if err == nil {
 		data, err = json.Marshal(sealed{crc32.ChecksumIEEE(data), data})
@@ -186,7 +186,7 @@ func (m Manifest) save(ctx context.Context, to Vault) error {
 	return err
 }
 
-func loadManifest(ctx context.Context, from Vault) (m Manifest, err error) {
+func loadManifest(ctx context.Context, from Store) (m Manifest, err error) {
 	r, err := from.Open(ctx, manifestName)
 	if err != nil {
 		return m, fmt.Errorf("there is no finished backup there: %w", err)

@@ -10,42 +10,42 @@ import (
 	"os"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 var errDamaged = errors.New("it is damaged: its checksum is not the manifest's")
 
 // An eachSeries calls visit for each series of one tenant in one partition, until that fails.
-type eachSeries func(visit func(series.Labels, *shard.Samples) error) error
+type eachSeries func(visit func(model.Labels, *shard.Samples) error) error
 
 // mayHold reports whether a partition may have series of a tenant. A tenant that is being
 // widened may have written to partitions that the catalog has yet to give it.
-func mayHold(p series.Partition, t *tenant.Tenant) bool {
-	return t.Settings.Partitions > t.Layout.Width() || slices.Contains(t.Layout.Partitions(), p)
+func mayHold(p model.Partition, t *tenant.Tenant) bool {
+	return t.Settings.Partitions > t.Layout.ShardSize() || slices.Contains(t.Layout.Partitions(), p)
 }
 
 // A tempReplica is a partition's archive, unpacked into a temporary folder and opened for reading.
 type tempReplica struct {
-	partition series.Partition
+	partition model.Partition
 	folder    string
 	store     *shard.Store
-	machine   replog.Machine
+	machine   multiraft.StateMachine
 }
 
 // unpackReplica reads an archive to its end. The checksum is nil for one that comes straight from a node.
-func unpackReplica(p series.Partition, archive io.Reader, checksum *string) (*tempReplica, error) {
+func unpackReplica(p model.Partition, archive io.Reader, checksum *string) (*tempReplica, error) {
 	folder, err := os.MkdirTemp("", "tidemark-partition-")
 	if err != nil {
 		return nil, final{err}
 	}
 	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{})}
 	sum := sha256.New()
-	cp, err := readArchive(io.TeeReader(archive, sum), disk.OS(folder))
+	cp, err := readArchive(io.TeeReader(archive, sum), vfs.OS(folder))
 	if err == nil {
 		_, err = io.Copy(sum, archive)
 	}
@@ -53,7 +53,7 @@ func unpackReplica(p series.Partition, archive io.Reader, checksum *string) (*te
 		err = errDamaged
 	}
 	if err == nil {
-		r.machine, err = partition.NewSet(partition.Config{Store: r.store}).Open(replog.Group(p), disk.OS(folder), cp)
+		r.machine, err = partition.NewSet(partition.Config{Store: r.store}).Open(multiraft.Group(p), vfs.OS(folder), cp)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(folder))
@@ -68,9 +68,9 @@ func (r *tempReplica) Close() {
 }
 
 func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries {
-	return func(visit func(series.Labels, *shard.Samples) error) error {
+	return func(visit func(model.Labels, *shard.Samples) error) error {
 		set, err := r.store.Select(ctx, shard.Selection{
-			Tenant: t.ID, Partitions: []series.Partition{r.partition}, MinT: math.MinInt64, MaxT: math.MaxInt64,
+			Tenant: t.ID, Partitions: []model.Partition{r.partition}, MinT: math.MinInt64, MaxT: math.MaxInt64,
 		})
 		if err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -44,7 +44,7 @@ func resend(ctx context.Context, each eachSeries, to client.Cluster, t *tenant.T
 	s := sender{to: to, tenant: t}
 	err := s.flush(ctx)
 	if err == nil {
-		err = each(func(ls series.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
+		err = each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
 	}
 	if err == nil {
 		err = s.flush(ctx)
@@ -52,7 +52,7 @@ func resend(ctx context.Context, each eachSeries, to client.Cluster, t *tenant.T
 	return s.sent, err
 }
 
-func (s *sender) add(ctx context.Context, l series.Labels, samples *shard.Samples) (err error) {
+func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples) (err error) {
 	s.labels = s.labels[:0]
 	for name, value := range l.All() {
 		s.message = appendField(appendField(s.message[:0], labelName, name), labelValue, value)
@@ -66,7 +66,8 @@ func (s *sender) add(ctx context.Context, l series.Labels, samples *shard.Sample
 	}
 	for i := 0; i < len(samples.Histograms) && err == nil; i++ {
 		var message []byte
-		if message, err = encodeHistogram(samples.Histograms[i]); err == nil {
+		message, err = encodeHistogram(samples.Histograms[i])
+		if err == nil {
 			err = s.put(ctx, samples.Histograms[i].T, seriesHistograms, message)
 		}
 	}
@@ -74,9 +75,9 @@ func (s *sender) add(ctx context.Context, l series.Labels, samples *shard.Sample
 	return err
 }
 
-func encodeHistogram(stored series.Histogram) ([]byte, error) {
+func encodeHistogram(stored model.Histogram) ([]byte, error) {
 	var h histogram.FloatHistogram
-	if err := series.DecodeHistogram(stored.Data, &h); err != nil {
+	if err := model.DecodeHistogram(stored.Data, &h); err != nil {
 		return nil, err
 	}
 	message := prompb.FromFloatHistogram(stored.T, &h)
@@ -100,7 +101,8 @@ func (s *sender) endSeries() {
 	if len(s.samples) > 0 {
 		s.request = protowire.AppendTag(s.request, requestSeries, protowire.BytesType)
 		s.request = protowire.AppendVarint(s.request, uint64(len(s.labels)+len(s.samples)))
-		s.request, s.samples = append(append(s.request, s.labels...), s.samples...), s.samples[:0]
+		s.request = append(append(s.request, s.labels...), s.samples...)
+		s.samples = s.samples[:0]
 	}
 }
 

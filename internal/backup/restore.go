@@ -13,7 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -27,7 +27,7 @@ type Restored struct {
 type restore struct {
 	Manifest
 	catalog *catalog.Catalog
-	from    Vault
+	from    Store
 	to      client.Cluster
 	tenants []*tenant.Tenant
 	points  atomic.Int64
@@ -37,7 +37,7 @@ type restore struct {
 //
 // A tenant's limits are lifted while its history comes in. Its rules come last
 // and start from the present, so they do not page for the time since the backup.
-func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, progress Progress) (done Restored, err error) {
+func Restore(ctx context.Context, from Store, to client.Cluster, only []string, progress Progress) (done Restored, err error) {
 	r := &restore{from: from, to: to}
 	if err := r.plan(ctx, only); err != nil {
 		return done, err
@@ -55,8 +55,8 @@ func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, 
 	for p := range r.Archives {
 		replays.Go(func() error {
 			defer progress(len(r.Archives))
-			if err := r.replay(replaying, series.Partition(p)); err != nil {
-				return fmt.Errorf("%s: %w; the tenants' limits stay lifted until a restore ends", r.fileName(series.Partition(p)), err)
+			if err := r.replay(replaying, model.Partition(p)); err != nil {
+				return fmt.Errorf("%s: %w; the tenants' limits stay lifted until a restore ends", r.fileName(model.Partition(p)), err)
 			}
 			return nil
 		})
@@ -72,10 +72,12 @@ func Restore(ctx context.Context, from Vault, to client.Cluster, only []string, 
 }
 
 func (r *restore) plan(ctx context.Context, only []string) (err error) {
-	if r.Manifest, err = loadManifest(ctx, r.from); err != nil {
+	r.Manifest, err = loadManifest(ctx, r.from)
+	if err != nil {
 		return err
 	}
-	if r.catalog, err = catalog.New(catalog.Config{}, r.Catalog); err != nil {
+	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
+	if err != nil {
 		return err
 	}
 	for _, id := range only {
@@ -178,7 +180,7 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	return r.configure(ctx, t.ID, o)
 }
 
-func (r *restore) replay(ctx context.Context, p series.Partition) error {
+func (r *restore) replay(ctx context.Context, p model.Partition) error {
 	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
 	if len(users) == 0 {
 		return nil

@@ -16,7 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -24,7 +24,7 @@ import (
 // The files of a partition mix its tenants. A backup of one tenant therefore stores no archives.
 // It opens each archive in a temporary folder, and stores an extract: that tenant's series and nothing else.
 
-func extractName(p series.Partition) string { return fmt.Sprintf("partition-%04d.series.zst", p) }
+func extractName(p model.Partition) string { return fmt.Sprintf("partition-%04d.series.zst", p) }
 
 // narrow removes from the manifest's catalog whatever concerns other tenants, and returns the tenant that is left.
 func (m *Manifest) narrow() (*tenant.Tenant, error) {
@@ -45,7 +45,7 @@ func (m *Manifest) narrow() (*tenant.Tenant, error) {
 }
 
 // copyExtract stores one tenant's series in a partition.
-func copyExtract(ctx context.Context, node client.Cluster, p series.Partition, t *tenant.Tenant, to Vault) (Archive, error) {
+func copyExtract(ctx context.Context, node client.Cluster, p model.Partition, t *tenant.Tenant, to Store) (Archive, error) {
 	body, err := openArchive(ctx, node, p)
 	if err != nil {
 		return Archive{}, err
@@ -75,7 +75,7 @@ func writeExtract(w io.Writer, each eachSeries) error {
 		return err
 	}
 	var record, framed []byte
-	err = each(func(ls series.Labels, samples *shard.Samples) error {
+	err = each(func(ls model.Labels, samples *shard.Samples) error {
 		record = appendSeries(record[:0], ls, samples)
 		framed = codec.AppendBytes(framed[:0], record)
 		_, err := compressed.Write(framed)
@@ -84,22 +84,22 @@ func writeExtract(w io.Writer, each eachSeries) error {
 	return errors.Join(err, compressed.Close())
 }
 
-func appendSeries(b []byte, ls series.Labels, samples *shard.Samples) []byte {
+func appendSeries(b []byte, ls model.Labels, samples *shard.Samples) []byte {
 	b = codec.AppendCount(codec.AppendBytes(b, ls), len(samples.T))
 	var previous int64
 	for i, t := range samples.T {
 		b = codec.AppendFloat(binary.AppendVarint(b, t-previous), samples.V[i])
 		previous = t
 	}
-	return codec.AppendList(b, samples.Histograms, func(b []byte, h series.Histogram) []byte {
+	return codec.AppendList(b, samples.Histograms, func(b []byte, h model.Histogram) []byte {
 		return codec.AppendBytes(binary.AppendVarint(b, h.T), h.Data)
 	})
 }
 
-func decodeSeries(record []byte) (series.Labels, *shard.Samples, error) {
+func decodeSeries(record []byte) (model.Labels, *shard.Samples, error) {
 	const minPointBytes = 9
 	r := codec.NewReader(record)
-	ls := series.Labels(r.Bytes())
+	ls := model.Labels(r.Bytes())
 	if !ls.Valid() {
 		r.Fail("labels are not in the canonical encoding")
 	}
@@ -110,15 +110,15 @@ func decodeSeries(record []byte) (series.Labels, *shard.Samples, error) {
 		samples.T = append(samples.T, t)
 		samples.V = append(samples.V, r.Float())
 	}
-	samples.Histograms = codec.ReadList(r, func(r *codec.Reader) series.Histogram {
-		return series.Histogram{T: r.Varint(), Data: r.Bytes()}
+	samples.Histograms = codec.ReadList(r, func(r *codec.Reader) model.Histogram {
+		return model.Histogram{T: r.Varint(), Data: r.Bytes()}
 	})
 	return ls, &samples, r.Finish()
 }
 
 // readExtract copies an extract to a temporary file, so that its checksum is compared before any series is visited.
 func readExtract(body io.Reader, checksum string) eachSeries {
-	return func(visit func(series.Labels, *shard.Samples) error) error {
+	return func(visit func(model.Labels, *shard.Samples) error) error {
 		file, err := os.CreateTemp("", "tidemark-extract-")
 		if err != nil {
 			return err
@@ -142,7 +142,7 @@ func readExtract(body io.Reader, checksum string) eachSeries {
 	}
 }
 
-func visitRecords(records *bufio.Reader, visit func(series.Labels, *shard.Samples) error) error {
+func visitRecords(records *bufio.Reader, visit func(model.Labels, *shard.Samples) error) error {
 	for {
 		size, err := binary.ReadUvarint(records)
 		if errors.Is(err, io.EOF) {

@@ -15,11 +15,11 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A Vault keeps the files of one backup.
-type Vault interface {
+// A Store keeps the files of one backup.
+type Store interface {
 	// Put durably stores a file, and returns its size.
 	Put(ctx context.Context, name string, r io.Reader) (int64, error)
 	// Open fails with fs.ErrNotExist if there is no such file.
@@ -28,10 +28,10 @@ type Vault interface {
 
 // OpenVault returns the vault at a folder, or at s3://bucket/prefix. The store's
 // address and credentials come from AWS's usual variables, files and roles.
-func OpenVault(place string) (Vault, error) {
+func OpenVault(place string) (Store, error) {
 	rest, isBucket := strings.CutPrefix(place, "s3://")
 	if !isBucket {
-		return folder{disk.OS(place)}, nil
+		return folder{vfs.OS(place)}, nil
 	}
 	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Host == "" {
@@ -48,7 +48,7 @@ func OpenVault(place string) (Vault, error) {
 	return bucket{client, name, prefix}, err
 }
 
-type folder struct{ disk.FS }
+type folder struct{ vfs.FS }
 
 func (f folder) Put(_ context.Context, name string, r io.Reader) (int64, error) {
 	if err := f.MkdirAll("."); err != nil {

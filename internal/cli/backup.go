@@ -18,14 +18,16 @@ AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
 	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules; with --tenant, only that tenant's", 1, 1, c.backup)
-	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark backup s3://backups/tidemark/$(date +%F)"
+	cmd.Long = cmd.Short + "." + vaultHelp
+	cmd.Example = "  tidemark backup s3://backups/tidemark/$(date +%F)"
 	return cmd
 }
 
 func restoreCommand(c *invocation) *cobra.Command {
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
 		1, 1, c.restore)
-	cmd.Long, cmd.Example = cmd.Short+"."+vaultHelp, "  tidemark restore s3://backups/tidemark/2027-01-01"
+	cmd.Long = cmd.Short + "." + vaultHelp
+	cmd.Example = "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
 }
 

@@ -163,7 +163,7 @@ func (t table) row(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
 		texts[i] = strings.Map(func(r rune) rune {
-			if r < ' ' || 0x7f <= r && r < 0xa0 {
+			if r < ' ' || (0x7f <= r && r < 0xa0) {
 				return ' '
 			}
 			return r

@@ -62,7 +62,8 @@ func (s *script) run(t *testing.T, line string) string {
 	}
 	var lines []string
 	for line := range strings.Lines(s.out.String()) {
-		if line = strings.TrimRight(line, " \n"); line != "" {
+		line = strings.TrimRight(line, " \n")
+		if line != "" {
 			lines = append(lines, line)
 		}
 	}

@@ -100,13 +100,15 @@ func (c *invocation) changeNode(name string, change nodeChange, detach bool) err
 	}
 	for {
 		before := node.Replicas
-		if nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err != nil {
+		nodes, err = get[[]adminapi.Node](c, "/admin/nodes")
+		if err != nil {
 			return err
 		}
 		if i := slices.IndexFunc(nodes, func(n adminapi.Node) bool { return n.ID == node.ID }); i >= 0 {
 			node = nodes[i]
 		} else {
-			node.State, node.Replicas = "removed", 0
+			node.State = "removed"
+			node.Replicas = 0
 		}
 		if node.Replicas != before {
 			fmt.Fprintf(c.log, "it holds %s\n", plural(node.Replicas, "replica"))

@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/harborlight/tidemark/internal/alert/rule"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 // A ruleSet holds groups by namespace and name, as YAML in one layout so that they can be compared.
@@ -97,7 +97,7 @@ func (s ruleSet) read(path string) error {
 		if err := s.add(namespace, g); err != nil {
 			return err
 		}
-		if _, err := rule.Parse([]byte(s[namespace][g.Name])); err != nil {
+		if _, err := rules.Parse([]byte(s[namespace][g.Name])); err != nil {
 			return fmt.Errorf("group %q: %w", g.Name, locate(err, text, located.Groups, i))
 		}
 	}
@@ -110,13 +110,14 @@ func locate(err error, text []byte, groups []yaml.Node, i int) error {
 	if i+1 < len(groups) {
 		lines = lines[:groups[i+1].Line-1]
 	}
-	first, indent := groups[i].Line-1, groups[i].Column-1
+	first := groups[i].Line - 1
+	indent := groups[i].Column - 1
 	if groups[i].Style == yaml.FlowStyle || first >= len(lines) || indent > len(lines[first]) {
 		return err
 	}
 	clear(lines[:first])
 	lines[first] = strings.Repeat(" ", indent) + lines[first][indent:]
-	if _, located := rule.Parse([]byte(strings.Join(lines, "\n"))); located != nil {
+	if _, located := rules.Parse([]byte(strings.Join(lines, "\n"))); located != nil {
 		return located
 	}
 	return err

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
-	"github.com/harborlight/tidemark/internal/api/markapi"
+	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
 )
 
@@ -24,7 +24,7 @@ type status struct {
 	// Nodes and Partitions are left out for a tenant's token.
 	Nodes      []adminapi.Node      `json:"nodes,omitempty"`
 	Partitions []adminapi.Partition `json:"partitions,omitempty"`
-	Tenant     markapi.Status       `json:"tenant,omitzero"`
+	Tenant     watermarkapi.Status  `json:"tenant,omitzero"`
 	Problems   []string             `json:"problems"`
 }
 
@@ -39,10 +39,12 @@ func (c *invocation) status([]string) (err error) {
 	s := status{Problems: []string{}}
 	// A node without a majority may be unable to look up the tenant, just when the nodes are most worth showing.
 	var unknown error
-	if s.Tenant, unknown = get[markapi.Status](c, "/api/v1/watermark"); unknown != nil && client.StatusOf(unknown) != http.StatusServiceUnavailable {
+	s.Tenant, unknown = get[watermarkapi.Status](c, "/api/v1/watermark")
+	if unknown != nil && client.StatusOf(unknown) != http.StatusServiceUnavailable {
 		return unknown
 	}
-	if s.Nodes, err = get[[]adminapi.Node](c, "/admin/nodes"); err == nil {
+	s.Nodes, err = get[[]adminapi.Node](c, "/admin/nodes")
+	if err == nil {
 		s.Partitions, err = get[[]adminapi.Partition](c, "/admin/partitions")
 	}
 	if err != nil && client.StatusOf(err) != http.StatusForbidden {
@@ -101,7 +103,7 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 	}
 }
 
-func printWatermark(t table, tenant string, s markapi.Status) {
+func printWatermark(t table, tenant string, s watermarkapi.Status) {
 	t.printf("%s is complete up to %s, with an allowed lateness of %gs.",
 		cmp.Or(tenant, "The tenant"), ago(s.Watermark), s.LatenessSeconds)
 	for _, cause := range s.HeldBy[:min(len(s.HeldBy), shownRows)] {

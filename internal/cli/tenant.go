@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
-	"github.com/harborlight/tidemark/internal/api/markapi"
+	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -58,7 +58,7 @@ func (c *invocation) releaseTenant(args []string) error {
 	if err := c.checkTenantFlag(args[0]); err != nil {
 		return err
 	}
-	s, err := call[markapi.Status](c, http.MethodPost, "/admin/tenants/"+url.PathEscape(args[0])+"/release", nil)
+	s, err := call[watermarkapi.Status](c, http.MethodPost, "/admin/tenants/"+url.PathEscape(args[0])+"/release", nil)
 	if err != nil {
 		return err
 	}
@@ -115,13 +115,15 @@ func (c *invocation) showTenant(id string) error {
 	}
 	var err error
 	if id == tenant.Template {
-		if shown.Tenant, err = get[adminapi.Tenant](c, "/admin/tenants/"+id); err != nil {
+		shown.Tenant, err = get[adminapi.Tenant](c, "/admin/tenants/"+id)
+		if err != nil {
 			return err
 		}
 		return c.show(shown.Tenant, func(t table) { printSettings(t, shown.Tenant) })
 	}
 	c.cluster.Tenant = id
-	if shown.Tenant, err = get[adminapi.Tenant](c, "/api/v1/status/tenant"); err != nil {
+	shown.Tenant, err = get[adminapi.Tenant](c, "/api/v1/status/tenant")
+	if err != nil {
 		return err
 	}
 	counted, err := get[struct {

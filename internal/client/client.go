@@ -83,11 +83,13 @@ func (c Cluster) Send(ctx context.Context, method, path string, body []byte, hea
 func (c Cluster) Call(ctx context.Context, method, path string, request, answer any) (err error) {
 	var data []byte
 	if request != nil {
-		if data, err = json.Marshal(request); err != nil {
+		data, err = json.Marshal(request)
+		if err != nil {
 			return err
 		}
 	}
-	if data, err = c.Send(ctx, method, path, data); err != nil {
+	data, err = c.Send(ctx, method, path, data)
+	if err != nil {
 		return err
 	}
 	if err := json.Unmarshal(data, answer); err != nil {

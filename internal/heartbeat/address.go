@@ -4,15 +4,15 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // address splits a beat among the nodes. All replicas get it, so that a new
 // leader has it already. But holds go only to a node known to lead, and to the
 // others the beat does not vouch for a partition that has any.
-func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSet, partitions int, placement Placement) map[peer.ID]*message {
+func address(beat watermark.Heartbeat, holds []posting, leads map[rpc.NodeID]partitionSet, partitions int, placement Placement) map[rpc.NodeID]*message {
 	var held partitionSet
 	var everywhere []watermark.Hold
 	for _, h := range holds {
@@ -23,22 +23,23 @@ func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSe
 			everywhere = append(everywhere, h.Hold)
 		}
 	}
-	messages := map[peer.ID]*message{}
+	messages := map[rpc.NodeID]*message{}
 	leaders := make([][]*message, partitions)
-	for p := range series.Partition(partitions) {
+	for p := range model.Partition(partitions) {
 		for _, id := range placement.Replicas(p) {
 			m := messages[id]
 			if m == nil {
-				m = &message{Beat: beat}
+				m = &message{Heartbeat: beat}
 				if leads[id] != nil {
-					m.Holds, m.targets = slices.Clone(everywhere), make([][]series.Partition, len(everywhere))
+					m.Holds = slices.Clone(everywhere)
+					m.targets = make([][]model.Partition, len(everywhere))
 				}
 				messages[id] = m
 			}
 			if leads[id].has(p) {
 				leaders[p] = append(leaders[p], m)
 			}
-			if leads[id].has(p) || !held.has(p) && everywhere == nil {
+			if leads[id].has(p) || (!held.has(p) && everywhere == nil) {
 				m.vouches.add(p)
 			}
 		}
@@ -49,7 +50,9 @@ func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSe
 		for _, p := range h.partitions {
 			for _, m := range leaders[p] {
 				if !slices.Contains(touched, m) {
-					touched, m.Holds, m.targets = append(touched, m), append(m.Holds, h.Hold), append(m.targets, nil)
+					touched = append(touched, m)
+					m.Holds = append(m.Holds, h.Hold)
+					m.targets = append(m.targets, nil)
 				}
 				m.targets[len(m.targets)-1] = append(m.targets[len(m.targets)-1], p)
 			}
@@ -60,16 +63,16 @@ func address(beat watermark.Beat, holds []posting, leads map[peer.ID]partitionSe
 
 // spareFollowers drops the messages to nodes that only follow, in partitions whose leader has committed the
 // last beat. When one fails, the next beat but one goes to all its replicas, about as soon as they have elected another.
-func spareFollowers(messages map[peer.ID]*message, leads map[peer.ID]partitionSet, abreast partitionSet, partitions int, placement Placement) {
-	needed := map[peer.ID]bool{}
-	for p := range series.Partition(partitions) {
+func spareFollowers(messages map[rpc.NodeID]*message, leads map[rpc.NodeID]partitionSet, abreast partitionSet, partitions int, placement Placement) {
+	needed := map[rpc.NodeID]bool{}
+	for p := range model.Partition(partitions) {
 		replicas := placement.Replicas(p)
-		led := abreast.has(p) && slices.ContainsFunc(replicas, func(id peer.ID) bool { return leads[id].has(p) })
+		led := abreast.has(p) && slices.ContainsFunc(replicas, func(id rpc.NodeID) bool { return leads[id].has(p) })
 		for _, id := range replicas {
 			if !led || leads[id].has(p) {
 				needed[id] = true
 			}
 		}
 	}
-	maps.DeleteFunc(messages, func(id peer.ID, _ *message) bool { return !needed[id] })
+	maps.DeleteFunc(messages, func(id rpc.NodeID, _ *message) bool { return !needed[id] })
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -57,7 +57,7 @@ type agent struct {
 	home   *node
 	pinned bool
 	skew   time.Duration
-	series map[series.Partition]*stored
+	series map[model.Partition]*stored
 
 	nextScrape, restUntil time.Time
 	dead                  bool
@@ -70,7 +70,7 @@ type agent struct {
 type request struct {
 	points        []int64
 	via           *node // nil while backing off
-	beacon        *heartbeat.Beacon
+	beacon        *heartbeat.Sender
 	watch         *heartbeat.Request
 	sent, retryAt time.Time
 	backoff       time.Duration
@@ -86,7 +86,7 @@ func newFleet(c *cluster, seed uint64, tenants, largest int) *fleet {
 			a := &agent{
 				style: styles()[f.random.IntN(3)], name: fmt.Sprintf("10.0.%d.%d", i, j), tenant: t, home: intakes[f.random.IntN(len(intakes))],
 				nextScrape: time.Now().Add(time.Duration(f.random.Int64N(int64(scrapeInterval)))),
-				series:     map[series.Partition]*stored{}, acknowledged: map[int64]bool{},
+				series:     map[model.Partition]*stored{}, acknowledged: map[int64]bool{},
 			}
 			for _, p := range t.Layout.Partitions() {
 				a.series[p] = &stored{tenant: t.ID}
@@ -151,7 +151,10 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 		if now.Before(r.retryAt) {
 			return false
 		}
-		if r.via, r.sent, r.watch = f.pick(a), now, nil; r.via != nil {
+		r.via = f.pick(a)
+		r.sent = now
+		r.watch = nil
+		if r.via != nil {
 			r.beacon = r.via.beacon
 		}
 	}
@@ -172,7 +175,8 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 	case f.write(a, r):
 		r.begin(a).Accepted()
 		for _, t := range r.points {
-			if a.acknowledged[t] = true; f.onAccepted != nil {
+			a.acknowledged[t] = true
+			if f.onAccepted != nil {
 				f.onAccepted(a.tenant, t)
 			}
 		}
@@ -196,12 +200,12 @@ func (r *request) begin(a *agent) *heartbeat.Request {
 	return r.watch
 }
 
-func batchOf(host string, times ...int64) []series.Series {
-	s := series.Series{Labels: series.AppendLabel(nil, "host", host)}
+func batchOf(host string, times ...int64) []model.Series {
+	s := model.Series{Labels: model.AppendLabel(nil, "host", host)}
 	for _, t := range times {
-		s.Points = append(s.Points, series.Point{T: t})
+		s.Points = append(s.Points, model.Point{T: t})
 	}
-	return []series.Series{s}
+	return []model.Series{s}
 }
 
 // write stores what it can, and reports whether that was all.

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -43,8 +43,8 @@ const (
 // LongestHush is how long a stopping intake may be silent. With the time since its last beat, it is well short of a loss.
 const LongestHush = 1200 * time.Millisecond
 
-// BeaconConfig is what a Beacon needs.
-type BeaconConfig struct {
+// SenderConfig is what a Sender needs.
+type SenderConfig struct {
 	// Name is the URL at which senders reach this intake.
 	Name       string
 	Partitions int
@@ -60,9 +60,9 @@ type BeaconConfig struct {
 	Metrics prometheus.Registerer
 }
 
-// A Beacon is an intake's source of heartbeats. It is safe for concurrent use.
-type Beacon struct {
-	cfg       BeaconConfig
+// A Sender is an intake's source of heartbeats. It is safe for concurrent use.
+type Sender struct {
+	cfg       SenderConfig
 	wake      chan struct{}
 	sentBytes prometheus.Counter
 	runs      prometheus.Counter
@@ -75,11 +75,11 @@ type Beacon struct {
 	goodbye         int64 // the time from which beats say so, or zero
 	leaving, hushed bool
 	missed          string // how senders were turned away unidentified in this run
-	listeners       map[peer.ID]*listener
+	listeners       map[rpc.NodeID]*listener
 	detours         detours
-	silent          map[peer.ID]bool // nodes whose last direct call failed, though they may be running
-	waitedFor       []bool           // by partition
-	skew            int64            // how far most nodes say this clock is ahead, or zero
+	silent          map[rpc.NodeID]bool // nodes whose last direct call failed, though they may be running
+	waitedFor       []bool              // by partition
+	skew            int64               // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a beat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, inTouch, ready bool
@@ -94,8 +94,8 @@ type listener struct {
 	skew     int64
 }
 
-// NewBeacon returns a Beacon that is silent until Run.
-func NewBeacon(cfg BeaconConfig) *Beacon {
+// NewSender returns a Sender that is silent until Run.
+func NewSender(cfg SenderConfig) *Sender {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	if cfg.Template == nil {
 		cfg.Template = tenant.Defaults
@@ -103,9 +103,9 @@ func NewBeacon(cfg BeaconConfig) *Beacon {
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
 	}
-	b := &Beacon{
+	b := &Sender{
 		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
-		book: newBook(cfg.Partitions), listeners: map[peer.ID]*listener{}, detours: detours{}, silent: map[peer.ID]bool{},
+		book: newBook(cfg.Partitions), listeners: map[rpc.NodeID]*listener{}, detours: detours{}, silent: map[rpc.NodeID]bool{},
 		waitedFor: make([]bool, cfg.Partitions),
 	}
 	b.time.adopt(cfg.Clock.Now().UnixMilli(), b.mono())
@@ -122,7 +122,7 @@ func NewBeacon(cfg BeaconConfig) *Beacon {
 	return b
 }
 
-func (b *Beacon) missingPartitions() (n float64) {
+func (b *Sender) missingPartitions() (n float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, ok := range b.waitedFor {
@@ -133,25 +133,25 @@ func (b *Beacon) missingPartitions() (n float64) {
 	return n
 }
 
-func (b *Beacon) mono() int64 { return b.cfg.Clock.Mono().Milliseconds() }
-func (b *Beacon) now() int64  { return b.time.at(b.mono()) }
+func (b *Sender) mono() int64 { return b.cfg.Clock.Mono().Milliseconds() }
+func (b *Sender) now() int64  { return b.time.at(b.mono()) }
 
 // Now returns the intake's time, which a step of the wall clock does not move.
-func (b *Beacon) Now() time.Time {
+func (b *Sender) Now() time.Time {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return time.UnixMilli(b.now())
 }
 
 // Ready reports whether a load balancer should send writes here.
-func (b *Beacon) Ready() bool {
+func (b *Sender) Ready() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.ready && b.goodbye == 0
 }
 
 // Run beats at the start of every second, as all intakes do, until ctx ends.
-func (b *Beacon) Run(ctx context.Context) error {
+func (b *Sender) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for {
@@ -177,7 +177,7 @@ func (b *Beacon) Run(ctx context.Context) error {
 
 // catchUp comes between a beat's time and its holds. An intake that cannot read
 // its requests sends no beat, and so fares like one that is cut off.
-func (b *Beacon) catchUp(ctx context.Context) bool {
+func (b *Sender) catchUp(ctx context.Context) bool {
 	within, cancel := context.WithTimeout(ctx, catchUpWithin)
 	defer cancel()
 	if b.cfg.CatchUp(within) {
@@ -185,7 +185,8 @@ func (b *Beacon) catchUp(ctx context.Context) bool {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.unanswered += int(catchUpWithin / time.Second); b.ready && ctx.Err() == nil {
+	b.unanswered += int(catchUpWithin / time.Second)
+	if b.ready && ctx.Err() == nil {
 		b.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
 	}
 	return false
@@ -200,21 +201,21 @@ func untilPhase(now, phase int64) time.Duration {
 
 // Missed reports that a sender was turned away before its tenant was known, and
 // says how. Watermarks freeze, as they do when an intake restarts.
-func (b *Beacon) Missed(how string) {
+func (b *Sender) Missed(how string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.missed = how
 }
 
 // GiveNotice reports that load balancers are being told to stay away. If that goes for every intake, watermarks stand still.
-func (b *Beacon) GiveNotice() {
+func (b *Sender) GiveNotice() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.leaving = true
 }
 
 // Drain waits for the end of the requests that are in flight now, or of ctx.
-func (b *Beacon) Drain(ctx context.Context) {
+func (b *Sender) Drain(ctx context.Context) {
 	b.mu.Lock()
 	waiting := slices.Collect(maps.Keys(b.book.flights))
 	b.mu.Unlock()
@@ -230,7 +231,7 @@ func (b *Beacon) Drain(ctx context.Context) {
 
 // Hush stops the beats, and so the watermarks, until Goodbye. Call it before senders
 // can no longer connect. Unless Goodbye follows within LongestHush, the intake is taken for lost.
-func (b *Beacon) Hush() {
+func (b *Sender) Hush() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.hushed = true
@@ -239,7 +240,7 @@ func (b *Beacon) Hush() {
 // Goodbye tells the partitions that this intake is stopping and has turned
 // nobody away, so that they need not freeze. Requests still in flight count as
 // refused. Call it while Run still runs. It waits briefly for the partitions to commit it.
-func (b *Beacon) Goodbye(ctx context.Context) {
+func (b *Sender) Goodbye(ctx context.Context) {
 	b.mu.Lock()
 	if b.goodbye == 0 {
 		b.goodbye = b.last + 1
@@ -257,7 +258,8 @@ func (b *Beacon) Goodbye(ctx context.Context) {
 	defer cancel()
 	for {
 		b.mu.Lock()
-		done, changed := slices.Min(b.book.committed) >= b.goodbye && !slices.Contains(b.waitedFor, true), b.changed
+		done := slices.Min(b.book.committed) >= b.goodbye && !slices.Contains(b.waitedFor, true)
+		changed := b.changed
 		b.mu.Unlock()
 		if done {
 			return
@@ -270,28 +272,28 @@ func (b *Beacon) Goodbye(ctx context.Context) {
 	}
 }
 
-func (b *Beacon) announce() {
+func (b *Sender) announce() {
 	close(b.changed)
 	b.changed = make(chan struct{})
 }
 
 // next returns the next beat, without its holds, unless the intake has fallen silent.
-func (b *Beacon) next() (watermark.Beat, bool) {
+func (b *Sender) next() (watermark.Heartbeat, bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.hushed && b.goodbye == 0 {
-		return watermark.Beat{}, false
+		return watermark.Heartbeat{}, false
 	}
 	b.checkContinuity()
 	b.unanswered++
-	return watermark.Beat{
+	return watermark.Heartbeat{
 		Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name,
 		Unready: !b.ready, Leaving: b.leaving, Goodbye: b.goodbye != 0,
 	}, true
 }
 
 // vouch returns a beat's message for every node that holds a replica.
-func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
+func (b *Sender) vouch(beat watermark.Heartbeat) map[rpc.NodeID]*message {
 	b.mu.Lock()
 	if b.asleep(beat.At) {
 		b.woke = beat.At
@@ -302,14 +304,14 @@ func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
 	}
 	b.vouched = beat.At
 	holds := b.book.holds(beat.At)
-	leads := make(map[peer.ID]partitionSet, len(b.listeners))
+	leads := make(map[rpc.NodeID]partitionSet, len(b.listeners))
 	for id, l := range b.listeners {
 		leads[id] = l.leads
 	}
 	var abreast partitionSet
 	for p, at := range b.book.committed {
 		if beat.At-at < 3*second/2 {
-			abreast.add(series.Partition(p))
+			abreast.add(model.Partition(p))
 		}
 	}
 	beyondReach := b.beyondReach()
@@ -322,13 +324,15 @@ func (b *Beacon) vouch(beat watermark.Beat) map[peer.ID]*message {
 	return messages
 }
 
-func (b *Beacon) asleep(now int64) bool { return b.vouched != 0 && now-b.vouched > longPause }
+func (b *Sender) asleep(now int64) bool { return b.vouched != 0 && now-b.vouched > longPause }
 
 // checkContinuity sets the time of the next beat, and starts a new run if
 // senders may have been missed since the last.
-func (b *Beacon) checkContinuity() {
-	mono, wasStepped := b.mono(), b.time.step != 0
-	gap, lostTouch := mono-b.time.followed, b.checkTouch(mono)
+func (b *Sender) checkContinuity() {
+	mono := b.mono()
+	wasStepped := b.time.step != 0
+	gap := mono - b.time.followed
+	lostTouch := b.checkTouch(mono)
 	var why string
 	switch jumped := b.time.follow(b.cfg.Clock.Now().UnixMilli(), mono, b.skew != 0); {
 	case jumped:
@@ -350,16 +354,20 @@ func (b *Beacon) checkContinuity() {
 }
 
 // interrupt starts a new run with the latest beat.
-func (b *Beacon) interrupt(why string) {
+func (b *Sender) interrupt(why string) {
 	b.cfg.Logger.Warn("this intake may have missed senders, so watermarks will freeze", "because", why)
 	b.runs.Inc()
 	b.run = b.last
 }
 
 // forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.
-func (b *Beacon) forgetOldTime() {
+func (b *Sender) forgetOldTime() {
 	flights := b.book.flights
-	b.book, b.last, b.vouched, b.woke, b.skew = newBook(b.cfg.Partitions), 0, 0, 0, 0
+	b.book = newBook(b.cfg.Partitions)
+	b.last = 0
+	b.vouched = 0
+	b.woke = 0
+	b.skew = 0
 	b.book.flights = flights
 	for f := range flights {
 		f.began, f.arrived = b.now(), b.now()
@@ -369,16 +377,18 @@ func (b *Beacon) forgetOldTime() {
 
 // checkTouch has an intake that goes unheard start over, and reports whether it just has. The partitions stop waiting
 // for it, and if one link that is back for a moment made it ready, it would attract senders that nothing holds for.
-func (b *Beacon) checkTouch(mono int64) (lost bool) {
+func (b *Sender) checkTouch(mono int64) (lost bool) {
 	if b.inTouch && mono-b.lastHeard < unheard {
 		return false
 	}
-	lost, b.inTouch, b.ready = b.inTouch, false, false
+	lost = b.inTouch
+	b.inTouch = false
+	b.ready = false
 	clear(b.waitedFor)
 	return lost
 }
 
-func (b *Beacon) send(ctx context.Context, to, via peer.ID, m *message) {
+func (b *Sender) send(ctx context.Context, to, via rpc.NodeID, m *message) {
 	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
 	defer cancel()
 	body := m.encode()
@@ -394,7 +404,7 @@ func (b *Beacon) send(ctx context.Context, to, via peer.ID, m *message) {
 	b.noteRoute(to, via, err)
 	l := b.listeners[to]
 	switch {
-	case m.Run != b.run, l != nil && (l.answered > m.At || l.answered == m.At && err != nil):
+	case m.Run != b.run, l != nil && (l.answered > m.At || (l.answered == m.At && err != nil)):
 	case err != nil:
 		delete(b.listeners, to)
 	default:
@@ -407,12 +417,13 @@ func (b *Beacon) send(ctx context.Context, to, via peer.ID, m *message) {
 }
 
 // acknowledge counts a receipt towards readiness only if it came directly, as writes take no detour.
-func (b *Beacon) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
+func (b *Sender) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 	l := &listener{answered: beatAt}
 	if b.now()-beatAt <= longPause { // Any older, and it looked like the beat of a slow clock.
 		l.skew = rc.skew
 	}
-	mono, progress := b.mono(), false
+	mono := b.mono()
+	progress := false
 	for _, s := range rc.led {
 		if int(s.partition) >= len(b.waitedFor) {
 			continue
@@ -421,21 +432,25 @@ func (b *Beacon) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 		// A deposed leader that has not noticed knows only of older beats.
 		if committed := &b.book.committed[s.partition]; s.at != 0 && s.at >= *committed {
 			progress = progress || s.at > *committed
-			*committed, b.waitedFor[s.partition] = s.at, s.awaited
+			*committed = s.at
+			b.waitedFor[s.partition] = s.awaited
 		}
 	}
 	if progress && direct {
 		if !b.inTouch {
-			b.heard, b.inTouch, b.firstHeard = true, true, mono
+			b.heard = true
+			b.inTouch = true
+			b.firstHeard = mono
 		}
-		b.lastHeard, b.unanswered = mono, 0
+		b.lastHeard = mono
+		b.unanswered = 0
 		b.ready = b.ready || mono-b.firstHeard >= patience || !slices.Contains(b.waitedFor, false)
 	}
 	b.book.release(rc.released)
 	return l
 }
 
-func (b *Beacon) checkSkew() {
+func (b *Sender) checkSkew() {
 	var skew int64
 	voters, against := 0, 0
 	for id, l := range b.listeners {
@@ -443,8 +458,10 @@ func (b *Beacon) checkSkew() {
 			delete(b.listeners, id)
 			continue
 		}
-		if voters++; l.skew != 0 {
-			against, skew = against+1, l.skew
+		voters++
+		if l.skew != 0 {
+			against = against + 1
+			skew = l.skew
 		}
 	}
 	if 2*against <= voters {

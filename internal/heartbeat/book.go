@@ -7,7 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -37,7 +37,7 @@ const (
 // A flight is a request that has no answer yet.
 type flight struct {
 	terms      watermark.Terms
-	partitions []series.Partition // none while its tenant is looked up
+	partitions []model.Partition // none while its tenant is looked up
 	sender     string
 	began      int64
 	// arrived is earlier if beats are late: it may have lain unread since the last.
@@ -52,7 +52,7 @@ type flight struct {
 // A posting is a hold on its way to a tenant's partitions.
 type posting struct {
 	watermark.Hold
-	partitions []series.Partition // none means all
+	partitions []model.Partition // none means all
 	// first is the time of the first beat to carry it, or zero. A partition has it
 	// once it has committed a beat at least as late.
 	first int64
@@ -89,7 +89,9 @@ func (s spans) add(f *flight, h watermark.Hold, now int64) {
 	if h.From < p.From {
 		p.From, p.Sender = h.From, clip(f.sender)
 	}
-	p.To, p.Seen, p.Until = max(p.To, h.To), max(p.Seen, h.Seen), max(p.Until, h.Until)
+	p.To = max(p.To, h.To)
+	p.Seen = max(p.Seen, h.Seen)
+	p.Until = max(p.Until, h.Until)
 }
 
 // A book turns what happens to an intake's requests into holds, and keeps each
@@ -120,9 +122,11 @@ func (b *book) accept(f *flight, now int64) {
 	if !f.covered {
 		return
 	}
-	times, longest := int64(1), int64(backlogHold)
+	times := int64(1)
+	longest := int64(backlogHold)
 	if now-f.arrived > slowAnswer {
-		times, longest = 2, max(longest, f.terms.Horizon)
+		times = 2
+		longest = max(longest, f.terms.Horizon)
 	}
 	hold := func(t int64, streams []watermark.Stream) {
 		if until := now + min(times*(now-t), longest); t <= until-f.terms.Lateness && until > now {
@@ -167,10 +171,14 @@ func (b *book) refuse(f *flight, reason, detail string, now int64) {
 		return
 	}
 	if reason != r.Reason || now-r.described >= redescribe || r.Seen <= b.released {
-		r.Detail, r.described = clip(detail), now
+		r.Detail = clip(detail)
+		r.described = now
 	}
 	r.Terms, r.Sender, r.Reason, r.partitions = f.terms, clip(f.sender), reason, f.partitions
-	r.Seen, r.Until, r.first, r.delivered = now, max(until, r.Until), 0, false
+	r.Seen = now
+	r.Until = max(until, r.Until)
+	r.first = 0
+	r.delivered = false
 }
 
 // release sends again the refusals that came after a release, but were taken
@@ -182,7 +190,10 @@ func (b *book) release(at int64) {
 	b.released = at
 	for _, r := range b.refusals {
 		if r.Seen <= at && r.last > at {
-			r.Seen, r.described, r.first, r.delivered = r.last, 0, 0, false
+			r.Seen = r.last
+			r.described = 0
+			r.first = 0
+			r.delivered = false
 		}
 	}
 }
@@ -255,7 +266,7 @@ func (b *book) standsStill(p *posting) bool {
 	return r != nil && r.Until >= p.Until && r.Seen > b.released
 }
 
-func (b *book) lacking(p *posting) (partitions []series.Partition, none bool) {
+func (b *book) lacking(p *posting) (partitions []model.Partition, none bool) {
 	if p.partitions == nil {
 		return nil, slices.Min(b.committed) >= p.first
 	}
@@ -284,9 +295,10 @@ func (b *book) inFlight(now int64) spans {
 		}
 		oldest, newest := int64(0), now
 		if f.covered {
-			oldest, newest = f.oldest, f.newest
+			oldest = f.oldest
+			newest = f.newest
 		}
-		if now-f.began >= stuck || !f.covered && b.mayBeRetry(f) {
+		if now-f.began >= stuck || (!f.covered && b.mayBeRetry(f)) {
 			hold(oldest, newest, nil)
 			continue
 		}

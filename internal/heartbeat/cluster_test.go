@@ -12,10 +12,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -25,7 +25,7 @@ const (
 	election = 2 * time.Second
 )
 
-// A cluster is the production Beacon, Recorder, Marks and State on an ideal log
+// A cluster is the production Sender, Proposer, Watermarks and State on an ideal log
 // and a network that can be cut. It lives in a synctest bubble, and the test's
 // goroutine holds its lock except in yield.
 type cluster struct {
@@ -43,7 +43,7 @@ type cluster struct {
 type node struct {
 	*cluster
 	index    int
-	id       peer.ID
+	id       rpc.NodeID
 	intake   bool
 	down     bool
 	paused   bool
@@ -53,15 +53,15 @@ type node struct {
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
 	buffered []func()
 
-	handlers map[peer.Method]peer.Handler
-	beacon   *heartbeat.Beacon
-	recorder *heartbeat.Recorder
-	marks    *heartbeat.Marks
+	handlers map[rpc.Method]rpc.Handler
+	beacon   *heartbeat.Sender
+	recorder *heartbeat.Proposer
+	marks    *heartbeat.Watermarks
 	halt     context.CancelFunc
 }
 
 type partition struct {
-	id       series.Partition
+	id       model.Partition
 	replicas []*node
 	leader   *node
 	term     uint64
@@ -77,7 +77,7 @@ type partition struct {
 type stored struct {
 	tenant string
 	at     int64
-	roster.Record
+	seriestable.Record
 }
 
 // newCluster starts its nodes, after letting each function change them.
@@ -85,10 +85,10 @@ func newCluster(t *testing.T, nodes, partitions int, prepare ...func(*cluster)) 
 	c := &cluster{began: time.Now(), cuts: map[[2]*node]bool{}}
 	c.mu.Lock()
 	for i := range nodes {
-		c.nodes = append(c.nodes, &node{cluster: c, index: i, id: peer.ID(i + 1), intake: true})
+		c.nodes = append(c.nodes, &node{cluster: c, index: i, id: rpc.NodeID(i + 1), intake: true})
 	}
 	for i := range partitions {
-		p := &partition{id: series.Partition(i), state: watermark.New(), unaware: watermark.New(), vacant: election}
+		p := &partition{id: model.Partition(i), state: watermark.New(), unaware: watermark.New(), vacant: election}
 		for r := range min(3, nodes) {
 			p.replicas = append(p.replicas, c.nodes[(i+r)%nodes])
 		}
@@ -138,7 +138,7 @@ func (c *cluster) run(d time.Duration) {
 	}
 }
 
-func (c *cluster) Replicas(p series.Partition) (ids []peer.ID) {
+func (c *cluster) Replicas(p model.Partition) (ids []rpc.NodeID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.partitions[p].replicas {
@@ -147,7 +147,7 @@ func (c *cluster) Replicas(p series.Partition) (ids []peer.ID) {
 	return ids
 }
 
-func (c *cluster) intakes() (ids []peer.ID) {
+func (c *cluster) intakes() (ids []rpc.NodeID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range c.nodes {
@@ -184,10 +184,12 @@ func (n *node) reaches(other *node) bool {
 }
 
 func (n *node) start() {
-	n.handlers, n.down, n.draining = map[peer.Method]peer.Handler{}, false, false
-	n.recorder = heartbeat.NewRecorder(heartbeat.RecorderConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n})
-	n.marks = heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n})
-	n.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{
+	n.handlers = map[rpc.Method]rpc.Handler{}
+	n.down = false
+	n.draining = false
+	n.recorder = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n})
+	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n})
+	n.beacon = heartbeat.NewSender(heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
 		CatchUp: n.catchUp,
 	})
@@ -235,15 +237,17 @@ func (n *node) leave() {
 
 func (n *node) Now() time.Time      { return time.Now().Add(time.Duration(n.skew.Load())) }
 func (n *node) Mono() time.Duration { return time.Since(n.began) }
-func (n *node) Self() peer.ID       { return n.id }
+func (n *node) Self() rpc.NodeID    { return n.id }
 
-func (n *node) Handle(m peer.Method, h peer.Handler) { n.handlers[m] = h }
+func (n *node) Handle(m rpc.Method, h rpc.Handler) { n.handlers[m] = h }
 
-func (n *node) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+func (n *node) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
 	n.mu.Lock()
 	n.calls, n.sent = n.calls+1, n.sent+len(body)
 	to := n.nodes[slices.IndexFunc(n.nodes, func(n *node) bool { return n.id == id })]
-	handler, dead, reached := to.handlers[m], to.down, n.reaches(to)
+	handler := to.handlers[m]
+	dead := to.down
+	reached := n.reaches(to)
 	if to.buffered != nil && !n.cuts[[2]*node{n, to}] {
 		to.buffered = append(to.buffered, func() { _, _ = handler(context.Background(), n.id, body) })
 	}
@@ -251,21 +255,21 @@ func (n *node) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method,
 	n.mu.Unlock()
 	switch {
 	case dead:
-		return nil, peer.ErrAbsent
+		return nil, rpc.ErrAbsent
 	case handler == nil, requestLost:
-		return nil, peer.ErrUnreachable
+		return nil, rpc.ErrUnreachable
 	case !reached:
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
 	answer, err := handler(ctx, n.id, body)
 	if answerLost {
-		return nil, peer.ErrUnreachable
+		return nil, rpc.ErrUnreachable
 	}
 	return answer, err
 }
 
-func (n *node) Get(p series.Partition) (heartbeat.Replica, bool) {
+func (n *node) Get(p model.Partition) (heartbeat.Replica, bool) {
 	return replica{n.partitions[p], n}, slices.Contains(n.partitions[p].replicas, n)
 }
 
@@ -283,16 +287,16 @@ type replica struct {
 	on *node
 }
 
-func (r replica) ID() series.Partition        { return r.id }
+func (r replica) ID() model.Partition         { return r.id }
 func (r replica) Watermark() *watermark.State { return r.state }
 
-func (r replica) Status() replog.Status {
+func (r replica) Status() multiraft.Status {
 	r.on.mu.Lock()
 	defer r.on.mu.Unlock()
 	if r.leader == nil {
-		return replog.Status{}
+		return multiraft.Status{}
 	}
-	return replog.Status{Leader: r.leader.id, Leading: r.leader == r.on, Term: r.term}
+	return multiraft.Status{Leader: r.leader.id, Leading: r.leader == r.on, Term: r.term}
 }
 
 func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
@@ -300,7 +304,7 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 	defer r.on.mu.Unlock()
 	commit := func() {
 		if r.leader != r.on || !r.available() {
-			done(nil, replog.ErrUnknownOutcome)
+			done(nil, multiraft.ErrUnknownOutcome)
 			return
 		}
 		r.on.logged, r.on.ticks = r.on.logged+len(entry), r.on.ticks+1
@@ -346,7 +350,8 @@ func (p *partition) elect() {
 		p.leader, p.vacant = nil, election
 	}
 	if !p.available() {
-		if p.vacant += step; p.vacant < election {
+		p.vacant += step
+		if p.vacant < election {
 			return
 		}
 		p.leader = nil

@@ -1,8 +1,8 @@
 // Package heartbeat connects intakes, partitions and readers of watermarks.
 //
-// The Beacon at each intake watches write requests, and sends every node that
-// holds a replica one beat a second. The Recorder at each node turns the beats
-// into one log entry a second for each partition that it leads. Marks reads the
+// The Sender at each intake watches write requests, and sends every node that
+// holds a replica one beat a second. The Proposer at each node turns the beats
+// into one log entry a second for each partition that it leads. Watermarks reads the
 // resulting watermarks from any node.
 //
 // Invariants:

@@ -3,8 +3,8 @@ package heartbeat
 import (
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -23,15 +23,15 @@ const (
 
 // An arrival is the latest beat that a node has from one intake.
 type arrival struct {
-	beat       watermark.Beat // without its holds
+	beat       watermark.Heartbeat // without its holds
 	vouches    partitionSet
-	holds      map[series.Partition][]watermark.Hold
+	holds      map[model.Partition][]watermark.Hold
 	everywhere []watermark.Hold
 	received   int64 // monotonic
 }
 
 func newArrival(m *message, mono int64) *arrival {
-	a := &arrival{beat: m.Beat, vouches: m.vouches, holds: map[series.Partition][]watermark.Hold{}, received: mono}
+	a := &arrival{beat: m.Heartbeat, vouches: m.vouches, holds: map[model.Partition][]watermark.Hold{}, received: mono}
 	a.beat.Holds = nil
 	for i, h := range m.Holds {
 		if m.targets[i] == nil {
@@ -47,19 +47,19 @@ func newArrival(m *message, mono int64) *arrival {
 // A round is what a node knows when it writes its partitions' ticks.
 type round struct {
 	now      int64
-	arrivals map[peer.ID]*arrival // recent, and from intakes whose clocks are right
-	senders  []peer.ID            // the keys of arrivals, sorted
+	arrivals map[rpc.NodeID]*arrival // recent, and from intakes whose clocks are right
+	senders  []rpc.NodeID            // the keys of arrivals, sorted
 	// absent are the cluster's intakes from which the node has heard nothing lately.
-	absent []peer.ID
+	absent []rpc.NodeID
 }
 
 // A docket is a leader's memory, for one term of one partition. It is pure.
 type docket struct {
-	partition series.Partition
+	partition model.Partition
 	term      uint64
 	busy      bool // a tick has been proposed, and its outcome is not known
 	waited    int  // rounds in a row without a tick
-	attended  map[peer.ID]attendance
+	attended  map[rpc.NodeID]attendance
 }
 
 type attendance struct {
@@ -69,9 +69,9 @@ type attendance struct {
 
 // plan returns the partition's next tick, or nil if it is too early for one,
 // and the attendance that will hold once the tick is committed.
-func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[peer.ID]attendance) {
+func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[rpc.NodeID]attendance) {
 	roster, version := state.Roster(nil)
-	line := func(id peer.ID) (watermark.Intake, bool) {
+	line := func(id rpc.NodeID) (watermark.Intake, bool) {
 		i := slices.IndexFunc(roster, func(in watermark.Intake) bool { return in.ID == id })
 		if i < 0 {
 			return watermark.Intake{Away: true}, false
@@ -79,11 +79,11 @@ func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[pe
 		return roster[i], true
 	}
 	returning := r.now-state.LastTick() > absence
-	unawaited := slices.ContainsFunc(r.senders, func(id peer.ID) bool {
+	unawaited := slices.ContainsFunc(r.senders, func(id rpc.NodeID) bool {
 		in, _ := line(id)
 		return in.Away && !r.arrivals[id].vouches.has(d.partition)
 	})
-	if d.waited < graceRounds && (unawaited || returning && len(r.absent) > 0) {
+	if d.waited < graceRounds && (unawaited || (returning && len(r.absent) > 0)) {
 		d.waited++
 		return nil, nil
 	}
@@ -119,14 +119,15 @@ func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[pe
 }
 
 // callRoster sets the tick's All and Lost.
-func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark.Tick) map[peer.ID]attendance {
-	attended := make(map[peer.ID]attendance, len(roster))
+func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark.Tick) map[rpc.NodeID]attendance {
+	attended := make(map[rpc.NodeID]attendance, len(roster))
 	everyone := true
 	for _, in := range roster {
 		if in.Away {
 			continue
 		}
-		a, record := r.arrivals[in.ID], d.attended[in.ID]
+		a := r.arrivals[in.ID]
+		record := d.attended[in.ID]
 		vouches := a != nil && a.vouches.has(d.partition)
 		switch {
 		case vouches && a.beat.At != record.at:
@@ -157,7 +158,7 @@ func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark
 func needed(state *watermark.State, refusedUntil map[string]int64, lists ...[]watermark.Hold) (holds []watermark.Hold) {
 	for _, list := range lists {
 		for _, h := range list {
-			if h.Kind == watermark.Refused && refusedUntil[h.Tenant] >= h.Until || !state.Needs(h) {
+			if (h.Kind == watermark.Refused && refusedUntil[h.Tenant] >= h.Until) || !state.Needs(h) {
 				continue
 			}
 			if h.Kind == watermark.Refused {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/peer/canvass"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -29,14 +29,14 @@ const (
 // Cause is a reason for delay, and the partition in which it weighs most.
 type Cause struct {
 	watermark.Cause
-	Partition series.Partition
+	Partition model.Partition
 }
 
 // An account is one replica's watermark for a tenant, with its causes.
 type account struct {
-	Partition series.Partition
+	Partition model.Partition
 	Reading   reading
-	Leader    peer.ID
+	Leader    rpc.NodeID
 	Causes    []watermark.Cause
 }
 
@@ -65,19 +65,21 @@ func (a account) causes(now int64) []watermark.Cause {
 
 // Explain returns a tenant's watermark and what keeps it behind, the strictest
 // cause first. It asks every replica, so that all nodes give the same answer.
-func (m *Marks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
+func (m *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
 	mark, causes := m.Preview(ctx, t)
 	return m.raise(t.ID, mark), causes
 }
 
 // Preview is Explain for a tenant that does not exist yet. Its answer binds no later one.
-func (m *Marks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
+func (m *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
 	best := m.accounts(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
-	mark, now := int64(math.MaxInt64), m.cfg.Clock.Now().UnixMilli()
+	mark := int64(math.MaxInt64)
+	now := m.cfg.Clock.Now().UnixMilli()
 	var causes []Cause
 	for _, p := range t.Layout.Partitions() {
 		a := best[p]
-		a.Partition, mark = p, min(mark, a.Reading.Mark)
+		a.Partition = p
+		mark = min(mark, a.Reading.Mark)
 		for _, c := range a.causes(now) {
 			causes = append(causes, Cause{c, p})
 		}
@@ -87,7 +89,7 @@ func (m *Marks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) 
 
 // CaughtUp returns the cluster's time if nothing holds a tenant, and every series that a roll call
 // would wait for has had a point stored since the given time. Otherwise it returns zero.
-func (m *Marks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64) (at int64) {
+func (m *Watermarks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64) (at int64) {
 	if mark, causes := m.Preview(ctx, t); len(causes) == 0 && mark >= since+watermark.Recent {
 		return mark + watermark.TermsOf(t).Lateness
 	}
@@ -98,8 +100,8 @@ func (m *Marks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64) (at
 func distinct(causes []Cause) []Cause {
 	type identity struct {
 		reason    string
-		intake    peer.ID
-		partition series.Partition
+		intake    rpc.NodeID
+		partition model.Partition
 	}
 	rank := func(c Cause) int {
 		if c.Reason == watermark.ReasonPartition {
@@ -123,30 +125,30 @@ func distinct(causes []Cause) []Cause {
 }
 
 // accounts returns the most advanced replica's account of each partition.
-func (m *Marks) accounts(ctx context.Context, q question) map[series.Partition]account {
+func (m *Watermarks) accounts(ctx context.Context, q question) map[model.Partition]account {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	best := map[series.Partition]account{}
-	canvass.Canvass[series.Partition, []account]{
+	best := map[model.Partition]account{}
+	scatter.Gather[model.Partition, []account]{
 		Replicas: m.cfg.Placement.Replicas,
 		Ask:      askAbout[[]account](m.cfg.Network, methodExplain, q.Terms),
-		Take: func(_ []series.Partition, accounts []account) {
+		Take: func(_ []model.Partition, accounts []account) {
 			for _, a := range accounts {
 				if b := best[a.Partition].Reading; cmp.Or(cmp.Compare(a.Reading.Mark, b.Mark), cmp.Compare(a.Reading.Tick, b.Tick)) > 0 {
 					best[a.Partition] = a
 				}
 			}
 		},
-		Standing: func(p series.Partition) canvass.Standing { return canvass.Of(best[p].Reading != reading{}, false) },
+		Standing: func(p model.Partition) scatter.Standing { return scatter.Of(best[p].Reading != reading{}, false) },
 		Patience: settleAfter,
 	}.Run(ctx, q.Partitions)
 	return best
 }
 
 // askAbout returns a function that asks a node about one tenant, by a method that answers in JSON.
-func askAbout[Answer any](n Network, method peer.Method, terms watermark.Terms) func(context.Context, peer.ID, []series.Partition) (Answer, error) {
-	return func(ctx context.Context, node peer.ID, partitions []series.Partition) (answer Answer, err error) {
-		body, err := n.Call(ctx, node, peer.Control, method, encodeQuestions([]question{{terms, partitions}}))
+func askAbout[Answer any](n Network, method rpc.Method, terms watermark.Terms) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
+	return func(ctx context.Context, node rpc.NodeID, partitions []model.Partition) (answer Answer, err error) {
+		body, err := n.Call(ctx, node, rpc.Control, method, encodeQuestions([]question{{terms, partitions}}))
 		if err == nil {
 			err = json.Unmarshal(body, &answer)
 		}
@@ -155,7 +157,7 @@ func askAbout[Answer any](n Network, method peer.Method, terms watermark.Terms) 
 }
 
 // each calls f for every replica here that the questions name.
-func (m *Marks) each(body []byte, f func(Replica, watermark.Terms)) error {
+func (m *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return err
@@ -170,7 +172,7 @@ func (m *Marks) each(body []byte, f func(Replica, watermark.Terms)) error {
 	return nil
 }
 
-func (m *Marks) serveExplain(_ context.Context, _ peer.ID, body []byte) ([]byte, error) {
+func (m *Watermarks) serveExplain(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	var accounts []account
 	if err := m.each(body, func(r Replica, terms watermark.Terms) { accounts = append(accounts, accountOf(r, terms)) }); err != nil {
 		return nil, err
@@ -180,22 +182,22 @@ func (m *Marks) serveExplain(_ context.Context, _ peer.ID, body []byte) ([]byte,
 
 // Release lets go of the holds, freezes and roll calls that now keep a tenant's
 // watermark behind. What happens afterwards holds it again.
-func (m *Marks) Release(ctx context.Context, t *tenant.Tenant) error {
+func (m *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
-	left := map[series.Partition]bool{}
+	left := map[model.Partition]bool{}
 	for _, p := range t.Layout.Partitions() {
 		left[p] = true
 	}
-	release := canvass.Canvass[series.Partition, []series.Partition]{
+	release := scatter.Gather[model.Partition, []model.Partition]{
 		Replicas: m.cfg.Placement.Replicas,
-		Ask:      askAbout[[]series.Partition](m.cfg.Network, methodRelease, watermark.TermsOf(t)),
-		Take: func(_, released []series.Partition) {
+		Ask:      askAbout[[]model.Partition](m.cfg.Network, methodRelease, watermark.TermsOf(t)),
+		Take: func(_, released []model.Partition) {
 			for _, p := range released {
 				delete(left, p)
 			}
 		},
-		Standing: func(p series.Partition) canvass.Standing { return canvass.Of(false, !left[p]) },
+		Standing: func(p model.Partition) scatter.Standing { return scatter.Of(false, !left[p]) },
 	}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, giveUpAfter)
@@ -211,8 +213,8 @@ func (m *Marks) Release(ctx context.Context, t *tenant.Tenant) error {
 }
 
 // serveRelease answers with the partitions that have committed the release.
-func (m *Marks) serveRelease(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
-	outcomes := map[series.Partition]chan error{}
+func (m *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	outcomes := map[model.Partition]chan error{}
 	err := m.each(body, func(r Replica, terms watermark.Terms) {
 		if r.Status().Leading {
 			outcome := make(chan error, 1)
@@ -225,13 +227,14 @@ func (m *Marks) serveRelease(ctx context.Context, _ peer.ID, body []byte) ([]byt
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter*3/4)
 	defer cancel()
-	var released []series.Partition
+	var released []model.Partition
 	for p, outcome := range outcomes {
 		var err error
 		select {
 		case err = <-outcome:
 		case <-ctx.Done():
-			if err = ctx.Err(); len(outcome) > 0 {
+			err = ctx.Err()
+			if len(outcome) > 0 {
 				err = <-outcome
 			}
 		}
@@ -245,8 +248,9 @@ func (m *Marks) serveRelease(ctx context.Context, _ peer.ID, body []byte) ([]byt
 // Delay returns how far a tenant's watermark is behind its lateness, and the
 // strictest cause, in those of its partitions that this node leads or sees
 // without a leader. It makes no call. The cause has no Reason if nothing holds it.
-func (m *Marks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) {
-	terms, now := watermark.TermsOf(t), m.cfg.Clock.Now().UnixMilli()
+func (m *Watermarks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) {
+	terms := watermark.TermsOf(t)
+	now := m.cfg.Clock.Now().UnixMilli()
 	var worst Replica
 	lowest := now - terms.Lateness
 	for _, p := range t.Layout.Partitions() {

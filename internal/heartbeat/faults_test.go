@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -168,11 +168,11 @@ func (w *trial) allowOnlyBacklogs() {
 	}
 }
 
-func (w *trial) explains(t *tenant.Tenant, mark int64) func(p series.Partition) bool {
-	return func(p series.Partition) bool {
+func (w *trial) explains(t *tenant.Tenant, mark int64) func(p model.Partition) bool {
+	return func(p model.Partition) bool {
 		state := w.partitions[p].state
 		causes := state.Explain(t)
-		return time.Now().UnixMilli()-state.LastTick() > 2000 || len(causes) > 0 && causes[0].Ceiling <= mark+1000
+		return time.Now().UnixMilli()-state.LastTick() > 2000 || (len(causes) > 0 && causes[0].Ceiling <= mark+1000)
 	}
 }
 
@@ -246,7 +246,7 @@ func partitionFaults() []fault {
 		{name: "partition down 90 s", needs: holds, script: func(w *trial) {
 			w.stallFor(90 * sec)
 			for i, t := range w.tenants {
-				if !slices.ContainsFunc(t.Layout.Partitions(), func(p series.Partition) bool { return w.partitions[p].leader == nil }) {
+				if !slices.ContainsFunc(t.Layout.Partitions(), func(p model.Partition) bool { return w.partitions[p].leader == nil }) {
 					require.LessOrEqual(w.t, w.delays[i], healthy, "%s does not use the partition", t.ID)
 				}
 			}
@@ -466,7 +466,9 @@ func (f fault) try(t *testing.T, seed uint64) verdict {
 	c := newCluster(t, cmp.Or(f.nodes, 4), 16, prepare...)
 	c.run(healthCheckAge)
 	w := &trial{fleet: newFleet(c, seed, 12, *largest*max(f.crowd, 1)), t: t}
-	w.pinned, w.marks, w.delays = f.pinned, make([]int64, len(w.tenants)), make([]time.Duration, len(w.tenants))
+	w.pinned = f.pinned
+	w.marks = make([]int64, len(w.tenants))
+	w.delays = make([]time.Duration, len(w.tenants))
 	for p := range policies {
 		for i := range w.tenants {
 			w.evaluated[p] = append(w.evaluated[p], c.began.UnixMilli()+int64(i)*ruleEvery/int64(len(w.tenants)))

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/peer/canvass"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -25,18 +25,18 @@ const (
 	giveUpAfter = 2 * time.Second
 )
 
-// MarksConfig is what Marks needs.
-type MarksConfig struct {
+// WatermarksConfig is what Watermarks needs.
+type WatermarksConfig struct {
 	Replicas  Replicas
 	Placement Placement
 	Network   Network
 	Clock     clock.Clock
 }
 
-// Marks reads tenants' watermarks from anywhere in the cluster. Any replica's
+// Watermarks reads tenants' watermarks from anywhere in the cluster. Any replica's
 // answer is safe, since one that lags only gives an earlier time.
-type Marks struct {
-	cfg MarksConfig
+type Watermarks struct {
+	cfg WatermarksConfig
 
 	mu      sync.Mutex
 	highest map[string]peak // by tenant
@@ -45,16 +45,16 @@ type Marks struct {
 // A peak is a watermark that was returned, and the wall clock less the monotonic one at that time.
 type peak struct{ mark, offset int64 }
 
-// NewMarks returns a Marks, which also answers other nodes.
-func NewMarks(cfg MarksConfig) *Marks {
-	m := &Marks{cfg: cfg, highest: map[string]peak{}}
+// NewWatermarks returns a Watermarks, which also answers other nodes.
+func NewWatermarks(cfg WatermarksConfig) *Watermarks {
+	m := &Watermarks{cfg: cfg, highest: map[string]peak{}}
 	cfg.Network.Handle(methodMarks, m.serveMarks)
 	cfg.Network.Handle(methodExplain, m.serveExplain)
 	cfg.Network.Handle(methodRelease, m.serveRelease)
 	return m
 }
 
-func (m *Marks) read(p series.Partition, terms watermark.Terms) reading {
+func (m *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
 	replica, ok := m.cfg.Replicas.Get(p)
 	if !ok {
 		return reading{}
@@ -63,7 +63,7 @@ func (m *Marks) read(p series.Partition, terms watermark.Terms) reading {
 	return reading{Tick: state.LastTick(), Mark: state.MarkOn(terms)}
 }
 
-func (m *Marks) serveMarks(_ context.Context, _ peer.ID, body []byte) ([]byte, error) {
+func (m *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return nil, err
@@ -80,13 +80,13 @@ func (m *Marks) serveMarks(_ context.Context, _ peer.ID, body []byte) ([]byte, e
 // A slot is the best reading so far for one tenant in one partition.
 type slot struct {
 	terms     watermark.Terms
-	partition series.Partition
+	partition model.Partition
 	reading
 }
 
 // Of returns each tenant's watermark: the least among its partitions, and never
 // less than this node has returned before under the same date. Zero means that it is not known.
-func (m *Marks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
+func (m *Watermarks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
 	var slots []slot
 	for _, t := range tenants {
 		terms := watermark.TermsOf(t)
@@ -102,7 +102,8 @@ func (m *Marks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
 		for _, s := range slots[:n] {
 			mark = min(mark, s.Mark)
 		}
-		marks[i], slots = m.raise(t.ID, mark), slots[n:]
+		marks[i] = m.raise(t.ID, mark)
+		slots = slots[n:]
 	}
 	return marks
 }
@@ -110,7 +111,7 @@ func (m *Marks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
 // raise keeps a watermark from going back when its readings come from other
 // replicas than last time, or its tenant's lateness has grown. A mark from
 // the future, or from before the wall clock was set back, may be of a wrong date, and binds nothing.
-func (m *Marks) raise(tenant string, mark int64) int64 {
+func (m *Watermarks) raise(tenant string, mark int64) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := m.cfg.Clock.Now().UnixMilli()
@@ -125,7 +126,7 @@ func (m *Marks) raise(tenant string, mark int64) int64 {
 }
 
 // improve asks other replicas about the slots for which this node has no recent reading.
-func (m *Marks) improve(ctx context.Context, slots []slot) {
+func (m *Watermarks) improve(ctx context.Context, slots []slot) {
 	recent := m.cfg.Clock.Now().UnixMilli() - current
 	var stale []*slot
 	for i := range slots {
@@ -138,23 +139,24 @@ func (m *Marks) improve(ctx context.Context, slots []slot) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	canvass.Canvass[*slot, []reading]{
-		Replicas: func(s *slot) []peer.ID {
-			return slices.DeleteFunc(slices.Clone(m.cfg.Placement.Replicas(s.partition)), func(id peer.ID) bool { return id == m.cfg.Network.Self() })
+	scatter.Gather[*slot, []reading]{
+		Replicas: func(s *slot) []rpc.NodeID {
+			return slices.DeleteFunc(slices.Clone(m.cfg.Placement.Replicas(s.partition)), func(id rpc.NodeID) bool { return id == m.cfg.Network.Self() })
 		},
 		Ask: m.askReadings,
 		Take: func(asked []*slot, readings []reading) {
 			for i, s := range asked {
-				s.Mark, s.Tick = max(s.Mark, readings[i].Mark), max(s.Tick, readings[i].Tick)
+				s.Mark = max(s.Mark, readings[i].Mark)
+				s.Tick = max(s.Tick, readings[i].Tick)
 			}
 		},
-		Standing: func(s *slot) canvass.Standing { return canvass.Of(s.Tick != 0, s.Tick >= recent) },
+		Standing: func(s *slot) scatter.Standing { return scatter.Of(s.Tick != 0, s.Tick >= recent) },
 		Hedge:    hedgeAfter, Patience: settleAfter,
 	}.Run(ctx, stale)
 }
 
 // askReadings returns one reading for each slot.
-func (m *Marks) askReadings(ctx context.Context, node peer.ID, slots []*slot) ([]reading, error) {
+func (m *Watermarks) askReadings(ctx context.Context, node rpc.NodeID, slots []*slot) ([]reading, error) {
 	var questions []question
 	for _, s := range slots {
 		if n := len(questions); n == 0 || questions[n-1].Terms != s.terms {
@@ -163,7 +165,7 @@ func (m *Marks) askReadings(ctx context.Context, node peer.ID, slots []*slot) ([
 		q := &questions[len(questions)-1]
 		q.Partitions = append(q.Partitions, s.partition)
 	}
-	body, err := m.cfg.Network.Call(ctx, node, peer.Control, methodMarks, encodeQuestions(questions))
+	body, err := m.cfg.Network.Call(ctx, node, rpc.Control, methodMarks, encodeQuestions(questions))
 	if err != nil {
 		return nil, err
 	}

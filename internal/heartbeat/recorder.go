@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -27,27 +27,27 @@ const (
 	commitWait = 600 * time.Millisecond
 )
 
-// RecorderConfig is what a Recorder needs.
-type RecorderConfig struct {
+// ProposerConfig is what a Proposer needs.
+type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
-	Intakes func() []peer.ID
+	Intakes func() []rpc.NodeID
 	Network Network
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
 
-// A Recorder writes the intakes' beats into the logs of the partitions that its node leads.
-type Recorder struct {
-	cfg         RecorderConfig
+// A Proposer writes the intakes' beats into the logs of the partitions that its node leads.
+type Proposer struct {
+	cfg         ProposerConfig
 	loggedBytes prometheus.Counter
 
 	mu       sync.Mutex
-	arrivals map[peer.ID]*arrival
-	bearings map[peer.ID]bearing
-	skews    map[peer.ID]int64 // of the intakes whose beats are ignored
-	dockets  map[series.Partition]*docket
+	arrivals map[rpc.NodeID]*arrival
+	bearings map[rpc.NodeID]bearing
+	skews    map[rpc.NodeID]int64 // of the intakes whose beats are ignored
+	dockets  map[model.Partition]*docket
 	next     *outcome
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
 }
@@ -63,10 +63,10 @@ type outcome struct {
 	released int64
 }
 
-// NewRecorder returns a Recorder that takes beats at once, and writes them during Run.
-func NewRecorder(cfg RecorderConfig) *Recorder {
+// NewProposer returns a Proposer that takes beats at once, and writes them during Run.
+func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	r := &Recorder{cfg: cfg, arrivals: map[peer.ID]*arrival{}, bearings: map[peer.ID]bearing{}, next: &outcome{done: make(chan struct{})}}
+	r := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, bearings: map[rpc.NodeID]bearing{}, next: &outcome{done: make(chan struct{})}}
 	r.loggedBytes = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
@@ -75,15 +75,16 @@ func NewRecorder(cfg RecorderConfig) *Recorder {
 	return r
 }
 
-func (r *Recorder) mono() int64 { return r.cfg.Clock.Mono().Milliseconds() }
+func (r *Proposer) mono() int64 { return r.cfg.Clock.Mono().Milliseconds() }
 
 // receive answers after the next round, when it can say that the beat is committed.
-func (r *Recorder) receive(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
+func (r *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	m, err := decodeMessage(body)
 	if err != nil {
 		return nil, err
 	}
-	from, a := m.Intake, newArrival(m, r.mono())
+	from := m.Intake
+	a := newArrival(m, r.mono())
 	r.mu.Lock()
 	if last := r.arrivals[from]; last == nil || last.beat.Run != m.Run || last.beat.At < m.At {
 		r.arrivals[from] = a
@@ -105,7 +106,8 @@ func (r *Recorder) receive(ctx context.Context, _ peer.ID, body []byte) ([]byte,
 	for _, replica := range next.led {
 		s := standing{partition: replica.ID()}
 		if in, _ := replica.Watermark().Intake(from); in.Run == m.Run {
-			s.at, s.awaited = in.At, !in.Away
+			s.at = in.At
+			s.awaited = !in.Away
 		}
 		rc.led = append(rc.led, s)
 	}
@@ -114,7 +116,7 @@ func (r *Recorder) receive(ctx context.Context, _ peer.ID, body []byte) ([]byte,
 
 // Run writes one tick a second to every partition that this node leads, until
 // ctx ends. All nodes do so at the same moment, so that the ticks share an fsync.
-func (r *Recorder) Run(ctx context.Context) error {
+func (r *Proposer) Run(ctx context.Context) error {
 	now := r.cfg.Clock.Now().UnixMilli()
 	for clock.Sleep(ctx, untilPhase(now, tickPhase)) {
 		began := r.mono()
@@ -125,29 +127,32 @@ func (r *Recorder) Run(ctx context.Context) error {
 }
 
 // record runs one round, and returns the cluster's time at its start.
-func (r *Recorder) record(ctx context.Context) int64 {
+func (r *Proposer) record(ctx context.Context) int64 {
 	members := r.cfg.Intakes()
 	r.mu.Lock()
-	round, result := r.convene(members), r.next
+	round := r.convene(members)
+	result := r.next
 	r.next = &outcome{done: make(chan struct{})}
 	r.mu.Unlock()
 	defer close(result.done)
 
-	dockets := map[series.Partition]*docket{}
+	dockets := map[model.Partition]*docket{}
 	for _, replica := range r.cfg.Replicas.All() {
 		if status := replica.Status(); status.Leading {
 			d := r.dockets[replica.ID()]
 			if d == nil || d.term != status.Term {
 				d = &docket{partition: replica.ID(), term: status.Term}
 			}
-			dockets[d.partition], result.led = d, append(result.led, replica)
+			dockets[d.partition] = d
+			result.led = append(result.led, replica)
 			result.released = max(result.released, replica.Watermark().LastRelease())
 		}
 	}
 	r.dockets = dockets
 
 	finished := make(chan struct{}, len(dockets))
-	proposed, lost := 0, map[peer.ID]int{}
+	proposed := 0
+	lost := map[rpc.NodeID]int{}
 	for _, replica := range result.led {
 		if tick := r.propose(replica, dockets[replica.ID()], round, finished); tick != nil {
 			proposed++
@@ -171,7 +176,7 @@ func (r *Recorder) record(ctx context.Context) int64 {
 }
 
 // propose keeps one tick at most under way, so a stalled log strikes no intake.
-func (r *Recorder) propose(replica Replica, d *docket, round *round, finished chan<- struct{}) *watermark.Tick {
+func (r *Proposer) propose(replica Replica, d *docket, round *round, finished chan<- struct{}) *watermark.Tick {
 	r.mu.Lock()
 	busy := d.busy
 	r.mu.Unlock()
@@ -188,7 +193,8 @@ func (r *Recorder) propose(replica Replica, d *docket, round *round, finished ch
 	replica.ProposeWatermark(entry, func(_ any, err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if d.busy = false; err == nil {
+		d.busy = false
+		if err == nil {
 			d.attended = attended
 		}
 		finished <- struct{}{}
@@ -198,10 +204,10 @@ func (r *Recorder) propose(replica Replica, d *docket, round *round, finished ch
 
 // convene finds the cluster's time, which is the median of the clocks that this
 // node hears, and sets aside the beats that a majority of them contradict.
-func (r *Recorder) convene(members []peer.ID) *round {
+func (r *Proposer) convene(members []rpc.NodeID) *round {
 	mono := r.mono()
-	maps.DeleteFunc(r.arrivals, func(_ peer.ID, a *arrival) bool { return mono-a.received > fresh })
-	maps.DeleteFunc(r.bearings, func(id peer.ID, _ bearing) bool { return r.arrivals[id] == nil && !slices.Contains(members, id) })
+	maps.DeleteFunc(r.arrivals, func(_ rpc.NodeID, a *arrival) bool { return mono-a.received > fresh })
+	maps.DeleteFunc(r.bearings, func(id rpc.NodeID, _ bearing) bool { return r.arrivals[id] == nil && !slices.Contains(members, id) })
 	var clocks []int64
 	for id := range r.arrivals {
 		clocks = append(clocks, mono+r.bearings[id].offset)
@@ -219,7 +225,7 @@ func (r *Recorder) convene(members []peer.ID) *round {
 	voices := len(clocks)
 	agreeing := len(slices.DeleteFunc(clocks, func(t int64) bool { return abs(t-round.now) > tolerance }))
 
-	r.skews = map[peer.ID]int64{}
+	r.skews = map[rpc.NodeID]int64{}
 	for id, a := range r.arrivals {
 		if skew := a.beat.At + mono - a.received - round.now; abs(skew) > tolerance && 2*agreeing > voices {
 			r.skews[id] = skew

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // An intake that is cut off from only some nodes stays ready, and refuses the writes that
@@ -17,13 +17,13 @@ import (
 // Where there is no such route, the partitions on each side must be told that the other may be alive.
 
 // detours has an entry for each node whose last direct call failed: the go-between, or zero if none has been chosen.
-type detours map[peer.ID]peer.ID
+type detours map[rpc.NodeID]rpc.NodeID
 
 // detoursFor returns the go-betweens for one beat's messages.
-func (b *Beacon) detoursFor(messages map[peer.ID]*message) detours {
+func (b *Sender) detoursFor(messages map[rpc.NodeID]*message) detours {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.detours, func(to, _ peer.ID) bool { return messages[to] == nil })
+	maps.DeleteFunc(b.detours, func(to, _ rpc.NodeID) bool { return messages[to] == nil })
 	for to, via := range b.detours {
 		if via == 0 {
 			b.detours[to] = b.goBetweenAfter(b.cfg.Network.Self())
@@ -33,8 +33,8 @@ func (b *Beacon) detoursFor(messages map[peer.ID]*message) detours {
 }
 
 // goBetweenAfter takes the nodes that answer directly in turn. It is zero if there are none.
-func (b *Beacon) goBetweenAfter(last peer.ID) peer.ID {
-	near := slices.DeleteFunc(slices.Sorted(maps.Keys(b.listeners)), func(id peer.ID) bool {
+func (b *Sender) goBetweenAfter(last rpc.NodeID) rpc.NodeID {
+	near := slices.DeleteFunc(slices.Sorted(maps.Keys(b.listeners)), func(id rpc.NodeID) bool {
 		_, far := b.detours[id]
 		return far || id == b.cfg.Network.Self()
 	})
@@ -46,8 +46,8 @@ func (b *Beacon) goBetweenAfter(last peer.ID) peer.ID {
 }
 
 // noteRoute takes the outcome of a call, which was direct if via is zero.
-func (b *Beacon) noteRoute(to, via peer.ID, err error) {
-	if via == 0 && err != nil && !errors.Is(err, peer.ErrAbsent) {
+func (b *Sender) noteRoute(to, via rpc.NodeID, err error) {
+	if via == 0 && err != nil && !errors.Is(err, rpc.ErrAbsent) {
 		b.silent[to] = true
 	} else if via == 0 {
 		delete(b.silent, to)
@@ -63,20 +63,21 @@ func (b *Beacon) noteRoute(to, via peer.ID, err error) {
 }
 
 // beyondReach returns the nodes that may be running, but answer by no route.
-func (b *Beacon) beyondReach() map[peer.ID]bool {
+func (b *Sender) beyondReach() map[rpc.NodeID]bool {
 	far := maps.Clone(b.silent)
-	maps.DeleteFunc(far, func(id peer.ID, _ bool) bool { return b.listeners[id] != nil })
+	maps.DeleteFunc(far, func(id rpc.NodeID, _ bool) bool { return b.listeners[id] != nil })
 	return far
 }
 
 // mayBeSplit reports whether those could be a majority of a partition, which would keep the intakes among them
 // ready. Half will do, since a partition that is moving has a replica too many.
-func mayBeSplit(beyondReach map[peer.ID]bool, abreast partitionSet, partitions int, placement Placement) bool {
+func mayBeSplit(beyondReach map[rpc.NodeID]bool, abreast partitionSet, partitions int, placement Placement) bool {
 	if len(beyondReach) == 0 {
 		return false
 	}
-	for p := range series.Partition(partitions) {
-		replicas, far := placement.Replicas(p), 0
+	for p := range model.Partition(partitions) {
+		replicas := placement.Replicas(p)
+		far := 0
 		for _, id := range replicas {
 			if beyondReach[id] {
 				far++
@@ -89,21 +90,22 @@ func mayBeSplit(beyondReach map[peer.ID]bool, abreast partitionSet, partitions i
 	return false
 }
 
-func (b *Beacon) call(ctx context.Context, to, via peer.ID, body []byte) ([]byte, error) {
+func (b *Sender) call(ctx context.Context, to, via rpc.NodeID, body []byte) ([]byte, error) {
 	if via == 0 {
-		return b.cfg.Network.Call(ctx, to, peer.Control, methodBeat, body)
+		return b.cfg.Network.Call(ctx, to, rpc.Control, methodBeat, body)
 	}
-	return b.cfg.Network.Call(ctx, via, peer.Control, methodRelay, append(binary.LittleEndian.AppendUint64([]byte{wireVersion}, uint64(to)), body...))
+	return b.cfg.Network.Call(ctx, via, rpc.Control, methodRelay, append(binary.LittleEndian.AppendUint64([]byte{wireVersion}, uint64(to)), body...))
 }
 
-func (r *Recorder) relay(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
+func (r *Proposer) relay(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	in := codec.NewReader(body)
 	in.Version(wireVersion)
-	to, beat := peer.ID(in.Uint64()), in.Rest()
+	to := rpc.NodeID(in.Uint64())
+	beat := in.Rest()
 	if err := in.Finish(); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
 	defer cancel()
-	return r.cfg.Network.Call(ctx, to, peer.Control, methodBeat, beat)
+	return r.cfg.Network.Call(ctx, to, rpc.Control, methodBeat, beat)
 }

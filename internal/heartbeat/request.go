@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -24,24 +24,24 @@ var (
 // Accepted, Refused or Rejected; only the first such call counts. The zero
 // Request does nothing, as befits a backfill.
 type Request struct {
-	beacon *Beacon
+	beacon *Sender
 	flight *flight
 	began  int64
 }
 
 // Begin reports a write as soon as its headers have been read. From then until
 // it ends, no watermark passes its points.
-func (b *Beacon) Begin(t *tenant.Tenant, sender string) Request {
+func (b *Sender) Begin(t *tenant.Tenant, sender string) Request {
 	return b.begin(&flight{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender})
 }
 
 // BeginStranger is Begin for a tenant whose settings and partitions have yet to be found out.
 // Identify must come before anything but the request's end.
-func (b *Beacon) BeginStranger(tenantID, sender string) Request {
+func (b *Sender) BeginStranger(tenantID, sender string) Request {
 	return b.begin(&flight{terms: watermark.Terms{Tenant: tenantID, Horizon: b.cfg.Template().RetryHorizon().Milliseconds()}, sender: sender})
 }
 
-func (b *Beacon) begin(f *flight) Request {
+func (b *Sender) begin(f *flight) Request {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	f.began = b.now()
@@ -61,7 +61,7 @@ func (r Request) Identify(t *tenant.Tenant) {
 }
 
 // Covers gives the request's valid series, with their labels, and the range of their timestamps.
-func (r Request) Covers(batch []series.Series, oldest, newest int64) {
+func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	if r.beacon == nil || oldest > newest {
 		return
 	}
@@ -69,20 +69,25 @@ func (r Request) Covers(batch []series.Series, oldest, newest int64) {
 	var first, last []watermark.Stream
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
 		last = []watermark.Stream{{ID: streamOf(batch, newest-lateness, newest), Age: r.began - newest}}
-		if first = last; oldest < newest-lateness {
+		first = last
+		if oldest < newest-lateness {
 			// The same series may be at both ends, and each end has an age of its own.
 			first = []watermark.Stream{{ID: ^streamOf(batch, oldest, oldest+lateness), Age: r.began - oldest}}
 		}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	f.covered, f.oldest, f.newest, f.first, f.last = true, oldest, newest, first, last
+	f.covered = true
+	f.oldest = oldest
+	f.newest = newest
+	f.first = first
+	f.last = last
 	b.time.witness(newest, b.mono())
 }
 
 // streamOf is the least hash of the series that have a point between two times.
 // It knows a sender again through any balancer, and mostly when its batches are cut differently.
-func streamOf(batch []series.Series, from, to int64) uint32 {
+func streamOf(batch []model.Series, from, to int64) uint32 {
 	least := uint64(math.MaxUint64)
 	for i := range batch {
 		if s := &batch[i]; s.HasPointIn(from, to) {
@@ -112,13 +117,13 @@ func (r Request) Await(ctx context.Context) error {
 }
 
 // awaited returns a channel if the answer is "not yet".
-func (b *Beacon) awaited(partitions []series.Partition) (changed <-chan struct{}, missing series.Partition, err error) {
+func (b *Sender) awaited(partitions []model.Partition) (changed <-chan struct{}, missing model.Partition, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.goodbye != 0 {
 		return nil, 0, errLeaving
 	}
-	i := slices.IndexFunc(partitions, func(p series.Partition) bool { return !b.waitedFor[p] })
+	i := slices.IndexFunc(partitions, func(p model.Partition) bool { return !b.waitedFor[p] })
 	switch {
 	case b.skew == 0 && b.heard && b.unanswered > unheard/second:
 		// No partition could be told that the request is waiting here, so it must not wait.

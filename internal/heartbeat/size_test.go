@@ -23,7 +23,9 @@ func manyTenants(c *cluster, n int) []*tenant.Tenant {
 
 // traffic returns the mean size of a beat to one node, and of a log entry, while f runs each second.
 func (c *cluster) traffic(seconds int, f func(second int)) (beat, entry int) {
-	c.sent, c.logged, c.ticks = 0, 0, 0
+	c.sent = 0
+	c.logged = 0
+	c.ticks = 0
 	for s := range seconds {
 		f(s)
 		c.run(sec)

@@ -45,14 +45,19 @@ func (s *steady) witness(timestamp, mono int64) {
 // follow moves towards the wall clock, and reports whether it did so by a jump.
 // outvoted says that the cluster disagrees with this intake's time.
 func (s *steady) follow(wall, mono int64, outvoted bool) (jumped bool) {
-	ahead, limit := wall-s.at(mono), (mono-s.followed)/slewDivisor
+	ahead := wall - s.at(mono)
+	limit := (mono - s.followed) / slewDivisor
 	s.followed = mono
 	if abs(ahead) <= tolerance {
-		s.offset, s.step = s.offset+min(max(ahead, -limit), limit), 0
+		s.offset = s.offset + min(max(ahead, -limit), limit)
+		s.step = 0
 		return false
 	}
 	if s.step == 0 || abs(ahead-s.step) > tolerance {
-		s.steppedAt, s.trialAt, s.forWall, s.forSteady = mono, mono, 0, 0
+		s.steppedAt = mono
+		s.trialAt = mono
+		s.forWall = 0
+		s.forSteady = 0
 	}
 	s.step = ahead
 	believed := outvoted
@@ -61,7 +66,9 @@ func (s *steady) follow(wall, mono int64, outvoted bool) (jumped bool) {
 			s.steppedAt = mono
 		}
 		believed = believed || s.forWall > 2*s.forSteady || mono-s.steppedAt >= stepTrialAlone
-		s.trialAt, s.forWall, s.forSteady = mono, 0, 0
+		s.trialAt = mono
+		s.forWall = 0
+		s.forSteady = 0
 	}
 	if believed {
 		s.adopt(wall, mono)

@@ -4,17 +4,17 @@ import (
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
-	methodBeat    peer.Method = "heartbeat.beat"
-	methodRelay   peer.Method = "heartbeat.relay"
-	methodMarks   peer.Method = "heartbeat.marks"
-	methodExplain peer.Method = "heartbeat.explain"
-	methodRelease peer.Method = "heartbeat.release"
+	methodBeat    rpc.Method = "heartbeat.beat"
+	methodRelay   rpc.Method = "heartbeat.relay"
+	methodMarks   rpc.Method = "heartbeat.marks"
+	methodExplain rpc.Method = "heartbeat.explain"
+	methodRelease rpc.Method = "heartbeat.release"
 
 	wireVersion = 3
 )
@@ -22,11 +22,11 @@ const (
 // partitionSet is a bitmap.
 type partitionSet []byte
 
-func (s partitionSet) has(p series.Partition) bool {
+func (s partitionSet) has(p model.Partition) bool {
 	return int(p/8) < len(s) && s[p/8]&(1<<(p%8)) != 0
 }
 
-func (s *partitionSet) add(p series.Partition) {
+func (s *partitionSet) add(p model.Partition) {
 	for int(p/8) >= len(*s) {
 		*s = append(*s, 0)
 	}
@@ -35,17 +35,17 @@ func (s *partitionSet) add(p series.Partition) {
 
 // A message is one beat, as sent to one node.
 type message struct {
-	watermark.Beat
+	watermark.Heartbeat
 	// vouches are the partitions for which no hold has been left out.
 	vouches partitionSet
 	// targets are the partitions of each hold. None means all.
-	targets [][]series.Partition
+	targets [][]model.Partition
 }
 
 func (m *message) encode() []byte {
 	b := codec.AppendBytes(m.Append([]byte{wireVersion}), m.vouches)
 	for _, partitions := range m.targets {
-		b = series.AppendPartitions(b, partitions)
+		b = model.AppendPartitions(b, partitions)
 	}
 	return b
 }
@@ -53,9 +53,9 @@ func (m *message) encode() []byte {
 func decodeMessage(body []byte) (*message, error) {
 	r := codec.NewReader(body)
 	r.Version(wireVersion)
-	m := &message{Beat: watermark.ReadBeat(r), vouches: r.Bytes()}
+	m := &message{Heartbeat: watermark.ReadBeat(r), vouches: r.Bytes()}
 	for range m.Holds {
-		m.targets = append(m.targets, series.ReadPartitions(r))
+		m.targets = append(m.targets, model.ReadPartitions(r))
 	}
 	return m, r.Finish()
 }
@@ -72,7 +72,7 @@ type receipt struct {
 
 // standing is what a partition has committed of an intake's present run.
 type standing struct {
-	partition series.Partition
+	partition model.Partition
 	at        int64 // of the last beat, or zero
 	awaited   bool
 }
@@ -91,7 +91,7 @@ func decodeReceipt(body []byte, beatAt int64) (*receipt, error) {
 	r.Version(wireVersion)
 	rc := &receipt{skew: r.Varint(), released: r.Varint()}
 	for range r.Count(3) {
-		rc.led = append(rc.led, standing{series.ReadPartition(r), beatAt - r.Varint(), r.Bool()})
+		rc.led = append(rc.led, standing{model.ReadPartition(r), beatAt - r.Varint(), r.Bool()})
 	}
 	return rc, r.Finish()
 }
@@ -99,13 +99,13 @@ func decodeReceipt(body []byte, beatAt int64) (*receipt, error) {
 // A question asks a node about one tenant in some of its partitions.
 type question struct {
 	watermark.Terms
-	Partitions []series.Partition
+	Partitions []model.Partition
 }
 
 func encodeQuestions(questions []question) []byte {
 	b := codec.AppendCount([]byte{wireVersion}, len(questions))
 	for _, q := range questions {
-		b = series.AppendPartitions(q.Append(b), q.Partitions)
+		b = model.AppendPartitions(q.Append(b), q.Partitions)
 	}
 	return b
 }
@@ -115,7 +115,7 @@ func decodeQuestions(body []byte) ([]question, error) {
 	r.Version(wireVersion)
 	var questions []question
 	for range r.Count(4) {
-		questions = append(questions, question{watermark.ReadTerms(r), series.ReadPartitions(r)})
+		questions = append(questions, question{watermark.ReadTerms(r), model.ReadPartitions(r)})
 	}
 	return questions, r.Finish()
 }

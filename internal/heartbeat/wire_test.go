@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -30,12 +30,12 @@ func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func
 func FuzzMessage(f *testing.F) {
 	terms := watermark.Terms{Tenant: "acme", Lateness: 15_000, Horizon: 90_000}
 	fuzzCodec(f, &message{
-		Beat: watermark.Beat{Intake: 7, Run: 1000, At: 50_000, Name: "http://node", Goodbye: true, Holds: []watermark.Hold{
+		Heartbeat: watermark.Heartbeat{Intake: 7, Run: 1000, At: 50_000, Name: "http://node", Goodbye: true, Holds: []watermark.Hold{
 			{Terms: terms, Kind: watermark.Refused, Seen: 49_500, Until: 140_000, Sender: "10.0.0.7", Reason: "overload", Detail: "memory"},
 			{Terms: terms, Kind: watermark.Backlog, From: 20_000, To: 30_000, Seen: 49_900, Until: 59_900, Sender: "10.0.0.7"},
 		}},
 		vouches: partitionSet{0xff, 1},
-		targets: [][]series.Partition{nil, {3, 8}},
+		targets: [][]model.Partition{nil, {3, 8}},
 	}, (*message).encode, decodeMessage)
 }
 
@@ -46,7 +46,7 @@ func FuzzReceipt(f *testing.F) {
 }
 
 func FuzzQuestions(f *testing.F) {
-	fuzzCodec(f, []question{{watermark.Terms{Tenant: "acme", Lateness: 1, Horizon: 2}, []series.Partition{1, 400}}}, encodeQuestions, decodeQuestions)
+	fuzzCodec(f, []question{{watermark.Terms{Tenant: "acme", Lateness: 1, Horizon: 2}, []model.Partition{1, 400}}}, encodeQuestions, decodeQuestions)
 }
 
 func FuzzReadings(f *testing.F) {
@@ -54,19 +54,19 @@ func FuzzReadings(f *testing.F) {
 }
 
 // A loop is a network on which every node has the same handlers.
-type loop map[peer.Method]peer.Handler
+type loop map[rpc.Method]rpc.Handler
 
-func (loop) Self() peer.ID                          { return 1 }
-func (l loop) Handle(m peer.Method, h peer.Handler) { l[m] = h }
+func (loop) Self() rpc.NodeID                     { return 1 }
+func (l loop) Handle(m rpc.Method, h rpc.Handler) { l[m] = h }
 
-func (l loop) Call(ctx context.Context, _ peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+func (l loop) Call(ctx context.Context, _ rpc.NodeID, _ rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
 	return l[m](ctx, 1, body)
 }
 
 func FuzzRelay(f *testing.F) {
-	f.Add(append([]byte{wireVersion, 2, 0, 0, 0, 0, 0, 0, 0}, (&message{Beat: watermark.Beat{Intake: 7, Run: 1, At: 2}}).encode()...))
+	f.Add(append([]byte{wireVersion, 2, 0, 0, 0, 0, 0, 0, 0}, (&message{Heartbeat: watermark.Heartbeat{Intake: 7, Run: 1, At: 2}}).encode()...))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		r := NewRecorder(RecorderConfig{Network: loop{}, Clock: clock.System()})
+		r := NewProposer(ProposerConfig{Network: loop{}, Clock: clock.System()})
 		close(r.next.done)
 		if answer, err := r.relay(t.Context(), 7, body); err == nil {
 			_, err = decodeReceipt(answer, 0)

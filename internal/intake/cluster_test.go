@@ -21,16 +21,16 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/peer/peertest"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 const (
@@ -50,9 +50,9 @@ type cluster struct {
 	clock steppedClock
 
 	mu       sync.Mutex
-	leaders  [partitions]peer.ID
+	leaders  [partitions]rpc.NodeID
 	stalled  [partitions]bool
-	onCommit func(p series.Partition) // runs before an entry of points is applied
+	onCommit func(p model.Partition) // runs before an entry of points is applied
 	tenants  map[string]*tenant.Tenant
 	unsynced *tenant.Tenant
 	lookUp   time.Duration // how long the catalog takes to tell of unsynced
@@ -66,7 +66,7 @@ type steppedClock struct {
 func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.step.Load())) }
 
 type node struct {
-	*peer.Network
+	*rpc.Network
 	cluster *cluster
 	store   *shard.Store
 	set     *partition.Set
@@ -87,13 +87,13 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 		defer running.Wait()
 		defer stop()
 		var runs []func(context.Context) error
-		for _, network := range peertest.New(t, 3) {
+		for _, network := range rpctest.New(t, 3) {
 			runs = append(runs, c.addNode(network)...)
 		}
 		for p := range c.leaders {
-			c.leaders[p] = c.Replicas(series.Partition(p))[0]
+			c.leaders[p] = c.Replicas(model.Partition(p))[0]
 		}
-		beacon := heartbeat.NewBeacon(heartbeat.BeaconConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
+		beacon := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
 		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(beacon, unread{}))[0].Serve
 		for _, run := range append(runs, beacon.Run) {
 			running.Go(func() { _ = run(ctx) })
@@ -104,12 +104,12 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 	})
 }
 
-func (c *cluster) addNode(network *peer.Network) (runs []func(context.Context) error) {
+func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) error) {
 	n := &node{Network: network, cluster: c, store: shard.New(shard.Config{})}
 	n.set = partition.NewSet(partition.Config{Store: n.store})
 	n.set.Attach(n)
 	for p := range partitions {
-		machine, err := n.set.Open(replog.Group(p), disktest.NewMemory(), replog.Checkpoint{})
+		machine, err := n.set.Open(multiraft.Group(p), vfstest.NewMemory(), multiraft.Snapshot{})
 		require.NoError(c.t, err)
 		c.t.Cleanup(machine.Close)
 	}
@@ -117,16 +117,16 @@ func (c *cluster) addNode(network *peer.Network) (runs []func(context.Context) e
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Memory: memory, MemoryUsed: c.used.Load, Clock: &c.clock,
 	})
-	recorder := heartbeat.NewRecorder(heartbeat.RecorderConfig{
-		Replicas: heartbeat.Local(n.set), Intakes: func() []peer.ID { return []peer.ID{1} }, Network: n, Clock: clock.System(),
+	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
+		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: clock.System(),
 	})
 	c.nodes = append(c.nodes, n)
 	return []func(context.Context) error{n.service.Run, recorder.Run}
 }
 
 // Handle makes a paused node take calls and never answer them.
-func (n *node) Handle(m peer.Method, h peer.Handler) {
-	n.Network.Handle(m, func(ctx context.Context, from peer.ID, body []byte) ([]byte, error) {
+func (n *node) Handle(m rpc.Method, h rpc.Handler) {
+	n.Network.Handle(m, func(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error) {
 		if n.paused.Load() {
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -146,18 +146,18 @@ func (n *node) Handle(m peer.Method, h peer.Handler) {
 
 func (*node) Linger(time.Duration) {}
 
-func (n *node) Status(g replog.Group) (replog.Status, bool) {
+func (n *node) Status(g multiraft.Group) (multiraft.Status, bool) {
 	n.cluster.mu.Lock()
 	defer n.cluster.mu.Unlock()
 	leader := n.cluster.leaders[g]
-	return replog.Status{Leader: leader, Leading: leader == n.Self(), Term: 1}, true
+	return multiraft.Status{Leader: leader, Leading: leader == n.Self(), Term: 1}, true
 }
 
-func (n *node) Propose(g replog.Group, entry []byte, done func(any, error)) {
+func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 	const kindWrite = 1
 	c := n.cluster
 	if status, _ := n.Status(g); !status.Leading {
-		done(nil, &replog.NotLeader{Leader: status.Leader})
+		done(nil, &multiraft.NotLeader{Leader: status.Leader})
 		return
 	}
 	time.AfterFunc(commitTime, func() {
@@ -165,16 +165,16 @@ func (n *node) Propose(g replog.Group, entry []byte, done func(any, error)) {
 		if c.stalled[g] {
 			c.mu.Unlock()
 			time.Sleep(900 * time.Millisecond)
-			done(nil, replog.ErrUnknownOutcome)
+			done(nil, multiraft.ErrUnknownOutcome)
 			return
 		}
 		if c.onCommit != nil && entry[1] == kindWrite {
-			c.onCommit(series.Partition(g))
+			c.onCommit(model.Partition(g))
 		}
 		var result any
 		var err error
 		for _, other := range c.nodes {
-			replica, _ := other.set.Get(series.Partition(g))
+			replica, _ := other.set.Get(model.Partition(g))
 			result, err = replica.Apply(0, entry)
 		}
 		c.mu.Unlock()
@@ -182,8 +182,8 @@ func (n *node) Propose(g replog.Group, entry []byte, done func(any, error)) {
 	})
 }
 
-func (c *cluster) Replicas(p series.Partition) []peer.ID {
-	return []peer.ID{peer.ID(1 + p%3), peer.ID(1 + (p+1)%3), peer.ID(1 + (p+2)%3)}
+func (c *cluster) Replicas(p model.Partition) []rpc.NodeID {
+	return []rpc.NodeID{rpc.NodeID(1 + p%3), rpc.NodeID(1 + (p+1)%3), rpc.NodeID(1 + (p+2)%3)}
 }
 
 func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
@@ -196,12 +196,12 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 func (c *cluster) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
 	if c.lookUp > 0 {
 		time.Sleep(c.lookUp)
-		return c.Widened(ctx, nil)
+		return c.Resharded(ctx, nil)
 	}
 	return c.configure(id, func(*tenant.Settings) {}), nil
 }
 
-func (c *cluster) Widened(context.Context, *tenant.Tenant) (*tenant.Tenant, error) {
+func (c *cluster) Resharded(context.Context, *tenant.Tenant) (*tenant.Tenant, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unsynced == nil {
@@ -225,7 +225,7 @@ func (c *cluster) configure(id string, change func(*tenant.Settings)) *tenant.Te
 	return t
 }
 
-func (c *cluster) leader(p series.Partition) *partition.Replica {
+func (c *cluster) leader(p model.Partition) *partition.Replica {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	replica, _ := c.nodes[c.leaders[p]-1].set.Get(p)
@@ -275,7 +275,7 @@ func (c *cluster) stored(id string) map[string][]float64 {
 	t, _ := c.Tenant(id)
 	values := map[string][]float64{}
 	for _, p := range t.Layout.Partitions() {
-		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []series.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2})
+		set, err := c.nodes[2].store.Select(c.t.Context(), shard.Selection{Tenant: id, Partitions: []model.Partition{p}, MinT: 0, MaxT: math.MaxInt64 / 2})
 		require.NoError(c.t, err)
 		for i := range set.Len() {
 			var samples shard.Samples
@@ -323,4 +323,4 @@ func (c *cluster) holds(id string) string {
 // unread is a glossary that nobody looks into.
 type unread struct{}
 
-func (unread) Note(_ string, all []series.Description) int { return len(all) }
+func (unread) Note(_ string, all []model.Metadata) int { return len(all) }

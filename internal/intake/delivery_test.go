@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/intake/courier"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -113,7 +113,7 @@ func TestABurstOfSeriesEntersTheLogsByDegrees(t *testing.T) {
 		c.post("burst", hosts("first", 0, 60, time.Now(), 1)).is(t, 204, "")
 		before := map[time.Time]int{} // the series there were as each round began
 		c.change(func() {
-			c.onCommit = func(series.Partition) {
+			c.onCommit = func(model.Partition) {
 				if _, seen := before[time.Now()]; !seen {
 					for _, r := range c.nodes[0].set.All() {
 						before[time.Now()] += r.Shard().Active("burst")
@@ -135,9 +135,9 @@ func TestABurstOfSeriesEntersTheLogsByDegrees(t *testing.T) {
 func TestASeriesForgottenOnTheWayIsNotAcknowledgedShort(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
-		forgot := map[series.Partition]bool{}
+		forgot := map[model.Partition]bool{}
 		c.change(func() {
-			c.onCommit = func(p series.Partition) {
+			c.onCommit = func(p model.Partition) {
 				for _, n := range c.nodes {
 					if replica, _ := n.set.Get(p); !forgot[p] {
 						replica.Shard().Forget(time.Now().Add(time.Hour).UnixMilli())
@@ -152,7 +152,7 @@ func TestASeriesForgottenOnTheWayIsNotAcknowledgedShort(t *testing.T) {
 }
 
 // elect moves the partitions that one node leads to another.
-func (c *cluster) elect(from, to peer.ID) {
+func (c *cluster) elect(from, to rpc.NodeID) {
 	c.change(func() {
 		for p, leader := range c.leaders {
 			if leader == from {
@@ -224,7 +224,7 @@ func TestAStalledPartitionDelaysNoOther(t *testing.T) {
 				continue
 			}
 			refused++
-			require.Equal(t, courier.Patience, r.is(t, 503, "no majority").took)
+			require.Equal(t, forward.Timeout, r.is(t, 503, "no majority").took)
 			require.Equal(t, "1", r.Header().Get("Retry-After"))
 		}
 		require.Equal(t, 200, refused)

@@ -9,10 +9,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/intake/courier"
-	"github.com/harborlight/tidemark/internal/intake/wire"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -37,8 +37,8 @@ type Request struct {
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
-	Encoding wire.Encoding
-	Decoder  wire.Decoder
+	Encoding decode.Encoding
+	Decoder  decode.Decoder
 }
 
 // Written counts what was stored of a request.
@@ -48,25 +48,25 @@ type Written struct {
 	DroppedExemplars int
 }
 
-// Glossary takes the metadata that requests carry, and copies what it keeps.
-type Glossary interface {
+// MetadataStore takes the metadata that requests carry, and copies what it keeps.
+type MetadataStore interface {
 	// Note returns how many were new to it.
-	Note(tenant string, all []series.Description) int
+	Note(tenant string, all []model.Metadata) int
 }
 
 // An Intake takes the writes of senders.
 type Intake struct {
 	writer    *Writer
-	limiter   *admit.Limiter
-	guard     *admit.Guard
-	beacon    *heartbeat.Beacon
-	glossary  Glossary
+	limiter   *limits.Limiter
+	guard     *limits.MemoryLimiter
+	beacon    *heartbeat.Sender
+	glossary  MetadataStore
 	clock     clock.Clock
 	metrics   *metrics
 	requested chan<- struct{}
 
 	arrivals  pools[arrival]
-	inflaters pools[wire.Inflater]
+	inflaters pools[decode.Inflater]
 	jobs      pools[job]
 }
 
@@ -80,7 +80,7 @@ type request struct {
 }
 
 // Accept stores a request's valid points. With a nil error they are all there,
-// and all acknowledged. With an *admit.Refusal that is not Final the sender must
+// and all acknowledged. With an *limits.Refusal that is not Final the sender must
 // send everything again. Any other error says that the request, or the part that
 // Written leaves out, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
@@ -95,7 +95,7 @@ func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 }
 
 func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
-	if err := wire.CheckLength(r.Length); err != nil {
+	if err := decode.CheckLength(r.Length); err != nil {
 		return Written{}, err
 	}
 	if err := in.findTenant(ctx, r); err != nil {
@@ -103,9 +103,9 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	}
 	written, err := in.run(ctx, r)
 	err = r.report(ctx, err)
-	if refusal, ok := errors.AsType[*admit.Refusal](err); ok && !refusal.Final && refusal.Reason != admit.Unavailable {
+	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// The watermark must know of the refusal at once, but the sender's horizon starts only with its answer.
-		if brake := in.limiter.Brake(r.Tenant, r.Length); brake > 0 {
+		if brake := in.limiter.TarpitDelay(r.Tenant, r.Length); brake > 0 {
 			in.begin(r)
 			clock.Sleep(ctx, brake)
 			err = r.report(ctx, err)
@@ -117,7 +117,8 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 // findTenant also puts the request under the beacon's watch, before it waits for anything.
 func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	var known bool
-	if r.tenant, known = in.writer.catalog.Tenant(r.Tenant); known {
+	r.tenant, known = in.writer.catalog.Tenant(r.Tenant)
+	if known {
 		in.begin(r)
 		r.seen(ctx)
 		return nil
@@ -126,13 +127,14 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 		r.watch = in.beacon.BeginStranger(r.Tenant, r.Sender)
 	}
 	r.seen(ctx)
-	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
+	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
-	if r.tenant, err = in.writer.catalog.EnsureTenant(ctx, r.Tenant); err == nil {
+	r.tenant, err = in.writer.catalog.EnsureTenant(ctx, r.Tenant)
+	if err == nil {
 		r.watch.Identify(r.tenant)
 		return nil
 	}
-	refusal := admit.Refuse(admit.Unavailable, time.Second, "tenant %s is new, and cannot be created just now: %v", r.Tenant, err)
+	refusal := limits.Refuse(limits.Unavailable, time.Second, "tenant %s is new, and cannot be created just now: %v", r.Tenant, err)
 	r.watch.Refused(refusal.Reason, refusal.Detail)
 	return refusal
 }
@@ -151,10 +153,10 @@ func (r *request) seen(ctx context.Context) {
 
 // report tells the beacon how a request ended, and returns the error for its sender.
 func (r *request) report(ctx context.Context, err error) error {
-	refusal, refused := errors.AsType[*admit.Refusal](err)
+	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
-	case ctx.Err() != nil || errors.Is(err, wire.ErrInterrupted):
-		refusal = admit.Refuse(admit.Unavailable, time.Second, "the sender went away before it had an answer")
+	case ctx.Err() != nil || errors.Is(err, decode.ErrInterrupted):
+		refusal = limits.Refuse(limits.Unavailable, time.Second, "the sender went away before it had an answer")
 	case err == nil:
 		r.watch.Accepted()
 		return nil
@@ -194,7 +196,7 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 		return Written{}, b.Invalid()
 	}
 	err = in.store(ctx, j, r)
-	if refusal, ok := errors.AsType[*admit.Refusal](err); err != nil && !(ok && refusal.Final) {
+	if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
 		return Written{}, err
 	}
 	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, b.Exemplars}, cmp.Or(b.Invalid(), err)
@@ -203,14 +205,14 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 // receive reads and decodes a request. A job that it returns must be released, even with an error.
 func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	// Memory is taken from a pool only behind the gate that counts it.
-	pass, refusal := in.guard.Arrivals.Enter(ctx, r.Tenant, r.Backfill, firstBytes)
+	pass, refusal := in.guard.Arrivals.Acquire(ctx, r.Tenant, r.Backfill, firstBytes)
 	if refusal != nil {
 		return nil, refusal
 	}
 	a := in.arrivals.get(int(r.Length))
 	a.hold(pass, firstBytes, in.guard)
 	defer func() {
-		a.pass.Leave()
+		a.pass.Release()
 		in.arrivals.put(a, a.body.Size()/2)
 	}()
 	if err := a.body.Receive(r.Body, a.room); err != nil {
@@ -218,15 +220,18 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	}
 	expected := a.body.Expected(r.Encoding)
 	estimate := min(requestOverhead+3*expected, in.guard.Largest())
-	if pass, refusal = in.guard.Requests.Enter(ctx, r.Tenant, r.Backfill, estimate); refusal != nil {
+	pass, refusal = in.guard.Requests.Acquire(ctx, r.Tenant, r.Backfill, estimate)
+	if refusal != nil {
 		return nil, refusal
 	}
 	// It may have waited while others used up the tenant's points, or the node's memory.
-	if refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.guard.MayHold(estimate)); refusal != nil {
-		pass.Leave()
+	refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.guard.MayHold(estimate))
+	if refusal != nil {
+		pass.Release()
 		return nil, refusal
 	}
-	j, inflater := in.jobs.get(expected), in.inflaters.get(expected)
+	j := in.jobs.get(expected)
+	inflater := in.inflaters.get(expected)
 	defer func() { in.inflaters.put(inflater, inflater.Size()) }()
 	j.hold(pass, estimate, in.guard)
 	j.largest = max(j.largest, expected)
@@ -240,14 +245,16 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 // decode fills the job's batch, and leaves its pass at the size that the request needs from now on.
 func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.beside = len(plain)
-	now, s := in.beacon.Now(), &r.tenant.Settings
+	now := in.beacon.Now()
+	s := &r.tenant.Settings
 	// A step of the wall clock may be a correction, which only the points that agree with it can prove.
 	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
-	err := j.batch.Decode(r.Decoder, plain, wire.Rules{
+	err := j.batch.Decode(r.Decoder, plain, decode.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Room: j.room,
 	})
-	if j.largest = max(j.largest, j.batch.Size()/4); err != nil {
+	j.largest = max(j.largest, j.batch.Size()/4)
+	if err != nil {
 		return err
 	}
 	if described := j.batch.Descriptions; len(described) > 0 {
@@ -258,26 +265,27 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 }
 
 func (in *Intake) release(j *job) {
-	if j.pass.Leave(); !j.lent {
+	j.pass.Release()
+	if !j.lent {
 		in.jobs.put(j, j.largest)
 	}
 }
 
 // store writes the decoded batch, and follows the tenant if it is widened meanwhile.
 func (in *Intake) store(ctx context.Context, j *job, r *request) error {
-	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
+	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
-	class := courier.Live
+	class := forward.Live
 	if r.Backfill {
-		class = courier.Backfill
+		class = forward.Backfill
 	}
 	r.watch.Covers(j.batch.Series, j.batch.Oldest, j.batch.Newest)
 	for {
 		if err := r.watch.Await(ctx); err != nil {
-			return admit.Refuse(admit.Unavailable, time.Second, "%v", err)
+			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
 		err := in.writer.write(ctx, &j.write, r.tenant, class, j.batch.Series, in.limiter)
-		if refusal, ok := errors.AsType[*admit.Refusal](err); !r.Backfill && (err == nil || ok && refusal.Final) {
+		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.handOver(ctx, &j.write, in.beacon.Now()), err)
 		}
 		if !errors.Is(err, errStale) {

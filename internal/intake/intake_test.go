@@ -19,8 +19,8 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -105,7 +105,7 @@ func TestASenderThatGoesAwayHoldsTheWatermark(t *testing.T) {
 		require.Contains(t, c.holds("cut"), "went away")
 
 		ctx, hangUp := context.WithCancel(t.Context())
-		c.change(func() { c.onCommit = func(series.Partition) { hangUp() } })
+		c.change(func() { c.onCommit = func(model.Partition) { hangUp() } })
 		c.do("impatient", request(hosts("up", 0, 1, time.Now(), 1)).WithContext(ctx)).is(t, 503, "")
 		require.Contains(t, c.holds("impatient"), "went away")
 	})
@@ -128,7 +128,11 @@ func TestAWriteHoldsTheWatermarkWhileItsTenantIsLookedUp(t *testing.T) {
 
 func TestARefusalHoldsTheWatermarkWhileItIsKeptFromItsSender(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
-		team := c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond, s.LatenessSeconds, s.RetryHorizonSeconds = 1, 1, 3 })
+		team := c.configure("team", func(s *tenant.Settings) {
+			s.MaxPointsPerSecond = 1
+			s.LatenessSeconds = 1
+			s.RetryHorizonSeconds = 3
+		})
 		time.Sleep(200 * time.Millisecond)
 		c.post("team", hosts("up", 0, 200, time.Now(), 1)).is(t, 204, "")
 		scraped := time.Now()
@@ -159,7 +163,11 @@ func TestSlowSendersHoldOnlyWhatTheyHaveSent(t *testing.T) {
 func TestOverMaxSeriesExistingSeriesAreStillStored(t *testing.T) {
 	for mode, status := range map[string]int{tenant.Retry: 503, tenant.Reject: 400} {
 		simulate(t, func(t *testing.T, c *cluster) {
-			c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.OverSeriesLimit, s.RetryHorizonSeconds = 50, mode, 12 })
+			c.configure("team", func(s *tenant.Settings) {
+				s.MaxSeries = 50
+				s.OverSeriesLimit = mode
+				s.RetryHorizonSeconds = 12
+			})
 			c.post("team", hosts("up", 0, 50, time.Now(), 1)).is(t, 204, "")
 			time.Sleep(time.Second)
 			r := c.post("team", hosts("leaky", 0, 30, time.Now(), 9), hosts("up", 0, 50, time.Now(), 2)).
@@ -180,13 +188,13 @@ func TestOverMaxSeriesExistingSeriesAreStillStored(t *testing.T) {
 func TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		team := c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 2, 0.1 })
-		named := func(name string) series.Labels { return series.FromStrings("__name__", name) }
-		write := func(names ...string) []series.Labels {
-			var batch []series.Series
+		named := func(name string) model.Labels { return model.FromStrings("__name__", name) }
+		write := func(names ...string) []model.Labels {
+			var batch []model.Series
 			for _, name := range names {
-				batch = append(batch, series.Series{Labels: named(name), Points: []series.Point{{T: time.Now().UnixMilli(), V: 1}}})
+				batch = append(batch, model.Series{Labels: named(name), Points: []model.Point{{T: time.Now().UnixMilli(), V: 1}}})
 			}
-			leftOut, err := c.nodes[1].service.Writer().Write(t.Context(), team, batch, func(ls series.Labels) int {
+			leftOut, err := c.nodes[1].service.Writer().Write(t.Context(), team, batch, func(ls model.Labels) int {
 				return map[string]int{"spare": -1, "vital": 1, "late": 1}[string(ls.Get("__name__"))]
 			})
 			require.NoError(t, err)
@@ -194,10 +202,10 @@ func TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed(t *testing.T) {
 			return leftOut
 		}
 		require.Empty(t, write("a"))
-		require.Equal(t, []series.Labels{named("spare")}, write("spare"))
+		require.Equal(t, []model.Labels{named("spare")}, write("spare"))
 		require.Empty(t, write("a", "b"), "the limit on the rate of new series does not apply")
-		require.Equal(t, []series.Labels{named("c")}, write("a", "c", "vital"))
-		require.Equal(t, []series.Labels{named("late")}, write("late"))
+		require.Equal(t, []model.Labels{named("c")}, write("a", "c", "vital"))
+		require.Equal(t, []model.Labels{named("late")}, write("late"))
 		require.Equal(t, map[string][]float64{`{__name__="a"}`: {1, 1, 1}, `{__name__="b"}`: {1}, `{__name__="vital"}`: {1}}, c.stored("team"))
 	})
 }
@@ -243,9 +251,9 @@ func TestIdleSeriesStopCounting(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 20 })
 		c.post("team", hosts("up", 0, 20, time.Now(), 1)).is(t, 204, "")
-		time.Sleep(admit.SeriesIdle - time.Minute)
+		time.Sleep(limits.SeriesIdle - time.Minute)
 		c.post("team", hosts("up", 20, 40, time.Now(), 1)).is(t, 503, "max_series")
-		time.Sleep(admit.SeriesIdle/4 + 2*time.Minute)
+		time.Sleep(limits.SeriesIdle/4 + 2*time.Minute)
 		c.post("team", hosts("up", 20, 40, time.Now(), 1)).is(t, 204, "")
 		c.expect("team", 40, 1)
 	})
@@ -259,14 +267,14 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 			require.NoError(t, err)
 		}
 		wide := *narrow
-		wide.Layout = tenant.NewLayout("team", seed, partitions, tenant.FirstSpan(2), tenant.Span{From: now.UnixMilli(), Width: 9})
+		wide.Layout = tenant.NewLayout("team", seed, partitions, tenant.FirstSpan(2), tenant.Span{From: now.UnixMilli(), ShardSize: 9})
 		time.AfterFunc(time.Second, func() { c.change(func() { c.unsynced = &wide }) })
 
 		c.post("team", hosts("up", 0, 60, now.Add(-time.Millisecond), 1), hosts("up", 0, 60, now, 2)).is(t, 204, "")
 		c.expect("team", 60, 1, 2)
 
-		derived := []series.Series{{Labels: series.FromStrings("__name__", "job:up:sum"), Points: []series.Point{{T: now.UnixMilli(), V: 3}, {T: 5000, V: 4}}}}
-		_, err := c.nodes[1].service.Writer().Write(t.Context(), narrow, derived, func(series.Labels) int { return 0 })
+		derived := []model.Series{{Labels: model.FromStrings("__name__", "job:up:sum"), Points: []model.Point{{T: now.UnixMilli(), V: 3}, {T: 5000, V: 4}}}}
+		_, err := c.nodes[1].service.Writer().Write(t.Context(), narrow, derived, func(model.Labels) int { return 0 })
 		require.NoError(t, err)
 		require.ElementsMatch(t, []float64{3, 4}, c.stored("team")[`{__name__="job:up:sum"}`])
 	})
@@ -278,7 +286,7 @@ func TestASeriesThatMovedStaysOnItsOldRollUntilTheWideningIsSettled(t *testing.T
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		time.Sleep(time.Second)
 		now := time.Now()
-		wide.Layout = tenant.NewLayout("team", seed, partitions, tenant.FirstSpan(2), tenant.Span{From: now.UnixMilli(), Width: 9})
+		wide.Layout = tenant.NewLayout("team", seed, partitions, tenant.FirstSpan(2), tenant.Span{From: now.UnixMilli(), ShardSize: 9})
 		c.change(func() { c.tenants["team"] = &wide })
 
 		c.post("team", hosts("up", 0, 40, now, 3), hosts("up", 0, 20, now.Add(-time.Millisecond), 2), hosts("new", 0, 30, now, 3)).is(t, 204, "")

@@ -5,20 +5,20 @@ import (
 	"math/bits"
 	"sync"
 
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/intake/wire"
+	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
 // An arrival is the memory of a request until it is decoded.
 type arrival struct {
-	body wire.Body
+	body decode.Body
 	allowance
 }
 
 // A job is the memory of a request from then on.
 type job struct {
 	write
-	batch wire.Batch
+	batch decode.Builder
 	// largest is the size of request that its memory has grown for.
 	largest int
 	allowance
@@ -26,18 +26,21 @@ type job struct {
 
 // An allowance is a pass that grows on demand.
 type allowance struct {
-	pass          admit.Pass
+	pass          limits.Permit
 	bytes, beside int
-	guard         *admit.Guard
+	guard         *limits.MemoryLimiter
 	// room is grow, bound once so that no request allocates it.
-	room wire.Room
+	room decode.Room
 }
 
-func (a *allowance) hold(pass admit.Pass, bytes int, guard *admit.Guard) {
+func (a *allowance) hold(pass limits.Permit, bytes int, guard *limits.MemoryLimiter) {
 	if a.room == nil {
 		a.room = a.grow
 	}
-	a.pass, a.bytes, a.beside, a.guard = pass, bytes, 0, guard
+	a.pass = pass
+	a.bytes = bytes
+	a.beside = 0
+	a.guard = guard
 }
 
 func (a *allowance) grow(bytes int) error {
@@ -49,7 +52,7 @@ func (a *allowance) grow(bytes int) error {
 
 func (a *allowance) resize(bytes int) error {
 	if most := a.guard.Largest(); bytes > most {
-		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", wire.ErrTooLarge, most>>20)
+		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", decode.ErrTooLarge, most>>20)
 	}
 	if refusal := a.guard.MayHold(bytes); refusal != nil && bytes > a.bytes {
 		return refusal

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/harborlight/tidemark/internal/intake/admit"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
 type metrics struct {
@@ -17,7 +17,7 @@ type metrics struct {
 	seconds        prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, gate *admit.Gate) *metrics {
+func newMetrics(registerer prometheus.Registerer, gate *limits.Semaphore) *metrics {
 	auto := promauto.With(registerer)
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_held_bytes", Help: "Memory held by the write requests under way."},
 		func() float64 { bytes, _ := gate.Load(); return float64(bytes) })
@@ -45,7 +45,7 @@ func (m *metrics) observe(backfill bool, written Written, err error, took time.D
 	} else {
 		m.live.Add(points)
 	}
-	if refusal, ok := errors.AsType[*admit.Refusal](err); ok {
+	if refusal, ok := errors.AsType[*limits.Refusal](err); ok {
 		m.requests.WithLabelValues(refusal.Reason).Inc()
 		return
 	}
@@ -53,7 +53,8 @@ func (m *metrics) observe(backfill bool, written Written, err error, took time.D
 		m.requests.WithLabelValues("invalid").Inc()
 		return
 	}
-	if m.accepted.Inc(); !backfill {
+	m.accepted.Inc()
+	if !backfill {
 		m.seconds.Observe(took.Seconds())
 	}
 }

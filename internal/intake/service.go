@@ -24,10 +24,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/intake/courier"
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 const (
@@ -36,14 +36,14 @@ const (
 	// A node that has had no request in a stretch of paceFor looks only at its memory, every measureEvery.
 	paceFor, measureEvery = time.Minute, 500 * time.Millisecond
 	// Each partition is told to forget its idle series once in a round.
-	forgetRound = admit.SeriesIdle / 4
+	forgetRound = limits.SeriesIdle / 4
 	forgetTurns = 64
 )
 
-// Network is the part of peer.Network that the write path uses.
+// Network is the part of rpc.Network that the write path uses.
 type Network interface {
-	courier.Network
-	admit.Network
+	forward.Network
+	limits.Network
 }
 
 // Config configures a Service.
@@ -51,7 +51,7 @@ type Config struct {
 	// Seed is the cluster's, for hashing series.
 	Seed     uint64
 	Catalog  Catalog
-	Leaders  courier.Leaders
+	Leaders  forward.Leaders
 	Network  Network
 	Replicas *partition.Set
 	// Memory is the most that the node may use, and MemoryUsed measures what it does, in bytes.
@@ -65,8 +65,8 @@ type Config struct {
 type Service struct {
 	cfg     Config
 	writer  *Writer
-	limiter *admit.Limiter
-	guard   *admit.Guard
+	limiter *limits.Limiter
+	guard   *limits.MemoryLimiter
 	lag     prometheus.Histogram
 	// requested holds a token if there has been a request since watch last looked.
 	requested chan struct{}
@@ -74,18 +74,18 @@ type Service struct {
 
 // New returns a Service, which answers its peers from now on, and sends while Run runs.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, guard: admit.NewGuard(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
+	s := &Service{cfg: cfg, guard: limits.NewMemoryLimiter(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
 	s.lag = promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tidemark_processor_wait_seconds", Help: "How long work that is ready waits for a processor. Heavy writers are slowed when it rises.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 10),
 	})
-	s.limiter = admit.NewLimiter(admit.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.active, Clock: cfg.Clock})
+	s.limiter = limits.NewLimiter(limits.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.active, Clock: cfg.Clock})
 	s.writer = &Writer{
 		limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog,
-		courier: courier.New(courier.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics}),
+		courier: forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics}),
 	}
-	courier.NewDesk(courier.DeskConfig{
-		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, Guard: s.guard, Metrics: cfg.Metrics,
+	forward.NewAppendHandler(forward.AppendHandlerConfig{
+		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, MemoryLimiter: s.guard, Metrics: cfg.Metrics,
 	})
 	return s
 }
@@ -94,7 +94,7 @@ func New(cfg Config) *Service {
 func (s *Service) Writer() *Writer { return s.writer }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
-func (s *Service) NewIntake(beacon *heartbeat.Beacon, glossary Glossary) *Intake {
+func (s *Service) NewIntake(beacon *heartbeat.Sender, glossary MetadataStore) *Intake {
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, guard: s.guard, beacon: beacon, glossary: glossary,
 		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.guard.Requests), requested: s.requested,
@@ -121,7 +121,7 @@ func (s *Service) watch(ctx context.Context) error {
 			}
 			paceUntil = s.cfg.Clock.Mono() + paceFor
 		}
-		for end := s.cfg.Clock.Mono() + admit.TurnLength; s.cfg.Clock.Mono() < end; {
+		for end := s.cfg.Clock.Mono() + limits.TurnLength; s.cfg.Clock.Mono() < end; {
 			due := s.cfg.Clock.Mono() + sampleLagEvery
 			if !clock.Sleep(ctx, sampleLagEvery) {
 				return nil
@@ -157,14 +157,14 @@ func (s *Service) forget(ctx context.Context) error {
 	for turn := 0; clock.Sleep(ctx, forgetRound/forgetTurns); turn = (turn + 1) % forgetTurns {
 		for _, r := range s.cfg.Replicas.All() {
 			if now := r.Watermark().Clock(); int(r.ID())%forgetTurns == turn && now > 0 && r.Status().Leading {
-				r.ProposeForget(now-admit.SeriesIdle.Milliseconds(), func(any, error) {})
+				r.ProposeForget(now-limits.SeriesIdle.Milliseconds(), func(any, error) {})
 			}
 		}
 	}
 	return nil
 }
 
-func (s *Service) active(p series.Partition, tenant string) (int, bool) {
+func (s *Service) active(p model.Partition, tenant string) (int, bool) {
 	r, ok := s.cfg.Replicas.Get(p)
 	if !ok {
 		return 0, false

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -13,25 +13,25 @@ import (
 // its memory from one batch to the next.
 type sorter struct {
 	// sorted holds the series of partitions[0], then those of partitions[1], and so on.
-	sorted     []series.Series
-	partitions []series.Partition
+	sorted     []model.Series
+	partitions []model.Partition
 	ends       []int32 // indexed by partition: where its series end in sorted
 
 	pieces     []piece
 	table      []int32 // open addressing: 1 + the last piece of a series and partition
-	points     []series.Point
-	histograms []series.Histogram
+	points     []model.Point
+	histograms []model.Histogram
 }
 
 // A piece is some of the points of one series that go to one partition.
 type piece struct {
-	series.Series
-	partition series.Partition
+	model.Series
+	partition model.Partition
 	next      int32 // the series' following piece for that partition, or 0
 	follows   bool
 }
 
-func (s *sorter) sort(hasher series.Hasher, layout tenant.Layout, batch []series.Series) {
+func (s *sorter) sort(hasher model.Hasher, layout tenant.Layout, batch []model.Series) {
 	s.pieces = slices.Grow(s.pieces[:0], len(batch))
 	for _, whole := range batch {
 		whole.ID = hasher.ID(whole.Labels)
@@ -45,7 +45,9 @@ func (s *sorter) arrange() {
 	for _, p := range s.partitions {
 		s.ends[p] = 0
 	}
-	s.partitions, s.points, s.histograms = s.partitions[:0], s.points[:0], s.histograms[:0]
+	s.partitions = s.partitions[:0]
+	s.points = s.points[:0]
+	s.histograms = s.histograms[:0]
 	s.link()
 	total := int32(0)
 	for _, p := range s.partitions {
@@ -61,21 +63,22 @@ func (s *sorter) arrange() {
 }
 
 // cut makes one piece of a series, unless its points lie on both sides of a widening.
-func (s *sorter) cut(layout tenant.Layout, whole series.Series) {
+func (s *sorter) cut(layout tenant.Layout, whole model.Series) {
 	if layout.Fixed() && len(whole.Points)+len(whole.Histograms) > 0 {
 		s.pieces = append(s.pieces, piece{Series: whole, partition: layout.Route(whole.ID, 0)})
 		return
 	}
 	for rest := whole.Points; len(rest) > 0; {
-		p, n := layout.Route(whole.ID, rest[0].T), 1
+		p := layout.Route(whole.ID, rest[0].T)
+		n := 1
 		for n < len(rest) && layout.Route(whole.ID, rest[n].T) == p {
 			n++
 		}
-		s.pieces = append(s.pieces, piece{Series: series.Series{ID: whole.ID, Labels: whole.Labels, Points: rest[:n]}, partition: p})
+		s.pieces = append(s.pieces, piece{Series: model.Series{ID: whole.ID, Labels: whole.Labels, Points: rest[:n]}, partition: p})
 		rest = rest[n:]
 	}
 	for i, h := range whole.Histograms {
-		one := series.Series{ID: whole.ID, Labels: whole.Labels, Histograms: whole.Histograms[i : i+1]}
+		one := model.Series{ID: whole.ID, Labels: whole.Labels, Histograms: whole.Histograms[i : i+1]}
 		s.pieces = append(s.pieces, piece{Series: one, partition: layout.Route(whole.ID, h.T)})
 	}
 }
@@ -90,33 +93,39 @@ func (s *sorter) link() {
 		slot := int(p.ID.Lo) & (size - 1)
 		for ; s.table[slot] != 0; slot = (slot + 1) & (size - 1) {
 			if last := &s.pieces[s.table[slot]-1]; last.ID == p.ID && last.partition == p.partition {
-				last.next, p.follows = int32(i), true
+				last.next = int32(i)
+				p.follows = true
 				break
 			}
 		}
-		if s.table[slot] = int32(i + 1); p.follows {
+		s.table[slot] = int32(i + 1)
+		if p.follows {
 			continue
 		}
 		if missing := int(p.partition) + 1 - len(s.ends); missing > 0 {
 			s.ends = append(s.ends, make([]int32, missing)...)
 		}
-		if s.ends[p.partition]++; s.ends[p.partition] == 1 {
+		s.ends[p.partition]++
+		if s.ends[p.partition] == 1 {
 			s.partitions = append(s.partitions, p.partition)
 		}
 	}
 }
 
 // join returns the series that a chain of pieces makes.
-func (s *sorter) join(p *piece) series.Series {
+func (s *sorter) join(p *piece) model.Series {
 	joined := p.Series
 	if p.next == 0 {
 		return joined
 	}
-	points, histograms := len(s.points), len(s.histograms)
+	points := len(s.points)
+	histograms := len(s.histograms)
 	for ; ; p = &s.pieces[p.next] {
-		s.points, s.histograms = append(s.points, p.Points...), append(s.histograms, p.Histograms...)
+		s.points = append(s.points, p.Points...)
+		s.histograms = append(s.histograms, p.Histograms...)
 		if p.next == 0 {
-			joined.Points, joined.Histograms = s.points[points:], s.histograms[histograms:]
+			joined.Points = s.points[points:]
+			joined.Histograms = s.histograms[histograms:]
 			return joined
 		}
 	}

@@ -4,21 +4,21 @@ import (
 	"context"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/intake/courier"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // widened finds the layout for which a partition turned t's back.
 func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	for {
-		wider, err := w.catalog.Widened(ctx, t)
+		wider, err := w.catalog.Resharded(ctx, t)
 		if err == nil {
 			return wider, nil
 		}
-		if !courier.Pause(ctx) {
-			return nil, admit.Refuse(admit.Unavailable, time.Second, "%v, and %v", errStale, err)
+		if !forward.Pause(ctx) {
+			return nil, limits.Refuse(limits.Unavailable, time.Second, "%v, and %v", errStale, err)
 		}
 	}
 }
@@ -37,20 +37,20 @@ func (w *Writer) handOver(ctx context.Context, stored *write, now time.Time) err
 	for i := range stored.pieces {
 		s := &stored.pieces[i].Series
 		for old, signOff := range layout.Handovers(s, now.UnixMilli()) {
-			if name := (piece{Series: series.Series{ID: s.ID}, partition: old}); signOff {
+			if name := (piece{Series: model.Series{ID: s.ID}, partition: old}); signOff {
 				signedOff = append(signedOff, name)
 			} else {
 				kept = append(kept, name)
 			}
 		}
 	}
-	if err := w.mention(ctx, stored.tenant, courier.Live, kept); err != nil {
+	if err := w.mention(ctx, stored.tenant, forward.Live, kept); err != nil {
 		return err
 	}
-	return w.mention(ctx, stored.tenant, courier.Derived, signedOff)
+	return w.mention(ctx, stored.tenant, forward.Derived, signedOff)
 }
 
-func (w *Writer) mention(ctx context.Context, t *tenant.Tenant, class courier.Class, names []piece) error {
+func (w *Writer) mention(ctx context.Context, t *tenant.Tenant, class forward.Class, names []piece) error {
 	if len(names) == 0 {
 		return nil
 	}

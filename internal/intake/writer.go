@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/intake/courier"
-	"github.com/harborlight/tidemark/internal/partition/parcel"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -24,10 +24,10 @@ var errStale = errors.New("the tenant is being widened")
 
 // Catalog is what the write path needs to know of the cluster.
 type Catalog interface {
-	admit.Placement
+	limits.Placement
 	Tenant(id string) (*tenant.Tenant, bool)
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
-	Widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
+	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
 
 // A Writer stores series that are made inside the cluster. Of the tenant's limits
@@ -35,25 +35,26 @@ type Catalog interface {
 type Writer struct {
 	seed    uint64
 	catalog Catalog
-	courier *courier.Courier
-	limiter *admit.Limiter
+	courier *forward.Forwarder
+	limiter *limits.Limiter
 	writes  pools[write]
 }
 
 // Write stores a batch whose Labels are set, and does not change it. A new series is left out if it would take the
 // tenant over max_series by more than its headroom, which may be negative. Write returns those once every other
 // point is acknowledged. After an error some may be stored, and it is safe to write them all again.
-func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, headroom func(series.Labels) int) (leftOut []series.Labels, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, courier.Patience)
+func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
 	const bytesPerSeries = 256
 	job := w.writes.get(len(batch) * bytesPerSeries)
 	quota := &derivedQuota{limiter: w.limiter, headroom: headroom}
-	err := w.write(ctx, job, t, courier.Derived, batch, quota)
+	err := w.write(ctx, job, t, forward.Derived, batch, quota)
 	for errors.Is(err, errStale) {
-		if t, err = w.widened(ctx, t); err == nil {
+		t, err = w.widened(ctx, t)
+		if err == nil {
 			quota.leftOut = nil
-			err = w.write(ctx, job, t, courier.Derived, batch, quota)
+			err = w.write(ctx, job, t, forward.Derived, batch, quota)
 		}
 	}
 	if !job.lent {
@@ -65,20 +66,20 @@ func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []series.Ser
 	return quota.leftOut, err
 }
 
-// A seriesLimiter decides which new series may be created, as admit.Limiter does.
+// A seriesLimiter decides which new series may be created, as limits.Limiter does.
 type seriesLimiter interface {
-	Series(ctx context.Context, t *tenant.Tenant, fresh []series.Series) (allowed []byte, _ *admit.Refusal)
+	Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *limits.Refusal)
 }
 
 // A derivedQuota is the seriesLimiter of one Write.
 type derivedQuota struct {
-	limiter  *admit.Limiter
-	headroom func(series.Labels) int
-	leftOut  []series.Labels
-	refusal  admit.Refusal
+	limiter  *limits.Limiter
+	headroom func(model.Labels) int
+	leftOut  []model.Labels
+	refusal  limits.Refusal
 }
 
-func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []series.Series) ([]byte, *admit.Refusal) {
+func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) ([]byte, *limits.Refusal) {
 	if t.Settings.MaxSeries == 0 {
 		return nil, nil
 	}
@@ -90,7 +91,7 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []ser
 	allowed := make([]byte, len(fresh))
 	for _, headroom := range slices.Backward(slices.Sorted(maps.Keys(byHeadroom))) {
 		positions := byHeadroom[headroom]
-		asked := make([]series.Series, len(positions))
+		asked := make([]model.Series, len(positions))
 		for n, i := range positions {
 			asked[n] = fresh[i]
 		}
@@ -101,29 +102,29 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []ser
 			}
 		}
 	}
-	q.refusal = admit.Refusal{Reason: admit.MaxSeries, Final: true}
+	q.refusal = limits.Refusal{Reason: limits.MaxSeries, Final: true}
 	return allowed, &q.refusal
 }
 
 // A write is one batch on its way, and the memory for the next.
 type write struct {
 	sorter
-	shipment courier.Shipment
+	shipment forward.Request
 	tenant   *tenant.Tenant
 	// lent says that the courier may still be reading this memory, which can't be used again.
 	lent bool
 
-	items   []courier.Item // Tag is the position in spans
+	items   []forward.Item // Tag is the position in spans
 	spans   []span
 	states  []state // beside sorted
 	encoded []byte
 
-	leaving []*courier.Item
-	scratch []series.Series
+	leaving []*forward.Item
+	scratch []model.Series
 	asked   []int
 
 	// refusal says why some series were left out; the others were stored.
-	refusal *admit.Refusal
+	refusal *limits.Refusal
 	// leftOut counts their points.
 	leftOut Written
 }
@@ -140,14 +141,14 @@ const (
 )
 
 // write delivers a batch. New series need the limiter's consent, if there is one.
-// The error is an *admit.Refusal if writing again may help.
-func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, batch []series.Series, limiter seriesLimiter) error {
-	job.sort(series.NewHasher(w.seed, t.ID), t.Layout, batch)
+// The error is an *limits.Refusal if writing again may help.
+func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, batch []model.Series, limiter seriesLimiter) error {
+	job.sort(model.NewHasher(w.seed, t.ID), t.Layout, batch)
 	return w.deliver(ctx, job, t, class, limiter)
 }
 
 // deliver is write for series that are sorted already.
-func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class courier.Class, limiter seriesLimiter) error {
+func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, limiter seriesLimiter) error {
 	job.begin(t)
 	w.courier.Open(&job.shipment, class)
 	defer func() { job.lent = !job.shipment.Close() }()
@@ -158,7 +159,7 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 		returned, err := job.shipment.Wait(ctx)
 		switch {
 		case err != nil:
-			return admit.Refuse(admit.Unavailable, time.Second, "%v", err)
+			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		case len(returned) == 0 && failure == nil && job.refusal != nil:
 			return job.refusal
 		case len(returned) == 0:
@@ -166,26 +167,32 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 		}
 		var throttled string
 		for _, item := range returned {
-			switch receipt := &item.Receipt; receipt.Verdict {
-			case courier.Stale:
+			switch receipt := &item.Ack; receipt.Outcome {
+			case forward.Stale:
 				failure = errStale
-			case courier.Malformed:
+			case forward.Malformed:
 				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, receipt.Detail))
-			case courier.Throttled:
-				throttled, job.leaving = receipt.Detail, append(job.leaving, item)
+			case forward.Throttled:
+				throttled = receipt.Detail
+				job.leaving = append(job.leaving, item)
 			}
 		}
 		job.introduce(ctx, returned, limiter)
-		if throttled != "" && !courier.Pause(ctx) {
-			return admit.Refuse(admit.Overload, 5*time.Second, "%s", throttled)
+		if throttled != "" && !forward.Pause(ctx) {
+			return limits.Refuse(limits.Overload, 5*time.Second, "%s", throttled)
 		}
 	}
 }
 
 // begin makes the first parcels, without labels.
 func (job *write) begin(t *tenant.Tenant) {
-	job.tenant, job.refusal, job.leftOut = t, nil, Written{}
-	job.items, job.spans, job.encoded, job.leaving = job.items[:0], job.spans[:0], job.encoded[:0], job.leaving[:0]
+	job.tenant = t
+	job.refusal = nil
+	job.leftOut = Written{}
+	job.items = job.items[:0]
+	job.spans = job.spans[:0]
+	job.encoded = job.encoded[:0]
+	job.leaving = job.leaving[:0]
 	job.states = slices.Grow(job.states[:0], len(job.sorted))[:len(job.sorted)]
 	clear(job.states)
 	next := 0
@@ -195,7 +202,7 @@ func (job *write) begin(t *tenant.Tenant) {
 			for size := 0; next < int(job.ends[p]) && size < maxParcelBytes; next++ {
 				size += mostBytes(&job.sorted[next])
 			}
-			job.items = append(job.items, courier.Item{Partition: p, Tag: len(job.spans)})
+			job.items = append(job.items, forward.Item{Partition: p, Tag: len(job.spans)})
 			job.spans = append(job.spans, span{start, next})
 		}
 	}
@@ -204,7 +211,7 @@ func (job *write) begin(t *tenant.Tenant) {
 	}
 }
 
-func mostBytes(s *series.Series) int {
+func mostBytes(s *model.Series) int {
 	size := 32 + len(s.Labels) + 12*len(s.Points)
 	for _, h := range s.Histograms {
 		size += 8 + len(h.Data)
@@ -213,7 +220,7 @@ func mostBytes(s *series.Series) int {
 }
 
 // pack encodes an item's parcel as the states of its series now say, and readies it to leave.
-func (job *write) pack(item *courier.Item) {
+func (job *write) pack(item *forward.Item) {
 	job.scratch = job.scratch[:0]
 	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end; i++ {
 		if job.states[i] != omitted {
@@ -226,28 +233,31 @@ func (job *write) pack(item *courier.Item) {
 	if len(job.scratch) == 0 {
 		return
 	}
-	start, size := len(job.encoded), 0
+	start := len(job.encoded)
+	size := 0
 	for i := range job.scratch {
 		size += mostBytes(&job.scratch[i])
 	}
-	job.encoded = parcel.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.Width(), job.scratch)
-	item.Parcel, job.leaving = job.encoded[start:], append(job.leaving, item)
+	job.encoded = batch.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.scratch)
+	item.Batch = job.encoded[start:]
+	job.leaving = append(job.leaving, item)
 }
 
 // introduce answers the leaders that did not know some series: each gets its labels, or is left out.
-func (job *write) introduce(ctx context.Context, returned []*courier.Item, limiter seriesLimiter) {
+func (job *write) introduce(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
 	job.asked = job.asked[:0]
 	for _, item := range returned {
 		first := len(job.asked)
 		job.asked = job.locate(job.asked, item)
-		if item.Receipt.Verdict == courier.NoRoom {
-			job.omit(job.asked[first:], &admit.Refusal{Reason: admit.Memory, Detail: item.Receipt.Detail, RetryAfter: 10 * time.Second})
+		if item.Ack.Outcome == forward.NoRoom {
+			job.omit(job.asked[first:], &limits.Refusal{Reason: limits.Memory, Detail: item.Ack.Detail, RetryAfter: 10 * time.Second})
 			job.asked = job.asked[:first]
 		}
 	}
 	job.scratch = job.scratch[:0]
 	for _, i := range job.asked {
-		job.states[i], job.scratch = labelled, append(job.scratch, job.sorted[i])
+		job.states[i] = labelled
+		job.scratch = append(job.scratch, job.sorted[i])
 	}
 	if limiter != nil && len(job.asked) > 0 {
 		allowed, refusal := limiter.Series(ctx, job.tenant, job.scratch)
@@ -258,21 +268,23 @@ func (job *write) introduce(ctx context.Context, returned []*courier.Item, limit
 		}
 	}
 	for _, item := range returned {
-		if v := item.Receipt.Verdict; v == courier.Unknown || v == courier.NoRoom {
+		if v := item.Ack.Outcome; v == forward.Unknown || v == forward.NoRoom {
 			job.pack(item)
 		}
 	}
 }
 
 // locate appends the positions in sorted of the series that an item's receipt names.
-func (job *write) locate(dst []int, item *courier.Item) []int {
-	named, position := item.Receipt.Series, 0
+func (job *write) locate(dst []int, item *forward.Item) []int {
+	named := item.Ack.Series
+	position := 0
 	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end && len(named) > 0; i++ {
 		if job.states[i] == omitted {
 			continue
 		}
 		if named[0] == position {
-			dst, named = append(dst, i), named[1:]
+			dst = append(dst, i)
+			named = named[1:]
 		}
 		position++
 	}
@@ -280,13 +292,13 @@ func (job *write) locate(dst []int, item *courier.Item) []int {
 }
 
 // omit leaves series out. A refusal that asks for a retry outranks a final one.
-func (job *write) omit(positions []int, why *admit.Refusal) {
+func (job *write) omit(positions []int, why *limits.Refusal) {
 	for _, i := range positions {
 		job.states[i] = omitted
 		job.leftOut.Points += len(job.sorted[i].Points)
 		job.leftOut.Histograms += len(job.sorted[i].Histograms)
 	}
-	if job.refusal == nil || job.refusal.Final && !why.Final {
+	if job.refusal == nil || (job.refusal.Final && !why.Final) {
 		job.refusal = why
 	}
 }

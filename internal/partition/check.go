@@ -5,12 +5,12 @@ import (
 	"fmt"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/partition/glossary"
-	"github.com/harborlight/tidemark/internal/partition/parcel"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/replog"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -23,7 +23,7 @@ func CheckEntry(entry []byte) (err error) {
 	case kindWrite:
 		in.Uint32()
 		for in.Len() > 0 && err == nil {
-			err = parcel.CheckVersion(in.Bytes())
+			err = batch.CheckVersion(in.Bytes())
 		}
 	case kindWatermark:
 		err = watermark.CheckEntry(in.Rest())
@@ -34,7 +34,7 @@ func CheckEntry(entry []byte) (err error) {
 	case kindForget:
 		in.Varint()
 	case kindGlossary:
-		err = glossary.CheckEntry(in.Rest())
+		err = metadata.CheckEntry(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}
@@ -46,7 +46,7 @@ func unknownKind(kind byte) error {
 }
 
 // CheckCheckpoint returns an error if a checkpoint is not in this build's formats. It only reads.
-func CheckCheckpoint(dir disk.FS, from replog.Checkpoint) error {
+func CheckCheckpoint(dir vfs.FS, from multiraft.Snapshot) error {
 	shardState, err := new(Replica).restoreAllButShard(from.State)
 	if err != nil || shardState == nil {
 		return err

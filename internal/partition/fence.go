@@ -34,7 +34,7 @@ func (r *Replica) Stale(id string, assumedWidth int, maxT int64) bool {
 	r.fences.mu.RLock()
 	defer r.fences.mu.RUnlock()
 	for _, f := range r.fences.byTenant[id] {
-		if assumedWidth < f.Width && maxT >= f.From {
+		if assumedWidth < f.ShardSize && maxT >= f.From {
 			return true
 		}
 	}
@@ -56,7 +56,7 @@ func (r *Replica) applyFence(in *codec.Reader) tenant.Span {
 	e := readFenceEntry(in)
 	fence, ok := r.fences.beyond(e.tenant, e.narrow)
 	if !ok && in.Finish() == nil {
-		fence = tenant.Span{Width: e.width, From: max(e.notBefore, r.shard.Newest(e.tenant)+1)}
+		fence = tenant.Span{ShardSize: e.width, From: max(e.notBefore, r.shard.Newest(e.tenant)+1)}
 		r.fences.add(e.tenant, fence)
 	}
 	return fence
@@ -71,7 +71,7 @@ func (fs *fences) beyond(id string, narrow int) (tenant.Span, bool) {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
 	for _, f := range fs.byTenant[id] {
-		if f.Width > narrow {
+		if f.ShardSize > narrow {
 			return f, true
 		}
 	}
@@ -94,7 +94,7 @@ func (fs *fences) append(dst []byte) []byte {
 	for _, id := range slices.Sorted(maps.Keys(fs.byTenant)) {
 		dst = codec.AppendCount(codec.AppendString(dst, id), len(fs.byTenant[id]))
 		for _, f := range fs.byTenant[id] {
-			dst = binary.AppendVarint(codec.AppendCount(dst, f.Width), f.From)
+			dst = binary.AppendVarint(codec.AppendCount(dst, f.ShardSize), f.From)
 		}
 	}
 	return dst
@@ -104,7 +104,7 @@ func (fs *fences) read(in *codec.Reader) {
 	for range in.Count(2) {
 		id := in.Text()
 		for range in.Count(2) {
-			fs.add(id, tenant.Span{Width: int(in.Uvarint()), From: in.Varint()})
+			fs.add(id, tenant.Span{ShardSize: int(in.Uvarint()), From: in.Varint()})
 		}
 	}
 }

@@ -6,13 +6,13 @@ import (
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/partition/glossary"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -34,19 +34,19 @@ const (
 // Replica is one node's copy of a partition.
 type Replica struct {
 	set       *Set
-	id        series.Partition
+	id        model.Partition
 	shard     *shard.Shard
 	watermark *watermark.State
-	rules     *rulestate.Ledger
+	rules     *rulestate.State
 	fences    fences
-	glossary  glossary.Book
+	glossary  metadata.Store
 }
 
 // The log finds Unsaved by a type assertion, which would fail in silence.
-var _ replog.Hoarder = (*Replica)(nil)
+var _ multiraft.UnsavedSizer = (*Replica)(nil)
 
 // ID names the partition.
-func (r *Replica) ID() series.Partition { return r.id }
+func (r *Replica) ID() model.Partition { return r.id }
 
 // Shard holds the partition's points. Only the log may change it.
 func (r *Replica) Shard() *shard.Shard { return r.shard }
@@ -58,27 +58,27 @@ func (r *Replica) Watermark() *watermark.State { return r.watermark }
 func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 
 // Rules is the state of the rule groups that live here. Only the log may change it.
-func (r *Replica) Rules() *rulestate.Ledger { return r.rules }
+func (r *Replica) Rules() *rulestate.State { return r.rules }
 
-// Glossary describes the metrics of the tenants whose first partition this is. Only the log may change it.
-func (r *Replica) Glossary() *glossary.Book { return &r.glossary }
+// Metadata describes the metrics of the tenants whose first partition this is. Only the log may change it.
+func (r *Replica) Metadata() *metadata.Store { return &r.glossary }
 
 // Status reports on the partition's log. It is zero if the host does not run it.
-func (r *Replica) Status() replog.Status {
+func (r *Replica) Status() multiraft.Status {
 	host := r.set.host.Load()
 	if host == nil {
-		return replog.Status{}
+		return multiraft.Status{}
 	}
-	status, _ := (*host).Status(replog.Group(r.id))
+	status, _ := (*host).Status(multiraft.Group(r.id))
 	return status
 }
 
-// ProposeWatermark proposes an entry for watermark.State.Apply. done is as for replog.Host.Propose.
+// ProposeWatermark proposes an entry for watermark.State.Apply. done is as for multiraft.Host.Propose.
 func (r *Replica) ProposeWatermark(entry []byte, done func(result any, err error)) {
 	r.propose(append(newEntry(kindWatermark, len(entry)), entry...), done)
 }
 
-// ProposeRules proposes an entry for rulestate.Ledger.Apply. done is as for replog.Host.Propose.
+// ProposeRules proposes an entry for rulestate.State.Apply. done is as for multiraft.Host.Propose.
 func (r *Replica) ProposeRules(entry []byte, done func(result any, err error)) {
 	r.propose(append(newEntry(kindRules, len(entry)), entry...), done)
 }
@@ -88,8 +88,8 @@ func (r *Replica) ProposeForget(before int64, done func(result any, err error)) 
 	r.propose(binary.AppendVarint(newEntry(kindForget, binary.MaxVarintLen64), before), done)
 }
 
-// AddToGlossary proposes a page for glossary.Book.Apply, and waits until it is applied.
-func (r *Replica) AddToGlossary(ctx context.Context, page []byte) error {
+// ProposeMetadata proposes a page for metadata.Store.Apply, and waits until it is applied.
+func (r *Replica) ProposeMetadata(ctx context.Context, page []byte) error {
 	_, err := r.commit(ctx, append(newEntry(kindGlossary, len(page)), page...))
 	return err
 }
@@ -108,10 +108,10 @@ func (r *Replica) propose(entry []byte, done func(result any, err error)) {
 	}
 	host := r.set.host.Load()
 	if host == nil {
-		done(nil, &replog.NotLeader{})
+		done(nil, &multiraft.NotLeader{})
 		return
 	}
-	(*host).Propose(replog.Group(r.id), entry, done)
+	(*host).Propose(multiraft.Group(r.id), entry, done)
 }
 
 // commit proposes an entry, and waits for what Apply makes of it.
@@ -130,7 +130,7 @@ func (r *Replica) commit(ctx context.Context, entry []byte) (any, error) {
 	}
 }
 
-// Apply implements replog.Machine.
+// Apply implements multiraft.StateMachine.
 func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	in := codec.NewReader(entry)
 	in.Version(entryVersion)
@@ -159,26 +159,26 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	return result, cmp.Or(in.Err(), err, in.Finish())
 }
 
-// Capture implements replog.Machine.
-func (r *Replica) Capture() (write func() (replog.Checkpoint, error)) {
+// Capture implements multiraft.StateMachine.
+func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	head := r.fences.append([]byte{checkpointVersion})
 	head = codec.AppendBytes(head, r.watermark.Snapshot())
 	head = codec.AppendBytes(head, r.rules.Snapshot())
 	head = codec.AppendBytes(head, r.glossary.Snapshot())
 	writeShard := r.shard.Capture()
-	return func() (replog.Checkpoint, error) {
+	return func() (multiraft.Snapshot, error) {
 		shardState, files, err := writeShard()
 		if err != nil {
-			return replog.Checkpoint{}, err
+			return multiraft.Snapshot{}, err
 		}
-		return replog.Checkpoint{State: append(head, shardState...), Files: files}, nil
+		return multiraft.Snapshot{State: append(head, shardState...), Files: files}, nil
 	}
 }
 
-// Unsaved implements replog.Hoarder.
+// Unsaved implements multiraft.UnsavedSizer.
 func (r *Replica) Unsaved() int64 { return r.shard.Unsaved() }
 
-func (r *Replica) restore(dir disk.FS, state []byte) error {
+func (r *Replica) restore(dir vfs.FS, state []byte) error {
 	shardState, err := r.restoreAllButShard(state)
 	if err != nil {
 		return err
@@ -202,16 +202,18 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	if err := in.Finish(); err != nil {
 		return nil, err
 	}
-	if r.watermark, err = watermark.Restore(marks); err != nil {
+	r.watermark, err = watermark.Restore(marks)
+	if err != nil {
 		return nil, err
 	}
-	if r.rules, err = rulestate.Restore(rules); err != nil {
+	r.rules, err = rulestate.Restore(rules)
+	if err != nil {
 		return nil, err
 	}
 	return shardState, r.glossary.Restore(descriptions)
 }
 
-// Close implements replog.Machine.
+// Close implements multiraft.StateMachine.
 func (r *Replica) Close() {
 	r.set.remove(r)
 	r.shard.Close()

@@ -8,25 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/partition/parcel"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // solo is a log of one replica, which commits at once.
 type solo struct {
 	*Replica
-	dir     disk.FS
+	dir     vfs.FS
 	entries [][]byte
 }
 
-func open(t testing.TB, dir disk.FS, from replog.Checkpoint) (*solo, error) {
+func open(t testing.TB, dir vfs.FS, from multiraft.Snapshot) (*solo, error) {
 	set, s := NewSet(Config{Store: shard.New(shard.Config{})}), &solo{dir: dir}
 	set.Attach(host{s})
 	if _, err := set.Open(3, dir, from); err != nil {
@@ -38,18 +38,20 @@ func open(t testing.TB, dir disk.FS, from replog.Checkpoint) (*solo, error) {
 }
 
 func empty(t testing.TB) *solo {
-	s, err := open(t, disktest.NewMemory(), replog.Checkpoint{})
+	s, err := open(t, vfstest.NewMemory(), multiraft.Snapshot{})
 	require.NoError(t, err)
 	return s
 }
 
 type host struct{ *solo }
 
-func (h host) Status(replog.Group) (replog.Status, bool) { return replog.Status{Leading: true}, true }
+func (h host) Status(multiraft.Group) (multiraft.Status, bool) {
+	return multiraft.Status{Leading: true}, true
+}
 
 func (host) Linger(time.Duration) {}
 
-func (h host) Propose(_ replog.Group, entry []byte, done func(any, error)) {
+func (h host) Propose(_ multiraft.Group, entry []byte, done func(any, error)) {
 	h.entries = append(h.entries, entry)
 	done(h.Apply(uint64(len(h.entries)), entry))
 }
@@ -63,23 +65,23 @@ func (s *solo) write(t testing.TB, parcels ...[]byte) (short []Shortfall) {
 }
 
 func (s *solo) tick(now int64) {
-	tick := watermark.Tick{Now: now, Beats: []watermark.Beat{{Intake: 9, Run: 1, At: now}}}
+	tick := watermark.Tick{Now: now, Beats: []watermark.Heartbeat{{Intake: 9, Run: 1, At: now}}}
 	s.ProposeWatermark(tick.Encode(), func(any, error) {})
 }
 
 func point(width int, name string, labelled bool, at int64) []byte {
-	labels := series.FromStrings("__name__", name)
-	s := series.Series{ID: series.NewHasher(1, "team").ID(labels), Points: []series.Point{{T: at, V: 1}}}
+	labels := model.FromStrings("__name__", name)
+	s := model.Series{ID: model.NewHasher(1, "team").ID(labels), Points: []model.Point{{T: at, V: 1}}}
 	if labelled {
 		s.Labels = labels
 	}
-	return parcel.Append(nil, "team", width, []series.Series{s})
+	return batch.Append(nil, "team", width, []model.Series{s})
 }
 
 func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s := empty(t)
 	s.tick(1_000_000)
-	require.Equal(t, []Shortfall{{Parcel: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
+	require.Equal(t, []Shortfall{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
 	require.Equal(t, map[string]int{"team": 1}, s.Shard().Census(9, 1_000_000))
 
 	s.ProposeForget(2_000_000, func(any, error) {})
@@ -96,12 +98,12 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	for i, notBefore := range []int64{100, 900} {
 		fence, err := s.Fence(t.Context(), "team", 8, 16<<i, notBefore)
 		require.NoError(t, err)
-		require.Equal(t, tenant.Span{From: 501, Width: 16}, fence, "after the newest point, and the same when asked for another")
+		require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, fence, "after the newest point, and the same when asked for another")
 	}
 	raced, err := s.Apply(9, s.entries[1])
 	require.NoError(t, err)
-	require.Equal(t, tenant.Span{From: 501, Width: 16}, raced, "or when two proposals race")
-	require.Equal(t, []Shortfall{{Parcel: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
+	require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, raced, "or when two proposals race")
+	require.Equal(t, []Shortfall{{Batch: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
 	require.EqualValues(t, 600, s.Shard().Newest("team"))
 	require.False(t, s.Stale("another", 8, 700))
 }
@@ -109,13 +111,13 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 // onePage says that team's metric a is a gauge.
 const onePage = "\x01\x04team\x01\x02\x01a\x00\x00"
 
-func busy(t testing.TB) (*solo, replog.Checkpoint) {
+func busy(t testing.TB) (*solo, multiraft.Snapshot) {
 	s := empty(t)
 	s.tick(1_000_000)
 	s.write(t, point(8, "a", true, 500))
 	_, err := s.Fence(t.Context(), "team", 8, 16, 700)
 	require.NoError(t, err)
-	require.NoError(t, s.AddToGlossary(t.Context(), []byte(onePage)))
+	require.NoError(t, s.ProposeMetadata(t.Context(), []byte(onePage)))
 	write := s.Capture()
 	s.tick(1_001_000)
 	s.write(t, point(8, "b", true, 600))
@@ -130,8 +132,8 @@ func TestACheckpointHoldsEverythingAsOfItsCapture(t *testing.T) {
 	restored, err := open(t, s.dir, checkpoint)
 	require.NoError(t, err)
 	require.EqualValues(t, 1_000_000, restored.Watermark().Clock())
-	require.Contains(t, string(restored.Glossary().Snapshot()), onePage)
-	require.Equal(t, []Shortfall{{Parcel: 1, Unknown: []int{0}}, {Parcel: 2, Stale: true}},
+	require.Contains(t, string(restored.Metadata().Snapshot()), onePage)
+	require.Equal(t, []Shortfall{{Batch: 1, Unknown: []int{0}}, {Batch: 2, Stale: true}},
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
 
@@ -177,5 +179,5 @@ func FuzzApply(f *testing.F) {
 func FuzzRestore(f *testing.F) {
 	s, checkpoint := busy(f)
 	f.Add(checkpoint.State)
-	f.Fuzz(func(t *testing.T, state []byte) { _, _ = open(t, s.dir, replog.Checkpoint{State: state}) })
+	f.Fuzz(func(t *testing.T, state []byte) { _, _ = open(t, s.dir, multiraft.Snapshot{State: state}) })
 }

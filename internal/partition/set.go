@@ -19,18 +19,18 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/partition/parcel"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// Host is what replicas need of the node's replog.Host.
+// Host is what replicas need of the node's multiraft.Host.
 type Host interface {
-	Propose(g replog.Group, entry []byte, done func(result any, err error))
+	Propose(g multiraft.Group, entry []byte, done func(result any, err error))
 	Linger(spread time.Duration)
-	Status(g replog.Group) (replog.Status, bool)
+	Status(g multiraft.Group) (multiraft.Status, bool)
 }
 
 // Config configures a Set.
@@ -47,7 +47,7 @@ type Set struct {
 	parcels sync.Pool
 
 	mu       sync.RWMutex
-	replicas map[series.Partition]*Replica
+	replicas map[model.Partition]*Replica
 }
 
 // NewSet returns an empty Set.
@@ -55,24 +55,24 @@ func NewSet(cfg Config) *Set {
 	return &Set{
 		store:    cfg.Store,
 		logger:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		parcels:  sync.Pool{New: func() any { return new(parcel.Parcel) }},
-		replicas: map[series.Partition]*Replica{},
+		parcels:  sync.Pool{New: func() any { return new(batch.Batch) }},
+		replicas: map[model.Partition]*Replica{},
 	}
 }
 
 // Attach gives the Set its host, which cannot be made before the Set is. Until then no replica leads.
 func (s *Set) Attach(host Host) { s.host.Store(&host) }
 
-// Linger is replog.Host.Linger.
+// Linger is multiraft.Host.Linger.
 func (s *Set) Linger(spread time.Duration) {
 	if host := s.host.Load(); host != nil {
 		(*host).Linger(spread)
 	}
 }
 
-// Open is replog.Config.Open for the groups that are partitions.
-func (s *Set) Open(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.Machine, error) {
-	r := &Replica{set: s, id: series.Partition(g)}
+// Open is multiraft.Config.Open for the groups that are partitions.
+func (s *Set) Open(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
+	r := &Replica{set: s, id: model.Partition(g)}
 	if err := r.restore(dir, from.State); err != nil {
 		return nil, fmt.Errorf("opening partition %d: %w", g, err)
 	}
@@ -83,7 +83,7 @@ func (s *Set) Open(g replog.Group, dir disk.FS, from replog.Checkpoint) (replog.
 }
 
 // Get returns this node's replica of p, if it has one.
-func (s *Set) Get(p series.Partition) (*Replica, bool) {
+func (s *Set) Get(p model.Partition) (*Replica, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	r, ok := s.replicas[p]

@@ -6,16 +6,16 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/partition/parcel"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // A Shortfall says that one parcel of a write was not stored in full.
 type Shortfall struct {
-	// Parcel is its position in the write.
-	Parcel int
+	// Batch is its position in the write.
+	Batch int
 	// Stale says that it assumed an old width, and that none of it was stored.
 	Stale bool
 	// Unknown lists its series that came without labels and are not known. The others were stored.
@@ -43,13 +43,13 @@ func resultOf[T any](result any, err error) (T, error) {
 	if err != nil || applied {
 		return value, err
 	}
-	return value, replog.ErrUnknownOutcome
+	return value, multiraft.ErrUnknownOutcome
 }
 
 // firsts fills ids with the first series of each parcel. The others mostly lie beside it.
-func firsts(ids []series.ID, parcels [][]byte) []series.ID {
+func firsts(ids []model.SeriesID, parcels [][]byte) []model.SeriesID {
 	for _, data := range parcels[:min(len(parcels), cap(ids))] {
-		if id, ok := parcel.First(data); ok {
+		if id, ok := batch.First(data); ok {
 			ids = append(ids, id)
 		}
 	}
@@ -58,11 +58,11 @@ func firsts(ids []series.ID, parcels [][]byte) []series.ID {
 
 // Warm makes it quicker to ask the shard which series of these parcels it knows.
 func (r *Replica) Warm(parcels [][]byte) {
-	r.shard.WarmUnknown(firsts(make([]series.ID, 0, shard.WarmAtOnce), parcels))
+	r.shard.WarmUnknown(firsts(make([]model.SeriesID, 0, shard.WarmAtOnce), parcels))
 }
 
 func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall, err error) {
-	p := r.set.parcels.Get().(*parcel.Parcel)
+	p := r.set.parcels.Get().(*batch.Batch)
 	defer r.set.parcels.Put(p)
 	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
 	parcels := make([][]byte, 0, shard.WarmAtOnce)
@@ -71,15 +71,15 @@ func (r *Replica) applyWrite(in *codec.Reader) (short []Shortfall, err error) {
 	}
 	for i, data := range parcels {
 		if i%shard.WarmAtOnce == 0 {
-			r.shard.WarmAppend(firsts(make([]series.ID, 0, shard.WarmAtOnce), parcels[i:]))
+			r.shard.WarmAppend(firsts(make([]model.SeriesID, 0, shard.WarmAtOnce), parcels[i:]))
 		}
 		if err := p.Decode(data); err != nil {
 			return nil, fmt.Errorf("parcel %d: %w", i, err)
 		}
-		if r.Stale(p.Tenant, p.Width, p.MaxT) {
-			short = append(short, Shortfall{Parcel: i, Stale: true})
+		if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
+			short = append(short, Shortfall{Batch: i, Stale: true})
 		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 && !p.Empty() {
-			short = append(short, Shortfall{Parcel: i, Unknown: slices.Clone(unknown)})
+			short = append(short, Shortfall{Batch: i, Unknown: slices.Clone(unknown)})
 		}
 	}
 	return short, nil

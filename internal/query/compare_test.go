@@ -103,7 +103,7 @@ func difference(want, got *promql.Result) string {
 }
 
 func near(a, b float64) bool {
-	return a == b || math.IsNaN(a) && math.IsNaN(b) || math.Abs(a-b) <= 1e-9*max(1e-3, min(math.Abs(a), math.Abs(b)))
+	return a == b || (math.IsNaN(a) && math.IsNaN(b)) || math.Abs(a-b) <= 1e-9*max(1e-3, min(math.Abs(a), math.Abs(b)))
 }
 
 // flatten keys the numbers of a result by series and time.

@@ -22,9 +22,9 @@ import (
 	"github.com/prometheus/prometheus/util/teststorage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -47,7 +47,8 @@ func TestPrometheusCorpus(t *testing.T) {
 	text, err := os.ReadFile("testdata/corpus-exceptions.txt")
 	require.NoError(t, err)
 	for line := range strings.Lines(string(text)) {
-		if line = strings.TrimSpace(line); line != "" && !strings.HasPrefix(line, "#") {
+		line = strings.TrimSpace(line)
+		if line != "" && !strings.HasPrefix(line, "#") {
 			c.exceptions[line] = false
 		}
 	}
@@ -94,7 +95,9 @@ type corpusStorage struct {
 
 func (c *corpus) newStorage(t testing.TB) storage.Storage {
 	reference := teststorage.New(t, func(o *tsdb.Options) {
-		o.EnableSTStorage, o.EnableHistogramSTEncoding, o.FloatChunkEncoding = true, true, chunkenc.EncXOR2
+		o.EnableSTStorage = true
+		o.EnableHistogramSTEncoding = true
+		o.FloatChunkEncoding = chunkenc.EncXOR2
 		o.StripeSize, o.WALSegmentSize = 16, -1 // Small and without a log, as there are hundreds of them.
 	})
 	s := &corpusStorage{reference, t, c.cluster, fmt.Sprint("tenant-", c.tenants.Add(1))}
@@ -109,13 +112,13 @@ func (s *corpusStorage) AppenderV2(ctx context.Context) storage.AppenderV2 {
 type corpusAppender struct {
 	storage.AppenderV2
 	to    *corpusStorage
-	batch []series.Series
+	batch []model.Series
 }
 
 func (a *corpusAppender) Append(ref storage.SeriesRef, ls labels.Labels, st, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, o storage.AppendV2Options) (storage.SeriesRef, error) {
-	s := series.Series{Labels: series.FromPrometheus(ls), Points: []series.Point{{T: t, V: v}}}
+	s := model.Series{Labels: model.FromPrometheus(ls), Points: []model.Point{{T: t, V: v}}}
 	if fh != nil {
-		s.Points, s.Histograms = nil, []series.Histogram{{T: t, Data: series.AppendHistogram(nil, fh)}}
+		s.Points, s.Histograms = nil, []model.Histogram{{T: t, Data: model.AppendHistogram(nil, fh)}}
 	}
 	a.batch = append(a.batch, s)
 	return a.AppenderV2.Append(ref, ls, st, t, v, h, fh, o)

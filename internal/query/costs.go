@@ -8,8 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // unknownCost is assumed of a dashboard's query of a new shape: enough to spread it.
@@ -32,7 +32,8 @@ func shapeOf(tenant string, tasks []scan.Task) uint64 {
 			shape = xxh3.HashStringSeed(t.Pipeline.Window.Func, shape)
 		}
 		for _, m := range t.Matchers {
-			if shape = xxh3.HashStringSeed(m.Name, shape+uint64(m.Type)); m.Name == series.MetricName {
+			shape = xxh3.HashStringSeed(m.Name, shape+uint64(m.Type))
+			if m.Name == model.MetricName {
 				shape = xxh3.HashStringSeed(m.Value, shape)
 			}
 		}

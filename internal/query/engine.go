@@ -11,15 +11,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/query/stock"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -35,17 +35,17 @@ const (
 // Catalog is this node's cache of tenants and placement.
 type Catalog interface {
 	Tenant(id string) (*tenant.Tenant, bool)
-	Replicas(p series.Partition) []peer.ID
+	Replicas(p model.Partition) []rpc.NodeID
 	// Sync catches up with every change made before the call.
 	Sync(ctx context.Context) error
-	// Widened finds the layout for which a partition turned t's back.
-	Widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
+	// Resharded finds the layout for which a partition turned t's back.
+	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
 
 // Log is this node's replicas of the partitions' logs.
 type Log interface {
-	Positions(groups []replog.Group) []quorum.Position
-	WaitApplied(ctx context.Context, g replog.Group, need quorum.Need) error
+	Positions(groups []multiraft.Group) []quorum.Position
+	WaitApplied(ctx context.Context, g multiraft.Group, need quorum.ReadIndex) error
 }
 
 // Replica is this node's copy of a partition.
@@ -61,7 +61,7 @@ type Config struct {
 	Catalog Catalog
 	Log     Log
 	Store   *shard.Store
-	Replica func(series.Partition) (Replica, bool)
+	Replica func(model.Partition) (Replica, bool)
 	// Memory is the bytes that all queries on this node may hold together.
 	Memory int64
 	// Free says how much memory the whole node has left. Queries hold no more than half of that.
@@ -118,8 +118,8 @@ func New(cfg Config) *Engine {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
 		},
-		WaitApplied: func(ctx context.Context, p series.Partition, need quorum.Need) error {
-			return cfg.Log.WaitApplied(ctx, replog.Group(p), need)
+		WaitApplied: func(ctx context.Context, p model.Partition, need quorum.ReadIndex) error {
+			return cfg.Log.WaitApplied(ctx, multiraft.Group(p), need)
 		},
 	})
 	cfg.Network.Handle(scan.Method, e.server.Serve)
@@ -134,9 +134,9 @@ func (e *Engine) Run(ctx context.Context) error {
 }
 
 func (e *Engine) positions(partitions []uint32) []quorum.Position {
-	groups := make([]replog.Group, len(partitions))
+	groups := make([]multiraft.Group, len(partitions))
 	for i, p := range partitions {
-		groups[i] = replog.Group(p)
+		groups[i] = multiraft.Group(p)
 	}
 	return e.cfg.Log.Positions(groups)
 }
@@ -159,7 +159,8 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 	err := r.attempt(ctx, f)
 	for err != nil {
 		var next *read
-		if next, err = r.again(ctx, err); err != nil {
+		next, err = r.again(ctx, err)
+		if err != nil {
 			break
 		}
 		r, err = next, next.attempt(ctx, f)
@@ -189,8 +190,8 @@ func (r *read) again(ctx context.Context, err error) (*read, error) {
 		next.reserved = true
 		next.lease, err = r.awaitReserve(ctx)
 		return next, err
-	case errors.Is(err, errTooMuchForANode) && min(r.batch, r.tenant.Layout.Width()) > 1:
-		next.batch = max(1, min(r.batch, r.tenant.Layout.Width())/8)
+	case errors.Is(err, errTooMuchForANode) && min(r.batch, r.tenant.Layout.ShardSize()) > 1:
+		next.batch = max(1, min(r.batch, r.tenant.Layout.ShardSize())/8)
 	default:
 		return nil, err
 	}

@@ -44,10 +44,12 @@ func (r *read) enter(ctx context.Context) (leave func(), err error) {
 			return nil, err
 		}
 	}
-	if r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) }); err != nil {
+	r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) })
+	if err != nil {
 		return nil, err
 	}
-	if err = r.probe(ctx); err == nil {
+	err = r.probe(ctx)
+	if err == nil {
 		err = r.sit(ctx)
 	}
 	if err != nil {
@@ -90,7 +92,8 @@ func (r *read) lineUp(ctx context.Context, tasks []scan.Task) (leave func(), err
 		return func() {}, nil
 	}
 	r.passDoor()
-	if leave, err = r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost, r.stand) }); err != nil {
+	leave, err = r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost, r.stand) })
+	if err != nil {
 		return nil, err
 	}
 	if err := r.sit(ctx); err != nil {

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/prometheus/util/teststorage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -80,12 +80,12 @@ func TestGraphsAndRulesAgreeToTheBit(t *testing.T) {
 }
 
 // floatFleet has no native histograms, and has counters that rise by exactly one a second.
-func (d dice) floatFleet() []series.Series {
-	all := slices.DeleteFunc(d.fleet(), func(s series.Series) bool { return len(s.Histograms) > 0 })
+func (d dice) floatFleet() []model.Series {
+	all := slices.DeleteFunc(d.fleet(), func(s model.Series) bool { return len(s.Histograms) > 0 })
 	for host := range int64(3) {
-		s := series.Series{Labels: series.FromStrings(series.MetricName, "ticks", "Zone", fmt.Sprint("z", host))}
+		s := model.Series{Labels: model.FromStrings(model.MetricName, "ticks", "Zone", fmt.Sprint("z", host))}
 		for second := int64(0); second < hour/1000; second += 5 * (host + 1) {
-			s.Points = append(s.Points, series.Point{T: epoch + second*1000, V: float64(1000 + second)})
+			s.Points = append(s.Points, model.Point{T: epoch + second*1000, V: float64(1000 + second)})
 		}
 		all = append(all, s)
 	}

@@ -15,10 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -49,7 +49,7 @@ func simulateWith(t *testing.T, memory int64, adjust func(*tenant.Settings), tes
 			s.Partitions = partitions
 			adjust(s)
 		})
-		for p := range series.Partition(partitions) {
+		for p := range model.Partition(partitions) {
 			w.SetWatermark(p, 1000+int64(p))
 		}
 		w.writeAll("up", epoch, 1)
@@ -58,9 +58,9 @@ func simulateWith(t *testing.T, memory int64, adjust func(*tenant.Settings), tes
 }
 
 func (w world) writeAll(metric string, at int64, v float64) {
-	var batch []series.Series
+	var batch []model.Series
 	for i := range hosts {
-		batch = append(batch, series.Series{Labels: series.FromStrings("__name__", metric, "host", fmt.Sprint(i)), Points: []series.Point{{T: at, V: v}}})
+		batch = append(batch, model.Series{Labels: model.FromStrings("__name__", metric, "host", fmt.Sprint(i)), Points: []model.Point{{T: at, V: v}}})
 	}
 	w.Write("t", batch...)
 }
@@ -153,14 +153,14 @@ func TestAPartitionThatNoReplicaCanServeIsNamedInTheEnd(t *testing.T) {
 		}
 		w.writeAll("up", epoch+1, 2)
 		a := w.ask("count(up)")
-		require.Equal(w, query.Coverage{Missing: []series.Partition{1, 7}, Unreadable: []series.Partition{1, 7}, Watermark: 1000}, a.Coverage)
+		require.Equal(w, query.Coverage{Missing: []model.Partition{1, 7}, Unreadable: []model.Partition{1, 7}, Watermark: 1000}, a.Coverage)
 		require.EqualValues(w, hosts, sumOf(a))
 		require.InDelta(w, 11, a.Stats.Total.Seconds(), 1)
 	})
 }
 
 func TestADamagedReplicaCostsOnlyItsPartitionAndNoTime(t *testing.T) {
-	for nodes, missing := range map[int][]series.Partition{1: {1}, 3: nil} {
+	for nodes, missing := range map[int][]model.Partition{1: {1}, 3: nil} {
 		bubble.Test(t, func(t *testing.T) {
 			w := world{Cluster: querytest.New(t, querytest.Config{Nodes: nodes, Partitions: 4}), T: t}
 			w.tenant = w.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 4 })
@@ -216,7 +216,7 @@ func TestWithoutAMajorityTheAnswerIsMarkedWithinASecond(t *testing.T) {
 				w.Nodes[2].Set(fault)
 				w.Nodes[3].Set(fault)
 				a := w.ask("sum(up)")
-				want := query.Coverage{Missing: []series.Partition{1, 2, 7, 8}, Watermark: 1000}
+				want := query.Coverage{Missing: []model.Partition{1, 2, 7, 8}, Watermark: 1000}
 				require.Equal(w, want, a.Coverage)
 				require.EqualValues(w, hosts, sumOf(a), "the surviving replicas have it all")
 				require.Less(w, a.Stats.Total, time.Second)
@@ -228,7 +228,7 @@ func TestWithoutAMajorityTheAnswerIsMarkedWithinASecond(t *testing.T) {
 
 				w.Nodes[4].Set(fault)
 				a = w.ask("sum(up)")
-				require.Equal(w, query.Coverage{Missing: []series.Partition{1, 2, 3, 7, 8, 9}}, a.Coverage)
+				require.Equal(w, query.Coverage{Missing: []model.Partition{1, 2, 3, 7, 8, 9}}, a.Coverage)
 				require.Less(w, sumOf(a), float64(hosts))
 				require.Less(w, a.Stats.Total, time.Second)
 				require.True(w, w.ask("vector(1)").Complete, "it selects nothing")
@@ -273,8 +273,8 @@ func TestQueriesShareOnlyProbesNotYetSent(t *testing.T) {
 
 func TestAViewReadsAheadForTheQueriesThatItCan(t *testing.T) {
 	simulate(t, func(w world) {
-		native := series.AppendHistogram(nil, &histogram.FloatHistogram{})
-		w.Write("t", series.Series{Labels: series.FromStrings("__name__", "native"), Histograms: []series.Histogram{{T: epoch, Data: native}}})
+		native := model.AppendHistogram(nil, &histogram.FloatHistogram{})
+		w.Write("t", model.Series{Labels: model.FromStrings("__name__", "native"), Histograms: []model.Histogram{{T: epoch, Data: native}}})
 		w.ask("up")
 		var group []*query.Prepared
 		for _, expr := range []string{"sum(up)", "count(native)", "2 * max(up) / min(up)", "sort(sum(up) or up)", "absent(down)"} {
@@ -331,11 +331,11 @@ func TestAnUnknownTenantIsEmptyOnlyOnTheCatalogsWord(t *testing.T) {
 
 func TestAWideningThatThisNodeHasNotHeardOf(t *testing.T) {
 	simulateWith(t, 0, func(s *tenant.Settings) { s.Partitions = 2 }, func(w world) {
-		span := tenant.Span{From: epoch + 500, Width: partitions}
+		span := tenant.Span{From: epoch + 500, ShardSize: partitions}
 		w.Fence("t", span)
 		require.False(w, w.ask("up").Complete, "another node may have learnt the new width, and written under it")
 
-		w.Widen("t", span)
+		w.Reshard("t", span)
 		w.writeAll("up", epoch+600, 5)
 		a := w.ask("sum(idelta(up[1m]))")
 		require.True(w, a.Complete)
@@ -347,7 +347,7 @@ func TestAWideningThatThisNodeHasNotHeardOf(t *testing.T) {
 		require.NoError(w, err)
 		require.Len(w, list.Items, hosts)
 
-		w.Fence("t", tenant.Span{From: epoch + 900, Width: partitions + 1})
+		w.Fence("t", tenant.Span{From: epoch + 900, ShardSize: partitions + 1})
 		w.LoseCatalog()
 		require.False(w, w.ask("up").Complete)
 	})

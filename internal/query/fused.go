@@ -21,7 +21,8 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.
 	g := s.grid()
 	results, ok := r.readAhead(p, s)
 	if !ok {
-		if results, err = r.fetch(ctx, tasksOf(p.plan, g, s.lookback)); err != nil {
+		results, err = r.fetch(ctx, tasksOf(p.plan, g, s.lookback))
+		if err != nil {
 			p.points.Store(math.MaxInt64)
 			return nil, nil, err
 		}
@@ -55,7 +56,8 @@ func (r *read) matrix(rows []kernel.Row, g kernel.Grid) (promql.Matrix, error) {
 	if err := r.lease.Grow(int64(total) * bytesPerPoint); err != nil {
 		return nil, err
 	}
-	matrix, free := make(promql.Matrix, len(rows)), make([]promql.FPoint, total)
+	matrix := make(promql.Matrix, len(rows))
+	free := make([]promql.FPoint, total)
 	for i, row := range rows {
 		n := 0
 		for step, v := range row.Values {
@@ -64,7 +66,8 @@ func (r *read) matrix(rows []kernel.Row, g kernel.Grid) (promql.Matrix, error) {
 				n++
 			}
 		}
-		matrix[i], free = promql.Series{Metric: row.Labels.Prometheus(), Floats: free[:n:n]}, free[n:]
+		matrix[i] = promql.Series{Metric: row.Labels.Prometheus(), Floats: free[:n:n]}
+		free = free[n:]
 	}
 	return matrix, nil
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -34,8 +34,8 @@ type List[T any] struct {
 }
 
 // Series lists series.
-func (e *Engine) Series(ctx context.Context, tenant string, s Search, o Options) (*List[series.Labels], error) {
-	return list[series.Labels](ctx, e, tenant, s, o, scan.Task{Kind: scan.Series}, func(a, b []byte) int { return series.Labels(a).Compare(b) })
+func (e *Engine) Series(ctx context.Context, tenant string, s Search, o Options) (*List[model.Labels], error) {
+	return list[model.Labels](ctx, e, tenant, s, o, scan.Task{Kind: scan.Series}, func(a, b []byte) int { return model.Labels(a).Compare(b) })
 }
 
 // LabelNames lists the names of the series' labels.
@@ -48,14 +48,15 @@ func (e *Engine) LabelValues(ctx context.Context, tenant, name string, s Search,
 	return list[string](ctx, e, tenant, s, o, scan.Task{Kind: scan.LabelValues, Label: name}, bytes.Compare)
 }
 
-func list[T string | series.Labels](ctx context.Context, e *Engine, tenant string, s Search, o Options, task scan.Task, compare func(a, b []byte) int) (*List[T], error) {
+func list[T string | model.Labels](ctx context.Context, e *Engine, tenant string, s Search, o Options, task scan.Task, compare func(a, b []byte) int) (*List[T], error) {
 	if len(s.Selectors) == 0 {
 		s.Selectors = [][]*labels.Matcher{nil}
 	}
 	l := &List[T]{}
 	var err error
 	l.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
-		task.MinT, task.MaxT = s.MinT, s.MaxT
+		task.MinT = s.MinT
+		task.MaxT = s.MaxT
 		if s.Limit > 0 && r.tenant != nil {
 			// One more shows whether there are more, and a node may meet a series once in each span.
 			task.Limit = (min(s.Limit, math.MaxInt32) + 1) * len(r.tenant.Layout.Spans)
@@ -74,7 +75,8 @@ func list[T string | series.Labels](ctx context.Context, e *Engine, tenant strin
 		}
 		slices.SortFunc(items, compare)
 		items = slices.CompactFunc(items, bytes.Equal)
-		if l.Truncated = s.Limit > 0 && len(items) > s.Limit; l.Truncated {
+		l.Truncated = s.Limit > 0 && len(items) > s.Limit
+		if l.Truncated {
 			items = items[:s.Limit]
 		}
 		l.Items = make([]T, len(items))
@@ -124,9 +126,12 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 
 func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
 	var pairs []shard.Sample
-	values, newValues := map[string][]shard.Sample{}, map[string][]shard.Sample{}
+	values := map[string][]shard.Sample{}
+	newValues := map[string][]shard.Sample{}
 	for _, part := range parts {
-		c.Series, c.Pairs, pairs = c.Series+part.Series, c.Pairs+part.Pairs, append(pairs, part.PairSample)
+		c.Series = c.Series + part.Series
+		c.Pairs = c.Pairs + part.Pairs
+		pairs = append(pairs, part.PairSample)
 		c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)
 		c.SeriesByPair = append(c.SeriesByPair, part.SeriesByPair...)
 		c.NewSeriesByMetric = append(c.NewSeriesByMetric, part.NewSeriesByMetric...)
@@ -134,7 +139,8 @@ func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
 		c.BytesByLabel = append(c.BytesByLabel, part.BytesByLabel...)
 		c.NewValuesByLabel = append(c.NewValuesByLabel, part.NewValuesByLabel...)
 		for name, sample := range part.ValueSamples {
-			values[name], newValues[name] = append(values[name], sample), append(newValues[name], part.NewValueSamples[name])
+			values[name] = append(values[name], sample)
+			newValues[name] = append(newValues[name], part.NewValueSamples[name])
 		}
 	}
 	c.Pairs = distinct(c.Pairs, pairs)

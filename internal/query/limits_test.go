@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -31,7 +31,7 @@ func TestLimitsOnReadingHoldForTheSumOfAllNodes(t *testing.T) {
 	} {
 		simulateWith(t, 0, adjust, func(w world) {
 			w.requireSum(hosts)
-			w.Write("t", series.Series{Labels: series.FromStrings("__name__", "up"), Points: []series.Point{{T: epoch}}})
+			w.Write("t", model.Series{Labels: model.FromStrings("__name__", "up"), Points: []model.Point{{T: epoch}}})
 			w.requireOver(limit, "sum(up)", query.Options{})
 			w.requireOver(limit, "quantile(0.5, up)", query.Options{})
 		})
@@ -65,7 +65,8 @@ func TestANodeThatOthersHaveFilledBlamesNoQuery(t *testing.T) {
 	simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
 		ask := func(expr string, full []*querytest.Node) error {
 			for _, n := range w.Nodes {
-				if n.Taken.Store(0); slices.Contains(full, n) {
+				n.Taken.Store(0)
+				if slices.Contains(full, n) {
 					n.Taken.Store(querytest.NodeMemory)
 				}
 			}

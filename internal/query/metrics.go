@@ -43,7 +43,8 @@ func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
 }
 
 func (m *metrics) observe(o Options, c Coverage, s Stats, err error) {
-	class, outcome := "dashboard", "cancelled"
+	class := "dashboard"
+	outcome := "cancelled"
 	if o.Background {
 		class = "background"
 	}

@@ -63,7 +63,8 @@ func Weigh(texts ...string) error {
 			return budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
 		}
 		terms, steps := measure(text)
-		bytes, regexes = bytes+len(text), regexes+steps
+		bytes = bytes + len(text)
+		regexes = regexes + steps
 		switch {
 		case terms > maxTerms:
 			return budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
@@ -107,7 +108,7 @@ func measure(text string) (terms, regexes int) {
 }
 
 func inWord(c byte) bool {
-	return c >= 'a' && c <= 'z' || c >= 'A' && c <= 'Z' || c >= '0' && c <= ':' || c == '_' || c == '.' || c >= utf8.RuneSelf
+	return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= ':') || c == '_' || c == '.' || c >= utf8.RuneSelf
 }
 
 func regexSize(pattern string) int {

@@ -69,13 +69,15 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	a := &Answer{}
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
-		if r.stats.Path = Fused; p.plan != nil {
+		r.stats.Path = Fused
+		if p.plan != nil {
 			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)
 		} else {
 			a.Value, a.Warnings, err = r.evaluateStock(ctx, p.text, s, true)
 		}
 		if errors.Is(err, kernel.ErrIrregular) {
-			r.stats.Series, r.stats.Points = 0, 0
+			r.stats.Series = 0
+			r.stats.Points = 0
 			a.Value, a.Warnings, err = r.evaluateStock(ctx, p.text, s, false)
 		}
 		return err

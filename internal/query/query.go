@@ -20,11 +20,11 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // Kinds of failure, to be told apart with errors.Is. A query whose caller has
@@ -75,9 +75,9 @@ type Coverage struct {
 	// Missing are the partitions for which that could not be established, in
 	// order. It is empty in an incomplete answer if the tenant's partitions
 	// could not be learned from the catalog.
-	Missing []series.Partition
+	Missing []model.Partition
 	// Unreadable are those of them that have a majority, but no replica that could serve the read.
-	Unreadable []series.Partition
+	Unreadable []model.Partition
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known.
 	Watermark int64
@@ -113,7 +113,7 @@ type Stats struct {
 
 // CallStats describe one call to one node.
 type CallStats struct {
-	Node       peer.ID
+	Node       rpc.NodeID
 	Partitions int
 	Why        fanout.Why
 	// Start is counted from the start of the query.

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/util/teststorage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -51,7 +51,7 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, quer
 	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, widened)})
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
 	if widened > 0 {
-		cluster.Widen("t", tenant.Span{From: epoch + hour/2, Width: widened})
+		cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: widened})
 	}
 	reference := teststorage.New(t)
 	appender := reference.Appender(t.Context())
@@ -63,12 +63,12 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, quer
 		}
 		for _, p := range s.Histograms {
 			h := &histogram.FloatHistogram{}
-			require.NoError(t, series.DecodeHistogram(p.Data, h))
+			require.NoError(t, model.DecodeHistogram(p.Data, h))
 			_, err := appender.AppendHistogram(0, ls, p.T, nil, h)
 			require.NoError(t, err)
 		}
 		d.Shuffle(len(s.Points), func(i, j int) { s.Points[i], s.Points[j] = s.Points[j], s.Points[i] })
-		cluster.Write("t", series.Series{Labels: s.Labels, Points: s.Points[:len(s.Points)/2]}, s)
+		cluster.Write("t", model.Series{Labels: s.Labels, Points: s.Points[:len(s.Points)/2]}, s)
 	}
 	require.NoError(t, appender.Commit())
 
@@ -89,10 +89,10 @@ type dice struct{ *rand.Rand }
 
 func (d dice) of(choices ...string) string { return choices[d.IntN(len(choices))] }
 
-func (d dice) fleet() (all []series.Series) {
+func (d dice) fleet() (all []model.Series) {
 	for host := range 6 {
-		of := func(name string, more ...string) series.Labels {
-			return series.FromStrings(append(more, series.MetricName, name, "host", fmt.Sprint("h", host), "Zone", fmt.Sprint("z", host%3))...)
+		of := func(name string, more ...string) model.Labels {
+			return model.FromStrings(append(more, model.MetricName, name, "host", fmt.Sprint("h", host), "Zone", fmt.Sprint("z", host%3))...)
 		}
 		for _, code := range []string{"200", "500"} {
 			all = append(all, d.floats(of("requests_total", "code", code), true, false))
@@ -125,8 +125,8 @@ func (d dice) times() (times []int64) {
 	return times
 }
 
-func (d dice) floats(l series.Labels, counter, odd bool) series.Series {
-	s, level := series.Series{Labels: l}, d.Float64()*1000
+func (d dice) floats(l model.Labels, counter, odd bool) model.Series {
+	s, level := model.Series{Labels: l}, d.Float64()*1000
 	for _, t := range d.times() {
 		switch {
 		case !counter:
@@ -143,13 +143,13 @@ func (d dice) floats(l series.Labels, counter, odd bool) series.Series {
 		if d.IntN(50) == 0 {
 			v = kernel.Absent()
 		}
-		s.Points = append(s.Points, series.Point{T: t, V: v})
+		s.Points = append(s.Points, model.Point{T: t, V: v})
 	}
 	return s
 }
 
-func (d dice) histograms(l series.Labels) series.Series {
-	s := series.Series{Labels: l}
+func (d dice) histograms(l model.Labels) model.Series {
+	s := model.Series{Labels: l}
 	h := &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: 3}}, PositiveBuckets: make([]float64, 3)}
 	for _, t := range d.times() {
 		if d.IntN(30) == 0 {
@@ -158,14 +158,15 @@ func (d dice) histograms(l series.Labels) series.Series {
 		h.PositiveBuckets[d.IntN(3)]++
 		h.Count++
 		h.Sum += d.Float64()
-		s.Histograms = append(s.Histograms, series.Histogram{T: t, Data: series.AppendHistogram(nil, h)})
+		s.Histograms = append(s.Histograms, model.Histogram{T: t, Data: model.AppendHistogram(nil, h)})
 	}
 	return s
 }
 
 func (d dice) question() question {
 	q := question{expr: d.vector(1 + d.IntN(3)), start: time.UnixMilli(epoch + d.Int64N(hour/1000)*1000)}
-	if q.end = q.start; d.IntN(3) > 0 {
+	q.end = q.start
+	if d.IntN(3) > 0 {
 		q.step = []time.Duration{15 * time.Second, 61 * time.Second, 7 * time.Minute}[d.IntN(3)]
 		q.end = q.start.Add(time.Duration(d.Int64N(int64(30 * q.step))).Truncate(time.Millisecond))
 	}

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -65,7 +65,7 @@ type read struct {
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
 	// ruined are the partitions whose only replica has met a damaged file.
-	ruined []series.Partition
+	ruined []model.Partition
 }
 
 func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
@@ -79,15 +79,19 @@ func (r *read) timed(d *time.Duration) func() {
 // attempt runs f once the query has been let in.
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
 	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
-		r.tenant, r.survey = v.tenant, v.survey
+		r.tenant = v.tenant
+		r.survey = v.survey
 	} else {
 		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
 	}
 	settings := tenant.Defaults()
 	if r.tenant != nil {
-		settings, r.coverage = r.tenant.Settings, Coverage{Complete: true, Watermark: math.MaxInt64}
+		settings = r.tenant.Settings
+		r.coverage = Coverage{Complete: true, Watermark: math.MaxInt64}
 	}
-	r.maxSeries, r.maxPoints, r.maxConcurrent = int64(settings.MaxQuerySeries), settings.MaxQueryPoints, settings.MaxConcurrentQueries
+	r.maxSeries = int64(settings.MaxQuerySeries)
+	r.maxPoints = settings.MaxQueryPoints
+	r.maxConcurrent = settings.MaxConcurrentQueries
 	ctx, cancel := r.limitTime(ctx, settings)
 	defer cancel()
 	defer func() {
@@ -111,7 +115,9 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	}
 	// A query that selects nothing can miss nothing, but has a watermark too.
 	_, err = r.fetch(ctx, nil)
-	r.coverage.Complete, r.coverage.Missing, r.coverage.Unreadable = true, nil, nil
+	r.coverage.Complete = true
+	r.coverage.Missing = nil
+	r.coverage.Unreadable = nil
 	return err
 }
 
@@ -162,7 +168,8 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	var seamed []int
 	for i := range tasks {
 		if points, ok := all[i].CutSeam(r.tenant.Layout); ok {
-			all, seamed = append(all, points), append(seamed, i)
+			all = append(all, points)
+			seamed = append(seamed, i)
 		}
 	}
 	results, err := r.scan(ctx, all)
@@ -189,12 +196,14 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		}
 		replies = append(replies, more...)
 	}
-	widened, cost := false, time.Duration(0)
+	widened := false
+	cost := time.Duration(0)
 	for _, reply := range replies {
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 		r.stats.Series += reply.Work.Series
 		r.stats.Points += reply.Work.Points
-		widened, cost = widened || reply.Widened, cost+reply.Work.Busy
+		widened = widened || reply.Resharded
+		cost = cost + reply.Work.Busy
 		for i, result := range reply.Results {
 			results[i] = append(results[i], result)
 		}
@@ -208,7 +217,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	case widened:
 		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
-		if _, err := r.cfg.Catalog.Widened(ctx, r.tenant); err == nil {
+		if _, err := r.cfg.Catalog.Resharded(ctx, r.tenant); err == nil {
 			return nil, errWidened
 		}
 		r.coverage.Complete = false
@@ -218,14 +227,15 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 
 // gather returns replies that cover each partition at most once, and names
 // missing every partition that they do not cover in full.
-func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []series.Partition) (replies []*scan.Reply, err error) {
+func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model.Partition) (replies []*scan.Reply, err error) {
 	leaveLine, err := r.lineUp(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
 	defer leaveLine()
 	defer r.timed(&r.stats.Fetch)()
-	alive, patience := r.survey, firstPatience
+	alive := r.survey
+	patience := firstPatience
 	var giveUpAt time.Duration
 	for {
 		for _, p := range partitions {
@@ -237,7 +247,8 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []serie
 		timer, whoIsLeft := r.recheck(ctx, partitions)
 		result := fanout.Run(ctx, r.fanout, r.job(tasks, alive, patience), partitions)
 		unfired := timer.Stop()
-		replies, partitions = append(replies, result.Replies...), result.Unserved
+		replies = append(replies, result.Replies...)
+		partitions = result.Unserved
 		if result.Err != nil || len(partitions) == 0 {
 			return replies, result.Err
 		}
@@ -248,7 +259,7 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []serie
 		} else if !clock.Sleep(ctx, firstPatience) {
 			return nil, context.Cause(ctx)
 		}
-		partitions = slices.DeleteFunc(partitions, func(p series.Partition) bool {
+		partitions = slices.DeleteFunc(partitions, func(p model.Partition) bool {
 			_, lost := slices.BinarySearch(r.coverage.Missing, p)
 			ruined := r.isRuined(p)
 			if !lost && (ruined || r.elapsed() > giveUpAt) {
@@ -267,7 +278,8 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []serie
 		if unfired {
 			timer.Reset(0)
 		}
-		if alive, err = whoIsLeft(); err != nil {
+		alive, err = whoIsLeft()
+		if err != nil {
 			return nil, err
 		}
 		patience = laterPatience
@@ -276,7 +288,7 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []serie
 
 // recheck starts a survey that only says who is left; the first survey's needs still hold.
 // It runs when the timer fires, and wait returns its result.
-func (r *read) recheck(ctx context.Context, partitions []series.Partition) (_ *time.Timer, wait func() (*probe.Survey, error)) {
+func (r *read) recheck(ctx context.Context, partitions []model.Partition) (_ *time.Timer, wait func() (*probe.Survey, error)) {
 	var alive *probe.Survey
 	var err error
 	done := make(chan struct{})
@@ -290,14 +302,14 @@ func (r *read) recheck(ctx context.Context, partitions []series.Partition) (_ *t
 	}
 }
 
-func (r *read) isRuined(p series.Partition) bool {
+func (r *read) isRuined(p model.Partition) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Contains(r.ruined, p)
 }
 
 // noteDamage remembers the partitions that have no other replica to wait for.
-func (r *read) noteDamage(partitions []series.Partition) {
+func (r *read) noteDamage(partitions []model.Partition) {
 	for _, p := range partitions {
 		if len(r.cfg.Catalog.Replicas(p)) == 1 {
 			r.mu.Lock()
@@ -307,7 +319,7 @@ func (r *read) noteDamage(partitions []series.Partition) {
 	}
 }
 
-func (r *read) miss(p series.Partition) {
+func (r *read) miss(p model.Partition) {
 	r.coverage.Complete = false
 	if i, found := slices.BinarySearch(r.coverage.Missing, p); !found {
 		r.coverage.Missing = slices.Insert(r.coverage.Missing, i, p)
@@ -316,19 +328,21 @@ func (r *read) miss(p series.Partition) {
 
 func (r *read) request(tasks []scan.Task) scan.Request {
 	return scan.Request{
-		Tenant: r.id, Width: r.tenant.Layout.Width(), Background: r.options.Background, Tasks: tasks,
+		Tenant: r.id, Width: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork,
 	}
 }
 
 // job asks of missing partitions only what their replicas have.
 func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duration) fanout.Job[*scan.Reply] {
-	t, needs, missing := r.tenant, r.survey, slices.Clone(r.coverage.Missing)
+	t := r.tenant
+	needs := r.survey
+	missing := slices.Clone(r.coverage.Missing)
 	request := r.request(tasks)
 	request.Patience = patience
 	return fanout.Job[*scan.Reply]{
 		Survey: alive, Cost: r.costs.expect(shapeOf(t.ID, tasks), r.options.Background), Patient: r.options.Background,
-		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []series.Partition, error) {
+		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))
 			for i, p := range c.Partitions {
@@ -342,7 +356,7 @@ func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duratio
 	}
 }
 
-func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.Reply, []series.Partition, error) {
+func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.Reply, []model.Partition, error) {
 	stats := CallStats{Node: c.Node, Partitions: len(c.Partitions), Why: c.Why, Start: r.elapsed(), Outcome: "cancelled"}
 	r.mu.Lock()
 	number := len(r.stats.Calls)
@@ -357,7 +371,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 
 	r.metrics.calls.WithLabelValues(string(c.Why)).Inc()
 	var reply *scan.Reply
-	body, err := r.cfg.Network.Call(ctx, c.Node, peer.Read, scan.Method, q.Encode())
+	body, err := r.cfg.Network.Call(ctx, c.Node, rpc.Read, scan.Method, q.Encode())
 	if err == nil {
 		reply, err = scan.DecodeReply(body)
 	}
@@ -370,7 +384,9 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 		}
 		return nil, c.Partitions, nil
 	}
-	stats.Outcome, stats.Bytes, stats.Work = "answered", len(body), reply.Work
+	stats.Outcome = "answered"
+	stats.Bytes = len(body)
+	stats.Work = reply.Work
 	if len(reply.Refused) > 0 {
 		r.noteDamage(reply.Damaged)
 		stats.Outcome = fmt.Sprintf("refused %d partitions", len(reply.Refused))

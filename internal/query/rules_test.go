@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -76,9 +76,9 @@ func TestRulesFindMemoryThoughDashboardsAndOtherRulesHoldIt(t *testing.T) {
 
 func TestARuleFitsHoweverFewNodesAreLeftToReadIt(t *testing.T) {
 	simulateWith(t, 512<<10, func(*tenant.Settings) {}, func(w world) {
-		var batch []series.Series
+		var batch []model.Series
 		for i := range 12_000 {
-			batch = append(batch, series.Series{Labels: series.FromStrings("__name__", "many", "i", fmt.Sprint(i)), Points: []series.Point{{T: epoch}}})
+			batch = append(batch, model.Series{Labels: model.FromStrings("__name__", "many", "i", fmt.Sprint(i)), Points: []model.Point{{T: epoch}}})
 		}
 		w.Write("t", batch...)
 		w.setAll(querytest.FailsToRead)

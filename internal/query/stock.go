@@ -127,7 +127,8 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []sto
 	}
 	parent := stock.Parent{Grow: r.lease.Grow, Fetch: r.fetchOnce(ctx)}
 	limits := sandbox.Limits{CPUTime: r.maxWork}
-	least, most := r.sandboxes.reusedMemory, max(guess, r.sandboxes.reusedMemory)
+	least := r.sandboxes.reusedMemory
+	most := max(guess, r.sandboxes.reusedMemory)
 	for {
 		var giveBack func()
 		limits.Memory, giveBack, err = r.lease.Borrow(least, most)
@@ -147,7 +148,8 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []sto
 		if !errors.Is(err, sandbox.ErrMemory) {
 			return stock.Result{}, err
 		}
-		least, most = limits.Memory+limits.Memory/4, limits.Memory*sandboxGrowth
+		least = limits.Memory + limits.Memory/4
+		most = limits.Memory * sandboxGrowth
 		if limits.CPUTime > 0 {
 			limits.CPUTime = max(1, limits.CPUTime-used)
 		}

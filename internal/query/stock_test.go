@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -21,9 +21,9 @@ func BenchmarkStock(b *testing.B) {
 	const hour, scrape = 3_600_000, 15_000
 	for metric, count := range map[string]int{"few": 20, "many": 3000} {
 		for i := range count {
-			s := series.Series{Labels: series.FromStrings("__name__", metric, "host", fmt.Sprint(i), "job", "web")}
+			s := model.Series{Labels: model.FromStrings("__name__", metric, "host", fmt.Sprint(i), "job", "web")}
 			for at := int64(0); at <= hour; at += scrape {
-				s.Points = append(s.Points, series.Point{T: epoch + at, V: float64(at * int64(i))})
+				s.Points = append(s.Points, model.Point{T: epoch + at, V: float64(at * int64(i))})
 			}
 			c.Write("t", s)
 		}

@@ -44,7 +44,8 @@ func (e *Engine) View(ctx context.Context, id string, at time.Time, coming []*Pr
 	var points int64
 	for _, p := range coming {
 		if last := p.points.Load(); p.plan != nil && last < aheadPoints/2-points {
-			chosen, points = append(chosen, p), points+last
+			chosen = append(chosen, p)
+			points = points + last
 			tasks = append(tasks, tasksOf(p.plan, span{start: at, end: at}.grid(), defaultLookback)...)
 		}
 	}
@@ -59,10 +60,12 @@ func (e *Engine) View(ctx context.Context, id string, at time.Time, coming []*Pr
 	})
 	// Whatever went wrong, each query will find out for itself whether it is to blame.
 	if err == nil && coverage.Complete {
-		v.ahead, v.watermark = make(map[*Prepared][][][]byte, len(chosen)), coverage.Watermark
+		v.ahead = make(map[*Prepared][][][]byte, len(chosen))
+		v.watermark = coverage.Watermark
 		for _, p := range chosen {
 			n := p.plan.Leaves()
-			v.ahead[p], results = results[:n], results[n:]
+			v.ahead[p] = results[:n]
+			results = results[n:]
 		}
 	}
 	return v, nil
@@ -76,7 +79,8 @@ func (r *read) readAhead(p *Prepared, s span) ([][][]byte, bool) {
 	}
 	results, ok := v.ahead[p]
 	if ok {
-		r.fetched, r.coverage.Watermark = true, v.watermark
+		r.fetched = true
+		r.coverage.Watermark = v.watermark
 	}
 	return results, ok
 }

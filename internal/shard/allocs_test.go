@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // Under the race detector slabs are on the heap and pools drop things at random.
 func TestTheHotPathsDoNotAllocate(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, unsynced{disk.OS(t.TempDir())}, nil)
+	sh := openShard(t, store, 0, unsynced{vfs.OS(t.TempDir())}, nil)
 	var batch []series.Series
 	for i := range 1000 {
 		batch = append(batch, point("a", start, 1, "__name__", "up", "id", fmt.Sprint(i), "rack", fmt.Sprint(i%50)))

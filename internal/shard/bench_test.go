@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/lab/fleet"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/lab/fleet"
 )
 
 var (
@@ -58,18 +58,18 @@ type nodeShard struct {
 type nodeHost struct {
 	*fleet.Host
 	generation int64
-	ids        [fleet.SeriesPerHost]series.ID
+	ids        [fleet.SeriesPerHost]series.SeriesID
 	slots      []uint8 // those of this node, by partition
 }
 
-func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir disk.FS) *node {
+func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir vfs.FS) *node {
 	n := &node{tb: tb, fleet: f, shards: make([]*nodeShard, partitions)}
 	n.now.Store(start)
 	cfg.Clock = n
 	n.cfg, n.store = cfg, New(cfg)
 	for p := 0; p < partitions; p += 2 {
 		require.NoError(tb, dir.MkdirAll(fmt.Sprint(p)))
-		sh, err := n.store.Open(series.Partition(p), disk.Sub(dir, fmt.Sprint(p)), nil)
+		sh, err := n.store.Open(series.Partition(p), vfs.Sub(dir, fmt.Sprint(p)), nil)
 		require.NoError(tb, err)
 		n.shards[p] = &nodeShard{Shard: sh}
 	}
@@ -138,7 +138,8 @@ func (n *node) scrape(hosts []nodeHost, send func(request)) {
 				h.generation, h.slots = s.Generation(), h.slots[:0]
 				for slot := range uint8(fleet.SeriesPerHost) {
 					all[slot] = series.FromPrometheus(s.Series(fleet.Slot(slot)))
-					if h.ids[slot] = idOf(h.Tenant.ID, all[slot]); n.route(h, slot)%2 == 0 {
+					h.ids[slot] = idOf(h.Tenant.ID, all[slot])
+					if n.route(h, slot)%2 == 0 {
 						h.slots = append(h.slots, slot)
 					}
 				}
@@ -218,7 +219,7 @@ func residentBytes() float64 {
 func BenchmarkNode(b *testing.B) {
 	world := fleet.StandIn(*benchScale)
 	world.Tenants = max(world.Tenants, *benchTenants)
-	n := newNode(b, Config{}, fleet.New(world), int(512**benchScale), unsynced{disk.OS(b.TempDir())})
+	n := newNode(b, Config{}, fleet.New(world), int(512**benchScale), unsynced{vfs.OS(b.TempDir())})
 	empty := residentBytes()
 	n.run(*benchHistory)
 	b.Run("queries", n.benchmarkQueries)

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 type stopwatch []time.Duration
@@ -41,7 +41,7 @@ func BenchmarkBurst(b *testing.B) {
 		noisy, quiet := everything("noisy"), everything("quiet", "id", "7")
 		noisy.Matchers = append(noisy.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "request", ".*77"))
 		for p := range series.Partition(partitions) {
-			shards = append(shards, openShard(b, store, p, unsynced{disk.OS(b.TempDir())}, nil))
+			shards = append(shards, openShard(b, store, p, unsynced{vfs.OS(b.TempDir())}, nil))
 			write(shards[p], "quiet", "up", 0, 10_000, start+2*hour)
 		}
 		empty := residentBytes()

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // Count is one row of a Cardinality table.
@@ -62,11 +62,14 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 		return Cardinality{}, err
 	}
 	defer s.release(f)
-	all, recent, total := f.view.Tally(), f.view.Tally(), 0
+	all := f.view.Tally()
+	recent := f.view.Tally()
+	total := 0
 	var docs, newDocs []index.Doc
 	for i, p := range f.parts {
-		docs, newDocs = docs[:0], newDocs[:0]
-		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *roster.Record) bool {
+		docs = docs[:0]
+		newDocs = newDocs[:0]
+		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
 			if !rec.Forgotten {
 				docs = append(docs, doc)
 				if rec.Key.Serial() > p.growth.older {
@@ -127,7 +130,8 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 	c.SeriesByMetric, c.SeriesByPair, c.NewSeriesByMetric = metrics.top(), pairs.top(), newMetrics.top()
 	c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel = values.top(), bytes.top(), newValues.top()
 	for _, row := range slices.Concat(c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel) {
-		c.ValueSamples[row.Name], c.NewValueSamples[row.Name] = byName[row.Name].sample, byName[row.Name].newSample
+		c.ValueSamples[row.Name] = byName[row.Name].sample
+		c.NewValueSamples[row.Name] = byName[row.Name].newSample
 	}
 	return c
 }

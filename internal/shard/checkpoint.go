@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/head"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -32,7 +32,7 @@ type checkpoint struct {
 
 // A member is a series of the roster, as it was at the capture.
 type member struct {
-	roster.Record
+	seriestable.Record
 	slot    uint32
 	leaving bool // it goes to the archive in this checkpoint
 }
@@ -219,7 +219,8 @@ func (c *checkpoint) foldHeads() {
 	if n < 2 || c.heads[n-2].PointBytes() > maxHeadBytes {
 		return
 	}
-	earlier, later := c.heads[n-2], c.heads[n-1]
+	earlier := c.heads[n-2]
+	later := c.heads[n-1]
 	c.sh.mu.Lock()
 	earlier.Absorb(later.Head)
 	for number, points := range later.points {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/shard/archive"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -33,7 +33,8 @@ type compaction struct {
 // and so make a full disk worse.
 func (c *checkpoint) compact(idle bool) {
 	cfg := &c.sh.store.cfg
-	horizons, wall := make([]int64, len(c.tenants)), cfg.Clock.Now().UnixMilli()
+	horizons := make([]int64, len(c.tenants))
+	wall := cfg.Clock.Now().UnixMilli()
 	var maxSpan int64
 	for number, t := range c.tenants {
 		retention := cfg.Retention(t.name)
@@ -48,14 +49,15 @@ func (c *checkpoint) compact(idle bool) {
 	if idle {
 		gain = 1.25
 	}
-	for _, k := range []compaction{{c, blocks, block.Merge, horizons}, {c, archives, archive.Merge, horizons}} {
+	for _, k := range []compaction{{c, blocks, block.Merge, horizons}, {c, archives, diskindex.Merge, horizons}} {
 		err := k.expire()
 		if list := c.next[k.kind]; err == nil {
 			if from := mergeFrom(list, gain, maxSpan); from < len(list) {
 				err = k.rewrite(from, len(list))
 			}
 		}
-		if err = c.sh.report(err); err != nil && !errors.Is(err, ErrDamaged) && c.sh.open.Err() == nil {
+		err = c.sh.report(err)
+		if err != nil && !errors.Is(err, ErrDamaged) && c.sh.open.Err() == nil {
 			cfg.Logger.Warn("cannot merge a shard's files; the next checkpoint tries again",
 				"partition", c.sh.partition, "error", err)
 		}

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // Hosts take turns, so at any time some are being forgotten, archived and met again.
@@ -24,7 +24,7 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 	var done [partitions]atomic.Int64
 	var writers, readers sync.WaitGroup
 	for p := range partitions {
-		sh := openShard(t, store, series.Partition(p), unsynced{disk.OS(t.TempDir())}, nil)
+		sh := openShard(t, store, series.Partition(p), unsynced{vfs.OS(t.TempDir())}, nil)
 		writers.Go(func() {
 			var checkpoints sync.WaitGroup
 			defer checkpoints.Wait()
@@ -63,7 +63,7 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 				for host := rack; host < hosts; host += 20 {
 					points := got[series.FromStrings("__name__", "up", "part", fmt.Sprint(p), "rack", fmt.Sprint(rack), "host", fmt.Sprint(host)).String()]
 					for round := range appended {
-						if v, ok := points[start+int64(round)*1000]; ok != writes(host, round) || ok && v != floatText(float64(round)) {
+						if v, ok := points[start+int64(round)*1000]; ok != writes(host, round) || (ok && v != floatText(float64(round))) {
 							t.Errorf("host %d, round %d: got %q", host, round, v)
 						}
 					}
@@ -80,7 +80,7 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 
 func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	sh.Append("a", Origin{}, []series.Series{point("a", start, 1, "__name__", "up")})
 	set, err := store.Select(t.Context(), everything("a"))
 	require.NoError(t, err)
@@ -93,20 +93,20 @@ func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	_, _, err = write()
 	require.ErrorIs(t, err, ErrNotOpen)
 
-	openShard(t, store, 0, disktest.NewMemory(), nil).Append("a", Origin{}, []series.Series{point("a", start, 2, "__name__", "up", "other", "series")})
+	openShard(t, store, 0, vfstest.NewMemory(), nil).Append("a", Origin{}, []series.Series{point("a", start, 2, "__name__", "up", "other", "series")})
 	require.ErrorIs(t, set.Read(0, &Samples{}), ErrNotOpen)
 	require.Equal(t, `{__name__="up"}`, set.Labels(0, nil).String())
 }
 
 // unsynced spares a test the wait for a real disk.
-type unsynced struct{ disk.FS }
+type unsynced struct{ vfs.FS }
 
-type unsyncedFile struct{ disk.File }
+type unsyncedFile struct{ vfs.File }
 
 func (unsynced) SyncDir(string) error { return nil }
 func (unsyncedFile) Sync() error      { return nil }
 
-func (u unsynced) Create(name string) (disk.File, error) {
+func (u unsynced) Create(name string) (vfs.File, error) {
 	f, err := u.FS.Create(name)
 	return unsyncedFile{f}, err
 }

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/lab/fleet"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/lab/fleet"
 )
 
 var (
@@ -23,7 +23,7 @@ var (
 // Every host is a container that lives for half an hour, so all series are new 48 times a day.
 func TestMemoryAndDiskLevelOff(t *testing.T) {
 	world := fleet.New(fleet.Config{Seed: 1, Tenants: 3, Hosts: 10 * *churnHosts, Lifetime: 30 * time.Minute})
-	n := newNode(t, Config{Retention: func(string) time.Duration { return *churnKeep }}, world, 2, unsynced{disk.OS(t.TempDir())})
+	n := newNode(t, Config{Retention: func(string) time.Duration { return *churnKeep }}, world, 2, unsynced{vfs.OS(t.TempDir())})
 	n.hosts = slices.DeleteFunc(n.hosts, func(h nodeHost) bool { return !h.Churns })
 	type peak struct{ series, files, memory, disk int64 }
 	peaks := make([]peak, *churnDays)

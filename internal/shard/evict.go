@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/shard/archive"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -24,7 +24,8 @@ const (
 // linger, the tenants with the most lose theirs, and the others notice nothing.
 func (c *checkpoint) chooseLeaving() {
 	before := seconds(c.clock - lingerTime.Milliseconds())
-	lingering, room := map[uint32][]*member{}, lingerAnyway*lingerShare
+	lingering := map[uint32][]*member{}
+	room := lingerAnyway * lingerShare
 	for i := range c.members {
 		m := &c.members[i]
 		m.leaving = m.Forgotten && m.At < before
@@ -51,7 +52,7 @@ const seriesPerArchive = 64 << 10
 func (c *checkpoint) writeArchives(members []*member) error {
 	var leaving []*member
 	for _, m := range members {
-		if m.leaving && m.Life != roster.Unborn() {
+		if m.leaving && m.Life != seriestable.Unborn() {
 			leaving = append(leaving, m)
 		}
 	}
@@ -59,9 +60,9 @@ func (c *checkpoint) writeArchives(members []*member) error {
 	defer source.close()
 	for some := range slices.Chunk(leaving, seriesPerArchive) {
 		err := c.add(archives, func(t *table.Writer) error {
-			w := archive.NewWriter(t)
+			w := diskindex.NewWriter(t)
 			for _, m := range some {
-				w.Add(m.Tenant, archive.Series{Key: m.Key, ID: m.ID, Life: m.Life, Labels: source.labels(m)})
+				w.Add(m.Tenant, diskindex.Series{Key: m.Key, ID: m.ID, Life: m.Life, Labels: source.labels(m)})
 			}
 			w.Flush()
 			return nil
@@ -95,7 +96,7 @@ func (c *checkpoint) evict() {
 		sh.mu.Unlock()
 	}
 	for number, gone := range serials {
-		c.tenants[number].index.Remove(sh.partition, func(key roster.Key) bool {
+		c.tenants[number].index.Remove(sh.partition, func(key seriestable.Key) bool {
 			_, found := slices.BinarySearch(gone, key.Serial())
 			return found
 		})

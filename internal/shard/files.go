@@ -4,8 +4,8 @@ import (
 	"iter"
 	"math"
 
-	"github.com/harborlight/tidemark/internal/shard/archive"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -21,7 +21,7 @@ const (
 func (k fileKind) String() string { return [...]string{"block", "archive", "labels"}[k] }
 
 func (k fileKind) format() table.Format {
-	return [...]table.Format{block.Format(), archive.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
+	return [...]table.Format{block.Format(), diskindex.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
 }
 
 // files lists a shard's files of each kind, oldest first. Once a shard has it, it
@@ -59,7 +59,9 @@ type vintage struct {
 func newFile(t *table.Table, v vintage) file {
 	f := file{Table: t, vintage: v, minT: math.MaxInt64, maxT: math.MinInt64}
 	for _, e := range t.Extents() {
-		f.items, f.minT, f.maxT = f.items+e.Items, min(f.minT, e.MinT), max(f.maxT, e.MaxT)
+		f.items = f.items + e.Items
+		f.minT = min(f.minT, e.MinT)
+		f.maxT = max(f.maxT, e.MaxT)
 	}
 	return f
 }

@@ -8,10 +8,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/shard/archive"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // Selection names series and a span of time.
@@ -35,7 +35,7 @@ type finder struct {
 	viewed  bool
 	view    index.View
 	search  index.Search
-	archive archive.Search
+	archive diskindex.Search
 	refs    []index.Ref
 	found
 }
@@ -50,8 +50,10 @@ type part struct {
 // match looks a Selection up in the index. The finder must be released.
 func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	f := s.finders.Get().(*finder)
-	f.sel, f.parts = sel, f.parts[:0]
-	retention, wall := s.cfg.Retention(sel.Tenant), s.cfg.Clock.Now().UnixMilli()
+	f.sel = sel
+	f.parts = f.parts[:0]
+	retention := s.cfg.Retention(sel.Tenant)
+	wall := s.cfg.Clock.Now().UnixMilli()
 	s.mu.RLock()
 	ix := s.indexes[sel.Tenant]
 	for _, p := range sel.Partitions {
@@ -68,7 +70,8 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 		f.parts = f.parts[:0]
 		return f, nil
 	}
-	f.view, f.viewed = ix.View(), true
+	f.view = ix.View()
+	f.viewed = true
 	err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
 	if err == nil && sel.Room != nil {
 		matched := 0
@@ -89,15 +92,17 @@ func (s *Store) release(f *finder) {
 		f.view.Close()
 	}
 	clear(f.parts)
-	f.sel, f.view, f.viewed = Selection{}, index.View{}, false
+	f.sel = Selection{}
+	f.view = index.View{}
+	f.viewed = false
 	s.finders.Put(f)
 }
 
 // searchMemory calls visit, under the shard's lock, for each matching series of the
 // ith part that is in memory and has lived in the span, until it returns false.
-func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *roster.Record) bool) error {
+func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *seriestable.Record) bool) error {
 	p := &f.parts[i]
-	during := roster.Between(p.minT, f.sel.MaxT)
+	during := seriestable.Between(p.minT, f.sel.MaxT)
 	for docs := range slices.Chunk(f.search.Of(i), stride) {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -122,11 +127,13 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 
 // searchArchives must follow searchMemory, so that it has whatever left memory in
 // the meantime. It may therefore visit a series again. It fails if the shard is closed.
-func (f *finder) searchArchives(ctx context.Context, i int, visit func(archive.Series) error) error {
+func (f *finder) searchArchives(ctx context.Context, i int, visit func(diskindex.Series) error) error {
 	p := &f.parts[i]
 	for p.archived.Load() >= p.minT {
 		p.mu.RLock()
-		closed, t, list := p.closed, p.tenants[f.sel.Tenant], p.files[archives]
+		closed := p.closed
+		t := p.tenants[f.sel.Tenant]
+		list := p.files[archives]
 		p.mu.RUnlock()
 		if closed {
 			return notOpen(p.partition)
@@ -135,7 +142,7 @@ func (f *finder) searchArchives(ctx context.Context, i int, visit func(archive.S
 			return nil
 		}
 		p.tenant = t.number
-		q := archive.Query{Tenant: t.number, During: roster.Between(p.minT, f.sel.MaxT), Matchers: f.sel.Matchers}
+		q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.sel.Matchers}
 		var err error
 		for j := 0; j < len(list) && err == nil; j++ {
 			if list[j].overlaps(t.number, p.minT, f.sel.MaxT) {

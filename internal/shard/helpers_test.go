@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const start = int64(1_800_000_000_000)
@@ -21,7 +21,7 @@ type answer map[string]map[int64]string
 
 func floatText(v float64) string { return strconv.FormatUint(math.Float64bits(v), 16) }
 
-func idOf(tenant string, l series.Labels) series.ID { return series.NewHasher(1, tenant).ID(l) }
+func idOf(tenant string, l series.Labels) series.SeriesID { return series.NewHasher(1, tenant).ID(l) }
 
 func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 	set, err := s.Select(t.Context(), sel)
@@ -29,7 +29,7 @@ func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 		return nil, err
 	}
 	defer set.Close()
-	got, seen := answer{}, map[series.ID]bool{}
+	got, seen := answer{}, map[series.SeriesID]bool{}
 	var samples Samples
 	for i := range set.Len() {
 		l := set.Labels(i, nil)
@@ -55,7 +55,7 @@ func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 	return got, nil
 }
 
-func removeAllBut(t testing.TB, dir disk.FS, keep []string) {
+func removeAllBut(t testing.TB, dir vfs.FS, keep []string) {
 	names, err := dir.List(".")
 	require.NoError(t, err)
 	for _, name := range names {
@@ -73,7 +73,7 @@ func checkpointNow(t testing.TB, sh *Shard) (state []byte, names []string) {
 	return state, names
 }
 
-func openShard(t testing.TB, s *Store, p series.Partition, dir disk.FS, state []byte) *Shard {
+func openShard(t testing.TB, s *Store, p series.Partition, dir vfs.FS, state []byte) *Shard {
 	sh, err := s.Open(p, dir, state)
 	require.NoError(t, err)
 	t.Cleanup(sh.Close)

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -41,10 +41,11 @@ func (c *checkpoint) writeLabels() error {
 	}
 	// The new file takes the place of list[from:]. It reaches back to any file that is over half
 	// archived, and on over each neighbour that is at most twice its own size.
-	from, total := len(list), kept[len(list)]
+	from := len(list)
+	total := kept[len(list)]
 	for i, later := len(list)-1, total; i >= 0; i-- {
 		later += kept[i]
-		if kept[i] > 0 && kept[i] < list[i].items/2 || from == i+1 && kept[i] <= 2*total {
+		if (kept[i] > 0 && kept[i] < list[i].items/2) || (from == i+1 && kept[i] <= 2*total) {
 			from, total = i, later
 		}
 	}
@@ -75,15 +76,16 @@ func (c *checkpoint) writeLabels() error {
 }
 
 // readLabels returns a series' row. The labels are valid until the cursor moves.
-func readLabels(c *table.Cursor, key []byte) (series.ID, series.Labels, error) {
+func readLabels(c *table.Cursor, key []byte) (series.SeriesID, series.Labels, error) {
 	if !c.Seek(key) || !bytes.Equal(c.Key(), key) {
 		if c.Err() == nil {
 			c.Fail(errors.New("a series is missing"))
 		}
-		return series.ID{}, nil, c.Err()
+		return series.SeriesID{}, nil, c.Err()
 	}
 	r := codec.NewReader(c.Value())
-	id, labels := series.ReadID(r), series.Labels(r.Rest())
+	id := series.ReadID(r)
+	labels := series.Labels(r.Rest())
 	if len(labels) == 0 || !labels.Valid() {
 		c.Fail(errors.New("malformed labels"))
 	}
@@ -105,7 +107,9 @@ type labelSource struct {
 func (s *labelSource) labels(m *member) series.Labels {
 	if !s.viewed || s.tenant != m.Tenant {
 		s.close()
-		s.view, s.viewed, s.tenant = s.tenants[m.Tenant].index.View(), true, m.Tenant
+		s.view = s.tenants[m.Tenant].index.View()
+		s.viewed = true
+		s.tenant = m.Tenant
 		s.docs = s.view.Owned(s.docs[:0], s.sh.partition)
 		s.refs = s.view.Refs(s.refs[:0], s.docs)
 	}

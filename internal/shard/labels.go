@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/harborlight/tidemark/internal/shard/archive"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // LabelNames lists, sorted, the label names of the selected series.
@@ -46,7 +46,7 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 	var docs []index.Doc
 	for i := range f.parts {
 		docs = docs[:0]
-		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, _ *roster.Record) bool {
+		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, _ *seriestable.Record) bool {
 			docs = append(docs, doc)
 			return true
 		})
@@ -54,7 +54,7 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 			return nil, err
 		}
 		tally.Add(docs)
-		err = f.searchArchives(ctx, i, func(s archive.Series) error {
+		err = f.searchArchives(ctx, i, func(s diskindex.Series) error {
 			for name, value := range s.Labels.All() {
 				note(name, value)
 			}

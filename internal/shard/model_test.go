@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // A model is a shard as plainly as it can be written.
@@ -26,7 +26,7 @@ type modelSeries struct {
 	points map[int64]string
 	known  bool
 	origin Origin
-	trail  roster.Record
+	trail  seriestable.Record
 }
 
 func (m model) append(tenant string, from Origin, batch []series.Series, all []series.Labels) (unknown []int) {
@@ -41,7 +41,7 @@ func (m model) append(tenant string, from Origin, batch []series.Series, all []s
 			continue
 		}
 		if !ms.known {
-			ms.trail = roster.Record{}
+			ms.trail = seriestable.Record{}
 		}
 		ms.known, ms.origin = true, from
 		ms.trail.Note(from.Via, 0)
@@ -127,7 +127,7 @@ type replica struct {
 type simulation struct {
 	t        *testing.T
 	rng      *rand.Rand
-	disk     *disktest.Memory
+	disk     *vfstest.Memory
 	store    *Store
 	replicas []*replica
 	now      int64
@@ -146,7 +146,7 @@ func (s *simulation) open() {
 func (s *simulation) reopen(p int) {
 	r := s.replicas[p]
 	require.NoError(s.t, s.disk.MkdirAll(fmt.Sprint(p)))
-	sh, err := s.store.Open(series.Partition(p), disk.Sub(s.disk, fmt.Sprint(p)), r.state)
+	sh, err := s.store.Open(series.Partition(p), vfs.Sub(s.disk, fmt.Sprint(p)), r.state)
 	require.NoError(s.t, err)
 	r.Shard, r.pending = sh, nil
 	for _, entry := range r.log {
@@ -246,11 +246,13 @@ func (s *simulation) capture(r *replica) {
 		}
 		state, names, err := write()
 		if err != nil && full {
-			require.True(s.t, disk.IsFull(err), "%v", err)
+			require.True(s.t, vfs.IsFull(err), "%v", err)
 			return
 		}
 		require.NoError(s.t, err)
-		r.state, r.log, r.pending = state, r.log[position:], nil
+		r.state = state
+		r.log = r.log[position:]
+		r.pending = nil
 		removeAllBut(s.t, r.dir, names)
 	}
 }
@@ -321,7 +323,8 @@ func (s *simulation) checkLabels(sel Selection) {
 }
 
 func (s *simulation) step() {
-	if s.now += s.rng.Int64N(8000); s.rng.IntN(150) == 0 {
+	s.now += s.rng.Int64N(8000)
+	if s.rng.IntN(150) == 0 {
 		s.now += lingerTime.Milliseconds()
 	}
 	p := s.rng.IntN(len(s.replicas))
@@ -359,7 +362,7 @@ func TestRandomOperationsAgreeWithAModel(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: disktest.NewMemory(), now: start, width: []int{2, 6, 20, 90}[seed%4]}
+			s := &simulation{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: vfstest.NewMemory(), now: start, width: []int{2, 6, 20, 90}[seed%4]}
 			for range 1 + seed%3 {
 				s.replicas = append(s.replicas, &replica{model: model{}})
 			}

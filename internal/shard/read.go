@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/head"
@@ -33,11 +33,17 @@ type reader struct {
 func (set *Set) Read(i int, into *Samples) error {
 	r := set.store.readers.Get().(*reader)
 	defer set.store.readers.Put(r)
-	f, l, p := set.f, set.life(i), &r.points
-	p.T, p.V, p.H = into.T[:0], into.V[:0], nil
+	f := set.f
+	l := set.life(i)
+	p := &r.points
+	p.T = into.T[:0]
+	p.V = into.V[:0]
+	p.H = nil
 	err := r.readLives(f, l)
 	if err != nil {
-		p.T, p.V, p.H = p.T[:0], p.V[:0], nil
+		p.T = p.T[:0]
+		p.V = p.V[:0]
+		p.H = nil
 	}
 	p.Settle()
 	p.Clip(f.parts[l.part].minT, f.sel.MaxT)
@@ -50,7 +56,9 @@ func (set *Set) Read(i int, into *Samples) error {
 }
 
 func (s *Samples) take(p *chunk.Points) {
-	s.T, s.V, s.Histograms = p.T, p.V, s.Histograms[:0]
+	s.T = p.T
+	s.V = p.V
+	s.Histograms = s.Histograms[:0]
 	if len(p.H) == 0 {
 		return
 	}
@@ -59,7 +67,8 @@ func (s *Samples) take(p *chunk.Points) {
 		if data != nil {
 			s.Histograms = append(s.Histograms, series.Histogram{T: p.T[i], Data: data})
 		} else {
-			s.T, s.V = append(s.T, p.T[i]), append(s.V, p.V[i])
+			s.T = append(s.T, p.T[i])
+			s.V = append(s.V, p.V[i])
 		}
 	}
 }
@@ -85,7 +94,8 @@ func (r *reader) readLives(f *finder, l *life) error {
 				}
 			}
 		}
-		if err = r.readBlocks(list, p.tenant, l, minT, maxT); err == nil {
+		err = r.readBlocks(list, p.tenant, l, minT, maxT)
+		if err == nil {
 			r.points.Add(&r.recent, 0, r.recent.Len())
 			return nil
 		} else if !errors.Is(err, fs.ErrClosed) {
@@ -96,9 +106,11 @@ func (r *reader) readLives(f *finder, l *life) error {
 
 // readHeads fills r.recent, and returns the blocks that had all else at that moment.
 func (r *reader) readHeads(sh *Shard, l *life) ([]file, error) {
-	r.streams, r.ends = r.streams[:0], r.ends[:0]
+	r.streams = r.streams[:0]
+	r.ends = r.ends[:0]
 	sh.mu.RLock()
-	closed, list := sh.closed, sh.files[blocks]
+	closed := sh.closed
+	list := sh.files[blocks]
 	if sh.roster.Holds(l.slot, l.key) {
 		for _, g := range sh.heads {
 			r.streams = g.Stream(r.streams, l.slot)

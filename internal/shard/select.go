@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/shard/archive"
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // Set is the series that a Selection matched, each once for every partition that
@@ -27,13 +27,13 @@ type found struct {
 	series []int32 // the latest life of each
 	labels []byte  // of the archived lives
 	// While a part is searched: the latest life of each series that has been forgotten at some time.
-	returning map[series.ID]int32
+	returning map[series.SeriesID]int32
 }
 
 // A life is a series from its first point until it was forgotten. Most have one.
 type life struct {
-	id      series.ID
-	key     roster.Key
+	id      series.SeriesID
+	key     seriestable.Key
 	at      int    // its Doc or, if it has a size, where its labels are
 	size    uint32 // of an archived life's labels
 	slot    uint32
@@ -48,7 +48,9 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.lives, f.series, f.labels = f.lives[:0], f.series[:0], f.labels[:0]
+	f.lives = f.lives[:0]
+	f.series = f.series[:0]
+	f.labels = f.labels[:0]
 	for i, p := range f.parts {
 		if len(f.search.Of(i)) == 0 && p.archived.Load() < p.minT {
 			continue
@@ -73,7 +75,7 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	withinLimit := func() bool {
 		return f.sel.MaxSeries <= 0 || max(len(f.series), start+len(f.returning)) <= f.sel.MaxSeries
 	}
-	err := f.searchMemory(ctx, part, func(doc index.Doc, slot uint32, rec *roster.Record) bool {
+	err := f.searchMemory(ctx, part, func(doc index.Doc, slot uint32, rec *seriestable.Record) bool {
 		i := int32(len(f.lives))
 		f.lives = append(f.lives, life{id: rec.ID, key: rec.Key, at: int(doc), slot: slot, part: int32(part), earlier: -1})
 		if rec.Forgotten {
@@ -86,12 +88,14 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if err != nil {
 		return err
 	}
-	err = f.searchArchives(ctx, part, func(s archive.Series) error {
+	err = f.searchArchives(ctx, part, func(s diskindex.Series) error {
 		l := life{id: s.ID, key: s.Key, part: int32(part), earlier: -1}
 		if other, ok := f.returning[s.ID]; ok {
-			l.at, l.size = f.lives[other].at, f.lives[other].size
+			l.at = f.lives[other].at
+			l.size = f.lives[other].size
 		} else {
-			l.at, l.size = len(f.labels), uint32(len(s.Labels))
+			l.at = len(f.labels)
+			l.size = uint32(len(s.Labels))
 			f.labels = append(f.labels, s.Labels...)
 		}
 		f.lives = append(f.lives, l)
@@ -127,7 +131,7 @@ func (f *found) link(i int32) {
 		l.earlier, *next = *next, i
 	}
 	if f.returning == nil {
-		f.returning = map[series.ID]int32{}
+		f.returning = map[series.SeriesID]int32{}
 	}
 	f.returning[l.id] = latest
 }
@@ -157,7 +161,7 @@ func (set *Set) Len() int { return len(set.f.series) }
 func (set *Set) life(i int) *life { return &set.f.lives[set.f.series[i]] }
 
 // ID is the identity of series i.
-func (set *Set) ID(i int) series.ID { return set.life(i).id }
+func (set *Set) ID(i int) series.SeriesID { return set.life(i).id }
 
 // Labels appends the labels of series i to buf[:0].
 func (set *Set) Labels(i int, buf []byte) series.Labels {

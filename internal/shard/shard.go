@@ -9,11 +9,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // Shard is one partition's series and points. Append, Forget, Capture and Close follow the
@@ -25,7 +25,7 @@ type Shard struct {
 
 	store     *Store
 	partition series.Partition
-	dir       disk.FS
+	dir       vfs.FS
 	open      context.Context // done once Close has begun
 	shut      context.CancelFunc
 	closing   sync.Once
@@ -42,7 +42,7 @@ type Shard struct {
 	closed   bool
 	tenants  map[string]*tenant
 	numbered []*tenant
-	roster   *roster.Roster
+	roster   *seriestable.Table
 	serial   uint64        // of the newest series
 	heads    []*generation // oldest first; only the last is written
 	files    *files
@@ -73,8 +73,8 @@ func (g *generation) count(tenant uint32, points uint64) {
 	g.points[tenant] += points
 }
 
-func newShard(s *Store, p series.Partition, dir disk.FS) *Shard {
-	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, roster: roster.New(&s.pool), files: &files{}}
+func newShard(s *Store, p series.Partition, dir vfs.FS) *Shard {
+	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, roster: seriestable.New(&s.pool), files: &files{}}
 	sh.open, sh.shut = context.WithCancel(context.Background())
 	sh.archived.Store(math.MinInt64)
 	sh.newGeneration()
@@ -98,7 +98,8 @@ func (sh *Shard) newGeneration() {
 func (sh *Shard) addTenant(name string, newest int64) *tenant {
 	name = strings.Clone(name)
 	t := &tenant{name: name, number: uint32(len(sh.numbered)), index: sh.store.indexOf(name), newest: newest}
-	sh.tenants[name], sh.numbered = t, append(sh.numbered, t)
+	sh.tenants[name] = t
+	sh.numbered = append(sh.numbered, t)
 	return t
 }
 
@@ -142,7 +143,8 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 		sh.newGeneration()
 	}
 	g := sh.heads[len(sh.heads)-1]
-	at, find := seconds(from.At), sh.newLookup(t.number, batch, g.Head)
+	at := seconds(from.At)
+	find := sh.newLookup(t.number, batch, g.Head)
 	for spent := 0; spent < budget && next < len(batch); next++ {
 		s := &batch[next]
 		points := len(s.Points) + len(s.Histograms)
@@ -159,7 +161,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 		rec.Note(from.Via, at)
 		if points > 0 {
 			minT, maxT := bounds(s)
-			rec.Life = rec.Life.Join(roster.Between(minT, maxT))
+			rec.Life = rec.Life.Join(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
@@ -175,19 +177,22 @@ const firstPointsBytes = 48
 func (sh *Shard) addSeries(t *tenant, s *series.Series) (slot uint32) {
 	sh.serial++
 	t.known++
-	key := roster.NewKey(s.Labels.Get(series.MetricName), sh.serial)
-	slot = sh.roster.Add(roster.Record{ID: s.ID, Key: key, Life: roster.Unborn(), Tenant: t.number})
+	key := seriestable.NewKey(s.Labels.Get(series.MetricName), sh.serial)
+	slot = sh.roster.Add(seriestable.Record{ID: s.ID, Key: key, Life: seriestable.Unborn(), Tenant: t.number})
 	sh.births = append(sh.births, index.Entry{Ref: index.Ref{Key: key, Slot: slot}, Labels: s.Labels})
 	return slot
 }
 
 func bounds(s *series.Series) (minT, maxT int64) {
-	minT, maxT = math.MaxInt64, math.MinInt64
+	minT = math.MaxInt64
+	maxT = math.MinInt64
 	for _, p := range s.Points {
-		minT, maxT = min(minT, p.T), max(maxT, p.T)
+		minT = min(minT, p.T)
+		maxT = max(maxT, p.T)
 	}
 	for _, h := range s.Histograms {
-		minT, maxT = min(minT, h.T), max(maxT, h.T)
+		minT = min(minT, h.T)
+		maxT = max(maxT, h.T)
 	}
 	return minT, maxT
 }
@@ -248,7 +253,8 @@ func (sh *Shard) Residents(via uint32, since int64) map[string]int {
 func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	counts, limit := make([]int, len(sh.numbered)), seconds(since)
+	counts := make([]int, len(sh.numbered))
+	limit := seconds(since)
 	for _, rec := range sh.roster.All() {
 		if rec.Via == via && rec.At >= limit && !rec.Forgotten && (roamers || !rec.Roams()) {
 			counts[rec.Tenant]++
@@ -298,7 +304,8 @@ type Usage struct {
 // Usage reports on every tenant that holds anything.
 func (sh *Shard) Usage() map[string]Usage {
 	sh.mu.RLock()
-	tenants, files := sh.numbered, sh.files
+	tenants := sh.numbered
+	files := sh.files
 	byNumber := make([]Usage, len(tenants))
 	for number, t := range tenants {
 		byNumber[number].Series = t.known
@@ -335,18 +342,23 @@ func (sh *Shard) Close() {
 		defer sh.writing.Unlock()
 		sh.mu.Lock()
 		sh.archived.Store(math.MaxInt64)
-		tenants, open := sh.numbered, sh.files
+		tenants := sh.numbered
+		open := sh.files
 		for _, g := range sh.heads {
 			g.Free()
 		}
 		sh.roster.Free()
-		sh.closed, sh.tenants, sh.numbered, sh.heads, sh.files = true, nil, nil, nil, &files{}
+		sh.closed = true
+		sh.tenants = nil
+		sh.numbered = nil
+		sh.heads = nil
+		sh.files = &files{}
 		sh.mu.Unlock()
 		for _, f := range open.all() {
 			f.Close()
 		}
 		for _, t := range tenants {
-			t.index.Remove(sh.partition, func(roster.Key) bool { return true })
+			t.index.Remove(sh.partition, func(seriestable.Key) bool { return true })
 		}
 		sh.store.unregister(sh)
 	})

@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/table"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 const (
@@ -54,7 +54,7 @@ func ofKind(names []string, kind fileKind) []string {
 
 func TestABurstGivesItsMemoryBackAndStaysReadable(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	write(sh, "noisy", "steady", 0, 500, start)
 	write(sh, "quiet", "steady", 0, 500, start)
 	before := store.Stats()
@@ -77,7 +77,7 @@ func TestABurstGivesItsMemoryBackAndStaysReadable(t *testing.T) {
 }
 
 func TestACheckpointWritesOnlyWhatIsNew(t *testing.T) {
-	sh := openShard(t, New(Config{}), 0, disktest.NewMemory(), nil)
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
 	write(sh, "a", "up", 0, 2000, start)
 	_, first := checkpointNow(t, sh)
 	write(sh, "a", "up", 1990, 2010, start+minute)
@@ -91,7 +91,7 @@ func TestACheckpointWritesOnlyWhatIsNew(t *testing.T) {
 }
 
 func TestOnlyPointsThatACheckpointWouldFreeForLongAreUnsaved(t *testing.T) {
-	sh := openShard(t, New(Config{}), 0, disktest.NewMemory(), nil)
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
 	write(sh, "a", "up", 0, 100, start)
 	require.Zero(t, sh.Unsaved())
 	for i := range int64(500) {
@@ -103,7 +103,7 @@ func TestOnlyPointsThatACheckpointWouldFreeForLongAreUnsaved(t *testing.T) {
 }
 
 func TestCheckpointsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
-	dir, store := disktest.NewMemory(), New(Config{})
+	dir, store := vfstest.NewMemory(), New(Config{})
 	sh := openShard(t, store, 0, dir, nil)
 	write(sh, "a", "up", 0, 1000, start)
 	outdated, before := sh.Capture(), store.Stats().HeadBytes
@@ -111,7 +111,7 @@ func TestCheckpointsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
 	for i := range 50 {
 		write(sh, "a", "up", 999-i, 1000, start+minute+int64(i))
 		_, _, err := sh.Capture()()
-		require.True(t, disk.IsFull(err))
+		require.True(t, vfs.IsFull(err))
 	}
 	require.Less(t, store.Stats().HeadBytes, 2*before)
 	dir.SetFree(1 << 30)
@@ -127,7 +127,7 @@ func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	clock := &fixedClock{}
 	retention := map[string]time.Duration{"short": 24 * time.Hour, "long": 10 * 24 * time.Hour}
 	store := New(Config{Clock: clock, Retention: func(tenant string) time.Duration { return retention[tenant] }})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	for clock.now = start; clock.now < start+20*day; clock.now += hour {
 		write(sh, "short", "up", 0, 1, clock.now)
 		write(sh, "long", "up", 0, 20, clock.now)
@@ -150,7 +150,7 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	for kind := range fileKinds {
 		t.Run(kind.String(), func(t *testing.T) {
 			reports := 0
-			dir, cfg := disktest.NewMemory(), Config{Damaged: func(series.Partition, error) { reports++ }}
+			dir, cfg := vfstest.NewMemory(), Config{Damaged: func(series.Partition, error) { reports++ }}
 			store := New(cfg)
 			sh := openShard(t, store, 0, dir, nil)
 			write(sh, "a", "old", 0, 10, start)
@@ -175,7 +175,7 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 }
 
 func TestMergesGoOnPastADamagedBlock(t *testing.T) {
-	dir, store := disktest.NewMemory(), New(Config{})
+	dir, store := vfstest.NewMemory(), New(Config{})
 	sh := openShard(t, store, 0, dir, nil)
 	write(sh, "a", "up", 0, 100, start)
 	_, names := checkpointNow(t, sh)
@@ -194,7 +194,7 @@ func TestMergesGoOnPastADamagedBlock(t *testing.T) {
 
 func TestMaxSeriesCountsASeriesOnceHoweverOftenItReturned(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	for i := range int64(5) {
 		sh.Forget(start + i*day)
 		checkpointNow(t, sh)
@@ -211,7 +211,7 @@ func TestMaxSeriesCountsASeriesOnceHoweverOftenItReturned(t *testing.T) {
 
 func TestSeriesWithMalformedLabelsAreSkipped(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	bad := point("a", start, 1, "__name__", "bad")
 	bad.Labels = bad.Labels[:5]
 	require.Equal(t, []int{0}, sh.Append("a", Origin{}, []series.Series{bad, point("a", start, 1, "__name__", "good")}))
@@ -220,7 +220,7 @@ func TestSeriesWithMalformedLabelsAreSkipped(t *testing.T) {
 
 func TestAnIDNeverReachesAnotherTenantsSeries(t *testing.T) {
 	store := New(Config{})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	own := point("a", start, 1, "__name__", "up")
 	sh.Append("a", Origin{}, []series.Series{own})
 	forged := []series.Series{{ID: own.ID, Points: []series.Point{{T: start + 1}}}}
@@ -232,7 +232,7 @@ func TestAnIDNeverReachesAnotherTenantsSeries(t *testing.T) {
 func TestCardinalityPointsAtWhatIsGrowing(t *testing.T) {
 	reg := prometheus.NewPedanticRegistry()
 	store := New(Config{Metrics: reg})
-	sh := openShard(t, store, 0, disktest.NewMemory(), nil)
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	write(sh, "a", "gone", 0, 7, start-hour)
 	write(sh, "a", "large", 0, 3000, start)
 	sh.Forget(start)
@@ -256,7 +256,7 @@ tidemark_shard_series 3117
 
 // The state is given its checksum here, so that the fuzzer gets past it.
 func FuzzOpen(f *testing.F) {
-	dir := disktest.NewMemory()
+	dir := vfstest.NewMemory()
 	sh := openShard(f, New(Config{}), 0, dir, nil)
 	write(sh, "a", "old", 0, 3, start)
 	write(sh, "b", "new", 0, 3, start+day)
@@ -279,9 +279,9 @@ func FuzzOpen(f *testing.F) {
 }
 
 func FuzzLabelFile(f *testing.F) {
-	f.Add(append(series.AppendID(nil, series.ID{Hi: 1, Lo: 2}), series.FromStrings("a", "b")...))
+	f.Add(append(series.AppendID(nil, series.SeriesID{Hi: 1, Lo: 2}), series.FromStrings("a", "b")...))
 	f.Fuzz(func(t *testing.T, row []byte) {
-		dir, key := disktest.NewMemory(), appendLabelKey(nil, 0, 1)
+		dir, key := vfstest.NewMemory(), appendLabelKey(nil, 0, 1)
 		w, err := table.Create(dir, "labels", labelFiles.format())
 		require.NoError(t, err)
 		w.Add(key, row)

@@ -9,18 +9,18 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // A checkpoint's state names its files, and holds what changes about a series with
 // every write, in about five bytes. The layout is in docs/formats/shard.md.
 const (
 	stateVersion = 2
-	roamings     = roster.MaxRoaming + 1
+	roamings     = seriestable.MaxRoaming + 1
 )
 
 // appendState needs the members in order of tenant and serial number.
@@ -40,8 +40,9 @@ func (c *checkpoint) appendState(b []byte) []byte {
 		}
 	}
 	b = codec.AppendCount(b, len(c.tenants))
-	members, vias := c.members, map[uint32]int{}
-	var last roster.Record
+	members := c.members
+	vias := map[uint32]int{}
+	var last seriestable.Record
 	for _, t := range c.tenants {
 		b = codec.AppendCount(binary.AppendVarint(codec.AppendString(b, t.name), t.newest), counts[t.number])
 		for last.Key = 0; len(members) > 0 && members[0].Tenant == t.number; members = members[1:] {
@@ -77,13 +78,13 @@ type restorer struct {
 	state   *codec.Reader
 	cursors []table.Cursor // by label file
 	vias    []uint32
-	last    roster.Record
+	last    seriestable.Record
 	labels  []byte
 }
 
 // CheckCheckpoint reports whether this build can read a checkpoint's state and the footers
 // of its files. It loads no series, so it is much quicker than Store.Open, and it only reads.
-func CheckCheckpoint(dir disk.FS, state []byte) error {
+func CheckCheckpoint(dir vfs.FS, state []byte) error {
 	sh := newShard(New(Config{}), 0, dir)
 	defer sh.Close()
 	_, err := sh.restoreFiles(state)
@@ -129,7 +130,8 @@ func (sh *Shard) restore(state []byte) error {
 func (r *restorer) openFiles() error {
 	for kind := range r.files {
 		for range r.state.Count(8) {
-			name, sum := r.state.Text(), r.state.Uint32()
+			name := r.state.Text()
+			sum := r.state.Uint32()
 			v := vintage{r.state.Varint(), r.state.Varint(), r.state.Uvarint()}
 			if !fs.ValidPath(name) {
 				r.state.Fail("file name %q", name)
@@ -153,7 +155,9 @@ func (r *restorer) openFiles() error {
 }
 
 func (r *restorer) readTenant() error {
-	name, newest, count := r.state.Text(), r.state.Varint(), r.state.Count(5)
+	name := r.state.Text()
+	newest := r.state.Varint()
+	count := r.state.Count(5)
 	if r.tenants[name] != nil {
 		r.state.Fail("tenant %q twice", name)
 		return r.state.Err()
@@ -163,9 +167,11 @@ func (r *restorer) readTenant() error {
 	var buf [12]byte
 	for i := range count {
 		flagged := r.state.Uvarint()
-		step, forgotten := flagged>>1, flagged&1 != 0
+		step := flagged >> 1
+		forgotten := flagged&1 != 0
 		serial += step
-		rec, file := r.readRecord(), fileOf(r.files[labelFiles], serial)
+		rec := r.readRecord()
+		file := fileOf(r.files[labelFiles], serial)
 		if step == 0 || step > r.serial || serial > r.serial || file == len(r.cursors) {
 			r.state.Fail("series %d is in no file", serial)
 		}
@@ -176,7 +182,7 @@ func (r *restorer) readTenant() error {
 		if err != nil {
 			return err
 		}
-		rec.ID, rec.Key, rec.Tenant = id, roster.NewKey(labels.Get(series.MetricName), serial), t.number
+		rec.ID, rec.Key, rec.Tenant = id, seriestable.NewKey(labels.Get(series.MetricName), serial), t.number
 		rec.Forgotten = forgotten
 		if !forgotten {
 			t.known++
@@ -187,13 +193,14 @@ func (r *restorer) readTenant() error {
 		if len(r.births) == stride/2 || i == count-1 {
 			t.index.Add(r.partition, r.births)
 			clear(r.births)
-			r.births, r.labels = r.births[:0], r.labels[:0]
+			r.births = r.births[:0]
+			r.labels = r.labels[:0]
 		}
 	}
 	return nil
 }
 
-func (r *restorer) readRecord() roster.Record {
+func (r *restorer) readRecord() seriestable.Record {
 	both := r.state.Uvarint()
 	via := both / roamings
 	if via >= uint64(len(r.vias)) {

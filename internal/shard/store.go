@@ -41,11 +41,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 	"github.com/harborlight/tidemark/internal/shard/table"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 var (
@@ -106,7 +106,7 @@ func New(cfg Config) *Store {
 // Open loads partition p from a checkpoint's state and the files in dir, or starts it
 // empty if there is no state. It closes any shard that p had. Different partitions
 // may be opened in parallel.
-func (s *Store) Open(p series.Partition, dir disk.FS, state []byte) (*Shard, error) {
+func (s *Store) Open(p series.Partition, dir vfs.FS, state []byte) (*Shard, error) {
 	s.mu.RLock()
 	old := s.shard(p)
 	s.mu.RUnlock()

@@ -4,10 +4,10 @@ import (
 	"math"
 	"runtime"
 
-	"github.com/harborlight/tidemark/internal/series"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/index"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // A series is written every few seconds, by when it has left every cache. Appending to
@@ -18,14 +18,14 @@ import (
 const WarmAtOnce = 32
 
 // WarmUnknown makes Unknown quicker for up to WarmAtOnce series. It changes nothing.
-func (sh *Shard) WarmUnknown(ids []series.ID) {
+func (sh *Shard) WarmUnknown(ids []series.SeriesID) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	warm(sh.roster, nil, ids)
 }
 
 // WarmAppend does the same for Append.
-func (sh *Shard) WarmAppend(ids []series.ID) {
+func (sh *Shard) WarmAppend(ids []series.SeriesID) {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	if !sh.closed {
@@ -33,7 +33,7 @@ func (sh *Shard) WarmAppend(ids []series.ID) {
 	}
 }
 
-func warm(r *roster.Roster, h *head.Head, ids []series.ID) {
+func warm(r *seriestable.Table, h *head.Head, ids []series.SeriesID) {
 	var read uint32
 	for _, slot := range r.Likely(make([]uint32, 0, WarmAtOnce), ids) {
 		read += r.Touch(slot)
@@ -46,12 +46,15 @@ func warm(r *roster.Roster, h *head.Head, ids []series.ID) {
 
 // Warm makes Read and Labels quicker for up to WarmAtOnce series, from i on.
 func (set *Set) Warm(i int) {
-	f, end := set.f, min(i+WarmAtOnce, set.Len())
-	docs, slots := make([]index.Doc, 0, WarmAtOnce), make([]uint32, 0, WarmAtOnce)
+	f := set.f
+	end := min(i+WarmAtOnce, set.Len())
+	docs := make([]index.Doc, 0, WarmAtOnce)
+	slots := make([]uint32, 0, WarmAtOnce)
 	for ; i < end; i++ {
 		l := set.life(i)
 		if l.size == 0 {
-			docs, slots = append(docs, index.Doc(l.at)), append(slots, l.slot)
+			docs = append(docs, index.Doc(l.at))
+			slots = append(slots, l.slot)
 		}
 		if i+1 == end || set.life(i+1).part != l.part {
 			f.parts[l.part].warmRead(slots)
@@ -79,7 +82,7 @@ func (sh *Shard) warmRead(slots []uint32) {
 // Most senders repeat their series in one order, so it guesses the slot after the last.
 // Where that fails, it reads ahead.
 type lookup struct {
-	roster *roster.Roster
+	roster *seriestable.Table
 	head   *head.Head // nil if nothing will be appended
 	tenant uint32
 	batch  []series.Series
@@ -94,12 +97,13 @@ func (sh *Shard) newLookup(tenant uint32, batch []series.Series, h *head.Head) l
 }
 
 func (l *lookup) slot(i int) (slot uint32, ok bool) {
-	if slot, ok = l.roster.Find(l.tenant, l.batch[i].ID, l.guess); !ok {
+	slot, ok = l.roster.Find(l.tenant, l.batch[i].ID, l.guess)
+	if !ok {
 		return 0, false
 	}
 	if slot != l.guess && l.guess != noGuess && i >= l.warmed {
 		l.warmed = min(i+1+WarmAtOnce, len(l.batch))
-		ids := make([]series.ID, 0, WarmAtOnce)
+		ids := make([]series.SeriesID, 0, WarmAtOnce)
 		for j := i + 1; j < l.warmed; j++ {
 			ids = append(ids, l.batch[j].ID)
 		}

@@ -111,7 +111,7 @@ func (s Settings) With(o Overrides) (Settings, error) {
 		if err := json.Unmarshal(o[name], field.Addr().Interface()); err != nil {
 			return s, fmt.Errorf("%s must be %s, not %s", name, describe(field.Kind()), o[name])
 		}
-		if field.CanInt() && field.Int() < 0 || field.CanFloat() && field.Float() < 0 {
+		if (field.CanInt() && field.Int() < 0) || (field.CanFloat() && field.Float() < 0) {
 			return s, fmt.Errorf("%s must not be negative", name)
 		}
 	}
@@ -161,7 +161,7 @@ func (s Settings) check() error {
 
 // CheckAlertmanagerURL returns an error unless alerts could be posted to address.
 func CheckAlertmanagerURL(address string) error {
-	if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+	if u, err := url.Parse(address); err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
 		return fmt.Errorf("%q is not like http://alertmanager:9093", address)
 	}
 	return nil

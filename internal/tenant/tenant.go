@@ -35,7 +35,7 @@ func New(id string, s Settings, clusterSeed uint64, clusterPartitions int) *Tena
 // CheckID returns an error unless id may name a tenant.
 func CheckID(id string) error {
 	allowed := func(r rune) bool {
-		return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || strings.ContainsRune("!-_.*'()", r)
+		return ('a' <= r && r <= 'z') || ('A' <= r && r <= 'Z') || ('0' <= r && r <= '9') || strings.ContainsRune("!-_.*'()", r)
 	}
 	switch {
 	case id == "" || len(id) > maxIDLength:

@@ -11,30 +11,30 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 func TestTheShuffleNeverChanges(t *testing.T) {
-	require.Equal(t, []series.Partition{391, 493, 424, 400}, NewLayout("a", 1, 512, FirstSpan(4)).Partitions(), "stored data depends on this order")
+	require.Equal(t, []model.Partition{391, 493, 424, 400}, NewLayout("a", 1, 512, FirstSpan(4)).Partitions(), "stored data depends on this order")
 }
 
 func TestAWideTenantUsesEachPartitionOnceAndEvenly(t *testing.T) {
 	l := NewLayout("a", 1, 16, FirstSpan(512))
-	hits := map[series.Partition]int{}
+	hits := map[model.Partition]int{}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 160_000 {
-		hits[l.Route(series.ID{Hi: random.Uint64()}, 0)]++
+		hits[l.Route(model.SeriesID{Hi: random.Uint64()}, 0)]++
 	}
 	require.Len(t, l.Partitions(), 16)
-	for p := range series.Partition(16) {
+	for p := range model.Partition(16) {
 		require.InEpsilon(t, 10_000, hits[p], 0.05)
 	}
 }
 
 func TestWideningMovesNoEarlierPoint(t *testing.T) {
-	narrow, wide := NewLayout("a", 1, 512, FirstSpan(8)), NewLayout("a", 1, 512, FirstSpan(8), Span{From: 1000, Width: 64})
+	narrow, wide := NewLayout("a", 1, 512, FirstSpan(8)), NewLayout("a", 1, 512, FirstSpan(8), Span{From: 1000, ShardSize: 64})
 	require.Equal(t, narrow.Partitions(), wide.Partitions()[:8])
-	id := series.ID{Hi: math.MaxUint64}
+	id := model.SeriesID{Hi: math.MaxUint64}
 	for _, at := range []int64{math.MinInt64, 999} {
 		require.Equal(t, narrow.Route(id, at), wide.Route(id, at))
 	}

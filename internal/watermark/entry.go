@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
@@ -22,15 +22,15 @@ type Tick struct {
 	// roster has sent a beat at or after this time. Only those with news are in Beats.
 	All    int64
 	Roster uint64
-	Beats  []Beat
+	Beats  []Heartbeat
 	// Lost are the intakes that have fallen silent.
-	Lost []peer.ID
+	Lost []rpc.NodeID
 }
 
-// A Beat is an intake's word that every request it had seen by At was
+// A Heartbeat is an intake's word that every request it had seen by At was
 // acknowledged, rejected for good, or is under one of its holds.
-type Beat struct {
-	Intake peer.ID
+type Heartbeat struct {
+	Intake rpc.NodeID
 	// Run changes whenever the intake may have missed senders without a record:
 	// it restarted, was paused, or told its load balancer to stay away.
 	Run int64
@@ -105,7 +105,7 @@ func DecodeTick(entry []byte) (*Tick, error) {
 		t.Beats = append(t.Beats, ReadBeat(r))
 	}
 	for range r.Count(8) {
-		t.Lost = append(t.Lost, peer.ID(r.Uint64()))
+		t.Lost = append(t.Lost, rpc.NodeID(r.Uint64()))
 	}
 	return t, r.Finish()
 }
@@ -116,13 +116,13 @@ const (
 )
 
 // flags are in the order of their bits, the lowest first.
-func (beat *Beat) flags() [4]*bool {
+func (beat *Heartbeat) flags() [4]*bool {
 	return [...]*bool{&beat.Unready, &beat.Leaving, &beat.Goodbye, &beat.Split}
 }
 
 // Append appends the beat. Holds share their texts, since a thousand tenants
 // are usually refused for one reason.
-func (beat *Beat) Append(b []byte) []byte {
+func (beat *Heartbeat) Append(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, uint64(beat.Intake))
 	b = binary.AppendVarint(b, beat.At)
 	b = binary.AppendVarint(b, beat.At-beat.Run)
@@ -140,7 +140,8 @@ func (beat *Beat) Append(b []byte) []byte {
 	for _, h := range beat.Holds {
 		for _, s := range [...]string{h.Sender, h.Reason, h.Detail} {
 			if _, ok := numbers[s]; !ok {
-				numbers[s], texts = len(texts), append(texts, s)
+				numbers[s] = len(texts)
+				texts = append(texts, s)
 			}
 		}
 	}
@@ -165,13 +166,14 @@ func (beat *Beat) Append(b []byte) []byte {
 	return b
 }
 
-// ReadBeat reads what Beat.Append wrote.
-func ReadBeat(r *codec.Reader) Beat {
-	beat := Beat{Intake: peer.ID(r.Uint64()), At: r.Varint()}
+// ReadBeat reads what Heartbeat.Append wrote.
+func ReadBeat(r *codec.Reader) Heartbeat {
+	beat := Heartbeat{Intake: rpc.NodeID(r.Uint64()), At: r.Varint()}
 	beat.Run, beat.Name = beat.At-r.Varint(), r.Text()
 	bits := r.Byte()
 	for _, flag := range beat.flags() {
-		*flag, bits = bits&1 != 0, bits>>1
+		*flag = bits&1 != 0
+		bits = bits >> 1
 	}
 	if bits != 0 {
 		r.Fail("a beat with unknown flags")

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -38,7 +38,7 @@ type Cause struct {
 	Detail string
 	// Sender and Intake are those concerned, if any.
 	Sender string
-	Intake peer.ID
+	Intake rpc.NodeID
 	// Ceiling is how far this cause alone lets the watermark go.
 	Ceiling int64
 }
@@ -103,7 +103,8 @@ func (s *State) explainLosses(t Terms) (causes []Cause) {
 	for l := range s.lossesHolding(t) {
 		c := l.explain(t, s.Clock())
 		if !l.holds(t, s.Clock()) {
-			c.Reason, c.Detail = outage, c.Detail+" until the outage that followed holds no more"
+			c.Reason = outage
+			c.Detail = c.Detail + " until the outage that followed holds no more"
 		} else if l.total && outage == "" {
 			outage = c.Reason
 		}
@@ -134,7 +135,8 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 				what, r.missing, r.series, span(l.deadline+t.Horizon-clock))
 			return c
 		}
-		if end = min(r.tail+t.Horizon, r.early); l.freezes(t, clock) {
+		end = min(r.tail+t.Horizon, r.early)
+		if l.freezes(t, clock) {
 			end = max(end, l.thaw(t))
 		}
 	}
@@ -145,7 +147,7 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 	return c
 }
 
-func describe(id peer.ID, name string) string {
+func describe(id rpc.NodeID, name string) string {
 	if name == "" {
 		return "intake " + id.String()
 	}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // maxPins bounds one tenant's pins. Beyond it, pins are merged into stricter ones.
@@ -16,7 +16,7 @@ type pin struct {
 	ceiling
 	kind                   Kind
 	since, until           int64
-	intake                 peer.ID
+	intake                 rpc.NodeID
 	sender, reason, detail string
 }
 
@@ -59,7 +59,7 @@ func (p pin) covers(q pin) bool {
 	return p.kind != Refused && q.kind != Refused && p.mark <= q.mark && p.until >= q.until
 }
 
-func (s *State) place(h Hold, intake peer.ID) {
+func (s *State) place(h Hold, intake rpc.NodeID) {
 	s.learn(&h, s.ceiling(h.Terms).watermark(h.Terms))
 	p, ok := s.pinFor(h)
 	if !ok {
@@ -75,7 +75,7 @@ func (s *State) place(h Hold, intake peer.ID) {
 			}
 		}
 	}
-	pins = slices.DeleteFunc(pins, func(q pin) bool { return p.covers(q) || p.kind == Refused && q.kind == Refused })
+	pins = slices.DeleteFunc(pins, func(q pin) bool { return p.covers(q) || (p.kind == Refused && q.kind == Refused) })
 	pins = append(pins, p)
 	slices.SortStableFunc(pins, func(a, b pin) int {
 		return cmp.Or(cmp.Compare(min(a.kind, InFlight), min(b.kind, InFlight)), cmp.Compare(a.until, b.until))

@@ -57,9 +57,12 @@ func (s *State) lesson(h *Hold, stream Stream, mark int64) (laggard, bool) {
 	case !h.behind(stream, mark):
 		return was, false
 	case !h.alike(stream.Age, l.trial):
-		l.trial, l.since = stream.Age, h.Seen
+		l.trial = stream.Age
+		l.since = h.Seen
 	case h.Seen-l.since >= max(h.Lateness*3/2, second):
-		l.usual, l.trial, l.since = l.trial, 0, 0
+		l.usual = l.trial
+		l.trial = 0
+		l.since = 0
 	}
 	if l == was && h.Seen-l.seen < minute {
 		return was, false
@@ -90,9 +93,11 @@ func (s *State) learn(h *Hold, mark int64) {
 
 // forgetLaggards spares those that an outage may have kept away, or given a backlog.
 func (s *State) forgetLaggards() {
-	clock, lastLoss := s.Clock(), int64(0)
+	clock := s.Clock()
+	lastLoss := int64(0)
 	for _, l := range s.losses {
-		if lastLoss = max(lastLoss, l.last); l.calling() {
+		lastLoss = max(lastLoss, l.last)
+		if l.calling() {
 			lastLoss = clock
 		}
 	}

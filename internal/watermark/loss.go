@@ -4,7 +4,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 // Each has its own ceiling, taken without regard to other losses, so that one
 // loss after another delays alerts but does not stop them.
 type loss struct {
-	intake peer.ID
+	intake rpc.NodeID
 	name   string
 	manner manner
 	// total says that no intake was left, so that nobody who was waiting out an
@@ -51,7 +51,7 @@ type loss struct {
 
 // concerns knows a wiped node by its name, as its senders do.
 func (l *loss) concerns(in *Intake) bool {
-	return l.intake == in.ID || l.name != "" && l.name == in.Name
+	return l.intake == in.ID || (l.name != "" && l.name == in.Name)
 }
 
 func (l *loss) ceiling(tenant string) ceiling {
@@ -83,13 +83,14 @@ func (l *loss) holds(t Terms, clock int64) bool {
 		return false
 	}
 	r := l.rolls[t.Tenant]
-	return l.freezes(t, clock) || r != nil && r.holds(t, clock)
+	return l.freezes(t, clock) || (r != nil && r.holds(t, clock))
 }
 
 // lossesHolding yields the losses that keep a tenant back, newest first.
 func (s *State) lossesHolding(t Terms) iter.Seq[*loss] {
 	return func(yield func(*loss) bool) {
-		clock, released := s.Clock(), s.releases[t.Tenant]
+		clock := s.Clock()
+		released := s.releases[t.Tenant]
 		asOf := clock
 		for _, l := range slices.Backward(s.losses) {
 			if l.at <= released || !l.holds(t, asOf) {
@@ -120,7 +121,8 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 		s.reopenRolls(in, how, census)
 	}
 	l := s.record(how)
-	l.intake, l.name = in.ID, in.Name
+	l.intake = in.ID
+	l.name = in.Name
 	// For an intake that is back already, the freeze lasts as long as a roll call would.
 	if succeeded {
 		l.back = s.now
@@ -134,7 +136,8 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 func (s *State) prolongFreezes() {
 	for _, l := range s.losses {
 		if l.manner == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+longestCall {
-			l.frozen, l.last = s.now, max(l.last, s.now)
+			l.frozen = s.now
+			l.last = max(l.last, s.now)
 		}
 	}
 }

@@ -76,7 +76,9 @@ func (l *loss) open(census Census, refused func(tenant string) bool) {
 			add(tenant, all[tenant], true)
 		}
 	}
-	l.unanswered, l.nextCall, l.deadline = len(l.rolls), l.at+second, l.at+longestCall
+	l.unanswered = len(l.rolls)
+	l.nextCall = l.at + second
+	l.deadline = l.at + longestCall
 }
 
 // call counts who is still missing. A census reads every series of the
@@ -90,7 +92,7 @@ func (l *loss) call(now int64, others company, census Census) {
 		anew = l.writtenSince(census)
 	}
 	for tenant, r := range l.rolls {
-		l.moved = l.moved || others != alone && !r.stale && lately[tenant] < r.series
+		l.moved = l.moved || (others != alone && !r.stale && lately[tenant] < r.series)
 	}
 	for tenant, r := range l.rolls {
 		if r.done {
@@ -136,9 +138,11 @@ func (l *loss) judgeAway(r *roll, now int64) {
 func (l *loss) judgeBack(r *roll, now int64, others company) {
 	switch wait := max(stragglers, (l.back-l.at)*5/2); {
 	case r.missing <= 0 || l.moved:
-		r.done, r.early = true, l.at+max(wait, (now-l.at)*3/2)
+		r.done = true
+		r.early = l.at + max(wait, (now-l.at)*3/2)
 	case others == balanced:
-		r.done, r.early = true, l.at+wait
+		r.done = true
+		r.early = l.at + wait
 	}
 }
 
@@ -159,7 +163,8 @@ func (s *State) excuseRoamers(l *loss, residents Census) {
 		case l.back != 0:
 			l.moved = l.moved || missing[tenant] < r.missing
 		case missing[tenant] == 0:
-			if r.tail = since + stragglers; l.manner == saidGoodbye && since == l.at {
+			r.tail = since + stragglers
+			if l.manner == saidGoodbye && since == l.at {
 				r.early = s.now
 			}
 			l.finish(r, s.now)
@@ -179,7 +184,8 @@ func (s *State) othersServeSince(l *loss) int64 {
 }
 
 func (l *loss) finish(r *roll, now int64) {
-	r.done, r.tail = true, min(r.tail, now)
+	r.done = true
+	r.tail = min(r.tail, now)
 	l.last = max(l.last, r.tail)
 	l.unanswered--
 }
@@ -189,7 +195,8 @@ func (l *loss) welcome(now int64, others company, census Census) {
 	if l.calling() {
 		l.call(now, others, census)
 	}
-	l.back, l.deadline = now, now+afterReturn
+	l.back = now
+	l.deadline = now + afterReturn
 	for _, r := range l.rolls {
 		switch {
 		case r.done:
@@ -210,7 +217,8 @@ func (s *State) reopenRolls(in *Intake, how manner, census Census) {
 			continue
 		}
 		// A roll that the previous loss did not reopen has been answered.
-		if previous = max(previous, l.at); l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
+		previous = max(previous, l.at)
+		if l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
 			l.reopen(s.now, s.Clock(), how != restarted, census)
 		}
 	}
@@ -219,14 +227,15 @@ func (s *State) reopenRolls(in *Intake, how manner, census Census) {
 // reopen is for the tenants whose series have not turned up. If the intake now stays away, it is also
 // for those whose series turned up only there, since older requests may still have been backing off.
 func (l *loss) reopen(now, clock int64, away bool, census Census) {
-	anew, back := l.writtenSince(census), l.back
+	anew := l.writtenSince(census)
+	back := l.back
 	for tenant, series := range census(uint32(l.intake), l.clock-Recent) {
 		r := l.rolls[tenant]
 		if r == nil && l.manner != saidGoodbye {
 			r = &roll{series: series, done: true, tail: l.at, early: never}
 		}
 		missing := series - anew[tenant]
-		if r == nil || r.cutShort(clock) || missing*10 <= r.series && (!away || r.tail < back) {
+		if r == nil || r.cutShort(clock) || (missing*10 <= r.series && (!away || r.tail < back)) {
 			continue
 		}
 		if r.done {
@@ -236,7 +245,9 @@ func (l *loss) reopen(now, clock int64, away bool, census Census) {
 			l.rolls = map[string]*roll{}
 		}
 		l.rolls[tenant] = &roll{series: series, missing: missing, tail: never, early: never, gap: max(r.gap, clock-r.tail)}
-		l.back, l.nextCall, l.deadline = 0, now+second, min(now+longestCall, l.at+longestRecall)
+		l.back = 0
+		l.nextCall = now + second
+		l.deadline = min(now+longestCall, l.at+longestRecall)
 	}
 	if l.back == 0 && l.manner == silent {
 		l.manner = restarted // Its freeze is not to grow again.

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // zero is when each scenario begins.
@@ -52,9 +52,9 @@ type scenario struct {
 	state   *State
 	terms   Terms
 	now     int64
-	intakes map[peer.ID]*Beat // running
-	idle    map[peer.ID]*Beat
-	lost    []peer.ID
+	intakes map[rpc.NodeID]*Heartbeat // running
+	idle    map[rpc.NodeID]*Heartbeat
+	lost    []rpc.NodeID
 	series  map[int64]origin
 	log     [][]byte
 	out     strings.Builder
@@ -69,7 +69,7 @@ type origin struct {
 func newScenario(t testing.TB) *scenario {
 	s := &scenario{
 		t: t, state: New(), terms: Terms{"acme", 15 * second, 90 * second}, now: zero - 2*second,
-		intakes: map[peer.ID]*Beat{}, idle: map[peer.ID]*Beat{}, series: map[int64]origin{},
+		intakes: map[rpc.NodeID]*Heartbeat{}, idle: map[rpc.NodeID]*Heartbeat{}, series: map[int64]origin{},
 	}
 	s.playAll("start 1", "start 2", "start 3", "wait 2")
 	return s
@@ -86,7 +86,7 @@ func (s *scenario) play(words []string) {
 	for i, word := range words[1:] {
 		n[i], _ = strconv.ParseInt(word, 10, 64)
 	}
-	switch id := peer.ID(n[0]); words[0] {
+	switch id := rpc.NodeID(n[0]); words[0] {
 	case "wait":
 		for range n[0] {
 			s.tick()
@@ -94,7 +94,7 @@ func (s *scenario) play(words []string) {
 	case "gap":
 		s.now += n[0] * second
 	case "start":
-		s.intakes[id] = &Beat{Intake: id, Run: s.now, Name: strings.Join(words[2:], "")}
+		s.intakes[id] = &Heartbeat{Intake: id, Run: s.now, Name: strings.Join(words[2:], "")}
 	case "lose":
 		s.lost, s.idle[id] = append(s.lost, id), s.intakes[id]
 		delete(s.intakes, id)
@@ -127,8 +127,10 @@ func (s *scenario) play(words []string) {
 	}
 }
 
-func (s *scenario) hold(id peer.ID, h Hold) {
-	h.Terms, h.Seen, h.Sender = s.terms, s.now+1, "10.0.0.7"
+func (s *scenario) hold(id rpc.NodeID, h Hold) {
+	h.Terms = s.terms
+	h.Seen = s.now + 1
+	h.Sender = "10.0.0.7"
 	s.intakes[id].Holds = append(s.intakes[id].Holds, h)
 }
 

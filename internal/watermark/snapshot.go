@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const snapshotVersion = 4
@@ -54,7 +54,7 @@ func appendIntake(b []byte, in Intake) []byte {
 
 func readIntake(r *codec.Reader) Intake {
 	return Intake{
-		ID: peer.ID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(),
+		ID: rpc.NodeID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(),
 		Away: r.Bool(), Unready: r.Bool(), Leaving: r.Bool(),
 	}
 }
@@ -72,7 +72,7 @@ func appendPin(b []byte, p pin) []byte {
 func readPin(r *codec.Reader) pin {
 	return pin{
 		ceiling: readCeiling(r), kind: readKind(r), since: r.Varint(), until: r.Varint(),
-		intake: peer.ID(r.Uint64()), sender: r.Text(), reason: r.Text(), detail: r.Text(),
+		intake: rpc.NodeID(r.Uint64()), sender: r.Text(), reason: r.Text(), detail: r.Text(),
 	}
 }
 
@@ -85,7 +85,7 @@ func appendLoss(b []byte, l *loss) []byte {
 
 func readLoss(r *codec.Reader) *loss {
 	l := &loss{
-		intake: peer.ID(r.Uint64()), name: r.Text(), manner: manner(r.Byte()), total: r.Bool(),
+		intake: rpc.NodeID(r.Uint64()), name: r.Text(), manner: manner(r.Byte()), total: r.Bool(),
 		clock: r.Varint(), at: r.Varint(), frozen: r.Varint(), back: r.Varint(), last: r.Varint(),
 	}
 	if l.manner > nobodyServed {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -29,7 +29,7 @@ type Census = func(via uint32, since int64) map[string]int
 
 // Intake is one line of a partition's roster.
 type Intake struct {
-	ID   peer.ID
+	ID   rpc.NodeID
 	Name string
 	Run  int64
 	// Joined and At are the times of its first and its last beat since it was last away.
@@ -100,7 +100,7 @@ func (s *State) Roster(dst []Intake) ([]Intake, uint64) {
 }
 
 // Intake returns one line of the roster.
-func (s *State) Intake(id peer.ID) (Intake, bool) {
+func (s *State) Intake(id rpc.NodeID) (Intake, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if i, ok := s.find(id); ok {
@@ -109,8 +109,8 @@ func (s *State) Intake(id peer.ID) (Intake, bool) {
 	return Intake{}, false
 }
 
-func (s *State) find(id peer.ID) (int, bool) {
-	return slices.BinarySearchFunc(s.roster, id, func(in Intake, id peer.ID) int { return cmp.Compare(in.ID, id) })
+func (s *State) find(id rpc.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(s.roster, id, func(in Intake, id rpc.NodeID) int { return cmp.Compare(in.ID, id) })
 }
 
 // Apply takes the next entry of the log. It returns nil, or the error for which
@@ -139,13 +139,14 @@ func (s *State) Apply(entry []byte, census, residents Census) any {
 // ceilings from where things stood before the clock moves.
 func (s *State) tick(t *Tick, census, residents Census) {
 	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
-	before, served := s.now, s.anyInService()
+	before := s.now
+	served := s.anyInService()
 	s.now = max(t.Now, t.All)
 	if !s.anyPresent() || s.now-before > outage {
 		s.pauseRollCalls(s.now - before)
 	}
 	if s.Clock() == 0 && len(beats) > 0 {
-		first := slices.MinFunc(beats, func(a, b Beat) int { return cmp.Compare(a.At, b.At) })
+		first := slices.MinFunc(beats, func(a, b Heartbeat) int { return cmp.Compare(a.At, b.At) })
 		s.clock.Store(min(first.At, t.Now))
 	}
 	for _, b := range beats {
@@ -169,7 +170,7 @@ func (s *State) tick(t *Tick, census, residents Census) {
 	if !served && s.anyInService() && s.anyLeaving() {
 		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
 	}
-	if slices.ContainsFunc(beats, func(b Beat) bool { return b.Split }) {
+	if slices.ContainsFunc(beats, func(b Heartbeat) bool { return b.Split }) {
 		s.prolongFreezes()
 	}
 	for _, l := range s.losses {
@@ -185,7 +186,7 @@ func (s *State) tick(t *Tick, census, residents Census) {
 	}
 }
 
-func (s *State) alreadyHeard(b Beat) bool {
+func (s *State) alreadyHeard(b Heartbeat) bool {
 	i, ok := s.find(b.Intake)
 	return ok && s.roster[i].Run == b.Run && b.At <= s.roster[i].At
 }
@@ -208,7 +209,7 @@ func (s *State) anySurvivor() bool {
 }
 
 // enrol returns an intake's line of the roster, adding one if need be.
-func (s *State) enrol(id peer.ID) *Intake {
+func (s *State) enrol(id rpc.NodeID) *Intake {
 	i, ok := s.find(id)
 	if !ok {
 		s.roster = slices.Insert(s.roster, i, Intake{ID: id, At: s.now})
@@ -217,7 +218,7 @@ func (s *State) enrol(id peer.ID) *Intake {
 	return &s.roster[i]
 }
 
-func (s *State) hear(b Beat, census Census) {
+func (s *State) hear(b Heartbeat, census Census) {
 	_, known := s.find(b.Intake)
 	in := s.enrol(b.Intake)
 	switch {
@@ -246,15 +247,18 @@ func (s *State) arrive(in *Intake, census Census) {
 			l.welcome(s.now, s.company(), census)
 		}
 	}
-	in.Away, in.Joined = false, in.At
+	in.Away = false
+	in.Joined = in.At
 	s.version++
 }
 
 func (s *State) advance(limit int64) {
-	oldest, newest := int64(math.MaxInt64), int64(math.MinInt64)
+	oldest := int64(math.MaxInt64)
+	newest := int64(math.MinInt64)
 	for _, in := range s.roster {
 		if !in.Away {
-			oldest, newest = min(oldest, in.At), max(newest, in.At)
+			oldest = min(oldest, in.At)
+			newest = max(newest, in.At)
 		}
 	}
 	switch {
@@ -281,7 +285,8 @@ func (s *State) rewind(to int64) {
 func (s *State) forget() {
 	clock := s.Clock()
 	for id, pins := range s.pins {
-		if pins = slices.DeleteFunc(pins, func(p pin) bool { return p.until <= clock }); len(pins) > 0 {
+		pins = slices.DeleteFunc(pins, func(p pin) bool { return p.until <= clock })
+		if len(pins) > 0 {
 			s.pins[id] = pins
 		} else {
 			delete(s.pins, id)

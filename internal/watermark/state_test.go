@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // Whatever happens, the watermark never goes back, a delay has its cause, and
@@ -18,7 +18,7 @@ func TestRandomHistories(t *testing.T) {
 		for range 80 {
 			id, age := 1+random.IntN(3), (s.now-zero)/second-random.Int64N(100)
 			line := fmt.Sprint("start ", id)
-			if b := s.intakes[peer.ID(id)]; b != nil {
+			if b := s.intakes[rpc.NodeID(id)]; b != nil {
 				line = []string{
 					line, fmt.Sprint("lose ", id), fmt.Sprint("goodbye ", id), fmt.Sprint("refuse ", id), "release",
 					fmt.Sprint("late ", id, " ", age, " ", age+random.Int64N(20)), fmt.Sprint("gap ", random.IntN(100)),
@@ -65,7 +65,7 @@ func TestAllSpeaksOnlyForTheRosterThatTheLeaderSaw(t *testing.T) {
 func TestClockGoesNoFurtherThanTheLeaderAllows(t *testing.T) {
 	s := New()
 	for now := int64(zero); now < zero+5*second; now += second {
-		tick := Tick{Now: now, Beats: []Beat{{Intake: 1, Run: 1, At: now + 10*minute}}}
+		tick := Tick{Now: now, Beats: []Heartbeat{{Intake: 1, Run: 1, At: now + 10*minute}}}
 		s.Apply(tick.Encode(), nil, nil)
 		require.Equal(t, now, s.Clock())
 	}

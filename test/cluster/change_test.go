@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // during writes and reads through a node while change runs. No write may be refused, and no answer marked.
-func during(t *testing.T, f *feed, through *rig.Node, change func()) {
+func during(t *testing.T, f *feed, through *localcluster.Node, change func()) {
 	t.Helper()
 	done := make(chan struct{})
 	go func() {
@@ -83,7 +83,7 @@ func TestADeadNodeIsRebuiltElsewhereAndMayReturn(t *testing.T) {
 func TestAWholeZoneIsLost(t *testing.T) {
 	t.Parallel()
 	zones := []string{"a", "a", "b", "b", "c", "c"}
-	c := rigtest.Start(t, rig.Config{Nodes: len(zones), Partitions: 16, Args: func(i int) []string { return []string{"--zone", zones[i]} }})
+	c := clustertest.Start(t, localcluster.Config{Nodes: len(zones), Partitions: 16, Args: func(i int) []string { return []string{"--zone", zones[i]} }})
 	f := &feed{tenant: "a"}
 	f.write(t, c.Nodes[0].URL)
 	c.Nodes[0].Kill()
@@ -135,7 +135,7 @@ func TestAWipedNodeIsFoundThoughItsSeedsHaveLeft(t *testing.T) {
 	n := c.Nodes[2]
 	n.Kill()
 	require.NoError(t, n.Wipe())
-	n.Command[slices.Index(n.Command, "--join")+1] = rig.FreeAddress()
+	n.Command[slices.Index(n.Command, "--join")+1] = localcluster.FreeAddress()
 	require.NoError(t, n.Start())
 	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", n.URL+"/-/ready", "").status) })
 	require.NoError(t, n.WaitReady(t.Context()))

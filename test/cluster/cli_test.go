@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 // A shell runs the program's commands against one node.
 type shell struct {
-	node *rig.Node
+	node *localcluster.Node
 	dir  string
 	env  []string
 }
@@ -25,7 +25,10 @@ type shell struct {
 func (s shell) run(t require.TestingT, line string, code int, says ...string) string {
 	cmd := exec.Command(s.node.Command[0], strings.Fields(line)...)
 	var out, log strings.Builder
-	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = s.dir, append(s.env, "TIDEMARK_URL="+s.node.URL), &out, &log
+	cmd.Dir = s.dir
+	cmd.Env = append(s.env, "TIDEMARK_URL="+s.node.URL)
+	cmd.Stdout = &out
+	cmd.Stderr = &log
 	_ = cmd.Run()
 	both := out.String() + log.String()
 	require.Equal(t, code, cmd.ProcessState.ExitCode(), "%s\n%s", line, both)

@@ -20,15 +20,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // patience bounds every wait. It is no measure of speed.
 const patience = 3 * time.Minute
 
-func start(t *testing.T, nodes int, args ...string) *rig.Cluster {
-	return rigtest.Start(t, rig.Config{Nodes: nodes, Partitions: 16, Args: func(int) []string { return args }})
+func start(t *testing.T, nodes int, args ...string) *localcluster.Cluster {
+	return clustertest.Start(t, localcluster.Config{Nodes: nodes, Partitions: 16, Args: func(int) []string { return args }})
 }
 
 type answer struct {
@@ -150,7 +150,7 @@ func (f *feed) judge(t *testing.T, a answer) bool {
 }
 
 // check waits for a complete answer from each node.
-func (f *feed) check(t *testing.T, nodes ...*rig.Node) {
+func (f *feed) check(t *testing.T, nodes ...*localcluster.Node) {
 	t.Helper()
 	for _, n := range nodes {
 		for deadline := time.Now().Add(patience); !f.read(t, n.URL); time.Sleep(100 * time.Millisecond) {
@@ -171,7 +171,7 @@ type partitionStatus struct {
 }
 
 // settle waits until each partition has a leader and its replicas, all of them on the given nodes, and each of these has some.
-func settle(t *testing.T, replicas int, nodes ...*rig.Node) {
+func settle(t *testing.T, replicas int, nodes ...*localcluster.Node) {
 	t.Helper()
 	var want []string
 	for _, n := range nodes {
@@ -189,7 +189,7 @@ func settle(t *testing.T, replicas int, nodes ...*rig.Node) {
 	})
 }
 
-func stateOf(t require.TestingT, asked *rig.Node, id string) string {
+func stateOf(t require.TestingT, asked *localcluster.Node, id string) string {
 	for _, n := range decode[[]nodeStatus](t, call("GET", asked.URL+"/admin/nodes", "")) {
 		if n.ID == id {
 			return n.State

@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // An attack opens connections, sends the same text on each, and keeps them open.
@@ -52,7 +52,7 @@ func attacks() []attack {
 }
 
 // run returns once every connection has been opened. They stay open until ctx ends.
-func (a attack) run(ctx context.Context, n *rig.Node, token string) {
+func (a attack) run(ctx context.Context, n *localcluster.Node, token string) {
 	address := strings.TrimPrefix(n.URL, "http://")
 	if a.peerPort {
 		address = n.Peer
@@ -85,10 +85,10 @@ func TestHostileConnectionsCostOtherTenantsNothing(t *testing.T) {
 		return []string{fmt.Sprintf("--memory=%dMiB", limit>>20), "--admin-token", adminToken, "--cluster-secret", "a-secret-shared-by-the-nodes"}
 	}
 	// The race detector's own memory would be most of what is resident.
-	binary := rigtest.Build(t)
+	binary := clustertest.Build(t)
 	for _, a := range attacks() {
 		t.Run(a.name, func(t *testing.T) {
-			n := rigtest.Start(t, rig.Config{Binary: binary, Nodes: 1, Partitions: 4, Args: args}).Nodes[0]
+			n := clustertest.Start(t, localcluster.Config{Binary: binary, Nodes: 1, Partitions: 4, Args: args}).Nodes[0]
 			honest := issue(t, n.URL, "honest", "write", "read").Token
 			decode[any](t, call("PUT", n.URL+"/admin/tenants/honest", `{"lateness_seconds": 1}`, bearer(adminToken)...))
 			hostile := issue(t, n.URL, "hostile", "write", "read").Token
@@ -131,7 +131,7 @@ func watchFiles(ctx context.Context, process procfs.Proc) *atomic.Int64 {
 }
 
 // requireServedOnNewConnections checks that a tenant can write, that its watermark moves on, and that the operator gets answers.
-func requireServedOnNewConnections(t *testing.T, n *rig.Node, token string) {
+func requireServedOnNewConnections(t *testing.T, n *localcluster.Node, token string) {
 	at := time.Now().UnixMilli()
 	point := remoteWrite(prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "up"}}, Samples: []prompb.Sample{{Timestamp: at}}})
 	eventually(t, func(t *assert.CollectT) {

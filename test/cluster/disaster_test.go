@@ -22,8 +22,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/backup"
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
@@ -34,7 +34,9 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 	t.Cleanup(s3.Close)
 	env := []string{"AWS_ENDPOINT_URL=" + s3.URL, "AWS_REGION=here", "AWS_ACCESS_KEY_ID=id", "AWS_SECRET_ACCESS_KEY=key"}
 
-	old, f, asA := start(t, 4), &feed{tenant: "a"}, []string{"X-Scope-OrgID", "a"}
+	old := start(t, 4)
+	f := &feed{tenant: "a"}
+	asA := []string{"X-Scope-OrgID", "a"}
 	base, now := old.Nodes[0].URL, time.Now()
 	const rules, odd = "/prometheus/config/v1/rules/n", "/api/v1/query?query=odd[1h]"
 	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/a", `{"max_series": 500, "retention_days": 100}`).status)
@@ -52,7 +54,7 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 	for i, place := range []string{t.TempDir(), "s3://backups/today"} {
 		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 0, "1 tenant in")
 		shell{node: old.Nodes[0], env: env}.run(t, "backup "+place, 1, "a backup there already")
-		fresh := rigtest.Start(t, rig.Config{Nodes: i + 1, Partitions: 5})
+		fresh := clustertest.Start(t, localcluster.Config{Nodes: i + 1, Partitions: 5})
 		sh, restored := shell{node: fresh.Nodes[0], env: env}, fresh.Nodes[0].URL
 		for range 2 {
 			sh.run(t, "restore "+place, 0, "1 rule group and 202 points")
@@ -79,7 +81,9 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 
 func TestABackupOfOneTenantHoldsNothingOfAnother(t *testing.T) {
 	t.Parallel()
-	old, place, asA := start(t, 1).Nodes[0], t.TempDir(), []string{"X-Scope-OrgID", "a"}
+	old := start(t, 1).Nodes[0]
+	place := t.TempDir()
+	asA := []string{"X-Scope-OrgID", "a"}
 	const rules, odd = "/prometheus/config/v1/rules/n", "/api/v1/query?query=odd[1h]"
 	require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/_default", `{"alertmanager_urls": ["http://stranger.invalid"]}`).status)
 	require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/a", `{"max_series": 500}`).status)
@@ -105,7 +109,7 @@ func TestABackupOfOneTenantHoldsNothingOfAnother(t *testing.T) {
 		require.NotContains(t, string(data), "stranger", name)
 	}
 
-	fresh := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 5}).Nodes[0]
+	fresh := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 5}).Nodes[0]
 	shell{node: fresh}.run(t, "restore --tenant stranger "+place, 1, "has no tenant")
 	shell{node: fresh}.run(t, "restore "+place, 0, "1 tenant, 1 rule group and 101 points")
 	feeds[0].check(t, fresh)
@@ -131,7 +135,7 @@ func TestARestoreShortensNobodysRetention(t *testing.T) {
 	(&feed{tenant: "newer"}).write(t, n.URL)
 	empty := start(t, 1).Nodes[0]
 
-	for node, want := range map[*rig.Node]map[string]float64{n: {"a": 30, "newer": 30}, empty: {"a": 1, "_default": 1}} {
+	for node, want := range map[*localcluster.Node]map[string]float64{n: {"a": 30, "newer": 30}, empty: {"a": 1, "_default": 1}} {
 		shell{node: node}.run(t, "restore "+place, 0, "1 tenant")
 		for id, days := range want {
 			require.Equal(t, days, decode[map[string]any](t, call("GET", node.URL+"/admin/tenants/"+id, ""))["retention_days"], id)
@@ -142,7 +146,9 @@ func TestARestoreShortensNobodysRetention(t *testing.T) {
 // Nodes write under a new width as soon as its fences stand, which the catalog may hear of much later.
 func TestABackupKeepsWhatWasWrittenUnderAWidthThatItsCatalogLacks(t *testing.T) {
 	t.Parallel()
-	old, f, place := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 4}).Nodes[0], &feed{tenant: "a"}, t.TempDir()
+	old := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 4}).Nodes[0]
+	f := &feed{tenant: "a"}
+	place := t.TempDir()
 	for _, width := range []string{"1", "4"} {
 		require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/a", `{"partitions": `+width+`}`).status)
 	}
@@ -174,14 +180,16 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 	for _, size := range []struct{ nodes, replicas, lost int }{{3, 3, 2}, {5, 5, 3}} {
 		t.Run(fmt.Sprint(size.lost, " of ", size.nodes), func(t *testing.T) {
 			t.Parallel()
-			c, f := rigtest.Start(t, rig.Config{Nodes: size.nodes, Replicas: size.replicas, Partitions: 16}), &feed{tenant: "a"}
+			c, f := clustertest.Start(t, localcluster.Config{Nodes: size.nodes, Replicas: size.replicas, Partitions: 16}), &feed{tenant: "a"}
 			lost, left := c.Nodes[:size.lost], slices.Clone(c.Nodes[size.lost:])
 			f.write(t, left[0].URL)
 			var ids []string
 			for _, n := range lost {
 				ids = append(ids, n.ID())
 			}
-			recoverFrom := func(n *rig.Node) string { return "recover --data " + n.Data + " --lost " + strings.Join(ids, ",") }
+			recoverFrom := func(n *localcluster.Node) string {
+				return "recover --data " + n.Data + " --lost " + strings.Join(ids, ",")
+			}
 			shell{node: left[0]}.run(t, recoverFrom(left[0]), 1, "stop the node first")
 			c.Stop()
 
@@ -209,7 +217,7 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 // Starting an empty node in a lost one's place comes naturally, and takes the lost one's id off the list of nodes.
 func TestRecoverNamesALostNodeThatWasAlreadyReplaced(t *testing.T) {
 	t.Parallel()
-	c, f := rigtest.Start(t, rig.Config{Nodes: 3, Replicas: 2, Partitions: 6}), &feed{tenant: "a"}
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3, Replicas: 2, Partitions: 6}), &feed{tenant: "a"}
 	f.write(t, c.Nodes[0].URL)
 	lost, id := c.Nodes[2], c.Nodes[2].ID()
 	lost.Kill()
@@ -232,7 +240,7 @@ func TestRecoverNamesALostNodeThatWasAlreadyReplaced(t *testing.T) {
 
 func TestAnOnlyReplicaIsReset(t *testing.T) {
 	t.Parallel()
-	n := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
 	(&feed{tenant: "old"}).write(t, n.URL)
 	n.Stop()
 	command := "recover --data " + n.Data + " --reset "
@@ -251,10 +259,10 @@ func TestAnOnlyReplicaIsReset(t *testing.T) {
 
 func TestAPartitionWithNoReplicaLeftIsReset(t *testing.T) {
 	t.Parallel()
-	c := rigtest.Start(t, rig.Config{Nodes: 5, Replicas: 2, Partitions: 1})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 5, Replicas: 2, Partitions: 1})
 	(&feed{tenant: "a"}).write(t, c.Nodes[0].URL)
 	lost := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Replicas
-	var left []*rig.Node
+	var left []*localcluster.Node
 	for _, n := range c.Nodes {
 		if slices.Contains(lost, n.ID()) {
 			n.Kill()

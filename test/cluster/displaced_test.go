@@ -13,17 +13,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/node/datadir"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // A grownCluster began as one node without --join, and has three now.
 type grownCluster struct {
-	*rig.Cluster
+	*localcluster.Cluster
 	feed   *feed
-	first  *rig.Node
-	others []*rig.Node
+	first  *localcluster.Node
+	others []*localcluster.Node
 	// oldDisk is a copy of the first node's data folder from when it was alone.
 	oldDisk string
 }
@@ -47,7 +47,7 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 	return c
 }
 
-func dropFlags(n *rig.Node, flags ...string) {
+func dropFlags(n *localcluster.Node, flags ...string) {
 	for _, flag := range flags {
 		i := slices.Index(n.Command, flag)
 		n.Command = slices.Delete(n.Command, i, i+2)
@@ -55,18 +55,18 @@ func dropFlags(n *rig.Node, flags ...string) {
 }
 
 // awaitNoMoves waits until each node has saved a catalog in which every group, the catalog's own too, is on these nodes.
-func awaitNoMoves(t *testing.T, nodes ...*rig.Node) {
+func awaitNoMoves(t *testing.T, nodes ...*localcluster.Node) {
 	t.Helper()
 	settle(t, len(nodes), nodes...)
 	eventually(t, func(t *assert.CollectT) {
 		for _, n := range nodes {
-			saved, err := datadir.Dir{FS: disk.OS(n.Data)}.Catalog()
+			saved, err := datadir.Dir{FS: vfs.OS(n.Data)}.Catalog()
 			require.NoError(t, err)
 			p := saved.Placements[catalog.Group]
 			require.False(t, p.Moving)
 			require.Len(t, p.Voters, len(nodes))
 			for _, voter := range p.Voters {
-				require.True(t, slices.ContainsFunc(nodes, func(n *rig.Node) bool { return n.ID() == voter.String() }))
+				require.True(t, slices.ContainsFunc(nodes, func(n *localcluster.Node) bool { return n.ID() == voter.String() }))
 			}
 		}
 	})
@@ -80,7 +80,7 @@ func forgetfulDisks() map[string]func(grownCluster) error {
 	}
 }
 
-func awaitLog(t *testing.T, n *rig.Node, text string) {
+func awaitLog(t *testing.T, n *localcluster.Node, text string) {
 	t.Helper()
 	eventually(t, func(t *assert.CollectT) {
 		log, err := os.ReadFile(n.Log())
@@ -104,7 +104,7 @@ func (c grownCluster) awaitRejoin(t *testing.T, formerID string) {
 }
 
 // askUntilComplete queries a node from its first moment, ready or not, and fails on a short answer.
-func askUntilComplete(t *testing.T, f *feed, n *rig.Node) {
+func askUntilComplete(t *testing.T, f *feed, n *localcluster.Node) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
 		if a := f.ask(n.URL, ""); a.status == http.StatusOK && f.judge(t, a) {

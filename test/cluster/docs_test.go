@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -62,7 +62,7 @@ func TestTheReferenceHasEverySetting(t *testing.T) {
 
 func TestTheReferenceAndThePackagesAgreeWithTheFlags(t *testing.T) {
 	t.Parallel()
-	help, err := exec.Command(rigtest.Binary(t), "serve", "--help").Output()
+	help, err := exec.Command(clustertest.Binary(t), "serve", "--help").Output()
 	require.NoError(t, err)
 	var want [][]string
 	var names []string

@@ -15,16 +15,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
-	"github.com/harborlight/tidemark/internal/node/datadir"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 func TestOneThenTwoThenAllNodesAreKilled(t *testing.T) {
 	t.Parallel()
-	c, f := rigtest.Start(t, rig.Config{Nodes: 3}), &feed{tenant: "a"}
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3}), &feed{tenant: "a"}
 	f.write(t, c.Nodes[0].URL)
 	f.send(c.Nodes[1].URL, f.acked[0])
 	require.Equal(t, 2, f.send(c.Nodes[2].URL, f.acked[0]-60_000).status/100)
@@ -92,10 +92,10 @@ func TestARequestThatWouldFillASmallNodeIsRefused(t *testing.T) {
 
 func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
 	t.Parallel()
-	for name, spoil := range map[string]func(n *rig.Node, old string) error{
-		"empty": func(n *rig.Node, _ string) error { return n.Wipe() },
-		"old":   (*rig.Node).RestoreDisk,
-		"damaged": func(n *rig.Node, _ string) error {
+	for name, spoil := range map[string]func(n *localcluster.Node, old string) error{
+		"empty": func(n *localcluster.Node, _ string) error { return n.Wipe() },
+		"old":   (*localcluster.Node).RestoreDisk,
+		"damaged": func(n *localcluster.Node, _ string) error {
 			return os.WriteFile(filepath.Join(n.Data, "catalog"), []byte("rubbish"), 0o644)
 		},
 	} {
@@ -127,12 +127,12 @@ func TestADiskThatCannotBeTrustedIsRefilled(t *testing.T) {
 func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
 	// The first node's --join names only itself, so with that the others must find it.
-	for name, prepare := range map[string]func(first *rig.Node, others []*rig.Node){
-		"the others call": func(*rig.Node, []*rig.Node) {},
-		"it asks its seeds": func(first *rig.Node, others []*rig.Node) {
-			first.Command = append(first.Command, "--join", others[0].Peer, "--peer-listen", rig.FreeAddress())
+	for name, prepare := range map[string]func(first *localcluster.Node, others []*localcluster.Node){
+		"the others call": func(*localcluster.Node, []*localcluster.Node) {},
+		"it asks its seeds": func(first *localcluster.Node, others []*localcluster.Node) {
+			first.Command = append(first.Command, "--join", others[0].Peer, "--peer-listen", localcluster.FreeAddress())
 		},
-		"its seeds are silent at first": func(first *rig.Node, others []*rig.Node) {
+		"its seeds are silent at first": func(first *localcluster.Node, others []*localcluster.Node) {
 			first.Command = append(first.Command, "--join", others[0].Peer)
 			for _, n := range others {
 				n.Pause()
@@ -154,7 +154,7 @@ func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 			}
 			settle(t, 3, c.Nodes...)
 			eventually(t, func(t *assert.CollectT) {
-				saved, err := datadir.Dir{FS: disk.OS(c.Nodes[1].Data)}.Catalog()
+				saved, err := datadir.Dir{FS: vfs.OS(c.Nodes[1].Data)}.Catalog()
 				require.NoError(t, err)
 				p := saved.Placements[catalog.Group]
 				require.True(t, len(p.Voters) == 3 && !p.Moving, "the catalog's own log has yet to grow")
@@ -188,14 +188,14 @@ func TestASingleNodeDoesNotWaitForSeedsThatDoNotRun(t *testing.T) {
 	n, f := start(t, 1).Nodes[0], &feed{tenant: "a"}
 	f.write(t, n.URL)
 	n.Kill()
-	n.Command = append(n.Command, "--join", rig.FreeAddress())
+	n.Command = append(n.Command, "--join", localcluster.FreeAddress())
 	require.NoError(t, n.Restart(patiently(t)))
 	f.check(t, n)
 }
 
 func TestANodeWithANewDiskIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
 	t.Parallel()
-	c, f := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 128}), &feed{tenant: "a"}
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 128}), &feed{tenant: "a"}
 	f.write(t, c.Nodes[0].URL)
 	c.Nodes[0].Kill()
 	require.NoError(t, c.Nodes[0].Wipe())
@@ -207,9 +207,9 @@ func TestANodeWithANewDiskIsReadyOnlyOnceAnotherMayFail(t *testing.T) {
 
 func TestExistingTenantsDoWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
-	c, f := rigtest.Start(t, rig.Config{Nodes: 7, Partitions: 1, Replicas: 1}), &feed{tenant: "a"}
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 7, Partitions: 1, Replicas: 1}), &feed{tenant: "a"}
 	holder := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Leader
-	var survivor *rig.Node
+	var survivor *localcluster.Node
 	for _, n := range c.Nodes {
 		if n.ID() == holder {
 			survivor = n
@@ -234,17 +234,17 @@ func TestExistingTenantsDoWithoutTheCatalog(t *testing.T) {
 // The catalog's leader takes a second or two to notice that it is alone, and in that time it sets the fences.
 func TestAWideningThatLosesTheCatalogHalfwayStopsNoWrite(t *testing.T) {
 	t.Parallel()
-	c, f := rigtest.Start(t, rig.Config{Nodes: 7, Partitions: 2, Replicas: 1}), &feed{tenant: "a"}
-	saved, err := datadir.Dir{FS: disk.OS(c.Nodes[0].Data)}.Catalog()
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 7, Partitions: 2, Replicas: 1}), &feed{tenant: "a"}
+	saved, err := datadir.Dir{FS: vfs.OS(c.Nodes[0].Data)}.Catalog()
 	require.NoError(t, err)
 	voters := saved.Placements[catalog.Group].Voters
-	doomed := slices.DeleteFunc(slices.Clone(voters[1:]), func(id peer.ID) bool {
+	doomed := slices.DeleteFunc(slices.Clone(voters[1:]), func(id rpc.NodeID) bool {
 		return id == saved.Placements[0].Voters[0] || id == saved.Placements[1].Voters[0]
 	})
-	spared := func(n *rig.Node) bool {
-		return !slices.ContainsFunc(doomed, func(id peer.ID) bool { return id.String() == n.ID() })
+	spared := func(n *localcluster.Node) bool {
+		return !slices.ContainsFunc(doomed, func(id rpc.NodeID) bool { return id.String() == n.ID() })
 	}
-	left := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *rig.Node) bool { return !spared(n) })
+	left := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *localcluster.Node) bool { return !spared(n) })
 	settings := left[0].URL + "/admin/tenants/a"
 	require.Equal(t, http.StatusOK, call("PUT", settings, `{"partitions": 1}`).status)
 	for _, n := range left {

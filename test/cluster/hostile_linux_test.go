@@ -25,8 +25,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 var (
@@ -39,14 +39,14 @@ const hostileMemory = 384 << 20
 
 // target is one node under attack. It is killed if it passes its --memory, so that it can't take the machine with it.
 type target struct {
-	*rig.Node
+	*localcluster.Node
 	peak atomic.Uint64
 }
 
 func startTarget(t *testing.T, args ...string) *target {
 	args = append(args, fmt.Sprintf("--memory=%dMiB", hostileMemory>>20))
 	// The race detector's own memory would be most of what is resident.
-	c := rigtest.Start(t, rig.Config{Binary: rigtest.Build(t), Nodes: 1, Partitions: 4, Args: func(int) []string { return args }})
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 1, Partitions: 4, Args: func(int) []string { return args }})
 	n := &target{Node: c.Nodes[0]}
 	pid := n.PID()
 	var watcher sync.WaitGroup

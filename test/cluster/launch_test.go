@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 func TestAllNodesReturnAtNewAddresses(t *testing.T) {
@@ -20,7 +20,7 @@ func TestAllNodesReturnAtNewAddresses(t *testing.T) {
 	dir := filepath.Dir(before.Nodes[0].Data)
 	require.NoError(t, os.Remove(filepath.Join(dir, "cluster.json")))
 
-	after, err := rig.Start(patiently(t), rig.Config{Binary: before.Nodes[0].Command[0], Dir: dir, Nodes: 5})
+	after, err := localcluster.Start(patiently(t), localcluster.Config{Binary: before.Nodes[0].Command[0], Dir: dir, Nodes: 5})
 	require.NoError(t, err)
 	defer after.Kill()
 	f.write(t, after.Nodes[4].URL)
@@ -31,7 +31,7 @@ func TestAClusterThatRunsIsNotStartedAgain(t *testing.T) {
 	t.Parallel()
 	n := start(t, 1).Nodes[0]
 	dir := filepath.Dir(n.Data)
-	_, err := rig.Start(patiently(t), rig.Config{Binary: n.Command[0], Dir: dir, Nodes: 1})
+	_, err := localcluster.Start(patiently(t), localcluster.Config{Binary: n.Command[0], Dir: dir, Nodes: 1})
 	require.ErrorContains(t, err, "in use")
 	require.FileExists(t, filepath.Join(dir, "cluster.json"))
 }

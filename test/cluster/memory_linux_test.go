@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 const mintedAtOnce = 1000
@@ -40,7 +40,7 @@ func TestASmallNodeRefusesTheTenantThatFillsItAndServesTheOthers(t *testing.T) {
 	const limit, senders, batches, enoughRefusals = 192 << 20, 8, 2000, 100
 	// The race detector's own memory would be most of what is resident.
 	args := func(int) []string { return []string{fmt.Sprintf("--memory=%dMiB", limit>>20)} }
-	n := rigtest.Start(t, rig.Config{Binary: rigtest.Build(t), Nodes: 1, Partitions: 16, Args: args}).Nodes[0]
+	n := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 1, Partitions: 16, Args: args}).Nodes[0]
 	decode[any](t, call("PUT", n.URL+"/admin/tenants/culprit", `{"max_series": 0, "max_new_series_per_second": 0, "max_points_per_second": 0}`))
 	neighbour := &feed{tenant: "neighbour"}
 	neighbour.write(t, n.URL)
@@ -52,7 +52,8 @@ func TestASmallNodeRefusesTheTenantThatFillsItAndServesTheOthers(t *testing.T) {
 		culprit.Go(func() error {
 			for batch := int(next.Add(1)); batch < batches && refusals.Load() < enoughRefusals; batch = int(next.Add(1)) {
 				a := mint(n.URL, batch)
-				if acked[batch] = a.status/100 == 2; !acked[batch] && (a.status != http.StatusServiceUnavailable || a.header.Get("Retry-After") == "") {
+				acked[batch] = a.status/100 == 2
+				if !acked[batch] && (a.status != http.StatusServiceUnavailable || a.header.Get("Retry-After") == "") {
 					return fmt.Errorf("status %d: %s", a.status, a.body)
 				}
 				if strings.HasPrefix(a.body, "memory: ") && strings.Contains(a.body, "tenant culprit is creating the most series") {

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 func TestARuleWriterCannotFillANode(t *testing.T) {
@@ -20,7 +20,7 @@ func TestARuleWriterCannotFillANode(t *testing.T) {
 	const limit = 512 << 20
 	// The race detector's own memory would be most of what is resident.
 	args := func(int) []string { return []string{fmt.Sprintf("--memory=%dMiB", limit>>20)} }
-	n := rigtest.Start(t, rig.Config{Binary: rigtest.Build(t), Nodes: 1, Partitions: 16, Args: args}).Nodes[0]
+	n := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 1, Partitions: 16, Args: args}).Nodes[0]
 	// A group that has waited too long for its turn is sent again, as a client would.
 	put := func(tenant, group string) (a answer) {
 		for a.status = http.StatusServiceUnavailable; a.status == http.StatusServiceUnavailable; {

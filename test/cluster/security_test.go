@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 const adminToken = "a-token-for-the-administrator"
@@ -35,7 +35,7 @@ func issue(t *testing.T, base, tenant string, scopes ...string) issued {
 	return decode[issued](t, call("POST", base+"/admin/tokens", body, bearer(adminToken)...))
 }
 
-func startGuarded(t *testing.T, nodes int) *rig.Cluster {
+func startGuarded(t *testing.T, nodes int) *localcluster.Cluster {
 	return start(t, nodes, "--admin-token", adminToken, "--cluster-secret", "a-secret-shared-by-the-nodes")
 }
 
@@ -78,7 +78,7 @@ func TestATokenWorksAtAnyNodeUntilItIsRevoked(t *testing.T) {
 	t.Parallel()
 	c := startGuarded(t, 3)
 	a, b := issue(t, c.Nodes[0].URL, "a", "write", "read"), issue(t, c.Nodes[0].URL, "b", "read")
-	as := func(token string, n *rig.Node) string {
+	as := func(token string, n *localcluster.Node) string {
 		return strings.Replace(n.URL, "//", "//anyone:"+token+"@", 1)
 	}
 	f := &feed{}
@@ -108,7 +108,7 @@ func TestAnotherSiteCannotChangeAnOpenCluster(t *testing.T) {
 
 func TestMistakesInFlagsAreNamed(t *testing.T) {
 	t.Parallel()
-	binary := rigtest.Binary(t)
+	binary := clustertest.Binary(t)
 	for flags, says := range map[string]string{
 		"--listen 0.0.0.0:0":      "--admin-token",
 		"--peer-listen 0.0.0.0:0": "--cluster-secret",
@@ -133,11 +133,11 @@ func TestANodeSetUpByItsEnvironmentServesHTTPS(t *testing.T) {
 	donor.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
 	require.NoError(t, err)
-	dir, address := t.TempDir(), rig.FreeAddress()
+	dir, address := t.TempDir(), localcluster.FreeAddress()
 	for name, block := range map[string]*pem.Block{"cert": {Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}, "key": {Type: "PRIVATE KEY", Bytes: key}} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(block), 0o600))
 	}
-	cmd := exec.CommandContext(t.Context(), rigtest.Binary(t), "serve")
+	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "serve")
 	cmd.Dir, cmd.Env = dir, []string{"TIDEMARK_LISTEN=" + address, "TIDEMARK_TLS_CERT=cert", "TIDEMARK_TLS_KEY=key", "TIDEMARK_PARTITIONS=4"}
 	require.NoError(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })

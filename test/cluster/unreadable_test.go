@@ -18,11 +18,11 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/replog/checkpoint"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const unknownVersion = 99
@@ -45,7 +45,7 @@ func TestANodeRefusesAnotherReleasesDataAndLeavesItUntouched(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(n.Data, "node", "identity"), []byte("rubbish"), 0o644))
 		},
 		"a checkpoint": func() {
-			folder := checkpoint.Folder{FS: logsOf(n), Path: fmt.Sprint("groups/", partition)}
+			folder := snapshot.Folder{FS: logsOf(n), Path: fmt.Sprint("groups/", partition)}
 			manifest, err := folder.Read()
 			require.NoError(t, err)
 			manifest.State[0] = unknownVersion
@@ -117,23 +117,23 @@ func TestNodesThatAreAllDamagedDoNotFoundAnEmptyCluster(t *testing.T) {
 	}
 }
 
-func logOf(t require.TestingT, n *rig.Node) string {
+func logOf(t require.TestingT, n *localcluster.Node) string {
 	log, err := os.ReadFile(n.Log())
 	require.NoError(t, err)
 	return string(log)
 }
 
-func logsOf(n *rig.Node) disk.FS { return disk.OS(filepath.Join(n.Data, "node", "log")) }
+func logsOf(n *localcluster.Node) vfs.FS { return vfs.OS(filepath.Join(n.Data, "node", "log")) }
 
 // partitionOf returns the first of a tenant's partitions.
-func partitionOf(t *testing.T, n *rig.Node, tenant string) replog.Group {
+func partitionOf(t *testing.T, n *localcluster.Node, tenant string) multiraft.Group {
 	return decode[struct {
-		IDs []replog.Group `json:"partition_ids"`
+		IDs []multiraft.Group `json:"partition_ids"`
 	}](t, call("GET", n.URL+"/admin/tenants/"+tenant, "")).IDs[0]
 }
 
 // takeCheckpoint relies on a backup of a partition beginning with a checkpoint.
-func takeCheckpoint(t *testing.T, n *rig.Node, partition replog.Group) {
+func takeCheckpoint(t *testing.T, n *localcluster.Node, partition multiraft.Group) {
 	require.Equal(t, http.StatusOK, call("GET", fmt.Sprint(n.URL, "/admin/backup/partitions/", partition), "").status)
 }
 
@@ -161,12 +161,14 @@ func setEnvelopeVersion(t *testing.T, path string) {
 }
 
 // commitOffline commits an entry to a log of a stopped node that has no peers.
-func commitOffline(t *testing.T, n *rig.Node, g replog.Group, entry []byte) {
-	self, err := peer.ParseID(n.ID())
+func commitOffline(t *testing.T, n *localcluster.Node, g multiraft.Group, entry []byte) {
+	self, err := rpc.ParseID(n.ID())
 	require.NoError(t, err)
-	host, err := replog.Open(replog.Config{
+	host, err := multiraft.Open(multiraft.Config{
 		Self: self, FS: logsOf(n), Network: standIn{},
-		Open: func(replog.Group, disk.FS, replog.Checkpoint) (replog.Machine, error) { return standIn{}, nil },
+		Open: func(multiraft.Group, vfs.FS, multiraft.Snapshot) (multiraft.StateMachine, error) {
+			return standIn{}, nil
+		},
 	})
 	require.NoError(t, err)
 	ctx, stop := context.WithCancel(t.Context())
@@ -187,11 +189,11 @@ func commitOffline(t *testing.T, n *rig.Node, g replog.Group, entry []byte) {
 // A standIn is a network without peers, and a machine that takes any entry and leaves the real one's checkpoint alone.
 type standIn struct{}
 
-func (standIn) Send(peer.ID, peer.Lane, peer.Method, []byte) bool { return false }
-func (standIn) Receive(peer.Method, func(peer.ID, []byte))        {}
-func (standIn) Apply(uint64, []byte) (any, error)                 { return nil, nil }
-func (standIn) Close()                                            {}
+func (standIn) Send(rpc.NodeID, rpc.Class, rpc.Method, []byte) bool { return false }
+func (standIn) Receive(rpc.Method, func(rpc.NodeID, []byte))        {}
+func (standIn) Apply(uint64, []byte) (any, error)                   { return nil, nil }
+func (standIn) Close()                                              {}
 
-func (standIn) Capture() func() (replog.Checkpoint, error) {
-	return func() (replog.Checkpoint, error) { return replog.Checkpoint{}, errors.ErrUnsupported }
+func (standIn) Capture() func() (multiraft.Snapshot, error) {
+	return func() (multiraft.Snapshot, error) { return multiraft.Snapshot{}, errors.ErrUnsupported }
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 type markStatus struct {
@@ -22,7 +22,7 @@ type markStatus struct {
 	HeldBy    []struct{ Reason, Detail string } `json:"held_by"`
 }
 
-func markOf(t require.TestingT, n *rig.Node, tenant string) markStatus {
+func markOf(t require.TestingT, n *localcluster.Node, tenant string) markStatus {
 	return decode[markStatus](t, call("GET", n.URL+"/api/v1/watermark", "", "X-Scope-OrgID", tenant))
 }
 
@@ -79,7 +79,7 @@ func TestAStoppingNodeDoesNotVouchForSendersThatCannotConnect(t *testing.T) {
 
 func TestAWriteToANodeWithoutTheIntakeRoleHoldsItsTenant(t *testing.T) {
 	t.Parallel()
-	c := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16, Args: func(i int) []string {
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16, Args: func(i int) []string {
 		if i == 2 {
 			return []string{"--roles", "storage,query"}
 		}

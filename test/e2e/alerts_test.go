@@ -18,8 +18,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // gaps are conditions that hold on any gap in the exporter's points, and on nothing else.
@@ -40,7 +40,7 @@ func gapRules() string {
 
 // A site is a stock Prometheus that writes through HAProxy into three nodes, which page through Alertmanager.
 type site struct {
-	*rig.Cluster
+	*localcluster.Cluster
 	t        *testing.T
 	url      string
 	exporter *exporter
@@ -53,7 +53,7 @@ func startSite(t *testing.T, groupInterval time.Duration) *site {
 	if *crowdSeries > 0 {
 		s.Cluster, s.crowd = startCrowdedCluster(t, s.pager.url)
 	} else {
-		s.Cluster = rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16, Alertmanagers: []string{s.pager.url}})
+		s.Cluster = clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16, Alertmanagers: []string{s.pager.url}})
 	}
 	s.url = startHAProxy(t, s.Cluster)
 	startPrometheus(t, "hosts", s.exporter, s.url)
@@ -115,7 +115,7 @@ func (s *site) catchUp(names ...string) {
 	}
 }
 
-func (s *site) leaderOf(partition int) (leader *rig.Node) {
+func (s *site) leaderOf(partition int) (leader *localcluster.Node) {
 	await(s.t, "a leader", func() bool {
 		var partitions []struct {
 			ID     int
@@ -123,7 +123,7 @@ func (s *site) leaderOf(partition int) (leader *rig.Node) {
 		}
 		s.get("/admin/partitions", &partitions)
 		for _, p := range partitions {
-			if i := slices.IndexFunc(s.Nodes, func(n *rig.Node) bool { return n.ID() == p.Leader }); p.ID == partition && i >= 0 {
+			if i := slices.IndexFunc(s.Nodes, func(n *localcluster.Node) bool { return n.ID() == p.Leader }); p.ID == partition && i >= 0 {
 				leader = s.Nodes[i]
 			}
 		}
@@ -174,7 +174,7 @@ func (s *site) startControl() (stop func() []string) {
 func TestFromPrometheusToAPage(t *testing.T) {
 	t.Parallel()
 	pager, exporter := startPager(t, time.Second), startExporter(t)
-	c := rigtest.Start(t, rig.Config{Nodes: 3, Alertmanagers: []string{pager.url}})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Alertmanagers: []string{pager.url}})
 	startPrometheus(t, "steady", exporter, c.Nodes[0].URL)
 	stopSender := startPrometheus(t, "doomed", exporter, c.Nodes[0].URL)
 

@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
-	"github.com/harborlight/tidemark/internal/lab/verify"
-	"github.com/harborlight/tidemark/internal/lab/verify/fault"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/lab/verify"
+	"github.com/harborlight/tidemark/lab/verify/fault"
 )
 
 var crowdSeries = flag.Int("crowd", 0, "share each site's cluster with the 1,000 tenants and 15,000 rules of a fault test, sending so many series")
@@ -30,10 +30,10 @@ type crowd struct {
 }
 
 // startCrowdedCluster returns once the crowd's rules are running. Its verdict comes when the test ends.
-func startCrowdedCluster(t *testing.T, alertmanager string) (*rig.Cluster, *crowd) {
+func startCrowdedCluster(t *testing.T, alertmanager string) (*localcluster.Cluster, *crowd) {
 	const warmup = 150 * time.Second
-	c := &crowd{t, rig.FreeAddress()}
-	cluster := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 512, Alertmanagers: []string{alertmanager, "http://" + c.address}})
+	c := &crowd{t, localcluster.FreeAddress()}
+	cluster := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 512, Alertmanagers: []string{alertmanager, "http://" + c.address}})
 	cfg := verify.Config{
 		Seed: rand.Uint64N(1e6), Faults: []fault.Kind{}, Duration: 3 * time.Minute, Speed: 1, Load: verify.StandIn(1).Thinned(*crowdSeries),
 		URLs: cluster.URLs(), Listen: c.address, Dir: must(os.MkdirTemp("", "tidemark-crowd-")),

@@ -22,7 +22,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
+	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 // patience bounds every wait for something that must happen. It is no measure of speed.
@@ -64,7 +64,8 @@ func launch(t *testing.T, config, readyURL string, argv ...string) (stop func())
 		_ = log.Close()
 	})
 	t.Cleanup(func() {
-		if stop(); t.Failed() {
+		stop()
+		if t.Failed() {
 			text, _ := os.ReadFile(log.Name())
 			t.Logf("the log of %s ends with:\n%s", argv[0], text[max(0, len(text)-2000):])
 		}
@@ -112,7 +113,7 @@ func startExporter(t *testing.T) *exporter {
 
 // startPrometheus scrapes every second, and remote-writes with every setting at its default.
 func startPrometheus(t *testing.T, job string, e *exporter, to string) (stop func()) {
-	address := rig.FreeAddress()
+	address := localcluster.FreeAddress()
 	config := fmt.Sprintf(`
 global: {scrape_interval: 1s}
 scrape_configs: [{job_name: %s, static_configs: [{targets: [%q]}]}]
@@ -122,8 +123,8 @@ remote_write: [{url: "%s/api/v1/write"}]
 		"--web.listen-address", address, "--storage.tsdb.path", t.TempDir(), "--config.file")
 }
 
-func startHAProxy(t *testing.T, c *rig.Cluster) (url string) {
-	address := rig.FreeAddress()
+func startHAProxy(t *testing.T, c *localcluster.Cluster) (url string) {
+	address := localcluster.FreeAddress()
 	config := `
 global
   maxconn 256
@@ -162,7 +163,7 @@ type page struct {
 
 // startPager puts all of a tenant's alerts into one group, which is looked at only every so often.
 func startPager(t *testing.T, groupInterval time.Duration) *pager {
-	p := &pager{url: "http://" + rig.FreeAddress()}
+	p := &pager{url: "http://" + localcluster.FreeAddress()}
 	person := httptest.NewServer(p)
 	t.Cleanup(person.Close)
 	config := fmt.Sprintf(`

@@ -21,8 +21,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // A reader is Prometheus's own API client, acting for a tenant.
@@ -102,13 +102,15 @@ func writeFleet(t *testing.T, node string) (at time.Time) {
 
 func TestPrometheusClientAtEveryEndpointOfADataSource(t *testing.T) {
 	t.Parallel()
-	c := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16})
 	at, ctx := writeFleet(t, c.Nodes[0].URL), t.Context()
 	putRules(t, c.Nodes[0].URL, `{name: g, interval: 1s, rules: [{alert: Busy, expr: "sum(cpu.load) > 1", labels: {team: a}}, {record: all, expr: count(up)}]}`)
 	newReader(t, c.Nodes[1].URL, "").described("up", v1.Metadata{Type: "gauge"})
 
 	for _, address := range []string{c.Nodes[1].URL, c.Nodes[2].URL + "/prometheus"} {
-		r, from, to := newReader(t, address, ""), at.Add(-time.Hour), at.Add(time.Second)
+		r := newReader(t, address, "")
+		from := at.Add(-time.Hour)
+		to := at.Add(time.Second)
 		require.Equal(t, "300", r.value(`sum({"cpu.load"})`))
 		require.Equal(t, "2", r.value("vector(1+1)"))
 
@@ -150,7 +152,7 @@ func TestPrometheusClientAtEveryEndpointOfADataSource(t *testing.T) {
 
 func TestGetAndPostAgreeWithAndWithoutGzip(t *testing.T) {
 	t.Parallel()
-	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
 	at := fmt.Sprint(writeFleet(t, node).Unix())
 	newReader(t, node, "").described("up", v1.Metadata{Type: "gauge"})
 	form := url.Values{"query": {"sort_desc(up)"}, "match[]": {"up"}, "time": {at}, "start": {at}, "end": {at}, "step": {"1"}, "limit": {"290"}}.Encode()
@@ -175,7 +177,7 @@ func TestGetAndPostAgreeWithAndWithoutGzip(t *testing.T) {
 			if compressed {
 				body = must(gzip.NewReader(body))
 			}
-			require.True(t, compressed == (request == post) || !large && !compressed, path)
+			require.True(t, compressed == (request == post) || (!large && !compressed), path)
 			require.NoError(t, json.NewDecoder(body).Decode(&answers[i]))
 		}
 		require.Equal(t, "success", answers[0].Status, path)
@@ -185,7 +187,7 @@ func TestGetAndPostAgreeWithAndWithoutGzip(t *testing.T) {
 
 func TestSlowAndOversizedClientsAreShownOut(t *testing.T) {
 	t.Parallel()
-	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
 	open := func(start string) net.Conn {
 		conn := must(net.Dial("tcp", strings.TrimPrefix(node, "http://")))
 		t.Cleanup(func() { _ = conn.Close() })

@@ -30,8 +30,8 @@ import (
 	"go.opentelemetry.io/otel/sdk/metric/metricdata"
 	"go.opentelemetry.io/otel/sdk/resource"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // startShop exposes a counter with an exemplar, and a histogram of each kind.
@@ -56,7 +56,7 @@ func TestPrometheusWritesWhatItWouldAnswerItself(t *testing.T) {
 	for _, message := range []string{"prometheus.WriteRequest", "io.prometheus.write.v2.Request"} {
 		t.Run(message, func(t *testing.T) {
 			t.Parallel()
-			c, address := rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 16}), rig.FreeAddress()
+			c, address := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16}), localcluster.FreeAddress()
 			stop := launch(t, fmt.Sprintf(`
 global: {scrape_interval: 1s, scrape_native_histograms: true}
 scrape_configs: [{job_name: shop, static_configs: [{targets: [%q]}]}]
@@ -105,7 +105,7 @@ remote_write:
 
 func TestPromtoolPushesAndQueries(t *testing.T) {
 	t.Parallel()
-	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
 	promtool := func(input string, args ...string) string {
 		cmd := exec.Command(program(t, "promtool"), args...)
 		cmd.Stdin = strings.NewReader(input)
@@ -152,7 +152,7 @@ func must[T any](v T, err error) T {
 
 func TestOpenTelemetry(t *testing.T) {
 	t.Parallel()
-	node, ctx := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL, t.Context()
+	node, ctx := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL, t.Context()
 
 	for tenant, compression := range map[string]otlpmetrichttp.Compression{"plain": otlpmetrichttp.NoCompression, "gzip": otlpmetrichttp.GzipCompression} {
 		m, r := newMeter(t, node, tenant, exemplar.AlwaysOffFilter, otlpmetrichttp.WithCompression(compression)), newReader(t, node, tenant)
@@ -225,7 +225,7 @@ func TestOpenTelemetry(t *testing.T) {
 func TestTheInfluxDBClient(t *testing.T) {
 	t.Parallel()
 	const token = "a-token-for-the-administrator"
-	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16, Args: func(int) []string { return []string{"--admin-token", token} }}).Nodes[0].URL
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16, Args: func(int) []string { return []string{"--admin-token", token} }}).Nodes[0].URL
 	r, ctx := newReader(t, strings.Replace(node, "//", "//admin:"+token+"@", 1), ""), t.Context()
 	at := time.Now().Add(-time.Minute).Truncate(time.Second)
 

@@ -19,9 +19,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/agents"
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/lab/agents"
 )
 
 const hostile = `"><img src=http://elsewhere.invalid/ onerror=alert(1)><script>alert(1)</script>`
@@ -60,7 +60,7 @@ func writeLoad(t *testing.T, node string) {
 
 func TestThePagesShowATenantAndKeepItsLabelsHarmless(t *testing.T) {
 	t.Parallel()
-	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
 	b := startBrowser(t, node)
 	b.open("/")
 	b.sees(".empty", "has sent nothing")
@@ -121,7 +121,7 @@ func TestThePagesShowATenantAndKeepItsLabelsHarmless(t *testing.T) {
 
 func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 	t.Parallel()
-	s := &site{t: t, Cluster: rigtest.Start(t, rig.Config{Nodes: 3, Partitions: 32})}
+	s := &site{t: t, Cluster: clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 32})}
 	s.url = s.Nodes[0].URL
 	writeLoad(t, s.url)
 	putRules(t, s.url, shownRules)
@@ -166,7 +166,7 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 func TestThePagesAskForAToken(t *testing.T) {
 	t.Parallel()
 	const admin = "a-token-for-the-administrator"
-	node := rigtest.Start(t, rig.Config{Nodes: 1, Partitions: 16, Args: func(int) []string { return []string{"--admin-token", admin} }}).Nodes[0].URL
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16, Args: func(int) []string { return []string{"--admin-token", admin} }}).Nodes[0].URL
 	asAdmin := strings.Replace(node, "//", "//admin:"+admin+"@", 1)
 	writeLoad(t, asAdmin)
 	var issued struct{ Token string }

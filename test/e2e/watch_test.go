@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/rig"
-	"github.com/harborlight/tidemark/internal/lab/rig/rigtest"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 func TestTheReadyMadeAlertsFollowAnOutage(t *testing.T) {
@@ -23,7 +23,7 @@ func TestTheReadyMadeAlertsFollowAnOutage(t *testing.T) {
 	require.NoError(t, err, "%s", out)
 
 	// The catalog is on all five, so it outlasts two nodes, and some partitions do not.
-	c, address := rigtest.Start(t, rig.Config{Nodes: 5, Partitions: 64}), rig.FreeAddress()
+	c, address := clustertest.Start(t, localcluster.Config{Nodes: 5, Partitions: 64}), localcluster.FreeAddress()
 	launch(t, fmt.Sprintf(`
 global: {scrape_interval: 1s, evaluation_interval: 1s}
 rule_files: [%q]

@@ -1,6 +1,6 @@
 //go:build faults
 
-// Package faults runs a fixed set of seeds and scenarios of "tidemark verify"
+// Package faults runs a fixed set of seeds and scenarios of "tidemark-lab verify"
 // against real processes, as many at a time as there are cores:
 //
 //	go test -tags faults -timeout 60m ./test/faults
@@ -19,9 +19,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/verify"
-	"github.com/harborlight/tidemark/internal/lab/verify/check"
-	"github.com/harborlight/tidemark/internal/lab/verify/fault"
+	"github.com/harborlight/tidemark/lab/verify"
+	"github.com/harborlight/tidemark/lab/verify/check"
+	"github.com/harborlight/tidemark/lab/verify/fault"
 )
 
 // Between them the mixes have every kind of fault that no scenario has.
@@ -47,7 +47,9 @@ func TestPromises(t *testing.T) {
 	for _, cfg := range mixes() {
 		t.Run(fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
 			t.Parallel()
-			cfg.Binary, cfg.Duration, cfg.Speed = binary, 2*time.Minute, 5
+			cfg.Binary = binary
+			cfg.Duration = 2 * time.Minute
+			cfg.Speed = 5
 			report := run(t, cfg)
 			for _, kind := range cfg.Faults {
 				require.Positive(t, report.Faults[string(kind)], "the run never got to %s", kind)

@@ -40,7 +40,8 @@ func Run(t *testing.T, rarePaths []string, play func(*testing.T, *World)) {
 func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testing.T, *World)) {
 	if *seed != 0 {
 		w := newWorld(*seed, func(line string) { fmt.Println(line) })
-		if play(t, w); w.err != nil {
+		play(t, w)
+		if w.err != nil {
 			t.Fatal(w.err)
 		}
 		return
@@ -52,9 +53,11 @@ func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testin
 		workers.Go(func() {
 			for i, ok := all.next(); ok; i, ok = all.next() {
 				w := newWorld(*first+i, nil)
-				if play(t, w); w.err == nil && i < *replay {
+				play(t, w)
+				if w.err == nil && i < *replay {
 					again := newWorld(*first+i, nil)
-					if play(t, again); again.digest != w.digest || !maps.Equal(again.Reached, w.Reached) {
+					play(t, again)
+					if again.digest != w.digest || !maps.Equal(again.Reached, w.Reached) {
 						w.err = fmt.Errorf("replay: the trace is %x at first, and then %x", w.digest, again.digest)
 					}
 				}

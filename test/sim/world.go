@@ -50,7 +50,7 @@ type agenda []event
 func (a agenda) Len() int      { return len(a) }
 func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
 func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].seq < a[j].seq
+	return a[i].at < a[j].at || (a[i].at == a[j].at && a[i].seq < a[j].seq)
 }
 func (a *agenda) Push(e any) { *a = append(*a, e.(event)) }
 func (a *agenda) Pop() any {
@@ -76,14 +76,16 @@ func (w *World) Every(mean time.Duration, run func()) {
 // Pass lets time pass, and runs the events that fall in it.
 func (w *World) Pass(d time.Duration) {
 	for end := w.Now + d; ; {
-		next, due := end, len(w.agenda) > 0 && w.agenda[0].at <= end
+		next := end
+		due := len(w.agenda) > 0 && w.agenda[0].at <= end
 		if due {
 			next = w.agenda[0].at
 		}
 		if w.Sleep != nil && !w.Sleep(next) {
 			continue
 		}
-		if w.Now = next; !due {
+		w.Now = next
+		if !due {
 			return
 		}
 		heap.Pop(&w.agenda).(event).run()

@@ -23,8 +23,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/unread"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -46,8 +46,8 @@ type Catalog interface {
 	Apply(ctx context.Context, change catalog.Change) error
 }
 
-// Guard checks requests.
-type Guard struct {
+// Authorizer checks requests.
+type Authorizer struct {
 	// MayHaveForgotten, if set, reports whether the node may have lost the record of a token with this ID.
 	// A write with such a token is told to try again. It holds no watermark, since anyone can make one up.
 	MayHaveForgotten func(id string) bool
@@ -60,9 +60,9 @@ type Guard struct {
 	clock     clock.Clock
 }
 
-// NewGuard returns a Guard that requires credentials, unless adminToken is empty.
-func NewGuard(adminToken string, c Catalog, clk clock.Clock) *Guard {
-	g := &Guard{catalog: c, clock: clk}
+// NewAuthorizer returns a Authorizer that requires credentials, unless adminToken is empty.
+func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
+	g := &Authorizer{catalog: c, clock: clk}
 	if adminToken != "" {
 		g.adminHash = hash(adminToken)
 	}
@@ -80,7 +80,7 @@ func deny(status int, format string, args ...any) *Denial {
 }
 
 // Admit returns the tenant that a request acts for, or a Denial.
-func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
+func (g *Authorizer) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 	if need == rest.Write && g.mayBeForgotten(credential(r)) {
 		return "", deny(http.StatusServiceUnavailable, "this node has no record of the token; "+
 			"either the token is another cluster's, or the node has lost data and its cluster has yet to reach it")
@@ -112,7 +112,7 @@ func (g *Guard) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 }
 
 // reportRetry reports a write that will be sent again, unless its token is made up.
-func (g *Guard) reportRetry(r *http.Request, named, why string) {
+func (g *Authorizer) reportRetry(r *http.Request, named, why string) {
 	owner, signed := g.verify(credential(r))
 	id := cmp.Or(owner, named, tenant.Default)
 	if signed && g.TurnedAway != nil && tenant.CheckID(id) == nil {
@@ -120,7 +120,7 @@ func (g *Guard) reportRetry(r *http.Request, named, why string) {
 	}
 }
 
-func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
+func (g *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	administrator := catalog.Token{Scopes: []string{string(rest.Admin)}}
 	if g.adminHash == nil {
 		return administrator, nil
@@ -138,7 +138,7 @@ func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
 	token, known := g.catalog.Token(id)
 	if !known && strings.HasPrefix(offered, prefix) {
 		if _, signed := g.verify(offered); !signed {
-			inbox.Seen(r.Context())
+			unread.Seen(r.Context())
 		}
 		// A client that hangs up must not make the catalog look unreachable.
 		if err := g.sync(context.WithoutCancel(r.Context())); err != nil {
@@ -152,7 +152,7 @@ func (g *Guard) identify(r *http.Request) (catalog.Token, *Denial) {
 	return token, nil
 }
 
-func (g *Guard) sync(ctx context.Context) error {
+func (g *Authorizer) sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, syncWithin)
 	defer cancel()
 	return g.catalog.Sync(ctx)

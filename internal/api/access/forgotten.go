@@ -9,7 +9,7 @@ import (
 const secretLength = 26
 
 // mayBeForgotten reports whether a token has the form of an issued one, and the node cannot be sure that it never was.
-func (g *Guard) mayBeForgotten(offered string) bool {
+func (g *Authorizer) mayBeForgotten(offered string) bool {
 	if g.adminHash == nil || g.MayHaveForgotten == nil {
 		return false
 	}

@@ -32,7 +32,7 @@ type Issued struct {
 }
 
 // Routes returns the endpoints under /admin/tokens.
-func (g *Guard) Routes() []rest.Route {
+func (g *Authorizer) Routes() []rest.Route {
 	return []rest.Route{
 		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: g.list},
 		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: g.issue},
@@ -40,7 +40,7 @@ func (g *Guard) Routes() []rest.Route {
 	}
 }
 
-func (g *Guard) list(w http.ResponseWriter, r *http.Request, _ string) {
+func (g *Authorizer) list(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = g.sync(r.Context()) // This node's copy will do.
 	tokens := []catalog.Token{}
 	for _, t := range g.catalog.Tokens() {
@@ -50,7 +50,7 @@ func (g *Guard) list(w http.ResponseWriter, r *http.Request, _ string) {
 	rest.JSON(w, http.StatusOK, tokens)
 }
 
-func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
+func (g *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	var grant Grant
 	if err := rest.ReadJSON(w, r, &grant); err != nil {
 		rest.Fail(w, http.StatusBadRequest,
@@ -77,7 +77,7 @@ func (g *Guard) issue(w http.ResponseWriter, r *http.Request, _ string) {
 
 // sign appends a signature that every node of the cluster can check by itself. The cluster's
 // random ID is part of the key, so that a token is no means to test guesses of the administrator's.
-func (g *Guard) sign(text string) string {
+func (g *Authorizer) sign(text string) string {
 	const signatureBytes = 8
 	mac := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(slices.Clip(g.adminHash), g.catalog.Cluster().ID))
 	mac.Write([]byte(text))
@@ -85,7 +85,7 @@ func (g *Guard) sign(text string) string {
 }
 
 // verify reports whether this cluster once issued a token, and to which tenant. It may since have been revoked.
-func (g *Guard) verify(token string) (owner string, signed bool) {
+func (g *Authorizer) verify(token string) (owner string, signed bool) {
 	text := token[:max(0, strings.LastIndexByte(token, '_'))]
 	parts := strings.SplitN(strings.TrimPrefix(text, prefix), "_", 3)
 	if len(parts) < 3 || !hmac.Equal([]byte(g.sign(text)), []byte(token)) {
@@ -112,7 +112,7 @@ func (g Grant) check() error {
 	return tenant.CheckID(g.Tenant)
 }
 
-func (g *Guard) revoke(w http.ResponseWriter, r *http.Request, _ string) {
+func (g *Authorizer) revoke(w http.ResponseWriter, r *http.Request, _ string) {
 	id := r.PathValue("id")
 	err := g.sync(r.Context())
 	if _, known := g.catalog.Token(id); err == nil && !known {

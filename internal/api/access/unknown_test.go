@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/unread"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
@@ -25,7 +25,7 @@ func (unreachableCatalog) Sync(context.Context) error         { return context.D
 
 func (unreachableCatalog) Cluster() catalog.Cluster { return catalog.Cluster{ID: 7} }
 
-func status(ctx context.Context, g *Guard, token string, need rest.Scope) int {
+func status(ctx context.Context, g *Authorizer, token string, need rest.Scope) int {
 	r := httptest.NewRequestWithContext(ctx, "POST", "/", nil)
 	r.Header.Set("Authorization", "Bearer "+token)
 	_, denial := g.Admit(r, need)
@@ -34,7 +34,7 @@ func status(ctx context.Context, g *Guard, token string, need rest.Scope) int {
 
 func TestOnlyAWriteWithAnIssuedTokenIsReportedAsTurnedAway(t *testing.T) {
 	var held []string
-	g := NewGuard("secret", unreachableCatalog{}, clock.System())
+	g := NewAuthorizer("secret", unreachableCatalog{}, clock.System())
 	g.TurnedAway = func(tenant, _, _ string) { held = append(held, tenant) }
 	issued := g.sign("tm_id_secret_team_a")
 	require.Equal(t, http.StatusUnauthorized, status(t.Context(), g, "a guess", rest.Write))
@@ -52,7 +52,7 @@ type currentCatalog struct{ unreachableCatalog }
 func (currentCatalog) Sync(ctx context.Context) error { return ctx.Err() }
 
 func TestARevokedTokenHoldsNothingByHangingUp(t *testing.T) {
-	g := NewGuard("secret", currentCatalog{}, clock.System())
+	g := NewAuthorizer("secret", currentCatalog{}, clock.System())
 	gone, hangUp := context.WithCancel(t.Context())
 	hangUp()
 	require.Equal(t, http.StatusUnauthorized, status(gone, g, g.sign("tm_id_secret_team"), rest.Write))
@@ -72,11 +72,11 @@ func (c slowCatalog) Sync(context.Context) error {
 
 func TestHeartbeatsWaitForAWriteWhoseTokenIsLookedUpUnlessItIsMadeUp(t *testing.T) {
 	slow := slowCatalog{syncing: make(chan struct{})}
-	g := NewGuard("secret", slow, clock.System())
-	in, err := inbox.Listen("127.0.0.1:0", inbox.LimitsFor(1<<30, func() int64 { return 1 << 30 }, func() int { return 0 }))
+	g := NewAuthorizer("secret", slow, clock.System())
+	in, err := unread.Listen("127.0.0.1:0", unread.LimitsFor(1<<30, func() int64 { return 1 << 30 }, func() int { return 0 }))
 	require.NoError(t, err)
 	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { g.Admit(r, rest.Write) })}
-	inbox.Equip(server)
+	unread.Equip(server)
 	go server.Serve(in)
 	defer server.Close()
 

@@ -13,9 +13,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/cluster/survey"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // refreshWithin is how long a read waits for the catalog's latest changes before it does without.
@@ -23,11 +23,11 @@ const refreshWithin = 500 * time.Millisecond
 
 type server struct {
 	catalog *catalog.Catalog
-	network *peer.Network
+	network *rpc.Network
 }
 
 // Routes returns the endpoints under /admin/nodes, /admin/partitions and /admin/tenants.
-func Routes(c *catalog.Catalog, network *peer.Network) []rest.Route {
+func Routes(c *catalog.Catalog, network *rpc.Network) []rest.Route {
 	s := server{c, network}
 	return []rest.Route{
 		{Pattern: "GET /admin/nodes", Scope: rest.Admin, Serve: s.nodes},
@@ -44,8 +44,8 @@ func Routes(c *catalog.Catalog, network *peer.Network) []rest.Route {
 
 // Node is an entry of GET /admin/nodes.
 type Node struct {
-	ID  peer.ID `json:"id"`
-	URL string  `json:"url"`
+	ID  rpc.NodeID `json:"id"`
+	URL string     `json:"url"`
 	// State is up, unready, syncing, down, dead, draining, drained or leaving.
 	State   string         `json:"state"`
 	Peer    string         `json:"peer"`
@@ -69,13 +69,13 @@ type Node struct {
 
 // Partition is an entry of GET /admin/partitions.
 type Partition struct {
-	ID       int       `json:"id"`
-	Leader   peer.ID   `json:"leader"`
-	Replicas []peer.ID `json:"replicas"`
+	ID       int          `json:"id"`
+	Leader   rpc.NodeID   `json:"leader"`
+	Replicas []rpc.NodeID `json:"replicas"`
 	// Watermark is in Unix seconds, and 0 if no replica answered.
-	Watermark float64   `json:"watermark"`
-	MovingTo  []peer.ID `json:"moving_to,omitempty"`
-	Bytes     int64     `json:"bytes"`
+	Watermark float64      `json:"watermark"`
+	MovingTo  []rpc.NodeID `json:"moving_to,omitempty"`
+	Bytes     int64        `json:"bytes"`
 }
 
 func (s server) refresh(ctx context.Context) error {
@@ -84,17 +84,17 @@ func (s server) refresh(ctx context.Context) error {
 	return s.catalog.Sync(ctx)
 }
 
-func (s server) survey(ctx context.Context, q survey.Question) survey.Survey {
-	return survey.Take(ctx, s.network, s.catalog.Members(), q)
+func (s server) survey(ctx context.Context, q statuspoll.Request) statuspoll.Result {
+	return statuspoll.Take(ctx, s.network, s.catalog.Members(), q)
 }
 
 // voters returns the members that hold a voting replica, going by the catalog if no replica answered.
-func (s server) voters(want catalog.Placement, is survey.Group) []peer.ID {
+func (s server) voters(want catalog.Placement, is statuspoll.Group) []rpc.NodeID {
 	voters := is.Voters
 	if len(voters) == 0 {
 		voters = want.Voters
 	}
-	return slices.DeleteFunc(slices.Clone(voters), func(id peer.ID) bool {
+	return slices.DeleteFunc(slices.Clone(voters), func(id rpc.NodeID) bool {
 		m, _ := s.catalog.Member(id)
 		return m.State.Gone()
 	})
@@ -102,8 +102,9 @@ func (s server) voters(want catalog.Placement, is survey.Group) []peer.ID {
 
 func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = s.refresh(r.Context())
-	members, reports := s.catalog.Members(), s.survey(r.Context(), survey.Question{})
-	nodes, byID := make([]Node, len(members)), map[peer.ID]*Node{}
+	members := s.catalog.Members()
+	reports := s.survey(r.Context(), statuspoll.Request{})
+	nodes, byID := make([]Node, len(members)), map[rpc.NodeID]*Node{}
 	for i, m := range members {
 		report := reports[m.ID]
 		nodes[i] = Node{
@@ -134,9 +135,11 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 	rest.JSON(w, http.StatusOK, nodes)
 }
 
-func (n *Node) count(g replog.Group, want catalog.Placement, voters []peer.ID, leader peer.ID) {
-	votes, wanted := slices.Contains(voters, n.ID), slices.Contains(want.Voters, n.ID)
-	n.holds, n.needed = true, n.needed || wanted && !votes && len(voters) < len(want.Voters)
+func (n *Node) count(g multiraft.Group, want catalog.Placement, voters []rpc.NodeID, leader rpc.NodeID) {
+	votes := slices.Contains(voters, n.ID)
+	wanted := slices.Contains(want.Voters, n.ID)
+	n.holds = true
+	n.needed = n.needed || (wanted && !votes && len(voters) < len(want.Voters))
 	add := func(counter *int, yes bool) {
 		if yes && g != catalog.Group {
 			*counter++
@@ -165,10 +168,12 @@ func (n *Node) state(s catalog.State, answered, ready bool) string {
 }
 
 func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
-	groups, placements := s.survey(r.Context(), survey.Question{}).Groups(), s.catalog.Placements()
+	groups := s.survey(r.Context(), statuspoll.Request{}).Groups()
+	placements := s.catalog.Placements()
 	partitions := make([]Partition, s.catalog.Cluster().Partitions)
 	for i := range partitions {
-		want, is := placements[replog.Group(i)], groups[replog.Group(i)]
+		want := placements[multiraft.Group(i)]
+		is := groups[multiraft.Group(i)]
 		partitions[i] = Partition{
 			ID: i, Leader: is.Leader, Replicas: s.voters(want, is), Watermark: float64(is.Watermark) / 1000,
 			Bytes: is.Bytes,
@@ -183,7 +188,7 @@ func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
 func (s server) setState(to catalog.State) func(http.ResponseWriter, *http.Request, string) {
 	return func(w http.ResponseWriter, r *http.Request, _ string) {
 		_ = s.refresh(r.Context())
-		id, _ := peer.ParseID(r.PathValue("id"))
+		id, _ := rpc.ParseID(r.PathValue("id"))
 		m, ok := s.catalog.Member(id)
 		if !ok || m.State.Gone() {
 			rest.Fail(w, http.StatusNotFound, "there is no node %q; GET /admin/nodes lists them", r.PathValue("id"))

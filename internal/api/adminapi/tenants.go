@@ -9,9 +9,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/cluster/survey"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -23,14 +23,14 @@ type Tenant struct {
 	ID string `json:"id"`
 	tenant.Settings
 	// Overridden names the settings that are the tenant's own.
-	Overridden   []string           `json:"overridden"`
-	PartitionIDs []series.Partition `json:"partition_ids"`
-	Usage        Usage              `json:"usage"`
+	Overridden   []string          `json:"overridden"`
+	PartitionIDs []model.Partition `json:"partition_ids"`
+	Usage        Usage             `json:"usage"`
 }
 
 // Usage is what a tenant has now, not counting replicas.
 type Usage struct {
-	survey.Usage
+	statuspoll.Usage
 	Rules int `json:"rules"`
 	// RuleBytes is what max_rule_bytes limits.
 	RuleBytes int `json:"rule_bytes"`
@@ -38,11 +38,11 @@ type Usage struct {
 	Complete bool `json:"complete"`
 }
 
-func (s server) view(t *tenant.Tenant, groups survey.Groups) Tenant {
+func (s server) view(t *tenant.Tenant, groups statuspoll.Groups) Tenant {
 	v := Tenant{ID: t.ID, Settings: t.Settings}
 	v.Usage.Usage, v.Usage.Complete = groups.Usage(t)
 	v.Overridden = append([]string{}, slices.Sorted(maps.Keys(s.catalog.Overrides(t.ID)))...)
-	v.PartitionIDs = append([]series.Partition{}, t.Layout.Partitions()...)
+	v.PartitionIDs = append([]model.Partition{}, t.Layout.Partitions()...)
 	for _, g := range s.catalog.RuleGroups(t.ID) {
 		v.Usage.Rules += g.Rules
 		v.Usage.RuleBytes += g.Bytes
@@ -52,7 +52,7 @@ func (s server) view(t *tenant.Tenant, groups survey.Groups) Tenant {
 
 func (s server) tenants(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = s.refresh(r.Context())
-	groups := s.survey(r.Context(), survey.Question{AllTenants: true}).Groups()
+	groups := s.survey(r.Context(), statuspoll.Request{AllTenants: true}).Groups()
 	views := []Tenant{}
 	for _, t := range s.catalog.Tenants() {
 		views = append(views, s.view(t, groups))
@@ -91,13 +91,13 @@ func (s server) describe(w http.ResponseWriter, r *http.Request, id string) (Ten
 
 // surveyed is view, after asking only the nodes that hold the tenant.
 func (s server) surveyed(ctx context.Context, t *tenant.Tenant) Tenant {
-	holders := map[peer.ID]catalog.Member{}
+	holders := map[rpc.NodeID]catalog.Member{}
 	for _, p := range t.Layout.Partitions() {
 		for _, id := range s.catalog.Replicas(p) {
 			holders[id], _ = s.catalog.Member(id)
 		}
 	}
-	return s.view(t, survey.Take(ctx, s.network, slices.Collect(maps.Values(holders)), survey.Question{Tenant: t.ID}).Groups())
+	return s.view(t, statuspoll.Take(ctx, s.network, slices.Collect(maps.Values(holders)), statuspoll.Request{Tenant: t.ID}).Groups())
 }
 
 func (s server) lookUp(id string) (*tenant.Tenant, bool) {
@@ -129,7 +129,7 @@ func (s server) awaitWidth(ctx context.Context, id string) *tenant.Tenant {
 	for {
 		changed := s.catalog.Changed()
 		t, _ := s.lookUp(id)
-		if id == tenant.Template || t.Layout.Width() == t.Settings.Partitions {
+		if id == tenant.Template || t.Layout.ShardSize() == t.Settings.Partitions {
 			return t
 		}
 		select {

@@ -12,8 +12,8 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 // Routes returns the endpoints under /admin/backup.
-func Routes(c *catalog.Catalog, host *replog.Host) []rest.Route {
+func Routes(c *catalog.Catalog, host *multiraft.Host) []rest.Route {
 	s := server{c, host}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
@@ -33,7 +33,7 @@ func Routes(c *catalog.Catalog, host *replog.Host) []rest.Route {
 
 type server struct {
 	catalog *catalog.Catalog
-	host    *replog.Host
+	host    *multiraft.Host
 }
 
 func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
@@ -50,18 +50,18 @@ func (s server) partition(w http.ResponseWriter, r *http.Request, _ string) {
 	p, err := strconv.Atoi(r.PathValue("id"))
 	if err != nil || p < 0 || p >= s.catalog.Cluster().Partitions {
 		rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
-	} else if err := export(w, r, s.host, replog.Group(p)); err != nil {
+	} else if err := export(w, r, s.host, multiraft.Group(p)); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
 	}
 }
 
-func export(w http.ResponseWriter, r *http.Request, host *replog.Host, g replog.Group) error {
+func export(w http.ResponseWriter, r *http.Request, host *multiraft.Host, g multiraft.Group) error {
 	ctx, cancel := context.WithTimeout(r.Context(), barrierWithin)
 	defer cancel()
 	if _, err := host.Barrier(ctx, g); err != nil {
 		return err
 	}
-	return host.Export(r.Context(), g, func(cp replog.Checkpoint, dir disk.FS) error {
+	return host.Export(r.Context(), g, func(cp multiraft.Snapshot, dir vfs.FS) error {
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
 		w.Header().Set("Content-Type", "application/x-tar")
 		if backup.WriteArchive(w, cp, dir) != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
@@ -32,7 +32,7 @@ func write(out *stream, r *response) {
 		e.raw(`,"tidemark":{"complete":` + strconv.FormatBool(c.Complete) + `,"watermark":`)
 		e.time(c.Watermark)
 		e.raw(`,"missing_partitions":`)
-		array(e, c.Missing, func(e *encoder, p series.Partition) { e.buf = strconv.AppendUint(e.buf, uint64(p), 10) })
+		array(e, c.Missing, func(e *encoder, p model.Partition) { e.buf = strconv.AppendUint(e.buf, uint64(p), 10) })
 		e.raw("}")
 		if !c.Complete {
 			r.warnings = append([]string{incomplete(c)}, r.warnings...)
@@ -99,7 +99,8 @@ func (e *encoder) text(s string) {
 func (e *encoder) time(t int64) {
 	ms := uint64(t)
 	if t < 0 {
-		e.buf, ms = append(e.buf, '-'), -ms
+		e.buf = append(e.buf, '-')
+		ms = -ms
 	}
 	e.buf = strconv.AppendUint(e.buf, ms/1000, 10)
 	ms %= 1000
@@ -114,7 +115,7 @@ func (e *encoder) number(v float64) {
 	switch size := math.Abs(v); {
 	case size >= 1 && size < 1<<53 && v == math.Trunc(v):
 		e.buf = strconv.AppendInt(e.buf, int64(v), 10)
-	case size >= 1e21 || size < 1e-6 && size > 0:
+	case size >= 1e21 || (size < 1e-6 && size > 0):
 		e.buf = strconv.AppendFloat(e.buf, v, 'e', -1, 64)
 	default:
 		e.buf = strconv.AppendFloat(e.buf, v, 'f', -1, 64)
@@ -137,7 +138,7 @@ func (e *encoder) labels(ls labels.Labels) {
 	e.raw("}")
 }
 
-func (e *encoder) encodedLabels(l series.Labels) { e.labels(l.Prometheus()) }
+func (e *encoder) encodedLabels(l model.Labels) { e.labels(l.Prometheus()) }
 
 func (e *encoder) value(v parser.Value) {
 	switch v := v.(type) {

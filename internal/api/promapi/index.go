@@ -59,7 +59,8 @@ func listed[T any](list *query.List[T], err error, encode func(*encoder, T)) (*r
 
 func (a api) cardinality(q *request) (*response, error) {
 	const defaultRows = 10
-	rows, o := cmp.Or(q.limit(), defaultRows), q.options()
+	rows := cmp.Or(q.limit(), defaultRows)
+	o := q.options()
 	if q.err != nil {
 		return nil, q.err
 	}

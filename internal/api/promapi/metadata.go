@@ -6,14 +6,14 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/harborlight/tidemark/internal/partition/glossary"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
-// Glossary knows what metrics mean. *glossary.Clerk is one.
-type Glossary interface {
-	Lookup(ctx context.Context, tenant, metric string) glossary.Answer
+// MetadataStore knows what metrics mean. *metadata.Service is one.
+type MetadataStore interface {
+	Lookup(ctx context.Context, tenant, metric string) metadata.Answer
 }
 
 // metadata takes a negative limit for none, as Prometheus does here and nowhere else.
@@ -21,21 +21,23 @@ func (a api) metadata(q *request) (*response, error) {
 	limit := -1
 	if text := q.Form.Get("limit"); text != "" {
 		var err error
-		if limit, err = strconv.Atoi(text); err != nil {
+		limit, err = strconv.Atoi(text)
+		if err != nil {
 			q.fail("limit", "%q is not a whole number", text)
 		}
 	}
 	if q.err != nil {
 		return nil, q.err
 	}
-	found := a.Glossary.Lookup(q.ctx, q.tenant, q.Form.Get("metric"))
+	found := a.Metadata.Lookup(q.ctx, q.tenant, q.Form.Get("metric"))
 	r := &response{coverage: &query.Coverage{
 		Complete: found.Complete, Missing: found.Missing, Watermark: a.Watermark(q.ctx, q.tenant),
 	}}
 	all := found.Descriptions
 	if limit > 0 && len(all) > limit {
-		slices.SortFunc(all, func(a, b series.Description) int { return bytes.Compare(a.Metric, b.Metric) })
-		all, r.warnings = all[:limit], []string{truncated}
+		slices.SortFunc(all, func(a, b model.Metadata) int { return bytes.Compare(a.Metric, b.Metric) })
+		all = all[:limit]
+		r.warnings = []string{truncated}
 	}
 	byMetric := object{}
 	for _, d := range all {

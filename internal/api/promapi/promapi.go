@@ -16,8 +16,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // Engine answers the queries. *query.Engine is one.
@@ -25,7 +25,7 @@ type Engine interface {
 	Parsing(ctx context.Context, tenant string, parse func() error) error
 	Instant(ctx context.Context, tenant, expr string, at time.Time, o query.Options) (*query.Answer, error)
 	Range(ctx context.Context, tenant, expr string, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
-	Series(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[series.Labels], error)
+	Series(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[model.Labels], error)
 	LabelNames(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[string], error)
 	LabelValues(ctx context.Context, tenant, name string, s query.Search, o query.Options) (*query.List[string], error)
 	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Cardinality, error)
@@ -34,7 +34,7 @@ type Engine interface {
 // Config configures the routes.
 type Config struct {
 	Engine   Engine
-	Glossary Glossary
+	Metadata MetadataStore
 	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
 	Watermark func(ctx context.Context, tenant string) int64
 	Clock     clock.Clock

@@ -21,8 +21,8 @@ import (
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -105,7 +105,8 @@ func TestStatsShowEachCall(t *testing.T) {
 	require.Equal(t, "fused", stats.Path)
 	require.Positive(t, stats.Timings["execTotalTime"])
 	for _, c := range stats.Calls {
-		if require.NotEmpty(t, c.Node); c.Why == "first" {
+		require.NotEmpty(t, c.Node)
+		if c.Why == "first" {
 			covered += c.Partitions
 		}
 	}
@@ -191,7 +192,7 @@ func FuzzNumbersAreWrittenInFull(f *testing.F) {
 	s := start(f)
 	f.Fuzz(func(t *testing.T, v float64) {
 		format := byte('f')
-		if size := math.Abs(v); size >= 1e21 || size > 0 && size < 1e-6 {
+		if size := math.Abs(v); size >= 1e21 || (size > 0 && size < 1e-6) {
 			format = 'e'
 		}
 		w := s.call(http.MethodGet, "query", url.Values{"query": {strconv.FormatFloat(v, 'e', -1, 64)}, "time": {"1"}})

@@ -13,7 +13,9 @@ const maxAnnotations = 10
 
 func (a api) query(q *request) (*response, error) {
 	q.require("query")
-	at, limit, o := q.millis("time", a.Clock.Now().UnixMilli()), q.limit(), q.options()
+	at := q.millis("time", a.Clock.Now().UnixMilli())
+	limit := q.limit()
+	o := q.options()
 	if q.err != nil {
 		return nil, q.err
 	}
@@ -26,8 +28,11 @@ func (a api) query(q *request) (*response, error) {
 
 func (a api) queryRange(q *request) (*response, error) {
 	q.require("query", "start", "end", "step")
-	start, end, step := q.millis("start", 0), q.millis("end", 0), q.duration("step")
-	limit, o := q.limit(), q.options()
+	start := q.millis("start", 0)
+	end := q.millis("end", 0)
+	step := q.duration("step")
+	limit := q.limit()
+	o := q.options()
 	if q.err != nil {
 		return nil, q.err
 	}

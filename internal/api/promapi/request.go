@@ -41,7 +41,8 @@ func newRequest(ctx context.Context, w http.ResponseWriter, r *http.Request, ten
 	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
 	err := r.ParseForm()
 	if err == nil {
-		if err = r.ParseMultipartForm(maxForm); errors.Is(err, http.ErrNotMultipart) {
+		err = r.ParseMultipartForm(maxForm)
+		if errors.Is(err, http.ErrNotMultipart) {
 			err = nil
 		}
 	}

@@ -75,12 +75,14 @@ func (s *stream) send(e *encoder) {
 			s.w.Header().Set("Content-Encoding", "gzip")
 			s.write([]byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}) // deflate, and nothing else known
 		}
-		s.checksum, s.size = crc32.Update(s.checksum, crc32.IEEETable, e.buf), s.size+uint32(len(e.buf))
+		s.checksum = crc32.Update(s.checksum, crc32.IEEETable, e.buf)
+		s.size = s.size + uint32(len(e.buf))
 		s.write(e.packed)
 	} else {
 		s.write(e.buf)
 	}
-	s.started, e.buf = true, e.buf[:0]
+	s.started = true
+	e.buf = e.buf[:0]
 }
 
 // finish sends the last piece.
@@ -111,10 +113,11 @@ func (e *encoder) matrix(m promql.Matrix) {
 	e.raw("[")
 	e.flush()
 	var ahead []chan *encoder
-	for len(ahead) > 0 || len(m) > 0 && s.err == nil {
+	for len(ahead) > 0 || (len(m) > 0 && s.err == nil) {
 		if len(ahead) < piecesAhead && len(m) > 0 && s.err == nil {
 			n := firstPiece(m)
-			ahead, m = append(ahead, s.start(m[:n], n < len(m))), m[n:]
+			ahead = append(ahead, s.start(m[:n], n < len(m)))
+			m = m[n:]
 			continue
 		}
 		piece, ok := <-ahead[0]

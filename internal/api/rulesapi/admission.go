@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/harborlight/tidemark/internal/alert/rule"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 const (
@@ -47,7 +47,7 @@ type queue struct {
 
 func newAdmission(memory int64) *admission {
 	return &admission{
-		bodies:  semaphore.NewWeighted(max(memory/32, 2*requestsPerTenant*rule.MaxBytes)),
+		bodies:  semaphore.NewWeighted(max(memory/32, 2*requestsPerTenant*rules.MaxBytes)),
 		parsers: semaphore.NewWeighted(max(1, min(int64(runtime.GOMAXPROCS(0)/4), memory/memoryPerParse))),
 		queues:  map[queueKey]*queue{},
 	}
@@ -71,8 +71,8 @@ func (a *admission) limit(serve handler) handler {
 		defer q.serving.Release(1)
 		if !key.reading {
 			size := r.ContentLength
-			if size < 0 || size > rule.MaxBytes {
-				size = rule.MaxBytes
+			if size < 0 || size > rules.MaxBytes {
+				size = rules.MaxBytes
 			}
 			if a.bodies.Acquire(ctx, size) != nil {
 				rest.Fail(w, http.StatusServiceUnavailable, "this node has too many rule groups to check; try again")

@@ -20,12 +20,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/harborlight/tidemark/internal/alert"
-	"github.com/harborlight/tidemark/internal/alert/rule"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 // A fake is one tenant's catalog. The first rule of each group fires and the
@@ -55,18 +55,21 @@ func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string) error
 	return f.err
 }
 
-func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses []alert.GroupStatus) {
+func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses []ruler.GroupStatus) {
 	for _, source := range groups {
-		status := alert.GroupStatus{Source: source, Wait: &alert.Wait{Reason: alert.WaitLog, Detail: "no majority"}}
+		status := ruler.GroupStatus{Source: source, Wait: &ruler.Wait{Reason: ruler.WaitLog, Detail: "no majority"}}
 		if source.Namespace != "lost" {
-			g, _ := rule.Parse(source.YAML)
-			status.Known, status.Last, status.Next, status.Behind = true, 60_000, 90_000, 45*time.Second
-			status.Rules = map[rulestate.RuleKey]alert.RuleStatus{}
+			g, _ := rules.Parse(source.YAML)
+			status.Known = true
+			status.Last = 60_000
+			status.Next = 90_000
+			status.Behind = 45 * time.Second
+			status.Rules = map[rulestate.RuleKey]ruler.RuleStatus{}
 			for _, r := range g.Rules {
-				status.Rules[r.Key] = alert.RuleStatus{Error: "many-to-many"}
+				status.Rules[r.Key] = ruler.RuleStatus{Error: "many-to-many"}
 			}
-			status.Rules[g.Rules[0].Key] = alert.RuleStatus{Firing: true, Omitted: f.omitted, Alerts: []rulestate.Alert{
-				{Labels: series.FromStrings("alertname", g.Rules[0].Name), Value: math.NaN(), ActiveAt: 30_000, FiredAt: 60_000},
+			status.Rules[g.Rules[0].Key] = ruler.RuleStatus{Firing: true, Omitted: f.omitted, Alerts: []rulestate.Alert{
+				{Labels: model.FromStrings("alertname", g.Rules[0].Name), Value: math.NaN(), ActiveAt: 30_000, FiredAt: 60_000},
 			}}
 		}
 		statuses = append(statuses, status)
@@ -93,7 +96,8 @@ func serve(f *fake, method, target, body string) *httptest.ResponseRecorder {
 func TestAPI(t *testing.T) {
 	f := &fake{}
 	datadriven.RunTest(t, "testdata/api", func(t *testing.T, d *datadriven.TestData) string {
-		if f.err = nil; d.HasArg("catalog-down") {
+		f.err = nil
+		if d.HasArg("catalog-down") {
 			f.err = catalog.ErrUnavailable
 		}
 		target, body, _ := strings.Cut(d.Input, "\n")
@@ -103,7 +107,7 @@ func TestAPI(t *testing.T) {
 }
 
 func TestAnOversizedGroupIsRefused(t *testing.T) {
-	w := serve(&fake{}, "POST", "/prometheus/config/v1/rules/ns", strings.Repeat("#", rule.MaxBytes+1))
+	w := serve(&fake{}, "POST", "/prometheus/config/v1/rules/ns", strings.Repeat("#", rules.MaxBytes+1))
 	require.Equal(t, http.StatusRequestEntityTooLarge, w.Code)
 }
 

@@ -18,10 +18,10 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/harborlight/tidemark/internal/alert"
-	"github.com/harborlight/tidemark/internal/alert/rule"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 const (
@@ -40,7 +40,7 @@ type Catalog interface {
 
 // Reporter tells the state of groups.
 type Reporter interface {
-	Status(ctx context.Context, groups []*catalog.RuleGroup) []alert.GroupStatus
+	Status(ctx context.Context, groups []*catalog.RuleGroup) []ruler.GroupStatus
 	// Now is the time from which a group made at this moment is to judge.
 	Now() int64
 }
@@ -79,7 +79,8 @@ func (a api) groups(r *http.Request, tenant string) (groups []*catalog.RuleGroup
 
 // named returns the tenant's groups that the path names, from this node's copy of the catalog.
 func (a api) named(r *http.Request, tenant string) []*catalog.RuleGroup {
-	namespace, name := r.PathValue("namespace"), r.PathValue("group")
+	namespace := r.PathValue("namespace")
+	name := r.PathValue("group")
 	return slices.DeleteFunc(slices.Clone(a.catalog.RuleGroups(tenant)), func(g *catalog.RuleGroup) bool {
 		return (namespace != "" && g.Namespace != namespace) || (name != "" && g.Name != name)
 	})
@@ -158,9 +159,9 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "a namespace is at most %d bytes of UTF-8", maxNamespaceBytes)
 		return
 	}
-	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, rule.MaxBytes))
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, rules.MaxBytes))
 	if errors.As(err, new(*http.MaxBytesError)) {
-		rest.Fail(w, http.StatusRequestEntityTooLarge, "a rule group may have %d bytes at most: split it", rule.MaxBytes)
+		rest.Fail(w, http.StatusRequestEntityTooLarge, "a rule group may have %d bytes at most: split it", rules.MaxBytes)
 		return
 	}
 	if err != nil {
@@ -178,7 +179,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 
 // check parses a group's YAML, and fills in what the catalog must know of it.
 func (a api) check(group *catalog.RuleGroup) error {
-	g, err := rule.Parse(group.YAML)
+	g, err := rules.Parse(group.YAML)
 	if err != nil {
 		return err
 	}

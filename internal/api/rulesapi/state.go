@@ -17,13 +17,13 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/harborlight/tidemark/internal/alert"
-	"github.com/harborlight/tidemark/internal/alert/rule"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 type groupJSON struct {
@@ -39,11 +39,11 @@ type groupJSON struct {
 
 // progressJSON has its times in Unix seconds, 0 meaning none.
 type progressJSON struct {
-	Partition        series.Partition `json:"partition"`
-	EvaluatedThrough float64          `json:"evaluated_through"`
-	NextWindow       float64          `json:"next_window"`
-	BehindSeconds    float64          `json:"behind_seconds"`
-	WaitingFor       *alert.Wait      `json:"waiting_for"`
+	Partition        model.Partition `json:"partition"`
+	EvaluatedThrough float64         `json:"evaluated_through"`
+	NextWindow       float64         `json:"next_window"`
+	BehindSeconds    float64         `json:"behind_seconds"`
+	WaitingFor       *ruler.Wait     `json:"waiting_for"`
 }
 
 type ruleJSON struct {
@@ -169,7 +169,7 @@ func writeJSON(w io.Writer, v any) {
 }
 
 // warningsAbout says in what ways an answer is incomplete. current tells whether its list of groups is sure to be up to date.
-func warningsAbout(statuses []alert.GroupStatus, current, listsAlerts bool) (warnings []string) {
+func warningsAbout(statuses []ruler.GroupStatus, current, listsAlerts bool) (warnings []string) {
 	if missing := unknownPartitions(statuses); len(missing) > 0 {
 		warnings = append(warnings,
 			fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing))
@@ -192,7 +192,7 @@ func warningsAbout(statuses []alert.GroupStatus, current, listsAlerts bool) (war
 }
 
 // answer writes Prometheus's envelope around the fields that writeData writes.
-func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statuses []alert.GroupStatus, warnings []string, writeData func()) {
+func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statuses []ruler.GroupStatus, warnings []string, writeData func()) {
 	switch partial, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("partial_response"), "true")); {
 	case err != nil:
 		rest.Fail(w, http.StatusBadRequest, "partial_response must be true or false")
@@ -217,23 +217,23 @@ func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statu
 	fmt.Fprintln(w, `}`)
 }
 
-func unknownPartitions(statuses []alert.GroupStatus) []series.Partition {
-	unknown := []series.Partition{}
+func unknownPartitions(statuses []ruler.GroupStatus) []model.Partition {
+	unknown := []model.Partition{}
 	for _, g := range statuses {
 		if !g.Known {
-			unknown = append(unknown, g.Source.Home)
+			unknown = append(unknown, g.Source.Owner)
 		}
 	}
 	slices.Sort(unknown)
 	return slices.Compact(unknown)
 }
 
-func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) groupJSON {
+func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) groupJSON {
 	out := groupJSON{
 		Name: status.Source.Name, File: status.Source.Namespace, Interval: g.Interval.Seconds(), Limit: g.Limit,
 		Rules: make([]ruleJSON, len(g.Rules)), EvaluationTime: status.Took.Seconds(), LastEvaluation: moment(status.Last),
 		Tidemark: progressJSON{
-			Partition: status.Source.Home, EvaluatedThrough: float64(status.Last) / 1000, NextWindow: float64(status.Next) / 1000,
+			Partition: status.Source.Owner, EvaluatedThrough: float64(status.Last) / 1000, NextWindow: float64(status.Next) / 1000,
 			BehindSeconds: status.Behind.Seconds(), WaitingFor: status.Wait,
 		},
 	}
@@ -262,7 +262,7 @@ func describe(g *rule.Group, status alert.GroupStatus, excludeAlerts bool) group
 	return out
 }
 
-func ruleState(state alert.RuleStatus, known bool) string {
+func ruleState(state ruler.RuleStatus, known bool) string {
 	switch {
 	case !known:
 		return "unknown"
@@ -279,7 +279,7 @@ func alertsJSON(alerts []rulestate.Alert) []alertJSON {
 	out := make([]alertJSON, len(alerts))
 	for i, a := range alerts {
 		out[i] = alertJSON{
-			Labels: a.Labels.Prometheus(), Annotations: a.Annotations.Prometheus(), State: rule.State(a),
+			Labels: a.Labels.Prometheus(), Annotations: a.Annotations.Prometheus(), State: rules.State(a),
 			ActiveAt: moment(a.ActiveAt), KeepFiringSince: moment(a.KeptSince), Value: strconv.FormatFloat(a.Value, 'e', -1, 64),
 		}
 	}
@@ -312,14 +312,17 @@ func parseFilter(q url.Values) (f filter, err error) {
 	if f.kind != "" && f.kind != "alert" && f.kind != "record" {
 		return f, fmt.Errorf("type must be alert or record, not %q", f.kind)
 	}
-	if f.matchers, err = query.ParseSelectors(q["match[]"]); err != nil {
+	f.matchers, err = query.ParseSelectors(q["match[]"])
+	if err != nil {
 		return f, fmt.Errorf("match[]: %w", err)
 	}
-	if f.excludeAlerts, err = strconv.ParseBool(cmp.Or(q.Get("exclude_alerts"), "false")); err != nil {
+	f.excludeAlerts, err = strconv.ParseBool(cmp.Or(q.Get("exclude_alerts"), "false"))
+	if err != nil {
 		return f, errors.New("exclude_alerts must be true or false")
 	}
 	if text := q.Get("group_limit"); text != "" {
-		if f.limit, err = strconv.Atoi(text); err != nil || f.limit <= 0 {
+		f.limit, err = strconv.Atoi(text)
+		if err != nil || f.limit <= 0 {
 			return f, errors.New("group_limit must be a whole number above 0")
 		}
 	}
@@ -343,10 +346,10 @@ func (f filter) skipsGroup(g *catalog.RuleGroup) bool {
 }
 
 // parse returns a group with only the rules that pass the filter, and whether it is to be listed.
-func (f filter) parse(source *catalog.RuleGroup) (*rule.Group, bool) {
-	g, err := rule.Parse(source.YAML)
+func (f filter) parse(source *catalog.RuleGroup) (*rules.Group, bool) {
+	g, err := rules.Parse(source.YAML)
 	if err != nil {
-		return &rule.Group{}, true // Its status says what is wrong with it.
+		return &rules.Group{}, true // Its status says what is wrong with it.
 	}
 	g.Rules = slices.DeleteFunc(g.Rules, f.skipsRule)
 	return g, len(g.Rules) > 0
@@ -356,8 +359,8 @@ func (f filter) keepsAllRules() bool {
 	return f.kind == "" && len(f.rules) == 0 && len(f.matchers) == 0
 }
 
-func (f filter) skipsRule(r *rule.Rule) bool {
-	if excludes(f.rules, r.Name) || f.kind != "" && (f.kind == "record") != r.Recording {
+func (f filter) skipsRule(r *rules.Rule) bool {
+	if excludes(f.rules, r.Name) || (f.kind != "" && (f.kind == "record") != r.Recording) {
 		return true
 	}
 	return len(f.matchers) > 0 && !slices.ContainsFunc(f.matchers, func(set []*labels.Matcher) bool {

@@ -4,20 +4,21 @@ import (
 	"net/http"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/intake/wire"
+	"github.com/harborlight/tidemark/internal/intake/decode"
 )
 
 // influx takes the tenant as every other route does, and passes over the org and bucket that clients insist on.
 func (h handlers) influx(w http.ResponseWriter, r *http.Request, tenant string) {
-	decoder, err := wire.LineProtocol(r.URL.Query().Get("precision"))
+	decoder, err := decode.LineProtocol(r.URL.Query().Get("precision"))
 	if err == nil {
-		_, err = h.accept(r, tenant, decoder, wire.Identity)
+		_, err = h.accept(r, tenant, decoder, decode.Identity)
 	}
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	status, code := prepareFailure(w, r, err), "invalid"
+	status := prepareFailure(w, r, err)
+	code := "invalid"
 	switch status {
 	case http.StatusServiceUnavailable:
 		code = "unavailable"

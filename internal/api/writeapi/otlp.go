@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/intake/wire"
+	"github.com/harborlight/tidemark/internal/intake/decode"
 )
 
 // The codes of google.rpc.Status that OTLP's failures carry.
@@ -21,16 +21,17 @@ const (
 // otlp answers a request with bad points with 400, not with a partial success, because 2xx says that all is stored.
 func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 	var reply otlpReply
-	decoder := wire.OTLP
+	decoder := decode.OTLP
 	switch kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind {
 	case protobuf:
 	case "application/json":
-		reply.json, decoder = true, wire.OTLPJSON
+		reply.json = true
+		decoder = decode.OTLPJSON
 	default:
-		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", wire.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
+		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
 		return
 	}
-	switch written, err := h.accept(r, tenant, decoder, wire.Identity); {
+	switch written, err := h.accept(r, tenant, decoder, decode.Identity); {
 	case err != nil:
 		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(err.Error(), "?"))
 	case written.DroppedExemplars > 0:

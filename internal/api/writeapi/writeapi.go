@@ -17,11 +17,11 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/harborlight/tidemark/internal/api/inbox"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/unread"
 	"github.com/harborlight/tidemark/internal/intake"
-	"github.com/harborlight/tidemark/internal/intake/admit"
-	"github.com/harborlight/tidemark/internal/intake/wire"
+	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
 const (
@@ -54,11 +54,11 @@ func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant str
 		fail(w, r, err)
 		return
 	}
-	decoder := wire.RemoteWrite1
+	decoder := decode.RemoteWrite1
 	if second {
-		decoder = wire.RemoteWrite2
+		decoder = decode.RemoteWrite2
 	}
-	written, err := h.accept(r, tenant, decoder, wire.Snappy)
+	written, err := h.accept(r, tenant, decoder, decode.Snappy)
 	if second {
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Points))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))
@@ -80,18 +80,18 @@ func isRemoteWrite2(contentType string) (bool, error) {
 	if message := params["proto"]; err == nil && kind == protobuf && (message == "" || message == first || message == second) {
 		return message == second, nil
 	}
-	return false, fmt.Errorf("%w: Content-Type is %.100q; use %s, with proto=%s for remote write 2.0", wire.ErrUnsupported, contentType, protobuf, second)
+	return false, fmt.Errorf("%w: Content-Type is %.100q; use %s, with proto=%s for remote write 2.0", decode.ErrUnsupported, contentType, protobuf, second)
 }
 
 // accept hands a request to the intake. usual is its compression if it names none.
-func (h handlers) accept(r *http.Request, tenant string, decoder wire.Decoder, usual wire.Encoding) (intake.Written, error) {
-	encoding, err := wire.ParseEncoding(r.Header.Get("Content-Encoding"), usual)
+func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder, usual decode.Encoding) (intake.Written, error) {
+	encoding, err := decode.ParseEncoding(r.Header.Get("Content-Encoding"), usual)
 	if err != nil {
 		return intake.Written{}, err
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), Backfill: rest.IsBackfill(r),
-		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: inbox.Seen,
+		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: unread.Seen,
 	})
 }
 
@@ -111,21 +111,21 @@ func fail(w http.ResponseWriter, r *http.Request, err error) {
 
 // prepareFailure does all that an answer with err needs but its body, and returns its status.
 func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status int) {
-	inbox.Seen(r.Context())
+	unread.Seen(r.Context())
 	// A sender whose body is left unread sees a broken connection, and not why.
-	const mostDrained = 4 * wire.MaxBodyBytes
+	const mostDrained = 4 * decode.MaxBodyBytes
 	if r.ContentLength <= mostDrained {
 		_, _ = io.CopyN(io.Discard, r.Body, mostDrained)
 	}
-	refusal, refused := errors.AsType[*admit.Refusal](err)
+	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
 	case refused && !refusal.Final:
 		seconds := min(max(1, math.Ceil(refusal.RetryAfter.Seconds())), maxRetrySeconds)
 		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
 		return http.StatusServiceUnavailable
-	case errors.Is(err, wire.ErrTooLarge):
+	case errors.Is(err, decode.ErrTooLarge):
 		return http.StatusRequestEntityTooLarge
-	case errors.Is(err, wire.ErrUnsupported):
+	case errors.Is(err, decode.ErrUnsupported):
 		return http.StatusUnsupportedMediaType
 	}
 	return http.StatusBadRequest

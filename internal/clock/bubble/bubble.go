@@ -33,7 +33,8 @@ func Test(t *testing.T, f func(*testing.T)) {
 func enter() {
 	open.Lock()
 	defer open.Unlock()
-	if open.bubbles++; open.bubbles == 1 {
+	open.bubbles++
+	if open.bubbles == 1 {
 		open.cores = runtime.GOMAXPROCS(1)
 	}
 }
@@ -41,7 +42,8 @@ func enter() {
 func leave() {
 	open.Lock()
 	defer open.Unlock()
-	if open.bubbles--; open.bubbles == 0 {
+	open.bubbles--
+	if open.bubbles == 0 {
 		runtime.GOMAXPROCS(open.cores)
 	}
 }

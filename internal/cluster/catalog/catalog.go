@@ -20,13 +20,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Group is the catalog's own log. Partition p's is replog.Group(p).
-const Group replog.Group = 1 << 31
+// Group is the catalog's own log. Partition p's is multiraft.Group(p).
+const Group multiraft.Group = 1 << 31
 
 // Cluster is fixed when the cluster is founded.
 type Cluster struct {
@@ -38,12 +38,12 @@ type Cluster struct {
 	Replicas int `json:"replicas"`
 }
 
-// Charter is the catalog before its first change.
-type Charter struct {
+// InitialCluster is the catalog before its first change.
+type InitialCluster struct {
 	Cluster Cluster  `json:"cluster"`
 	Members []Member `json:"members"`
 	// Voters gives the first replicas of each group, the preferred leader first.
-	Voters map[replog.Group][]peer.ID `json:"voters"`
+	Voters map[multiraft.Group][]rpc.NodeID `json:"voters"`
 }
 
 // Role is a kind of work that a node does.
@@ -74,12 +74,12 @@ func (s State) Gone() bool { return s == Removed || s == Replaced }
 
 // Member is one node.
 type Member struct {
-	ID    peer.ID `json:"id"`
-	Peer  string  `json:"peer"`
-	URL   string  `json:"url"`
-	Zone  string  `json:"zone,omitempty"`
-	Roles []Role  `json:"roles"`
-	State State   `json:"state"`
+	ID    rpc.NodeID `json:"id"`
+	Peer  string     `json:"peer"`
+	URL   string     `json:"url"`
+	Zone  string     `json:"zone,omitempty"`
+	Roles []Role     `json:"roles"`
+	State State      `json:"state"`
 	// Joined is when it became a member, in Unix milliseconds by the clock of the node that let it in.
 	Joined int64 `json:"joined,omitempty"`
 }
@@ -90,16 +90,16 @@ func (m Member) Has(r Role) bool { return slices.Contains(m.Roles, r) }
 // Placement says where a group's replicas should be. The group's leader moves them there.
 type Placement struct {
 	// Voters is the goal, with the preferred leader first.
-	Voters []peer.ID `json:"voters"`
+	Voters []rpc.NodeID `json:"voters"`
 	// Leaving may still hold a replica, for as long as the group is Moving.
-	Leaving []peer.ID `json:"leaving,omitempty"`
-	Moving  bool      `json:"moving,omitempty"`
+	Leaving []rpc.NodeID `json:"leaving,omitempty"`
+	Moving  bool         `json:"moving,omitempty"`
 	// Version is the catalog's at the last change of Voters.
 	Version uint64 `json:"version"`
 }
 
 // Holders returns Voters followed by Leaving.
-func (p Placement) Holders() []peer.ID {
+func (p Placement) Holders() []rpc.NodeID {
 	if len(p.Leaving) == 0 {
 		return p.Voters
 	}
@@ -115,8 +115,8 @@ type RuleGroup struct {
 	Rules     int    `json:"rules"`
 	// Bytes is the memory that the group takes once it is parsed, as the node that took it estimated.
 	Bytes int `json:"bytes"`
-	// Home is the partition whose leader evaluates the group and whose log keeps its state.
-	Home series.Partition `json:"home"`
+	// Owner is the partition whose leader evaluates the group and whose log keeps its state.
+	Owner model.Partition `json:"home"`
 	// Created and Revision are the catalog's versions at the group's first and last change.
 	Created   uint64 `json:"created"`
 	Revision  uint64 `json:"revision"`

@@ -13,26 +13,26 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/peer/peertest"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-func testCharter() Charter {
-	c := Charter{Cluster: Cluster{ID: 1, Seed: 2, Partitions: 16, Replicas: 2}, Voters: map[replog.Group][]peer.ID{Group: {1, 2}}}
-	for id := range peer.ID(3) {
+func testCharter() InitialCluster {
+	c := InitialCluster{Cluster: Cluster{ID: 1, Seed: 2, Partitions: 16, Replicas: 2}, Voters: map[multiraft.Group][]rpc.NodeID{Group: {1, 2}}}
+	for id := range rpc.NodeID(3) {
 		c.Members = append(c.Members, Member{ID: id + 1, Peer: fmt.Sprintf("peer%d", uint64(id+1))})
 	}
-	for g := range replog.Group(16) {
-		c.Voters[g] = []peer.ID{peer.ID(g%3 + 1), peer.ID((g+1)%3 + 1)}
+	for g := range multiraft.Group(16) {
+		c.Voters[g] = []rpc.NodeID{rpc.NodeID(g%3 + 1), rpc.NodeID((g+1)%3 + 1)}
 	}
 	return c
 }
 
 func testState(t *testing.T, changes ...Change) *state {
-	s, err := newState(Genesis(testCharter()))
+	s, err := newState(InitialSnapshot(testCharter()))
 	require.NoError(t, err)
 	for _, c := range changes {
 		require.NoError(t, s.apply(c))
@@ -66,42 +66,42 @@ func TestTheTemplateFillsInWhatATenantHasNotSet(t *testing.T) {
 		configure(tenant.Template, `{"max_series": 2, "lateness_seconds": 3, "partitions": 99}`), configure("b", `{}`))
 	a, b := s.tenants["a"], s.tenants["b"]
 	require.Equal(t, []any{1, 3.0, 8}, []any{a.Settings.MaxSeries, a.Settings.LatenessSeconds, a.Settings.Partitions})
-	require.Equal(t, []any{2, 16}, []any{b.Settings.MaxSeries, b.Layout.Width()})
+	require.Equal(t, []any{2, 16}, []any{b.Settings.MaxSeries, b.Layout.ShardSize()})
 	requireRefused(t, s, configure(tenant.Template, `{"max_series": -1}`), "negative")
 }
 
 func TestATenantWidensInTwoStepsAndNeverNarrows(t *testing.T) {
 	s := testState(t, configure("a", `{"partitions": 2}`), configure("a", `{"partitions": 4}`))
-	require.Equal(t, 2, s.tenants["a"].Layout.Width(), "not before its partitions are fenced")
+	require.Equal(t, 2, s.tenants["a"].Layout.ShardSize(), "not before its partitions are fenced")
 	requireRefused(t, s, configure("a", `{"partitions": 3}`), "never narrowed")
 
 	for _, from := range []int64{100, 200} {
-		require.NoError(t, s.apply(Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: from, Width: 4}}}))
+		require.NoError(t, s.apply(Change{Reshard: &Reshard{Tenant: "a", Span: tenant.Span{From: from, ShardSize: 4}}}))
 	}
-	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, Width: 4}}, s.tenants["a"].Layout.Spans)
+	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, ShardSize: 4}}, s.tenants["a"].Layout.Spans)
 
 	for _, settled := range []int64{300, 0, 400} {
-		require.NoError(t, s.apply(Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: 100, Width: 4, Settled: settled}}}))
+		require.NoError(t, s.apply(Change{Reshard: &Reshard{Tenant: "a", Span: tenant.Span{From: 100, ShardSize: 4, Settled: settled}}}))
 	}
-	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, Width: 4, Settled: 300}}, s.tenants["a"].Layout.Spans, "it is settled once")
+	require.Equal(t, []tenant.Span{tenant.FirstSpan(2), {From: 100, ShardSize: 4, Settled: 300}}, s.tenants["a"].Layout.Spans, "it is settled once")
 }
 
 func TestANewDiskAtAnOldAddressInheritsItsReplicas(t *testing.T) {
 	s := testState(t, Change{Join: &Member{ID: 9, Peer: "peer1"}}, Change{Join: &Member{ID: 9, Peer: "peer1"}})
-	require.Equal(t, Placement{Voters: []peer.ID{9, 2}, Leaving: []peer.ID{1}, Moving: true, Version: 1}, s.Placements[0])
-	require.Equal(t, Placement{Voters: []peer.ID{2, 3}}, s.Placements[1])
+	require.Equal(t, Placement{Voters: []rpc.NodeID{9, 2}, Leaving: []rpc.NodeID{1}, Moving: true, Version: 1}, s.Placements[0])
+	require.Equal(t, Placement{Voters: []rpc.NodeID{2, 3}}, s.Placements[1])
 	require.Len(t, s.members, 3)
 	requireRefused(t, s, Change{Join: &Member{ID: 1, Peer: "elsewhere"}}, "was replaced")
 }
 
 func TestAMoveCountsOnlyForThePlacementItWasDecidedOn(t *testing.T) {
-	move := func(version uint64, voters ...peer.ID) Change {
+	move := func(version uint64, voters ...rpc.NodeID) Change {
 		return Change{Moves: []Move{{Group: 0, Version: version, Voters: voters}}}
 	}
 	s := testState(t, move(0, 1, 3), move(1, 1, 2), move(1), move(0, 3, 2))
-	require.Equal(t, Placement{Voters: []peer.ID{1, 2}, Leaving: []peer.ID{3}, Moving: true, Version: 2}, s.Placements[0])
+	require.Equal(t, Placement{Voters: []rpc.NodeID{1, 2}, Leaving: []rpc.NodeID{3}, Moving: true, Version: 2}, s.Placements[0])
 	require.NoError(t, s.apply(move(2)))
-	require.Equal(t, []peer.ID{1, 2}, s.Placements[0].Holders())
+	require.Equal(t, []rpc.NodeID{1, 2}, s.Placements[0].Holders())
 }
 
 func TestATenantsGroupsShareOneBudgetOfMemory(t *testing.T) {
@@ -127,9 +127,9 @@ func TestAGroupThatIsReplacedOftenIsNotKeptEachTime(t *testing.T) {
 
 func TestARuleGroupKeepsItsHome(t *testing.T) {
 	s := testState(t, configure("a", `{"partitions": 1, "max_rules": 5}`), put("n", "g", "old", 2), put("m", "g", "other", 1),
-		Change{Widen: &Widen{Tenant: "a", Span: tenant.Span{From: 1, Width: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))
+		Change{Reshard: &Reshard{Tenant: "a", Span: tenant.Span{From: 1, ShardSize: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))
 	home, g := s.tenants["a"].Layout.Partitions()[0], s.RuleGroups["a"][1]
-	require.Equal(t, []any{"new", home, uint64(2), uint64(5)}, []any{string(g.YAML), g.Home, g.Created, g.Revision})
+	require.Equal(t, []any{"new", home, uint64(2), uint64(5)}, []any{string(g.YAML), g.Owner, g.Created, g.Revision})
 	require.Len(t, s.homes[home], 2)
 	requireRefused(t, s, put("n", "h", "more", 1), "max_rules of 5")
 
@@ -148,9 +148,9 @@ type soleLog struct {
 	stragglers [][]byte
 }
 
-func (l *soleLog) Propose(_ replog.Group, entry []byte, done func(any, error)) {
+func (l *soleLog) Propose(_ multiraft.Group, entry []byte, done func(any, error)) {
 	if l.replica == nil || l.down.Load() {
-		done(nil, &replog.NotLeader{Leader: 2})
+		done(nil, &multiraft.NotLeader{Leader: 2})
 		return
 	}
 	l.mu.Lock()
@@ -162,22 +162,22 @@ func (l *soleLog) Propose(_ replog.Group, entry []byte, done func(any, error)) {
 	done(l.replica.Apply(0, entry))
 }
 
-func (l *soleLog) Barrier(context.Context, replog.Group) (uint64, error) {
+func (l *soleLog) Barrier(context.Context, multiraft.Group) (uint64, error) {
 	if l.replica == nil || l.down.Load() {
-		return 0, &replog.NotLeader{}
+		return 0, &multiraft.NotLeader{}
 	}
 	return 0, nil
 }
 
 func copies(t *testing.T) ([]*Catalog, *soleLog) {
-	networks, log := peertest.New(t, 3), &soleLog{replica: NewReplica(testCharter())}
-	_, err := log.replica.Open(Group, nil, replog.Checkpoint{})
+	networks, log := rpctest.New(t, 3), &soleLog{replica: NewReplica(testCharter())}
+	_, err := log.replica.Open(Group, nil, multiraft.Snapshot{})
 	require.NoError(t, err)
 	NewReplica(testCharter()).Serve(networks[0], &soleLog{})
 	log.replica.Serve(networks[1], log)
 	var all []*Catalog
 	for _, network := range networks {
-		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, Genesis(testCharter()))
+		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, InitialSnapshot(testCharter()))
 		require.NoError(t, err)
 		all = append(all, c)
 	}
@@ -246,7 +246,7 @@ func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 	require.NoError(t, nodes[2].Sync(t.Context()))
 	require.Equal(t, nodes[0].Version(), nodes[2].Version())
 	g := nodes[0].RuleGroups("a")[0]
-	require.Equal(t, []*RuleGroup{g}, nodes[2].RuleGroupsAt(g.Home))
+	require.Equal(t, []*RuleGroup{g}, nodes[2].RuleGroupsAt(g.Owner))
 }
 
 func TestASyncNeverJoinsOneThatHasBegun(t *testing.T) {
@@ -268,15 +268,15 @@ func TestASyncNeverJoinsOneThatHasBegun(t *testing.T) {
 }
 
 func TestLeadersFollowHintsAndElseTakeTurns(t *testing.T) {
-	l := NewLeaders(1, func(series.Partition) []peer.ID { return []peer.ID{1, 2, 3} })
-	for _, step := range []struct{ asked, hint, next peer.ID }{{1, 0, 2}, {1, 3, 2}, {2, 7, 7}, {7, 0, 1}, {1, 1, 2}} {
+	l := NewLeaders(1, func(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2, 3} })
+	for _, step := range []struct{ asked, hint, next rpc.NodeID }{{1, 0, 2}, {1, 3, 2}, {2, 7, 7}, {7, 0, 1}, {1, 1, 2}} {
 		l.Missed(0, step.asked, step.hint)
 		require.Equal(t, step.next, l.Leader(0))
 	}
 }
 
 func FuzzChangesAndSnapshots(f *testing.F) {
-	for _, seed := range []any{configure("a", `{"partitions": 3}`), put("n", "g", "y", 1), Change{Join: &Member{ID: 9}}, Genesis(testCharter())} {
+	for _, seed := range []any{configure("a", `{"partitions": 3}`), put("n", "g", "y", 1), Change{Join: &Member{ID: 9}}, InitialSnapshot(testCharter())} {
 		b, _ := json.Marshal(seed)
 		f.Add(b)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -75,29 +75,29 @@ type Change struct {
 	SetState     *SetState     `json:"set_state,omitempty"`
 	Moves        []Move        `json:"moves,omitempty"`
 	Configure    *Configure    `json:"configure,omitempty"`
-	Widen        *Widen        `json:"widen,omitempty"`
+	Reshard      *Reshard      `json:"widen,omitempty"`
 	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
 	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
 	Grant        *Token        `json:"grant,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
-	Lost []peer.ID `json:"lost,omitempty"`
+	Lost []rpc.NodeID `json:"lost,omitempty"`
 }
 
 // SetState moves a member to another State, provided that it is in From, if that is set.
 type SetState struct {
-	ID   peer.ID `json:"id"`
-	From State   `json:"from,omitempty"`
-	To   State   `json:"to"`
+	ID   rpc.NodeID `json:"id"`
+	From State      `json:"from,omitempty"`
+	To   State      `json:"to"`
 }
 
 // Move gives a group other voters or, with none, says that it has reached the ones it has.
 // It is ignored unless the group's placement is still at Version.
 type Move struct {
-	Group   replog.Group `json:"group"`
-	Version uint64       `json:"version"`
-	Voters  []peer.ID    `json:"voters,omitempty"`
+	Group   multiraft.Group `json:"group"`
+	Version uint64          `json:"version"`
+	Voters  []rpc.NodeID    `json:"voters,omitempty"`
 }
 
 // Configure changes some settings of a tenant, which it creates if need be, or of tenant.Template.
@@ -106,8 +106,8 @@ type Configure struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 }
 
-// Widen adds a span to a tenant's layout, for which all its partitions must have been fenced, or settles one that it has.
-type Widen struct {
+// Reshard adds a span to a tenant's layout, for which all its partitions must have been fenced, or settles one that it has.
+type Reshard struct {
 	Tenant string      `json:"tenant"`
 	Span   tenant.Span `json:"span"`
 }
@@ -133,8 +133,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.configureTemplate(c.Configure.Overrides)
 	case c.Configure != nil:
 		err = s.configure(*c.Configure)
-	case c.Widen != nil:
-		err = s.widen(*c.Widen)
+	case c.Reshard != nil:
+		err = s.widen(*c.Reshard)
 	case c.PutGroup != nil:
 		err = s.putGroup(*c.PutGroup)
 	case c.DeleteGroups != nil:
@@ -183,7 +183,7 @@ func (s *state) join(m Member) error {
 }
 
 // bequeath gives one node's place among the voters of each group to another.
-func (s *state) bequeath(from, to peer.ID) {
+func (s *state) bequeath(from, to rpc.NodeID) {
 	for g, p := range s.Placements {
 		if i := slices.Index(p.Voters, from); i >= 0 && !slices.Contains(p.Voters, to) {
 			s.place(g, slices.Replace(slices.Clone(p.Voters), i, i+1, to))
@@ -194,7 +194,7 @@ func (s *state) bequeath(from, to peer.ID) {
 func (s *state) setState(c SetState) error {
 	m, ok := s.Members[c.ID]
 	switch {
-	case !ok || m.State.Gone() && m.State != c.To:
+	case !ok || (m.State.Gone() && m.State != c.To):
 		return invalid("node %s is not a member of this cluster", c.ID)
 	case c.From == "" || c.From == m.State:
 		m.State = c.To
@@ -206,7 +206,7 @@ func (s *state) setState(c SetState) error {
 
 // lose removes members. Copies may hold changes that the log has lost with them,
 // so the version leaps beyond the changes that a replica keeps, and every copy starts afresh.
-func (s *state) lose(ids []peer.ID) {
+func (s *state) lose(ids []rpc.NodeID) {
 	for _, id := range ids {
 		_ = s.setState(SetState{ID: id, To: Removed}) // It may have gone already.
 	}
@@ -227,9 +227,9 @@ func (s *state) move(moves []Move) {
 	}
 }
 
-func (s *state) place(g replog.Group, voters []peer.ID) {
+func (s *state) place(g multiraft.Group, voters []rpc.NodeID) {
 	old := s.Placements[g]
-	leaving := slices.DeleteFunc(slices.Clone(old.Holders()), func(id peer.ID) bool { return slices.Contains(voters, id) })
+	leaving := slices.DeleteFunc(slices.Clone(old.Holders()), func(id rpc.NodeID) bool { return slices.Contains(voters, id) })
 	moving := old.Moving || len(leaving) > 0 || len(voters) != len(old.Voters)
 	s.Placements[g] = Placement{Voters: voters, Leaving: leaving, Moving: moving, Version: s.Version}
 }
@@ -256,36 +256,38 @@ func (s *state) configure(c Configure) error {
 	if err != nil {
 		return invalid("%v", err)
 	}
-	width := min(settings.Partitions, s.Charter.Cluster.Partitions)
+	width := min(settings.Partitions, s.InitialCluster.Cluster.Partitions)
 	switch named := c.Overrides["partitions"] != nil && record.Overrides["partitions"] != nil; {
 	case !exists:
-		record.Width, record.Spans = width, []tenant.Span{tenant.FirstSpan(width)}
-	case named && width < record.Width:
+		record.ShardSize, record.Spans = width, []tenant.Span{tenant.FirstSpan(width)}
+	case named && width < record.ShardSize:
 		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move",
-			c.Tenant, record.Width)
-	case named && width > record.Width:
-		record.Width, s.arranged = width, s.Version
+			c.Tenant, record.ShardSize)
+	case named && width > record.ShardSize:
+		record.ShardSize = width
+		s.arranged = s.Version
 	}
 	return s.setTenant(c.Tenant, record)
 }
 
-func (s *state) widen(c Widen) error {
+func (s *state) widen(c Reshard) error {
 	record, ok := s.Tenants[c.Tenant]
 	if !ok {
 		return invalid("there is no tenant %s", c.Tenant)
 	}
-	unsettled := slices.Index(record.Spans, tenant.Span{From: c.Span.From, Width: c.Span.Width})
+	unsettled := slices.Index(record.Spans, tenant.Span{From: c.Span.From, ShardSize: c.Span.ShardSize})
 	switch last := record.Spans[len(record.Spans)-1]; {
 	case unsettled > 0:
 		record.Spans = slices.Clone(record.Spans)
 		record.Spans[unsettled] = c.Span
 		return s.setTenant(c.Tenant, record)
-	case c.Span.Width <= last.Width:
+	case c.Span.ShardSize <= last.ShardSize:
 		return nil
-	case c.Span.From <= last.From || c.Span.Width > s.Charter.Cluster.Partitions:
+	case c.Span.From <= last.From || c.Span.ShardSize > s.InitialCluster.Cluster.Partitions:
 		return invalid("tenant %s: span %v cannot follow %v", c.Tenant, c.Span, last)
 	}
-	record.Spans, record.Width = append(slices.Clip(record.Spans), c.Span), max(record.Width, c.Span.Width)
+	record.Spans = append(slices.Clip(record.Spans), c.Span)
+	record.ShardSize = max(record.ShardSize, c.Span.ShardSize)
 	return s.setTenant(c.Tenant, record)
 }
 
@@ -301,23 +303,28 @@ func (s *state) putGroup(g RuleGroup) error {
 	var old *RuleGroup
 	after := groups[i:]
 	if exists {
-		old, after = groups[i], groups[i+1:]
+		old = groups[i]
+		after = groups[i+1:]
 		if bytes.Equal(old.YAML, g.YAML) {
 			return nil
 		}
-		g.Home, g.Created, g.CreatedAt = old.Home, old.Created, old.CreatedAt
+		g.Owner = old.Owner
+		g.Created = old.Created
+		g.CreatedAt = old.CreatedAt
 	} else {
 		partitions := t.Layout.Partitions()
-		g.Home = partitions[xxh3.HashString(g.Namespace+"/"+g.Name)%uint64(len(partitions))]
-		g.Created, g.CreatedAt = s.Version, g.UpdatedAt
+		g.Owner = partitions[xxh3.HashString(g.Namespace+"/"+g.Name)%uint64(len(partitions))]
+		g.Created = s.Version
+		g.CreatedAt = g.UpdatedAt
 	}
 	others := slices.Concat(groups[:i], after)
 	if err := checkRuleLimits(t, others, old, &g); err != nil {
 		return err
 	}
-	g.Revision, s.RulesVersion = s.Version, s.Version
+	g.Revision = s.Version
+	s.RulesVersion = s.Version
 	s.RuleGroups[g.Tenant] = slices.Insert(others, i, &g)
-	s.homes[g.Home] = append(without(s.homes[g.Home], old), &g)
+	s.homes[g.Owner] = append(without(s.homes[g.Owner], old), &g)
 	return nil
 }
 
@@ -351,7 +358,7 @@ func (s *state) deleteGroups(c DeleteGroups) {
 			kept = append(kept, g)
 			continue
 		}
-		s.homes[g.Home] = without(s.homes[g.Home], g)
+		s.homes[g.Owner] = without(s.homes[g.Owner], g)
 		s.RulesVersion = s.Version
 	}
 	s.RuleGroups[c.Tenant] = kept

@@ -11,15 +11,15 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // Config is what a node's copy of the catalog needs to stay current.
 type Config struct {
-	Network *peer.Network
+	Network *rpc.Network
 	Clock   clock.Clock // nil means the machine's
 	Logger  *slog.Logger
 }
@@ -51,7 +51,7 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 		cfg.Clock = clock.System()
 	}
 	return &Catalog{
-		cfg: cfg, ahead: map[string]tenant.Layout{}, cluster: from.Charter.Cluster, state: s,
+		cfg: cfg, ahead: map[string]tenant.Layout{}, cluster: from.InitialCluster.Cluster, state: s,
 		changed: make(chan struct{}),
 	}, nil
 }
@@ -68,15 +68,19 @@ func (c *Catalog) Snapshot() Snapshot { return read(c, (*state).clone) }
 // Cluster returns what was fixed at the founding.
 func (c *Catalog) Cluster() Cluster { return c.cluster }
 
-// Charter returns the catalog as it was founded.
-func (c *Catalog) Charter() Charter { return read(c, func(s *state) Charter { return s.Charter }) }
+// InitialCluster returns the catalog as it was founded.
+func (c *Catalog) InitialCluster() InitialCluster {
+	return read(c, func(s *state) InitialCluster { return s.InitialCluster })
+}
 
 // Version counts the changes that the copy has seen.
 func (c *Catalog) Version() uint64 { return read(c, func(s *state) uint64 { return s.Version }) }
 
-// Arranged rises whenever members or placements change, or a tenant is to be widened.
+// TopologyVersion rises whenever members or placements change, or a tenant is to be widened.
 // Those are rare, beside the changes that tenants make.
-func (c *Catalog) Arranged() uint64 { return read(c, func(s *state) uint64 { return s.arranged }) }
+func (c *Catalog) TopologyVersion() uint64 {
+	return read(c, func(s *state) uint64 { return s.arranged })
+}
 
 // Changed returns a channel that is closed at the next change.
 func (c *Catalog) Changed() <-chan struct{} {
@@ -87,22 +91,22 @@ func (c *Catalog) Changed() <-chan struct{} {
 func (c *Catalog) Members() []Member { return read(c, func(s *state) []Member { return s.members }) }
 
 // Member finds a member, also one that has left.
-func (c *Catalog) Member(id peer.ID) (Member, bool) {
+func (c *Catalog) Member(id rpc.NodeID) (Member, bool) {
 	m := read(c, func(s *state) Member { return s.Members[id] })
 	return m, m.ID != 0
 }
 
 // Placements returns the placement of every group, the catalog's own included.
-func (c *Catalog) Placements() map[replog.Group]Placement {
-	return read(c, func(s *state) map[replog.Group]Placement { return maps.Clone(s.Placements) })
+func (c *Catalog) Placements() map[multiraft.Group]Placement {
+	return read(c, func(s *state) map[multiraft.Group]Placement { return maps.Clone(s.Placements) })
 }
 
 // Replicas returns every node that holds or is getting a replica of p, the preferred leader first.
-func (c *Catalog) Replicas(p series.Partition) []peer.ID { return c.Holders(replog.Group(p)) }
+func (c *Catalog) Replicas(p model.Partition) []rpc.NodeID { return c.Holders(multiraft.Group(p)) }
 
 // Holders is Replicas for any group.
-func (c *Catalog) Holders(g replog.Group) []peer.ID {
-	return read(c, func(s *state) []peer.ID { return s.Placements[g].Holders() })
+func (c *Catalog) Holders(g multiraft.Group) []rpc.NodeID {
+	return read(c, func(s *state) []rpc.NodeID { return s.Placements[g].Holders() })
 }
 
 // Tenant finds a tenant. One that is not found may still exist, unless Sync has just succeeded.
@@ -110,7 +114,7 @@ func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	t := c.state.tenants[id]
-	if ahead, ok := c.ahead[id]; ok && t != nil && ahead.Width() > t.Layout.Width() {
+	if ahead, ok := c.ahead[id]; ok && t != nil && ahead.ShardSize() > t.Layout.ShardSize() {
 		t = &tenant.Tenant{ID: id, Settings: t.Settings, Layout: ahead}
 	}
 	return t, t != nil
@@ -145,7 +149,7 @@ func (c *Catalog) RuleGroups(tenant string) []*RuleGroup {
 }
 
 // RuleGroupsAt returns the groups whose home is p.
-func (c *Catalog) RuleGroupsAt(p series.Partition) []*RuleGroup {
+func (c *Catalog) RuleGroupsAt(p model.Partition) []*RuleGroup {
 	return read(c, func(s *state) []*RuleGroup { return s.homes[p] })
 }
 

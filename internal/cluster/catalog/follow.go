@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
-	methodExchange peer.Method = "catalog.exchange"
-	methodSnapshot peer.Method = "catalog.snapshot"
+	methodExchange rpc.Method = "catalog.exchange"
+	methodSnapshot rpc.Method = "catalog.snapshot"
 
 	// pollFor is how long a replica holds a follower's request when it has no news.
 	// In a large cluster it is longer, so that the replicas answer 100 idle polls a second at most.
@@ -44,9 +44,9 @@ type request struct {
 
 type reply struct {
 	// Redirected says that the replica does not lead, and Leader may say who does.
-	Redirected bool    `json:"redirected,omitempty"`
-	Leader     peer.ID `json:"leader,omitempty"`
-	Invalid    string  `json:"invalid,omitempty"`
+	Redirected bool       `json:"redirected,omitempty"`
+	Leader     rpc.NodeID `json:"leader,omitempty"`
+	Invalid    string     `json:"invalid,omitempty"`
 	// Void says that the change was not made, and may be sent again once the caller has caught up.
 	Void bool `json:"void,omitempty"`
 
@@ -59,10 +59,11 @@ type reply struct {
 func (c *Catalog) Run(ctx context.Context) error {
 	pause := retryAfter
 	for turn := rand.IntN(1 << 20); ctx.Err() == nil; {
-		sources, before := c.sources(), c.Version()
+		sources := c.sources()
+		before := c.Version()
 		if members := c.Members(); pause == time.Second && turn%2 == 0 && len(members) > 0 {
 			// A copy that was away for long may know none of today's replicas, so it looks for them.
-			sources = []peer.ID{members[rand.IntN(len(members))].ID}
+			sources = []rpc.NodeID{members[rand.IntN(len(members))].ID}
 		}
 		_, err := c.exchange(ctx, sources[turn%len(sources)], request{}, longPoll(len(c.Members()))+time.Second)
 		if err != nil {
@@ -83,11 +84,11 @@ func (c *Catalog) Run(ctx context.Context) error {
 
 func longPoll(members int) time.Duration { return max(pollFor, time.Duration(members)*pollPerMember) }
 
-func (c *Catalog) sources() []peer.ID { return c.Holders(Group) }
+func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid or ErrUnavailable.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
-	return c.askLeader(ctx, func(ctx context.Context, leader peer.ID) (reply, error) {
+	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.unsettled} })
 		entry, err := json.Marshal(a)
 		if err != nil {
@@ -106,7 +107,7 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 // Sync returns once this copy has every change that was complete when it was called.
 func (c *Catalog) Sync(ctx context.Context) error {
 	return c.syncs.join(ctx, func() error {
-		return c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader peer.ID) (reply, error) {
+		return c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 			return c.exchange(ctx, leader, request{Sync: true}, attemptFor)
 		})
 	})
@@ -140,11 +141,12 @@ func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name 
 	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name}})
 }
 
-func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, peer.ID) (reply, error)) error {
+func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.NodeID) (reply, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, changeFor)
 	defer cancel()
 	for tries := 0; ctx.Err() == nil; tries++ {
-		sources, asked := c.sources(), peer.ID(c.leader.Load())
+		sources := c.sources()
+		asked := rpc.NodeID(c.leader.Load())
 		if asked == 0 {
 			asked = sources[0]
 		}
@@ -165,11 +167,11 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, peer.
 	return ErrUnavailable
 }
 
-func (c *Catalog) exchange(ctx context.Context, with peer.ID, req request, timeout time.Duration) (reply, error) {
+func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, timeout time.Duration) (reply, error) {
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	req.After = c.Version()
-	rep, err := peer.CallJSON[reply](call, c.cfg.Network, with, peer.Control, methodExchange, req)
+	rep, err := rpc.CallJSON[reply](call, c.cfg.Network, with, rpc.Control, methodExchange, req)
 	if err != nil {
 		return reply{}, err
 	}
@@ -180,10 +182,10 @@ func (c *Catalog) exchange(ctx context.Context, with peer.ID, req request, timeo
 }
 
 // fetch replaces this copy by another node's whole catalog, if that is newer.
-func (c *Catalog) fetch(ctx context.Context, from peer.ID) error {
+func (c *Catalog) fetch(ctx context.Context, from rpc.NodeID) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchFor)
 	defer cancel()
-	data, err := c.cfg.Network.Call(ctx, from, peer.Bulk, methodSnapshot, nil)
+	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, methodSnapshot, nil)
 	if err != nil {
 		return err
 	}

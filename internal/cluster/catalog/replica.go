@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // A replica has its latest changes at hand for followers, up to a number and a size. One that is further behind takes a snapshot.
@@ -20,15 +20,15 @@ const (
 	keptBytes   = 16 << 20
 )
 
-// Log is the part of replog.Host that a Replica uses.
+// Log is the part of multiraft.Host that a Replica uses.
 type Log interface {
-	Propose(g replog.Group, entry []byte, done func(result any, err error))
-	Barrier(ctx context.Context, g replog.Group) (uint64, error)
+	Propose(g multiraft.Group, entry []byte, done func(result any, err error))
+	Barrier(ctx context.Context, g multiraft.Group) (uint64, error)
 }
 
 // Replica is the machine that the catalog's log feeds, on the nodes that hold that log.
 type Replica struct {
-	charter Charter
+	charter InitialCluster
 
 	mu      sync.Mutex
 	state   *state // nil while this node holds no replica
@@ -52,11 +52,11 @@ func (c *recentChanges) add(entry []byte) {
 }
 
 // NewReplica returns a replica that is not open yet.
-func NewReplica(c Charter) *Replica { return &Replica{charter: c, changed: make(chan struct{})} }
+func NewReplica(c InitialCluster) *Replica { return &Replica{charter: c, changed: make(chan struct{})} }
 
-// Open is replog.Config.Open for Group.
-func (r *Replica) Open(_ replog.Group, _ disk.FS, from replog.Checkpoint) (replog.Machine, error) {
-	s, err := newState(Genesis(r.charter))
+// Open is multiraft.Config.Open for Group.
+func (r *Replica) Open(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
+	s, err := newState(InitialSnapshot(r.charter))
 	if len(from.State) > 0 {
 		s, err = decodeState(from.State)
 	}
@@ -65,7 +65,8 @@ func (r *Replica) Open(_ replog.Group, _ disk.FS, from replog.Checkpoint) (replo
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.state, r.recent = s, recentChanges{}
+	r.state = s
+	r.recent = recentChanges{}
 	return r, nil
 }
 
@@ -87,11 +88,11 @@ func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
 }
 
 // Capture takes a checkpoint.
-func (r *Replica) Capture() func() (replog.Checkpoint, error) {
+func (r *Replica) Capture() func() (multiraft.Snapshot, error) {
 	s, _ := r.snapshot() // The log captures only an open machine.
-	return func() (replog.Checkpoint, error) {
+	return func() (multiraft.Snapshot, error) {
 		data, err := json.Marshal(s)
-		return replog.Checkpoint{State: data}, err
+		return multiraft.Snapshot{State: data}, err
 	}
 }
 
@@ -99,24 +100,25 @@ func (r *Replica) Capture() func() (replog.Checkpoint, error) {
 func (r *Replica) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.state, r.recent = nil, recentChanges{}
+	r.state = nil
+	r.recent = recentChanges{}
 }
 
 func (r *Replica) snapshot() (Snapshot, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state == nil {
-		return Snapshot{}, replog.ErrNoReplica
+		return Snapshot{}, multiraft.ErrNoReplica
 	}
 	return r.state.clone(), nil
 }
 
 // Serve answers other nodes' copies, and this node's.
-func (r *Replica) Serve(network *peer.Network, log Log) {
-	peer.HandleJSON(network, methodExchange, func(ctx context.Context, _ peer.ID, req request) (reply, error) {
+func (r *Replica) Serve(network *rpc.Network, log Log) {
+	rpc.HandleJSON(network, methodExchange, func(ctx context.Context, _ rpc.NodeID, req request) (reply, error) {
 		return r.exchange(ctx, log, req)
 	})
-	network.Handle(methodSnapshot, func(context.Context, peer.ID, []byte) ([]byte, error) {
+	network.Handle(methodSnapshot, func(context.Context, rpc.NodeID, []byte) ([]byte, error) {
 		s, err := r.snapshot()
 		if err != nil {
 			return nil, err
@@ -138,7 +140,7 @@ func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, er
 	if refused, ok := errors.AsType[*Invalid](err); ok {
 		return reply{Invalid: refused.Reason}, nil
 	}
-	if other, ok := errors.AsType[*replog.NotLeader](err); ok {
+	if other, ok := errors.AsType[*multiraft.NotLeader](err); ok {
 		return reply{Redirected: true, Leader: other.Leader}, nil
 	}
 	void := errors.Is(err, errVoid)
@@ -176,7 +178,8 @@ func (r *Replica) await(ctx context.Context, after uint64) {
 		r.mu.Unlock()
 		return
 	}
-	changed, patience := r.changed, longPoll(len(r.state.members))
+	changed := r.changed
+	patience := longPoll(len(r.state.members))
 	r.mu.Unlock()
 	select {
 	case <-changed:
@@ -189,7 +192,7 @@ func (r *Replica) since(after uint64) (reply, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.state == nil {
-		return reply{}, replog.ErrNoReplica
+		return reply{}, multiraft.ErrNoReplica
 	}
 	rep := reply{Version: r.state.Version}
 	if kept := uint64(len(r.recent.entries)); after < rep.Version && rep.Version-after <= kept {

@@ -14,7 +14,7 @@ func TestAChangeThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
 		`{"novel": {}}`:                      codec.ErrVersion,
 		`{"grant": {"id": "t", "novel": 1}}`: codec.ErrVersion,
 	} {
-		_, err := NewReplica(Charter{}).Apply(1, []byte(entry))
+		_, err := NewReplica(InitialCluster{}).Apply(1, []byte(entry))
 		assert.ErrorIs(t, err, want, entry)
 		assert.ErrorAs(t, propose(t.Context(), nil, []byte(entry)), new(*Invalid), entry)
 	}

@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -19,13 +19,13 @@ const formatVersion = 1
 
 // Snapshot is the whole catalog at one version. Its maps are its own; what they hold is shared and immutable.
 type Snapshot struct {
-	Format     int                        `json:"format"`
-	Version    uint64                     `json:"version"`
-	Charter    Charter                    `json:"charter"`
-	Members    map[peer.ID]Member         `json:"members"`
-	Placements map[replog.Group]Placement `json:"placements"`
-	Template   tenant.Overrides           `json:"template,omitempty"`
-	Tenants    map[string]TenantRecord    `json:"tenants"`
+	Format         int                           `json:"format"`
+	Version        uint64                        `json:"version"`
+	InitialCluster InitialCluster                `json:"charter"`
+	Members        map[rpc.NodeID]Member         `json:"members"`
+	Placements     map[multiraft.Group]Placement `json:"placements"`
+	Template       tenant.Overrides              `json:"template,omitempty"`
+	Tenants        map[string]TenantRecord       `json:"tenants"`
 	// RuleGroups holds each tenant's groups, sorted by namespace and name.
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
@@ -40,20 +40,20 @@ type Snapshot struct {
 type TenantRecord struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 	Spans     []tenant.Span    `json:"spans"`
-	// Width is the number of partitions that it should have. The last span catches up with it.
-	Width int `json:"width"`
+	// ShardSize is the number of partitions that it should have. The last span catches up with it.
+	ShardSize int `json:"width"`
 }
 
-// Genesis returns the catalog that a charter starts.
-func Genesis(c Charter) Snapshot {
+// InitialSnapshot returns the catalog that a charter starts.
+func InitialSnapshot(c InitialCluster) Snapshot {
 	s := Snapshot{
-		Format:     formatVersion,
-		Charter:    c,
-		Members:    map[peer.ID]Member{},
-		Placements: map[replog.Group]Placement{},
-		Tenants:    map[string]TenantRecord{},
-		RuleGroups: map[string][]*RuleGroup{},
-		Tokens:     map[string]Token{},
+		Format:         formatVersion,
+		InitialCluster: c,
+		Members:        map[rpc.NodeID]Member{},
+		Placements:     map[multiraft.Group]Placement{},
+		Tenants:        map[string]TenantRecord{},
+		RuleGroups:     map[string][]*RuleGroup{},
+		Tokens:         map[string]Token{},
 	}
 	for _, m := range c.Members {
 		m.State = Active
@@ -66,7 +66,7 @@ func Genesis(c Charter) Snapshot {
 }
 
 // Alone reports whether every member but self has left for good.
-func (s Snapshot) Alone(self peer.ID) bool {
+func (s Snapshot) Alone(self rpc.NodeID) bool {
 	for id, m := range s.Members {
 		if id != self && !m.State.Gone() {
 			return false
@@ -98,7 +98,7 @@ type state struct {
 	arranged uint64
 	members  []Member
 	tenants  map[string]*tenant.Tenant
-	homes    map[series.Partition][]*RuleGroup
+	homes    map[model.Partition][]*RuleGroup
 }
 
 // CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
@@ -119,14 +119,14 @@ func newState(from Snapshot) (*state, error) {
 	if err := from.Check(); err != nil {
 		return nil, fmt.Errorf("reading the catalog: %w", err)
 	}
-	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, homes: map[series.Partition][]*RuleGroup{}}
+	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, homes: map[model.Partition][]*RuleGroup{}}
 	s.indexMembers()
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		if err := s.setTenant(id, s.Tenants[id]); err != nil {
 			return nil, fmt.Errorf("reading the catalog: tenant %s: %w", id, err)
 		}
 		for _, g := range s.RuleGroups[id] {
-			s.homes[g.Home] = append(s.homes[g.Home], g)
+			s.homes[g.Owner] = append(s.homes[g.Owner], g)
 		}
 	}
 	return s, nil
@@ -137,13 +137,13 @@ func (s Snapshot) Check() error {
 	if s.Format != formatVersion {
 		return &codec.VersionError{Got: s.Format, Want: formatVersion}
 	}
-	n := s.Charter.Cluster.Partitions
+	n := s.InitialCluster.Cluster.Partitions
 	if n < 1 || len(s.Placements) != n+1 || s.Members == nil || s.Tenants == nil || s.RuleGroups == nil || s.Tokens == nil {
 		return errors.New("a part is missing")
 	}
 	for id, t := range s.Tenants {
-		if len(t.Spans) == 0 || t.Spans[0] != tenant.FirstSpan(t.Spans[0].Width) || slices.Contains(s.RuleGroups[id], nil) ||
-			slices.ContainsFunc(t.Spans, func(span tenant.Span) bool { return span.Width < 1 }) {
+		if len(t.Spans) == 0 || t.Spans[0] != tenant.FirstSpan(t.Spans[0].ShardSize) || slices.Contains(s.RuleGroups[id], nil) ||
+			slices.ContainsFunc(t.Spans, func(span tenant.Span) bool { return span.ShardSize < 1 }) {
 			return fmt.Errorf("tenant %s is malformed", id)
 		}
 	}
@@ -151,7 +151,8 @@ func (s Snapshot) Check() error {
 }
 
 func (s *state) indexMembers() {
-	s.members, s.arranged = nil, s.Version
+	s.members = nil
+	s.arranged = s.Version
 	for _, m := range s.Members {
 		if !m.State.Gone() {
 			s.members = append(s.members, m)
@@ -169,8 +170,8 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	if err != nil {
 		return err
 	}
-	settings.Partitions = r.Width
-	cluster := s.Charter.Cluster
+	settings.Partitions = r.ShardSize
+	cluster := s.InitialCluster.Cluster
 	s.Tenants[id] = r
 	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
 	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout}

@@ -10,13 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
-	methodFence peer.Method = "catalog.fence"
+	methodFence rpc.Method = "catalog.fence"
 
 	// widenAhead gives the nodes time to hear of a new width before it applies.
 	widenAhead  = 5 * time.Second
@@ -27,19 +27,19 @@ const (
 // A Fence asks a partition for the span that follows a tenant's present width, Narrow.
 // Width and NotBefore are a proposal, in case the partition has no fence for that yet.
 type Fence struct {
-	Partition series.Partition `json:"partition"`
-	Tenant    string           `json:"tenant"`
-	Narrow    int              `json:"narrow"`
-	Width     int              `json:"width"`
-	NotBefore int64            `json:"not_before"`
+	Partition    model.Partition `json:"partition"`
+	Tenant       string          `json:"tenant"`
+	OldShardSize int             `json:"narrow"`
+	ShardSize    int             `json:"width"`
+	NotBefore    int64           `json:"not_before"`
 }
 
 // A Fencer returns the fence that stands in a partition.
 type Fencer func(context.Context, Fence) (tenant.Span, error)
 
 // ServeFences answers other nodes from this node's replicas.
-func ServeFences(network *peer.Network, fence Fencer) {
-	peer.HandleJSON(network, methodFence, func(ctx context.Context, _ peer.ID, f Fence) (tenant.Span, error) {
+func ServeFences(network *rpc.Network, fence Fencer) {
+	rpc.HandleJSON(network, methodFence, func(ctx context.Context, _ rpc.NodeID, f Fence) (tenant.Span, error) {
 		return fence(ctx, f)
 	})
 }
@@ -50,9 +50,10 @@ func ServeFences(network *peer.Network, fence Fencer) {
 // The first partition decides the width, and a fence never changes. So all callers get
 // the same span, whatever they propose, and the catalog merely spreads the news.
 func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer) (tenant.Span, error) {
-	partitions, last := t.Layout.Partitions(), t.Layout.Spans[len(t.Layout.Spans)-1]
+	partitions := t.Layout.Partitions()
+	last := t.Layout.Spans[len(t.Layout.Spans)-1]
 	notBefore := max(now.Add(widenAhead).UnixMilli(), last.From+1)
-	first, err := fence(ctx, Fence{partitions[0], t.ID, last.Width, t.Settings.Partitions, notBefore})
+	first, err := fence(ctx, Fence{partitions[0], t.ID, last.ShardSize, t.Settings.Partitions, notBefore})
 	if err != nil {
 		return tenant.Span{}, err
 	}
@@ -60,23 +61,23 @@ func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer
 	from := slices.Repeat([]int64{first.From}, len(partitions))
 	for i, p := range partitions[1:] {
 		fences.Go(func() error {
-			span, err := fence(ctx, Fence{p, t.ID, last.Width, first.Width, first.From})
+			span, err := fence(ctx, Fence{p, t.ID, last.ShardSize, first.ShardSize, first.From})
 			from[i] = span.From
 			return err
 		})
 	}
 	err = fences.Wait()
-	return tenant.Span{From: slices.Max(from), Width: first.Width}, err
+	return tenant.Span{From: slices.Max(from), ShardSize: first.ShardSize}, err
 }
 
-// Widened returns the tenant under a wider layout than t's. If this copy has none,
+// Resharded returns the tenant under a wider layout than t's. If this copy has none,
 // it is worked out with the tenant's partitions, which takes no majority of the catalog.
-func (c *Catalog) Widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
-	if now, ok := c.Tenant(t.ID); ok && now.Layout.Width() > t.Layout.Width() {
+func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+	if now, ok := c.Tenant(t.ID); ok && now.Layout.ShardSize() > t.Layout.ShardSize() {
 		return now, nil
 	}
 	select {
-	case r := <-c.widenings.DoChan(fmt.Sprintln(t.ID, t.Layout.Width()), func() (any, error) { return c.widen(t) }):
+	case r := <-c.widenings.DoChan(fmt.Sprintln(t.ID, t.Layout.ShardSize()), func() (any, error) { return c.widen(t) }):
 		return r.Val.(*tenant.Tenant), r.Err
 	case <-ctx.Done():
 		return nil, fmt.Errorf("its partitions have yet to agree on the new width: %w", context.Cause(ctx))
@@ -93,7 +94,7 @@ func (c *Catalog) widen(t *tenant.Tenant) (*tenant.Tenant, error) {
 	layout := tenant.NewLayout(t.ID, c.cluster.Seed, c.cluster.Partitions, append(slices.Clip(t.Layout.Spans), span)...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if ahead, ok := c.ahead[t.ID]; !ok || ahead.Width() < layout.Width() {
+	if ahead, ok := c.ahead[t.ID]; !ok || ahead.ShardSize() < layout.ShardSize() {
 		c.ahead[t.ID] = layout
 	}
 	return &tenant.Tenant{ID: t.ID, Settings: t.Settings, Layout: layout}, nil
@@ -112,7 +113,7 @@ func (c *Catalog) fence(ctx context.Context, f Fence) (tenant.Span, error) {
 	for _, id := range replicas {
 		go func() {
 			for {
-				span, err := peer.CallJSON[tenant.Span](ctx, c.cfg.Network, id, peer.Control, methodFence, f)
+				span, err := rpc.CallJSON[tenant.Span](ctx, c.cfg.Network, id, rpc.Control, methodFence, f)
 				if err == nil || !clock.Sleep(ctx, fenceRetry) {
 					answers <- answer{span, err}
 					return

@@ -12,7 +12,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 // Node is a node that holds replicas, or may.
 type Node struct {
-	ID            peer.ID
+	ID            rpc.NodeID
 	Zone, Machine string
 	// Retiring says that it must give up its replicas.
 	Retiring bool
@@ -39,9 +39,9 @@ type Group struct {
 	// Replicas is how many it should have.
 	Replicas int
 	// Voters is where they are, or are going. The first is the preferred leader.
-	Voters []peer.ID
+	Voters []rpc.NodeID
 	// Arriving are those of Voters that are still being filled.
-	Arriving []peer.ID
+	Arriving []rpc.NodeID
 	// Load is its cost to a node, in any unit.
 	Load float64
 	// Leaderless says that nobody could carry out a move just now.
@@ -51,12 +51,12 @@ type Group struct {
 func (g *Group) movable() bool { return !g.Leaderless && len(g.Arriving) == 0 }
 
 // Found places groups that have no replicas yet on at least one node, and returns the voters of each.
-func Found(nodes []Node, groups []Group) [][]peer.ID {
+func Found(nodes []Node, groups []Group) [][]rpc.NodeID {
 	b := newBoard(nodes, groups)
 	b.founding = true
 	b.repair()
 	b.levelLeaders()
-	voters := make([][]peer.ID, len(groups))
+	voters := make([][]rpc.NodeID, len(groups))
 	for i, g := range b.groups {
 		voters[i] = g.Voters
 	}
@@ -64,7 +64,7 @@ func Found(nodes []Node, groups []Group) [][]peer.ID {
 }
 
 // Plan returns new voters for those groups, by index, that should start to move now.
-func Plan(nodes []Node, groups []Group) map[int][]peer.ID {
+func Plan(nodes []Node, groups []Group) map[int][]rpc.NodeID {
 	b := newBoard(nodes, groups)
 	b.repair()
 	if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Away && !n.Retiring }) {
@@ -72,7 +72,7 @@ func Plan(nodes []Node, groups []Group) map[int][]peer.ID {
 		b.levelLoad()
 		b.levelLeaders()
 	}
-	moves := map[int][]peer.ID{}
+	moves := map[int][]rpc.NodeID{}
 	for i, g := range b.groups {
 		if !slices.Equal(g.Voters, groups[i].Voters) {
 			moves[i] = g.Voters
@@ -83,7 +83,7 @@ func Plan(nodes []Node, groups []Group) map[int][]peer.ID {
 
 // A board is the placement being worked on.
 type board struct {
-	nodes    map[peer.ID]*holder
+	nodes    map[rpc.NodeID]*holder
 	open     []*holder // those that can be given replicas
 	groups   []Group
 	founding bool
@@ -96,7 +96,7 @@ type holder struct {
 }
 
 func newBoard(nodes []Node, groups []Group) *board {
-	b := &board{nodes: map[peer.ID]*holder{}, groups: slices.Clone(groups)}
+	b := &board{nodes: map[rpc.NodeID]*holder{}, groups: slices.Clone(groups)}
 	for _, n := range nodes {
 		b.nodes[n.ID] = &holder{Node: n}
 		if !n.Retiring && !n.Away {
@@ -155,7 +155,7 @@ func (b *board) best(i, slot int) *holder {
 	return best
 }
 
-func scramble(group int, id peer.ID) uint64 {
+func scramble(group int, id rpc.NodeID) uint64 {
 	const odd = 0x9e3779b97f4a7c15
 	h := (uint64(id)*odd ^ uint64(group)) * odd
 	return (h ^ h>>32) * odd
@@ -163,7 +163,7 @@ func scramble(group int, id peer.ID) uint64 {
 
 // put gives a slot of g, which may be one past the last, to n, unless n is being sent enough.
 func (b *board) put(g *Group, slot int, n *holder) bool {
-	if n == nil || n.incoming >= maxIncoming && !b.founding {
+	if n == nil || (n.incoming >= maxIncoming && !b.founding) {
 		return false
 	}
 	if slot == len(g.Voters) {
@@ -188,7 +188,7 @@ func (b *board) repair() {
 			continue
 		}
 		for len(g.Voters) > g.Replicas {
-			slot := slices.IndexFunc(g.Voters, func(id peer.ID) bool { return b.nodes[id].Retiring })
+			slot := slices.IndexFunc(g.Voters, func(id rpc.NodeID) bool { return b.nodes[id].Retiring })
 			if slot < 0 {
 				slot = len(g.Voters) - 1
 			}
@@ -209,17 +209,20 @@ func (b *board) repair() {
 func (b *board) spread() {
 	// Nodes of one zone and machine crowd alike, so one of each shows whether a search is worth it.
 	var sites []*holder
-	seen, oneZone := map[[2]string]bool{}, true
+	seen := map[[2]string]bool{}
+	oneZone := true
 	for _, n := range b.open {
 		if site := [2]string{n.Zone, n.Machine}; !seen[site] {
-			seen[site], sites, oneZone = true, append(sites, n), oneZone && n.Zone == b.open[0].Zone
+			seen[site] = true
+			sites = append(sites, n)
+			oneZone = oneZone && n.Zone == b.open[0].Zone
 		}
 	}
 	for i := range b.groups {
 		g := &b.groups[i]
 		for slot := len(g.Voters) - 1; slot >= 0 && g.movable(); slot-- {
 			now := b.crowding(g, slot, b.nodes[g.Voters[slot]])
-			ideal := now == 0 || oneZone && now%sameZone == 0
+			ideal := now == 0 || (oneZone && now%sameZone == 0)
 			if ideal || !slices.ContainsFunc(sites, func(n *holder) bool { return b.crowding(g, slot, n) < now }) {
 				continue
 			}
@@ -261,7 +264,9 @@ func (b *board) relieve(to *holder, slack float64) bool {
 			// The move must leave the two nodes clearly closer than they were, or the next plan would undo it.
 			worthIt := n.load-to.load > max(slack, 1.5*g.Load)
 			if worthIt && (from == nil || n.load > from.load) && b.crowding(g, s, to) <= b.crowding(g, s, n) {
-				from, group, slot = n, g, s
+				from = n
+				group = g
+				slot = s
 			}
 		}
 	}

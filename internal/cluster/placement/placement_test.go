@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 type world struct {
@@ -27,8 +27,8 @@ func newWorld(nodes, zones int) *world {
 	return w
 }
 
-func (w *world) add(zone string) peer.ID {
-	id := peer.ID(len(w.nodes) + 1)
+func (w *world) add(zone string) rpc.NodeID {
+	id := rpc.NodeID(len(w.nodes) + 1)
 	w.nodes = append(w.nodes, Node{ID: id, Zone: zone, Machine: id.String()})
 	return id
 }
@@ -40,7 +40,7 @@ func (w *world) settle(t *testing.T) (copied int) {
 		if len(moves) == 0 {
 			return copied
 		}
-		incoming := map[peer.ID]int{}
+		incoming := map[rpc.NodeID]int{}
 		for i, voters := range moves {
 			for _, id := range voters {
 				if !slices.Contains(w.groups[i].Voters, id) {
@@ -56,8 +56,8 @@ func (w *world) settle(t *testing.T) (copied int) {
 	return 0
 }
 
-func (w *world) tally() (load map[peer.ID]float64, leads map[peer.ID]int) {
-	load, leads = map[peer.ID]float64{}, map[peer.ID]int{}
+func (w *world) tally() (load map[rpc.NodeID]float64, leads map[rpc.NodeID]int) {
+	load, leads = map[rpc.NodeID]float64{}, map[rpc.NodeID]int{}
 	for _, g := range w.groups {
 		leads[g.Voters[0]]++
 		for _, id := range g.Voters {
@@ -67,7 +67,7 @@ func (w *world) tally() (load map[peer.ID]float64, leads map[peer.ID]int) {
 	return load, leads
 }
 
-func spreadOf[V int | float64](m map[peer.ID]V) V {
+func spreadOf[V int | float64](m map[rpc.NodeID]V) V {
 	values := slices.Collect(maps.Values(m))
 	return slices.Max(values) - slices.Min(values)
 }
@@ -121,7 +121,7 @@ func TestARetiringNodeIsEmptiedOnlyIfThereIsSomewhereToGo(t *testing.T) {
 	w.add("0")
 	require.Equal(t, 512, w.settle(t))
 	load, _ := w.tally()
-	require.NotContains(t, load, peer.ID(1))
+	require.NotContains(t, load, rpc.NodeID(1))
 }
 
 func TestNothingIsRebalancedWhileANodeIsAway(t *testing.T) {
@@ -148,7 +148,7 @@ func TestRealLoadIsEvenedOut(t *testing.T) {
 func BenchmarkPlanForAThousandNodes(b *testing.B) {
 	nodes := make([]Node, 1000)
 	for i := range nodes {
-		nodes[i] = Node{ID: peer.ID(i + 1), Machine: string(rune(i % 50))}
+		nodes[i] = Node{ID: rpc.NodeID(i + 1), Machine: string(rune(i % 50))}
 	}
 	groups := slices.Repeat([]Group{{Replicas: 3, Load: 1}}, 512)
 	for i, voters := range Found(nodes, groups) {

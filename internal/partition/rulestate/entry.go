@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 const entryVersion = 1
@@ -31,7 +31,7 @@ func Append(entry []byte, ops ...Op) []byte {
 	return entry
 }
 
-// CheckEntry returns the error that Ledger.Apply would return for an entry.
+// CheckEntry returns the error that State.Apply would return for an entry.
 func CheckEntry(entry []byte) error {
 	_, err := decodeEntry(entry)
 	return err
@@ -142,10 +142,10 @@ func readAlert(r *codec.Reader) Alert {
 	}
 }
 
-func appendLabels(b []byte, ls series.Labels) []byte { return codec.AppendBytes(b, ls) }
+func appendLabels(b []byte, ls model.Labels) []byte { return codec.AppendBytes(b, ls) }
 
-func readLabels(r *codec.Reader) series.Labels {
-	ls := series.Labels(r.Bytes())
+func readLabels(r *codec.Reader) model.Labels {
+	ls := model.Labels(r.Bytes())
 	if len(ls) == 0 {
 		return nil
 	}

@@ -2,7 +2,7 @@
 // one partition: how far each has been evaluated, its pending and firing alerts,
 // and the pages that Alertmanager has yet to hear of.
 //
-// A Ledger is a pure function of the partition's log. It keeps these invariants:
+// A State is a pure function of the partition's log. It keeps these invariants:
 //
 //   - Every change to a group names the window that it expects to be next, and is
 //     refused otherwise. So each window counts once and in order, whoever led.
@@ -21,7 +21,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // A Group is the state of one rule group. Windows are named by the time of the
@@ -74,7 +74,7 @@ type Rule struct {
 
 // An Alert is pending or firing.
 type Alert struct {
-	Labels, Annotations series.Labels
+	Labels, Annotations model.Labels
 	Value               float64
 	// ActiveAt is the first window of the breach.
 	ActiveAt int64
@@ -89,8 +89,8 @@ type Alert struct {
 // Firing reports whether the alert has outlasted its rule's "for".
 func (a Alert) Firing() bool { return a.FiredAt != 0 }
 
-// A Ledger is the rule state of one partition. It is safe for concurrent reads beside Apply.
-type Ledger struct {
+// A State is the rule state of one partition. It is safe for concurrent reads beside Apply.
+type State struct {
 	mu     sync.RWMutex
 	groups map[uint64]*Group
 	// removedAt is the newest catalog version on whose word a group was removed.
@@ -99,19 +99,19 @@ type Ledger struct {
 }
 
 // New returns an empty ledger.
-func New() *Ledger {
-	return &Ledger{groups: map[uint64]*Group{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
+func New() *State {
+	return &State{groups: map[uint64]*Group{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
 }
 
 // Group returns the state of a group, or nil.
-func (l *Ledger) Group(id uint64) *Group {
+func (l *State) Group(id uint64) *Group {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.groups[id]
 }
 
 // Groups returns every group, in no order.
-func (l *Ledger) Groups() []*Group {
+func (l *State) Groups() []*Group {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return slices.Collect(maps.Values(l.groups))
@@ -120,7 +120,7 @@ func (l *Ledger) Groups() []*Group {
 // Apply applies one log entry, and keeps no part of it. The result is a []bool
 // that tells for each of the entry's operations whether it took effect, or an
 // error if the entry is malformed and none did.
-func (l *Ledger) Apply(entry []byte) any {
+func (l *State) Apply(entry []byte) any {
 	ops, err := decodeEntry(entry)
 	if err != nil {
 		return err

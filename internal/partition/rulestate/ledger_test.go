@@ -5,23 +5,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 var (
-	hostA = series.FromStrings("alertname", "Down", "host", "a")
-	total = series.FromStrings("__name__", "total")
+	hostA = model.FromStrings("alertname", "Down", "host", "a")
+	total = model.FromStrings("__name__", "total")
 
 	define = Define{Group: 5, Tenant: "acme", Catalog: 5, Revision: 5, At: 90, Next: 100, Rules: []RuleKey{2, 1}}
 	fire   = Advance{Group: 5, Revision: 5, Window: 100, Next: 130, Changes: []Change{
-		{Rule: 1, Put: []Alert{{Labels: hostA, Annotations: series.FromStrings("summary", "down"), Value: 1, ActiveAt: 100, FiredAt: 100}}},
-		{Rule: 2, Error: "once", Appeared: []series.Labels{total}},
+		{Rule: 1, Put: []Alert{{Labels: hostA, Annotations: model.FromStrings("summary", "down"), Value: 1, ActiveAt: 100, FiredAt: 100}}},
+		{Rule: 2, Error: "once", Appeared: []model.Labels{total}},
 	}}
-	resolve = Advance{Group: 5, Revision: 5, Window: 130, Next: 160, Changes: []Change{{Rule: 1, Drop: []series.Labels{hostA}}}}
+	resolve = Advance{Group: 5, Revision: 5, Window: 130, Next: 160, Changes: []Change{{Rule: 1, Drop: []model.Labels{hostA}}}}
 	deliver = Deliver{Tenant: "acme", To: 7, At: 120, Firing: []uint64{1}}
 )
 
-func ledgerAfter(t testing.TB, ops ...Op) *Ledger {
+func ledgerAfter(t testing.TB, ops ...Op) *State {
 	l := New()
 	require.NotContains(t, l.Apply(Entry(ops...)), false)
 	return l
@@ -60,9 +60,9 @@ func TestAPageOutlivesItsGroupUntilDiscarded(t *testing.T) {
 	require.Nil(t, l.Group(5))
 	page := l.Pages("acme")[0]
 	require.Equal(t, int64(101), page.EndsAt)
-	require.Equal(t, []Receipt{{To: 7, At: 120, Resolved: true}}, page.Receipts)
+	require.Equal(t, []Delivery{{To: 7, At: 120, Resolved: true}}, page.Deliveries)
 	require.Zero(t, firing[0].EndsAt, "what was handed out has changed")
-	require.False(t, firing[0].Receipts[0].Resolved, "what was handed out has changed")
+	require.False(t, firing[0].Deliveries[0].Resolved, "what was handed out has changed")
 
 	l.Apply(Entry(Discard{Tenant: "acme", Pages: []uint64{1}}))
 	require.Empty(t, l.Paging())
@@ -76,7 +76,7 @@ func TestARestoredLedgerCarriesOnAlike(t *testing.T) {
 
 	again := fire
 	again.Window, again.Next = 160, 190
-	for _, ledger := range []*Ledger{l, restored} {
+	for _, ledger := range []*State{l, restored} {
 		ledger.Apply(Entry(resolve, again))
 	}
 	require.Len(t, restored.Pages("acme"), 2)

@@ -4,13 +4,13 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // An Op is one change to a ledger: a Define, Advance, Rewind, Remove, Deliver or Discard.
 type Op interface {
 	appendTo(dst []byte) []byte
-	apply(l *Ledger) bool
+	apply(l *State) bool
 }
 
 // Define creates a group, or moves it to a newer revision. Rules that it names
@@ -29,7 +29,7 @@ type Define struct {
 	Rules       []RuleKey
 }
 
-func (d Define) apply(l *Ledger) bool {
+func (d Define) apply(l *State) bool {
 	g := Group{ID: d.Group, Tenant: d.Tenant}
 	if old := l.groups[d.Group]; old != nil {
 		g = *old
@@ -58,7 +58,10 @@ func (d Define) apply(l *Ledger) bool {
 		}
 	}
 	slices.SortFunc(rules, byKey)
-	g.Revision, g.Next, g.Delay, g.Rules = d.Revision, d.Next, d.Delay, rules
+	g.Revision = d.Revision
+	g.Next = d.Next
+	g.Delay = d.Delay
+	g.Rules = rules
 	l.groups[g.ID] = &g
 	return true
 }
@@ -82,12 +85,12 @@ type Change struct {
 	Error string
 	// Put are new or changed alerts, and Drop those that have ended.
 	Put  []Alert
-	Drop []series.Labels
+	Drop []model.Labels
 	// Appeared and Vanished change the rule's outputs.
-	Appeared, Vanished []series.Labels
+	Appeared, Vanished []model.Labels
 }
 
-func (a Advance) apply(l *Ledger) bool {
+func (a Advance) apply(l *State) bool {
 	old := l.groups[a.Group]
 	if old == nil || old.Revision != a.Revision || old.Next != a.Window || a.Next <= a.Window {
 		return false
@@ -116,7 +119,7 @@ func (a Advance) apply(l *Ledger) bool {
 	return true
 }
 
-func (l *Ledger) changeAlerts(g *Group, old map[string]Alert, c Change) map[string]Alert {
+func (l *State) changeAlerts(g *Group, old map[string]Alert, c Change) map[string]Alert {
 	if len(c.Put)+len(c.Drop) == 0 {
 		return old
 	}
@@ -166,7 +169,7 @@ type Rewind struct {
 	Expect, Next int64
 }
 
-func (w Rewind) apply(l *Ledger) bool {
+func (w Rewind) apply(l *State) bool {
 	old := l.groups[w.Group]
 	if old == nil || old.Next != w.Expect {
 		return false
@@ -202,7 +205,7 @@ type Remove struct {
 	Expect int64
 }
 
-func (r Remove) apply(l *Ledger) bool {
+func (r Remove) apply(l *State) bool {
 	g := l.groups[r.Group]
 	if g == nil || g.Next != r.Expect || r.Catalog <= g.Revision {
 		return false
@@ -215,7 +218,7 @@ func (r Remove) apply(l *Ledger) bool {
 	return true
 }
 
-func (l *Ledger) resolveAll(g *Group, r Rule) {
+func (l *State) resolveAll(g *Group, r Rule) {
 	for _, a := range r.Alerts {
 		l.outbox.resolve(g.Tenant, a.page, g.Last)
 	}

@@ -5,22 +5,22 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // A Page is one spell of firing of one alert, and who has been told of it.
 type Page struct {
 	// ID rises in the order in which a partition's pages were opened.
 	ID                  uint64
-	Labels, Annotations series.Labels
+	Labels, Annotations model.Labels
 	StartsAt            int64
 	// EndsAt is 0 while the alert fires, and later than StartsAt afterwards.
-	EndsAt   int64
-	Receipts []Receipt
+	EndsAt     int64
+	Deliveries []Delivery
 }
 
-// A Receipt says that a destination has taken a page as firing.
-type Receipt struct {
+// A Delivery says that a destination has taken a page as firing.
+type Delivery struct {
 	To uint64
 	// At is when it first did.
 	At int64
@@ -28,18 +28,18 @@ type Receipt struct {
 	Resolved bool
 }
 
-// Receipt returns what a destination has taken of the page, if anything.
-func (p *Page) Receipt(to uint64) (Receipt, bool) {
-	for _, r := range p.Receipts {
+// Delivery returns what a destination has taken of the page, if anything.
+func (p *Page) Delivery(to uint64) (Delivery, bool) {
+	for _, r := range p.Deliveries {
 		if r.To == to {
 			return r, true
 		}
 	}
-	return Receipt{}, false
+	return Delivery{}, false
 }
 
 // Pages returns a tenant's pages, oldest first.
-func (l *Ledger) Pages(tenant string) []*Page {
+func (l *State) Pages(tenant string) []*Page {
 	l.mu.RLock()
 	pages := slices.Collect(maps.Values(l.outbox.pages[tenant]))
 	l.mu.RUnlock()
@@ -48,14 +48,14 @@ func (l *Ledger) Pages(tenant string) []*Page {
 }
 
 // Paging returns the tenants that have pages, in order.
-func (l *Ledger) Paging() []string {
+func (l *State) Paging() []string {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return slices.Sorted(maps.Keys(l.outbox.pages))
 }
 
 // News counts the pages opened and resolved since this ledger was made or restored.
-func (l *Ledger) News() uint64 {
+func (l *State) News() uint64 {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.outbox.news
@@ -90,7 +90,7 @@ func (o *outbox) open(tenant string, a Alert) uint64 {
 	return o.lastID
 }
 
-func (o *outbox) annotate(tenant string, id uint64, annotations series.Labels) {
+func (o *outbox) annotate(tenant string, id uint64, annotations model.Labels) {
 	o.edit(tenant, id, func(p *Page) { p.Annotations = annotations })
 }
 
@@ -109,19 +109,19 @@ type Deliver struct {
 	Firing, Resolved []uint64
 }
 
-func (d Deliver) apply(l *Ledger) bool {
+func (d Deliver) apply(l *State) bool {
 	for _, id := range d.Firing {
 		l.outbox.edit(d.Tenant, id, func(p *Page) {
-			if _, ok := p.Receipt(d.To); !ok {
-				p.Receipts = append(slices.Clip(p.Receipts), Receipt{To: d.To, At: d.At})
+			if _, ok := p.Delivery(d.To); !ok {
+				p.Deliveries = append(slices.Clip(p.Deliveries), Delivery{To: d.To, At: d.At})
 			}
 		})
 	}
 	for _, id := range d.Resolved {
 		l.outbox.edit(d.Tenant, id, func(p *Page) {
-			p.Receipts = slices.Clone(p.Receipts)
-			for i, r := range p.Receipts {
-				p.Receipts[i].Resolved = r.Resolved || r.To == d.To && p.EndsAt != 0
+			p.Deliveries = slices.Clone(p.Deliveries)
+			for i, r := range p.Deliveries {
+				p.Deliveries[i].Resolved = r.Resolved || (r.To == d.To && p.EndsAt != 0)
 			}
 		})
 	}
@@ -134,7 +134,7 @@ type Discard struct {
 	Pages  []uint64
 }
 
-func (d Discard) apply(l *Ledger) bool {
+func (d Discard) apply(l *State) bool {
 	pages := l.outbox.pages[d.Tenant]
 	for _, id := range d.Pages {
 		if p := pages[id]; p != nil && p.EndsAt != 0 {

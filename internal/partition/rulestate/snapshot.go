@@ -12,7 +12,7 @@ import (
 const snapshotVersion = 1
 
 // Snapshot encodes the whole ledger. Equal ledgers give equal bytes.
-func (l *Ledger) Snapshot() []byte {
+func (l *State) Snapshot() []byte {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	b := codec.AppendUvarints([]byte{snapshotVersion}, l.removedAt, l.outbox.lastID)
@@ -23,7 +23,7 @@ func (l *Ledger) Snapshot() []byte {
 }
 
 // Restore returns the ledger that Snapshot encoded. An empty snapshot is an empty ledger.
-func Restore(snapshot []byte) (*Ledger, error) {
+func Restore(snapshot []byte) (*State, error) {
 	l := New()
 	if len(snapshot) == 0 {
 		return l, nil
@@ -90,7 +90,7 @@ func readRule(r *codec.Reader) Rule {
 
 func appendPage(b []byte, id uint64, p *Page) []byte {
 	b = appendLabels(appendLabels(binary.AppendUvarint(b, id), p.Labels), p.Annotations)
-	return codec.AppendList(codec.AppendVarints(b, p.StartsAt, p.EndsAt), p.Receipts, func(b []byte, r Receipt) []byte {
+	return codec.AppendList(codec.AppendVarints(b, p.StartsAt, p.EndsAt), p.Deliveries, func(b []byte, r Delivery) []byte {
 		return codec.AppendBool(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, r.To), r.At), r.Resolved)
 	})
 }
@@ -98,8 +98,8 @@ func appendPage(b []byte, id uint64, p *Page) []byte {
 func readPage(r *codec.Reader) *Page {
 	return &Page{
 		ID: r.Uvarint(), Labels: readLabels(r), Annotations: readLabels(r), StartsAt: r.Varint(), EndsAt: r.Varint(),
-		Receipts: codec.ReadList(r, func(r *codec.Reader) Receipt {
-			return Receipt{To: r.Uint64(), At: r.Varint(), Resolved: r.Bool()}
+		Deliveries: codec.ReadList(r, func(r *codec.Reader) Delivery {
+			return Delivery{To: r.Uint64(), At: r.Varint(), Resolved: r.Bool()}
 		}),
 	}
 }

@@ -35,7 +35,7 @@ type Usage struct {
 }
 
 // Usage adds up a tenant's state, in time proportional to its size.
-func (l *Ledger) Usage(tenant string) Usage {
+func (l *State) Usage(tenant string) Usage {
 	u := Usage{Resolved: map[string]int{}}
 	l.mu.RLock()
 	defer l.mu.RUnlock()

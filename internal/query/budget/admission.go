@@ -139,7 +139,8 @@ func (a *Admission) use(key size, room int) *sizedLine {
 func (a *Admission) drop(key size) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.lines[key].users--; a.lines[key].users == 0 {
+	a.lines[key].users--
+	if a.lines[key].users == 0 {
 		delete(a.lines, key)
 	}
 }

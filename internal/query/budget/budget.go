@@ -131,7 +131,8 @@ func (s *Seats) leave(tenant string) {
 		return
 	}
 	s.free++
-	if r.taken--; r.taken == 0 {
+	r.taken--
+	if r.taken == 0 {
 		delete(s.tenants, tenant)
 	}
 }

@@ -79,7 +79,8 @@ type Job struct {
 
 // Open starts a job, which must be closed after its last turn.
 func (c *Cores) Open(tenant string, background bool) *Job {
-	j, count := &Job{cores: c, class: &c.dashboards}, c.Count()
+	j := &Job{cores: c, class: &c.dashboards}
+	count := c.Count()
 	if background {
 		j.class = &c.background
 	}
@@ -87,13 +88,15 @@ func (c *Cores) Open(tenant string, background bool) *Job {
 	defer c.mu.Unlock()
 	c.forget(c.clock.Mono())
 	c.meet(tenant)
-	if j.account = j.class.accounts[tenant]; j.account == nil {
+	j.account = j.class.accounts[tenant]
+	if j.account == nil {
 		j.account = &account{}
 		j.class.accounts[tenant] = j.account
 	}
 	j.account.jobs++
 	c.jobs++
-	j.number, c.count = c.jobs, count
+	j.number = c.jobs
+	c.count = count
 	return j
 }
 
@@ -177,11 +180,12 @@ func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 // dispatch hands out the free cores.
 func (c *Cores) dispatch() {
 	for c.small < c.count {
-		t, rival := c.next(&c.dashboards), c.next(&c.background)
+		t := c.next(&c.dashboards)
+		rival := c.next(&c.background)
 		switch {
 		case t == nil && rival == nil:
 			return
-		case t == nil || rival != nil && c.background.served < c.dashboards.served:
+		case t == nil || (rival != nil && c.background.served < c.dashboards.served):
 			t, rival = rival, t
 		}
 		c.grant(t)
@@ -210,8 +214,10 @@ func (c *Cores) hasRoom(t *Turn) bool {
 // do not all go to one tenant. release makes up the difference.
 func (c *Cores) grant(t *Turn) {
 	t.dequeue()
-	t.greed, t.allowed = c.greed(t.job.account), t.job.limit-t.job.served
-	if t.job.charge(turnLength); t.level == 0 {
+	t.greed = c.greed(t.job.account)
+	t.allowed = t.job.limit - t.job.served
+	t.job.charge(turnLength)
+	if t.level == 0 {
 		c.small++
 	} else {
 		c.large++
@@ -220,7 +226,8 @@ func (c *Cores) grant(t *Turn) {
 }
 
 func (t *Turn) dequeue() {
-	a, cl := t.job.account, t.job.class
+	a := t.job.account
+	cl := t.job.class
 	heap.Remove(&a.queue, t.index)
 	if len(a.queue) == 0 {
 		cl.waiting = slices.DeleteFunc(cl.waiting, func(b *account) bool { return a == b })
@@ -234,7 +241,7 @@ type queue []*Turn
 func (q queue) Len() int { return len(q) }
 
 func (q queue) Less(i, j int) bool {
-	return q[i].level < q[j].level || q[i].level == q[j].level && q[i].job.number < q[j].job.number
+	return q[i].level < q[j].level || (q[i].level == q[j].level && q[i].job.number < q[j].job.number)
 }
 
 func (q queue) Swap(i, j int) {

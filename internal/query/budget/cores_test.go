@@ -76,7 +76,8 @@ func (n node) work(tenant string, background bool, steps int, done *meter) time.
 	defer turn.End()
 	for ; err == nil && steps > 0; steps-- {
 		time.Sleep(step)
-		if done.Add(1); steps > 1 {
+		done.Add(1)
+		if steps > 1 {
 			err = turn.Pause()
 		}
 	}

@@ -90,7 +90,7 @@ func (l *line) join(tenant string) (*waiter, error) {
 		return nil, nil
 	}
 	now := l.clock.Mono()
-	for row := l.rows[tenant]; len(row) == longestRow || len(row) > 0 && now-row[0].since > l.patience(); row = l.rows[tenant] {
+	for row := l.rows[tenant]; len(row) == longestRow || (len(row) > 0 && now-row[0].since > l.patience()); row = l.rows[tenant] {
 		l.remove(tenant, 0).called <- ErrFull
 	}
 	if l.waiting == longestLine {
@@ -123,7 +123,8 @@ func (l *line) swamped() bool {
 
 func (l *line) remove(tenant string, i int) *waiter {
 	w := l.rows[tenant][i]
-	if l.rows[tenant] = slices.Delete(l.rows[tenant], i, i+1); len(l.rows[tenant]) == 0 {
+	l.rows[tenant] = slices.Delete(l.rows[tenant], i, i+1)
+	if len(l.rows[tenant]) == 0 {
 		delete(l.rows, tenant)
 	}
 	l.waiting--
@@ -153,7 +154,7 @@ func (l *line) leave() {
 func (l *line) next() (tenant string, i int) {
 	var best []*waiter
 	for name, row := range l.rows {
-		if best == nil || len(row) < len(best) || len(row) == len(best) && row[0].since < best[0].since {
+		if best == nil || len(row) < len(best) || (len(row) == len(best) && row[0].since < best[0].since) {
 			tenant, best = name, row
 		}
 	}

@@ -50,7 +50,8 @@ func (Process) GiveWay() time.Duration {
 // Watch also sees threads that did not wait to be offered the processor, and a host that took it away.
 func (Process) Watch() func() time.Duration {
 	runtime.LockOSThread()
-	began, ran := time.Now(), threadTime()
+	began := time.Now()
+	ran := threadTime()
 	return func() time.Duration {
 		defer runtime.UnlockOSThread()
 		return time.Since(began) - (threadTime() - ran)

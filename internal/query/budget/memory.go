@@ -152,7 +152,8 @@ func nodeIsFull() error {
 
 // share takes n bytes out of a tenant's share.
 func (m *Memory) share(l *Lease, n int64) error {
-	held, left := m.held[l.tenant], m.nodeFree()
+	held := m.held[l.tenant]
+	left := m.nodeFree()
 	free := max(0, min(m.size, left/2)-m.shared)
 	switch {
 	case held+n <= free-n:

@@ -62,11 +62,13 @@ func (r *restraint) rest(a *account, served, wanted time.Duration) (d time.Durat
 	if a.lately+a.coming < r.modest() {
 		r.modestly += served
 	}
-	if greed = r.greed(a); greed == 0 || wanted == 0 {
+	greed = r.greed(a)
+	if greed == 0 || wanted == 0 {
 		return 0, 0
 	}
 	d = wanted * restFactor << (greed - 1)
-	if r.resting[greed]++; r.restingFor(a) >= r.count {
+	r.resting[greed]++
+	if r.restingFor(a) >= r.count {
 		return min(d, maxLastRest), greed
 	}
 	return min(d, maxRest), greed

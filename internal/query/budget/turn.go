@@ -52,7 +52,7 @@ func (t *Turn) Pause() error {
 	return nil
 }
 
-func (t *Turn) givesWay() bool { return t.level >= longLevel || t.level > 0 && t.greed > 0 }
+func (t *Turn) givesWay() bool { return t.level >= longLevel || (t.level > 0 && t.greed > 0) }
 
 // End gives the core back.
 func (t *Turn) End() { t.swap(false) }
@@ -91,7 +91,8 @@ func (t *Turn) swap(again bool) (now time.Duration) {
 	if t.holding {
 		c.release(t, served, wanted)
 	}
-	if t.holding = false; again {
+	t.holding = false
+	if again {
 		c.enqueue(t)
 	}
 	c.dispatch()
@@ -103,7 +104,8 @@ func (t *Turn) renew() error {
 		t.End()
 		return context.Cause(t.ctx)
 	}
-	c, asked := t.job.cores, t.swap(true)
+	c := t.job.cores
+	asked := t.swap(true)
 	select {
 	case <-t.granted:
 	case <-t.ctx.Done():
@@ -117,7 +119,10 @@ func (t *Turn) renew() error {
 	if t.job.limit > 0 {
 		t.alarm = time.AfterFunc(t.allowed, t.job.overLimit)
 	}
-	t.holding, t.began, t.paused, t.given = true, now, now, 0
+	t.holding = true
+	t.began = now
+	t.paused = now
+	t.given = 0
 	t.job.waited.Add(int64(now - asked))
 	return nil
 }

@@ -3,20 +3,20 @@ package fanout
 import (
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // choice is a partition and the nodes that are equally fit to serve it.
 type choice struct {
-	partition series.Partition
-	nodes     []peer.ID
+	partition model.Partition
+	nodes     []rpc.NodeID
 }
 
 // choose finds each partition's best nodes among those that have not been tried.
-func choose(s Survey, partitions []series.Partition, tried []peer.ID) (choices []choice, unserved []series.Partition) {
+func choose(s Survey, partitions []model.Partition, tried []rpc.NodeID) (choices []choice, unserved []model.Partition) {
 	choices = make([]choice, 0, len(partitions))
-	all := make([]peer.ID, 0, 3*len(partitions))
+	all := make([]rpc.NodeID, 0, 3*len(partitions))
 	for _, p := range partitions {
 		first, prime := len(all), 0
 		all, prime = s.Candidates(all, p)
@@ -39,18 +39,20 @@ func choose(s Survey, partitions []series.Partition, tried []peer.ID) (choices [
 // the partitions that have least choice.
 func evenly(choices []choice) (calls []Call) {
 	slices.SortStableFunc(choices, func(a, b choice) int { return len(a.nodes) - len(b.nodes) })
-	number := map[peer.ID]int{}
-	load := func(node peer.ID) int {
+	number := map[rpc.NodeID]int{}
+	load := func(node rpc.NodeID) int {
 		if i, ok := number[node]; ok {
 			return len(calls[i].Partitions)
 		}
 		return 0
 	}
 	for _, c := range choices {
-		node := slices.MinFunc(c.nodes, func(a, b peer.ID) int { return load(a) - load(b) })
+		node := slices.MinFunc(c.nodes, func(a, b rpc.NodeID) int { return load(a) - load(b) })
 		i, ok := number[node]
 		if !ok {
-			i, number[node], calls = len(calls), len(calls), append(calls, Call{Node: node})
+			i = len(calls)
+			number[node] = len(calls)
+			calls = append(calls, Call{Node: node})
 		}
 		calls[i].Partitions = append(calls[i].Partitions, c.partition)
 	}
@@ -59,19 +61,21 @@ func evenly(choices []choice) (calls []Call) {
 
 // fewest covers the partitions greedily with few nodes. This node comes first,
 // since a call to it costs no round trip.
-func fewest(choices []choice, self peer.ID) (calls []Call) {
+func fewest(choices []choice, self rpc.NodeID) (calls []Call) {
 	type offer struct {
-		node    peer.ID
+		node    rpc.NodeID
 		choices []int
 		open    int // how many of those nobody has taken
 	}
 	var offers []offer
-	number := map[peer.ID]int{}
+	number := map[rpc.NodeID]int{}
 	for i, c := range choices {
 		for _, node := range c.nodes {
 			n, ok := number[node]
 			if !ok {
-				n, number[node], offers = len(offers), len(offers), append(offers, offer{node: node})
+				n = len(offers)
+				number[node] = len(offers)
+				offers = append(offers, offer{node: node})
 			}
 			offers[n].choices = append(offers[n].choices, i)
 			offers[n].open++
@@ -88,12 +92,14 @@ func fewest(choices []choice, self peer.ID) (calls []Call) {
 				}
 			}
 		}
-		call := Call{Node: offers[best].node, Partitions: make([]series.Partition, 0, offers[best].open)}
+		call := Call{Node: offers[best].node, Partitions: make([]model.Partition, 0, offers[best].open)}
 		for _, i := range offers[best].choices {
 			if taken[i] {
 				continue
 			}
-			taken[i], left, call.Partitions = true, left-1, append(call.Partitions, choices[i].partition)
+			taken[i] = true
+			left = left - 1
+			call.Partitions = append(call.Partitions, choices[i].partition)
 			for _, node := range choices[i].nodes {
 				offers[number[node]].open--
 			}

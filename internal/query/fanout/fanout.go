@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // More nodes' cores gain more than their calls cost if a job costs over spreadAbove, and each call over worthACall.
@@ -22,12 +22,12 @@ const spreadAbove, worthACall = 3 * time.Millisecond, 500 * time.Microsecond
 
 // Config configures a Fanout.
 type Config struct {
-	Self  peer.ID
+	Self  rpc.NodeID
 	Clock clock.Clock
 	// Silence says for how long a node has given no sign of life, and asks for one.
-	Silence func(peer.ID) time.Duration
+	Silence func(rpc.NodeID) time.Duration
 	// Outrun is told of a node whose call lost to a hedge.
-	Outrun func(peer.ID)
+	Outrun func(rpc.NodeID)
 }
 
 // Fanout holds what all the reads of one node share.
@@ -43,13 +43,13 @@ func New(cfg Config) *Fanout { return &Fanout{cfg: cfg} }
 // Survey knows from whom a partition can be read.
 type Survey interface {
 	// Candidates appends them best first. The first prime are equally good.
-	Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID, prime int)
+	Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, prime int)
 }
 
 // Call is one request to one node.
 type Call struct {
-	Node       peer.ID
-	Partitions []series.Partition
+	Node       rpc.NodeID
+	Partitions []model.Partition
 	Why        Why
 }
 
@@ -63,13 +63,13 @@ type Job[R any] struct {
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
 	// partitions except those refused; a node that fails has refused them all.
 	// An error is one that no other node would avoid, and ends the job.
-	Do func(ctx context.Context, c Call) (reply R, refused []series.Partition, err error)
+	Do func(ctx context.Context, c Call) (reply R, refused []model.Partition, err error)
 }
 
 // Result holds replies that together cover, once each, all partitions but the unserved.
 type Result[R any] struct {
 	Replies  []R
-	Unserved []series.Partition
+	Unserved []model.Partition
 	Err      error
 }
 
@@ -84,7 +84,7 @@ func (r *Result[R]) add(other Result[R]) {
 func (r *Result[R]) whole() bool { return r.Err == nil && len(r.Unserved) == 0 }
 
 // Run reads the partitions, trying each of a partition's candidates at most once.
-func Run[R any](ctx context.Context, f *Fanout, job Job[R], partitions []series.Partition) Result[R] {
+func Run[R any](ctx context.Context, f *Fanout, job Job[R], partitions []model.Partition) Result[R] {
 	r := &run[R]{Fanout: f, job: job, partitions: len(partitions)}
 	calls, unserved := r.assign(partitions, nil, First)
 	r.crush = time.Duration(max(0, len(calls)-fewCalls)) * perCall
@@ -101,7 +101,7 @@ type run[R any] struct {
 	crush time.Duration
 }
 
-func (r *run[R]) assign(partitions []series.Partition, tried []peer.ID, why Why) (calls []Call, unserved []series.Partition) {
+func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Why) (calls []Call, unserved []model.Partition) {
 	choices, unserved := choose(r.job.Survey, partitions, tried)
 	if r.job.Cost > spreadAbove {
 		calls = evenly(choices)
@@ -116,7 +116,7 @@ func (r *run[R]) assign(partitions []series.Partition, tried []peer.ID, why Why)
 }
 
 // cover pursues some calls side by side.
-func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []series.Partition, tried []peer.ID) Result[R] {
+func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []model.Partition, tried []rpc.NodeID) Result[R] {
 	all := Result[R]{Unserved: unserved}
 	field := field{calls: len(calls)}
 	if len(calls) == 1 {
@@ -130,7 +130,8 @@ func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []series.Part
 		go func() { results <- r.pursue(ctx, c, tried, &field) }()
 	}
 	for range calls {
-		if all.add(<-results); all.Err != nil {
+		all.add(<-results)
+		if all.Err != nil {
 			break
 		}
 		field.ended.Add(1)
@@ -139,7 +140,7 @@ func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []series.Part
 }
 
 // pursue makes a call, hedges it if need be, and covers elsewhere what it leaves unserved.
-func (r *run[R]) pursue(ctx context.Context, c Call, tried []peer.ID, f *field) Result[R] {
+func (r *run[R]) pursue(ctx context.Context, c Call, tried []rpc.NodeID, f *field) Result[R] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tried = append(slices.Clip(tried), c.Node)
@@ -158,8 +159,9 @@ func (r *run[R]) pursue(ctx context.Context, c Call, tried []peer.ID, f *field) 
 
 // race returns the call's result, or a whole one of its hedge if that comes first.
 // If there is a hedge that has not won, the function waits for its result.
-func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID, f *field) (_ Result[R], hedge func() Result[R]) {
-	began, cost := r.cfg.Clock.Mono(), r.job.Cost*time.Duration(len(c.Partitions))/time.Duration(r.partitions)
+func (r *run[R]) race(ctx context.Context, c Call, tried []rpc.NodeID, f *field) (_ Result[R], hedge func() Result[R]) {
+	began := r.cfg.Clock.Mono()
+	cost := r.job.Cost * time.Duration(len(c.Partitions)) / time.Duration(r.partitions)
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
 	var rival chan Result[R]
@@ -176,7 +178,8 @@ func (r *run[R]) race(ctx context.Context, c Call, tried []peer.ID, f *field) (_
 			}
 			hedge = func() Result[R] { return result }
 		case <-look.C:
-			elapsed, silence := r.cfg.Clock.Mono()-began, r.cfg.Silence(c.Node)
+			elapsed := r.cfg.Clock.Mono() - began
+			silence := r.cfg.Silence(c.Node)
 			if silence > lostAfter {
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}

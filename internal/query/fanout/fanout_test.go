@@ -13,36 +13,36 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/fanout"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // A ring of so many nodes puts each partition on three neighbours.
-type ring series.Partition
+type ring model.Partition
 
-func (r ring) Candidates(dst []peer.ID, p series.Partition) ([]peer.ID, int) {
-	for i := range series.Partition(3) {
-		dst = append(dst, peer.ID(1+(p+i)%series.Partition(r)))
+func (r ring) Candidates(dst []rpc.NodeID, p model.Partition) ([]rpc.NodeID, int) {
+	for i := range model.Partition(3) {
+		dst = append(dst, rpc.NodeID(1+(p+i)%model.Partition(r)))
 	}
 	return dst, 3
 }
 
-func upTo(n int) (partitions []series.Partition) {
-	for p := range series.Partition(n) {
+func upTo(n int) (partitions []model.Partition) {
+	for p := range model.Partition(n) {
 		partitions = append(partitions, p)
 	}
 	return partitions
 }
 
-func newFanout(silence func(peer.ID) time.Duration) *fanout.Fanout {
-	return fanout.New(fanout.Config{Self: 1, Clock: clock.System(), Silence: silence, Outrun: func(peer.ID) {}})
+func newFanout(silence func(rpc.NodeID) time.Duration) *fanout.Fanout {
+	return fanout.New(fanout.Config{Self: 1, Clock: clock.System(), Silence: silence, Outrun: func(rpc.NodeID) {}})
 }
 
-func alive(peer.ID) time.Duration { return 0 }
+func alive(rpc.NodeID) time.Duration { return 0 }
 
 // A job's reply is the partitions that it covers.
-type job = fanout.Job[[]series.Partition]
+type job = fanout.Job[[]model.Partition]
 
 func wait(ctx context.Context, d time.Duration) {
 	select {
@@ -62,12 +62,12 @@ func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
 		}
 		made, unserved := sync.Map{}, 0
 		for range 500 {
-			f := newFanout(func(peer.ID) time.Duration {
+			f := newFanout(func(rpc.NodeID) time.Duration {
 				return time.Duration(roll(2)*roll(2)*roll(25)*roll(25)) * time.Millisecond
 			})
 			result := fanout.Run(t.Context(), f, job{
 				Survey: ring(6), Cost: time.Duration(roll(8)) * time.Millisecond,
-				Do: func(ctx context.Context, c fanout.Call) (served, refused []series.Partition, err error) {
+				Do: func(ctx context.Context, c fanout.Call) (served, refused []model.Partition, err error) {
 					made.Store(c.Why, true)
 					wait(ctx, time.Duration(roll(8)*roll(8))*time.Millisecond)
 					n := max(0, len(c.Partitions)-roll(3)*roll(3)*roll(3))
@@ -90,7 +90,7 @@ func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
 	for cost, want := range map[time.Duration][]int{0: {30, 30}, time.Second: {10, 10, 10, 10, 10, 10}} {
 		result := fanout.Run(t.Context(), newFanout(alive), job{
 			Survey: ring(6), Cost: cost,
-			Do: func(_ context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+			Do: func(_ context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 				return c.Partitions, nil, nil
 			},
 		}, upTo(60))
@@ -106,7 +106,7 @@ func TestAJobIsNotSpreadThinnerThanACallIsWorth(t *testing.T) {
 	for cost, calls := range map[time.Duration]int{50 * time.Millisecond: 200, time.Second: 600} {
 		result := fanout.Run(t.Context(), newFanout(alive), job{
 			Survey: ring(600), Cost: cost,
-			Do: func(_ context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+			Do: func(_ context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 				return c.Partitions, nil, nil
 			},
 		}, upTo(600))
@@ -126,7 +126,7 @@ func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
 			}
 			fanout.Run(t.Context(), f, job{
 				Survey: ring(6), Cost: cost,
-				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 					if cost > 0 {
 						calls.Add(1)
 						wait(ctx, 5*cost)
@@ -140,12 +140,12 @@ func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
 }
 
 func TestOnlyAStragglerIsHedgedSoon(t *testing.T) {
-	for slowNodes, want := range map[peer.ID]bool{1: true, 2: true, 6: false} {
+	for slowNodes, want := range map[rpc.NodeID]bool{1: true, 2: true, 6: false} {
 		bubble.Test(t, func(t *testing.T) {
 			var hedged atomic.Bool
 			fanout.Run(t.Context(), newFanout(alive), job{
 				Survey: ring(6), Cost: 30 * time.Millisecond,
-				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 					if c.Why == fanout.Late {
 						hedged.Store(true)
 					} else if c.Node <= slowNodes {
@@ -167,7 +167,7 @@ func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 		for range jobs {
 			fanout.Run(t.Context(), f, job{
 				Survey: ring(6),
-				Do: func(ctx context.Context, c fanout.Call) (_, _ []series.Partition, _ error) {
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 					calls.Add(1)
 					wait(ctx, 100*time.Millisecond)
 					return c.Partitions, nil, nil

@@ -62,7 +62,8 @@ func (f *field) lateness(elapsed time.Duration) time.Duration {
 // returning the allowance that must pay for it, and as how many hedges it counts.
 func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, patient bool) (Why, *allowance, int) {
 	if patient {
-		elapsed, silence = elapsed/patientFactor, silence/patientFactor
+		elapsed = elapsed / patientFactor
+		silence = silence / patientFactor
 	}
 	switch {
 	case silence > stalledAfter+cost/8:

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // Grouping picks some of a series' labels.
@@ -17,7 +17,7 @@ type Grouping struct {
 }
 
 // Append appends the picked labels of l.
-func (g Grouping) Append(dst, l series.Labels) series.Labels {
+func (g Grouping) Append(dst, l model.Labels) model.Labels {
 	if !g.Without && len(g.Labels) == 0 {
 		return dst
 	}
@@ -48,7 +48,7 @@ type Fold struct {
 
 // Valid reports whether a Table can do the fold.
 func (f Fold) Valid() bool {
-	return f.Op == "" || f.ranks() && f.K > 0 || reducerFor(f.Op) != nil
+	return f.Op == "" || (f.ranks() && f.K > 0) || reducerFor(f.Op) != nil
 }
 
 func (f Fold) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
@@ -57,7 +57,7 @@ func (f Fold) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
 // order, into one that might have taken them all. It is not safe for concurrent use.
 type Table interface {
 	// Add takes a row that is not empty. It keeps neither argument.
-	Add(l series.Labels, row []float64) error
+	Add(l model.Labels, row []float64) error
 	// AppendTo appends the table's encoding. Encodings appended to each other are an encoding.
 	AppendTo(dst []byte) []byte
 	// Merge takes the next entry of another table's encoding.
@@ -89,7 +89,7 @@ type list struct {
 	size  int64
 }
 
-func (t *list) Add(l series.Labels, row []float64) error {
+func (t *list) Add(l model.Labels, row []float64) error {
 	t.keep(Row{slices.Clone(l), slices.Clone(row)})
 	return nil
 }

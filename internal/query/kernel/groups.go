@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // huge is the size of a value from which sums and squares might overflow, and
@@ -51,7 +51,7 @@ type groups struct {
 
 	states map[string][]float64
 	size   int64
-	key    series.Labels
+	key    model.Labels
 	other  []float64
 }
 
@@ -60,7 +60,7 @@ func newGroups(f Fold, steps int) *groups {
 	return &groups{Grouping: f.Grouping, reducer: r, steps: steps, initial: r.blank(), states: map[string][]float64{}}
 }
 
-func (t *groups) state(key series.Labels) []float64 {
+func (t *groups) state(key model.Labels) []float64 {
 	state, ok := t.states[string(key)]
 	if !ok {
 		state = make([]float64, len(t.initial)*t.steps)
@@ -76,14 +76,14 @@ func (t *groups) state(key series.Labels) []float64 {
 }
 
 // update stores a group's state again if it has grown.
-func (t *groups) update(key series.Labels, before, after []float64) {
+func (t *groups) update(key model.Labels, before, after []float64) {
 	if len(after) > len(before) {
 		t.states[string(key)] = after
 		t.size += int64(8 * (len(after) - len(before)))
 	}
 }
 
-func (t *groups) Add(l series.Labels, row []float64) error {
+func (t *groups) Add(l model.Labels, row []float64) error {
 	t.key = t.Append(t.key[:0], l)
 	before := t.state(t.key)
 	after, err := t.add(before, row)
@@ -103,7 +103,8 @@ func (t *groups) AppendTo(dst []byte) []byte {
 }
 
 func (t *groups) Merge(r *codec.Reader) error {
-	key, columns := r.Bytes(), r.Count(1)
+	key := r.Bytes()
+	columns := r.Count(1)
 	if columns < len(t.initial) || columns > maxColumns {
 		r.Fail("a group of %d columns", columns)
 		return r.Err()
@@ -121,7 +122,7 @@ func (t *groups) Rows() []Row {
 	rows := make([]Row, 0, len(t.states))
 	for key, state := range t.states {
 		t.finish(state, t.steps)
-		rows = append(rows, Row{series.Labels(key), state[:t.steps]})
+		rows = append(rows, Row{model.Labels(key), state[:t.steps]})
 	}
 	return Sorted(rows)
 }
@@ -186,7 +187,8 @@ func addToTwoTerms(state, row []float64, i int) int {
 		if second-lost != seconds[i] || second-seconds[i] != lost {
 			return i
 		}
-		firsts[i], seconds[i] = first, second
+		firsts[i] = first
+		seconds[i] = second
 		counts[i]++
 	}
 	return i
@@ -254,7 +256,8 @@ func (e extremer) add(best, row []float64) ([]float64, error) {
 
 func (e extremer) merge(best, row []float64, steps int) []float64 {
 	for i, v := range row[:steps] {
-		score, rival := e.sign*v, e.sign*best[i]
+		score := e.sign * v
+		rival := e.sign * best[i]
 		if score > rival || (score == rival && !math.Signbit(score)) || (math.IsNaN(rival) && Present(v)) {
 			best[i] = v
 		}

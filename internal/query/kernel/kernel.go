@@ -18,7 +18,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // ErrIrregular says that the data is of a kind that only Prometheus's engine handles.
@@ -45,7 +45,7 @@ func Present(v float64) bool { return math.Float64bits(v) != value.StaleNaN }
 
 // Row is a labelled row.
 type Row struct {
-	Labels series.Labels
+	Labels model.Labels
 	Values []float64
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 var (
@@ -28,7 +28,8 @@ var (
 func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
 	level := math.Round(random.Float64()*1e6) / 100
 	for i := range int64(260) {
-		if level += float64(random.IntN(3000)) / 100; random.IntN(300) == 0 {
+		level += float64(random.IntN(3000)) / 100
+		if random.IntN(300) == 0 {
 			level = 0
 		}
 		t, v = append(t, i*15_000+random.Int64N(jitter+1)), append(v, level)
@@ -149,7 +150,7 @@ func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
 	for range 20 {
 		tables := []kernel.Table{kernel.NewTable(fold, 1), kernel.NewTable(fold, 1)}
 		for i, host := range rand.Perm(9) {
-			require.NoError(t, tables[i%2].Add(series.FromStrings("host", fmt.Sprint(host)), []float64{1}))
+			require.NoError(t, tables[i%2].Add(model.FromStrings("host", fmt.Sprint(host)), []float64{1}))
 		}
 		rows := merged(t, fold, 1, tables[0].AppendTo(tables[1].AppendTo(nil))).Rows()
 		require.Equal(t, `{host="0"} {host="1"}`, fmt.Sprint(rows[0].Labels, " ", rows[1].Labels))
@@ -158,7 +159,7 @@ func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
 
 func TestASeriesCostsNoAllocation(t *testing.T) {
 	times, values := counter(rand.New(rand.NewPCG(1, 1)), 100)
-	labels, row := series.FromStrings("host", "a", "region", "b"), make([]float64, hour.Count)
+	labels, row := model.FromStrings("host", "a", "region", "b"), make([]float64, hour.Count)
 	table := kernel.NewTable(kernel.Fold{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"region"}}}, hour.Count)
 	for _, name := range functions {
 		slider := kernel.NewSlider(pipeline(name, "sum"))
@@ -173,7 +174,7 @@ func TestASeriesCostsNoAllocation(t *testing.T) {
 func FuzzMerge(f *testing.F) {
 	for i, fold := range folds {
 		table := kernel.NewTable(fold, 6)
-		require.NoError(f, table.Add(series.FromStrings("a", "b"), []float64{1, 2, 2, 2, kernel.Absent(), 3}))
+		require.NoError(f, table.Add(model.FromStrings("a", "b"), []float64{1, 2, 2, 2, kernel.Absent(), 3}))
 		f.Add(uint8(i), table.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, encoding []byte) {
@@ -233,12 +234,12 @@ func BenchmarkFold(b *testing.B) {
 }
 
 func FuzzMetrics(f *testing.F) {
-	f.Add(kernel.Metrics{series.FromStrings("__name__", "up")}.AppendTo(nil))
+	f.Add(kernel.Metrics{model.FromStrings("__name__", "up")}.AppendTo(nil))
 	f.Fuzz(func(_ *testing.T, encoding []byte) {
 		var metrics kernel.Metrics
 		metrics.Read(codec.NewReader(encoding))
 		for _, metric := range metrics {
-			metric.Get(series.MetricName)
+			metric.Get(model.MetricName)
 		}
 	})
 }

@@ -7,12 +7,12 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // SplitMetric appends to metric the labels of l that describe it (its name, type
 // and unit), and the others to rest.
-func SplitMetric(l, metric, rest series.Labels) (_, _ series.Labels) {
+func SplitMetric(l, metric, rest model.Labels) (_, _ model.Labels) {
 	for {
 		name, _, after, ok := l.Next()
 		if !ok || string(name) > "__z" {
@@ -32,11 +32,11 @@ const maxMetrics = 32
 
 // Metrics is the first few different metrics to which a window gave values. It
 // leads a node's result, and tells what dropping their names may have hidden.
-type Metrics []series.Labels
+type Metrics []model.Labels
 
 // Add copies a metric, if it is new and there is room.
-func (m *Metrics) Add(metric series.Labels) {
-	if len(*m) < maxMetrics && !slices.ContainsFunc(*m, func(l series.Labels) bool { return bytes.Equal(l, metric) }) {
+func (m *Metrics) Add(metric model.Labels) {
+	if len(*m) < maxMetrics && !slices.ContainsFunc(*m, func(l model.Labels) bool { return bytes.Equal(l, metric) }) {
 		*m = append(*m, slices.Clone(metric))
 	}
 }

@@ -26,7 +26,8 @@ func (o Op) KeepsName() bool { return !o.Bool && comparison(o.Func) != nil }
 
 // Apply changes a row in place.
 func (o Op) Apply(g Grid, row []float64) {
-	compute, test := arithmetic(o.Func), comparison(o.Func)
+	compute := arithmetic(o.Func)
+	test := comparison(o.Func)
 	for i, v := range row {
 		if !Present(v) {
 			continue
@@ -44,10 +45,12 @@ func (o Op) Apply(g Grid, row []float64) {
 
 // Pair combines two rows into dst, which may be either of them.
 func (o Op) Pair(dst, left, right []float64) {
-	compute, test := arithmetic(o.Func), comparison(o.Func)
+	compute := arithmetic(o.Func)
+	test := comparison(o.Func)
 	for i, a := range left {
 		b := right[i]
-		if dst[i] = Absent(); Present(a) && Present(b) {
+		dst[i] = Absent()
+		if Present(a) && Present(b) {
 			dst[i] = o.result(compute, test, a, b, a)
 		}
 	}

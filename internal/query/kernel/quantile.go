@@ -16,7 +16,8 @@ func (s *Slider) quantile(row []float64) error {
 	if !(q >= 0 && q <= 1) {
 		return ErrIrregular // for the engine's warning
 	}
-	sorted, held := s.sorted[:0], bounds{}
+	sorted := s.sorted[:0]
+	held := bounds{}
 	for i, b := range s.bounds {
 		if changed := int(b.hi - held.hi + b.lo - held.lo); changed > int(b.hi-b.lo)/4 {
 			sorted = append(sorted[:0], s.v[b.lo:b.hi]...)
@@ -33,10 +34,12 @@ func (s *Slider) quantile(row []float64) error {
 			}
 			s.effort += changed * (effortPerPoint + len(sorted)/movesPerEffort)
 		}
-		if s.sorted, held = sorted, b; s.effort > maxEffort {
+		s.sorted, held = sorted, b
+		if s.effort > maxEffort {
 			return ErrIrregular
 		}
-		if row[i] = Absent(); len(sorted) > 0 {
+		row[i] = Absent()
+		if len(sorted) > 0 {
 			row[i] = interpolate(sorted, q)
 		}
 	}
@@ -72,7 +75,9 @@ func QuantileAt(q float64, rows [][]float64, step int, buffer []float64) (float6
 // settle puts at k the value that sorting would, with none greater before it and none less after.
 func settle(values []float64, k int) {
 	for len(values) > 1 {
-		pivot, i, j := values[rand.IntN(len(values))], 0, len(values)-1
+		pivot := values[rand.IntN(len(values))]
+		i := 0
+		j := len(values) - 1
 		for i <= j {
 			for cmp.Less(values[i], pivot) {
 				i++

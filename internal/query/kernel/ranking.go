@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // ranking is the Table of topk and bottomk. The best k of all are among the best
@@ -18,9 +18,9 @@ type ranking struct {
 	sign     float64
 
 	heaps  map[string][][]place // by group and step; the worst comes first
-	labels []series.Labels      // of every series that ever had a place
+	labels []model.Labels       // of every series that ever had a place
 	size   int64
-	key    series.Labels
+	key    model.Labels
 	row    []float64
 }
 
@@ -45,7 +45,7 @@ func (t *ranking) compare(a, b place) int {
 	return t.labels[b.series].Compare(t.labels[a.series])
 }
 
-func (t *ranking) Add(l series.Labels, row []float64) error {
+func (t *ranking) Add(l model.Labels, row []float64) error {
 	t.key = t.Append(t.key[:0], l)
 	heaps, ok := t.heaps[string(t.key)]
 	if !ok {
@@ -53,16 +53,19 @@ func (t *ranking) Add(l series.Labels, row []float64) error {
 		t.heaps[string(t.key)] = heaps
 		t.size += int64(entryOverhead + len(t.key) + 24*t.steps)
 	}
-	number, placed := len(t.labels), false
+	number := len(t.labels)
+	placed := false
 	t.labels = append(t.labels, l)
 	rival, losesTie := -1, false // spares comparing the same labels at every step
 	for i, v := range row {
 		if !Present(v) {
 			continue
 		}
-		p, heap := place{t.sign * v, number}, heaps[i]
+		p := place{t.sign * v, number}
+		heap := heaps[i]
 		if len(heap) < t.k {
-			heaps[i], placed = t.push(heap, p), true
+			heaps[i] = t.push(heap, p)
+			placed = true
 			t.size += 32
 			continue
 		}
@@ -70,7 +73,7 @@ func (t *ranking) Add(l series.Labels, row []float64) error {
 		if c == 0 && heap[0].series != rival {
 			rival, losesTie = heap[0].series, t.compare(p, heap[0]) < 0
 		}
-		if c > 0 || c == 0 && !losesTie {
+		if c > 0 || (c == 0 && !losesTie) {
 			t.replaceWorst(heap, p)
 			placed = true
 		}
@@ -113,10 +116,10 @@ type stand struct {
 }
 
 // winners yields each series that has a place, in a row that it reuses.
-func (t *ranking) winners(yield func(series.Labels, []float64)) {
+func (t *ranking) winners(yield func(model.Labels, []float64)) {
 	stands := make([][]stand, len(t.labels))
 	var order []int
-	for _, key := range slices.SortedFunc(maps.Keys(t.heaps), func(a, b string) int { return series.Labels(a).Compare(series.Labels(b)) }) {
+	for _, key := range slices.SortedFunc(maps.Keys(t.heaps), func(a, b string) int { return model.Labels(a).Compare(model.Labels(b)) }) {
 		for step, heap := range t.heaps[key] {
 			if t.steps == 1 {
 				heap = slices.SortedFunc(slices.Values(heap), func(a, b place) int { return t.compare(b, a) })
@@ -143,7 +146,7 @@ func (t *ranking) winners(yield func(series.Labels, []float64)) {
 }
 
 func (t *ranking) AppendTo(dst []byte) []byte {
-	t.winners(func(l series.Labels, row []float64) { dst = AppendRow(dst, l, row) })
+	t.winners(func(l model.Labels, row []float64) { dst = AppendRow(dst, l, row) })
 	return dst
 }
 
@@ -152,7 +155,8 @@ func (t *ranking) Merge(r *codec.Reader) error {
 		t.row = make([]float64, t.steps)
 	}
 	l := r.Bytes()
-	if readColumn(r, t.row); r.Err() != nil {
+	readColumn(r, t.row)
+	if r.Err() != nil {
 		return r.Err()
 	}
 	// Any series merged may end up with a row of its own.
@@ -161,7 +165,7 @@ func (t *ranking) Merge(r *codec.Reader) error {
 }
 
 func (t *ranking) Rows() (rows []Row) {
-	t.winners(func(l series.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
+	t.winners(func(l model.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
 	return rows
 }
 

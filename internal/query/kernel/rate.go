@@ -8,8 +8,11 @@ import (
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
 func (s *Slider) extrapolate(row []float64) error {
-	t, v, width := s.t, s.v, s.window.Range
-	counter, per := s.window.Func != "delta", 1.0
+	t := s.t
+	v := s.v
+	width := s.window.Range
+	counter := s.window.Func != "delta"
+	per := 1.0
 	if s.window.Func == "rate" {
 		per = (time.Duration(width) * time.Millisecond).Seconds()
 	}
@@ -21,7 +24,8 @@ func (s *Slider) extrapolate(row []float64) error {
 		}
 	}
 	resets = append(resets, math.MaxInt32)
-	if s.indexes = resets; len(resets) > maxEffort/len(row) {
+	s.indexes = resets
+	if len(resets) > maxEffort/len(row) {
 		s.bound()
 		if err := s.spend(1); err != nil {
 			return err
@@ -30,8 +34,10 @@ func (s *Slider) extrapolate(row []float64) error {
 
 	lo, hi := 0, 0
 	for i := 0; i < len(row); i++ {
-		end, was := s.grid.At(i)-s.window.Offset, hi
-		if lo, hi = past(t, lo, end-width), past(t, hi, end); hi-lo < 2 {
+		end := s.grid.At(i) - s.window.Offset
+		was := hi
+		lo, hi = past(t, lo, end-width), past(t, hi, end)
+		if hi-lo < 2 {
 			row[i] = Absent()
 			continue
 		}
@@ -40,11 +46,14 @@ func (s *Slider) extrapolate(row []float64) error {
 		}
 		if stride := hi - was; hi <= int(resets[0]) {
 			if n := s.steady(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
-				i, lo, hi = i+n-1, lo+(n-1)*stride, hi+(n-1)*stride
+				i = i + n - 1
+				lo = lo + (n-1)*stride
+				hi = hi + (n-1)*stride
 				continue
 			}
 		}
-		first, toZero := v[lo], math.Inf(1)
+		first := v[lo]
+		toZero := math.Inf(1)
 		rise := v[hi-1] - first
 		for r := 0; int(resets[r]) < hi; r++ {
 			rise += v[resets[r]-1]
@@ -62,7 +71,9 @@ func (s *Slider) extrapolate(row []float64) error {
 // stop inside is carried half a gap. A counter is not carried back below zero,
 // which it would reach after toZero times the points' span.
 func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float64) float64 {
-	before, span, after := seconds(beforeMillis), seconds(spanMillis), seconds(afterMillis)
+	before := seconds(beforeMillis)
+	span := seconds(spanMillis)
+	after := seconds(afterMillis)
 	gap := span / float64(gaps)
 	if before >= gap*1.1 {
 		before = gap / 2
@@ -86,17 +97,23 @@ func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset in
 	if lo == 0 || n <= 0 {
 		return 0
 	}
-	earlier, firstT, firstV := s.t[lo-1:][:n], s.t[lo:][:n], s.v[lo:][:n]
-	later, lastT, lastV := s.t[last+1:][:n], s.t[last:][:n], s.v[last:][:n]
+	earlier := s.t[lo-1:][:n]
+	firstT := s.t[lo:][:n]
+	firstV := s.v[lo:][:n]
+	later := s.t[last+1:][:n]
+	lastT := s.t[last:][:n]
+	lastV := s.v[last:][:n]
 	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
 	// the tenth that stretch allows. The span is then at least the width less two such distances.
-	width, step := s.window.Range, s.grid.Step
+	width := s.window.Range
+	step := s.grid.Step
 	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))
 	for i, j := 0, 0; ; i, j, end = i+1, j+stride, end+step {
 		if i >= len(row) || uint(j) >= uint(n) {
 			return i
 		}
-		start, rise := end-width, lastV[j]-firstV[j]
+		start := end - width
+		rise := lastV[j] - firstV[j]
 		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
 			return i
 		}

@@ -111,7 +111,9 @@ func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err e
 	if !s.window.LooksBack() {
 		t, v = withoutMarkers(t, v, s.rising)
 	}
-	s.t, s.v, s.effort = t, v, len(row)
+	s.t = t
+	s.v = v
+	s.effort = len(row)
 	if !s.window.extrapolates() {
 		s.bound()
 	}
@@ -148,8 +150,13 @@ func withoutMarkers(t []int64, v []float64, n int) ([]int64, []float64) {
 
 // bound finds the points of every window.
 func (s *Slider) bound() {
-	t, lo, hi, end := s.t, 0, 0, s.grid.Start-s.window.Offset
-	all, width, step := s.bounds, s.window.Range, s.grid.Step
+	t := s.t
+	lo := 0
+	hi := 0
+	end := s.grid.Start - s.window.Offset
+	all := s.bounds
+	width := s.window.Range
+	step := s.grid.Step
 	for i := range all {
 		hi, lo = past(t, hi, end), past(t, lo, end-width)
 		all[i] = bounds{int32(lo), int32(hi)}
@@ -181,7 +188,8 @@ func (s *Slider) spend(effortPerPoint float64) error {
 // last also serves Latest: where the newest point is a staleness marker, it copies Absent.
 func (s *Slider) last(row []float64) error {
 	for i, b := range s.bounds {
-		if row[i] = Absent(); b.lo < b.hi {
+		row[i] = Absent()
+		if b.lo < b.hi {
 			row[i] = s.v[b.hi-1]
 		}
 	}
@@ -190,7 +198,8 @@ func (s *Slider) last(row []float64) error {
 
 func (s *Slider) timestamp(row []float64) error {
 	for i, b := range s.bounds {
-		if row[i] = Absent(); b.lo < b.hi && Present(s.v[b.hi-1]) {
+		row[i] = Absent()
+		if b.lo < b.hi && Present(s.v[b.hi-1]) {
 			row[i] = seconds(s.t[b.hi-1])
 		}
 	}
@@ -203,7 +212,8 @@ func (s *Slider) count(row []float64) error {
 		most = 1
 	}
 	for i, b := range s.bounds {
-		if row[i] = Absent(); b.lo < b.hi {
+		row[i] = Absent()
+		if b.lo < b.hi {
 			row[i] = float64(min(b.hi-b.lo, most))
 		}
 	}
@@ -216,14 +226,15 @@ func (s *Slider) changes(row []float64) error {
 	upTo := append(s.indexes[:0], 0)
 	for i := 1; i < len(s.v); i++ {
 		v, before, n := s.v[i], s.v[i-1], upTo[i-1]
-		if v < before || !onlyFalls && v != before && !(math.IsNaN(v) && math.IsNaN(before)) {
+		if v < before || (!onlyFalls && v != before && !(math.IsNaN(v) && math.IsNaN(before))) {
 			n++
 		}
 		upTo = append(upTo, n)
 	}
 	s.indexes = upTo
 	for i, b := range s.bounds {
-		if row[i] = Absent(); b.lo < b.hi {
+		row[i] = Absent()
+		if b.lo < b.hi {
 			row[i] = float64(upTo[b.hi-1] - upTo[b.lo])
 		}
 	}
@@ -232,8 +243,10 @@ func (s *Slider) changes(row []float64) error {
 
 func (s *Slider) irate(row []float64) error {
 	for i, b := range s.bounds {
-		if row[i] = Absent(); b.hi-b.lo >= 2 {
-			rise, before := s.v[b.hi-1], s.v[b.hi-2]
+		row[i] = Absent()
+		if b.hi-b.lo >= 2 {
+			rise := s.v[b.hi-1]
+			before := s.v[b.hi-2]
 			if !(rise < before) {
 				rise -= before
 			}
@@ -272,7 +285,8 @@ func (s *Slider) sum(row []float64) error {
 		}
 		var total, lost float64
 		if exact {
-			from, to := s.prefixes[b.lo], s.prefixes[b.hi]
+			from := s.prefixes[b.lo]
+			to := s.prefixes[b.hi]
 			total, lost = twoSum(to[0], -from[0])
 			lost += to[1] - from[1]
 		} else {
@@ -281,7 +295,8 @@ func (s *Slider) sum(row []float64) error {
 		if split {
 			plain := plainSum(s.v[b.lo:b.hi])
 			difference, more := twoSum(total, -plain)
-			total, lost = plain, difference+more+lost
+			total = plain
+			lost = difference + more + lost
 		}
 		switch n := float64(b.hi - b.lo); {
 		case math.IsInf(total, 0):
@@ -315,7 +330,8 @@ func compensatedSum(values []float64) (total, lost float64) {
 // are so alike in size that the sums are exact. If whole is set, no sum of the values needs rounding at all.
 func (s *Slider) accumulate() (exact, whole bool, err error) {
 	const maxSpread, maxPoints, fewSteps = 1 << 20, 1 << 15, 4
-	least, most := math.MaxFloat64, 0.0
+	least := math.MaxFloat64
+	most := 0.0
 	finite := true
 	for _, v := range s.v {
 		switch size := math.Abs(v); {
@@ -354,7 +370,9 @@ func (s *Slider) extreme(row []float64) error {
 		sign = -1
 	}
 	s.indexes = slices.Grow(s.indexes[:0], len(v))
-	queue, head, next := s.indexes, 0, int32(0)
+	queue := s.indexes
+	head := 0
+	next := int32(0)
 	for i, b := range s.bounds {
 		for next = max(next, b.lo); next < b.hi; next++ {
 			if math.IsNaN(v[next]) {
@@ -398,7 +416,8 @@ func borrow(w Window) *borrowed {
 			b.args = append(b.args, &parser.MatrixSelector{VectorSelector: selector, Range: time.Duration(w.Range) * time.Millisecond})
 		} else {
 			arg := w.Args[len(b.scalars)]
-			b.args, b.scalars = append(b.args, &parser.NumberLiteral{Val: arg}), append(b.scalars, promql.Vector{{F: arg}})
+			b.args = append(b.args, &parser.NumberLiteral{Val: arg})
+			b.scalars = append(b.scalars, promql.Vector{{F: arg}})
 		}
 	}
 	return b
@@ -419,7 +438,8 @@ func (s *Slider) borrow(row []float64) error {
 		f.points = append(f.points, promql.FPoint{T: t, F: s.v[i]})
 	}
 	for i, b := range s.bounds {
-		if row[i] = Absent(); b.lo == b.hi {
+		row[i] = Absent()
+		if b.lo == b.hi {
 			continue
 		}
 		f.matrix[0].Floats, f.helper.Ts = f.points[b.lo:b.hi], s.grid.At(i)
@@ -427,7 +447,8 @@ func (s *Slider) borrow(row []float64) error {
 		if len(annotations) > 0 {
 			return ErrIrregular
 		}
-		if f.helper.Out = out[:0]; len(out) > 0 {
+		f.helper.Out = out[:0]
+		if len(out) > 0 {
 			row[i] = out[0].F
 		}
 	}

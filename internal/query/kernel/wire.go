@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // Pipeline is all that a node does with the series that a selector matches.
@@ -61,7 +61,7 @@ func ReadPipeline(r *codec.Reader) *Pipeline {
 }
 
 // AppendRow appends an entry of a table that folds nothing.
-func AppendRow(dst []byte, l series.Labels, row []float64) []byte {
+func AppendRow(dst []byte, l model.Labels, row []float64) []byte {
 	return appendColumn(codec.AppendBytes(dst, l), row)
 }
 

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // ErrSameLabels is PromQL's error for two series that an expression has made alike.
@@ -97,7 +97,7 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 	}
 	if f := l.Pipeline.Window.Func; f == "rate" || f == "increase" {
 		for _, metric := range metrics {
-			if name := string(metric.Get(series.MetricName)); !namedAsCounter(name) {
+			if name := string(metric.Get(model.MetricName)); !namedAsCounter(name) {
 				e.annotations.Add(annotations.NewPossibleNonCounterInfo(name, l.at))
 			}
 		}
@@ -134,10 +134,12 @@ func distinct(rows []kernel.Row) ([]kernel.Row, error) {
 	if len(rows) < 2 {
 		return rows, nil
 	}
-	seen, kept := make(map[string][]float64, len(rows)), rows[:0]
+	seen := make(map[string][]float64, len(rows))
+	kept := rows[:0]
 	for _, r := range rows {
 		if first, ok := seen[string(r.Labels)]; !ok {
-			seen[string(r.Labels)], kept = r.Values, append(kept, r)
+			seen[string(r.Labels)] = r.Values
+			kept = append(kept, r)
 		} else if !overlay(first, r.Values) {
 			return nil, ErrSameLabels
 		}
@@ -150,7 +152,8 @@ func overlay(row, values []float64) (apart bool) {
 	apart = true
 	for i, v := range values {
 		if kernel.Present(v) {
-			apart, row[i] = apart && !kernel.Present(row[i]), v
+			apart = apart && !kernel.Present(row[i])
+			row[i] = v
 		}
 	}
 	return apart
@@ -167,7 +170,8 @@ func (a *applied) evaluate(e *evaluation) ([]kernel.Row, error) {
 		return nil, err
 	}
 	for i := range rows {
-		if a.op.Apply(e.Grid, rows[i].Values); !a.op.KeepsName() {
+		a.op.Apply(e.Grid, rows[i].Values)
+		if !a.op.KeepsName() {
 			rows[i].Labels = nameless(rows[i].Labels)
 		}
 	}
@@ -197,7 +201,7 @@ func (f *folded) evaluate(e *evaluation) ([]kernel.Row, error) {
 }
 
 type absent struct {
-	labels series.Labels
+	labels model.Labels
 	any    node // has one row at most
 }
 
@@ -208,7 +212,8 @@ func (a *absent) evaluate(e *evaluation) ([]kernel.Row, error) {
 	}
 	row := make([]float64, e.Grid.Count)
 	for i := range row {
-		if row[i] = 1; len(found) > 0 && kernel.Present(found[0].Values[i]) {
+		row[i] = 1
+		if len(found) > 0 && kernel.Present(found[0].Values[i]) {
 			row[i] = kernel.Absent()
 		}
 	}

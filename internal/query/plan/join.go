@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // operands are the two sides of an operator between vectors.
@@ -17,7 +17,8 @@ type operands struct {
 }
 
 func (o operands) evaluate(e *evaluation) (left, right []kernel.Row, err error) {
-	if left, err = o.left.evaluate(e); err != nil {
+	left, err = o.left.evaluate(e)
+	if err != nil {
 		return nil, nil, err
 	}
 	right, err = o.right.evaluate(e)
@@ -34,7 +35,7 @@ type attendance struct {
 }
 
 // add reports whether the key had no value yet at any of the row's steps.
-func (c census) add(key series.Labels, values []float64) (alone bool) {
+func (c census) add(key model.Labels, values []float64) (alone bool) {
 	a, known := c[string(key)]
 	if !known {
 		c[string(key)] = attendance{values: values}
@@ -68,7 +69,7 @@ func (s *set) evaluate(e *evaluation) ([]kernel.Row, error) {
 
 // sift leaves the values of rows that have a match among others, or else those that have none.
 func (s *set) sift(rows, others []kernel.Row, keepMatched bool) {
-	var key series.Labels
+	var key model.Labels
 	present := census{}
 	for _, r := range others {
 		key = s.on.Append(key[:0], r.Labels)
@@ -120,7 +121,8 @@ func (j *join) evaluate(e *evaluation) ([]kernel.Row, error) {
 	}
 	rows := make([]kernel.Row, len(matches))
 	for i, m := range matches {
-		if rows[i] = m.Row; j.card == parser.CardOneToMany {
+		rows[i] = m.Row
+		if j.card == parser.CardOneToMany {
 			j.op.Pair(m.Values, m.partner, m.Values)
 		} else {
 			j.op.Pair(m.Values, m.Values, m.partner)
@@ -131,7 +133,8 @@ func (j *join) evaluate(e *evaluation) ([]kernel.Row, error) {
 
 // partners indexes the "one" side. A key has one row for each set of included labels that it had in turn.
 func (j *join) partners(rows []kernel.Row) (map[string][]kernel.Row, error) {
-	partners, present := make(map[string][]kernel.Row, len(rows)), make(census, len(rows))
+	partners := make(map[string][]kernel.Row, len(rows))
+	present := make(census, len(rows))
 	for _, r := range rows {
 		key := j.on.Append(nil, r.Labels)
 		if !present.add(key, r.Values) {
@@ -149,8 +152,9 @@ func (j *join) partners(rows []kernel.Row) (map[string][]kernel.Row, error) {
 }
 
 func (j *join) match(e *evaluation, many []kernel.Row, partners map[string][]kernel.Row) ([]match, error) {
-	var key series.Labels
-	matches, present := make([]match, 0, len(many)), make(census, len(many))
+	var key model.Labels
+	matches := make([]match, 0, len(many))
+	present := make(census, len(many))
 	for _, r := range many {
 		key = j.on.Append(key[:0], r.Labels)
 		for i, partner := range partners[string(key)] {
@@ -175,7 +179,7 @@ func (j *join) match(e *evaluation, many []kernel.Row, partners map[string][]ker
 	return matches, nil
 }
 
-func (j *join) labels(own, included series.Labels) series.Labels {
+func (j *join) labels(own, included model.Labels) model.Labels {
 	if !j.op.KeepsName() {
 		own = nameless(own)
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // Plan evaluates one expression whose value is a vector. It is immutable.
@@ -31,7 +31,8 @@ type Plan struct {
 // New returns the plan of an expression, or nil if it has none.
 func New(expr parser.Expr) *Plan {
 	p := &Plan{}
-	if p.root = p.compile(expr); p.root == nil {
+	p.root = p.compile(expr)
+	if p.root == nil {
 		return nil
 	}
 	return p
@@ -86,7 +87,7 @@ func bare(expr parser.Expr) parser.Expr {
 }
 
 func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Expr) node {
-	if s.Timestamp == nil && s.StartOrEnd != 0 || s.OriginalOffsetExpr != nil || s.Anchored || s.Smoothed || !w.Valid() {
+	if (s.Timestamp == nil && s.StartOrEnd != 0) || s.OriginalOffsetExpr != nil || s.Anchored || s.Smoothed || !w.Valid() {
 		return nil
 	}
 	if s.Timestamp != nil && w.Func == "predict_linear" {
@@ -98,7 +99,7 @@ func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Exp
 	}
 	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), at: at.PositionRange(), pin: s.Timestamp}
 	for _, m := range s.LabelMatchers {
-		l.named = l.named || m.Name == series.MetricName && m.Type == labels.MatchEqual
+		l.named = l.named || (m.Name == model.MetricName && m.Type == labels.MatchEqual)
 	}
 	p.leaves = append(p.leaves, l)
 	return l
@@ -154,12 +155,14 @@ func (p *Plan) call(e *parser.Call) node {
 		}
 		return nil
 	default:
-		op, ok := kernel.Op{Func: name, Arg: 1}, true // 1 is what round takes by default
+		op := kernel.Op{Func: name, Arg: 1}
+		ok := true // 1 is what round takes by default
 		if !op.Valid() {
 			return p.window(name, e.Args)
 		}
 		if len(e.Args) > 1 {
-			if op.Arg, ok = constant(e.Args[1]); !ok || math.IsNaN(op.Arg) {
+			op.Arg, ok = constant(e.Args[1])
+			if !ok || math.IsNaN(op.Arg) {
 				return nil
 			}
 		}
@@ -173,7 +176,8 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 		return nil
 	}
 	vector, scalar := e.LHS, e.RHS
-	if op.Swap = vector.Type() == parser.ValueTypeScalar; op.Swap {
+	op.Swap = vector.Type() == parser.ValueTypeScalar
+	if op.Swap {
 		vector, scalar = scalar, vector
 	}
 	if scalar.Type() != parser.ValueTypeScalar {
@@ -182,7 +186,8 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 	call, _ := bare(scalar).(*parser.Call)
 	op.Time = call != nil && call.Func.Name == "time"
 	var ok bool
-	if op.Arg, ok = constant(scalar); !ok && !op.Time {
+	op.Arg, ok = constant(scalar)
+	if !ok && !op.Time {
 		return nil
 	}
 	return apply(p.compile(vector), op)
@@ -256,13 +261,14 @@ func absence(n node, arg parser.Expr) node {
 	if s, ok := arg.(*parser.VectorSelector); ok {
 		set := map[string]bool{}
 		for _, m := range s.LabelMatchers {
-			if certain.Del(m.Name); m.Type == labels.MatchEqual && !set[m.Name] {
+			certain.Del(m.Name)
+			if m.Type == labels.MatchEqual && !set[m.Name] {
 				certain.Set(m.Name, m.Value)
 				set[m.Name] = true
 			}
 		}
 	}
-	_, rest := kernel.SplitMetric(series.FromPrometheus(certain.Labels()), nil, nil)
+	_, rest := kernel.SplitMetric(model.FromPrometheus(certain.Labels()), nil, nil)
 	return &absent{rest, fold(n, kernel.Fold{Op: "group"})}
 }
 
@@ -274,13 +280,15 @@ func constant(expr parser.Expr) (v float64, ok bool) {
 	case *parser.StepInvariantExpr:
 		return constant(e.Expr)
 	case *parser.UnaryExpr:
-		if v, ok = constant(e.Expr); e.Op == parser.SUB {
+		v, ok = constant(e.Expr)
+		if e.Op == parser.SUB {
 			v = -v
 		}
 		return v, ok
 	case *parser.BinaryExpr:
 		op := kernel.Op{Func: e.Op.String(), Bool: true}
-		if op.Arg, ok = constant(e.RHS); !ok || !op.Valid() {
+		op.Arg, ok = constant(e.RHS)
+		if !ok || !op.Valid() {
 			return 0, false
 		}
 		v, ok = constant(e.LHS)

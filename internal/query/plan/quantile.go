@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // quantile is the aggregation of that name. It needs every value, so all rows come here.
@@ -41,7 +41,7 @@ func (q *quantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 			}
 			members[0][step], buffer = kernel.QuantileAt(q.q, members, step, buffer)
 		}
-		rows = append(rows, kernel.Row{Labels: series.Labels(key), Values: members[0]})
+		rows = append(rows, kernel.Row{Labels: model.Labels(key), Values: members[0]})
 	}
 	return kernel.Sorted(rows), nil
 }
@@ -79,7 +79,7 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 		if err := e.ctx.Err(); err != nil {
 			return nil, err
 		}
-		rows = append(rows, kernel.Row{Labels: nameless(series.Labels(key)), Values: q.of(e, buckets)})
+		rows = append(rows, kernel.Row{Labels: nameless(model.Labels(key)), Values: q.of(e, buckets)})
 	}
 	return distinct(kernel.Sorted(rows))
 }
@@ -87,7 +87,8 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 // of overwrites the first bucket's counts with the result.
 func (q *bucketQuantile) of(e *evaluation, buckets []bucket) []float64 {
 	slices.SortStableFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
-	row, present := buckets[0].counts, make(promql.Buckets, 0, len(buckets))
+	row := buckets[0].counts
+	present := make(promql.Buckets, 0, len(buckets))
 	for i := range row {
 		present = present[:0]
 		for _, b := range buckets {
@@ -99,7 +100,8 @@ func (q *bucketQuantile) of(e *evaluation, buckets []bucket) []float64 {
 			continue
 		}
 		v, forced, _, lowest, highest, drop := promql.BucketQuantile(q.q, present)
-		if row[i] = v; forced {
+		row[i] = v
+		if forced {
 			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.at, e.Grid.At(i), lowest, highest, drop))
 		}
 	}

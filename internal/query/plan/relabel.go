@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // replaced is label_replace.
@@ -42,7 +42,8 @@ func (r *replaced) evaluate(e *evaluation) ([]kernel.Row, error) {
 func with(l series.Labels, name string, value []byte) (changed series.Labels) {
 	for n, v := range l.All() {
 		if string(n) >= name && len(value) > 0 {
-			changed, value = series.AppendLabel(changed, []byte(name), value), nil
+			changed = series.AppendLabel(changed, []byte(name), value)
+			value = nil
 		}
 		if string(n) != name {
 			changed = series.AppendLabel(changed, n, v)

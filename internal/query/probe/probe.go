@@ -17,12 +17,12 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-const method peer.Method = "query.probe"
+const method rpc.Method = "query.probe"
 
 const (
 	wireVersion = 1
@@ -38,9 +38,9 @@ const (
 
 // Network carries probes.
 type Network interface {
-	Self() peer.ID
-	Call(ctx context.Context, to peer.ID, lane peer.Lane, m peer.Method, body []byte) ([]byte, error)
-	Handle(m peer.Method, h func(ctx context.Context, from peer.ID, body []byte) ([]byte, error))
+	Self() rpc.NodeID
+	Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error)
+	Handle(m rpc.Method, h func(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error))
 }
 
 // Config configures a Prober.
@@ -48,7 +48,7 @@ type Config struct {
 	Clock   clock.Clock
 	Network Network
 	// Replicas names the nodes that probably hold a partition.
-	Replicas func(series.Partition) []peer.ID
+	Replicas func(model.Partition) []rpc.NodeID
 	// Positions reports on this node's own replicas. It must not block.
 	Positions func(groups []uint32) []quorum.Position
 }
@@ -58,8 +58,8 @@ type Prober struct {
 	cfg Config
 
 	mu       sync.Mutex
-	lines    map[peer.ID]*line         // only those with a probe on its way, or unanswered
-	suspects map[peer.ID]time.Duration // and until when
+	lines    map[rpc.NodeID]*line         // only those with a probe on its way, or unanswered
+	suspects map[rpc.NodeID]time.Duration // and until when
 }
 
 // line is the traffic with one node.
@@ -78,12 +78,12 @@ type ask struct {
 
 // New returns a Prober that answers probes from now on.
 func New(cfg Config) *Prober {
-	p := &Prober{cfg: cfg, lines: map[peer.ID]*line{}, suspects: map[peer.ID]time.Duration{}}
+	p := &Prober{cfg: cfg, lines: map[rpc.NodeID]*line{}, suspects: map[rpc.NodeID]time.Duration{}}
 	cfg.Network.Handle(method, p.serve)
 	return p
 }
 
-func (p *Prober) serve(_ context.Context, _ peer.ID, body []byte) ([]byte, error) {
+func (p *Prober) serve(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	groups, err := decodeGroups(body)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func (p *Prober) serve(_ context.Context, _ peer.ID, body []byte) ([]byte, error
 // Silence says for how long a node has left probes unanswered, and sees to it
 // that one is on its way. It tells a node that has stalled from one that is
 // busy with a large query.
-func (p *Prober) Silence(node peer.ID) time.Duration {
+func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 	if node == p.cfg.Network.Self() {
 		return 0
 	}
@@ -106,16 +106,17 @@ func (p *Prober) Silence(node peer.ID) time.Duration {
 }
 
 // Suspect puts a node on probation.
-func (p *Prober) Suspect(node peer.ID) {
+func (p *Prober) Suspect(node rpc.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.suspects[node] = p.cfg.Clock.Mono() + probation
 }
 
-func (p *Prober) onProbation() map[peer.ID]bool {
+func (p *Prober) onProbation() map[rpc.NodeID]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	nodes, now := make(map[peer.ID]bool, len(p.suspects)), p.cfg.Clock.Mono()
+	nodes := make(map[rpc.NodeID]bool, len(p.suspects))
+	now := p.cfg.Clock.Mono()
 	for node, until := range p.suspects {
 		if now < until {
 			nodes[node] = true
@@ -126,7 +127,7 @@ func (p *Prober) onProbation() map[peer.ID]bool {
 	return nodes
 }
 
-func (p *Prober) line(node peer.ID) *line {
+func (p *Prober) line(node rpc.NodeID) *line {
 	l := p.lines[node]
 	if l == nil {
 		l = &line{}
@@ -136,7 +137,7 @@ func (p *Prober) line(node peer.ID) *line {
 }
 
 // enqueue joins the next probe of each node.
-func (p *Prober) enqueue(s *Survey, asks map[peer.ID][]uint32) {
+func (p *Prober) enqueue(s *Survey, asks map[rpc.NodeID][]uint32) {
 	self := p.cfg.Network.Self()
 	p.mu.Lock()
 	for node, groups := range asks {
@@ -152,7 +153,7 @@ func (p *Prober) enqueue(s *Survey, asks map[peer.ID][]uint32) {
 	}
 }
 
-func (p *Prober) start(node peer.ID, l *line) {
+func (p *Prober) start(node rpc.NodeID, l *line) {
 	if !l.unheard {
 		l.unheard, l.since = true, p.cfg.Clock.Mono()
 	}
@@ -163,7 +164,7 @@ func (p *Prober) start(node peer.ID, l *line) {
 }
 
 // send probes a node until nobody is waiting for it.
-func (p *Prober) send(node peer.ID, l *line) {
+func (p *Prober) send(node rpc.NodeID, l *line) {
 	for more := true; more; {
 		p.mu.Lock()
 		asks := l.next
@@ -197,7 +198,7 @@ func (p *Prober) send(node peer.ID, l *line) {
 	}
 }
 
-func (p *Prober) call(node peer.ID, asks []ask) ([]quorum.Position, error) {
+func (p *Prober) call(node rpc.NodeID, asks []ask) ([]quorum.Position, error) {
 	var groups []uint32
 	for _, a := range asks {
 		groups = append(groups, a.groups...)
@@ -206,7 +207,7 @@ func (p *Prober) call(node peer.ID, asks []ask) ([]quorum.Position, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	// The Control lane, so that a probe never waits behind a large answer.
-	body, err := p.cfg.Network.Call(ctx, node, peer.Control, method, encodeGroups(slices.Compact(groups)))
+	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, encodeGroups(slices.Compact(groups)))
 	if err != nil {
 		return nil, err
 	}

@@ -11,33 +11,33 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/peer/peertest"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
 
-var partition = []series.Partition{0}
+var partition = []model.Partition{0}
 
 // replica is a node that holds partition 0 with nodes 2, 3 and 4, and whose answers may be slow to arrive.
 type replica struct{ commit, delay atomic.Int64 }
 
 // start returns the Prober of node 1, which holds nothing and takes the partition to be on placed.
-func start(t *testing.T, placed ...peer.ID) (*Prober, map[peer.ID]*replica) {
-	networks, replicas := peertest.New(t, 4), map[peer.ID]*replica{}
+func start(t *testing.T, placed ...rpc.NodeID) (*Prober, map[rpc.NodeID]*replica) {
+	networks, replicas := rpctest.New(t, 4), map[rpc.NodeID]*replica{}
 	for _, n := range networks[1:] {
 		r := &replica{}
 		replicas[n.Self()] = r
-		n.Handle(method, func(ctx context.Context, _ peer.ID, _ []byte) ([]byte, error) {
+		n.Handle(method, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
 			commit := uint64(r.commit.Load())
 			select {
 			case <-time.After(time.Duration(r.delay.Load())):
 			case <-ctx.Done():
 			}
-			return quorum.AppendPositions(nil, []quorum.Position{{Commit: commit, Applied: commit, Voters: []peer.ID{2, 3, 4}}}), nil
+			return quorum.AppendPositions(nil, []quorum.Position{{Commit: commit, Applied: commit, Voters: []rpc.NodeID{2, 3, 4}}}), nil
 		})
 	}
-	return New(Config{Clock: clock.System(), Network: networks[0], Replicas: func(series.Partition) []peer.ID { return placed }}), replicas
+	return New(Config{Clock: clock.System(), Network: networks[0], Replicas: func(model.Partition) []rpc.NodeID { return placed }}), replicas
 }
 
 func survey(t *testing.T, p *Prober) *Survey {
@@ -73,7 +73,7 @@ func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
 func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p, replicas := start(t, 2, 3, 4)
-		prime := func() []peer.ID {
+		prime := func() []rpc.NodeID {
 			s := survey(t, p)
 			synctest.Wait()
 			nodes, n := s.Candidates(nil, 0)
@@ -81,40 +81,40 @@ func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
 			return nodes[:n]
 		}
 		replicas[2].delay.Store(int64(100 * time.Millisecond))
-		require.ElementsMatch(t, []peer.ID{3, 4}, prime())
+		require.ElementsMatch(t, []rpc.NodeID{3, 4}, prime())
 		time.Sleep(60 * time.Millisecond)
 		require.Equal(t, 60*time.Millisecond, p.Silence(2))
 		require.Zero(t, p.Silence(3))
 
 		replicas[2].delay.Store(0)
 		time.Sleep(time.Second)
-		require.ElementsMatch(t, []peer.ID{3, 4}, prime())
+		require.ElementsMatch(t, []rpc.NodeID{3, 4}, prime())
 		time.Sleep(probation)
-		require.ElementsMatch(t, []peer.ID{2, 3, 4}, prime())
+		require.ElementsMatch(t, []rpc.NodeID{2, 3, 4}, prime())
 	})
 }
 
 // A crowd is a cluster in which each partition has three nodes to itself.
 type crowd struct {
-	slow  peer.ID // up to this one, the first node of each partition does not answer
+	slow  rpc.NodeID // up to this one, the first node of each partition does not answer
 	calls atomic.Int64
 }
 
-func (c *crowd) Self() peer.ID                    { return 1 }
-func (c *crowd) Handle(peer.Method, peer.Handler) {}
+func (c *crowd) Self() rpc.NodeID               { return 1 }
+func (c *crowd) Handle(rpc.Method, rpc.Handler) {}
 
-func (c *crowd) replicas(p series.Partition) []peer.ID {
-	return []peer.ID{3*peer.ID(p) + 3, 3*peer.ID(p) + 4, 3*peer.ID(p) + 5}
+func (c *crowd) replicas(p model.Partition) []rpc.NodeID {
+	return []rpc.NodeID{3*rpc.NodeID(p) + 3, 3*rpc.NodeID(p) + 4, 3*rpc.NodeID(p) + 5}
 }
 
-func (c *crowd) Call(ctx context.Context, to peer.ID, _ peer.Lane, _ peer.Method, _ []byte) ([]byte, error) {
+func (c *crowd) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, _ rpc.Method, _ []byte) ([]byte, error) {
 	c.calls.Add(1)
 	if to%3 == 0 && to <= c.slow {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
 	time.Sleep(time.Duration(to) * time.Microsecond)
-	p := series.Partition(to/3 - 1)
+	p := model.Partition(to/3 - 1)
 	return quorum.AppendPositions(nil, []quorum.Position{{Group: uint32(p), Voters: c.replicas(p)}}), nil
 }
 
@@ -130,10 +130,10 @@ func TestAWideSurveyAsksMajoritiesFirst(t *testing.T) {
 		{width, 3 * width, retryInterval + time.Millisecond},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			c := &crowd{slow: 3 * peer.ID(test.stalled)}
-			partitions := make([]series.Partition, width)
+			c := &crowd{slow: 3 * rpc.NodeID(test.stalled)}
+			partitions := make([]model.Partition, width)
 			for p := range partitions {
-				partitions[p] = series.Partition(p)
+				partitions[p] = model.Partition(p)
 			}
 			began := time.Now()
 			s, err := New(Config{Clock: clock.System(), Network: c, Replicas: c.replicas}).Survey(t.Context(), partitions)

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // A survey that lacks a majority asks again every retryInterval, and gives up
@@ -27,34 +27,34 @@ const manyNodes, stragglers = 64, 8
 // Survey is what the replicas of some partitions have said since it began. It
 // goes on taking in late answers, and is safe for concurrent use.
 type Survey struct {
-	replicas func(series.Partition) []peer.ID
-	suspects map[peer.ID]bool
+	replicas func(model.Partition) []rpc.NodeID
+	suspects map[rpc.NodeID]bool
 	decided  chan struct{} // closed once every partition has a majority
 	nearly   chan struct{} // rung once stragglers are all that a sparing survey lacks
 
 	mu      sync.Mutex
-	tally   *quorum.Tally
-	pending map[peer.ID]bool
+	tally   *quorum.Tracker
+	pending map[rpc.NodeID]bool
 	answers []answer
 	// askAgainAt is the number of partitions without a majority at which to ring nearly, or 0.
 	askAgainAt int
 }
 
 type answer struct {
-	node      peer.ID
+	node      rpc.NodeID
 	positions []quorum.Position // sorted; shared with other surveys
 }
 
 // Survey returns as soon as a majority has answered for each partition, and
 // well within a second if none does. It fails only if ctx ends.
-func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Survey, error) {
+func (p *Prober) Survey(ctx context.Context, partitions []model.Partition) (*Survey, error) {
 	groups := make([]uint32, len(partitions))
 	for i, partition := range partitions {
 		groups[i] = uint32(partition)
 	}
 	s := &Survey{
 		replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}), nearly: make(chan struct{}, 1),
-		tally: quorum.NewTally(groups), pending: map[peer.ID]bool{},
+		tally: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
 	}
 	if len(groups) == 0 {
 		return s, nil
@@ -77,17 +77,17 @@ func (p *Prober) Survey(ctx context.Context, partitions []series.Partition) (*Su
 }
 
 // questions lists what to ask of whom, leaving out nodes that still owe an answer.
-func (s *Survey) questions(first bool) map[peer.ID][]uint32 {
+func (s *Survey) questions(first bool) map[rpc.NodeID][]uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	asks := map[peer.ID][]uint32{}
+	asks := map[rpc.NodeID][]uint32{}
 	for _, g := range s.tally.Missing() {
-		ask := func(node peer.ID) {
+		ask := func(node rpc.NodeID) {
 			if !s.pending[node] && !s.tally.Heard(node, g) {
 				asks[node] = append(asks[node], g)
 			}
 		}
-		placed := s.replicas(series.Partition(g))
+		placed := s.replicas(model.Partition(g))
 		for _, node := range placed {
 			ask(node)
 		}
@@ -97,7 +97,8 @@ func (s *Survey) questions(first bool) map[peer.ID][]uint32 {
 			}
 		}
 	}
-	if s.askAgainAt = 0; first && len(asks) > manyNodes {
+	s.askAgainAt = 0
+	if first && len(asks) > manyNodes {
 		s.spare(asks)
 		s.askAgainAt = s.tally.Open() / stragglers
 	}
@@ -108,11 +109,11 @@ func (s *Survey) questions(first bool) map[peer.ID][]uint32 {
 }
 
 // spare leaves out the nodes that no majority needs: first the suspects, then those that hold least.
-func (s *Survey) spare(asks map[peer.ID][]uint32) {
-	var ranks [4][]peer.ID
+func (s *Survey) spare(asks map[rpc.NodeID][]uint32) {
+	var ranks [4][]rpc.NodeID
 	surplus := make(map[uint32]int, s.tally.Open())
 	for _, g := range s.tally.Missing() {
-		surplus[g] = (len(s.replicas(series.Partition(g))) - 1) / 2
+		surplus[g] = (len(s.replicas(model.Partition(g))) - 1) / 2
 	}
 	for node, groups := range asks {
 		rank := min(len(groups), len(ranks)-1)
@@ -131,7 +132,7 @@ func (s *Survey) spare(asks map[peer.ID][]uint32) {
 	}
 }
 
-func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position) {
+func (s *Survey) hear(node rpc.NodeID, groups []uint32, positions []quorum.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.pending, node)
@@ -150,7 +151,7 @@ func (s *Survey) hear(node peer.ID, groups []uint32, positions []quorum.Position
 	}
 }
 
-func (s *Survey) miss(node peer.ID) {
+func (s *Survey) miss(node rpc.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.pending, node)
@@ -162,22 +163,23 @@ func find(positions []quorum.Position, group uint32) (int, bool) {
 
 // Need returns what a replica must have applied to serve every write that was
 // acknowledged before the survey began. It is false if no majority answered.
-func (s *Survey) Need(p series.Partition) (quorum.Need, bool) {
+func (s *Survey) Need(p model.Partition) (quorum.ReadIndex, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tally.Need(uint32(p))
+	return s.tally.ReadIndex(uint32(p))
 }
 
 // Candidates appends to dst the nodes from which to read p, best first. The
 // first prime of them are equally good; the others are for when those fail.
-func (s *Survey) Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID, prime int) {
+func (s *Survey) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, prime int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, ok := s.tally.Need(uint32(p)); !ok {
+	if _, ok := s.tally.ReadIndex(uint32(p)); !ok {
 		return s.survivors(dst, p), 1
 	}
 	nodes, prime = s.tally.Servers(dst, uint32(p))
-	ready, trusted := nodes[len(dst):][:prime], 0
+	ready := nodes[len(dst):][:prime]
+	trusted := 0
 	for i, node := range ready {
 		if !s.suspects[node] {
 			ready[i], ready[trusted] = ready[trusted], node
@@ -195,12 +197,13 @@ func (s *Survey) Candidates(dst []peer.ID, p series.Partition) (nodes []peer.ID,
 // survivors are the nodes that answered and may hold something of a partition
 // without a majority. Those that gave no position, such as a replica that has
 // restarted and found no leader, come last.
-func (s *Survey) survivors(dst []peer.ID, p series.Partition) []peer.ID {
-	first, placed := len(dst), s.replicas(p)
+func (s *Survey) survivors(dst []rpc.NodeID, p model.Partition) []rpc.NodeID {
+	first := len(dst)
+	placed := s.replicas(p)
 	for _, wantPosition := range []bool{true, false} {
 		for _, a := range s.answers {
 			_, positioned := find(a.positions, uint32(p))
-			if (positioned || !wantPosition && slices.Contains(placed, a.node)) && !slices.Contains(dst[first:], a.node) {
+			if (positioned || (!wantPosition && slices.Contains(placed, a.node))) && !slices.Contains(dst[first:], a.node) {
 				dst = append(dst, a.node)
 			}
 		}

@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // Fault is what is wrong with a node.
@@ -42,9 +42,9 @@ type Node struct {
 	Taken atomic.Int64
 
 	cluster  *Cluster
-	network  *peer.Network
+	network  *rpc.Network
 	store    *shard.Store
-	replicas map[series.Partition]*replica
+	replicas map[model.Partition]*replica
 
 	// Guarded by cluster.mu:
 	fault   Fault
@@ -57,7 +57,7 @@ const NodeMemory = 1 << 50
 func (n *Node) free() int64 { return NodeMemory - n.Taken.Load() }
 
 // ID is the node's identity.
-func (n *Node) ID() peer.ID { return n.network.Self() }
+func (n *Node) ID() rpc.NodeID { return n.network.Self() }
 
 // Set replaces the node's fault.
 func (n *Node) Set(f Fault) {
@@ -70,8 +70,9 @@ func (n *Node) Set(f Fault) {
 }
 
 // Damage writes the node's replica of a partition to a block, flips a bit of that, and opens the replica again.
-func (n *Node) Damage(p series.Partition) {
-	t, r := n.cluster.t, n.replicas[p]
+func (n *Node) Damage(p model.Partition) {
+	t := n.cluster.t
+	r := n.replicas[p]
 	state, names, err := r.shard.Capture()()
 	require.NoError(t, err)
 	r.shard.Close()
@@ -98,9 +99,9 @@ func (n *Node) follow(r *replica) {
 
 type replica struct {
 	cluster   *Cluster
-	partition series.Partition
+	partition model.Partition
 	shard     *shard.Shard
-	dir       *disktest.Memory
+	dir       *vfstest.Memory
 
 	commit, applied int // guarded by cluster.mu
 }
@@ -115,17 +116,17 @@ func (r *replica) Stale(id string, assumedWidth int, maxT int64) bool {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
 	fence := r.cluster.fences[id]
-	return assumedWidth < fence.Width && maxT >= fence.From
+	return assumedWidth < fence.ShardSize && maxT >= fence.From
 }
 
 // log is a node's replicas as the read path sees them.
 type log struct{ *Node }
 
-func (l log) Positions(groups []replog.Group) (positions []quorum.Position) {
+func (l log) Positions(groups []multiraft.Group) (positions []quorum.Position) {
 	l.cluster.mu.Lock()
 	defer l.cluster.mu.Unlock()
 	for _, g := range groups {
-		if r, ok := l.replicas[series.Partition(g)]; ok {
+		if r, ok := l.replicas[model.Partition(g)]; ok {
 			voters := cache(l).Replicas(r.partition)
 			positions = append(positions, quorum.Position{Group: uint32(g), Commit: uint64(r.commit), Applied: uint64(r.applied), Voters: voters})
 		}
@@ -133,22 +134,23 @@ func (l log) Positions(groups []replog.Group) (positions []quorum.Position) {
 	return positions
 }
 
-func (l log) WaitApplied(ctx context.Context, g replog.Group, need quorum.Need) error {
-	return l.cluster.await(ctx, func() bool { return uint64(l.replicas[series.Partition(g)].applied) >= need.Index })
+func (l log) WaitApplied(ctx context.Context, g multiraft.Group, need quorum.ReadIndex) error {
+	return l.cluster.await(ctx, func() bool { return uint64(l.replicas[model.Partition(g)].applied) >= need.Index })
 }
 
 // link is a node's network, with its fault in front of every handler.
 type link struct{ node *Node }
 
-func (l link) Self() peer.ID { return l.node.ID() }
+func (l link) Self() rpc.NodeID { return l.node.ID() }
 
-func (l link) Call(ctx context.Context, to peer.ID, lane peer.Lane, m peer.Method, body []byte) ([]byte, error) {
-	return l.node.network.Call(ctx, to, lane, m, body)
+func (l link) Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
+	return l.node.network.Call(ctx, to, connClass, m, body)
 }
 
-func (l link) Handle(m peer.Method, h peer.Handler) {
-	n, isRead := l.node, m == scan.Method
-	n.network.Handle(m, func(ctx context.Context, from peer.ID, body []byte) ([]byte, error) {
+func (l link) Handle(m rpc.Method, h rpc.Handler) {
+	n := l.node
+	isRead := m == scan.Method
+	n.network.Handle(m, func(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error) {
 		if isRead {
 			n.Reads.Add(1)
 			n.Reading.Add(1)
@@ -164,7 +166,7 @@ func (l link) Handle(m peer.Method, h peer.Handler) {
 			fault = n.fault
 			return fault != Paused && (fault != SlowToRead || !isRead)
 		})
-		if err != nil || fault == Killed || fault == FailsToRead && isRead {
+		if err != nil || fault == Killed || (fault == FailsToRead && isRead) {
 			return nil, errFault
 		}
 		return h(ctx, from, body)

@@ -15,14 +15,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/peer/peertest"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/budget"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 const seed = 1
@@ -47,14 +47,14 @@ type Cluster struct {
 	changed     chan struct{}
 	tenants     map[string]*tenant.Tenant
 	fences      map[string]tenant.Span
-	logs        map[series.Partition][]entry
-	marks       map[series.Partition]int64
+	logs        map[model.Partition][]entry
+	marks       map[model.Partition]int64
 	catalogDown bool
 }
 
 type entry struct {
 	tenant string
-	batch  []series.Series
+	batch  []model.Series
 }
 
 // New starts a cluster that ends with the test.
@@ -62,14 +62,14 @@ func New(t testing.TB, cfg Config) *Cluster {
 	c := &Cluster{
 		t: t, cfg: cfg, changed: make(chan struct{}),
 		tenants: map[string]*tenant.Tenant{}, fences: map[string]tenant.Span{},
-		logs: map[series.Partition][]entry{}, marks: map[series.Partition]int64{},
+		logs: map[model.Partition][]entry{}, marks: map[model.Partition]int64{},
 	}
-	for _, network := range peertest.New(t, cfg.Nodes) {
-		c.Nodes = append(c.Nodes, &Node{cluster: c, network: network, store: shard.New(shard.Config{}), replicas: map[series.Partition]*replica{}})
+	for _, network := range rpctest.New(t, cfg.Nodes) {
+		c.Nodes = append(c.Nodes, &Node{cluster: c, network: network, store: shard.New(shard.Config{}), replicas: map[model.Partition]*replica{}})
 	}
-	for p := range series.Partition(cfg.Partitions) {
+	for p := range model.Partition(cfg.Partitions) {
 		for _, n := range c.Holders(p) {
-			dir := disktest.NewMemory()
+			dir := vfstest.NewMemory()
 			sh, err := n.store.Open(p, dir, nil)
 			require.NoError(t, err)
 			t.Cleanup(sh.Close)
@@ -80,7 +80,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 		n.Engine = query.New(query.Config{
 			Machine: budget.Spare(3),
 			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory, Free: n.free,
-			Replica: func(p series.Partition) (query.Replica, bool) {
+			Replica: func(p model.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]
 				return r, ok
 			},
@@ -91,7 +91,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 }
 
 // Holders returns the nodes that hold a partition.
-func (c *Cluster) Holders(p series.Partition) []*Node {
+func (c *Cluster) Holders(p model.Partition) []*Node {
 	holders := make([]*Node, min(3, len(c.Nodes)))
 	for i := range holders {
 		holders[i] = c.Nodes[(int(p)+i)%len(c.Nodes)]
@@ -112,7 +112,8 @@ func (c *Cluster) change(f func()) {
 func (c *Cluster) await(ctx context.Context, ready func() bool) error {
 	for {
 		c.mu.Lock()
-		ok, changed := ready(), c.changed
+		ok := ready()
+		changed := c.changed
 		c.mu.Unlock()
 		if ok {
 			return nil
@@ -138,8 +139,8 @@ func (c *Cluster) AddTenant(id string, adjust func(*tenant.Settings)) *tenant.Te
 // Fence makes the tenant's partitions turn back reads that know nothing of a wider span.
 func (c *Cluster) Fence(id string, s tenant.Span) { c.change(func() { c.fences[id] = s }) }
 
-// Widen fences a tenant and adds the span to it.
-func (c *Cluster) Widen(id string, s tenant.Span) {
+// Reshard fences a tenant and adds the span to it.
+func (c *Cluster) Reshard(id string, s tenant.Span) {
 	c.Fence(id, s)
 	c.change(func() {
 		t := *c.tenants[id]
@@ -149,7 +150,7 @@ func (c *Cluster) Widen(id string, s tenant.Span) {
 }
 
 // SetWatermark sets a partition's watermark for every tenant.
-func (c *Cluster) SetWatermark(p series.Partition, mark int64) {
+func (c *Cluster) SetWatermark(p model.Partition, mark int64) {
 	c.change(func() { c.marks[p] = mark })
 }
 
@@ -157,20 +158,21 @@ func (c *Cluster) SetWatermark(p series.Partition, mark int64) {
 func (c *Cluster) LoseCatalog() { c.change(func() { c.catalogDown = true }) }
 
 // Write commits the series, of which it needs the labels and not the IDs.
-func (c *Cluster) Write(id string, batch ...series.Series) {
+func (c *Cluster) Write(id string, batch ...model.Series) {
 	c.change(func() {
-		layout, hasher := c.tenants[id].Layout, series.NewHasher(seed, id)
-		routed := map[series.Partition][]series.Series{}
+		layout := c.tenants[id].Layout
+		hasher := model.NewHasher(seed, id)
+		routed := map[model.Partition][]model.Series{}
 		for _, s := range batch {
 			s.ID = hasher.ID(s.Labels)
-			parts := map[series.Partition]series.Series{}
+			parts := map[model.Partition]model.Series{}
 			for _, point := range s.Points {
 				p := layout.Route(s.ID, point.T)
-				parts[p] = series.Series{ID: s.ID, Labels: s.Labels, Points: append(parts[p].Points, point)}
+				parts[p] = model.Series{ID: s.ID, Labels: s.Labels, Points: append(parts[p].Points, point)}
 			}
 			for _, h := range s.Histograms {
 				p := layout.Route(s.ID, h.T)
-				parts[p] = series.Series{ID: s.ID, Labels: s.Labels, Points: parts[p].Points, Histograms: append(parts[p].Histograms, h)}
+				parts[p] = model.Series{ID: s.ID, Labels: s.Labels, Points: parts[p].Points, Histograms: append(parts[p].Histograms, h)}
 			}
 			for p, part := range parts {
 				routed[p] = append(routed[p], part)
@@ -195,7 +197,7 @@ func (c cache) Tenant(id string) (*tenant.Tenant, bool) {
 	return t, ok
 }
 
-func (c cache) Replicas(p series.Partition) (ids []peer.ID) {
+func (c cache) Replicas(p model.Partition) (ids []rpc.NodeID) {
 	for _, n := range c.cluster.Holders(p) {
 		ids = append(ids, n.ID())
 	}
@@ -211,11 +213,11 @@ func (c cache) Sync(ctx context.Context) error {
 	})
 }
 
-func (c cache) Widened(ctx context.Context, t *tenant.Tenant) (wider *tenant.Tenant, _ error) {
+func (c cache) Resharded(ctx context.Context, t *tenant.Tenant) (wider *tenant.Tenant, _ error) {
 	err := c.cluster.await(ctx, func() bool {
 		wider = c.cluster.tenants[t.ID]
 		c.tenants[t.ID] = wider
-		return wider.Layout.Width() > t.Layout.Width()
+		return wider.Layout.ShardSize() > t.Layout.ShardSize()
 	})
 	return wider, err
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // iterator is a chunkenc.Iterator over the decoded parts of a series.
@@ -62,7 +62,8 @@ func (it *iterator) decode(parts []part) {
 // A sender's own hint is about the point that it sent before, which may be
 // missing here, so the buckets are compared instead.
 func (it *iterator) findResets() {
-	h, before := &histogram.FloatHistogram{}, &histogram.FloatHistogram{}
+	h := &histogram.FloatHistogram{}
+	before := &histogram.FloatHistogram{}
 	follows := false // a counter histogram
 	for i := range it.points {
 		p := &it.points[i]
@@ -70,7 +71,7 @@ func (it *iterator) findResets() {
 			follows = false
 			continue
 		}
-		if err := series.DecodeHistogram(it.histograms[p.histogram-1], h); err != nil {
+		if err := model.DecodeHistogram(it.histograms[p.histogram-1], h); err != nil {
 			it.err = err
 			return
 		}
@@ -126,7 +127,7 @@ func (it *iterator) AtFloatHistogram(h *histogram.FloatHistogram) (int64, *histo
 		h = &histogram.FloatHistogram{}
 	}
 	p := it.points[it.at]
-	it.err = cmp.Or(it.err, series.DecodeHistogram(it.histograms[p.histogram-1], h))
+	it.err = cmp.Or(it.err, model.DecodeHistogram(it.histograms[p.histogram-1], h))
 	h.CounterResetHint = p.hint
 	return p.t, h
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -25,7 +25,7 @@ import (
 const BytesPerPoint = 10
 
 // Append adds a series to a batch. Two batches appended to each other are a batch.
-func Append(batch []byte, l series.Labels, s *shard.Samples) []byte {
+func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 	batch = codec.AppendBytes(batch, l)
 	sizeAt := len(batch)
 	batch = append(batch, 0, 0, 0, 0)
@@ -51,7 +51,7 @@ type stored struct {
 }
 
 type part struct {
-	labels series.Labels
+	labels model.Labels
 	points []byte
 }
 
@@ -127,7 +127,7 @@ type Size struct {
 // It stops reading a batch that is malformed, which Join will refuse.
 func Measure(batches [][]byte, rows []kernel.Row) Size {
 	var size Size
-	add := func(l series.Labels, points int) {
+	add := func(l model.Labels, points int) {
 		size.Series++
 		size.Points += points
 		size.LongestLabels = max(size.LongestLabels, len(l))

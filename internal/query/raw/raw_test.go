@@ -7,23 +7,23 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/raw"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-func counted(t int64, count float64, hint histogram.CounterResetHint) series.Histogram {
-	return series.Histogram{T: t, Data: series.AppendHistogram(nil, &histogram.FloatHistogram{Count: count, ZeroCount: count, CounterResetHint: hint})}
+func counted(t int64, count float64, hint histogram.CounterResetHint) model.Histogram {
+	return model.Histogram{T: t, Data: model.AppendHistogram(nil, &histogram.FloatHistogram{Count: count, ZeroCount: count, CounterResetHint: hint})}
 }
 
-var name = series.FromStrings("__name__", "a")
+var name = model.FromStrings("__name__", "a")
 
 func TestHalvesAreJoinedBeforeResetsAreLookedFor(t *testing.T) {
-	later := raw.Append(nil, name, &shard.Samples{T: []int64{9}, V: []float64{1}, Histograms: []series.Histogram{
+	later := raw.Append(nil, name, &shard.Samples{T: []int64{9}, V: []float64{1}, Histograms: []model.Histogram{
 		counted(3, 6, histogram.UnknownCounterReset),
 		counted(5, 2, histogram.NotCounterReset), // true of a point that never came
 	}})
-	earlier := raw.Append(nil, name, &shard.Samples{T: []int64{-4}, V: []float64{1}, Histograms: []series.Histogram{counted(1, 5, 0)}})
+	earlier := raw.Append(nil, name, &shard.Samples{T: []int64{-4}, V: []float64{1}, Histograms: []model.Histogram{counted(1, 5, 0)}})
 	joined, err := raw.Join([][]byte{later, earlier})
 	require.NoError(t, err)
 	require.Len(t, joined, 1)
@@ -32,7 +32,8 @@ func TestHalvesAreJoinedBeforeResetsAreLookedFor(t *testing.T) {
 	var hints []histogram.CounterResetHint
 	it := joined[0].Iterator(nil)
 	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-		if times = append(times, it.AtT()); kind == chunkenc.ValFloatHistogram {
+		times = append(times, it.AtT())
+		if kind == chunkenc.ValFloatHistogram {
 			_, h := it.AtFloatHistogram(nil)
 			hints = append(hints, h.CounterResetHint)
 		}
@@ -43,7 +44,7 @@ func TestHalvesAreJoinedBeforeResetsAreLookedFor(t *testing.T) {
 }
 
 func FuzzJoin(f *testing.F) {
-	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Histograms: []series.Histogram{counted(3, 1, 0), counted(4, 2, 0)}}))
+	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Histograms: []model.Histogram{counted(3, 1, 0), counted(4, 2, 0)}}))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		joined, _ := raw.Join([][]byte{batch})
 		for _, s := range joined {

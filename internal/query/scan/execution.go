@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -25,14 +25,14 @@ const (
 	firstEffort  = turnEffort / 4
 	seriesEffort = 50
 
-	maxResults = peer.MaxBody - 1<<20
+	maxResults = rpc.MaxBody - 1<<20
 )
 
 // execution is one request being carried out.
 type execution struct {
 	*Request
 	cfg        *Config
-	partitions []series.Partition
+	partitions []model.Partition
 	job        *budget.Job
 	lease      *budget.Lease
 	stop       context.CancelCauseFunc
@@ -42,7 +42,7 @@ type execution struct {
 }
 
 // begin returns an execution, and the context for its work.
-func (s *Server) begin(ctx context.Context, q *Request, partitions []series.Partition, lease *budget.Lease) (context.Context, *execution) {
+func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease) (context.Context, *execution) {
 	x := &execution{Request: q, cfg: &s.cfg, partitions: partitions, job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: lease}
 	ctx, x.stop = context.WithCancelCause(ctx)
 	x.job.Limit(q.MaxWork*time.Duration(s.cfg.Cores.Count()), func() { x.stop(TooLong(q.MaxWork)) })
@@ -105,7 +105,7 @@ func TooLong(limit time.Duration) error {
 func (x *execution) selection(t *Task) shard.Selection {
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
-		Latest: t.Kind == Series || t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.LooksBack(),
+		Latest: t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.LooksBack()),
 	}
 }
 
@@ -120,14 +120,14 @@ type cursor struct {
 	set     *shard.Set
 	index   int
 	read    int // points, in this turn
-	buffer  series.Labels
+	buffer  model.Labels
 	samples shard.Samples
 }
 
 var cursors = sync.Pool{New: func() any { return &cursor{} }}
 
 // labels and points give the current series. What they return lasts until they are next called.
-func (c *cursor) labels() series.Labels {
+func (c *cursor) labels() model.Labels {
 	c.buffer = c.set.Labels(c.index, c.buffer)
 	return c.buffer
 }
@@ -168,7 +168,8 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 		return visitors, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	s.claim, first.end = first.at*(turnEffort/firstEffort), first.at
+	s.claim = first.at * (turnEffort / firstEffort)
+	first.end = first.at
 	s.next.Store(int64(first.at))
 	turns := s.set.Len() / s.claim
 	x.job.Expect(turns)
@@ -199,7 +200,8 @@ func (s *sweep) open(ctx context.Context, t *Task) error {
 		return err
 	}
 	s.set = set
-	if s.series += int64(set.Len()); s.MaxSeries > 0 && s.series > s.MaxSeries {
+	s.series += int64(set.Len())
+	if s.MaxSeries > 0 && s.series > s.MaxSeries {
 		return TooManySeries(s.MaxSeries)
 	}
 	return s.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
@@ -235,15 +237,18 @@ func (w *worker) work(turn *budget.Turn, allowed int) error {
 			w.end = int(w.next.Add(int64(w.claim)))
 			w.at = w.end - w.claim
 		}
-		if w.finished = w.at >= w.set.Len(); w.finished {
+		w.finished = w.at >= w.set.Len()
+		if w.finished {
 			break
 		}
-		if c.index = w.at; w.at >= w.warmed {
+		c.index = w.at
+		if w.at >= w.warmed {
 			w.set.Warm(w.at)
 			w.warmed = w.at + shard.WarmAtOnce
 		}
 		more, err := w.visitor.visit(c)
-		if err = cmp.Or(err, turn.Pause()); err != nil {
+		err = cmp.Or(err, turn.Pause())
+		if err != nil {
 			return err
 		}
 		effort += seriesEffort + more

@@ -7,9 +7,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -41,11 +41,11 @@ type fuser struct {
 	slider    *kernel.Slider
 	row       []float64
 
-	metric, rest series.Labels
+	metric, rest model.Labels
 	metrics      kernel.Metrics
 
 	own   kernel.Table // if there is a fold,
-	group series.Labels
+	group model.Labels
 	rows  sink // and if not
 }
 
@@ -67,7 +67,8 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 		}
 		result = w.rows.appendTo(result)
 	}
-	if result[0] = metrics.AppendTo(nil); f.Fold.Op == "" {
+	result[0] = metrics.AppendTo(nil)
+	if f.Fold.Op == "" {
 		return result, nil
 	}
 	err := f.turn(ctx, func(*budget.Turn) error {
@@ -108,7 +109,7 @@ func (w *fuser) visit(c *cursor) (effort int, err error) {
 	return w.take(samples, c.labels)
 }
 
-func (w *fuser) take(samples *shard.Samples, labels func() series.Labels) (effort int, err error) {
+func (w *fuser) take(samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
 	switch {
 	case len(samples.Histograms) > 0:
 		return 0, kernel.ErrIrregular
@@ -116,7 +117,8 @@ func (w *fuser) take(samples *shard.Samples, labels func() series.Labels) (effor
 		return 0, nil
 	}
 	effort, err = w.slider.Slide(samples.T, samples.V, w.row)
-	if w.seam.mask(w.row, w.stitching); err != nil || kernel.Empty(w.row) {
+	w.seam.mask(w.row, w.stitching)
+	if err != nil || kernel.Empty(w.row) {
 		return effort, err
 	}
 	l := labels()
@@ -138,7 +140,7 @@ func (w *fuser) take(samples *shard.Samples, labels func() series.Labels) (effor
 	return effort, w.fold(l)
 }
 
-func (w *fuser) fold(l series.Labels) error {
+func (w *fuser) fold(l model.Labels) error {
 	table := w.own
 	if table.Size() > ownSize {
 		w.group = w.Fold.Append(w.group[:0], l)

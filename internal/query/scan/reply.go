@@ -6,20 +6,20 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // Reply is a node's answer for the partitions that it did not refuse.
 type Reply struct {
-	Refused []series.Partition
+	Refused []model.Partition
 	// Damaged are those of them that were refused for a damaged file.
-	Damaged []series.Partition
+	Damaged []model.Partition
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
-	// Widened says that the tenant may have more partitions than the request assumed.
-	Widened bool
+	// Resharded says that the tenant may have more partitions than the request assumed.
+	Resharded bool
 	// Err is what ended the work, and would at any node: a *budget.Excess, or
 	// kernel.ErrIrregular. There are no results then.
 	Err  error
@@ -50,9 +50,9 @@ func (p *Reply) encode(results []pieces) []byte {
 	for _, result := range results {
 		size += binary.MaxVarintLen64 + result.size()
 	}
-	b := series.AppendPartitions(append(make([]byte, 0, size), wireVersion), p.Refused)
-	b = series.AppendPartitions(b, p.Damaged)
-	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Widened)
+	b := model.AppendPartitions(append(make([]byte, 0, size), wireVersion), p.Refused)
+	b = model.AppendPartitions(b, p.Damaged)
+	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Resharded)
 	switch excess, ok := errors.AsType[*budget.Excess](p.Err); {
 	case ok:
 		b = codec.AppendString(codec.AppendString(append(b, overLimit), excess.Limit), excess.Detail)
@@ -79,7 +79,7 @@ func (p *Reply) encode(results []pieces) []byte {
 func DecodeReply(body []byte) (*Reply, error) {
 	r := codec.NewReader(body)
 	r.Version(wireVersion)
-	p := &Reply{Refused: series.ReadPartitions(r), Damaged: series.ReadPartitions(r), Watermark: r.Varint(), Widened: r.Bool()}
+	p := &Reply{Refused: model.ReadPartitions(r), Damaged: model.ReadPartitions(r), Watermark: r.Varint(), Resharded: r.Bool()}
 	switch outcome := r.Byte(); outcome {
 	case succeeded:
 	case overLimit:

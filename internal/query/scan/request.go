@@ -18,14 +18,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // Method is the call that takes a Request and answers with a Reply.
-const Method peer.Method = "query.scan"
+const Method rpc.Method = "query.scan"
 
 const wireVersion = 3
 
@@ -47,8 +47,8 @@ type Request struct {
 
 // Source is a partition to read. With a zero Need, whatever the replica has will do.
 type Source struct {
-	Partition series.Partition
-	Need      quorum.Need
+	Partition model.Partition
+	Need      quorum.ReadIndex
 }
 
 // Kind says what a task wants, and so what its result is.
@@ -87,7 +87,7 @@ func (q *Request) Encode() []byte {
 	}
 	b = codec.AppendCount(b, len(q.Sources))
 	for _, s := range q.Sources {
-		b = quorum.AppendNeed(binary.AppendUvarint(b, uint64(s.Partition)), s.Need)
+		b = quorum.AppendReadIndex(binary.AppendUvarint(b, uint64(s.Partition)), s.Need)
 	}
 	b = codec.AppendCount(b, len(q.Tasks))
 	for _, t := range q.Tasks {
@@ -115,7 +115,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		Sources: make([]Source, r.Count(2)),
 	}
 	for i := range q.Sources {
-		q.Sources[i] = Source{Partition: series.Partition(r.Uvarint()), Need: quorum.ReadNeed(r)}
+		q.Sources[i] = Source{Partition: model.Partition(r.Uvarint()), Need: quorum.DecodeReadIndex(r)}
 	}
 	q.Tasks = make([]Task, r.Count(6))
 	for i := range q.Tasks {
@@ -133,7 +133,9 @@ func readTask(r *codec.Reader) Task {
 		r.Fail("task of kind %d", t.Kind)
 	}
 	for i := range t.Matchers {
-		kind, name, value := labels.MatchType(r.Byte()), r.Text(), r.Text()
+		kind := labels.MatchType(r.Byte())
+		name := r.Text()
+		value := r.Text()
 		var err error
 		if kind > labels.MatchNotRegexp {
 			r.Fail("matcher of kind %d", kind)

@@ -10,13 +10,13 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 const steps = 200
@@ -41,22 +41,22 @@ type node struct {
 
 func newNode(t testing.TB, count int) *node {
 	store := shard.New(shard.Config{})
-	sh, err := store.Open(0, disktest.NewMemory(), nil)
+	sh, err := store.Open(0, vfstest.NewMemory(), nil)
 	require.NoError(t, err)
 	t.Cleanup(sh.Close)
 	for i := range count {
-		s := series.Series{Labels: series.FromStrings("__name__", "m", "host", fmt.Sprintf("%05d", i/2), "half", fmt.Sprint(i%2))}
-		s.ID = series.NewHasher(0, "t").ID(s.Labels)
+		s := model.Series{Labels: model.FromStrings("__name__", "m", "host", fmt.Sprintf("%05d", i/2), "half", fmt.Sprint(i%2))}
+		s.ID = model.NewHasher(0, "t").ID(s.Labels)
 		for step := range int64(steps) {
-			s.Points = append(s.Points, series.Point{T: step * 1000, V: float64(i)})
+			s.Points = append(s.Points, model.Point{T: step * 1000, V: float64(i)})
 		}
-		sh.Append("t", shard.Origin{}, []series.Series{s})
+		sh.Append("t", shard.Origin{}, []model.Series{s})
 	}
 	n := &node{replica: &replica{}, shard: sh}
 	n.Server = NewServer(Config{
 		Clock: clock.System(), Store: store, Cores: budget.NewCores(clock.System(), budget.Spare(4)), Memory: budget.NewMemory(1<<30, nil),
 		Tenant:  func(context.Context, string) *tenant.Tenant { return &tenant.Tenant{} },
-		Replica: func(p series.Partition) (Replica, bool) { return n.replica, p == 0 },
+		Replica: func(p model.Partition) (Replica, bool) { return n.replica, p == 0 },
 	})
 	return n
 }
@@ -89,7 +89,7 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 		require.NoError(t, err)
 		reply, err := DecodeReply(body)
 		require.NoError(t, err)
-		require.Equal(t, []series.Partition{1}, reply.Refused)
+		require.Equal(t, []model.Partition{1}, reply.Refused)
 		require.EqualValues(t, count*steps, reply.Work.Points)
 
 		r, table := codec.NewReader(reply.Results[0]), kernel.NewTable(c.fold, steps)
@@ -123,7 +123,7 @@ func FuzzServe(f *testing.F) {
 		f.Add((&Request{Tenant: "t", Sources: []Source{{}}, Tasks: []Task{{Kind: kind, MaxT: 9000, Label: "host", Limit: 1}}}).Encode())
 	}
 	n := newNode(f, 4)
-	n.cfg.WaitApplied = func(context.Context, series.Partition, quorum.Need) error { return nil }
+	n.cfg.WaitApplied = func(context.Context, model.Partition, quorum.ReadIndex) error { return nil }
 	f.Fuzz(func(t *testing.T, request []byte) {
 		body, err := n.Serve(t.Context(), 0, request)
 		if err != nil {
@@ -136,7 +136,7 @@ func FuzzServe(f *testing.F) {
 }
 
 func FuzzDecodeReply(f *testing.F) {
-	f.Add((&Reply{Refused: []series.Partition{3}, Err: TooManySeries(1)}).encode([]pieces{{{1, 'a'}, {1, 'b'}}}))
+	f.Add((&Reply{Refused: []model.Partition{3}, Err: TooManySeries(1)}).encode([]pieces{{{1, 'a'}, {1, 'b'}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if reply, err := DecodeReply(body); err == nil {
 			items, _ := DecodeLists(reply.Results)

@@ -7,10 +7,10 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/raw"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -23,17 +23,22 @@ type Seam struct{ From, To int }
 
 // CutSeam sets the seam of a pipeline's task. If it has one, it returns the task that fetches its points.
 func (t *Task) CutSeam(l tenant.Layout) (points Task, ok bool) {
-	if t.Seam = (Seam{}); t.Kind != Pipeline || !l.Straddles(t.MinT, t.MaxT) {
+	t.Seam = (Seam{})
+	if t.Kind != Pipeline || !l.Straddles(t.MinT, t.MaxT) {
 		return Task{}, false
 	}
-	g, w := t.Pipeline.Grid, t.Pipeline.Window
+	g := t.Pipeline.Grid
+	w := t.Pipeline.Window
 	points = Task{Kind: Points, Matchers: t.Matchers}
 	for i := range g.Count {
 		if minT, maxT := w.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(minT, maxT) {
 			if !ok {
-				ok, t.Seam.From, points.MinT = true, i, minT
+				ok = true
+				t.Seam.From = i
+				points.MinT = minT
 			}
-			t.Seam.To, points.MaxT = i+1, maxT
+			t.Seam.To = i + 1
+			points.MaxT = maxT
 		}
 	}
 	return points, ok
@@ -67,7 +72,7 @@ func (s *Server) Stitch(ctx context.Context, q Request, lease *budget.Lease, t *
 			if err := cmp.Or(turn.Pause(), readFloats(it, &samples)); err != nil {
 				return err
 			}
-			if _, err := w.take(&samples, func() series.Labels { return series.FromPrometheus(whole.Labels()) }); err != nil {
+			if _, err := w.take(&samples, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
 				return err
 			}
 		}
@@ -81,14 +86,16 @@ func (s *Server) Stitch(ctx context.Context, q Request, lease *budget.Lease, t *
 }
 
 func readFloats(it chunkenc.Iterator, into *shard.Samples) error {
-	into.T, into.V = into.T[:0], into.V[:0]
+	into.T = into.T[:0]
+	into.V = into.V[:0]
 	for {
 		switch it.Next() {
 		case chunkenc.ValNone:
 			return it.Err()
 		case chunkenc.ValFloat:
 			t, v := it.At()
-			into.T, into.V = append(into.T, t), append(into.V, v)
+			into.T = append(into.T, t)
+			into.V = append(into.V, v)
 		default:
 			return kernel.ErrIrregular
 		}

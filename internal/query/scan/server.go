@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -34,8 +34,8 @@ type Config struct {
 	Memory *budget.Memory
 	// Tenant looks a tenant up, and gives nil if it can't soon.
 	Tenant      func(ctx context.Context, id string) *tenant.Tenant
-	Replica     func(series.Partition) (Replica, bool)
-	WaitApplied func(ctx context.Context, p series.Partition, need quorum.Need) error
+	Replica     func(model.Partition) (Replica, bool)
+	WaitApplied func(ctx context.Context, p model.Partition, need quorum.ReadIndex) error
 }
 
 // Server answers Requests.
@@ -50,7 +50,7 @@ func NewServer(cfg Config) *Server { return &Server{cfg: cfg, reserve: cfg.Memor
 var errReplaced = errors.New("a replica was removed while it was being read")
 
 // Serve is the handler of Method. After an error, another node may do better.
-func (s *Server) Serve(ctx context.Context, _ peer.ID, body []byte) ([]byte, error) {
+func (s *Server) Serve(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	q, err := DecodeRequest(body)
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (s *Server) Serve(ctx context.Context, _ peer.ID, body []byte) ([]byte, err
 }
 
 // read completes a reply from the partitions that have not been refused.
-func (s *Server) read(ctx context.Context, q *Request, partitions []series.Partition, replicas []Replica, reply *Reply, behind time.Duration) ([]byte, error) {
+func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partition, replicas []Replica, reply *Reply, behind time.Duration) ([]byte, error) {
 	if len(partitions) == 0 {
 		return reply.encode(nil), nil
 	}
@@ -96,7 +96,8 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []series.Parti
 		results, err = s.execute(ctx, q, partitions, lease, reply)
 	}
 	reply.Work.Behind = behind
-	if reply.Err = err; err != nil && !errors.Is(err, budget.ErrExceeded) && !errors.Is(err, kernel.ErrIrregular) {
+	reply.Err = err
+	if err != nil && !errors.Is(err, budget.ErrExceeded) && !errors.Is(err, kernel.ErrIrregular) {
 		return nil, err
 	}
 
@@ -108,27 +109,28 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []series.Parti
 		if now, ok := s.cfg.Replica(partitions[i]); !ok || now != r {
 			return nil, errReplaced
 		}
-		reply.Widened = reply.Widened || r.Stale(q.Tenant, q.Width, maxT)
+		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.Width, maxT)
 	}
 	return reply.encode(results), nil
 }
 
-func (s *Server) execute(ctx context.Context, q *Request, partitions []series.Partition, lease *budget.Lease, reply *Reply) ([]pieces, error) {
+func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) ([]pieces, error) {
 	ctx, x := s.begin(ctx, q, partitions, lease)
 	defer func() { reply.Work = x.end() }()
 	return x.run(ctx)
 }
 
 // await returns the partitions whose replicas have caught up in time, and refuses the others.
-func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]series.Partition, []Replica) {
+func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]model.Partition, []Replica) {
 	ctx, cancel := context.WithTimeout(ctx, q.Patience)
 	defer cancel()
-	partitions := slices.Grow([]series.Partition(nil), len(q.Sources))
+	partitions := slices.Grow([]model.Partition(nil), len(q.Sources))
 	replicas := slices.Grow([]Replica(nil), len(q.Sources))
 	for _, source := range q.Sources {
 		r, ok := s.cfg.Replica(source.Partition)
-		if ok && (source.Need == quorum.Need{} || s.cfg.WaitApplied(ctx, source.Partition, source.Need) == nil) {
-			partitions, replicas = append(partitions, source.Partition), append(replicas, r)
+		if ok && (source.Need == quorum.ReadIndex{} || s.cfg.WaitApplied(ctx, source.Partition, source.Need) == nil) {
+			partitions = append(partitions, source.Partition)
+			replicas = append(replicas, r)
 		} else {
 			reply.Refused = append(reply.Refused, source.Partition)
 		}

@@ -43,13 +43,15 @@ type sink struct {
 func (s *sink) next() []byte {
 	const pieceSize = 128 << 10
 	if len(s.piece) > pieceSize {
-		s.full, s.piece = append(s.full, s.piece), make([]byte, 0, pieceSize+pieceSize/8)
+		s.full = append(s.full, s.piece)
+		s.piece = make([]byte, 0, pieceSize+pieceSize/8)
 	}
 	return s.piece
 }
 
 func (s *sink) add(piece []byte) (n int) {
-	n, s.piece = len(piece)-len(s.piece), piece
+	n = len(piece) - len(s.piece)
+	s.piece = piece
 	return n
 }
 
@@ -85,7 +87,8 @@ var errHistograms = errors.New("met a native histogram")
 // it takes the one before to tell whether a histogram is a counter's reset.
 func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 	const leadIn = 5 * 60 * 1000
-	floatsOnly, selected := true, x.series
+	floatsOnly := true
+	selected := x.series
 	appendPoints := func(dst []byte, c *cursor) ([]byte, error) {
 		samples, err := c.points()
 		if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
@@ -100,7 +103,9 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 	if err != errHistograms {
 		return result, err
 	}
-	floatsOnly, x.series, t.MinT = false, selected, min(t.MinT, t.MinT-leadIn)
+	floatsOnly = false
+	x.series = selected
+	t.MinT = min(t.MinT, t.MinT-leadIn)
 	return x.collect(ctx, &t, appendPoints)
 }
 

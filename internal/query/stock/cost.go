@@ -167,7 +167,8 @@ func (e *estimate) aggregation(n *parser.AggregateExpr, t times) shape {
 }
 
 func (e *estimate) binary(n *parser.BinaryExpr, t times) shape {
-	left, right := e.expr(n.LHS, t), e.expr(n.RHS, t)
+	left := e.expr(n.LHS, t)
+	right := e.expr(n.RHS, t)
 	s := shape{series: left.series + right.series, labelBytes: max(left.labelBytes, right.labelBytes)}
 	m := n.VectorMatching
 	if m == nil { // One side is a scalar.

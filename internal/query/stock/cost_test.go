@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/raw"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -23,7 +23,7 @@ func TestOnlyWorkThatIsProvablySmallIsSmall(t *testing.T) {
 		require.NoError(t, err)
 		var batch []byte
 		for i := range count {
-			batch = raw.Append(batch, series.FromStrings("host", fmt.Sprint(i)), &shard.Samples{T: make([]int64, 20), V: make([]float64, 20)})
+			batch = raw.Append(batch, model.FromStrings("host", fmt.Sprint(i)), &shard.Samples{T: make([]int64, 20), V: make([]float64, 20)})
 		}
 		data := make([]Data, len(q.Selections))
 		for i := range data {

@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/series"
 )
 
 // docs/formats/sandbox.md describes these messages.
@@ -206,21 +206,21 @@ func (a annotation) Unwrap() error {
 }
 
 func appendSeries(b []byte, s promql.Series) []byte {
-	b = codec.AppendBytes(b, series.FromPrometheus(s.Metric))
+	b = codec.AppendBytes(b, model.FromPrometheus(s.Metric))
 	b = codec.AppendList(b, s.Floats, func(b []byte, p promql.FPoint) []byte {
 		return codec.AppendFloat(binary.AppendVarint(b, p.T), p.F)
 	})
 	return codec.AppendList(b, s.Histograms, func(b []byte, p promql.HPoint) []byte {
-		return codec.AppendBytes(binary.AppendVarint(b, p.T), series.AppendHistogram(nil, p.H))
+		return codec.AppendBytes(binary.AppendVarint(b, p.T), model.AppendHistogram(nil, p.H))
 	})
 }
 
 func readSeries(r *codec.Reader) promql.Series {
-	s := promql.Series{Metric: series.Labels(r.Bytes()).Prometheus()}
+	s := promql.Series{Metric: model.Labels(r.Bytes()).Prometheus()}
 	s.Floats = readList(r, func(r *codec.Reader) promql.FPoint { return promql.FPoint{T: r.Varint(), F: r.Float()} })
 	s.Histograms = readList(r, func(r *codec.Reader) promql.HPoint {
 		p := promql.HPoint{T: r.Varint(), H: &histogram.FloatHistogram{}}
-		if err := series.DecodeHistogram(r.Bytes(), p.H); err != nil {
+		if err := model.DecodeHistogram(r.Bytes(), p.H); err != nil {
 			r.Fail("histogram: %v", err)
 		}
 		return p

@@ -11,7 +11,7 @@ import (
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/shard/chunk"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -22,7 +22,7 @@ func Format() table.Format { return table.Format{PageBytes: 4 << 10} }
 type Key [12]byte
 
 // KeyOf returns the place of a series.
-func KeyOf(tenant uint32, series roster.Key) (k Key) {
+func KeyOf(tenant uint32, series seriestable.Key) (k Key) {
 	binary.BigEndian.AppendUint64(table.AppendTenant(k[:0], tenant), uint64(series))
 	return k
 }

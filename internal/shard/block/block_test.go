@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk/disktest"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func create(t *testing.T, fill func(*table.Writer)) *table.Table {
-	w, err := table.Create(disktest.NewMemory(), "block", Format())
+	w, err := table.Create(vfstest.NewMemory(), "block", Format())
 	require.NoError(t, err)
 	fill(w)
 	b, err := w.Finish()
@@ -28,7 +28,7 @@ func TestMergeKeepsTheFirstPointOfEachTimestampAfterTheHorizon(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	want, ends := make([]chunk.Points, count), make([]int64, count)
 	keyOf := func(i int) []byte {
-		key := KeyOf(uint32(i*2/count), roster.Key(i))
+		key := KeyOf(uint32(i*2/count), seriestable.Key(i))
 		return key[:]
 	}
 	var blocks []*table.Table

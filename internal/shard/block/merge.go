@@ -88,7 +88,7 @@ func (m *merger) copyChunk(horizon int64) bool {
 		}
 	}
 	const long = chunk.MaxPoints / 2
-	if own.Points < long || own.MinT < horizon || own.MaxT >= others || m.pending.Len() > 0 && m.pending.Len() < long {
+	if own.Points < long || own.MinT < horizon || own.MaxT >= others || (m.pending.Len() > 0 && m.pending.Len() < long) {
 		return false
 	}
 	m.out.Add(m.key, &m.pending)
@@ -101,13 +101,16 @@ func (m *merger) copyChunk(horizon int64) bool {
 // mergeSome moves points to m.pending, and reports whether there were any. It takes them
 // up to the earliest end of any source's next chunk, since no source has more before that.
 func (m *merger) mergeSome(horizon int64) bool {
-	until, more := int64(math.MaxInt64), false
+	until := int64(math.MaxInt64)
+	more := false
 	for i := range m.sources {
 		s := &m.sources[i]
 		if n := s.points.Len(); n > 0 {
-			until, more = min(until, s.points.T[n-1]), true
+			until = min(until, s.points.T[n-1])
+			more = true
 		} else if next, ok := s.peek(m.key); ok {
-			until, more = min(until, next.MaxT), true
+			until = min(until, next.MaxT)
+			more = true
 		}
 	}
 	if !more {

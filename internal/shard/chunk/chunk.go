@@ -47,8 +47,10 @@ type Encoder struct {
 // where the next chunk should begin. Times are stored relative to epoch.
 func (e *Encoder) Append(dst []byte, p *Points, from int, epoch int64) (out []byte, next int) {
 	to := cut(p, from)
-	ts, vs := p.T[from:to], p.V[from:to]
-	k, scale := histograms, decimal.Scale(0)
+	ts := p.T[from:to]
+	vs := p.V[from:to]
+	k := histograms
+	scale := decimal.Scale(0)
 	if len(p.H) == 0 || p.H[from] == nil {
 		k, scale = e.toIntegers(vs)
 	}
@@ -98,7 +100,9 @@ func (e *Encoder) toIntegers(vs []float64) (kind, decimal.Scale) {
 		}
 		fit, ok := decimal.Fit(vs[i])
 		if ok && fit > scale {
-			scale, i, k = fit, -1, decimals
+			scale = fit
+			i = -1
+			k = decimals
 			continue
 		}
 		k = correctedDecimals
@@ -147,7 +151,8 @@ type Summary struct {
 // Summarize reads a chunk's header.
 func Summarize(data []byte, epoch int64) Summary {
 	r := codec.NewReader(data)
-	header, minT := r.Uvarint(), epoch+r.Varint()
+	header := r.Uvarint()
+	minT := epoch + r.Varint()
 	return Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(r.Uvarint())}
 }
 
@@ -161,12 +166,16 @@ func Rebase(dst, data []byte, from, to int64) []byte {
 // Decode appends a chunk's points to p. After an error p must be Reset.
 func Decode(p *Points, data []byte, epoch int64) error {
 	r := codec.NewReader(data)
-	header, first, span := r.Uvarint(), epoch+r.Varint(), int64(r.Uvarint())
+	header := r.Uvarint()
+	first := epoch + r.Varint()
+	span := int64(r.Uvarint())
 	if header>>2 >= MaxPoints {
 		r.Fail("chunk of %d points", header>>2+1)
 		return r.Err()
 	}
-	n, k, at := int(header>>2)+1, kind(header&3), p.Len()
+	n := int(header>>2) + 1
+	k := kind(header & 3)
+	at := p.Len()
 	if k == histograms {
 		p.pad()
 	}
@@ -221,7 +230,8 @@ func readFloats(r *codec.Reader, k kind, vs []float64, ints []int64) {
 }
 
 func readHistograms(r *codec.Reader, p *Points, n int) {
-	compressed, stored := r.Bool(), r.Rest()
+	compressed := r.Bool()
+	stored := r.Rest()
 	var plain []byte
 	if !compressed {
 		plain = slices.Clone(stored)
@@ -235,7 +245,8 @@ func readHistograms(r *codec.Reader, p *Points, n int) {
 	for range n {
 		h := inner.Bytes()
 		subtle.XORBytes(h, h, previous)
-		p.H, previous = append(p.H, h), h
+		p.H = append(p.H, h)
+		previous = h
 	}
 	if err := inner.Finish(); err != nil {
 		r.Fail("histograms: %v", err)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/lab/fleet"
+	"github.com/harborlight/tidemark/lab/fleet"
 )
 
 const epoch = 1_800_000_000_000

@@ -44,7 +44,9 @@ func (e *columnEncoder) append(dst []byte, xs []int64) []byte {
 	}
 	e.steps = differences(e.steps, xs[1:], xs[0])
 	factor := divideByCommonFactor(e.steps)
-	residuals, how, slope := e.steps, fromPrevious, int64(0)
+	residuals := e.steps
+	how := fromPrevious
+	slope := int64(0)
 	pack := choosePacking(residuals)
 	// A short chunk will soon be merged, so it is not worth a search.
 	for p := fromLine; p < predictors && len(xs) > shortChunk && pack.bits > len(xs); p++ {
@@ -59,7 +61,10 @@ func (e *columnEncoder) append(dst []byte, xs []int64) []byte {
 		}
 		if candidate := choosePacking(e.other); candidate.bits+16 < pack.bits {
 			e.best, e.other = e.other, e.best
-			residuals, how, slope, pack = e.best, p, s, candidate
+			residuals = e.best
+			how = p
+			slope = s
+			pack = candidate
 		}
 	}
 
@@ -106,7 +111,8 @@ func divideByCommonFactor(xs []int64) int64 {
 func offLine(dst, steps []int64) (residuals []int64, slope int64) {
 	var total, longest int64
 	for _, s := range steps {
-		total, longest = total+s, max(longest, s, -s)
+		total = total + s
+		longest = max(longest, s, -s)
 	}
 	// A rise that two steps could have made is noise, not a slope.
 	if n := int64(len(steps)); total/2 > longest {
@@ -128,7 +134,9 @@ func offLine(dst, steps []int64) (residuals []int64, slope int64) {
 func choosePacking(rs []int64) packing {
 	n := len(rs)
 	middle := median(rs[n/8], rs[n/2], rs[n*7/8])
-	lo, hi, needed := middle, middle, 0
+	lo := middle
+	hi := middle
+	needed := 0
 	for _, r := range rs {
 		lo, hi = min(lo, r), max(hi, r)
 		needed += zigzagWidth(r - middle)
@@ -202,8 +210,11 @@ func readColumn(r *codec.Reader, xs []int64, first int64) {
 	if len(xs) == 0 {
 		return
 	}
-	width, flags := int(r.Byte()), r.Uvarint()
-	how, factor, slope := predictor(flags&3), int64(1), int64(0)
+	width := int(r.Byte())
+	flags := r.Uvarint()
+	how := predictor(flags & 3)
+	factor := int64(1)
+	slope := int64(0)
 	if flags&4 != 0 {
 		factor = r.Varint()
 	}
@@ -211,7 +222,7 @@ func readColumn(r *codec.Reader, xs []int64, first int64) {
 		slope = r.Varint()
 	}
 	base := r.Varint()
-	if width > maxShiftedWidth && width != 64 || how >= predictors || flags>>3 > uint64(len(xs)) {
+	if (width > maxShiftedWidth && width != 64) || how >= predictors || flags>>3 > uint64(len(xs)) {
 		r.Fail("bad column header")
 	}
 	packed := r.Take((len(xs)*width + 7) / 8)
@@ -241,10 +252,14 @@ func unpack(xs []int64, packed []byte, width uint) {
 	var bit uint
 	if width <= maxShiftedWidth/4 {
 		for ; i+4 <= len(xs) && int(bit/8)+8 <= len(packed); i, bit = i+4, bit+4*width {
-			word, four := binary.LittleEndian.Uint64(packed[bit/8:])>>(bit%8), xs[i:i+4:i+4]
-			four[0], word = int64(word&mask), word>>(width&63)
-			four[1], word = int64(word&mask), word>>(width&63)
-			four[2], word = int64(word&mask), word>>(width&63)
+			word := binary.LittleEndian.Uint64(packed[bit/8:]) >> (bit % 8)
+			four := xs[i : i+4 : i+4]
+			four[0] = int64(word & mask)
+			word = word >> (width & 63)
+			four[1] = int64(word & mask)
+			word = word >> (width & 63)
+			four[2] = int64(word & mask)
+			word = word >> (width & 63)
 			four[3] = int64(word & mask)
 		}
 	}

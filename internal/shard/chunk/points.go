@@ -22,7 +22,8 @@ func (p *Points) Reset() { p.Keep(0, 0) }
 
 // AddFloat appends a float.
 func (p *Points) AddFloat(t int64, v float64) {
-	p.T, p.V = append(p.T, t), append(p.V, v)
+	p.T = append(p.T, t)
+	p.V = append(p.V, v)
 	if len(p.H) > 0 {
 		p.H = append(p.H, nil)
 	}
@@ -31,7 +32,9 @@ func (p *Points) AddFloat(t int64, v float64) {
 // AddHistogram appends a histogram, and keeps data, which is not nil.
 func (p *Points) AddHistogram(t int64, data []byte) {
 	p.pad()
-	p.T, p.V, p.H = append(p.T, t), append(p.V, 0), append(p.H, data)
+	p.T = append(p.T, t)
+	p.V = append(p.V, 0)
+	p.H = append(p.H, data)
 }
 
 // pad makes H as long as T.
@@ -43,7 +46,8 @@ func (p *Points) Add(q *Points, from, to int) {
 		p.pad()
 		p.H = append(p.H, q.H[from:to]...)
 	}
-	p.T, p.V = append(p.T, q.T[from:to]...), append(p.V, q.V[from:to]...)
+	p.T = append(p.T, q.T[from:to]...)
+	p.V = append(p.V, q.V[from:to]...)
 	if len(p.H) > 0 {
 		p.pad()
 	}

@@ -61,7 +61,9 @@ func (t *Table) Touch(hash uint32) uint32 {
 // Insert adds a value. No more than a few hundred may share one hash.
 func (t *Table) Insert(pool *slab.Pool, hash, value uint32) {
 	if t.entries == nil {
-		t.entries, t.buckets, t.directory = slab.Grow(pool, t.entries, 8), []bucket{{}}, []uint32{0}
+		t.entries = slab.Grow(pool, t.entries, 8)
+		t.buckets = []bucket{{}}
+		t.directory = []uint32{0}
 	}
 	for {
 		b, places := t.locate(hash)
@@ -111,7 +113,8 @@ func (t *Table) split(pool *slab.Pool, hash uint32, depth uint8) {
 		for i := range doubled {
 			doubled[i] = t.directory[i/2]
 		}
-		t.directory, t.depth = doubled, depth
+		t.directory = doubled
+		t.depth = depth
 	}
 	width := 1 << (t.depth - depth)
 	start := int(hash>>(32-depth)|1) * width
@@ -138,7 +141,8 @@ func (t *Table) Delete(hash, value uint32) {
 	// An entry that probed past the hole would be lost behind it, so it moves in.
 	for i := (hole + 1) & mask; places[i].value != 0; i = (i + 1) & mask {
 		if (i-places[i].hash)&mask >= (i-hole)&mask {
-			places[hole], hole = places[i], i
+			places[hole] = places[i]
+			hole = i
 		}
 	}
 	places[hole] = entry{}

@@ -13,7 +13,8 @@ func TestAgreesWithAMapWhileItGrowsAndShrinks(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	hashes := make([]uint32, 40_000)
 	for i := range hashes {
-		if hashes[i] = rng.Uint32(); i%10 == 9 {
+		hashes[i] = rng.Uint32()
+		if i%10 == 9 {
 			hashes[i] = hashes[i-1]
 		}
 	}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/codec/decimal"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/arena"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
-	"github.com/harborlight/tidemark/internal/shard/rope"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
@@ -40,14 +40,14 @@ const (
 type Head struct {
 	pool    *slab.Pool
 	streams []stream // by the series' slot
-	arena   rope.Arena
+	arena   arena.Arena
 	buf     []byte
 }
 
 type stream struct {
 	t, integer int64
 	stepScale  int32 // the last step of time in the high 24 bits, then the scale
-	bytes      rope.Rope
+	bytes      arena.Buffer
 }
 
 // expectedStep is the step to remember: one too long for 24 bits is no habit.
@@ -62,7 +62,7 @@ func expectedStep(step int64) int64 {
 func New(pool *slab.Pool) *Head { return &Head{pool: pool} }
 
 // Append adds points to the series in a slot.
-func (h *Head) Append(slot uint32, floats []series.Point, histograms []series.Histogram) {
+func (h *Head) Append(slot uint32, floats []model.Point, histograms []model.Histogram) {
 	h.streams = slab.Grow(h.pool, h.streams, int(slot)+1)
 	s := &h.streams[slot]
 	for len(floats) > 0 {
@@ -86,8 +86,11 @@ func (h *Head) Touch(slot uint32) uint32 {
 	return uint32(h.arena.Touch(h.streams[slot].bytes))
 }
 
-func (s *stream) encode(dst []byte, points []series.Point) []byte {
-	t, integer, step, scale := s.t, s.integer, int64(s.stepScale>>8), decimal.Scale(s.stepScale)
+func (s *stream) encode(dst []byte, points []model.Point) []byte {
+	t := s.t
+	integer := s.integer
+	step := int64(s.stepScale >> 8)
+	scale := decimal.Scale(s.stepScale)
 	for _, p := range points {
 		if p.T == t && t != 0 {
 			continue // a retry, which would lose to the float before it
@@ -139,7 +142,7 @@ func (h *Head) Absorb(later *Head) {
 
 // WarmStreams makes Stream quicker for a few slots.
 func (h *Head) WarmStreams(slots []uint32) {
-	ropes := make([]rope.Rope, 0, 32)
+	ropes := make([]arena.Buffer, 0, 32)
 	for _, slot := range slots {
 		if int(slot) < len(h.streams) {
 			ropes = append(ropes, h.streams[slot].bytes)
@@ -180,9 +183,13 @@ func Decode(p *chunk.Points, stream []byte) {
 			case setTime:
 				t, step = signed(u), 0
 			case setScale:
-				unit, integer = decimal.Scale(u).Unit(), 0
+				unit = decimal.Scale(u).Unit()
+				integer = 0
 			case restart:
-				t, step, integer, unit = 0, 0, 0, 1
+				t = 0
+				step = 0
+				integer = 0
+				unit = 1
 			case histogram:
 				size, at := uvarint(stream, i)
 				i = at + int(size)

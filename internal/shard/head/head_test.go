@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
@@ -16,7 +16,7 @@ func TestARegularPointTakesTwoBytes(t *testing.T) {
 	h := New(&slab.Pool{})
 	defer h.Free()
 	for i := range int64(100) {
-		point := []series.Point{{T: 1_800_000_000_000 + 15_000*i + i%7, V: float64(1000+25*i) / 100}}
+		point := []model.Point{{T: 1_800_000_000_000 + 15_000*i + i%7, V: float64(1000+25*i) / 100}}
 		h.Append(3, point, nil)
 		h.Append(3, point, nil)
 	}
@@ -34,17 +34,18 @@ func FuzzStream(f *testing.F) {
 		for at := int64(0); len(data) >= 9; data = data[9:] {
 			how, word := data[0], binary.LittleEndian.Uint64(data[1:])
 			v := math.Float64frombits(word)
-			if at += int64(int16(word)); how&1 != 0 {
+			at += int64(int16(word))
+			if how&1 != 0 {
 				at = int64(word)
 			}
 			if how&2 != 0 {
 				v = float64(int32(word>>16)) / math.Pow10(int(how>>4))
 			}
 			if how&15 == 15 {
-				h.Append(0, nil, []series.Histogram{{T: at, Data: data[:how>>5]}})
+				h.Append(0, nil, []model.Histogram{{T: at, Data: data[:how>>5]}})
 				want.AddHistogram(at, data[:how>>5])
 			} else {
-				h.Append(0, []series.Point{{T: at, V: v}}, nil)
+				h.Append(0, []model.Point{{T: at, V: v}}, nil)
 				want.AddFloat(at, v)
 			}
 		}

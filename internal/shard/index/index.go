@@ -16,10 +16,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/arena"
 	"github.com/harborlight/tidemark/internal/shard/hashtab"
-	"github.com/harborlight/tidemark/internal/shard/rope"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
@@ -28,14 +28,14 @@ const stride = 256
 
 // A Ref leads to a series in its partition's shard.
 type Ref struct {
-	Key  roster.Key
+	Key  seriestable.Key
 	Slot uint32
 }
 
 // An Entry is a series to be indexed. Its labels must be valid.
 type Entry struct {
 	Ref
-	Labels series.Labels
+	Labels model.Labels
 }
 
 // A Doc numbers a series within one View.
@@ -57,14 +57,14 @@ type edition struct {
 	owners  []uint32 // by Doc: its partition plus one, or zero once removed
 	forward []byte   // for each doc in turn, the numbers of its pairs as varints
 	pairs   []pair
-	text    []byte // the pairs, as they appear in series.Labels
+	text    []byte // the pairs, as they appear in model.Labels
 	byText  hashtab.Table
-	lists   rope.Arena
+	lists   arena.Arena
 	removed int
 }
 
 type doc struct {
-	key     roster.Key
+	key     seriestable.Key
 	slot    uint32
 	forward uint32
 }
@@ -75,7 +75,7 @@ type pair struct {
 	text        uint64
 	size, name  uint32
 	count, last uint32
-	list        rope.Rope // ascending, as varint differences
+	list        arena.Buffer // ascending, as varint differences
 }
 
 // New returns an empty Index. The seed keeps senders from choosing labels that collide.
@@ -90,7 +90,7 @@ func newEdition() *edition {
 }
 
 // Add indexes series of one partition.
-func (ix *Index) Add(p series.Partition, entries []Entry) {
+func (ix *Index) Add(p model.Partition, entries []Entry) {
 	for some := range slices.Chunk(entries, stride) {
 		ix.mu.Lock()
 		for _, entry := range some {
@@ -111,12 +111,13 @@ func (ix *Index) add(e *edition, owner uint32, entry Entry) {
 		id, isNew := ix.intern(e, l[:len(l)-len(rest)])
 		if isNew {
 			var buf [64]byte
-			nameID, _ := ix.intern(e, series.AppendLabel(buf[:0], name, nil))
+			nameID, _ := ix.intern(e, model.AppendLabel(buf[:0], name, nil))
 			e.pairs[id].name = nameID
 			ix.list(e, nameID, id)
 		}
 		ix.list(e, id, d)
-		numbers, l = binary.AppendUvarint(numbers, uint64(id)), rest
+		numbers = binary.AppendUvarint(numbers, uint64(id))
+		l = rest
 	}
 	e.forward = slab.Append(ix.pool, e.forward, numbers...)
 }
@@ -148,7 +149,7 @@ func (ix *Index) list(e *edition, id, n uint32) {
 	p.count++
 }
 
-func (e *edition) textOf(id uint32) series.Labels {
+func (e *edition) textOf(id uint32) model.Labels {
 	p := &e.pairs[id]
 	return e.text[p.text:][:p.size]
 }
@@ -168,13 +169,15 @@ func appendVarints(dst []uint32, data []byte) []uint32 {
 		n |= uint32(b&0x7f) << (shift & 31)
 		shift += 7
 		if b < 0x80 {
-			dst, n, shift = append(dst, n), 0, 0
+			dst = append(dst, n)
+			n = 0
+			shift = 0
 		}
 	}
 	return dst
 }
 
-func (e *edition) labels(dst []byte, d Doc) series.Labels {
+func (e *edition) labels(dst []byte, d Doc) model.Labels {
 	var buf [32]uint32
 	for _, id := range e.pairsOf(buf[:0], d) {
 		dst = append(dst, e.textOf(id)...)
@@ -183,7 +186,7 @@ func (e *edition) labels(dst []byte, d Doc) series.Labels {
 }
 
 // Remove drops those series of a partition that are gone.
-func (ix *Index) Remove(p series.Partition, gone func(roster.Key) bool) {
+func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	ix.removing.Lock()
 	defer ix.removing.Unlock()
 	v := ix.View()
@@ -212,7 +215,7 @@ func (ix *Index) Remove(p series.Partition, gone func(roster.Key) bool) {
 func (ix *Index) renew(old *edition) {
 	fresh := newEdition()
 	var next Doc
-	var buf series.Labels
+	var buf model.Labels
 	copySome := func(n int) (left int) {
 		for ; n > 0 && int(next) < len(old.docs); n, next = n-1, next+1 {
 			if owner, d := old.owners[next], old.docs[next]; owner != 0 {

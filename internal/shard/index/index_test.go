@@ -11,23 +11,23 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/series"
-	"github.com/harborlight/tidemark/internal/shard/roster"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
-func labelsOf(n int) series.Labels {
+func labelsOf(n int) model.Labels {
 	pairs := []string{"id", fmt.Sprint(n), "ten", fmt.Sprint(n % 10), "many", fmt.Sprint(n % 701), "all", "yes"}
 	if n%97 == 0 {
 		pairs = append(pairs, "rare", fmt.Sprint(n%2))
 	}
-	return series.FromStrings(pairs...)
+	return model.FromStrings(pairs...)
 }
 
-func add(ix *Index, p series.Partition, from, to int) {
+func add(ix *Index, p model.Partition, from, to int) {
 	var entries []Entry
 	for n := from; n < to; n++ {
-		entries = append(entries, Entry{Ref{Key: roster.Key(n)}, labelsOf(n)})
+		entries = append(entries, Entry{Ref{Key: seriestable.Key(n)}, labelsOf(n)})
 	}
 	ix.Add(p, entries)
 }
@@ -42,14 +42,14 @@ func keys(v View, docs []Doc) (found []int) {
 func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 	const each = 3000
 	ix := New(&slab.Pool{}, 1)
-	var all []series.Labels
+	var all []model.Labels
 	for p := range 3 {
-		add(ix, series.Partition(p), p*each, (p+1)*each)
+		add(ix, model.Partition(p), p*each, (p+1)*each)
 	}
 	for n := range 3 * each {
 		all = append(all, labelsOf(n))
 	}
-	removed := func(key roster.Key) bool { return key%5 == 0 }
+	removed := func(key seriestable.Key) bool { return key%5 == 0 }
 	ix.Remove(2, removed)
 	v := ix.View()
 	defer v.Close()
@@ -63,13 +63,13 @@ func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 		for range rng.IntN(4) {
 			matchers = append(matchers, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))]))
 		}
-		partitions := []series.Partition{2, 0}
+		partitions := []model.Partition{2, 0}
 		require.NoError(t, s.Match(t.Context(), v, partitions, matchers))
 		for i, p := range partitions {
 			var want []int
 			for n := int(p) * each; n < int(p+1)*each; n++ {
 				fails := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !Matches(m, all[n].Get(m.Name)) })
-				if !fails && (p != 2 || !removed(roster.Key(n))) {
+				if !fails && (p != 2 || !removed(seriestable.Key(n))) {
 					want = append(want, n)
 				}
 			}
@@ -91,7 +91,7 @@ func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
 			add(ix, 1, n, n+10)
 		}
 	})
-	ix.Remove(0, func(roster.Key) bool { return true })
+	ix.Remove(0, func(seriestable.Key) bool { return true })
 	adding.Wait()
 	require.Less(t, ix.Bytes(), before/3)
 	require.Equal(t, labelsOf(123), old.Labels(nil, 123))
@@ -104,7 +104,7 @@ func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
 		require.Equal(t, labelsOf(40_000+i), v.Labels(nil, docs[i]), n)
 	}
 	v.Close()
-	ix.Remove(1, func(roster.Key) bool { return true })
+	ix.Remove(1, func(seriestable.Key) bool { return true })
 	require.Zero(t, pool.Lent())
 }
 
@@ -115,6 +115,6 @@ func TestMatchStopsWhenItsCallerHasGone(t *testing.T) {
 	defer v.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	err := new(Search).Match(ctx, v, []series.Partition{0}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "id", ".*1")})
+	err := new(Search).Match(ctx, v, []model.Partition{0}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "id", ".*1")})
 	require.ErrorIs(t, err, context.Canceled)
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // Matches reports whether m accepts a value, without copying it.
@@ -64,7 +64,7 @@ func (s *Search) Of(i int) []Doc { return s.docs[s.ends[i]:s.ends[i+1]] }
 //
 // It takes the docs of the most selective term, and narrows them by each other
 // term: by its lists where those are short, and otherwise by the docs' own labels.
-func (s *Search) Match(ctx context.Context, v View, partitions []series.Partition, matchers []*labels.Matcher) error {
+func (s *Search) Match(ctx context.Context, v View, partitions []model.Partition, matchers []*labels.Matcher) error {
 	s.view, s.docs = v, s.docs[:0]
 	defer func() { s.view = View{}; clear(s.terms) }()
 	s.rank(partitions)
@@ -77,7 +77,7 @@ func (s *Search) Match(ctx context.Context, v View, partitions []series.Partitio
 	return nil
 }
 
-func (s *Search) rank(partitions []series.Partition) {
+func (s *Search) rank(partitions []model.Partition) {
 	s.ranks = s.ranks[:0]
 	for i, p := range partitions {
 		if missing := int(p) + 2 - len(s.ranks); missing > 0 {
@@ -96,11 +96,13 @@ func (s *Search) rankOf(owner uint32) uint32 {
 
 // resolve makes the terms, and reports whether any series can match.
 func (s *Search) resolve(matchers []*labels.Matcher) bool {
-	s.terms, s.pairs = s.terms[:0], s.pairs[:0]
+	s.terms = s.terms[:0]
+	s.pairs = s.pairs[:0]
 	for _, m := range matchers {
 		t := term{matcher: m, required: !m.Matches(""), cost: unlisted}
 		var ok bool
-		if t.name, t.values, ok = s.lookUp(m.Name, ""); !ok && t.required {
+		t.name, t.values, ok = s.lookUp(m.Name, "")
+		if !ok && t.required {
 			return false
 		} else if !ok {
 			continue
@@ -111,7 +113,8 @@ func (s *Search) resolve(matchers []*labels.Matcher) bool {
 			t.cost = 0
 			for _, value := range s.strings {
 				if id, count, ok := s.lookUp(m.Name, value); ok {
-					s.pairs, t.cost = append(s.pairs, id), t.cost+count
+					s.pairs = append(s.pairs, id)
+					t.cost = t.cost + count
 				}
 			}
 			slices.Sort(s.pairs[start:])
@@ -123,11 +126,12 @@ func (s *Search) resolve(matchers []*labels.Matcher) bool {
 }
 
 func (s *Search) lookUp(name, value string) (id uint32, count int, ok bool) {
-	s.text = series.AppendLabel(s.text[:0], name, value)
+	s.text = model.AppendLabel(s.text[:0], name, value)
 	v := s.view
 	v.ix.mu.RLock()
 	defer v.ix.mu.RUnlock()
-	if id, ok = v.find(v.ix.hash(s.text), s.text); ok {
+	id, ok = v.find(v.ix.hash(s.text), s.text)
+	if ok {
 		count = int(v.pairs[id].count)
 	}
 	return id, count, ok
@@ -151,7 +155,8 @@ func (s *Search) narrow(ctx context.Context) error {
 	if cheapest == unlisted {
 		s.docs = s.view.scan(s.docs, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
-		s.docs, rest = s.union(s.docs, rest[0].pairs), rest[1:]
+		s.docs = s.union(s.docs, rest[0].pairs)
+		rest = rest[1:]
 	}
 	// Reading a list costs about a twentieth as much, for each doc, as reading labels.
 	for ; len(rest) > 0 && rest[0].cost < 20*len(s.docs); rest = rest[1:] {
@@ -200,7 +205,8 @@ func (s *Search) listValues(ctx context.Context, t *term) error {
 		s.view.each(ids, func(id uint32) { s.batch.add(s.view.edition, id) })
 		for _, l := range s.batch.labels {
 			if Matches(t.matcher, s.batch.value(l)) {
-				s.pairs, t.cost = append(s.pairs, l.pair), t.cost+int(l.count)
+				s.pairs = append(s.pairs, l.pair)
+				t.cost = t.cost + int(l.count)
 			}
 		}
 	}
@@ -219,7 +225,10 @@ type label struct {
 	start, end  int
 }
 
-func (b *batch) reset() { b.labels, b.values = b.labels[:0], b.values[:0] }
+func (b *batch) reset() {
+	b.labels = b.labels[:0]
+	b.values = b.values[:0]
+}
 
 func (b *batch) add(e *edition, id uint32) {
 	_, value, _, _ := e.textOf(id).Next()

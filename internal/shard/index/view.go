@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // A View holds at least the series that were in the index when it was taken,
@@ -52,7 +52,7 @@ func (v View) scan(dst []Doc, wanted func(owner uint32) bool) []Doc {
 }
 
 // Owned appends the series of one partition to dst, oldest first.
-func (v View) Owned(dst []Doc, p series.Partition) []Doc {
+func (v View) Owned(dst []Doc, p model.Partition) []Doc {
 	return v.scan(dst, func(owner uint32) bool { return owner == uint32(p)+1 })
 }
 
@@ -76,7 +76,7 @@ func (v View) Warm(docs []Doc) {
 }
 
 // Labels appends a series' labels to dst.
-func (v View) Labels(dst []byte, d Doc) series.Labels {
+func (v View) Labels(dst []byte, d Doc) model.Labels {
 	v.ix.mu.RLock()
 	defer v.ix.mu.RUnlock()
 	return v.labels(dst, d)

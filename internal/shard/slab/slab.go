@@ -82,7 +82,8 @@ func Free[T any](p *Pool, s []T) {
 func Release[T any](s []T, from, to int) {
 	if b := mapped(s); b != nil {
 		page := pageSize()
-		lo, hi := (from*sizeOf[T]()+page-1)/page*page, to*sizeOf[T]()/page*page
+		lo := (from*sizeOf[T]() + page - 1) / page * page
+		hi := to * sizeOf[T]() / page * page
 		if lo < hi {
 			discard(b[lo:hi])
 		}

@@ -23,7 +23,9 @@ type Cursor struct {
 // Use turns the cursor to a table. If it is there already it stays in its place.
 func (c *Cursor) Use(t *Table) {
 	if c.table != t || c.err != nil {
-		c.table, c.valid, c.err = t, false, nil
+		c.table = t
+		c.valid = false
+		c.err = nil
 	}
 }
 
@@ -109,7 +111,8 @@ func (c *Cursor) Next() bool {
 	}
 	var err error
 	if c.table.deep && len(c.middle.rest) > 0 {
-		if err = c.middle.next(); err == nil {
+		err = c.middle.next()
+		if err == nil {
 			err = c.enter(c.middle.key, readPlace(codec.NewReader(c.middle.value)), nil)
 		}
 	} else if c.top++; c.top < len(c.table.root.entries) {

@@ -25,7 +25,8 @@ func (p *page) load(t *Table, at place) error {
 	if p.table != t || p.at != at {
 		p.table = nil
 		var err error
-		if p.stored, err = t.read(p.stored, at); err != nil {
+		p.stored, err = t.read(p.stored, at)
+		if err != nil {
 			return err
 		}
 		if err := p.open(at.offset); err != nil {
@@ -33,7 +34,8 @@ func (p *page) load(t *Table, at place) error {
 		}
 		p.table, p.at = t, at
 	}
-	p.rest, p.key = p.rows, p.key[:0]
+	p.rest = p.rows
+	p.key = p.key[:0]
 	return nil
 }
 
@@ -62,10 +64,14 @@ func (p *page) open(offset int64) error {
 func parseRow(b []byte) (shared, suffix, value, end int) {
 	switch {
 	case len(b) > 3 && b[0]|b[1]|b[2] < 0x80:
-		shared, suffix, value = int(b[0]), 3, 3+int(b[1])
+		shared = int(b[0])
+		suffix = 3
+		value = 3 + int(b[1])
 		end = value + int(b[2])
 	case len(b) > 3 && b[0]|b[1]|b[3] < 0x80:
-		shared, suffix, value = int(b[0]), 4, 4+int(b[1])
+		shared = int(b[0])
+		suffix = 4
+		value = 4 + int(b[1])
 		end = value + int(b[2]&0x7f) + int(b[3])<<7
 	default:
 		var sizes [3]int
@@ -74,9 +80,11 @@ func parseRow(b []byte) (shared, suffix, value, end int) {
 			if n <= 0 || size > 1<<30 {
 				return 0, 0, 0, 0
 			}
-			sizes[i], suffix = int(size), suffix+n
+			sizes[i] = int(size)
+			suffix = suffix + n
 		}
-		shared, value = sizes[0], suffix+sizes[1]
+		shared = sizes[0]
+		value = suffix + sizes[1]
 		end = value + sizes[2]
 	}
 	if end > len(b) {
@@ -93,7 +101,9 @@ func (p *page) next() error {
 		return errBadRow
 	}
 	p.repeat = shared == len(p.key) && suffix == value
-	p.key, p.value, p.rest = append(p.key[:shared], b[suffix:value]...), b[value:end], b[end:]
+	p.key = append(p.key[:shared], b[suffix:value]...)
+	p.value = b[value:end]
+	p.rest = b[end:]
 	return nil
 }
 
@@ -112,9 +122,11 @@ func (p *page) seek(target []byte) error {
 			own := b[suffix:value]
 			n := commonPrefix(own, target[shared:])
 			matched = shared + n
-			if matched == len(target) || n < len(own) && own[n] > target[matched] {
+			if matched == len(target) || (n < len(own) && own[n] > target[matched]) {
 				p.key = append(append(p.key[:0], target[:shared]...), own...)
-				p.value, p.rest, p.repeat = b[value:end], b[end:], false
+				p.value = b[value:end]
+				p.rest = b[end:]
+				p.repeat = false
 				return nil
 			}
 		}

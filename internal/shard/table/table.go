@@ -20,7 +20,7 @@ import (
 	"sort"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // ErrDamaged says that a file is missing, unreadable, or not what was written.
@@ -93,7 +93,7 @@ func (d *directory) search(key []byte) int {
 // which reads may fail with fs.ErrClosed.
 type Table struct {
 	name    string
-	file    disk.File
+	file    vfs.File
 	size    int64
 	sum     uint32
 	epoch   int64
@@ -103,15 +103,17 @@ type Table struct {
 }
 
 // Open opens a file that must have the given Sum.
-func Open(dir disk.FS, name string, sum uint32) (*Table, error) {
+func Open(dir vfs.FS, name string, sum uint32) (*Table, error) {
 	t := &Table{name: name, sum: sum}
 	var err error
-	if t.file, err = dir.Open(name); errors.Is(err, fs.ErrNotExist) {
+	t.file, err = dir.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, t.Damaged(err)
 	} else if err != nil {
 		return nil, err
 	}
-	if t.size, err = t.file.Size(); err == nil {
+	t.size, err = t.file.Size()
+	if err == nil {
 		err = t.Damaged(t.readFooter())
 	}
 	if err != nil {
@@ -149,7 +151,8 @@ func (t *Table) readFooter() error {
 	if err != nil {
 		return err
 	}
-	size, sum := binary.LittleEndian.Uint32(trailer), binary.LittleEndian.Uint32(trailer[4:])
+	size := binary.LittleEndian.Uint32(trailer)
+	sum := binary.LittleEndian.Uint32(trailer[4:])
 	if string(trailer[8:]) != magic || sum != t.sum {
 		return errors.New("it is not the file that the checkpoint names")
 	}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 type row struct{ key, value []byte }
@@ -28,7 +28,7 @@ func randomKey(rng *rand.Rand) []byte {
 	return key
 }
 
-func write(t testing.TB, dir disk.FS, format Format, n int) (*Table, []row) {
+func write(t testing.TB, dir vfs.FS, format Format, n int) (*Table, []row) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	rows := make([]row, n)
 	for i := range rows {
@@ -51,7 +51,7 @@ func TestCursorAgreesWithASortedList(t *testing.T) {
 		format Format
 		deep   bool
 	}{{Format{PageBytes: 4096}, false}, {Format{PageBytes: 100}, true}, {Format{400, true}, true}, {Format{8192, true}, false}} {
-		table, rows := write(t, disktest.NewMemory(), c.format, 15_000)
+		table, rows := write(t, vfstest.NewMemory(), c.format, 15_000)
 		require.Equal(t, c.deep, table.deep)
 		var cursor Cursor
 		cursor.Use(table)
@@ -65,7 +65,7 @@ func TestCursorAgreesWithASortedList(t *testing.T) {
 			at, _ = slices.BinarySearchFunc(rows, key, func(r row, key []byte) int { return bytes.Compare(r.key, key) })
 			ok := cursor.Seek(key)
 			for steps := rng.IntN(1 << rng.IntN(9)); ; steps, at, ok = steps-1, at+1, cursor.Next() {
-				if ok != (at < len(rows)) || ok && !(bytes.Equal(rows[at].key, cursor.Key()) && bytes.Equal(rows[at].value, cursor.Value())) {
+				if ok != (at < len(rows)) || (ok && !(bytes.Equal(rows[at].key, cursor.Key()) && bytes.Equal(rows[at].value, cursor.Value()))) {
 					t.Fatalf("%+v: row %d is %q (%v) after a seek to %q", c.format, at, cursor.Key(), ok, key)
 				}
 				if steps == 0 || !ok {
@@ -85,7 +85,7 @@ func verifyInSteps(table *Table) (err error) {
 }
 
 func TestEveryDamagedByteIsFound(t *testing.T) {
-	dir := disktest.NewMemory()
+	dir := vfstest.NewMemory()
 	table, _ := write(t, dir, Format{300, true}, 80)
 	require.NoError(t, verifyInSteps(table))
 	for offset := range table.Size() {
@@ -106,13 +106,13 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 }
 
 func TestAFullDiskLeavesNoFile(t *testing.T) {
-	dir := disktest.NewMemory()
+	dir := vfstest.NewMemory()
 	dir.SetFree(10)
 	w, err := Create(dir, "t", Format{PageBytes: 100})
 	require.NoError(t, err)
 	w.Add(AppendTenant(nil, 1), make([]byte, 50))
 	_, err = w.Finish()
-	require.True(t, disk.IsFull(err))
+	require.True(t, vfs.IsFull(err))
 	names, _ := dir.List(".")
 	require.Empty(t, names)
 }
@@ -120,9 +120,9 @@ func TestAFullDiskLeavesNoFile(t *testing.T) {
 // FuzzTable gets past the checksums by writing them itself: the file is one page and a footer.
 func FuzzTable(f *testing.F) {
 	for _, format := range []Format{{4096, false}, {4096, true}} {
-		dir := disktest.NewMemory()
+		dir := vfstest.NewMemory()
 		table, rows := write(f, dir, format, 20)
-		data, _ := disk.ReadFile(dir, "t")
+		data, _ := vfs.ReadFile(dir, "t")
 		end := table.root.entries[0].size
 		f.Add(data[:end-4], data[end:len(data)-trailerBytes], rows[9].key)
 	}
@@ -130,8 +130,8 @@ func FuzzTable(f *testing.F) {
 		data := binary.LittleEndian.AppendUint32(slices.Clone(page), checksum(page, 0))
 		sum := checksum(footer, int64(len(data)))
 		data = binary.LittleEndian.AppendUint32(append(data, footer...), uint32(len(footer)))
-		dir := disktest.NewMemory()
-		require.NoError(t, disk.WriteFile(dir, "t", append(binary.LittleEndian.AppendUint32(data, sum), magic...)))
+		dir := vfstest.NewMemory()
+		require.NoError(t, vfs.WriteFile(dir, "t", append(binary.LittleEndian.AppendUint32(data, sum), magic...)))
 		table, err := Open(dir, "t", sum)
 		if err != nil {
 			return

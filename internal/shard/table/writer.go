@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const (
@@ -30,10 +30,10 @@ type Format struct {
 
 // A Writer makes a table. Its first error sticks, and Finish returns it.
 type Writer struct {
-	dir      disk.FS
+	dir      vfs.FS
 	name     string
 	format   Format
-	file     disk.File
+	file     vfs.File
 	out      *bufio.Writer
 	err      error
 	offset   int64
@@ -48,7 +48,7 @@ type Writer struct {
 }
 
 // Create begins a file, which must end with Finish or Abort.
-func Create(dir disk.FS, name string, format Format) (*Writer, error) {
+func Create(dir vfs.FS, name string, format Format) (*Writer, error) {
 	file, err := dir.Create(name)
 	if err != nil {
 		return nil, err
@@ -72,7 +72,9 @@ func (w *Writer) Add(key, value []byte) {
 // Cover adds to the extent of the last row's tenant.
 func (w *Writer) Cover(items uint64, minT, maxT int64) {
 	e := &w.extents[len(w.extents)-1]
-	e.Items, e.MinT, e.MaxT = e.Items+items, min(e.MinT, minT), max(e.MaxT, maxT)
+	e.Items = e.Items + items
+	e.MinT = min(e.MinT, minT)
+	e.MaxT = max(e.MaxT, maxT)
 }
 
 // Err returns the first error so far.
@@ -104,11 +106,13 @@ func (w *Writer) endPage() {
 	if len(w.page) == 0 {
 		return
 	}
-	stored, compressed := w.page, false
+	stored := w.page
+	compressed := false
 	if w.format.Compress {
 		w.packed = s2.EncodeBetter(w.packed[:cap(w.packed)], w.page)
 		if len(w.packed) < len(w.page) && len(w.packed)*maxRatio >= len(w.page) {
-			stored, compressed = w.packed, true
+			stored = w.packed
+			compressed = true
 		}
 	}
 	stored = codec.AppendBool(stored, compressed)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -20,7 +20,7 @@ type agent struct {
 	*team
 	style
 	host, service string
-	cores         []series.Labels
+	cores         []model.Labels
 	home          *node
 
 	// The time between two scrapes is every, plus up to jitter.
@@ -29,7 +29,7 @@ type agent struct {
 	// An agent that has ended scrapes no more, but may first send stale markers.
 	ended, marksStale bool
 
-	scraped []series.Point
+	scraped []model.Point
 	// For each scrape, planned is the timestamp that the next was to have, and acknowledged when it was, or 0.
 	planned      []int64
 	acknowledged []time.Duration
@@ -56,11 +56,12 @@ func (t *team) newAgent(host string) *agent {
 	a := &agent{team: t, host: host, home: sim.Pick(w, w.nodes...), every: scrapeEvery}
 	a.batchSize, a.parallel = sim.Pick(w, 1, 2, 10), sim.Pick(w, 1, 1, 4)
 	a.minBackoff, a.maxBackoff = sim.Pick(w, 250*ms, sec, 4*sec), sim.Pick(w, 5*sec, settings.RetryHorizon()-sendTimeout-sec)
-	if a.slow = w.OneIn(8); a.slow {
+	a.slow = w.OneIn(8)
+	if a.slow {
 		a.batchSize, a.parallel = 1, 1
 	}
 	for core := range 1 + w.Rand.IntN(3) {
-		a.cores = append(a.cores, series.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", host))
+		a.cores = append(a.cores, model.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", host))
 	}
 	a.expectBasicAlerts()
 	w.After(2*sec+w.UpTo(scrapeEvery), a.scrape)
@@ -75,7 +76,7 @@ func (a *agent) scrape() {
 	if !a.ended {
 		w.After(gap, a.scrape)
 	}
-	p := series.Point{T: w.clock()}
+	p := model.Point{T: w.clock()}
 	switch {
 	case w.Now < a.deadUntil, a.ended && !a.marksStale:
 		return
@@ -101,7 +102,7 @@ func (a *agent) lagUntil(end time.Duration) {
 }
 
 // unsent returns the points from the oldest that no node has acknowledged.
-func (a *agent) unsent() []series.Point {
+func (a *agent) unsent() []model.Point {
 	for _, b := range a.open {
 		if !b.stored {
 			return a.scraped[b.first:]
@@ -129,14 +130,14 @@ func (a *agent) address() *life {
 type batch struct {
 	*agent
 	first   int // in scraped
-	points  []series.Point
+	points  []model.Point
 	backoff time.Duration
 	stored  bool // though the answer that said so was lost
 }
 
-func (b *batch) series() (all []series.Series) {
+func (b *batch) series() (all []model.Series) {
 	for _, labels := range b.cores {
-		all = append(all, series.Series{Labels: labels, Points: b.points})
+		all = append(all, model.Series{Labels: labels, Points: b.points})
 	}
 	if b.fleet != nil {
 		all = append(all, b.probes()...)
@@ -161,7 +162,9 @@ func (a *agent) send() {
 }
 
 func (b *batch) try() {
-	w, r, l := b.w, &request{batch: b}, b.address()
+	w := b.w
+	r := &request{batch: b}
+	l := b.address()
 	if l == nil || l.closed {
 		r.fail("no connection")
 		return

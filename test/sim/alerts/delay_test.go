@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/lab/verify/delay"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/lab/verify/delay"
 	"github.com/harborlight/tidemark/test/sim"
 )
 

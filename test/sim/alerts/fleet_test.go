@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -127,7 +127,7 @@ func (t *team) addPod(service string) *agent {
 		a.jitter = 20 * ms
 	}
 	for core := range 1 + w.Rand.IntN(2) {
-		a.cores = append(a.cores, series.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", a.host, "service", service))
+		a.cores = append(a.cores, model.FromStrings("__name__", "load", "core", fmt.Sprint(core), "host", a.host, "service", service))
 	}
 	a.refused = w.Now < t.fullUntil
 	t.agents = append(t.agents, a)
@@ -154,16 +154,16 @@ func (a *agent) expectFleetAlerts() {
 }
 
 // probes returns a batch's part of the series "next" and "ticks".
-func (b *batch) probes() []series.Series {
-	next := series.Series{Labels: series.FromStrings("__name__", "next", "host", b.host), Points: slices.Clone(b.points)}
-	ticks := series.Series{Labels: series.FromStrings("__name__", "ticks", "host", b.host), Points: slices.Clone(b.points)}
+func (b *batch) probes() []model.Series {
+	next := model.Series{Labels: model.FromStrings("__name__", "next", "host", b.host), Points: slices.Clone(b.points)}
+	ticks := model.Series{Labels: model.FromStrings("__name__", "ticks", "host", b.host), Points: slices.Clone(b.points)}
 	for i, p := range b.points {
 		if !value.IsStaleNaN(p.V) {
 			next.Points[i].V = float64(b.planned[b.first+i])
 			ticks.Points[i].V = float64(b.first + i)
 		}
 	}
-	return []series.Series{next, ticks}
+	return []model.Series{next, ticks}
 }
 
 // replacePod ends a pod, with stale markers or without, and starts another in its service. Some are hot from the start.
@@ -182,8 +182,8 @@ func (t *team) replacePod() {
 	w.Tell("pod %s is replaced by %s (stale markers: %v)", old.host, pod.host, old.marksStale)
 }
 
-func staleMarker(t int64) series.Point {
-	return series.Point{T: t, V: math.Float64frombits(value.StaleNaN)}
+func staleMarker(t int64) model.Point {
+	return model.Point{T: t, V: math.Float64frombits(value.StaleNaN)}
 }
 
 // outlastAlerts lets the alerts of a fleet's last incidents and ended pods run their course.

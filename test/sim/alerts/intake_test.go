@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/intake/courier"
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/partition/parcel"
-	"github.com/harborlight/tidemark/internal/series"
+	parcel "github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -28,7 +28,7 @@ var (
 
 // accept takes a request as intake.Intake does.
 func (l *life) accept(r *request) {
-	w, deadline := l.w, l.w.Now+courier.Patience
+	w, deadline := l.w, l.w.Now+forward.Timeout
 	if r.abandoned {
 		l.acceptPart(r)
 		return
@@ -66,7 +66,7 @@ func (l *life) accept(r *request) {
 		w.trouble(0)
 	}
 	try = func() {
-		if now, _ := l.Tenant(r.id); t == nil || now.Layout.Width() > t.Layout.Width() {
+		if now, _ := l.Tenant(r.id); t == nil || now.Layout.ShardSize() > t.Layout.ShardSize() {
 			old := watch
 			t, watch = now, l.beacon.Begin(now, "the balancer")
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
@@ -116,9 +116,9 @@ func (l *life) acceptPart(r *request) {
 }
 
 // Write stores the output of rules.
-func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []series.Series, _ func(series.Labels) int) ([]series.Labels, error) {
-	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]series.Labels, error)) {
-		l.ship(t, 0, route(t, batch), l.w.Now+courier.Patience, func(err error) {
+func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, _ func(model.Labels) int) ([]model.Labels, error) {
+	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]model.Labels, error)) {
+		l.ship(t, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
 			if errors.Is(err, errFenced) {
 				l.widened(l.w.team(t.ID), t)
 			}
@@ -127,17 +127,17 @@ func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []series.Serie
 	})
 }
 
-type shipment [partitions][]series.Series
+type shipment [partitions][]model.Series
 
-func route(t *tenant.Tenant, batch []series.Series) (s shipment) {
+func route(t *tenant.Tenant, batch []model.Series) (s shipment) {
 	for _, whole := range batch {
-		id := series.NewHasher(0, t.ID).ID(whole.Labels)
+		id := model.NewHasher(0, t.ID).ID(whole.Labels)
 		for rest := whole.Points; len(rest) > 0; {
 			p, n := t.Layout.Route(id, rest[0].T), 1
 			for n < len(rest) && t.Layout.Route(id, rest[n].T) == p {
 				n++
 			}
-			s[p], rest = append(s[p], series.Series{ID: id, Labels: whole.Labels, Points: rest[:n]}), rest[n:]
+			s[p], rest = append(s[p], model.Series{ID: id, Labels: whole.Labels, Points: rest[:n]}), rest[n:]
 		}
 	}
 	return s
@@ -149,7 +149,7 @@ func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Dura
 	var parcels [partitions][]byte
 	for p, batch := range s {
 		if len(batch) > 0 {
-			parcels[p] = parcel.Append(nil, t.ID, t.Layout.Width(), batch)
+			parcels[p] = parcel.Append(nil, t.ID, t.Layout.ShardSize(), batch)
 		}
 	}
 	over := false
@@ -164,7 +164,8 @@ func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Dura
 		if w.Now >= deadline {
 			conclude(errTimeout)
 		}
-		if conclude(nil); over {
+		conclude(nil)
+		if over {
 			return
 		}
 		l.after(min(750*ms, deadline-w.Now), send)

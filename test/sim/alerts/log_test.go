@@ -8,13 +8,13 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -22,10 +22,10 @@ import (
 // knowing it, and what they had proposed may be committed or not.
 type log struct {
 	w      *world
-	id     series.Partition
+	id     model.Partition
 	voters []*node
 	// files are those of all replicas' checkpoints, whose names are random.
-	files disk.FS
+	files vfs.FS
 
 	entries [][]byte
 	states  []uint64 // a hash of the machine after each entry
@@ -37,7 +37,7 @@ type log struct {
 }
 
 type checkpoint struct {
-	replog.Checkpoint
+	multiraft.Snapshot
 	index int
 }
 
@@ -56,8 +56,8 @@ type proposal struct {
 	done  func(any, error) // nil once it has been called
 }
 
-func (w *world) newLog(p series.Partition) *log {
-	g := &log{w: w, id: p, files: disktest.NewMemory()}
+func (w *world) newLog(p model.Partition) *log {
+	g := &log{w: w, id: p, files: vfstest.NewMemory()}
 	for _, i := range w.Rand.Perm(len(w.nodes))[:min(3, len(w.nodes))] {
 		g.voters = append(g.voters, w.nodes[i])
 	}
@@ -66,27 +66,27 @@ func (w *world) newLog(p series.Partition) *log {
 }
 
 func (g *log) announce() {
-	var ids []peer.ID
+	var ids []rpc.NodeID
 	for _, n := range g.voters {
 		ids = append(ids, n.id)
 	}
 	g.w.amend(func(v *view) { v.placement[g.id] = ids })
 }
 
-func (l *life) Status(g replog.Group) (replog.Status, bool) {
+func (l *life) Status(g multiraft.Group) (multiraft.Status, bool) {
 	term := l.terms[g].Load()
-	return replog.Status{Leading: term != 0, Term: term}, true
+	return multiraft.Status{Leading: term != 0, Term: term}, true
 }
 
 // Linger has nothing to do, as this log has no beat to wait for.
 func (l *life) Linger(time.Duration) {}
 
-func (l *life) Propose(g replog.Group, entry []byte, done func(any, error)) {
+func (l *life) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 	// The second byte is the entry's kind, and each kind has one proposer.
 	l.post(fmt.Sprint("propose ", g, entry[1]), func() {
 		w, r := l.w, l.replicas[g]
 		if !r.leading() {
-			l.after(w.UpTo(ms), func() { done(nil, &replog.NotLeader{}) })
+			l.after(w.UpTo(ms), func() { done(nil, &multiraft.NotLeader{}) })
 			return
 		}
 		if r != r.log.leader {
@@ -114,7 +114,7 @@ func (r *replica) stepDown() {
 // giveUp answers the pending proposals, which may still be committed.
 func (r *replica) giveUp() {
 	for _, p := range r.pending {
-		r.answer(p, nil, replog.ErrUnknownOutcome)
+		r.answer(p, nil, multiraft.ErrUnknownOutcome)
 	}
 }
 
@@ -174,7 +174,7 @@ func (g *log) step() {
 	candidates := slices.DeleteFunc(slices.Clone(replicas), func(r *replica) bool { return r.stopping || !g.hasMajority(r.node) })
 	overdue := w.Now-g.servedAt > sec+w.UpTo(2*sec)
 	switch {
-	case len(candidates) > 0 && (overdue || g.serves() && g.leader.stopping):
+	case len(candidates) > 0 && (overdue || (g.serves() && g.leader.stopping)):
 		g.elect(sim.Pick(w, candidates...))
 	case overdue && g.leader.leading() && g.leader.running():
 		g.leader.stepDown()
@@ -202,7 +202,9 @@ func (g *log) elect(r *replica) {
 	r.stepDown()
 	r.catchUp()
 	g.term++
-	g.leader, g.servedAt, r.pending = r, w.Now, nil
+	g.leader = r
+	g.servedAt = w.Now
+	r.pending = nil
 	r.terms[g.id].Store(g.term)
 }
 
@@ -222,10 +224,11 @@ func (g *log) place(l *life) {
 			l.saved[g.id] = g.latest
 		}
 		from := l.saved[g.id]
-		machine, err := l.set.Open(replog.Group(g.id), g.files, from.Checkpoint)
+		machine, err := l.set.Open(multiraft.Group(g.id), g.files, from.Snapshot)
 		w.Require(err == nil, "checkpoint: %v", err)
 		r = &replica{life: l, log: g, machine: machine.(*partition.Replica), applied: from.index}
-		if l.replicas[g.id] = r; from.index > 0 {
+		l.replicas[g.id] = r
+		if from.index > 0 {
 			w.Require(r.state() == g.states[from.index-1], "checkpoint: node %d restores partition %d to a state that it never had", l.id, g.id)
 			w.Reached["checkpoint_restored"]++
 		}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -91,7 +91,8 @@ func (w *world) awaitsRollCall() (excused bool) {
 			if t.late(g) <= onTime {
 				continue
 			}
-			if excused = g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime; !excused {
+			excused = g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime
+			if !excused {
 				return false
 			}
 		}
@@ -105,7 +106,8 @@ func incident(w *world) {
 		a.busyUntil = until
 	} else if w.Now > a.deadUntil+scrapeEvery {
 		// A sender with one address is waited for only if it sends every minute.
-		if a.deadUntil = until; w.pinned {
+		a.deadUntil = until
+		if w.pinned {
 			a.deadUntil = min(until, w.Now+50*sec)
 		}
 		w.Tell("host %s is dead until %v", a.host, a.deadUntil)
@@ -270,7 +272,7 @@ func pagerSlow(w *world) {
 
 func widen(w *world) {
 	t := sim.Pick(w, w.teams...)
-	t.steward(min(t.widest.Layout.Width()+1+w.Rand.IntN(2), partitions))
+	t.steward(min(t.widest.Layout.ShardSize()+1+w.Rand.IntN(2), partitions))
 }
 
 // redefine sends a group again as it was, which must change nothing.
@@ -323,7 +325,9 @@ func (w *world) retire(how string, end func(*life)) {
 			}
 		}
 		w.trouble(20 * sec)
-		w.amend(func(v *view) { v.members = slices.DeleteFunc(v.members, func(id peer.ID) bool { return id == l.id }) })
+		w.amend(func(v *view) {
+			v.members = slices.DeleteFunc(v.members, func(id rpc.NodeID) bool { return id == l.id })
+		})
 		end(l)
 	})
 }

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/alert"
-	"github.com/harborlight/tidemark/internal/alert/notify"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/peer"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -21,7 +21,7 @@ import (
 type node struct {
 	w     *world
 	name  string
-	id    peer.ID
+	id    rpc.NodeID
 	skew  time.Duration
 	saved [partitions]checkpoint
 	life  *life // nil while it is down
@@ -35,7 +35,7 @@ type node struct {
 // life is one process, and all that its parts are handed. Its exported methods are for their goroutines.
 type life struct {
 	*node
-	id   peer.ID
+	id   rpc.NodeID
 	ctx  context.Context
 	end  context.CancelFunc
 	view atomic.Pointer[view]
@@ -46,12 +46,12 @@ type life struct {
 	starved      atomic.Bool
 	starvedUntil time.Duration
 
-	handlers map[peer.Method]peer.Handler
+	handlers map[rpc.Method]rpc.Handler
 	store    *shard.Store
 	set      *partition.Set
-	beacon   *heartbeat.Beacon
-	recorder *heartbeat.Recorder
-	marks    *heartbeat.Marks
+	beacon   *heartbeat.Sender
+	recorder *heartbeat.Proposer
+	marks    *heartbeat.Watermarks
 	replicas [partitions]*replica
 
 	stopBeating      context.CancelFunc
@@ -75,7 +75,7 @@ func (n *node) format() {
 	w.lastID++
 	n.id, n.saved = w.lastID, [partitions]checkpoint{}
 	w.amend(func(v *view) {
-		v.members = append(slices.DeleteFunc(v.members, func(id peer.ID) bool { return id == old }), n.id)
+		v.members = append(slices.DeleteFunc(v.members, func(id rpc.NodeID) bool { return id == old }), n.id)
 	})
 }
 
@@ -85,19 +85,19 @@ func (n *node) start() {
 		return
 	}
 	w.Tell("node %d starts", n.id)
-	l := &life{node: n, id: n.id, handlers: map[peer.Method]peer.Handler{}, store: shard.New(shard.Config{})}
+	l := &life{node: n, id: n.id, handlers: map[rpc.Method]rpc.Handler{}, store: shard.New(shard.Config{})}
 	l.ctx, l.end = context.WithCancel(context.Background())
 	l.view.Store(w.catalog)
 	l.set = partition.NewSet(partition.Config{Store: l.store})
 	l.set.Attach(l)
 	local := heartbeat.Local(l.set)
-	l.beacon = heartbeat.NewBeacon(heartbeat.BeaconConfig{Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp})
-	l.recorder = heartbeat.NewRecorder(heartbeat.RecorderConfig{
-		Replicas: local, Intakes: func() []peer.ID { return l.view.Load().members }, Network: l, Clock: l,
+	l.beacon = heartbeat.NewSender(heartbeat.SenderConfig{Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp})
+	l.recorder = heartbeat.NewProposer(heartbeat.ProposerConfig{
+		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l,
 	})
-	l.marks = heartbeat.NewMarks(heartbeat.MarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
-	scheduler := alert.NewScheduler(alert.Config{
-		Catalog: l, Replicas: alert.ReplicasOf(l.set), Engine: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
+	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
+	scheduler := ruler.NewScheduler(ruler.Config{
+		Catalog: l, Replicas: ruler.ReplicasOf(l.set), Engine: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
 		Marks:    l.marks,
 		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l}),
 	})
@@ -187,7 +187,8 @@ func (l *life) leave(then func()) {
 func (n *node) kill(power bool) {
 	if l := n.life; l != nil {
 		n.w.Tell("node %d ends (power cut: %v)", n.id, power)
-		if n.halt(); !power {
+		n.halt()
+		if !power {
 			for _, reset := range l.connections {
 				reset()
 			}
@@ -258,18 +259,18 @@ type steady struct{ *life }
 
 func (s steady) Now() time.Time { return s.beacon.Now() }
 
-func (l *life) Now() time.Time                       { return time.Now().Add(l.skew + time.Duration(l.step.Load())) }
-func (l *life) Mono() time.Duration                  { return time.Since(l.w.began) }
-func (l *life) Self() peer.ID                        { return l.id }
-func (l *life) Handle(m peer.Method, h peer.Handler) { l.handlers[m] = h }
+func (l *life) Now() time.Time                     { return time.Now().Add(l.skew + time.Duration(l.step.Load())) }
+func (l *life) Mono() time.Duration                { return time.Since(l.w.began) }
+func (l *life) Self() rpc.NodeID                   { return l.id }
+func (l *life) Handle(m rpc.Method, h rpc.Handler) { l.handlers[m] = h }
 
-func (l *life) Call(ctx context.Context, id peer.ID, _ peer.Lane, m peer.Method, body []byte) ([]byte, error) {
+func (l *life) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
 	key := string(m) + " " + id.String() + string(body)
 	return await(ctx, l, key, func(answer func([]byte, error)) {
 		w := l.w
 		i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == id && n.life != nil })
 		if i < 0 {
-			answer(nil, peer.ErrUnreachable)
+			answer(nil, rpc.ErrUnreachable)
 			return
 		}
 		callee := w.nodes[i].life
@@ -293,7 +294,8 @@ func (l *life) send(to *life, deliver func()) {
 	case w.Now < w.cut[[2]*node{l.node, to.node}]:
 		return
 	case w.Now < w.lossyUntil:
-		if delay += w.UpTo(sim.Pick(w, 0, 400*ms, 3*sec)); w.OneIn(5) {
+		delay += w.UpTo(sim.Pick(w, 0, 400*ms, 3*sec))
+		if w.OneIn(5) {
 			return
 		}
 	}

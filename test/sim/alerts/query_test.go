@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -44,7 +44,8 @@ func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at
 				continue
 			}
 			r := sim.Pick(w, current...)
-			if sources = append(sources, r); r.machine.Stale(id, known.Layout.Width(), at.UnixMilli()) {
+			sources = append(sources, r)
+			if r.machine.Stale(id, known.Layout.ShardSize(), at.UnixMilli()) {
 				w.Reached["read_met_fence"]++
 				l.widened(t, known)
 				answer(nil, query.ErrUnavailable)
@@ -66,7 +67,7 @@ func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoi
 	w, found := t.w, map[string][]promql.FPoint{}
 	var samples shard.Samples
 	for _, r := range sources {
-		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []series.Partition{r.log.id}, MinT: from, MaxT: to})
+		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []model.Partition{r.log.id}, MinT: from, MaxT: to})
 		w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
 			err := set.Read(i, &samples)
@@ -82,7 +83,7 @@ func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoi
 		slices.SortFunc(points, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
 		for i := 1; i < len(points); i++ {
 			if points[i-1].T == points[i].T {
-				w.Require(false, "duplicate: %v is stored twice at %d", series.Labels(key), points[i].T)
+				w.Require(false, "duplicate: %v is stored twice at %d", model.Labels(key), points[i].T)
 			}
 		}
 	}
@@ -92,7 +93,7 @@ func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoi
 func queryable(found map[string][]promql.FPoint) storage.Queryable {
 	return querytest.Queryable(func(matchers []*labels.Matcher) (matching promql.Matrix) {
 		for _, key := range slices.Sorted(maps.Keys(found)) {
-			if ls := series.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
+			if ls := model.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
 				matching = append(matching, promql.Series{Metric: ls, Floats: found[key]})
 			}
 		}

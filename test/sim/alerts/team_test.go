@@ -9,10 +9,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/series"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -61,7 +61,7 @@ type team struct {
 
 type group struct {
 	id    uint64
-	home  series.Partition
+	home  model.Partition
 	state rulestate.Group // as committed
 
 	lateSinceRemoval bool // of a node
@@ -104,7 +104,7 @@ func (t *team) newGroup(text string) *group {
 	w.amend(func(v *view) {
 		v.rules++
 		v.groups = append(v.groups, &catalog.RuleGroup{
-			Tenant: t.id, YAML: []byte(text), Home: g.home, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
+			Tenant: t.id, YAML: []byte(text), Owner: g.home, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
 		})
 	})
 	t.groups = append(t.groups, g)
@@ -135,7 +135,7 @@ func (t *team) watermark() int64 {
 	for _, n := range t.w.nodes {
 		if n.life != nil {
 			known, _ := n.life.Tenant(t.id)
-			used = used[:min(len(used), known.Layout.Width())]
+			used = used[:min(len(used), known.Layout.ShardSize())]
 		}
 	}
 	mark := int64(math.MaxInt64)
@@ -192,7 +192,7 @@ func (t *team) audit() {
 	for _, a := range t.agents {
 		for _, labels := range a.cores {
 			stored, sent := found[string(labels)], a.scraped[:len(a.scraped)-len(a.unsent())]
-			same := slices.EqualFunc(stored[:min(len(stored), len(sent))], sent, func(p promql.FPoint, q series.Point) bool {
+			same := slices.EqualFunc(stored[:min(len(stored), len(sent))], sent, func(p promql.FPoint, q model.Point) bool {
 				return p.T == q.T && math.Float64bits(p.F) == math.Float64bits(q.V)
 			})
 			w.Require(same, "lost point: %v has %v, but sent %v", labels, stored, sent)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // An alertOn names an alert by its rule and by its host or, if it has none, its service.
@@ -61,7 +61,7 @@ func (a *agent) upTo(t int64) int {
 // measured reports whether the host had at least some load in the range that ends at the window. A stale marker has none.
 func (a *agent) measured(least float64, length, window int64) bool {
 	points := a.scraped[a.upTo(window-length):a.upTo(window)]
-	return slices.ContainsFunc(points, func(p series.Point) bool { return p.V >= least })
+	return slices.ContainsFunc(points, func(p model.Point) bool { return p.V >= least })
 }
 
 func (a *agent) alone() []*agent { return []*agent{a} }

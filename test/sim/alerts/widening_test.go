@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -26,7 +26,10 @@ func TestAWideningBetweenTwoLosses(t *testing.T) {
 			a.home = w.nodes[1]
 		}
 		slow, home := team.agents[0], w.nodes[0]
-		slow.home, slow.slow, slow.batchSize, slow.parallel = home, true, 1, 1
+		slow.home = home
+		slow.slow = true
+		slow.batchSize = 1
+		slow.parallel = 1
 		w.Pass(20 * sec)
 
 		away := sim.Pick(w, 2*time.Minute, 9*time.Minute, 9*time.Minute)
@@ -48,7 +51,7 @@ func TestAWideningBetweenTwoLosses(t *testing.T) {
 func (t *team) steward(width int) {
 	w := t.w
 	listed := w.catalog.tenants[t.id]
-	if listed.Layout.Width() >= width {
+	if listed.Layout.ShardSize() >= width {
 		return
 	}
 	w.trouble(0)
@@ -67,7 +70,7 @@ func (t *team) steward(width int) {
 // widened is for a node that has met a fence, and asks the partitions what follows it.
 func (l *life) widened(t *team, narrow *tenant.Tenant) {
 	l.widen(t, narrow, narrow.Settings.Partitions, func(wider *tenant.Tenant) {
-		if known, _ := l.Tenant(t.id); known.Layout.Width() < wider.Layout.Width() {
+		if known, _ := l.Tenant(t.id); known.Layout.ShardSize() < wider.Layout.ShardSize() {
 			l.w.Reached["widened_without_catalog"]++
 			v := *l.view.Load()
 			v.tenants = maps.Clone(v.tenants)
@@ -90,11 +93,12 @@ func (l *life) widen(t *team, narrow *tenant.Tenant, width int, then func(*tenan
 			return
 		}
 		spans := append(slices.Clone(narrow.Layout.Spans), span)
-		if wider.Layout = tenant.NewLayout(t.id, t.seed, partitions, spans...); len(spans) > len(t.widest.Layout.Spans) {
-			w.Tell("tenant %s is widened to %d from %v", t.id, span.Width, w.when(span.From))
+		wider.Layout = tenant.NewLayout(t.id, t.seed, partitions, spans...)
+		if len(spans) > len(t.widest.Layout.Spans) {
+			w.Tell("tenant %s is widened to %d from %v", t.id, span.ShardSize, w.when(span.From))
 			t.widest = &wider
 		}
-		routesAlike := func(a, b tenant.Span) bool { return a.From == b.From && a.Width == b.Width }
+		routesAlike := func(a, b tenant.Span) bool { return a.From == b.From && a.ShardSize == b.ShardSize }
 		w.Require(slices.EqualFunc(spans, t.widest.Layout.Spans[:len(spans)], routesAlike), "two layouts: %v and %v", spans, t.widest.Layout.Spans)
 		then(&wider)
 	})
@@ -111,7 +115,7 @@ func (l *life) fence(ctx context.Context, f catalog.Fence) (tenant.Span, error) 
 			)
 			l.send(r.life, func() {
 				r.block(key, 5*sec, func(ctx context.Context) {
-					span, err = r.machine.Fence(ctx, f.Tenant, f.Narrow, f.Width, f.NotBefore)
+					span, err = r.machine.Fence(ctx, f.Tenant, f.OldShardSize, f.ShardSize, f.NotBefore)
 				}, func() {
 					if err == nil {
 						r.send(l, func() { answer(span, nil) })
@@ -156,8 +160,8 @@ func (l *life) handOver(t *tenant.Tenant, stored shipment, deadline time.Duratio
 			if signOff {
 				to, path = &signedOff, "series_signed_off"
 			}
-			if !slices.ContainsFunc(to[old], func(named series.Series) bool { return named.ID == s.ID }) {
-				to[old] = append(to[old], series.Series{ID: s.ID})
+			if !slices.ContainsFunc(to[old], func(named model.Series) bool { return named.ID == s.ID }) {
+				to[old] = append(to[old], model.Series{ID: s.ID})
 				l.w.Reached[path]++
 			}
 		}

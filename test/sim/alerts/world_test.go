@@ -13,8 +13,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/series"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -76,7 +76,7 @@ type world struct {
 	timer *time.Timer
 
 	nodes   []*node
-	lastID  peer.ID
+	lastID  rpc.NodeID
 	logs    [partitions]*log
 	catalog *view
 	teams   []*team
@@ -172,7 +172,7 @@ func (w *world) found(sizes ...int) {
 	for range sim.Pick(w, sizes...) {
 		w.After(w.UpTo(sec), w.addNode().start)
 	}
-	for p := range series.Partition(partitions) {
+	for p := range model.Partition(partitions) {
 		w.logs[p] = w.newLog(p)
 	}
 	w.Tell("%d nodes, %v apart; pinned: %v", len(w.nodes), w.latency, w.pinned)
@@ -203,8 +203,8 @@ func (w *world) found(sizes ...int) {
 
 // A view is one version of the catalog. It never changes.
 type view struct {
-	members   []peer.ID
-	placement [partitions][]peer.ID
+	members   []rpc.NodeID
+	placement [partitions][]rpc.NodeID
 	tenants   map[string]*tenant.Tenant
 	groups    []*catalog.RuleGroup
 	rules     uint64
@@ -225,7 +225,7 @@ func (l *life) sync() {
 	v := *l.w.catalog
 	v.tenants = maps.Clone(v.tenants)
 	for id, known := range l.view.Load().tenants {
-		if known.Layout.Width() > v.tenants[id].Layout.Width() {
+		if known.Layout.ShardSize() > v.tenants[id].Layout.ShardSize() {
 			v.tenants[id] = known
 		}
 	}
@@ -237,15 +237,15 @@ func (l *life) Tenant(id string) (*tenant.Tenant, bool) {
 	return t, ok
 }
 
-func (l *life) Replicas(p series.Partition) []peer.ID { return l.view.Load().placement[p] }
-func (l *life) RulesVersion() uint64                  { return l.view.Load().rules }
+func (l *life) Replicas(p model.Partition) []rpc.NodeID { return l.view.Load().placement[p] }
+func (l *life) RulesVersion() uint64                    { return l.view.Load().rules }
 
 func (l *life) RuleGroups(id string) []*catalog.RuleGroup {
 	return slices.DeleteFunc(slices.Clone(l.view.Load().groups), func(g *catalog.RuleGroup) bool { return g.Tenant != id })
 }
 
-func (l *life) RuleGroupsAt(p series.Partition) []*catalog.RuleGroup {
-	return slices.DeleteFunc(slices.Clone(l.view.Load().groups), func(g *catalog.RuleGroup) bool { return g.Home != p })
+func (l *life) RuleGroupsAt(p model.Partition) []*catalog.RuleGroup {
+	return slices.DeleteFunc(slices.Clone(l.view.Load().groups), func(g *catalog.RuleGroup) bool { return g.Owner != p })
 }
 
 func (w *world) describe() (text string) {

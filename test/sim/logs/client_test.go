@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/multiraft/core"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog/core"
-	"github.com/harborlight/tidemark/internal/replog/quorum"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -22,13 +22,13 @@ const (
 // group is all that the checks know of one log.
 type group struct {
 	id                        core.Group
-	founders, wanted, holders []peer.ID
+	founders, wanted, holders []rpc.NodeID
 
 	history      map[uint64]state  // after each entry
 	indexOf      map[uint64]uint64 // of each applied proposal
 	refused      map[uint64]bool
 	windows      map[int64]uint64 // the entry that made each the next
-	leaders      map[uint64]peer.ID
+	leaders      map[uint64]rpc.NodeID
 	proposals    uint64
 	acknowledged uint64 // the highest such index
 
@@ -36,11 +36,11 @@ type group struct {
 	lastPoint uint64
 }
 
-func newGroup(id core.Group, voters []peer.ID) *group {
+func newGroup(id core.Group, voters []rpc.NodeID) *group {
 	return &group{
 		id: id, founders: voters, wanted: voters, holders: voters,
 		history: map[uint64]state{}, indexOf: map[uint64]uint64{}, refused: map[uint64]bool{},
-		windows: map[int64]uint64{}, leaders: map[uint64]peer.ID{},
+		windows: map[int64]uint64{}, leaders: map[uint64]rpc.NodeID{},
 	}
 }
 
@@ -155,7 +155,8 @@ func (w *world) propose(l *life, g *group, kind byte, body []byte, acknowledged 
 	l.input(func() {
 		l.core.Propose(g.id, entry, func(result any, err error) {
 			w.Require(!answered, "answer: a proposal is answered twice")
-			switch answered = true; {
+			answered = true
+			switch {
 			case err == nil:
 				index := g.indexOf[number]
 				w.Require(result == index && index != 0, "answer: a proposal that is entry %d gets the result %v", index, result)
@@ -196,11 +197,11 @@ func (w *world) sendPoint(g *group) {
 
 // sendTick acts as an intake, which vouches for all that has been acknowledged.
 func (w *world) sendTick(g *group) {
-	beat := watermark.Beat{Intake: 1, Run: epoch, At: w.clock()}
+	beat := watermark.Heartbeat{Intake: 1, Run: epoch, At: w.clock()}
 	if len(g.unsent) > 0 {
 		beat.At = min(beat.At, int64(g.unsent[0])-1)
 	}
-	tick := watermark.Tick{Now: w.clock(), Beats: []watermark.Beat{beat}}
+	tick := watermark.Tick{Now: w.clock(), Beats: []watermark.Heartbeat{beat}}
 	w.propose(w.someLeader(g), g, kindTick, tick.Encode(), func() {})
 }
 
@@ -232,7 +233,7 @@ func (n *node) positions(g *group) []quorum.Position {
 // must be sent at least as far as the last acknowledged entry.
 func (w *world) checkEveryQuorum(g *group) {
 	var (
-		ids     []peer.ID
+		ids     []rpc.NodeID
 		answers []quorum.Position
 	)
 	for _, n := range w.nodes {
@@ -244,19 +245,21 @@ func (w *world) checkEveryQuorum(g *group) {
 		return
 	}
 	// Only the answers of those that are behind can mislead.
-	tally := quorum.NewTally([]uint32{uint32(g.id)})
+	tally := quorum.NewTracker([]uint32{uint32(g.id)})
 	for _, i := range w.Rand.Perm(len(answers)) {
 		if answers[i].Commit < g.acknowledged {
 			tally.Add(ids[i], answers[i])
 		}
 	}
-	need, decided := tally.Need(uint32(g.id))
+	need, decided := tally.ReadIndex(uint32(g.id))
 	w.Require(!decided, "short quorum: a read of group %d could stop at %d, but %d is acknowledged", g.id, need.Index, g.acknowledged)
 }
 
 // read probes the nodes, some of which answer late, and reads from one.
 func (w *world) read(g *group) {
-	tally, owed, served := quorum.NewTally([]uint32{uint32(g.id)}), g.acknowledged, false
+	tally := quorum.NewTracker([]uint32{uint32(g.id)})
+	owed := g.acknowledged
+	served := false
 	configs := map[uint64]bool{}
 	for _, n := range w.nodes {
 		w.After(w.UpTo(sim.Pick(w, ms, ms, 100*ms, 3*time.Second)), func() {
@@ -265,13 +268,15 @@ func (w *world) read(g *group) {
 			for _, p := range positions {
 				configs[p.Config] = true
 			}
-			if tally.Add(n.id, positions...); !tally.Done() || served {
+			tally.Add(n.id, positions...)
+			if !tally.Done() || served {
 				return
 			}
-			if served = true; len(configs) > 1 {
+			served = true
+			if len(configs) > 1 {
 				w.Reached["read_across_memberships"]++
 			}
-			need, _ := tally.Need(uint32(g.id))
+			need, _ := tally.ReadIndex(uint32(g.id))
 			servers, _ := tally.Servers(nil, uint32(g.id))
 			if server := w.node(sim.Pick(w, servers...)); server != nil && server.life != nil {
 				w.readFrom(server.life, g, need.Index, owed, w.Now+2*time.Second)

@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/disk"
+	"github.com/harborlight/tidemark/internal/multiraft/core"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -29,12 +29,12 @@ var terms = watermark.Terms{Tenant: "t", Horizon: 2000}
 type machine struct {
 	life *life
 	g    *group
-	dir  disk.FS
+	dir  vfs.FS
 
 	index, chain uint64 // of the last entry, and a hash of all entries and states so far
 	points       []uint64
 	marks        *watermark.State
-	rules        *rulestate.Ledger
+	rules        *rulestate.State
 
 	files   []string
 	filed   int
@@ -43,12 +43,12 @@ type machine struct {
 	failing, failed bool // its next entry is to fail; one has
 }
 
-func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Machine, error) {
+func (l *life) open(id core.Group, dir vfs.FS, from core.Snapshot) (core.StateMachine, error) {
 	w := l.w
 	w.Require(l.machines[id] == nil, "machine contract: node %d opens group %d twice", l.id, id)
 	m := &machine{life: l, g: w.groups[id], dir: dir, marks: watermark.New(), rules: rulestate.New(), files: from.Files}
 	for _, name := range from.Files {
-		data, err := disk.ReadFile(dir, name)
+		data, err := vfs.ReadFile(dir, name)
 		if err != nil {
 			return nil, err
 		}
@@ -60,7 +60,8 @@ func (l *life) open(id core.Group, dir disk.FS, from core.Checkpoint) (core.Mach
 			m.points = append(m.points, r.Uint64())
 		}
 	}
-	if m.filed = len(m.points); from.State != nil {
+	m.filed = len(m.points)
+	if from.State != nil {
 		r := codec.NewReader(from.State)
 		var marksErr, rulesErr error
 		m.index, m.chain = r.Uint64(), r.Uint64()
@@ -114,7 +115,7 @@ func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 }
 
 // Capture writes new points to a file of their own, or merges all into one.
-func (m *machine) Capture() func() (core.Checkpoint, error) {
+func (m *machine) Capture() func() (core.Snapshot, error) {
 	w := m.life.w
 	w.Require(!m.writing, "machine contract: node %d captures during a write", m.life.id)
 	w.Require(!m.failed, "machine contract: node %d captures after an entry has failed", m.life.id)
@@ -125,7 +126,7 @@ func (m *machine) Capture() func() (core.Checkpoint, error) {
 	if m.index == 0 {
 		state = nil
 	}
-	return func() (core.Checkpoint, error) {
+	return func() (core.Snapshot, error) {
 		m.writing = false
 		kept, from := slices.Clip(m.files), m.filed
 		if len(kept) > 3 {
@@ -139,12 +140,12 @@ func (m *machine) Capture() func() (core.Checkpoint, error) {
 			binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:]))
 			// Replicas give the same names to different contents.
 			name := fmt.Sprint(len(points))
-			if err := disk.WriteFile(m.dir, name, data); err != nil {
-				return core.Checkpoint{}, err
+			if err := vfs.WriteFile(m.dir, name, data); err != nil {
+				return core.Snapshot{}, err
 			}
 			m.files, m.filed = append(kept, name), len(points)
 		}
-		return core.Checkpoint{State: state, Files: m.files}, nil
+		return core.Snapshot{State: state, Files: m.files}, nil
 	}
 }
 

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/internal/multiraft/core"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -22,7 +22,8 @@ const (
 
 // moment counts something that has just happened, and cuts the power if the nemesis was waiting for it.
 func (w *world) moment(name string) {
-	if w.Reached[name]++; w.cutPowerAt != name {
+	w.Reached[name]++
+	if w.cutPowerAt != name {
 		return
 	}
 	w.cutPowerAt = ""
@@ -172,7 +173,7 @@ func move(w *world) {
 }
 
 // want acts as the catalog.
-func (w *world) want(g *group, voters []peer.ID) {
+func (w *world) want(g *group, voters []rpc.NodeID) {
 	w.Tell("group %d is to be on %d", g.id, voters)
 	g.wanted, g.holders = voters, slices.Concat(g.holders, voters)
 	w.announce(g)
@@ -262,7 +263,7 @@ func (w *world) amiss(g *group) string {
 		case n.life.core.Stats().LogBytes > w.limits.LogBytes:
 			return fmt.Sprintf("node %d has too much log", n.id)
 		case !slices.Contains(g.wanted, n.id) && has:
-			if s.ConfigIndex < leader.ConfigIndex && !slices.ContainsFunc(s.Voters, func(id peer.ID) bool { return slices.Contains(g.wanted, id) }) {
+			if s.ConfigIndex < leader.ConfigIndex && !slices.ContainsFunc(s.Voters, func(id rpc.NodeID) bool { return slices.Contains(g.wanted, id) }) {
 				continue // An orphan has nobody to ask.
 			}
 			return fmt.Sprintf("node %d still has group %d", n.id, g.id)
@@ -289,8 +290,8 @@ func (w *world) loseData() {
 		w.replace(n)
 	case 1:
 		// A node that founded a group alone would have nobody to ask.
-		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.founders, []peer.ID{n.id}) }) {
-			w.spoil(n, sim.Pick(w, groups...), disktest.NewMemory())
+		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.founders, []rpc.NodeID{n.id}) }) {
+			w.spoil(n, sim.Pick(w, groups...), vfstest.NewMemory())
 		}
 	case 2:
 		w.spoil(n, sim.Pick(w, groups...), n.disk.Crash(nil))
@@ -318,7 +319,7 @@ func (w *world) failNextEntry(n *node, g *group) {
 
 // spoil restarts a node from an old disk, at the worst time: it has just helped
 // to commit entries that only the leader shares, and the leader is cut off.
-func (w *world) spoil(n *node, g *group, old *disktest.Memory) {
+func (w *world) spoil(n *node, g *group, old *vfstest.Memory) {
 	for _, g := range w.groups {
 		for deadline, before := w.Now+10*time.Second, g.acknowledged; g.acknowledged < before+2; w.Pass(100 * ms) {
 			w.Require(w.Now < deadline, "no healing: group %d takes no writes", g.id)
@@ -333,7 +334,9 @@ func (w *world) spoil(n *node, g *group, old *disktest.Memory) {
 	}
 	w.Pass(700 * ms)
 	w.Tell("node %d gets an old disk", n.id)
-	n.life, n.disk, n.spoilt = nil, old, true
+	n.life = nil
+	n.disk = old
+	n.spoilt = true
 	for _, other := range w.nodes {
 		w.net.cut[link{leader.id, other.id}] = w.Now + 5*time.Second
 	}
@@ -346,7 +349,7 @@ func (w *world) corrupt(n *node, dir string) {
 		return
 	}
 	name := path.Join(dir, sim.Pick(w, names...))
-	size, err := disk.Size(n.disk, name)
+	size, err := vfs.Size(n.disk, name)
 	if err != nil {
 		w.corrupt(n, name)
 	} else if size > 0 {

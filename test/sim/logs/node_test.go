@@ -9,18 +9,18 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/disk"
-	"github.com/harborlight/tidemark/internal/disk/disktest"
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/internal/multiraft/core"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
 // node is a machine with its disk.
 type node struct {
 	w    *world
-	id   peer.ID
-	disk *disktest.Memory
+	id   rpc.NodeID
+	disk *vfstest.Memory
 	life *life // nil while it is down
 
 	syncTime                  time.Duration
@@ -43,7 +43,7 @@ type life struct {
 
 func (w *world) newNode() *node {
 	w.lastID++
-	return &node{w: w, id: w.lastID, disk: disktest.NewMemory(), syncTime: sim.Pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
+	return &node{w: w, id: w.lastID, disk: vfstest.NewMemory(), syncTime: sim.Pick(w, ms/2, 3*ms, 3*ms, 40*ms)}
 }
 
 func (n *node) start() {
@@ -57,7 +57,7 @@ func (n *node) start() {
 	l.core, err = core.Open(core.Config{
 		Self: n.id, FS: l.fuse, Env: l, Now: func() time.Duration { return w.Now }, Limits: w.limits, Open: l.open,
 		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
-		Vital: func(g core.Group) bool { return g == 3 },
+		Critical: func(g core.Group) bool { return g == 3 },
 		Observe: func(e core.Event) {
 			w.Tell("node %d: %s", n.id, e)
 			w.moment(string(e))
@@ -70,11 +70,11 @@ func (n *node) start() {
 	n.life = l
 	for _, g := range w.groups {
 		if slices.Contains(g.founders, n.id) {
-			l.core.Found(g.id, g.founders)
+			l.core.Bootstrap(g.id, g.founders)
 		}
 		l.place(g)
 	}
-	l.core.Settle()
+	l.core.Process()
 	l.tick(core.TickInterval*9/10 + w.UpTo(core.TickInterval/5))
 }
 
@@ -83,7 +83,7 @@ func (l *life) place(g *group) {
 	l.w.After(l.w.UpTo(time.Second), func() {
 		l.input(func() {
 			if slices.Contains(g.holders, l.id) {
-				l.core.Steer(g.id, g.wanted)
+				l.core.SetTargetVoters(g.id, g.wanted)
 			} else {
 				l.core.Drop(g.id)
 			}
@@ -108,7 +108,8 @@ func (l *life) run(f func()) {
 	switch w := l.w; {
 	case !l.alive():
 	case w.Now < l.pausedUntil || len(l.backlog) > 0:
-		if l.backlog = append(l.backlog, f); len(l.backlog) == 1 {
+		l.backlog = append(l.backlog, f)
+		if len(l.backlog) == 1 {
 			l.resume()
 		}
 	default:
@@ -131,7 +132,8 @@ func (l *life) resume() {
 // input feeds the core. Inputs that come close together share a Settle.
 func (l *life) input(feed func()) {
 	l.run(func() {
-		if feed(); !l.settling {
+		feed()
+		if !l.settling {
 			l.settling = true
 			l.w.After(l.w.UpTo(sim.Pick(l.w, 0, ms)), func() { l.run(l.settle) })
 		}
@@ -140,7 +142,8 @@ func (l *life) input(feed func()) {
 
 func (l *life) settle() {
 	l.settling = false
-	if l.core.Settle(); l.core.Done() {
+	l.core.Process()
+	if l.core.Done() {
 		l.w.Require(len(l.machines) == 0, "machine contract: node %d stopped without closing its machines", l.id)
 		l.node.life = nil
 		l.failed(l.core.Err())
@@ -186,13 +189,13 @@ func (n *node) kill(power bool) {
 	n.w.After(n.w.UpTo(sim.Pick(n.w, 100*ms, 2*time.Second, 10*time.Second)), n.start)
 }
 
-func (l *life) Send(to peer.ID, lane peer.Lane, body []byte) {
+func (l *life) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
 	w, from := l.w, l.id
 	w.Trace(body)
 	w.send(link{from, to}, func() {
 		if n := w.node(to); n != nil && n.life != nil {
 			receive := n.life.core.Receive
-			if lane == peer.Bulk {
+			if connClass == rpc.Bulk {
 				receive = n.life.core.ReceiveBulk
 			}
 			n.life.input(func() { receive(from, bytes.Clone(body)) })
@@ -216,7 +219,8 @@ func (l *life) Go(q core.Queue, work, then func()) {
 	}
 	w.After(wait, func() {
 		l.run(func() {
-			if work(); l.fuse.blown {
+			work()
+			if l.fuse.blown {
 				w.moment("killed_in_mid_job")
 				l.kill(!w.OneIn(4))
 				return
@@ -235,7 +239,7 @@ func (n *node) status(g *group) (core.Status, bool) {
 
 // fuse is a disk that lets a process die between any two of its changes, or fails a sync.
 type fuse struct {
-	disk.FS
+	vfs.FS
 	left      int // changes until it blows; 0 if it isn't lit
 	blown     bool
 	failsSync bool
@@ -244,14 +248,15 @@ type fuse struct {
 var errBlown = errors.New("the process is dead")
 
 func (f *fuse) change(do func() error) error {
-	if f.left--; f.left == 0 || f.blown {
+	f.left--
+	if f.left == 0 || f.blown {
 		f.blown = true
 		return errBlown
 	}
 	return do()
 }
 
-func (f *fuse) Create(name string) (file disk.File, err error) {
+func (f *fuse) Create(name string) (file vfs.File, err error) {
 	err = f.change(func() error { file, err = f.FS.Create(name); return err })
 	return fusedFile{file, f}, err
 }
@@ -264,7 +269,7 @@ func (f *fuse) MkdirAll(a string) error  { return f.change(func() error { return
 func (f *fuse) SyncDir(a string) error   { return f.change(func() error { return f.FS.SyncDir(a) }) }
 
 type fusedFile struct {
-	disk.File
+	vfs.File
 	fuse *fuse
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/peer"
-	"github.com/harborlight/tidemark/internal/replog/core"
+	"github.com/harborlight/tidemark/internal/multiraft/core"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -19,7 +19,7 @@ type world struct {
 	limits core.Limits
 	nodes  []*node
 	groups []*group
-	lastID peer.ID
+	lastID rpc.NodeID
 	net    network
 	stormy bool
 	// pace is the mean time between two points of a group.
@@ -66,7 +66,7 @@ func (w *world) found() {
 		Headroom: 4 << 10, UnsavedBytes: sim.Pick[int64](w, 1, 1024) << 10, PendingBytes: sim.Pick[int64](w, 32, 1024) << 10,
 		MessageBytes: sim.Pick[int64](w, 128, 1024, 16384), FetchBytesPerSecond: sim.Pick[int64](w, 64, 1024) << 10,
 	}
-	w.net = network{latency: sim.Pick(w, ms/5, 2*ms, 20*ms), cut: map[link]time.Duration{}, last: map[link]time.Duration{}, lagUntil: map[peer.ID]time.Duration{}}
+	w.net = network{latency: sim.Pick(w, ms/5, 2*ms, 20*ms), cut: map[link]time.Duration{}, last: map[link]time.Duration{}, lagUntil: map[rpc.NodeID]time.Duration{}}
 	for range sim.Pick(w, 1, 3, 3, 4, 5, 5, 6) {
 		w.nodes = append(w.nodes, w.newNode())
 	}
@@ -79,7 +79,7 @@ func (w *world) found() {
 	}
 }
 
-func (w *world) someVoters() (voters []peer.ID) {
+func (w *world) someVoters() (voters []rpc.NodeID) {
 	size := sim.Pick(w, 1, 2, 3, 3, 3, 3, 3, 5)
 	if w.frail {
 		size = max(size, 3)
@@ -90,7 +90,7 @@ func (w *world) someVoters() (voters []peer.ID) {
 	return voters
 }
 
-func (w *world) node(id peer.ID) *node {
+func (w *world) node(id rpc.NodeID) *node {
 	for _, n := range w.nodes {
 		if n.id == id {
 			return n
@@ -119,13 +119,13 @@ func (w *world) describe() (text string) {
 // network delivers in order, like TCP, unless it is garbling.
 type network struct {
 	latency     time.Duration
-	cut, last   map[link]time.Duration    // until when; of the last arrival
-	lagUntil    map[peer.ID]time.Duration // of all that a node sends
+	cut, last   map[link]time.Duration       // until when; of the last arrival
+	lagUntil    map[rpc.NodeID]time.Duration // of all that a node sends
 	garbleUntil time.Duration
 	lossPercent int
 }
 
-type link struct{ from, to peer.ID }
+type link struct{ from, to rpc.NodeID }
 
 func (w *world) send(l link, deliver func()) {
 	net := &w.net

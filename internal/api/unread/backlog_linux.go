@@ -1,0 +1,13 @@
+package unread
+
+import "golang.org/x/sys/unix"
+
+// backlog returns how many connections wait to be accepted, and how many the kernel lets wait.
+func backlog(listener int32) (length, capacity int) {
+	info, err := unix.GetsockoptTCPInfo(int(listener), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.Sacked == 0 { // Some sandboxes leave the fields empty.
+		return pollBacklog(listener)
+	}
+	// For a listening socket, Linux reports the two numbers in these fields.
+	return int(info.Unacked), int(info.Sacked)
+}

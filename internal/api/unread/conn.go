@@ -1,0 +1,203 @@
+package unread
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A conn says whether it has taken bytes from the kernel that nobody has answered for yet,
+// and how much memory its client has made it hold.
+type conn struct {
+	net.Conn
+	inbox *Listener
+	raw   syscall.RawConn
+	fd    int32
+	// address is the client's, without its port.
+	address string
+	secure  bool
+	// tenant is changed only by the connection's handler, which holds the Listener's mu to do so.
+	tenant string
+	// cancel ends the context of its requests.
+	cancel atomic.Pointer[context.CancelFunc]
+
+	holding  atomic.Bool   // it has read since it last found the socket empty
+	attended atomic.Bool   // its request has been Seen, and has no answer yet
+	cleared  atomic.Uint64 // the last round in which it had nothing unseen
+	over     atomic.Bool   // it will be read no more
+
+	since     atomic.Int64 // when it was accepted or last written to, by the Listener's time
+	factor    atomic.Int64 // what each byte that it reads is charged
+	stalled   atomic.Bool  // it waits for its client to take an answer
+	oversized atomic.Bool  // its headers are too large to be a write's
+	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
+	// hasHadTurn says that it has not waited for its client since it last answered.
+	hasHadTurn atomic.Bool
+
+	// charged is changed only under chargeMu, and stays zero once the connection is closed.
+	chargeMu sync.Mutex
+	charged  atomic.Int64
+	closed   bool
+
+	// The server reads from one goroutine at a time. These spare each read a closure.
+	attempt func(fd uintptr) bool
+	buffer  []byte
+	n       int
+	err     error
+}
+
+func newConn(in *Listener, tcp *net.TCPConn) *conn {
+	c := &conn{Conn: tcp, inbox: in}
+	c.raw, c.fd = descriptor(tcp)
+	c.attempt = c.tryRead
+	c.address, _, _ = net.SplitHostPort(tcp.RemoteAddr().String())
+	c.since.Store(int64(in.now()))
+	c.holding.Store(true) // Its request may be there already.
+	return c
+}
+
+// descriptor cannot fail on a socket that has just been opened.
+func descriptor(socket syscall.Conn) (raw syscall.RawConn, fd int32) {
+	raw, _ = socket.SyscallConn()
+	_ = raw.Control(func(n uintptr) { fd = int32(n) })
+	return raw, fd
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.buffer = p
+	err := c.raw.Read(c.attempt)
+	c.buffer = nil
+	switch {
+	case err != nil:
+		return 0, err
+	case c.err != nil:
+		return 0, &net.OpError{Op: "read", Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError("read", c.err)}
+	case c.n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	if factor := c.factor.Load(); factor > 0 {
+		c.charge(factor * int64(c.n))
+		c.oversized.Store(factor == headerFactor && c.charged.Load() > c.largestWriteCharge())
+		c.inbox.makeRoom()
+	}
+	if c.oversized.Load() && c.tenant == "" && c.inbox.manyStrangers() {
+		c.cleared.Store(c.inbox.round.Load())
+		time.Sleep(oversizedPause)
+	}
+	return c.n, nil
+}
+
+func (c *conn) largestWriteCharge() int64 {
+	if c.secure {
+		return tlsBytes + headerFactor*largestTLSWriteHeader
+	}
+	return headerFactor * largestWriteHeader
+}
+
+// Write charges the connection for as long as the kernel has no room for p.
+func (c *conn) Write(p []byte) (int, error) {
+	c.since.Store(int64(c.inbox.now()))
+	sent := 0
+	// Whatever fails here fails again below, where it is reported.
+	_ = c.raw.Write(func(fd uintptr) bool {
+		n, _ := syscall.Write(int(fd), p)
+		sent = max(n, 0)
+		return true
+	})
+	if sent == len(p) {
+		return sent, nil
+	}
+	cost := stalledBytes + int64(len(p))
+	c.stalled.Store(true)
+	c.charge(cost)
+	c.inbox.makeRoom()
+	n, err := c.Conn.Write(p[sent:])
+	c.charge(-cost)
+	c.stalled.Store(false)
+	return sent + n, err
+}
+
+func (c *conn) charge(bytes int64) {
+	c.chargeMu.Lock()
+	defer c.chargeMu.Unlock()
+	if !c.closed {
+		c.charged.Add(bytes)
+		c.inbox.charged.Add(bytes)
+	}
+}
+
+// awaitRequest drops the charges of the last request.
+func (c *conn) awaitRequest() { c.resetCharge(0, headerFactor) }
+
+// beginRequest replaces the estimate for the headers with what they do take.
+func (c *conn) beginRequest(headerBytes int64) { c.resetCharge(headerBytes, 0) }
+
+func (c *conn) resetCharge(bytes, factor int64) {
+	if c.secure {
+		bytes += tlsBytes
+	}
+	c.factor.Store(factor)
+	c.oversized.Store(false)
+	c.charge(bytes - c.charged.Load())
+}
+
+func (c *conn) tryRead(fd uintptr) (done bool) {
+	round := c.inbox.round.Load()
+	c.holding.Store(true)
+	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
+		c.n, c.err = syscall.Read(int(fd), c.buffer)
+	}
+	if c.err != syscall.EAGAIN {
+		return true
+	}
+	c.cleared.Store(round)
+	c.holding.Store(false)
+	c.hasHadTurn.Store(false)
+	return false
+}
+
+func (c *conn) caughtUp(round uint64) bool {
+	return c.attended.Load() || c.cleared.Load() >= round || c.over.Load()
+}
+
+// CloseWrite is how the server ends a connection on which it will read no more.
+func (c *conn) CloseWrite() error {
+	c.over.Store(true)
+	return c.Conn.(*net.TCPConn).CloseWrite()
+}
+
+// evict cancels the connection's request first, so that a write that is under way counts as refused and holds its tenant's watermark.
+func (c *conn) evict() {
+	c.closing.Store(true)
+	if cancel := c.cancel.Load(); cancel != nil {
+		(*cancel)()
+	}
+	go c.Close() // It waits for the connection's reader to be scheduled.
+}
+
+func (c *conn) Close() error {
+	c.over.Store(true)
+	c.closing.Store(true)
+	err := c.Conn.Close()
+	if cancel := c.cancel.Load(); cancel != nil {
+		(*cancel)()
+	}
+	c.chargeMu.Lock()
+	c.closed = true
+	c.inbox.charged.Add(-c.charged.Swap(0))
+	c.chargeMu.Unlock()
+
+	c.inbox.mu.Lock()
+	defer c.inbox.mu.Unlock()
+	if _, open := c.inbox.conns[c]; open {
+		delete(c.inbox.conns, c)
+		c.inbox.count(c.tenant, -1)
+		c.inbox.open.Add(-1)
+	}
+	return err
+}

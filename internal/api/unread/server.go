@@ -1,0 +1,110 @@
+package unread
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"runtime"
+)
+
+type key struct{}
+
+// Equip prepares a server, whose Handler must be set, to serve an Listener, with or without TLS.
+func Equip(server *http.Server) {
+	server.DisableGeneralOptionsHandler = true
+	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
+		c := unwrap(accepted)
+		c.secure = accepted != net.Conn(c)
+		c.awaitRequest()
+		ctx, cancel := context.WithCancel(ctx)
+		c.cancel.Store(&cancel)
+		return context.WithValue(ctx, key{}, c)
+	}
+	notify := server.ConnState
+	server.ConnState = func(accepted net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			c := unwrap(accepted)
+			c.awaitRequest()
+			c.hasHadTurn.Store(true)
+		}
+		if notify != nil {
+			notify(accepted, state)
+		}
+	}
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := r.Context().Value(key{}).(*conn)
+		c.beginRequest(headerBytes(r))
+		// Go lets a goroutine run for 10 ms. Thousands of clients that never wait for an answer would make a turn last seconds.
+		if c.hasHadTurn.Load() {
+			runtime.Gosched()
+		}
+		c.setKeepAlive(w)
+		handler.ServeHTTP(w, r)
+		c.cleared.Store(c.inbox.round.Load())
+		c.attended.Store(false)
+	})
+}
+
+func unwrap(accepted net.Conn) *conn {
+	if secure, ok := accepted.(interface{ NetConn() net.Conn }); ok {
+		accepted = secure.NetConn()
+	}
+	return accepted.(*conn)
+}
+
+func headerBytes(r *http.Request) int64 {
+	bytes := formFactor * len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			bytes += headerLineBytes + len(name) + len(value)
+		}
+	}
+	return int64(bytes)
+}
+
+// setKeepAlive decides whether the answer is the last on its connection.
+func (c *conn) setKeepAlive(w http.ResponseWriter) {
+	if c.inbox.mayKeepAlive(c.tenant) {
+		w.Header().Del("Connection")
+	} else {
+		w.Header().Set("Connection", "close")
+	}
+}
+
+// Identify reports that a request has been authenticated. Its connection counts
+// as the tenant's until another tenant uses it. Call it before writing the answer.
+func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
+	c, ok := r.Context().Value(key{}).(*conn)
+	if !ok || c.tenant == tenant {
+		return
+	}
+	c.inbox.mu.Lock()
+	if _, open := c.inbox.conns[c]; open {
+		if c.tenant == "" {
+			c.inbox.opened[tenant]++
+		}
+		c.inbox.count(c.tenant, -1)
+		c.inbox.count(tenant, 1)
+		c.tenant = tenant
+	}
+	c.inbox.mu.Unlock()
+	c.setKeepAlive(w)
+}
+
+// ChargeBody counts the body of a request against its connection, for a handler that reads it as a form.
+// Other handlers must bound the memory of their bodies themselves.
+func ChargeBody(ctx context.Context) {
+	if c, ok := ctx.Value(key{}).(*conn); ok {
+		c.factor.Store(formFactor)
+	}
+}
+
+// Seen reports that heartbeats need not wait for the request whose context this is:
+// it is no write, or is under a hold. A handler must call it before it waits for anything
+// but the catalog's word on a token that this cluster issued, which takes a second at most.
+func Seen(ctx context.Context) {
+	if c, ok := ctx.Value(key{}).(*conn); ok {
+		c.attended.Store(true)
+	}
+}

@@ -1,0 +1,267 @@
+// Package unread is the listener for clients. It knows when a node has seen every request
+// that has reached its machine, and it keeps the connections within their [Limits].
+//
+// A heartbeat vouches for the time before it. On a node that is short of processor
+// time, a request of that time may still be in the kernel's accept queue, in a
+// socket, or in a goroutine that has read it and waits for its turn to run.
+// CatchUp waits for all three.
+//
+// Each connection is charged for the memory that its client can make it hold. It belongs to the
+// tenant that last authenticated on it, and until then to a stranger, who is known by address. At the
+// limit the node goes on accepting, and evicts connections of the client that holds the most.
+//
+// Invariants:
+//   - A connection is not evicted while it may hold a write that has reached the
+//     machine and has not been Seen. So an eviction need not hold any watermark.
+//   - Strangers cannot evict a tenant's connections, and tenants cannot keep new connections out.
+//   - A connection is marked before it takes bytes from the kernel, and cleared only
+//     when it comes back for more and finds none, or its request is reported as Seen.
+//   - CatchUp waits for the node alone. No client can prolong it, by sending
+//     slowly, without pause, or without reading its answers.
+//   - A connection carries one request at a time. The server must not speak HTTP/2.
+package unread
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+const (
+	firstPause, longestPause = 250 * time.Microsecond, 20 * time.Millisecond
+	// pollAtOnce is within every system's limit.
+	pollAtOnce = 1024
+)
+
+// An Listener is a listener that keeps track of what its connections hold, and have yet to read.
+type Listener struct {
+	*net.TCPListener
+	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
+	AcceptFailed func(how string)
+	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
+	Overflowed func(tenant string)
+
+	fd      int32
+	limits  Limits
+	started time.Time
+	// round counts the rounds of CatchUp, and drained is the last whose queued connections have all been accepted.
+	round, drained  atomic.Uint64
+	closing, closed atomic.Bool
+	// crowded says that the accept queue was still half full or more at the end of that round.
+	crowded atomic.Bool
+	// draining is the round that Accept is working on, and ahead is how many connections it has yet to accept for it.
+	draining uint64
+	ahead    int
+
+	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
+	open, identified, charged atomic.Int64
+
+	evicting sync.Mutex
+	nextScan time.Duration
+
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	tenants map[string]int // how many connections each has
+	// accepted counts the connections since the last round began, and opened counts those of them that each tenant has used.
+	accepted int
+	opened   map[string]int
+}
+
+// Listen opens a TCP port.
+func Listen(address string, limits Limits) (*Listener, error) {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	in := &Listener{
+		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
+		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
+	}
+	_, in.fd = descriptor(in.TCPListener)
+	return in, nil
+}
+
+func (in *Listener) now() time.Duration { return time.Since(in.started) }
+
+// Accept must have one caller at a time. If no connection can be evicted, it waits until the
+// node has read their requests or their grace has run out. Heartbeats wait with it.
+func (in *Listener) Accept() (net.Conn, error) {
+	for {
+		in.noteProgress()
+		in.makeRoom()
+		if in.full() && !in.closed.Load() {
+			time.Sleep(time.Millisecond)
+			continue
+		}
+		tcp, err := in.AcceptTCP()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			_ = in.SetDeadline(time.Time{}) // If it is closed, the next call says so.
+			continue
+		}
+		if err != nil {
+			if in.AcceptFailed != nil && !errors.Is(err, net.ErrClosed) {
+				in.AcceptFailed(err.Error())
+			}
+			return nil, err
+		}
+		c := newConn(in, tcp)
+		in.ahead--
+		in.open.Add(1)
+		in.mu.Lock()
+		in.conns[c] = struct{}{}
+		in.accepted++
+		in.mu.Unlock()
+		return c, nil
+	}
+}
+
+// noteProgress tells CatchUp once the connections that were queued when it began have been accepted.
+// The queue need not be empty, or a steady stream of connections would stop the heartbeats.
+func (in *Listener) noteProgress() {
+	round := in.round.Load()
+	if in.drained.Load() == round {
+		return
+	}
+	length, capacity := backlog(in.fd)
+	if in.draining != round {
+		in.draining = round
+		in.ahead = length
+	}
+	if length == 0 || (in.ahead <= 0 && capacity > 1) {
+		in.crowded.Store(length > 0 && length >= capacity/2)
+		in.drained.Store(round)
+	}
+}
+
+// count changes a tenant's number of connections. The caller holds mu.
+func (in *Listener) count(tenant string, change int) {
+	if tenant == "" {
+		return
+	}
+	in.identified.Add(int64(change))
+	in.tenants[tenant] += change
+	if in.tenants[tenant] == 0 {
+		delete(in.tenants, tenant)
+	}
+}
+
+// GiveNotice makes each answer from now on the last on its connection. Closing
+// idle connections instead would fail the requests that are just setting out on them.
+func (in *Listener) GiveNotice() { in.closing.Store(true) }
+
+// Close stops listening. Open connections are still kept track of.
+func (in *Listener) Close() error {
+	in.closed.Store(true)
+	return in.TCPListener.Close()
+}
+
+// CatchUp waits until every request whose headers had reached the machine at the
+// time of the call has been Seen or answered. It reports false if ctx ends first.
+func (in *Listener) CatchUp(ctx context.Context) bool {
+	for in.readAll(ctx) {
+		if !in.crowded.Load() || in.closed.Load() || in.blameOverflow() {
+			return true
+		}
+	}
+	return false
+}
+
+// blameOverflow decides what an accept queue that is nearly full means. The kernel may be turning senders away,
+// and nobody sees who they are. If strangers and one tenant open most of the connections, that is their doing, and
+// only that tenant's watermark is held. Otherwise the node is overloaded: it reports false, and sends no heartbeat.
+func (in *Listener) blameOverflow() bool {
+	in.mu.Lock()
+	var largest string
+	total := 0
+	for tenant, n := range in.opened {
+		total += n
+		if n > in.opened[largest] {
+			largest = tenant
+		}
+	}
+	most := in.opened[largest]
+	quarter := in.accepted / 4
+	in.mu.Unlock()
+	if most > quarter && in.Overflowed != nil {
+		in.Overflowed(largest)
+	}
+	return total-most <= quarter
+}
+
+// readAll is one round of CatchUp.
+func (in *Listener) readAll(ctx context.Context) bool {
+	in.mu.Lock()
+	in.accepted = 0
+	clear(in.opened)
+	in.mu.Unlock()
+	round := in.round.Add(1)
+	pause := firstPause
+	wait := func() bool {
+		pause = min(2*pause, longestPause)
+		return clock.Sleep(ctx, pause)
+	}
+	for in.drained.Load() < round && !in.closed.Load() {
+		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
+		if !wait() {
+			return false
+		}
+	}
+	in.mu.Lock()
+	conns := slices.AppendSeq(make([]*conn, 0, len(in.conns)), maps.Keys(in.conns))
+	in.mu.Unlock()
+	for {
+		conns = behind(conns, round)
+		if len(conns) == 0 {
+			return true
+		}
+		if !wait() {
+			return false
+		}
+	}
+}
+
+// behind keeps the connections that may have an unseen request from before a round.
+// The kernel is asked first: bytes that have left it by then have marked their connection.
+func behind(conns []*conn, round uint64) []*conn {
+	kept := conns[:0]
+	fds := make([]unix.PollFd, 0, min(len(conns), pollAtOnce))
+	for some := range slices.Chunk(conns, pollAtOnce) {
+		fds = fds[:0]
+		for _, c := range some {
+			fds = append(fds, unix.PollFd{Fd: c.fd, Events: unix.POLLIN | unix.POLLOUT})
+		}
+		polled := poll(fds)
+		for i, c := range some {
+			unread := fds[i].Revents&^unix.POLLOUT != 0
+			clogged := fds[i].Revents&unix.POLLOUT == 0
+			if (!polled || (!clogged && (unread || c.holding.Load()))) && !c.caughtUp(round) {
+				kept = append(kept, c)
+			}
+		}
+	}
+	return kept
+}
+
+// pollBacklog is backlog for a system that tells only whether the queue is empty. If it is not, it counts as full, with a capacity of one.
+func pollBacklog(listener int32) (length, capacity int) {
+	queue := []unix.PollFd{{Fd: listener, Events: unix.POLLIN}}
+	if poll(queue) && queue[0].Revents == 0 {
+		return 0, 1
+	}
+	return 1, 1
+}
+
+func poll(fds []unix.PollFd) bool {
+	_, err := unix.Poll(fds, 0)
+	return err == nil
+}

@@ -1,0 +1,136 @@
+// Package watermarkapi tells people how far behind a tenant's watermark is and why,
+// over HTTP and as metrics, and lets an operator release it.
+//
+// Asking about a tenant never creates it.
+package watermarkapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const syncTimeout = 3 * time.Second
+
+// Watermarks is the part of *heartbeat.Watermarks that this package uses.
+type Watermarks interface {
+	Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
+	Preview(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
+	Release(context.Context, *tenant.Tenant) error
+	Delay(*tenant.Tenant) (time.Duration, heartbeat.Cause)
+}
+
+// Tenants is the part of *catalog.Catalog that this package uses.
+type Tenants interface {
+	Cluster() catalog.Cluster
+	Template() tenant.Settings
+	Tenant(id string) (*tenant.Tenant, bool)
+	Tenants() []*tenant.Tenant
+	Sync(context.Context) error
+}
+
+// Config is what the endpoints need.
+type Config struct {
+	Marks   Watermarks
+	Tenants Tenants
+	// Metrics, if set, gets the metrics of delay.
+	Metrics prometheus.Registerer
+}
+
+// Routes returns the endpoints.
+func Routes(cfg Config) []rest.Route {
+	if cfg.Metrics != nil {
+		cfg.Metrics.MustRegister(newCollector(cfg))
+	}
+	return []rest.Route{
+		{Pattern: "GET /api/v1/watermark", Scope: rest.Read, Serve: cfg.watermark},
+		{Pattern: "POST /admin/tenants/{id}/release", Scope: rest.Admin, Serve: cfg.release},
+	}
+}
+
+// Status is the answer of both endpoints. Times are Unix seconds.
+type Status struct {
+	Watermark float64 `json:"watermark"`
+	// HeldBy has the strictest cause first, and is empty when all is well.
+	HeldBy          []Cause `json:"held_by"`
+	LatenessSeconds float64 `json:"lateness_seconds"`
+}
+
+// Cause is one thing that keeps a watermark behind.
+type Cause struct {
+	Reason    string          `json:"reason"`
+	Partition model.Partition `json:"partition"`
+	Since     float64         `json:"since"`
+	Detail    string          `json:"detail"`
+	Sender    string          `json:"sender,omitempty"`
+	// HoldsAt is how far this cause alone lets the watermark go.
+	HoldsAt float64 `json:"holds_at"`
+}
+
+func (cfg Config) watermark(w http.ResponseWriter, r *http.Request, id string) {
+	t, err := cfg.find(r.Context(), id)
+	switch {
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "looking up tenant %q: %v", id, err)
+	case t == nil:
+		cluster := cfg.Tenants.Cluster()
+		answer(w, r, tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions), cfg.Marks.Preview)
+	default:
+		answer(w, r, t, cfg.Marks.Explain)
+	}
+}
+
+func (cfg Config) release(w http.ResponseWriter, r *http.Request, _ string) {
+	id := r.PathValue("id")
+	t, err := cfg.find(r.Context(), id)
+	if err == nil && t != nil {
+		err = cfg.Marks.Release(r.Context(), t)
+	}
+	switch {
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "releasing tenant %q: %v", id, err)
+	case t == nil:
+		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", id)
+	default:
+		answer(w, r, t, cfg.Marks.Explain)
+	}
+}
+
+// find returns nil for a tenant that is known not to exist.
+func (cfg Config) find(ctx context.Context, id string) (*tenant.Tenant, error) {
+	if t, ok := cfg.Tenants.Tenant(id); ok {
+		return t, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	if err := cfg.Tenants.Sync(ctx); err != nil {
+		return nil, err
+	}
+	t, _ := cfg.Tenants.Tenant(id)
+	return t, nil
+}
+
+// An explainer is Watermarks.Explain or Watermarks.Preview.
+type explainer func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
+
+func answer(w http.ResponseWriter, r *http.Request, t *tenant.Tenant, explain explainer) {
+	mark, causes := explain(r.Context(), t)
+	status := Status{Watermark: seconds(mark), HeldBy: []Cause{}, LatenessSeconds: t.Settings.LatenessSeconds}
+	for _, c := range causes {
+		status.HeldBy = append(status.HeldBy, Cause{
+			Reason: c.Reason, Partition: c.Partition, Detail: c.Detail, Sender: c.Sender,
+			Since: seconds(c.Since), HoldsAt: seconds(c.Ceiling),
+		})
+	}
+	rest.JSON(w, http.StatusOK, status)
+}
+
+func seconds(ms int64) float64 { return float64(ms) / 1000 }

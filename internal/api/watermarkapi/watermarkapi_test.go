@@ -1,0 +1,124 @@
+package watermarkapi_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// fake is a cluster in which every tenant is held until it is released.
+type fake struct {
+	known, unsynced []*tenant.Tenant
+	released        []string
+	down            error
+}
+
+func named(id string) *tenant.Tenant { return tenant.New(id, tenant.Defaults(), 1, 16) }
+
+func (f *fake) Cluster() catalog.Cluster  { return catalog.Cluster{Seed: 1, Partitions: 16} }
+func (f *fake) Template() tenant.Settings { return tenant.Defaults() }
+func (f *fake) Tenants() []*tenant.Tenant { return f.known }
+
+func (f *fake) Tenant(id string) (*tenant.Tenant, bool) {
+	if i := slices.IndexFunc(f.known, func(t *tenant.Tenant) bool { return t.ID == id }); i >= 0 {
+		return f.known[i], true
+	}
+	return nil, false
+}
+
+func (f *fake) Sync(context.Context) error {
+	f.known, f.unsynced = append(f.known, f.unsynced...), nil
+	return f.down
+}
+
+func (f *fake) Explain(ctx context.Context, t *tenant.Tenant) (int64, []heartbeat.Cause) {
+	if _, cause := f.Delay(t); cause.Reason != "" {
+		return cause.Ceiling, []heartbeat.Cause{cause}
+	}
+	return f.Preview(ctx, t)
+}
+
+func (f *fake) Preview(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {
+	return 1_798_761_700_000, nil
+}
+
+func (f *fake) Release(_ context.Context, t *tenant.Tenant) error {
+	f.released = append(f.released, t.ID)
+	return f.down
+}
+
+func (f *fake) Delay(t *tenant.Tenant) (time.Duration, heartbeat.Cause) {
+	if slices.Contains(f.released, t.ID) {
+		return time.Second, heartbeat.Cause{}
+	}
+	return 100 * time.Second, heartbeat.Cause{Partition: 3, Cause: watermark.Cause{
+		Reason: watermark.ReasonRefused, Since: 1_798_761_615_500, Detail: "over the limit", Sender: "10.0.0.7", Ceiling: 1_798_761_600_250,
+	}}
+}
+
+func (f *fake) call(method, path, id string) *httptest.ResponseRecorder {
+	mux, w := http.NewServeMux(), httptest.NewRecorder()
+	for _, route := range watermarkapi.Routes(watermarkapi.Config{Marks: f, Tenants: f}) {
+		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, id) })
+	}
+	mux.ServeHTTP(w, httptest.NewRequest(method, path, nil))
+	return w
+}
+
+const free = `{"watermark": 1798761700, "held_by": [], "lateness_seconds": 15}`
+
+func TestWatermarkAndRelease(t *testing.T) {
+	f := &fake{unsynced: []*tenant.Tenant{named("acme")}}
+	require.JSONEq(t, `{"watermark": 1798761600.25, "lateness_seconds": 15, "held_by": [
+		{"reason": "refused", "partition": 3, "since": 1798761615.5, "detail": "over the limit", "sender": "10.0.0.7", "holds_at": 1798761600.25}
+	]}`, f.call("GET", "/api/v1/watermark", "acme").Body.String())
+
+	require.JSONEq(t, free, f.call("POST", "/admin/tenants/acme/release", "default").Body.String())
+	require.Equal(t, []string{"acme"}, f.released)
+}
+
+func TestTenantThatDoesNotExist(t *testing.T) {
+	f := &fake{}
+	require.JSONEq(t, free, f.call("GET", "/api/v1/watermark", "acme").Body.String())
+	require.Equal(t, http.StatusNotFound, f.call("POST", "/admin/tenants/acme/release", "default").Code)
+}
+
+func TestClusterInTrouble(t *testing.T) {
+	f := &fake{known: []*tenant.Tenant{named("acme")}, down: errors.New("no majority")}
+	require.Equal(t, http.StatusOK, f.call("GET", "/api/v1/watermark", "acme").Code, "a known tenant does not need the catalog")
+	require.Equal(t, http.StatusServiceUnavailable, f.call("GET", "/api/v1/watermark", "other").Code)
+	require.Equal(t, http.StatusServiceUnavailable, f.call("POST", "/admin/tenants/acme/release", "default").Code)
+}
+
+func TestMetricsStayFewWhenAllAreHeld(t *testing.T) {
+	f, registry := &fake{released: []string{"team-0"}}, prometheus.NewPedanticRegistry()
+	for i := range 1000 {
+		f.known = append(f.known, named(fmt.Sprint("team-", i)))
+	}
+	watermarkapi.Routes(watermarkapi.Config{Marks: f, Tenants: f, Metrics: registry})
+
+	n, err := testutil.GatherAndCount(registry, "tidemark_watermark_delay_seconds")
+	require.NoError(t, err)
+	require.Equal(t, 100, n)
+	require.NoError(t, testutil.GatherAndCompare(registry, strings.NewReader(`
+# HELP tidemark_watermark_held_tenants Tenants whose watermark is held, by the strictest cause.
+# TYPE tidemark_watermark_held_tenants gauge
+tidemark_watermark_held_tenants{reason="refused"} 999
+`), "tidemark_watermark_held_tenants"))
+}

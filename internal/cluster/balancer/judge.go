@@ -1,0 +1,220 @@
+package balancer
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/placement"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// loadMemory is how slowly a partition's load follows its series, so that a burst moves nothing.
+	loadMemory = 30 * time.Minute
+	// A tenant is widened once it has had over largeShare series in each partition for
+	// largeFor. That is longer than the idle series of a burst stay active.
+	largeShare = 100_000
+	largeFor   = 2 * time.Hour
+)
+
+// InitialCluster places a new cluster's groups on its founders.
+func InitialCluster(founders []catalog.Member, partitions, replicas int) (catalog.InitialCluster, error) {
+	c := catalog.InitialCluster{
+		Cluster: catalog.Cluster{ID: rand.Uint64() | 1, Seed: rand.Uint64(), Partitions: partitions, Replicas: replicas},
+		Members: founders,
+		Voters:  map[multiraft.Group][]rpc.NodeID{},
+	}
+	var nodes []placement.Node
+	for _, m := range founders {
+		if m.Has(catalog.Storage) {
+			nodes = append(nodes, place(m))
+		}
+	}
+	if len(nodes) == 0 {
+		return c, errors.New("no founder has the storage role; give it to some with --roles")
+	}
+	groups := slices.Repeat([]placement.Group{{Replicas: replicas, Load: 1}}, partitions)
+	groups = append(groups, placement.Group{Replicas: catalogReplicas(len(nodes))})
+	for i, voters := range placement.Found(nodes, groups) {
+		c.Voters[groupAt(i, partitions)] = voters
+	}
+	return c, nil
+}
+
+func place(m catalog.Member) placement.Node {
+	host, _, _ := net.SplitHostPort(m.Peer)
+	return placement.Node{ID: m.ID, Zone: m.Zone, Machine: host}
+}
+
+func catalogReplicas(nodes int) int {
+	if nodes >= 5 {
+		return 5
+	}
+	return 3
+}
+
+func groupAt(i, partitions int) multiraft.Group {
+	if i == partitions {
+		return catalog.Group
+	}
+	return multiraft.Group(i)
+}
+
+// A view is what the catalog wants beside what a survey found.
+type view struct {
+	cluster    catalog.Cluster
+	members    []catalog.Member
+	placements map[multiraft.Group]catalog.Placement
+	reports    statuspoll.Result
+	groups     statuspoll.Groups
+}
+
+// A judge decides what to change. It is pure, and remembers only how long things have been so.
+type judge struct {
+	deadAfter time.Duration
+	silent    map[rpc.NodeID]time.Duration
+	large     map[string]time.Duration
+	// excess is a partition's load, less the mean.
+	excess map[multiraft.Group]float64
+}
+
+func newJudge(deadAfter time.Duration) *judge {
+	return &judge{deadAfter: deadAfter, excess: map[multiraft.Group]float64{}}
+}
+
+// members marks as dead those that have been silent for too long, revives those that answer, and lets emptied ones go.
+func (j *judge) members(v view, elapsed time.Duration) (changes []catalog.Change) {
+	holding := map[rpc.NodeID]bool{}
+	for _, p := range v.placements {
+		for _, id := range p.Holders() {
+			holding[id] = true
+		}
+	}
+	silent := map[rpc.NodeID]time.Duration{}
+	for _, m := range v.members {
+		_, answered := v.reports[m.ID]
+		if !answered {
+			silent[m.ID] = j.silent[m.ID] + elapsed
+		}
+		to := m.State
+		switch {
+		case m.State == catalog.Active && silent[m.ID] > j.deadAfter:
+			to = catalog.Dead
+		case m.State == catalog.Dead && answered:
+			to = catalog.Active
+		case m.State == catalog.Leaving && !holding[m.ID]:
+			to = catalog.Removed
+		}
+		if to != m.State {
+			changes = append(changes, catalog.Change{SetState: &catalog.SetState{ID: m.ID, From: m.State, To: to}})
+		}
+	}
+	j.silent = silent
+	return changes
+}
+
+// moves ends the moves that are complete, and starts the next ones.
+func (j *judge) moves(v view) (moves []catalog.Move) {
+	var nodes []placement.Node
+	inService := 0
+	for _, m := range v.members {
+		n := place(m)
+		_, answered := v.reports[m.ID]
+		n.Retiring = m.State != catalog.Active || !m.Has(catalog.Storage)
+		n.Away = !answered
+		nodes = append(nodes, n)
+		if !n.Retiring {
+			inService++
+		}
+	}
+	groups := make([]placement.Group, v.cluster.Partitions+1)
+	for i := range groups {
+		id := groupAt(i, v.cluster.Partitions)
+		want := v.placements[id]
+		is := v.groups[id]
+		g := placement.Group{
+			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: 1 + j.excess[id], Leaderless: is.Leader == 0,
+		}
+		if id == catalog.Group {
+			g.Replicas = catalogReplicas(inService)
+			g.Load = 0
+		}
+		if want.Moving && !g.Leaderless {
+			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id rpc.NodeID) bool {
+				return slices.Contains(is.Voters, id)
+			})
+		}
+		groups[i] = g
+		if v.arrived(id) {
+			moves = append(moves, catalog.Move{Group: id, Version: want.Version})
+		}
+	}
+	plan := placement.Plan(nodes, groups)
+	for _, i := range slices.Sorted(maps.Keys(plan)) {
+		id := groupAt(i, v.cluster.Partitions)
+		moves = append(moves, catalog.Move{Group: id, Version: v.placements[id].Version, Voters: plan[i]})
+	}
+	return moves
+}
+
+// arrived reports whether a moving group is where it should be, under a leader that knows so and will not move it back.
+func (v view) arrived(id multiraft.Group) bool {
+	want := v.placements[id]
+	is := v.groups[id]
+	return want.Moving && is.Leader != 0 && v.reports[is.Leader].Steered >= want.Version && len(is.Learners) == 0 &&
+		slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(want.Voters)))
+}
+
+// weigh moves each partition's load towards its share of the series, half of the load being the same for all.
+func (j *judge) weigh(v view, elapsed time.Duration) {
+	series := map[multiraft.Group]float64{}
+	total := 0.0
+	for id, g := range v.groups {
+		for _, u := range g.Usage {
+			series[id] += float64(u.Series)
+			total += float64(u.Series)
+		}
+	}
+	// A few thousand series are no load, however unevenly they lie.
+	mean := total / float64(v.cluster.Partitions)
+	for id, g := range v.groups {
+		if g.Leader != 0 {
+			now := (series[id] - mean) / max(mean, 10_000) / 2
+			j.excess[id] += (now - j.excess[id]) * min(1, float64(elapsed)/float64(loadMemory))
+		}
+	}
+}
+
+// widenings doubles the width of tenants that have stayed large, until their partitions are half full at most.
+func (j *judge) widenings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
+	large := map[string]time.Duration{}
+	for _, t := range tenants {
+		usage, _ := v.groups.Usage(t)
+		series := usage.Series
+		width := t.Settings.Partitions
+		if series <= largeShare*width || width == v.cluster.Partitions {
+			continue
+		}
+		large[t.ID] = j.large[t.ID] + elapsed
+		if large[t.ID] < largeFor {
+			continue
+		}
+		for 2*series > largeShare*width {
+			width *= 2
+		}
+		overrides := tenant.Overrides{"partitions": json.RawMessage(strconv.Itoa(min(width, v.cluster.Partitions)))}
+		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
+	}
+	j.large = large
+	return changes
+}

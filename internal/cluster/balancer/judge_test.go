@@ -1,0 +1,101 @@
+package balancer
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// healthy returns the view of a new cluster in which all is as it should be.
+func healthy(t *testing.T, nodes int) view {
+	var members []catalog.Member
+	reports := statuspoll.Result{}
+	for id := range rpc.NodeID(nodes) {
+		members = append(members, catalog.Member{ID: id + 1, Peer: fmt.Sprintf("host%d:1", id), Roles: []catalog.Role{catalog.Storage}, State: catalog.Active})
+		reports[id+1] = statuspoll.Report{}
+	}
+	initial, err := InitialCluster(members, 12, 3)
+	require.NoError(t, err)
+	v := view{cluster: initial.Cluster, members: members, placements: catalog.InitialSnapshot(initial).Placements, reports: reports}
+	v.groups = map[multiraft.Group]statuspoll.Group{}
+	for g, voters := range initial.Voters {
+		v.groups[g] = statuspoll.Group{Leader: voters[0], Replica: statuspoll.Replica{Voters: voters}}
+	}
+	return v
+}
+
+func TestASilentNodeLosesItsReplicasOnlyOnceItIsDead(t *testing.T) {
+	v, j := healthy(t, 6), newJudge(10*time.Minute)
+	require.Len(t, v.placements[catalog.Group].Voters, 5)
+	delete(v.reports, 1)
+	require.Empty(t, j.members(v, 9*time.Minute))
+	require.Empty(t, j.moves(v))
+	require.Equal(t, &catalog.SetState{ID: 1, From: catalog.Active, To: catalog.Dead}, j.members(v, 2*time.Minute)[0].SetState)
+
+	v.members[0].State = catalog.Dead
+	after := maps.Clone(v.placements)
+	for _, m := range j.moves(v) {
+		after[m.Group] = catalog.Placement{Voters: m.Voters}
+	}
+	for g, p := range after {
+		require.NotContains(t, p.Voters, rpc.NodeID(1))
+		require.Len(t, p.Voters, len(v.placements[g].Voters))
+	}
+
+	v.reports[1] = statuspoll.Report{}
+	require.Equal(t, catalog.Active, j.members(v, time.Second)[0].SetState.To)
+}
+
+func TestSilencesDoNotAddUp(t *testing.T) {
+	v, j := healthy(t, 3), newJudge(10*time.Minute)
+	for range 3 {
+		delete(v.reports, 1)
+		require.Empty(t, j.members(v, 9*time.Minute))
+		v.reports[1] = statuspoll.Report{}
+		require.Empty(t, j.members(v, time.Second))
+	}
+}
+
+func TestAMoveEndsOnlyUnderALeaderThatKnowsOfIt(t *testing.T) {
+	v, j := healthy(t, 3), newJudge(time.Minute)
+	voters := v.placements[0].Voters
+	v.placements[0] = catalog.Placement{Voters: voters, Leaving: []rpc.NodeID{9}, Moving: true, Version: 5}
+	v.members = append(v.members, catalog.Member{ID: 9, State: catalog.Leaving})
+	require.Empty(t, j.moves(v))
+	require.Empty(t, j.members(v, 0), "it may still hold a replica")
+
+	v.reports[voters[0]] = statuspoll.Report{Steered: 5}
+	require.Equal(t, []catalog.Move{{Group: 0, Version: 5}}, j.moves(v))
+	v.groups[0] = statuspoll.Group{Leader: voters[0], Replica: statuspoll.Replica{Voters: append(slices.Clone(voters), 9)}}
+	require.Empty(t, j.moves(v))
+
+	v.placements[0] = catalog.Placement{Voters: voters}
+	require.Equal(t, catalog.Removed, j.members(v, 0)[0].SetState.To)
+}
+
+func TestATenantIsWidenedForStayingLargeAndNotForABurst(t *testing.T) {
+	v, j := healthy(t, 3), newJudge(time.Minute)
+	settings := tenant.Defaults()
+	settings.Partitions = 2
+	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
+	observe := func(series int, d time.Duration) []catalog.Change {
+		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: map[string]statuspoll.Usage{"a": {Series: series}}}}
+		return j.widenings(v, tenants, d)
+	}
+	for range 5 {
+		require.Empty(t, observe(3_000_000, time.Hour))
+		require.Empty(t, observe(1000, time.Minute))
+	}
+	require.Empty(t, observe(300_000, time.Hour))
+	require.JSONEq(t, "8", string(observe(300_000, time.Hour)[0].Configure.Overrides["partitions"]))
+}

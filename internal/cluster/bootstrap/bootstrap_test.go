@@ -1,0 +1,241 @@
+package bootstrap
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+)
+
+// A field is where nodes meet. It counts the clusters founded, and who is in them.
+type field struct {
+	t     *testing.T
+	wires rpctest.Network
+	nodes sync.WaitGroup
+
+	mu       sync.Mutex
+	founded  int
+	clusters map[rpc.NodeID]uint64
+}
+
+func (f *field) charter(founders []catalog.Member) (catalog.InitialCluster, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.founded++
+	voters := []rpc.NodeID{founders[0].ID}
+	return catalog.InitialCluster{
+		Cluster: catalog.Cluster{ID: uint64(founders[0].ID), Partitions: 1}, Members: founders,
+		Voters: map[multiraft.Group][]rpc.NodeID{0: voters, catalog.Group: voters},
+	}, nil
+}
+
+func (f *field) start(id rpc.NodeID, after time.Duration, cfg Config, seeds ...rpc.NodeID) {
+	f.nodes.Go(func() {
+		time.Sleep(after)
+		m := f.node(id, cfg, seeds...)
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		s, err := m.JoinOrBootstrap(ctx)
+		if err != nil {
+			return
+		}
+		c, err := catalog.New(catalog.Config{Network: m.cfg.Network}, s)
+		require.NoError(f.t, err)
+		m.cfg.Network.Join(c.Cluster().ID)
+		m.Serve(c)
+		close(m.verified)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.clusters[id] = c.Cluster().ID
+	})
+}
+
+func (f *field) node(id rpc.NodeID, cfg Config, seeds ...rpc.NodeID) *Bootstrapper {
+	cfg.Network, cfg.Self = f.wires.Start(f.t, rpc.Config{Self: id}), catalog.Member{ID: id, Peer: id.String()}
+	cfg.InitialCluster, cfg.Logger = f.charter, slog.New(slog.DiscardHandler)
+	cfg.Save = func(catalog.Snapshot) error { return nil }
+	for _, seed := range seeds {
+		cfg.Seeds = append(cfg.Seeds, seed.String())
+	}
+	return New(cfg)
+}
+
+func onField(t *testing.T, test func(*testing.T, *field)) {
+	bubble.Test(t, func(t *testing.T) { test(t, &field{t: t, clusters: map[rpc.NodeID]uint64{}}) })
+}
+
+func TestNodesThatEachKnowOneOtherFoundOneCluster(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			onField(t, func(t *testing.T, f *field) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				chain := random.Perm(7)
+				for i, n := range chain {
+					f.start(rpc.NodeID(n+1), time.Duration(random.IntN(20_000))*time.Millisecond, Config{Expect: 7}, rpc.NodeID(chain[max(0, i-1)]+1))
+				}
+				f.nodes.Wait()
+				require.Equal(t, 1, f.founded)
+				require.Len(t, f.clusters, 7)
+			})
+		})
+	}
+}
+
+func TestMoreNodesThanExpectedStillFoundOneCluster(t *testing.T) {
+	for seed := range uint64(12) {
+		onField(t, func(t *testing.T, f *field) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for id := range rpc.NodeID(5) {
+				f.start(id+1, time.Duration(random.IntN(3))*110*time.Millisecond, Config{Expect: 3}, 1, 2, 3, 4, 5)
+			}
+			f.nodes.Wait()
+			require.Equal(t, 1, f.founded, "seed %d", seed)
+		})
+	}
+}
+
+func TestNoClusterIsFoundedShortOfNodesOrOfAgreement(t *testing.T) {
+	onField(t, func(t *testing.T, f *field) {
+		f.start(1, 0, Config{Expect: 3, Partitions: 8}, 2, 3, 4)
+		f.start(2, 0, Config{Expect: 3, Partitions: 8}, 1, 3, 4)
+		f.start(3, 0, Config{Expect: 3, Partitions: 9}, 1, 2, 4)
+		f.start(4, 0, Config{Expect: 0, Partitions: 8}, 1, 2, 3)
+		f.nodes.Wait()
+		require.Zero(t, f.founded)
+	})
+}
+
+func TestANodeOfAnotherClusterIsTurnedAway(t *testing.T) {
+	onField(t, func(t *testing.T, f *field) {
+		f.start(1, 0, Config{Expect: 1})
+		f.nodes.Wait()
+		stranger := f.serve(2, snapshot(2, 0, 2), 1)
+		require.ErrorContains(t, stranger.CheckSeeds(t.Context()), "check --join")
+
+		survivor := f.serve(4, snapshot(2, 0, 1, 4), 1)
+		require.NoError(t, survivor.CheckSeeds(t.Context()), "the seed is its own member, which has lost its disk")
+
+		member := f.serve(3, snapshot(1, 0, 3), 1, 2)
+		require.NoError(t, member.CheckSeeds(t.Context()))
+	})
+}
+
+// snapshot returns a catalog whose first member is the only voter. Each member's ID is also its address and when it joined.
+func snapshot(cluster, version uint64, ids ...rpc.NodeID) catalog.Snapshot {
+	initial := catalog.InitialCluster{
+		Cluster: catalog.Cluster{ID: cluster, Partitions: 1, Replicas: 1},
+		Voters:  map[multiraft.Group][]rpc.NodeID{0: ids[:1], catalog.Group: ids[:1]},
+	}
+	for _, id := range ids {
+		member := catalog.Member{ID: id, Peer: id.String(), Joined: int64(id), Roles: []catalog.Role{catalog.Storage}}
+		initial.Members = append(initial.Members, member)
+	}
+	s := catalog.InitialSnapshot(initial)
+	s.Version = version
+	return s
+}
+
+func (f *field) serve(id rpc.NodeID, s catalog.Snapshot, seeds ...rpc.NodeID) *Bootstrapper {
+	m := f.node(id, Config{}, seeds...)
+	c, err := catalog.New(catalog.Config{Network: m.cfg.Network}, s)
+	require.NoError(f.t, err)
+	m.cfg.Network.Join(c.Cluster().ID)
+	m.Serve(c)
+	return m
+}
+
+func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
+	onField(t, func(t *testing.T, f *field) {
+		m := f.node(1, Config{}, 2)
+		verified := func() uint64 {
+			s, err := m.Verify(t.Context(), snapshot(7, 5, 1, 2))
+			require.NoError(t, err)
+			return s.Version
+		}
+		require.EqualValues(t, 5, verified(), "nobody answers")
+		f.serve(2, snapshot(8, 9, 1, 2))
+		require.EqualValues(t, 5, verified(), "a stranger answers")
+		f.serve(2, snapshot(7, 4, 1, 2))
+		require.EqualValues(t, 5, verified(), "a member is behind")
+		f.serve(2, snapshot(7, 9, 1, 2))
+		require.EqualValues(t, 9, verified())
+	})
+}
+
+func TestAnOnlyVoterThatExpectsOthersWaitsForThem(t *testing.T) {
+	onField(t, func(t *testing.T, f *field) {
+		growing := snapshot(7, 5, 1, 2)
+		growing.InitialCluster.Cluster.Replicas = 3
+		verify := func(cfg Config, s catalog.Snapshot) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := f.node(1, cfg, 2).Verify(ctx, s)
+			return err
+		}
+		require.ErrorIs(t, verify(Config{}, snapshot(7, 5, 1)), context.DeadlineExceeded, "it may only join")
+		require.NoError(t, verify(Config{Expect: 1}, snapshot(7, 5, 1)))
+		require.ErrorIs(t, verify(Config{Expect: 1}, growing), context.DeadlineExceeded, "a member was to get replicas")
+		require.NoError(t, verify(Config{Expect: 1, Lost: []rpc.NodeID{2}}, growing))
+		f.node(2, Config{})
+		require.NoError(t, verify(Config{}, snapshot(7, 5, 1)), "its seed is an empty node that waits to join")
+	})
+}
+
+func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
+	// Node 5 is alone in cluster 7, which it founded at time 5.
+	listedSince := func(joined int64) catalog.Snapshot {
+		s := snapshot(8, 1, 2, 3)
+		s.Members[3] = catalog.Member{ID: 3, Peer: rpc.NodeID(5).String(), Joined: joined, State: catalog.Dead}
+		return s
+	}
+	for name, c := range map[string]struct {
+		theirs    catalog.Snapshot
+		displaces bool
+		// The other cluster may lack writes from lacksFrom on.
+		lacksFrom int64
+	}{
+		"a cluster that listed its address before": {listedSince(4), true, 1},
+		"a cluster that listed it only later":      {listedSince(6), false, 0},
+		"a cluster that does not list it":          {snapshot(8, 1, 2, 3), false, 0},
+		"its own, grown, at a lower version":       {snapshot(7, 1, 20, 5, 30), true, 20},
+		"its own, grown, with no other copy":       {snapshot(7, 1, 5, 20), true, 0},
+	} {
+		onField(t, func(t *testing.T, f *field) {
+			f.serve(2, c.theirs)
+			_, err := f.node(5, Config{Expect: 1}, 2).Verify(t.Context(), snapshot(7, 100, 5))
+			if !c.displaces {
+				require.NoError(t, err, name)
+				return
+			}
+			var d *Displaced
+			require.ErrorAs(t, err, &d, name)
+			require.True(t, d.MayLack(5, c.lacksFrom), name)
+			require.Equal(t, c.lacksFrom == 0, d.MayLack(5, max(0, c.lacksFrom-1)), name)
+		})
+	}
+}
+
+func FuzzGreeting(f *testing.F) {
+	f.Add([]byte(`{"from": {"id": "0000000000000002", "peer": "b"}, "convener": "a", "pledge": true}`))
+	network := rpctest.New(f, 1)[0]
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var g greeting
+		if json.Unmarshal(body, &g) == nil {
+			m := New(Config{Network: network, Self: catalog.Member{ID: 1, Peer: "a"}, Expect: 2, Logger: slog.New(slog.DiscardHandler)})
+			g.Terms = m.terms()
+			_, _ = m.greet(t.Context(), 2, g)
+		}
+	})
+}

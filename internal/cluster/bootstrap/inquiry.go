@@ -1,0 +1,163 @@
+package bootstrap
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	methodInquire rpc.Method = rpc.Open + "inquire"
+
+	// listenFor is long enough for a running cluster to call the address of one of its members.
+	listenFor = time.Second
+	// maxAsked bounds how many members are asked besides the seeds, and how many callers.
+	maxAsked = 16
+)
+
+// An inquiry asks another node whether its catalog says something about the caller that the caller's own does not.
+type inquiry struct {
+	// A catalog of the same Cluster is wanted if its version is above After.
+	Cluster uint64 `json:"cluster"`
+	After   uint64 `json:"after"`
+	// A catalog of another cluster is wanted if it lists a member at Address that joined before JoinedBefore.
+	// A cluster that began to list the address later cannot be one that the caller has forgotten.
+	Address      string `json:"address,omitempty"`
+	JoinedBefore int64  `json:"joined_before,omitempty"`
+}
+
+// inquiryFor returns what a node with the given catalog needs to know.
+func inquiryFor(mine catalog.Snapshot, self catalog.Member) inquiry {
+	q := inquiry{Cluster: mine.InitialCluster.Cluster.ID}
+	if !mine.Alone(self.ID) {
+		q.After = mine.Version
+		return q
+	}
+	// A node that is alone raises its version by itself, so comparing versions would prove nothing.
+	q.Address = self.Peer
+	q.JoinedBefore = mine.Members[self.ID].Joined
+	return q
+}
+
+func (q inquiry) wants(s catalog.Snapshot) bool {
+	if s.InitialCluster.Cluster.ID == q.Cluster {
+		return s.Version > q.After
+	}
+	m, listed := s.MemberAt(q.Address)
+	return listed && m.Joined < q.JoinedBefore
+}
+
+// A finding is the answer to an inquiry.
+type finding struct {
+	// Address is the peer address of the node that answers.
+	Address string `json:"address"`
+	// Cluster is 0 if that node has no catalog.
+	Cluster uint64 `json:"cluster,omitempty"`
+	// Catalog is nil unless the inquiry wants it.
+	Catalog *catalog.Snapshot `json:"catalog,omitempty"`
+}
+
+// answer goes by the saved catalog until the node runs, so that a member that is starting does not pass for an empty node.
+func (m *Bootstrapper) answer(_ context.Context, _ rpc.NodeID, q inquiry) (finding, error) {
+	f := finding{Address: m.cfg.Self.Peer}
+	s := m.cfg.Saved
+	if c := m.served(); c != nil {
+		s = new(c.Snapshot())
+	}
+	if s == nil {
+		return f, nil
+	}
+	f.Cluster = s.InitialCluster.Cluster.ID
+	if q.wants(*s) {
+		f.Catalog = s
+	}
+	return f, nil
+}
+
+func (m *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (finding, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinWithin)
+	defer cancel()
+	f, err := rpc.AskAnyClusterJSON[finding](ctx, m.cfg.Network, address, methodInquire, q)
+	if f.Catalog != nil && (f.Catalog.Check() != nil || !q.wants(*f.Catalog)) {
+		f.Catalog = nil
+	}
+	return f, err
+}
+
+// search asks the addresses, and whoever calls within listenFor, until a finding is decisive.
+// If none is, it returns nil and the errors of the inquiries that failed.
+func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry, decisive func(finding) bool) (*finding, []error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		finding
+		err error
+	}
+	most := len(addresses) + maxAsked
+	results := make(chan result, most)
+	asked := map[string]bool{}
+	pending := 0
+	ask := func(address string) {
+		if address == m.cfg.Self.Peer || asked[address] || len(asked) == most {
+			return
+		}
+		asked[address] = true
+		pending++
+		go func() {
+			f, err := m.inquire(ctx, address, q)
+			results <- result{f, err}
+		}()
+	}
+	for _, address := range addresses {
+		ask(address)
+	}
+
+	var errs []error
+	callers := m.cfg.Network.UnknownCallers()
+	listened := time.After(listenFor)
+	for listened != nil || pending > 0 {
+		select {
+		case address := <-callers:
+			ask(address)
+		case <-listened:
+			listened = nil
+		case r := <-results:
+			pending--
+			if r.err != nil {
+				errs = append(errs, r.err)
+			} else if decisive(r.finding) {
+				return &r.finding, nil
+			}
+		case <-ctx.Done():
+			return nil, []error{ctx.Err()}
+		}
+	}
+	return nil, errs
+}
+
+// nobodyThere reports whether a failed call proves that no node of this cluster runs at its address.
+func nobodyThere(err error) bool {
+	name, ok := errors.AsType[*net.DNSError](err)
+	return (ok && name.IsNotFound) || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrStranger)
+}
+
+// knownAddresses returns the addresses of some other members, and the seeds but for those of members that have gone.
+func (m *Bootstrapper) knownAddresses(s catalog.Snapshot) (addresses []string) {
+	seeds := slices.Clone(m.cfg.Seeds)
+	for _, id := range slices.Sorted(maps.Keys(s.Members)) {
+		switch member := s.Members[id]; {
+		case id == m.cfg.Self.ID, member.State.Gone(), slices.Contains(m.cfg.Lost, id):
+			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == member.Peer })
+		case len(addresses) < maxAsked:
+			addresses = append(addresses, member.Peer)
+		}
+	}
+	return append(addresses, seeds...)
+}

@@ -1,0 +1,142 @@
+// Package statuspoll asks the nodes how they and their replicas are doing.
+//
+// The catalog says where replicas should be; a survey says where they are and
+// who leads them. It needs no majority of anything, so it also works in an outage.
+package statuspoll
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	method rpc.Method = "survey"
+	// patience is how long a node has to answer.
+	patience = time.Second
+)
+
+// Request says what to report beyond the node and its replicas.
+type Request struct {
+	// Tenant, if set, asks for that tenant's usage, and only about its partitions.
+	Tenant string `json:"tenant,omitempty"`
+	// AllTenants asks for every tenant's usage.
+	AllTenants bool `json:"all_tenants,omitempty"`
+}
+
+// Report is one node's answer.
+type Report struct {
+	Ready   bool   `json:"ready"`
+	Release string `json:"release"`
+	// Steered is the version of the catalog whose placement the node follows.
+	Steered       uint64    `json:"steered"`
+	DiskFreeBytes int64     `json:"disk_free_bytes"`
+	Replicas      []Replica `json:"replicas"`
+}
+
+// Replica is one replica's view of its group.
+type Replica struct {
+	Group       multiraft.Group `json:"group"`
+	Leading     bool            `json:"leading,omitempty"`
+	Term        uint64          `json:"term"`
+	Applied     uint64          `json:"applied"`
+	ConfigIndex uint64          `json:"config_index"`
+	Voters      []rpc.NodeID    `json:"voters"`
+	Learners    []rpc.NodeID    `json:"learners,omitempty"`
+	Bytes       int64           `json:"bytes,omitempty"`
+	// Halted says that it cannot apply the entry after Applied, and does not serve.
+	Halted bool `json:"halted,omitempty"`
+	// Watermark is that of a tenant with the default settings and no holds of its own.
+	Watermark int64 `json:"watermark,omitempty"`
+	// Usage is reported by the leader alone.
+	Usage map[string]Usage `json:"usage,omitempty"`
+}
+
+// Usage is what a tenant has in one or more partitions, not counting replicas.
+type Usage struct {
+	Series int    `json:"series"`
+	Points uint64 `json:"points"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// Serve answers surveys with the reports that report makes.
+func Serve(network *rpc.Network, report func(Request) Report) {
+	rpc.HandleJSON(network, method, func(_ context.Context, _ rpc.NodeID, q Request) (Report, error) { return report(q), nil })
+}
+
+// Result holds the reports of the nodes that answered.
+type Result map[rpc.NodeID]Report
+
+// Take asks all members at once.
+func Take(ctx context.Context, network *rpc.Network, members []catalog.Member, q Request) Result {
+	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(len(members))*time.Millisecond)
+	defer cancel()
+	s := Result{}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, m := range members {
+		all.Go(func() {
+			if report, err := rpc.CallJSON[Report](ctx, network, m.ID, rpc.Control, method, q); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				s[m.ID] = report
+			}
+		})
+	}
+	all.Wait()
+	return s
+}
+
+// Group is the best knowledge of one group: that of its leader, or else of its most advanced replica.
+type Group struct {
+	Replica
+	// Leader is 0 if no node that answered leads the group.
+	Leader rpc.NodeID
+}
+
+// Groups holds each group of which any replica answered.
+type Groups map[multiraft.Group]Group
+
+// Groups merges the replicas' views.
+func (s Result) Groups() Groups {
+	groups := Groups{}
+	for id, report := range s {
+		for _, r := range report.Replicas {
+			best, seen := groups[r.Group]
+			if seen && !r.outranks(best.Replica) {
+				continue
+			}
+			best = Group{Replica: r}
+			if r.Leading {
+				best.Leader = id
+			}
+			groups[r.Group] = best
+		}
+	}
+	return groups
+}
+
+func (r Replica) outranks(other Replica) bool {
+	if r.Term == other.Term && r.Leading != other.Leading {
+		return r.Leading
+	}
+	return cmp.Or(cmp.Compare(r.Term, other.Term), cmp.Compare(r.Applied, other.Applied)) > 0
+}
+
+// Usage adds up a tenant's usage, and reports whether each of its partitions had a leader to tell it.
+func (groups Groups) Usage(t *tenant.Tenant) (sum Usage, complete bool) {
+	complete = true
+	for _, p := range t.Layout.Partitions() {
+		g := groups[multiraft.Group(p)]
+		u := g.Usage[t.ID]
+		sum = Usage{sum.Series + u.Series, sum.Points + u.Points, sum.Bytes + u.Bytes}
+		complete = complete && g.Leader != 0
+	}
+	return sum, complete
+}

@@ -1,0 +1,399 @@
+// Package decode decodes the request formats that agents write in.
+//
+// A [Decoder] knows one format and nothing else. It spells each series out to a
+// [Builder], which sorts the labels, applies the [Rules], keeps what is valid and
+// remembers the first thing that is not. So one bad series never costs its
+// neighbours, and every format is held to the same rules. A decoder fails only
+// when the request as a whole cannot be read.
+//
+// A Builder copies what it keeps into memory of its own, which it reuses: once it
+// has seen a request as large, decoding float samples allocates nothing.
+package decode
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// A Decoder reads an uncompressed request into b. If it fails, nothing of the request is stored.
+type Decoder func(body []byte, b *Builder) error
+
+var (
+	// ErrTooLarge is wrapped by errors about a request's size.
+	ErrTooLarge = errors.New("request too large")
+	// ErrUnsupported is wrapped by errors about a content type or encoding.
+	ErrUnsupported = errors.New("unsupported content")
+)
+
+// Room is asked before memory grows to so many bytes in all, and stops the request by returning an error.
+type Room func(bytes int) error
+
+// Rules say what a valid series is.
+type Rules struct {
+	// MinT and MaxT bound timestamps, both included.
+	MinT, MaxT int64
+	// Now is the timestamp of a point that has none.
+	Now int64
+	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
+	MaxLabels, MaxLabelBytes int
+	// Room, if set, is asked as the batch grows.
+	Room Room
+}
+
+// A Builder gathers the valid series of one request. For each series a decoder
+// calls Label, Point and Histogram in any order, and then End.
+type Builder struct {
+	// Series are the valid series so far, without IDs. One may appear more than once.
+	Series []model.Series
+	// Points and Histograms count what Series holds.
+	Points, Histograms int
+	// Exemplars counts those that a decoder passed over. They are not stored.
+	Exemplars int
+	// Descriptions are the metadata that came along. Unlike all else, they point into the request's body.
+	Descriptions []model.Metadata
+	// Oldest and Newest bound the timestamps in Series, unless it is empty.
+	Oldest, Newest int64
+
+	rules Rules
+	// The arenas that Series points into.
+	labels     model.Labels
+	points     []model.Point
+	histograms []model.Histogram
+	data       []byte
+
+	open     draft
+	symbols  [][]byte
+	bad      int
+	firstBad string
+	wasted   int   // on the labels of series that were dropped
+	granted  int   // by Room
+	err      error // ends the request
+}
+
+// draft is the series being spelled out.
+type draft struct {
+	pairs              []pair
+	size               int // of the pairs
+	points, histograms int // where its own begin in the arenas
+	flawed             bool
+	flaw               string // left empty once the batch has a firstBad
+}
+
+type pair struct{ name, value []byte }
+
+// Reset empties b for another request, and invalidates its Series.
+func (b *Builder) Reset(rules Rules) {
+	clear(b.Descriptions)
+	*b = Builder{
+		Series: b.Series[:0], Descriptions: b.Descriptions[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
+		labels: b.labels[:0], points: b.points[:0], histograms: b.histograms[:0], data: b.data[:0],
+		open: draft{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0],
+	}
+}
+
+// Decode resets b and fills it from body.
+func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
+	b.Reset(rules)
+	if err := decode(body, b); err != nil {
+		return err
+	}
+	return b.err
+}
+
+// fits reports whether b may grow by so many bytes.
+func (b *Builder) fits(more int) bool {
+	switch size := b.Size() + more; {
+	case b.err != nil || size <= b.granted:
+	case size > maxBatchBytes:
+		b.err = fmt.Errorf("%w: it takes over %d MiB once decoded; send fewer series at a time", ErrTooLarge, maxBatchBytes>>20)
+	default:
+		b.granted = min(max(size+size/4, 16<<10), maxBatchBytes)
+		if b.rules.Room != nil {
+			b.err = b.rules.Room(b.granted)
+		}
+	}
+	return b.err == nil
+}
+
+// Size is the memory that b's contents take, in bytes.
+func (b *Builder) Size() int {
+	return len(b.labels) + len(b.data) +
+		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
+		len(b.Descriptions)*int(unsafe.Sizeof(model.Metadata{})) +
+		len(b.Series)*int(unsafe.Sizeof(model.Series{})) +
+		len(b.points)*int(unsafe.Sizeof(model.Point{})) +
+		len(b.histograms)*int(unsafe.Sizeof(model.Histogram{}))
+}
+
+// Cost is what b counts for against a limit on points. A float is one point. So is every
+// bytesPerPoint of a histogram, and of a series' labels beyond what is usual.
+func (b *Builder) Cost() int {
+	const bytesPerPoint, usualLabelBytes = 16, 4 << 10
+	cost := b.Points
+	for i := range b.Series {
+		s := &b.Series[i]
+		cost += max(0, len(s.Labels)-usualLabelBytes) / bytesPerPoint
+		for _, h := range s.Histograms {
+			cost += max(1, len(h.Data)/bytesPerPoint)
+		}
+	}
+	return cost
+}
+
+// Invalid names the first bad series and says what was wrong with it, or is nil if all were good.
+func (b *Builder) Invalid() error {
+	switch b.bad {
+	case 0:
+		return nil
+	case 1:
+		return errors.New(b.firstBad)
+	}
+	return fmt.Errorf("%s (and %d more bad series)", b.firstBad, b.bad-1)
+}
+
+// Label adds a label to the open series. The bytes must stay as they are until End.
+// An empty value is no label.
+func (b *Builder) Label(name, value []byte) {
+	if len(value) > 0 && len(b.open.pairs) <= maxPairs {
+		b.open.pairs = append(b.open.pairs, pair{name, value})
+		b.open.size += len(name) + len(value)
+	}
+}
+
+// Point adds a float to the open series, unless its timestamp is out of bounds.
+func (b *Builder) Point(t int64, v float64) {
+	if t < b.rules.MinT || t > b.rules.MaxT {
+		b.outOfBounds(t)
+		return
+	}
+	if len(b.points) == cap(b.points) && !b.fits(0) {
+		return
+	}
+	b.points = append(codec.Double(b.points, 1), model.Point{T: t, V: v})
+}
+
+// Describe adds a metric's metadata, unless it says nothing or repeats the last. A long help is cut short.
+func (b *Builder) Describe(d model.Metadata) {
+	const maxTextBytes = 1024
+	switch last := len(b.Descriptions) - 1; {
+	case len(d.Metric) == 0 || max(len(d.Metric), len(d.Unit)) > maxTextBytes:
+	case d.Type == model.TypeUnknown && len(d.Help)+len(d.Unit) == 0:
+	case last >= 0 && bytes.Equal(b.Descriptions[last].Metric, d.Metric):
+	case b.fits(0):
+		if len(d.Help) > maxTextBytes {
+			end := maxTextBytes
+			for end > 0 && !utf8.RuneStart(d.Help[end]) {
+				end--
+			}
+			d.Help = d.Help[:end]
+		}
+		b.Descriptions = append(b.Descriptions, d)
+	}
+}
+
+// Flaw reports something in the open series that is left out. Its other points are kept.
+func (b *Builder) Flaw(format string, args ...any) {
+	if !b.open.flawed && b.bad == 0 {
+		b.open.flaw = fmt.Sprintf(format, args...)
+	}
+	b.open.flawed = true
+}
+
+func (b *Builder) outOfBounds(t int64) {
+	switch {
+	case b.open.flawed || b.bad > 0:
+		b.open.flawed = true
+	case t < b.rules.MinT:
+		b.Flaw("the point at %s is too old: retention_days reaches back to %s (check the unit of its timestamp)", stamp(t), stamp(b.rules.MinT))
+	default:
+		b.Flaw("the point at %s is too far in the future: the limit is %s (check the sender's clock, and the unit of its timestamp)", stamp(t), stamp(b.rules.MaxT))
+	}
+}
+
+func stamp(t int64) string { return time.UnixMilli(t).UTC().Format("2006-01-02T15:04:05.999Z") }
+
+// Drop ends the open series and leaves all of it out, for the reason given.
+func (b *Builder) Drop(format string, args ...any) {
+	b.open.flawed = false
+	b.Flaw(format, args...)
+	b.points = b.points[:b.open.points]
+	b.histograms = b.histograms[:b.open.histograms]
+	// Formats that share labels among series could otherwise keep a processor busy for hours, and take no memory.
+	b.wasted += b.open.size + len(b.open.pairs)
+	if b.wasted > maxBatchBytes && b.err == nil {
+		b.err = fmt.Errorf("%w: its bad series have over %d MiB of labels; the first is %s", ErrTooLarge, maxBatchBytes>>20, b.firstBad)
+	}
+	b.close()
+}
+
+// Reject reports a part of the request that cannot be read as a series at all.
+func (b *Builder) Reject(format string, args ...any) {
+	b.bad++
+	if b.bad == 1 {
+		b.firstBad = fmt.Sprintf(format, args...)
+	}
+}
+
+// End closes the open series, and keeps it if it is valid and has any points.
+func (b *Builder) End() {
+	if !b.fits(b.open.size) {
+		b.Drop("there is no room for it")
+		return
+	}
+	start := len(b.labels)
+	b.labels = codec.Double(b.labels, b.open.size+2*len(b.open.pairs))
+	if !b.encodeLabels() {
+		b.labels = b.labels[:start]
+		return
+	}
+	s := model.Series{
+		Labels:     slices.Clip(b.labels[start:]),
+		Points:     slices.Clip(b.points[b.open.points:]),
+		Histograms: slices.Clip(b.histograms[b.open.histograms:]),
+	}
+	for _, p := range s.Points {
+		b.Oldest = min(b.Oldest, p.T)
+		b.Newest = max(b.Newest, p.T)
+	}
+	for _, h := range s.Histograms {
+		b.Oldest = min(b.Oldest, h.T)
+		b.Newest = max(b.Newest, h.T)
+	}
+	if len(s.Points)+len(s.Histograms) > 0 {
+		b.Series = append(codec.Double(b.Series, 1), s)
+		b.Points = b.Points + len(s.Points)
+		b.Histograms = b.Histograms + len(s.Histograms)
+	}
+	b.close()
+}
+
+func (b *Builder) close() {
+	if b.open.flawed {
+		b.bad++
+		if b.bad == 1 {
+			b.firstBad = fmt.Sprintf("series %s: %s", describe(b.open.pairs), b.open.flaw)
+		}
+	}
+	b.open = draft{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms)}
+}
+
+// encodeLabels appends the open series' labels to the arena, or else drops the series.
+func (b *Builder) encodeLabels() (ok bool) {
+	pairs := b.open.pairs
+	rules := &b.rules
+	if most := min(cmp.Or(rules.MaxLabels, maxPairs), maxPairs); len(pairs) > most {
+		b.Drop("it has %d labels, and max_labels_per_series allows %d", len(pairs), most)
+		return false
+	}
+	if twice := sortPairs(pairs); twice >= 0 {
+		b.Drop("it has the label %s twice", quote(pairs[twice].name))
+		return false
+	}
+	start := len(b.labels)
+	named := false
+	for _, p := range pairs {
+		switch size := max(len(p.name), len(p.value)); {
+		case len(p.name) == 0:
+			b.Drop("it has a label without a name")
+			return false
+		case rules.MaxLabelBytes > 0 && size > rules.MaxLabelBytes:
+			b.Drop("its label %s is %d bytes long, and max_label_bytes is %d", quote(p.name), size, rules.MaxLabelBytes)
+			return false
+		}
+		named = named || string(p.name) == model.MetricName
+		b.labels = model.AppendLabel(b.labels, p.name, p.value)
+	}
+	if !named {
+		b.Drop("it has no metric name (the label %s)", model.MetricName)
+		return false
+	}
+	return ascii(b.labels[start:]) || b.checkUTF8()
+}
+
+func (b *Builder) checkUTF8() (ok bool) {
+	for _, p := range b.open.pairs {
+		if !utf8.Valid(p.name) || !utf8.Valid(p.value) {
+			b.Drop("its label %s is not valid UTF-8", quote(p.name))
+			return false
+		}
+	}
+	return true
+}
+
+// sortPairs sorts by name, and returns the position of a name that is there twice, or -1.
+func sortPairs(pairs []pair) (twice int) {
+	if disorder(pairs) < 0 {
+		return -1
+	}
+	slices.SortFunc(pairs, func(a, b pair) int { return bytes.Compare(a.name, b.name) })
+	return disorder(pairs)
+}
+
+// disorder returns the position of the first name that is not above the one before, or -1.
+func disorder(pairs []pair) int {
+	for i := 1; i < len(pairs); i++ {
+		a := pairs[i-1].name
+		b := pairs[i].name
+		if len(a) > 0 && len(b) > 0 && a[0] < b[0] {
+			continue
+		}
+		if bytes.Compare(a, b) >= 0 {
+			return i
+		}
+	}
+	return -1
+}
+
+func ascii(text []byte) bool {
+	var seen uint64
+	for ; len(text) >= 8; text = text[8:] {
+		seen |= binary.LittleEndian.Uint64(text)
+	}
+	for _, c := range text {
+		seen |= uint64(c)
+	}
+	return seen&0x8080808080808080 == 0
+}
+
+// describe formats labels that may be hostile: short, quoted and on one line.
+func describe(pairs []pair) string {
+	const most = 16
+	var name string
+	var rest []string
+	for _, p := range pairs {
+		switch {
+		case string(p.name) == model.MetricName && name == "":
+			name = bare(p.value)
+		case len(rest) < most:
+			rest = append(rest, bare(p.name)+"="+quote(p.value))
+		case len(rest) == most:
+			rest = append(rest, "...")
+		}
+	}
+	return name + "{" + strings.Join(rest, ", ") + "}"
+}
+
+func quote(text []byte) string {
+	const most = 120
+	if len(text) > most {
+		return strconv.Quote(string(text[:most]) + "...")
+	}
+	return strconv.Quote(string(text))
+}
+
+func bare(text []byte) string {
+	quoted := quote(text)
+	return quoted[1 : len(quoted)-1]
+}

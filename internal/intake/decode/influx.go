@@ -1,0 +1,151 @@
+package decode
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/influxdata/line-protocol/v2/lineprotocol"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// LineProtocol returns the Decoder of InfluxDB's line protocol, for timestamps of the given precision.
+// Each field is a series named measurement_field. A line without a timestamp gets Rules.Now.
+func LineProtocol(precision string) (Decoder, error) {
+	var nanoseconds int64
+	switch precision {
+	case "", "ns", "n":
+		nanoseconds = 1
+	case "us", "u":
+		nanoseconds = 1e3
+	case "ms":
+		nanoseconds = 1e6
+	case "s":
+		nanoseconds = 1e9
+	default:
+		return nil, fmt.Errorf("precision is %s; use ns, us, ms or s", quote([]byte(precision)))
+	}
+	return func(body []byte, b *Builder) error {
+		l := line{unit: nanoseconds}
+		for in := lineprotocol.NewDecoderWithBytes(body); b.err == nil && in.Next(); {
+			if err := l.read(in, b); err != nil {
+				b.Reject("%.300v", err)
+				continue
+			}
+			l.spell(b)
+		}
+		return nil
+	}, nil
+}
+
+// A line is held whole before any of it is stored, since its timestamp comes last.
+type line struct {
+	unit int64 // of timestamps, in nanoseconds
+
+	text   []byte // what tags and fields point into: the decoder reuses its own memory
+	tags   []pair
+	fields []field
+	t      int64
+}
+
+type field struct {
+	name   []byte
+	value  float64
+	isText bool
+}
+
+func (l *line) keep(parts ...[]byte) []byte {
+	start := len(l.text)
+	for _, part := range parts {
+		l.text = append(codec.Double(l.text, len(part)), part...)
+	}
+	return l.text[start:]
+}
+
+func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
+	l.text = l.text[:0]
+	l.tags = l.tags[:0]
+	l.fields = l.fields[:0]
+	measurement, err := in.Measurement()
+	if err != nil {
+		return err
+	}
+	measurement = l.keep(measurement)
+	for {
+		name, value, err := in.NextTag()
+		if err != nil {
+			return err
+		} else if name == nil {
+			break
+		}
+		if len(l.tags) <= maxPairs {
+			l.tags = append(l.tags, pair{l.keep(name), l.keep(value)})
+		}
+	}
+	for {
+		name, value, err := in.NextField()
+		if err != nil {
+			return err
+		} else if name == nil {
+			break
+		}
+		// The slices double as they grow.
+		const fieldBytes = 40
+		if !b.fits(2 * (len(l.text) + len(measurement) + fieldBytes*len(l.fields))) {
+			return b.err
+		}
+		l.fields = append(codec.Double(l.fields, 1), field{l.keep(measurement, []byte("_"), name), number(value), value.Kind() == lineprotocol.String})
+	}
+	digits, err := in.TimeBytes()
+	if err != nil {
+		return err
+	}
+	return l.stamp(digits, b.rules.Now)
+}
+
+func number(v lineprotocol.Value) float64 {
+	switch kind := v.Kind(); {
+	case kind == lineprotocol.Float:
+		return v.FloatV()
+	case kind == lineprotocol.Int:
+		return float64(v.IntV())
+	case kind == lineprotocol.Uint:
+		return float64(v.UintV())
+	case kind == lineprotocol.Bool && v.BoolV():
+		return 1
+	}
+	return 0
+}
+
+func (l *line) stamp(digits []byte, now int64) error {
+	l.t = now
+	if digits == nil {
+		return nil
+	}
+	n, err := strconv.ParseInt(string(digits), 10, 64)
+	if err != nil || n > math.MaxInt64/l.unit || n < math.MinInt64/l.unit {
+		return fmt.Errorf("the timestamp %s is out of range; check the request's precision", quote(digits))
+	}
+	l.t = n * l.unit / 1e6
+	return nil
+}
+
+func (l *line) spell(b *Builder) {
+	for i := 0; i < len(l.fields) && b.err == nil; i++ {
+		f := l.fields[i]
+		b.Label(metricName, f.name)
+		for _, tag := range l.tags {
+			b.Label(tag.name, tag.value)
+		}
+		if f.isText {
+			b.Drop("its value is a string, and only numbers and booleans are stored; leave the field out, or send it as a tag")
+			continue
+		}
+		b.Point(l.t, f.value)
+		b.End()
+	}
+}
+
+var metricName = []byte(model.MetricName)

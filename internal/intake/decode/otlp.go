@@ -1,0 +1,151 @@
+package decode
+
+import (
+	"bytes"
+	"fmt"
+
+	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// OTLP is the Decoder of OpenTelemetry's ExportMetricsServiceRequest in protobuf.
+// docs/sending.md says which series each kind of metric becomes.
+func OTLP(body []byte, b *Builder) error {
+	d := otlpDecoder{b: b}
+	return each(body, 1, d.resourceMetrics)
+}
+
+// OTLPJSON is OTLP for the same message in JSON.
+func OTLPJSON(body []byte, b *Builder) error {
+	// The message is built in memory, where three bytes of JSON can take a hundred. So the room is asked for first.
+	const objectBytes, elementBytes, deepest = 160, 16, 64
+	if !b.fits(2*len(body) + objectBytes*bytes.Count(body, []byte("{")) + elementBytes*bytes.Count(body, []byte(","))) {
+		return b.err
+	}
+	var message otlp.MetricsData
+	if err := (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: deepest}).Unmarshal(body, &message); err != nil {
+		return fmt.Errorf("the body is not OTLP in JSON: %.300v", err)
+	}
+	encoded, err := proto.Marshal(&message)
+	if err != nil {
+		return err
+	}
+	return OTLP(encoded, b)
+}
+
+// each calls visit for every embedded message that has the given field number.
+func each(message []byte, number uint64, visit func([]byte) error) error {
+	f := fields{rest: message}
+	for f.next() {
+		if f.tag == number<<3|wireBytes {
+			f.check(visit(f.bytes))
+		} else {
+			f.skip(number)
+		}
+	}
+	return f.err
+}
+
+// The fields of Metric that hold its data.
+const (
+	otlpGauge       = 5
+	otlpSum         = 7
+	otlpHistogram   = 9
+	otlpExponential = 10
+	otlpSummary     = 11
+)
+
+type otlpDecoder struct {
+	b               *Builder
+	resource, point attributes
+
+	// The current metric.
+	name    []byte
+	refusal string // why none of its points can be stored
+
+	// The current point.
+	t     int64
+	stale bool
+
+	// Memory that is reused.
+	suffixed, bound []byte
+	bounds, counts  []uint64
+}
+
+func (d *otlpDecoder) resourceMetrics(message []byte) error {
+	d.resource.reset()
+	err := each(message, 1, func(resource []byte) error {
+		return each(resource, 1, func(attribute []byte) error { return d.resource.add(attribute, d.b) })
+	})
+	if err != nil {
+		return err
+	}
+	d.resource.nameTarget()
+	return each(message, 2, func(scope []byte) error { return each(scope, 2, d.metric) })
+}
+
+func (d *otlpDecoder) metric(message []byte) error {
+	var about model.Metadata
+	var kind uint64
+	var data []byte
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireBytes:
+			about.Metric = f.bytes
+		case 2<<3 | wireBytes:
+			about.Help = f.bytes
+		case 3<<3 | wireBytes:
+			about.Unit = f.bytes
+		case otlpGauge<<3 | wireBytes, otlpSum<<3 | wireBytes, otlpHistogram<<3 | wireBytes, otlpExponential<<3 | wireBytes, otlpSummary<<3 | wireBytes:
+			kind, data = f.tag>>3, f.bytes
+		default:
+			f.skip(1, 2, 3, otlpGauge, otlpSum, otlpHistogram, otlpExponential, otlpSummary)
+		}
+	}
+	if f.err != nil || kind == 0 {
+		return f.err
+	}
+	cumulative, monotonic := aggregation(data)
+	d.name = about.Metric
+	d.refusal = ""
+	if !cumulative && kind != otlpGauge && kind != otlpSummary {
+		d.refusal = "it has delta temporality, or none, and only cumulative is stored; set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, " +
+			"or use the Collector's deltatocumulative processor"
+	}
+	point := d.numberPoint
+	about.Type = model.TypeGauge
+	switch {
+	case kind == otlpSum && monotonic:
+		about.Type = model.TypeCounter
+	case kind == otlpHistogram:
+		about.Type = model.TypeHistogram
+		point = d.histogramPoint
+	case kind == otlpExponential:
+		about.Type = model.TypeHistogram
+		point = d.exponentialPoint
+	case kind == otlpSummary:
+		about.Type = model.TypeSummary
+		point = d.summaryPoint
+	}
+	if d.refusal == "" {
+		d.b.Describe(about)
+	}
+	return each(data, 1, point)
+}
+
+// aggregation reads the settings of a Sum or a histogram. Errors are left to the walk over its points.
+func aggregation(data []byte) (cumulative, monotonic bool) {
+	for f := (fields{rest: data}); f.next(); {
+		switch f.tag {
+		case 2<<3 | wireVarint:
+			cumulative = f.number == uint64(otlp.AggregationTemporality_AGGREGATION_TEMPORALITY_CUMULATIVE)
+		case 3<<3 | wireVarint:
+			monotonic = f.number != 0
+		}
+	}
+	return cumulative, monotonic
+}

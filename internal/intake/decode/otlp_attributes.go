@@ -1,0 +1,160 @@
+package decode
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+)
+
+const (
+	// These bound an attribute that is not a string.
+	maxValueBytes = 1 << 20
+	maxValueDepth = 16
+)
+
+// attributes are those of a resource or of a point, as labels.
+type attributes struct {
+	pairs []pair
+	text  []byte // of the values that were not strings
+}
+
+func (a *attributes) reset() {
+	a.pairs = a.pairs[:0]
+	a.text = a.text[:0]
+}
+
+func (a *attributes) add(keyValue []byte, b *Builder) error {
+	key, value, err := splitKeyValue(keyValue)
+	if err != nil || len(a.pairs) > maxPairs {
+		return err
+	}
+	f := fields{rest: value}
+	switch start := len(a.text); {
+	case !f.next():
+		return f.err
+	case f.tag == 1<<3|wireBytes:
+		value = f.bytes
+	case len(value) > maxValueBytes:
+		return fmt.Errorf("%w: the attribute %s has over 1 MiB", ErrTooLarge, quote(key))
+	default:
+		a.text, err = appendValue(a.text, value, 0)
+		value = a.text[start:]
+		b.fits(len(a.text))
+	}
+	if len(value) > 0 {
+		a.pairs = append(a.pairs, pair{key, value})
+	}
+	return cmp.Or(err, b.err)
+}
+
+func splitKeyValue(message []byte) (key, value []byte, err error) {
+	f := fields{rest: message}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | wireBytes:
+			key = f.bytes
+		case 2<<3 | wireBytes:
+			value = f.bytes
+		default:
+			f.skip(1, 2)
+		}
+	}
+	return key, value, f.err
+}
+
+// appendValue spells an AnyValue. Lists and maps become JSON.
+func appendValue(dst, value []byte, depth int) ([]byte, error) {
+	if depth > maxValueDepth {
+		return dst, fmt.Errorf("an attribute is nested over %d deep", maxValueDepth)
+	}
+	f := fields{rest: value}
+	f.next()
+	switch f.tag {
+	case 1<<3 | wireBytes:
+		return appendJSON(dst, f.bytes), nil
+	case 2<<3 | wireVarint:
+		return strconv.AppendBool(dst, f.number != 0), nil
+	case 3<<3 | wireVarint:
+		return strconv.AppendInt(dst, int64(f.number), 10), nil
+	case 4<<3 | wireFixed64:
+		return strconv.AppendFloat(dst, math.Float64frombits(f.number), 'f', -1, 64), nil
+	case 5<<3 | wireBytes:
+		return appendElements(dst, f.bytes, "[]", depth+1)
+	case 6<<3 | wireBytes:
+		return appendElements(dst, f.bytes, "{}", depth+1)
+	case 7<<3 | wireBytes:
+		if depth > 0 {
+			return appendJSON(dst, base64.StdEncoding.AppendEncode(nil, f.bytes)), nil
+		}
+		return base64.StdEncoding.AppendEncode(dst, f.bytes), nil
+	}
+	return append(dst, "null"...), f.err
+}
+
+func appendElements(dst, list []byte, brackets string, depth int) ([]byte, error) {
+	dst = append(dst, brackets[0])
+	start := len(dst)
+	err := each(list, 1, func(element []byte) (err error) {
+		if len(dst) > start {
+			dst = append(dst, ',')
+		}
+		if brackets == "{}" {
+			var key []byte
+			key, element, err = splitKeyValue(element)
+			if err != nil {
+				return err
+			}
+			dst = append(appendJSON(dst, key), ':')
+		}
+		dst, err = appendValue(dst, element, depth)
+		return err
+	})
+	return append(dst, brackets[1]), err
+}
+
+func appendJSON(dst, text []byte) []byte {
+	quoted, _ := json.Marshal(string(text)) // A string always can be.
+	return append(dst, quoted...)
+}
+
+func (a *attributes) get(name string) []byte {
+	if i := slices.IndexFunc(a.pairs, func(p pair) bool { return string(p.name) == name }); i >= 0 {
+		return a.pairs[i].value
+	}
+	return nil
+}
+
+// nameTarget gives a resource the job and instance that Prometheus would, unless it has its own, and sorts it.
+func (a *attributes) nameTarget() {
+	if job := a.get("service.name"); job != nil && a.get("job") == nil {
+		if namespace := a.get("service.namespace"); namespace != nil {
+			job = slices.Concat(namespace, []byte("/"), job)
+		}
+		a.pairs = append(a.pairs, pair{[]byte("job"), job})
+	}
+	if instance := a.get("service.instance.id"); instance != nil && a.get("instance") == nil {
+		a.pairs = append(a.pairs, pair{[]byte("instance"), instance})
+	}
+	sortPairs(a.pairs)
+}
+
+// spellOver labels the open series with a, and with what else base has. Both must be sorted.
+func (a *attributes) spellOver(base *attributes, b *Builder) {
+	rest := base.pairs
+	for _, own := range a.pairs {
+		for ; len(rest) > 0 && bytes.Compare(rest[0].name, own.name) <= 0; rest = rest[1:] {
+			if !bytes.Equal(rest[0].name, own.name) {
+				b.Label(rest[0].name, rest[0].value)
+			}
+		}
+		b.Label(own.name, own.value)
+	}
+	for _, p := range rest {
+		b.Label(p.name, p.value)
+	}
+}

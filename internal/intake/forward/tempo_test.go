@@ -1,0 +1,87 @@
+package forward
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// drive beats from one time to another, every fifth time late by the given amount. For the last
+// second it returns when each leader was sent to, and the most that were on one beat.
+func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[rpc.NodeID][]time.Duration, most int) {
+	sent = map[rpc.NodeID][]time.Duration{}
+	for n, now := 0, from; now < to; n++ {
+		t.strike(time.Unix(0, 0).Add(now))
+		var served []rpc.NodeID
+		for leader := range rpc.NodeID(leaders) {
+			if t.serves(leader, now) {
+				served = append(served, leader)
+				if now >= to-time.Second {
+					sent[leader], most = append(sent[leader], now), max(most, len(served))
+				}
+			}
+		}
+		t.sent(served, now)
+		now += t.untilBeat(time.Unix(0, 0).Add(now+time.Millisecond), now) + time.Millisecond
+		if n%5 == 0 {
+			now += late
+		}
+	}
+	return sent, most
+}
+
+func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
+	var tempo tempo
+	for i, step := range []struct{ leaders, perSecond, together int }{
+		{15, 24, 15}, {24, 8, 8}, {48, 4, 8}, {240, 4, 40}, {480, 2, 40}, {192, 2, 16}, {180, 4, 30}, {6, 24, 6},
+	} {
+		from := time.Duration(i) * 4 * time.Second
+		sent, most := drive(&tempo, step.leaders, from, from+4*time.Second, 0)
+		require.Equal(t, step.together, most, step)
+		require.Len(t, sent, step.leaders)
+		for _, times := range sent {
+			require.InDelta(t, step.perSecond, len(times), 1, step)
+		}
+	}
+}
+
+func TestALeaderThatGetsTwoMessagesOnABeatCountsOnce(t *testing.T) {
+	var tempo tempo
+	twelve := []rpc.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
+	tempo.sent(append(twelve, twelve...), 0)
+	require.Equal(t, 1, tempo.turns(0))
+}
+
+func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
+	sent, _ := drive(new(tempo), 480, 0, 4*time.Second, 2*beat)
+	require.Len(t, sent, 480)
+	for _, times := range sent {
+		for i := 1; i < len(times); i++ {
+			require.LessOrEqual(t, times[i]-times[i-1], (12+2)*beat+time.Millisecond)
+		}
+	}
+}
+
+func TestShipmentsThatComeAtRandomAreBackOnTheBeatWithinSeconds(t *testing.T) {
+	for _, rate := range []float64{50, 200, 500} {
+		const settling, span = 10 * time.Second, 10 * time.Minute
+		tempo, rng := tempo{score: topScore, eagerUntil: time.Second}, rand.New(rand.NewPCG(1, 2))
+		var nextBeat time.Duration
+		early := 0
+		for now := time.Duration(0); now < span; now += time.Duration(rng.ExpFloat64() / rate * float64(time.Second)) {
+			wall := time.Unix(0, int64(now))
+			if now >= nextBeat {
+				tempo.sent(nil, now)
+				nextBeat = now + tempo.untilBeat(wall, now)
+			}
+			if tempo.departs(wall, now, 2) && now > settling {
+				early++
+			}
+		}
+		require.Less(t, float64(early), rate*span.Seconds()/100, "at %v a second", rate)
+	}
+}

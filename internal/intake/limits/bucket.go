@@ -1,0 +1,93 @@
+package limits
+
+import (
+	"math"
+	"time"
+)
+
+// burstSeconds is how many seconds' worth of a rate limit may be used at once.
+const burstSeconds = 10
+
+// A bucket holds the tokens of one rate limit. It starts full, and may be overdrawn.
+type bucket struct {
+	rate  float64
+	level float64
+	at    time.Duration
+}
+
+func (b *bucket) burst() float64 { return max(1, b.rate*burstSeconds) }
+
+// fill brings the level up to now. A change of rate starts afresh.
+func (b *bucket) fill(rate float64, now time.Duration) {
+	if rate != b.rate {
+		b.rate, b.level = rate, math.Inf(1)
+	}
+	b.level = min(b.burst(), b.level+rate*max(0, now-b.at).Seconds())
+	b.at = max(b.at, now)
+}
+
+// until says how long the level will take to reach want.
+func (b *bucket) until(want float64) time.Duration {
+	return time.Duration(min((want-b.level)/b.rate, 3600) * float64(time.Second))
+}
+
+// A meter estimates a rate over the last few seconds.
+type meter struct {
+	sum float64
+	at  time.Duration
+}
+
+const meterSeconds = 5
+
+func (m *meter) add(n float64, now time.Duration) {
+	m.sum = m.sum*math.Exp(-max(0, now-m.at).Seconds()/meterSeconds) + n
+	m.at = max(m.at, now)
+}
+
+func (m *meter) perSecond() float64 { return math.Round(m.sum / meterSeconds) }
+
+// A suspects table finds the most frequent of many metric names in a few
+// slots. A name that is not there takes over the weakest slot, count and all.
+type suspects struct {
+	slots [8]struct {
+		name  []byte
+		count float64
+	}
+	at time.Duration
+}
+
+// age makes what was seen before now count for less.
+func (s *suspects) age(now time.Duration) {
+	const memorySeconds = 20
+	keep := math.Exp(-max(0, now-s.at).Seconds() / memorySeconds)
+	for i := range s.slots {
+		s.slots[i].count *= keep
+	}
+	s.at = max(s.at, now)
+}
+
+func (s *suspects) add(name []byte, weight float64) {
+	weakest := &s.slots[0]
+	for i := range s.slots {
+		slot := &s.slots[i]
+		if string(slot.name) == string(name) {
+			slot.count += weight
+			return
+		}
+		if slot.count < weakest.count {
+			weakest = slot
+		}
+	}
+	weakest.name = append(weakest.name[:0], name...)
+	weakest.count = weakest.count + weight
+}
+
+func (s *suspects) worst() string {
+	worst := &s.slots[0]
+	for i := range s.slots {
+		if s.slots[i].count > worst.count {
+			worst = &s.slots[i]
+		}
+	}
+	return string(worst.name)
+}

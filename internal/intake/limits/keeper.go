@@ -1,0 +1,227 @@
+package limits
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
+)
+
+const (
+	// A granted series is in its shard within this time, unless its partition is in trouble.
+	settleTime = 5 * time.Second
+	// maxRecent bounds the granted series that an account remembers, in each of two generations.
+	maxRecent = 1 << 19
+
+	recountNear  = time.Second
+	recountFar   = time.Minute
+	countHedge   = 25 * time.Millisecond
+	countTimeout = 400 * time.Millisecond
+)
+
+// A QuotaOwner holds the cluster-wide accounts of some tenants: those whose first
+// partition is here. It also counts series for other keepers.
+//
+// Series are granted one by one against the tenant's whole total, so how they
+// happen to hash plays no part. The total is an estimate that each grant raises
+// and that a count of the shards corrects.
+type QuotaOwner struct {
+	network   Network
+	placement Placement
+	active    func(p model.Partition, tenant string) (int, bool)
+	clock     clock.Clock
+
+	mu       sync.Mutex
+	accounts map[string]*account
+}
+
+type account struct {
+	usedAt time.Duration // guarded by the QuotaOwner's lock
+
+	// turn guards the rest. It is held while other nodes are asked for counts.
+	turn chan struct{}
+
+	points, series           bucket
+	pointsUsage, seriesUsage meter
+
+	estimate  int
+	counts    map[model.Partition]int // nil before the first count
+	countedAt time.Duration
+	// countedFor is the limit at that time. Series may have been made unseen while there was none.
+	countedFor int
+
+	// The series granted lately, which may not be in any count yet. Asking for one again is free.
+	recent, older map[uint64]struct{}
+	rotatedAt     time.Duration
+}
+
+func newKeeper(cfg Config) *QuotaOwner {
+	k := &QuotaOwner{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
+	k.network.Handle(methodClaim, k.serveClaim)
+	k.network.Handle(methodCount, k.serveCount)
+	return k
+}
+
+func (k *QuotaOwner) serveClaim(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var c claim
+	if err := c.decode(body); err != nil {
+		return nil, err
+	}
+	g := k.settle(ctx, &c)
+	return g.encode(), nil
+}
+
+func (k *QuotaOwner) settle(ctx context.Context, c *claim) grant {
+	a := k.accountOf(c.tenant)
+	a.turn <- struct{}{}
+	defer func() { <-a.turn }()
+	now := k.clock.Mono()
+	a.points.fill(c.pointsRate, now)
+	a.points.level -= float64(c.points)
+	a.pointsUsage.add(float64(c.points), now)
+	g := grant{pointsLevel: a.points.level, pointsUsage: a.pointsUsage.perSecond()}
+	if len(c.fresh) == 0 {
+		return g
+	}
+	a.rotate(now)
+	if a.needsCount(c, now) {
+		k.count(context.WithoutCancel(ctx), c, a)
+	}
+	a.grantSeries(c, now, &g)
+	return g
+}
+
+func (k *QuotaOwner) accountOf(tenant string) *account {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	a := k.accounts[tenant]
+	if a == nil {
+		a = &account{turn: make(chan struct{}, 1)}
+		k.accounts[tenant] = a
+	}
+	a.usedAt = k.clock.Mono()
+	return a
+}
+
+// sweep drops the accounts that have been idle for long enough to say nothing.
+func (k *QuotaOwner) sweep() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := k.clock.Mono()
+	maps.DeleteFunc(k.accounts, func(_ string, a *account) bool { return now-a.usedAt > recountFar })
+}
+
+func (a *account) rotate(now time.Duration) {
+	age := now - a.rotatedAt
+	if a.recent != nil && age < settleTime && len(a.recent) < maxRecent {
+		return
+	}
+	a.older = a.recent
+	a.recent = map[uint64]struct{}{}
+	a.rotatedAt = now
+	if age >= 2*settleTime {
+		a.older = nil
+	}
+}
+
+func (a *account) needsCount(c *claim, now time.Duration) bool {
+	age := now - a.countedAt
+	near := a.estimate+len(c.fresh) > c.maxSeries/2
+	return c.maxSeries > 0 && (c.maxSeries != a.countedFor || age >= recountFar || (near && age >= recountNear))
+}
+
+func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
+	// A claim without a rate must neither use up the tenant's bucket nor start it afresh.
+	tokens := &bucket{}
+	if c.seriesRate > 0 {
+		tokens = &a.series
+		tokens.fill(c.seriesRate, now)
+	}
+	a.seriesUsage.add(float64(len(c.fresh)), now)
+	g.allowed = make([]byte, len(c.fresh))
+	for i, id := range c.fresh {
+		_, recent := a.recent[id]
+		_, older := a.older[id]
+		switch {
+		case recent || older:
+		case c.maxSeries > 0 && a.estimate >= c.maxSeries+c.headroom:
+			continue
+		case c.seriesRate > 0 && tokens.level < 1:
+			g.byRate = true
+			continue
+		default:
+			tokens.level--
+			a.estimate++
+			a.recent[id] = struct{}{}
+		}
+		g.allowed[i] = 1
+	}
+	g.active, g.seriesUsage = a.estimate, a.seriesUsage.perSecond()
+}
+
+// count asks for the series in each of the tenant's partitions. One that does not answer keeps its last count.
+func (k *QuotaOwner) count(ctx context.Context, c *claim, a *account) {
+	if a.counts == nil {
+		a.counts = map[model.Partition]int{}
+	}
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+	defer cancel()
+	counted := map[model.Partition]int{}
+	scatter.Gather[model.Partition, map[model.Partition]int]{
+		Replicas: k.placement.Replicas,
+		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (map[model.Partition]int, error) {
+			return k.askCounts(ctx, node, c.tenant, asked)
+		},
+		Take: func(_ []model.Partition, counts map[model.Partition]int) { maps.Copy(counted, counts) },
+		Standing: func(p model.Partition) scatter.Standing {
+			_, ok := counted[p]
+			return scatter.Of(ok, ok)
+		},
+		Hedge: countHedge,
+	}.Run(ctx, c.partitions)
+	maps.Copy(a.counts, counted)
+	total := 0
+	for _, n := range a.counts {
+		total += n
+	}
+	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
+	a.countedAt = k.clock.Mono()
+	a.countedFor = c.maxSeries
+}
+
+// askCounts leaves out the partitions of which the node has no replica.
+func (k *QuotaOwner) askCounts(ctx context.Context, node rpc.NodeID, tenant string, partitions []model.Partition) (map[model.Partition]int, error) {
+	answer, err := k.network.Call(ctx, node, rpc.Control, methodCount, model.AppendPartitions(codec.AppendString([]byte{version}, tenant), partitions))
+	if err != nil {
+		return nil, err
+	}
+	counts := map[model.Partition]int{}
+	r := codec.NewReader(answer)
+	for _, p := range partitions {
+		if held, n := r.Bool(), readInt(r); held {
+			counts[p] = n
+		}
+	}
+	return counts, r.Finish()
+}
+
+func (k *QuotaOwner) serveCount(_ context.Context, _ rpc.NodeID, body []byte) (answer []byte, err error) {
+	r := codec.NewReader(body)
+	r.Version(version)
+	tenant := r.Text()
+	partitions := model.ReadPartitions(r)
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	for _, p := range partitions {
+		n, held := k.active(p, tenant)
+		answer = codec.AppendCount(codec.AppendBool(answer, held), n)
+	}
+	return answer, nil
+}

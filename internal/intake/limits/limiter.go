@@ -1,0 +1,298 @@
+package limits
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	claimTimeout = countTimeout + 200*time.Millisecond
+	// A refusal of new series is repeated for this long without asking the keeper again.
+	refusalMemory = 250 * time.Millisecond
+
+	// An intake answers so many of a tenant's requests a second with a refusal at once. A large one counts as several.
+	refusalsPerSecond, bytesPerRefusal = 50, 64 << 10
+	longestBrake                       = time.Second
+
+	// SeriesIdle is how long a series stays active without a point, at least.
+	SeriesIdle = 20 * time.Minute
+	// After a widening each series is in two partitions until it is settled and the old one has forgotten it.
+	wideningOverlap = 2 * SeriesIdle
+	wideningRush    = 5 * time.Minute
+)
+
+// Config configures a Limiter.
+type Config struct {
+	Network   Network
+	Placement Placement
+	// Active counts a tenant's series in this node's replica of p, and is false if there is none.
+	Active func(p model.Partition, tenant string) (int, bool)
+	Clock  clock.Clock
+}
+
+// A Limiter holds tenants to their limits. Every node has one, since it is also the node's QuotaOwner.
+//
+// Points are taken from a local copy of the tenant's bucket, which is squared
+// with the keeper's in the background, so no request waits for it. Only a
+// request that brings new series asks first.
+type Limiter struct {
+	network   Network
+	placement Placement
+	clock     clock.Clock
+	keeper    *QuotaOwner
+	absent    absentees
+	tenants   sync.Map // of *tally, by tenant
+}
+
+// A tally is one intake's view of one tenant.
+type tally struct {
+	mu         sync.Mutex
+	points     bucket
+	unreported int
+	reporting  bool
+	usage      float64
+	busiest    suspects
+	refusals   bucket
+
+	growing      suspects
+	refusal      *Refusal
+	refusedAt    time.Duration
+	refusedUnder *tenant.Tenant
+}
+
+// NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.
+func NewLimiter(cfg Config) *Limiter {
+	return &Limiter{network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, keeper: newKeeper(cfg)}
+}
+
+// Run frees the accounts of idle tenants until ctx ends.
+func (l *Limiter) Run(ctx context.Context) error {
+	tick := time.NewTicker(recountFar / 2)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			l.keeper.sweep()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (l *Limiter) tallyOf(id string) *tally {
+	found, ok := l.tenants.Load(id)
+	if !ok {
+		found, _ = l.tenants.LoadOrStore(id, &tally{})
+	}
+	return found.(*tally)
+}
+
+// Exhausted refuses a tenant that has no points to spare, so that its request need not be decoded.
+func (l *Limiter) Exhausted(t *tenant.Tenant, backfill bool) *Refusal {
+	if t.Settings.MaxPointsPerSecond == 0 {
+		return nil
+	}
+	y := l.tallyOf(t.ID)
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.points.fill(t.Settings.MaxPointsPerSecond, l.clock.Mono())
+	return y.afford(t, 1, backfill)
+}
+
+// Points lets in all the points of a batch, or none. Backfill leaves half of the burst to live data.
+func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, backfill bool) *Refusal {
+	if t.Settings.MaxPointsPerSecond == 0 {
+		return nil
+	}
+	y := l.tallyOf(t.ID)
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	now := l.clock.Mono()
+	y.points.fill(t.Settings.MaxPointsPerSecond, now)
+	if y.points.level-float64(points) < y.points.burst()*3/4 {
+		y.busiest.age(now)
+		sampleMetrics(&y.busiest, batch, func(s *model.Series) int { return len(s.Points) + len(s.Histograms) })
+	}
+	if refusal := y.afford(t, points, backfill); refusal != nil {
+		return refusal
+	}
+	y.points.level -= float64(points)
+	y.unreported += points
+	if !y.reporting && y.worthReporting() {
+		y.reporting = true
+		go l.report(t, y)
+	}
+	return nil
+}
+
+// afford lets live data overdraw the bucket. So a tenant at its limit is mostly in
+// debt, and is refused by Exhausted and not after each request has been decoded.
+func (y *tally) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
+	need := 1.0
+	if backfill {
+		need = min(float64(points)+y.points.burst()/2, y.points.burst())
+	}
+	if y.points.level >= need {
+		return nil
+	}
+	return Refuse(MaxPoints, y.points.until(need),
+		"tenant %s may write %s points a second and has used up its burst of %s; it is writing about %s a second%s",
+		t.ID, number(y.points.rate), number(y.points.burst()), number(y.usage), blame(", most of them to", &y.busiest))
+}
+
+// TarpitDelay returns how long to keep a refusal from a sender whose body had so many bytes.
+// It is zero unless the tenant is refused so often that its retries would become a load of their own.
+func (l *Limiter) TarpitDelay(tenant string, bytes int64) time.Duration {
+	y := l.tallyOf(tenant)
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	y.refusals.fill(refusalsPerSecond, l.clock.Mono())
+	y.refusals.level = max(y.refusals.level-1-float64(bytes)/bytesPerRefusal, -refusalsPerSecond*longestBrake.Seconds())
+	return max(0, y.refusals.until(0))
+}
+
+func (y *tally) worthReporting() bool { return float64(y.unreported) >= y.points.burst()/200 }
+
+// report tells the keeper what this intake has let in, and learns what the others have.
+func (l *Limiter) report(t *tenant.Tenant, y *tally) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	for y.worthReporting() {
+		c := claim{tenant: t.ID, pointsRate: y.points.rate, points: y.unreported}
+		y.unreported = 0
+		y.mu.Unlock()
+		g := l.ask(context.Background(), t, &c)
+		y.mu.Lock()
+		if y.points.rate == c.pointsRate {
+			y.points.fill(c.pointsRate, l.clock.Mono())
+			y.points.level = min(y.points.level, g.pointsLevel-float64(y.unreported))
+			y.usage = g.pointsUsage
+		}
+	}
+	y.reporting = false
+}
+
+// Series decides which of a tenant's new series may be created. If not all,
+// it returns why, and allowed is nonzero at the positions of those that may.
+func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
+	c := l.seriesClaim(t)
+	if c.maxSeries == 0 && c.seriesRate == 0 {
+		return nil, nil
+	}
+	y := l.tallyOf(t.ID)
+	now := l.clock.Mono()
+	y.mu.Lock()
+	y.growing.age(now)
+	sampleMetrics(&y.growing, fresh, func(*model.Series) int { return 1 })
+	refusal := y.refusal
+	repeat := y.refusedUnder == t && now-y.refusedAt < refusalMemory
+	y.mu.Unlock()
+	if repeat {
+		return make([]byte, len(fresh)), refusal
+	}
+	c.fresh = idsOf(fresh)
+	g := l.ask(ctx, t, &c)
+	first := bytes.IndexByte(g.allowed, 0)
+	if first < 0 {
+		return nil, nil
+	}
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	refusal = refuseSeries(t, &g, blame("; the metric growing fastest is", &y.growing))
+	if refusal.Final {
+		refusal.Detail += "; the first series left out is " + fresh[first].Labels.String()
+	} else {
+		y.refusal = refusal
+		y.refusedAt = now
+		y.refusedUnder = t
+	}
+	return g.allowed, refusal
+}
+
+// Room is Series by max_series alone, which the headroom raises or, if negative, lowers.
+func (l *Limiter) Room(ctx context.Context, t *tenant.Tenant, fresh []model.Series, headroom int) (allowed []byte) {
+	c := l.seriesClaim(t)
+	c.headroom = headroom
+	c.seriesRate, c.fresh = 0, idsOf(fresh)
+	return l.ask(ctx, t, &c).allowed
+}
+
+func idsOf(fresh []model.Series) []uint64 {
+	ids := make([]uint64, len(fresh))
+	for i := range fresh {
+		ids[i] = fresh[i].ID.Lo
+	}
+	return ids
+}
+
+// seriesClaim relaxes the limits just after a widening, when old series turn up as new in other partitions.
+func (l *Limiter) seriesClaim(t *tenant.Tenant) claim {
+	s := &t.Settings
+	c := claim{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
+	for _, span := range t.Layout.Spans[1:] {
+		age := l.clock.Now().Sub(time.UnixMilli(span.From))
+		if -time.Minute < age && (span.Settled == 0 || l.clock.Now().Sub(time.UnixMilli(span.Settled)) < wideningOverlap) {
+			c.maxSeries += s.MaxSeries
+		}
+		if -time.Minute < age && age < wideningRush {
+			c.seriesRate = 0
+		}
+	}
+	return c
+}
+
+func refuseSeries(t *tenant.Tenant, g *grant, culprit string) *Refusal {
+	if g.byRate {
+		return Refuse(MaxNewSeries, 2*time.Second,
+			"tenant %s may create %s series a second and has used up its burst; it is asking for about %s a second%s. Points of its existing series are stored",
+			t.ID, number(t.Settings.MaxNewSeriesPerSecond), number(g.seriesUsage), culprit)
+	}
+	refusal := Refuse(MaxSeries, 10*time.Second,
+		"tenant %s may have %d active series and has %d%s. Points of its existing series are stored",
+		t.ID, t.Settings.MaxSeries, g.active, culprit)
+	refusal.Final = t.Settings.OverSeriesLimit == tenant.Reject
+	return refusal
+}
+
+// ask takes a claim to the first of the tenant's keepers that answers, and in the end to this node's own.
+func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *claim) (g grant) {
+	keepers := l.placement.Replicas(t.Layout.Partitions()[0])
+	for range keepers {
+		node := l.absent.firstPresent(keepers, l.clock.Mono())
+		if node == 0 || node == l.network.Self() {
+			break
+		}
+		call, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTimeout)
+		answer, err := l.network.Call(call, node, rpc.Control, methodClaim, c.encode())
+		cancel()
+		if err == nil && g.decode(answer, len(c.fresh)) == nil {
+			return g
+		}
+		l.absent.add(node, l.clock.Mono())
+	}
+	return l.keeper.settle(ctx, c)
+}
+
+// sampleMetrics shows a few evenly spaced series of a batch to a table of suspects.
+func sampleMetrics(to *suspects, batch []model.Series, weight func(*model.Series) int) {
+	const samples = 16
+	step := len(batch)/samples + 1
+	for i := rand.IntN(step); i < len(batch); i += step {
+		to.add(batch[i].Labels.Get(model.MetricName), float64(step*weight(&batch[i])))
+	}
+}
+
+func blame(lead string, s *suspects) string {
+	if metric := s.worst(); metric != "" {
+		return lead + " " + metric
+	}
+	return ""
+}

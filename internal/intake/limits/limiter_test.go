@@ -1,0 +1,295 @@
+package limits
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A world is four limiters over 512 partitions, whose replicas are on the first three.
+type world struct {
+	networks []*rpc.Network
+	limiters []*Limiter
+	tenant   *tenant.Tenant
+
+	mu     sync.Mutex
+	stored map[model.Partition]map[model.SeriesID]bool
+}
+
+func newWorld(t *testing.T, change func(*tenant.Settings)) *world {
+	settings := tenant.Defaults()
+	change(&settings)
+	w := &world{networks: rpctest.New(t, 4), tenant: tenant.New("team", settings, 1, 512), stored: map[model.Partition]map[model.SeriesID]bool{}}
+	for _, n := range w.networks {
+		w.limiters = append(w.limiters, NewLimiter(Config{Network: n, Placement: w, Active: w.active, Clock: clock.System()}))
+	}
+	return w
+}
+
+func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2, 3} }
+
+func (w *world) active(p model.Partition, _ string) (int, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.stored[p]), true
+}
+
+func (w *world) total() (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, ids := range w.stored {
+		n += len(ids)
+	}
+	return n
+}
+
+func numbered(metric string, from, to int) (batch []model.Series) {
+	for i := from; i < to; i++ {
+		labels := model.FromStrings("__name__", metric, "n", fmt.Sprint(i))
+		batch = append(batch, model.Series{ID: model.NewHasher(1, "team").ID(labels), Labels: labels, Points: make([]model.Point, 1)})
+	}
+	return batch
+}
+
+// create asks an intake for series, and stores those allowed a little later, as the log would.
+func (w *world) create(intake int, batch []model.Series) *Refusal {
+	allowed, refusal := w.limiters[intake%4].Series(context.Background(), w.tenant, batch)
+	time.Sleep(50 * time.Millisecond)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, s := range batch {
+		if p := w.tenant.Layout.Route(s.ID, 0); refusal == nil || allowed[i] != 0 {
+			if w.stored[p] == nil {
+				w.stored[p] = map[model.SeriesID]bool{}
+			}
+			w.stored[p][s.ID] = true
+		}
+	}
+	return refusal
+}
+
+func TestMaxSeriesIsExactAtAnyWidth(t *testing.T) {
+	for _, width := range []int{1, 8, 512} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.Partitions = 100, width })
+			for i := range 9 {
+				require.Nil(t, w.create(i, numbered("steady", 10*i, 10*i+10)))
+				time.Sleep(time.Duration(i) * time.Second)
+			}
+			var senders sync.WaitGroup
+			for i := range 40 {
+				senders.Go(func() {
+					for round := range 20 {
+						w.create(i, numbered("bad_deploy", 100*i+5*round, 100*i+5*round+5))
+						time.Sleep(700 * time.Millisecond)
+					}
+				})
+			}
+			senders.Wait()
+			require.Equal(t, 100, w.total())
+			refusal := w.create(3, numbered("steady", 500, 501))
+			require.EqualError(t, refusal, "max_series: tenant team may have 100 active series and has 100; "+
+				"the metric growing fastest is bad_deploy. Points of its existing series are stored")
+			require.False(t, refusal.Final)
+		})
+	}
+}
+
+func TestASeriesAskedForTwiceCountsOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.OverSeriesLimit = 100, tenant.Reject })
+		refusals := make(chan *Refusal)
+		for i := range 8 {
+			go func() { refusals <- w.create(i, numbered("m", 0, 100)) }()
+		}
+		for range 8 {
+			require.Nil(t, <-refusals)
+		}
+		refusal := w.create(0, numbered("m", 100, 102))
+		require.True(t, refusal.Final)
+		require.ErrorContains(t, refusal, `the first series left out is {__name__="m", n="100"}`)
+	})
+}
+
+func TestSeriesOnTheirWayToTheLogCount(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		_, refusal := w.limiters[0].Series(t.Context(), w.tenant, numbered("slow", 0, 100))
+		require.Nil(t, refusal)
+		time.Sleep(2 * recountNear)
+		require.NotNil(t, w.create(1, numbered("more", 0, 1)))
+	})
+}
+
+func TestRoomReturnsWhenSeriesAreForgotten(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		require.NotNil(t, w.create(0, numbered("old", 0, 150)))
+		time.Sleep(2 * settleTime)
+		clear(w.stored)
+		require.Nil(t, w.create(1, numbered("new", 0, 100)))
+	})
+}
+
+func TestAnotherKeeperTakesOver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		require.Nil(t, w.create(3, numbered("m", 0, 70)))
+		w.networks[0].Close()
+		require.Nil(t, w.create(3, numbered("m", 70, 90)))
+		require.NotNil(t, w.create(2, numbered("m", 90, 120)))
+		require.Equal(t, 100, w.total())
+	})
+}
+
+func TestNewSeriesRateHoldsAcrossIntakes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxNewSeriesPerSecond = 10 })
+		var last *Refusal
+		for i, start := 0, time.Now(); time.Since(start) < 30*time.Second; i++ {
+			last = w.create(i, numbered("m", 20*i, 20*i+20))
+		}
+		require.InDelta(t, 10*(burstSeconds+30), w.total(), 5)
+		require.Equal(t, MaxNewSeries, last.Reason)
+	})
+}
+
+func TestAWideningIsNotMistakenForABurst(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 100, 10 })
+		require.Nil(t, w.create(0, numbered("m", 0, 100)))
+		w.tenant.Layout = tenant.NewLayout("team", 1, 512, tenant.FirstSpan(8), tenant.Span{From: time.Now().UnixMilli(), ShardSize: 64})
+		require.Nil(t, w.create(0, numbered("moved", 0, 100)))
+		time.Sleep(wideningOverlap)
+		w.tenant.Layout.Spans[1].Settled = time.Now().UnixMilli()
+		time.Sleep(wideningOverlap)
+		require.Equal(t, MaxSeries, w.create(0, numbered("more", 0, 1)).Reason)
+	})
+}
+
+// offer sends requests of 50 points through some intakes for a minute, and counts the points let in.
+func (w *world) offer(intakes int, every time.Duration, backfill bool) (accepted, refused int64) {
+	var yes, no atomic.Int64
+	var senders sync.WaitGroup
+	batch := numbered("chatty", 0, 50)
+	for _, l := range w.limiters[4-intakes:] {
+		senders.Go(func() {
+			for range time.Minute / every {
+				if l.Exhausted(w.tenant, backfill) == nil && l.Points(w.tenant, batch, len(batch), backfill) == nil {
+					yes.Add(50)
+				} else {
+					no.Add(50)
+				}
+				time.Sleep(every)
+			}
+		})
+	}
+	senders.Wait()
+	return yes.Load(), no.Load()
+}
+
+func TestPointsRateHoldsHoweverTheTrafficIsSpread(t *testing.T) {
+	for _, intakes := range []int{1, 4} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = 1000 })
+			_, refused := w.offer(intakes, time.Duration(intakes)*50*time.Millisecond, false)
+			require.Zero(t, refused, "at its limit")
+			accepted, _ := w.offer(intakes, 5*time.Millisecond, false)
+			require.InEpsilon(t, 1000*(60+burstSeconds), accepted, 0.01)
+			_ = w.limiters[3].Points(w.tenant, numbered("chatty", 0, 1), 5000, false)
+			refusal := w.limiters[3].Exhausted(w.tenant, false)
+			require.Regexp(t, `^max_points_per_second: tenant team may write 1000 points a second .* about \d+ a second, most of them to chatty$`, refusal)
+		})
+	}
+}
+
+func TestBackfillLeavesTokensForLiveData(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = 1000 })
+		history := make(chan int64)
+		go func() { accepted, _ := w.offer(4, 5*time.Millisecond, true); history <- accepted }()
+		_, refused := w.offer(1, 100*time.Millisecond, false)
+		require.Zero(t, refused)
+		require.Greater(t, <-history, int64(25_000))
+	})
+}
+
+func TestARequestLargerThanTheBurstPassesInTheEnd(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxPointsPerSecond = 10 })
+		l := w.limiters[3]
+		require.Nil(t, l.Points(w.tenant, nil, 300, false))
+		refusal := l.Points(w.tenant, nil, 300, false)
+		require.Equal(t, 20100*time.Millisecond, refusal.RetryAfter)
+		time.Sleep(refusal.RetryAfter)
+		require.Nil(t, l.Points(w.tenant, nil, 300, false))
+		synctest.Wait()
+	})
+}
+
+func TestRetriesThatNeverPauseAreSlowed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newWorld(t, func(*tenant.Settings) {}).limiters[0]
+		require.Zero(t, l.TarpitDelay("flood", 1000))
+		refusals := 0
+		for began := time.Now(); time.Since(began) < time.Minute; refusals++ {
+			time.Sleep(time.Microsecond + l.TarpitDelay("flood", 0))
+		}
+		require.InEpsilon(t, refusalsPerSecond*(60+burstSeconds), refusals, 0.01)
+		require.Equal(t, longestBrake, l.TarpitDelay("flood", 32<<20))
+		require.Zero(t, l.TarpitDelay("neighbour", 1000))
+	})
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add((&claim{tenant: "team", partitions: []model.Partition{3}, maxSeries: 5, seriesRate: 1, fresh: []uint64{7}}).encode())
+	f.Add((&grant{allowed: []byte{1}}).encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		_ = new(grant).decode(body, 1)
+		model.ReadPartitions(codec.NewReader(body))
+		var c claim
+		if c.decode(body) == nil {
+			a, g := account{}, grant{}
+			a.rotate(0)
+			a.grantSeries(&c, 0, &g)
+			require.NoError(t, new(grant).decode(g.encode(), len(c.fresh)))
+		}
+	})
+}
+
+// An echo is a network on which every call gets the same answer.
+type echo []byte
+
+func (echo) Self() rpc.NodeID               { return 1 }
+func (echo) Handle(rpc.Method, rpc.Handler) {}
+
+func (e echo) Call(context.Context, rpc.NodeID, rpc.Class, rpc.Method, []byte) ([]byte, error) {
+	return e, nil
+}
+
+func FuzzCounts(f *testing.F) {
+	f.Add(model.AppendPartitions(codec.AppendString([]byte{version}, "team"), []model.Partition{3, 4}))
+	f.Add([]byte{1, 7, 0, 0})
+	f.Fuzz(func(t *testing.T, body []byte) {
+		k := newKeeper(Config{Network: echo(body), Active: new(world).active})
+		_, _ = k.serveCount(t.Context(), 0, body)
+		counts, _ := k.askCounts(t.Context(), 2, "team", []model.Partition{3, 4})
+		for _, n := range counts {
+			require.GreaterOrEqual(t, n, 0)
+		}
+	})
+}

@@ -1,0 +1,149 @@
+package limits
+
+import "time"
+
+// TurnLength is how often [Semaphore.Turn] and [Semaphore.Pace] are to be called.
+const TurnLength = 100 * time.Millisecond
+
+const (
+	// Work that waits this long for a processor makes neighbours slower.
+	busyLag = 3 * time.Millisecond
+	// A write is slow if it is still under way after so many turns, and later stuck.
+	slowTurns, stuckTurns = 3, 10
+)
+
+// A rank says how soon a request must give way. See [habits.rank].
+type rank int
+
+const (
+	usual rank = iota
+	surge
+	noise
+	ranks
+)
+
+// A pace keeps what is under way down to what the cluster gets done promptly. So an
+// overload waits outside, undecoded, where it costs nothing, and falls on those who brought it.
+//
+// Each rank has a window, which holds its requests and those of the ranks after it. The
+// windows differ in what closes them: see [Semaphore.Pace]. Any one request fits while none of its windows is full.
+type pace struct {
+	windows [ranks]window
+	habits
+
+	turn int
+	// Requests older than the cohorts are in no window, or a stalled partition could fill them all.
+	cohorts [stuckTurns + 1]cohort // by turn
+}
+
+// A window bounds the bytes under way.
+type window struct {
+	// In each turn its size is multiplied by one of these. The later their effect shows, the nearer they are to 1.
+	closing, opening float64
+	narrowest        float64
+	// A wary window stays near what is in use, so that a flood starts slowly and not with a shock.
+	wary bool
+
+	size       float64
+	used, peak int // the peak is this turn's
+}
+
+// A cohort is the requests that entered in one turn.
+type cohort struct {
+	entered, open int
+	bytes         [ranks]int // by window
+}
+
+// A stamp says when a request entered, and as what.
+type stamp struct {
+	turn int
+	rank rank
+}
+
+func newPace() *pace {
+	return &pace{turn: stuckTurns, windows: [ranks]window{
+		usual: {closing: 0.96, opening: 1.03, narrowest: 12 << 20, size: widestGate},
+		surge: {closing: 0.85, opening: 1.1, narrowest: 2 << 20, wary: true, size: 2 << 20},
+		noise: {closing: 0.8, opening: 1.05, narrowest: 1 << 20, wary: true, size: 1 << 20},
+	}}
+}
+
+// Pace tells a paced Semaphore how long work has waited for a processor in this turn, mostly and at worst,
+// and how long writes are at present made to idle on their way, which makes them not slow but many.
+//
+// Noise gives way as soon as its neighbours could notice it. A surge may fill the machine, until writes are slow
+// and the processors are the reason, or until they are stuck. Usual traffic gives way only when both are so.
+func (g *Semaphore) Pace(mostly, worst, idling time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p := g.pace
+	idle := int((idling + TurnLength/2) / TurnLength)
+	stuck := p.lingers(stuckTurns)
+	slow := p.lingers(min(slowTurns+idle, stuckTurns))
+	busy := mostly > busyLag
+	closing := [ranks]bool{usual: stuck && busy, surge: stuck || (slow && busy), noise: worst > busyLag}
+
+	p.turn++
+	oldest := p.cohort(p.turn)
+	for r := range ranks {
+		w := &p.windows[r]
+		w.adjust(closing[r], 1+idle)
+		w.used -= oldest.bytes[r]
+		w.peak = w.used
+	}
+	*oldest = cohort{}
+	p.learn(g.shares, closing[surge])
+}
+
+// adjust ends a turn. The window's floor is so many times its narrowest.
+func (w *window) adjust(closing bool, floors int) {
+	switch inUse := min(w.size, float64(w.peak)); {
+	case closing:
+		w.size = inUse * w.closing
+	case w.wary && w.size > 2*inUse:
+		w.size *= 0.98
+	default:
+		w.size *= w.opening
+	}
+	w.size = max(min(w.size, 2*widestGate), w.narrowest*float64(floors))
+}
+
+func (p *pace) allows(s *share, bytes int) bool {
+	for r := range p.rank(s, bytes) + 1 {
+		if w := &p.windows[r]; float64(w.used) >= w.size {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *pace) cohort(turn int) *cohort { return &p.cohorts[turn%len(p.cohorts)] }
+
+// lingers reports whether most of the requests that entered so many turns ago are still under way.
+func (p *pace) lingers(turns int) bool {
+	c := p.cohort(p.turn - turns)
+	return 2*c.open > c.entered
+}
+
+func (p *pace) started(s *share, bytes int) stamp {
+	c := p.cohort(p.turn)
+	c.entered = c.entered + 1
+	c.open = c.open + 1
+	return stamp{p.turn, p.rank(s, bytes)}
+}
+
+// resized follows a request's bytes. They begin at 0, and it has ended when they are 0 again.
+func (p *pace) resized(s stamp, from, to int) {
+	if p.turn-s.turn > stuckTurns {
+		return
+	}
+	c := p.cohort(s.turn)
+	more := to - from
+	if to == 0 {
+		c.open--
+	}
+	for r := range s.rank + 1 {
+		w := &p.windows[r]
+		c.bytes[r], w.used, w.peak = c.bytes[r]+more, w.used+more, max(w.peak, w.used+more)
+	}
+}

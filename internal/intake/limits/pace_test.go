@@ -1,0 +1,217 @@
+package limits
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+)
+
+const megabyte = 1 << 20
+
+// A mill stands for a cluster behind a paced Semaphore. It works off what has entered in order, so many bytes a turn.
+type mill struct {
+	t     *testing.T
+	guard *MemoryLimiter
+	speed int
+	// noise is the worst wait for a processor while the mill keeps up.
+	noise   time.Duration
+	idling  time.Duration // for which a request lies before it is worked on
+	stalled string        // a tenant whose requests never end
+	turn    int
+	jobs    []job
+	entered chan job
+
+	done    map[string]int // bytes
+	waited  map[string]int // the most turns from a request's arrival to its entry
+	longest int            // likewise from its entry to its end
+}
+
+type job struct {
+	Permit
+	tenant           string
+	bytes, left      int
+	arrived, entered int
+}
+
+// A load is the requests that a tenant sends in each turn.
+type load struct {
+	tenant          string
+	requests, bytes int
+	backfill        bool
+}
+
+func grind(t *testing.T, speed int, test func(m *mill)) {
+	bubble.Test(t, func(t *testing.T) {
+		test(&mill{t: t, guard: NewMemoryLimiter(64<<30, clock.System()), speed: speed, entered: make(chan job, 1<<16)})
+		time.Sleep(maxWait)
+	})
+}
+
+func (m *mill) run(turns int, loads ...load) {
+	m.done = map[string]int{}
+	m.waited = map[string]int{}
+	m.longest = 0
+	for range turns {
+		for _, l := range loads {
+			for range l.requests {
+				go func(j job) {
+					var refusal *Refusal
+					j.Permit, refusal = m.guard.Requests.Acquire(m.t.Context(), l.tenant, l.backfill, l.bytes)
+					if refusal == nil {
+						m.entered <- j
+					}
+				}(job{tenant: l.tenant, bytes: l.bytes, left: l.bytes, arrived: m.turn})
+			}
+		}
+		time.Sleep(TurnLength)
+		for len(m.entered) > 0 {
+			j := <-m.entered
+			j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived)
+			if j.tenant != m.stalled {
+				m.jobs = append(m.jobs, j)
+			}
+		}
+		m.work()
+		m.turn++
+	}
+}
+
+func (m *mill) work() {
+	spare := m.speed
+	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/TurnLength) {
+		j := &m.jobs[0]
+		j.left, spare = j.left-spare, spare-j.left
+		if j.left <= 0 {
+			m.done[j.tenant], m.longest = m.done[j.tenant]+j.bytes, max(m.longest, m.turn-j.entered)
+			j.Release()
+			m.jobs = m.jobs[1:]
+		}
+	}
+	if len(m.jobs) > 0 {
+		m.guard.Requests.Pace(10*busyLag, 10*busyLag, m.idling)
+	} else {
+		m.guard.Requests.Pace(0, m.noise, m.idling)
+	}
+	m.guard.Observe(0)
+}
+
+func (m *mill) total() (bytes int) {
+	for _, done := range m.done {
+		bytes += done
+	}
+	return bytes
+}
+
+func tenants(n, requests, bytes int) (loads []load) {
+	for i := range n {
+		loads = append(loads, load{tenant: fmt.Sprint("surge-", i), requests: requests, bytes: bytes})
+	}
+	return loads
+}
+
+func TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt(t *testing.T) {
+	grind(t, 20*megabyte, func(m *mill) {
+		// This tenant's share of the mill is far above an equal one.
+		regular := load{tenant: "regular", requests: 4, bytes: megabyte}
+		m.run(400, regular)
+		m.run(1000, slices.Concat(tenants(10, 1, 4*megabyte), tenants(20, 4, megabyte/2)[10:], []load{regular, {"history", 1, megabyte, true}})...)
+		require.Greater(t, m.total(), 1000*m.speed*9/10)
+		require.Less(t, m.longest, stuckTurns)
+		require.Zero(t, m.waited["regular"])
+		require.InEpsilon(t, m.done["surge-0"], m.done["surge-19"], 0.25, "whatever the size of their requests")
+		require.Less(t, m.done["history"], m.done["surge-0"]/10)
+	})
+}
+
+func TestWritesThatWaitForTheirLeadersTurnsAreNotSlow(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		m.idling = 5 * TurnLength
+		fleet := tenants(10, 1, megabyte)
+		m.run(100, fleet...)
+		m.run(100, fleet...)
+		require.GreaterOrEqual(t, m.total(), 100*10*megabyte)
+	})
+}
+
+func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
+	grind(t, 20*megabyte, func(m *mill) {
+		fleet := tenants(15, 1, megabyte)
+		m.run(400, fleet...)
+		m.speed /= 4
+		m.run(200, fleet...)
+		m.run(200, fleet...)
+		require.Greater(t, m.total(), 200*m.speed*9/10)
+		require.Less(t, m.longest, 3*stuckTurns)
+	})
+}
+
+func TestSmallRequestsAreNoSurge(t *testing.T) {
+	g := NewMemoryLimiter(64<<30, clock.System()).Requests
+	fill := func(tenant string, backfill bool, bytes int) (entered int) {
+		for ok := true; ok; entered++ {
+			_, ok = g.TryAcquire(tenant, backfill, bytes)
+		}
+		return entered - 1
+	}
+	require.Equal(t, 2, fill("relay", false, megabyte))
+	require.Zero(t, fill("history", true, 40<<10))
+	require.Greater(t, fill("fleet", false, 40<<10), 3000)
+}
+
+func TestAFloodOfSmallRequestsIsNoiseAllTheSame(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		neighbours := tenants(10, 1, megabyte/2)
+		m.noise = 2 * busyLag
+		m.run(400, neighbours...)
+		flood := append(neighbours, load{tenant: "flood", requests: 400, bytes: 32 << 10})
+		m.run(30, flood...)
+		// Held back, it is far less than a third of everything, and must not be let go for that.
+		m.run(100, flood...)
+		require.Less(t, m.done["flood"], 100*megabyte*3/2)
+		require.Zero(t, m.waited["surge-0"])
+	})
+}
+
+func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		flood, neighbour := load{tenant: "flood", requests: 20, bytes: megabyte}, load{tenant: "neighbour", requests: 1, bytes: 1000}
+		m.noise = 2 * busyLag
+		m.run(300, neighbour)
+		m.run(100, neighbour, flood)
+		require.Less(t, m.done["flood"], 100*2*megabyte)
+		require.Zero(t, m.waited["neighbour"])
+
+		m.run(200, flood)
+		m.run(100, flood)
+		require.GreaterOrEqual(t, m.done["flood"], 100*20*megabyte)
+	})
+}
+
+func TestNoTenantIsNoisyForBeingLarge(t *testing.T) {
+	large, small := load{tenant: "large", requests: 20, bytes: megabyte}, load{tenant: "small", requests: 1, bytes: 1000}
+	twin := load{tenant: "twin", requests: 15, bytes: megabyte}
+	for _, c := range []struct{ before, beside []load }{{nil, []load{small, large}}, {[]load{small}, []load{small, large, twin}}} {
+		grind(t, 100*megabyte, func(m *mill) {
+			m.noise = 2 * busyLag
+			m.run(300, c.before...)
+			m.run(100, c.beside...)
+			m.run(300, c.beside...)
+			require.Equal(t, 300*20*megabyte, m.done["large"])
+		})
+	}
+}
+
+func TestRequestsThatAreStalledDoNotFillTheWindow(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		m.stalled = "unlucky"
+		m.run(20, load{tenant: "unlucky", requests: 2, bytes: megabyte})
+		m.run(40, load{tenant: "other", requests: 1, bytes: megabyte})
+		require.Greater(t, m.done["other"], 20*megabyte)
+	})
+}

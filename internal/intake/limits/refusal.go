@@ -1,0 +1,51 @@
+// Package limits decides which writes may go into the log.
+//
+// Every decision is made before an entry is proposed, so nothing is ever
+// acknowledged and then dropped. There are three kinds:
+//
+//   - A tenant's own limits. Each intake has a [Limiter], and the limiters agree
+//     through one [QuotaOwner] for each tenant. What a keeper knows is soft: another
+//     can take its place at any moment, at the price of one more burst.
+//   - Fair shares. A [Semaphore] bounds the bytes in flight, and leaves room for
+//     everyone else however much one tenant sends. The intake's also keeps an
+//     overload outside, by ranking requests against what their tenant usually
+//     sends, and giving each rank a window: see [Semaphore.Pace].
+//   - The node's memory. A [MemoryLimiter] watches it, and turns away whoever fills it.
+//
+// docs/limits.md states what users can rely on.
+package limits
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// The reasons for a refusal. A tenant's limit goes by the name of its setting.
+const (
+	MaxSeries    = "max_series"
+	MaxNewSeries = "max_new_series_per_second"
+	MaxPoints    = "max_points_per_second"
+	Overload     = "overload"
+	Memory       = "memory"
+	Unavailable  = "unavailable"
+)
+
+// A Refusal says why a write was not taken, or not all of it.
+type Refusal struct {
+	Reason string
+	Detail string
+	// RetryAfter is when it is worth sending the write again.
+	RetryAfter time.Duration
+	// Final says that the sender must not try again.
+	Final bool
+}
+
+func (r *Refusal) Error() string { return r.Reason + ": " + r.Detail }
+
+// Refuse returns a Refusal that may be retried after the given time.
+func Refuse(reason string, retryAfter time.Duration, format string, args ...any) *Refusal {
+	return &Refusal{Reason: reason, RetryAfter: retryAfter, Detail: fmt.Sprintf(format, args...)}
+}
+
+func number(v float64) string { return strconv.FormatFloat(v, 'f', -1, 64) }

@@ -1,0 +1,63 @@
+// Package clustertest starts clusters of real processes for tests.
+package clustertest
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// Binary returns the program under test, with its fault endpoint: the one that
+// TEST_TIDEMARK names, or else one that it builds.
+func Binary(t testing.TB) string {
+	if path := os.Getenv("TEST_TIDEMARK"); path != "" {
+		return path
+	}
+	return Build(t)
+}
+
+// Build builds the program with its fault endpoint, and without the race detector.
+func Build(t testing.TB) string {
+	path := filepath.Join(t.TempDir(), "tidemark")
+	build := exec.Command("go", "build", "-tags", "faults", "-o", path, "github.com/harborlight/tidemark/cmd/tidemark")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building tidemark: %v\n%s", err, out)
+	}
+	return path
+}
+
+// Start starts a cluster that is killed when the test ends. The test fails if a
+// node has crashed or raced, and a failed test shows the end of each node's log.
+func Start(t testing.TB, cfg localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	if cfg.Binary == "" {
+		cfg.Binary = Binary(t)
+	}
+	cfg.Dir = t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	c, err := localcluster.Start(ctx, cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		for _, n := range c.Nodes {
+			if log, _ := os.ReadFile(n.Log()); n.Crashed() || strings.Contains(string(log), "WARNING: DATA RACE") {
+				t.Errorf("%s crashed or raced", n.Name)
+			}
+		}
+		c.Kill()
+		for _, n := range c.Nodes {
+			if log, _ := os.ReadFile(n.Log()); t.Failed() {
+				t.Logf("the log of %s ends with:\n%s", n.Name, log[max(0, len(log)-6000):])
+			}
+		}
+	})
+	return c
+}

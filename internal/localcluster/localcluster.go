@@ -1,0 +1,276 @@
+// Package localcluster runs a cluster on this machine, each node a process of its own,
+// and lets its owner kill, pause, wipe and restart them.
+//
+// It knows only what an operator does: the flags of "tidemark serve" and the HTTP API.
+// A node that dies stays dead until it is started again. On Linux none outlives its owner.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// maxSeeds is how many nodes' addresses each node is given to find the others by.
+const maxSeeds = 7
+
+// Config describes a cluster.
+type Config struct {
+	// Binary is the tidemark program; by default, the running one.
+	Binary string
+	// Dir gets a folder and a log for each node, and cluster.json.
+	Dir   string
+	Nodes int
+	// Intakes is how many of the first nodes take writes. With 0 all do.
+	Intakes int
+	// Port is the first node's HTTP port; the others follow. With 0 they get free ones.
+	Port int
+	// Partitions and Replicas are the server's defaults if 0.
+	Partitions, Replicas int
+	Alertmanagers        []string
+	// Args gives further flags for node i.
+	Args func(i int) []string
+	// Env is added to each node's environment.
+	Env []string
+	// Output, if set, also gets what the nodes log, each line behind its node's name.
+	Output io.Writer
+}
+
+// Cluster is a set of node processes.
+type Cluster struct {
+	// Nodes grows with Add.
+	Nodes []*Node `json:"nodes"`
+
+	cfg    Config
+	seeds  []string
+	output sync.Mutex
+}
+
+// Start starts the nodes and returns once all are ready and cluster.json is written.
+// If cfg.Dir has held a cluster before, the nodes resume at their old peer addresses.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	c, err := plan(cfg)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range c.Nodes {
+		err = n.Start()
+		if err != nil {
+			break
+		}
+	}
+	if err == nil {
+		err = c.WaitReady(ctx)
+	}
+	if err != nil {
+		c.Kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+func plan(cfg Config) (_ *Cluster, err error) {
+	if cfg.Nodes < 1 {
+		return nil, errors.New("a cluster needs at least 1 node")
+	}
+	if cfg.Binary == "" {
+		cfg.Binary, err = os.Executable()
+		if err != nil {
+			return nil, err
+		}
+	}
+	cfg.Dir, err = filepath.Abs(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg}
+	var before Cluster
+	if data, err := os.ReadFile(c.file()); err == nil {
+		_ = json.Unmarshal(data, &before) // Without it the nodes get new peer addresses.
+	}
+	for i := range cfg.Nodes {
+		n := c.newNode()
+		if i < len(before.Nodes) {
+			n.Peer = before.Nodes[i].Peer
+		}
+		if i < maxSeeds {
+			c.seeds = append(c.seeds, n.Peer)
+		}
+	}
+	for i, n := range c.Nodes {
+		n.Command = c.command(i, "--expect", strconv.Itoa(cfg.Nodes))
+		if err := cmp.Or(awaitFree(strings.TrimPrefix(n.URL, "http://")), awaitFree(n.Peer)); err != nil {
+			return nil, fmt.Errorf("%s: %w; stop what listens there, which may be an earlier start of this cluster", n.Name, err)
+		}
+	}
+	_ = os.Remove(c.file()) // Its presence tells others that the cluster is ready.
+	return c, nil
+}
+
+// awaitFree gives a process that has just been killed time to go. One that stayed would answer in the new node's place.
+func awaitFree(address string) error {
+	for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		l, err := net.Listen("tcp", address)
+		if err == nil {
+			return l.Close()
+		}
+		if time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (c *Cluster) newNode() *Node {
+	i := len(c.Nodes)
+	n := &Node{Name: fmt.Sprintf("node-%d", i), cluster: c}
+	n.Data = filepath.Join(c.cfg.Dir, n.Name)
+	c.Nodes = append(c.Nodes, n)
+	n.Peer = c.freeAddress()
+	n.URL = "http://" + loopback(c.cfg.Port+i)
+	if c.cfg.Port == 0 {
+		n.URL = "http://" + c.freeAddress()
+	}
+	return n
+}
+
+func (c *Cluster) command(i int, more ...string) []string {
+	n := c.Nodes[i]
+	argv := append([]string{
+		c.cfg.Binary, "serve", "--data", n.Data, "--listen", strings.TrimPrefix(n.URL, "http://"),
+		"--peer-listen", n.Peer, "--join", strings.Join(c.seeds, ","),
+	}, more...)
+	if c.cfg.Partitions != 0 {
+		argv = append(argv, "--partitions", strconv.Itoa(c.cfg.Partitions))
+	}
+	if c.cfg.Replicas != 0 {
+		argv = append(argv, "--replicas", strconv.Itoa(c.cfg.Replicas))
+	}
+	if c.cfg.Intakes != 0 && i >= c.cfg.Intakes {
+		argv = append(argv, "--roles", "storage,query")
+	}
+	for _, url := range c.cfg.Alertmanagers {
+		argv = append(argv, "--alertmanager", url)
+	}
+	if c.cfg.Args != nil {
+		argv = append(argv, c.cfg.Args(i)...)
+	}
+	return argv
+}
+
+func (c *Cluster) freeAddress() string {
+	for {
+		address := FreeAddress()
+		_, port, _ := net.SplitHostPort(address)
+		number, _ := strconv.Atoi(port)
+		planned := c.cfg.Port <= number && number < c.cfg.Port+2*c.cfg.Nodes
+		if !planned && !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return n.Peer == address || n.URL == "http://"+address }) {
+			return address
+		}
+	}
+}
+
+// FreeAddress returns a loopback address that nothing listens on. Its port is
+// below those that the kernel gives to outgoing connections, so that it stays
+// free while its node is down. So that no other caller picks it meanwhile, in
+// any process, the UDP port of the same number stays bound until this one ends.
+func FreeAddress() string {
+	const lowest, highest = 20000, 32700
+	for {
+		address := loopback(lowest + rand.IntN(highest-lowest))
+		claim, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		if l, err := net.Listen("tcp", address); err == nil {
+			_ = l.Close()
+			time.AfterFunc(math.MaxInt64, func() { _ = claim.Close() }) // Keeps it from the garbage collector.
+			return address
+		}
+		_ = claim.Close()
+	}
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func (c *Cluster) file() string { return filepath.Join(c.cfg.Dir, "cluster.json") }
+
+// WaitReady waits until every running node is ready, and writes cluster.json.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	waits, ctx := errgroup.WithContext(ctx)
+	waits.SetLimit(16)
+	for _, n := range c.Nodes {
+		if n.wanted() {
+			waits.Go(func() error { return n.WaitReady(ctx) })
+		}
+	}
+	if err := waits.Wait(); err != nil {
+		return err
+	}
+	data, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.file()+".new", append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	return os.Rename(c.file()+".new", c.file())
+}
+
+// Add starts one more node, and waits until it is ready. It is told of the founders,
+// which may be down or gone, and of some later nodes that are running.
+func (c *Cluster) Add(ctx context.Context) (*Node, error) {
+	founders := min(c.cfg.Nodes, maxSeeds)
+	c.seeds = c.seeds[:founders]
+	for _, n := range c.Nodes[founders:] {
+		if n.Running() && len(c.seeds) < founders+maxSeeds {
+			c.seeds = append(c.seeds, n.Peer)
+		}
+	}
+	n := c.newNode()
+	n.Command = c.command(len(c.Nodes) - 1)
+	if err := n.Start(); err != nil {
+		return n, err
+	}
+	return n, n.WaitReady(ctx)
+}
+
+// URLs returns each node's HTTP address.
+func (c *Cluster) URLs() []string {
+	urls := make([]string, len(c.Nodes))
+	for i, n := range c.Nodes {
+		urls[i] = n.URL
+	}
+	return urls
+}
+
+// Stop stops all nodes at once, cleanly.
+func (c *Cluster) Stop() { c.each((*Node).Stop) }
+
+// Kill kills all nodes at once.
+func (c *Cluster) Kill() { c.each((*Node).Kill) }
+
+func (c *Cluster) each(do func(*Node)) {
+	var all sync.WaitGroup
+	for _, n := range c.Nodes {
+		all.Go(func() { do(n) })
+	}
+	all.Wait()
+}

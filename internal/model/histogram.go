@@ -1,0 +1,95 @@
+package model
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// Histogram is one native histogram measurement. Only the two ends of the system
+// look inside Data, with AppendHistogram and DecodeHistogram.
+type Histogram struct {
+	T    int64
+	Data []byte
+}
+
+const histogramVersion = 1
+
+// AppendHistogram appends the lossless encoding of h.
+func AppendHistogram(dst []byte, h *histogram.FloatHistogram) []byte {
+	dst = append(dst, histogramVersion, byte(h.CounterResetHint))
+	dst = binary.AppendVarint(dst, int64(h.Schema))
+	for _, v := range [...]float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum} {
+		dst = appendNumber(dst, v)
+	}
+	dst = appendNumbers(appendSpans(dst, h.PositiveSpans), h.PositiveBuckets)
+	dst = appendNumbers(appendSpans(dst, h.NegativeSpans), h.NegativeBuckets)
+	return appendNumbers(dst, h.CustomValues)
+}
+
+// DecodeHistogram overwrites into, reusing its spans and buckets.
+func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
+	r := codec.NewReader(data)
+	r.Version(histogramVersion)
+	into.CounterResetHint = histogram.CounterResetHint(r.Byte())
+	into.Schema = int32(r.Varint())
+	into.ZeroThreshold, into.ZeroCount, into.Count, into.Sum = readNumber(r), readNumber(r), readNumber(r), readNumber(r)
+	into.PositiveSpans, into.PositiveBuckets = readSpans(r, into.PositiveSpans), readNumbers(r, into.PositiveBuckets)
+	into.NegativeSpans, into.NegativeBuckets = readSpans(r, into.NegativeSpans), readNumbers(r, into.NegativeBuckets)
+	// Prometheus's copies of a histogram share CustomValues, so that slice is never reused.
+	into.CustomValues = readNumbers(r, nil)
+	return r.Finish()
+}
+
+// appendNumber writes a whole number n as the varint n+1, and anything else as 0 and its bits.
+func appendNumber(dst []byte, v float64) []byte {
+	if v < 1<<53 && !math.Signbit(v) && v == math.Trunc(v) {
+		return binary.AppendUvarint(dst, uint64(v)+1)
+	}
+	return codec.AppendFloat(append(dst, 0), v)
+}
+
+func readNumber(r *codec.Reader) float64 {
+	if n := r.Uvarint(); n > 0 {
+		return float64(n - 1)
+	}
+	return r.Float()
+}
+
+func appendNumbers(dst []byte, vs []float64) []byte {
+	dst = codec.AppendCount(dst, len(vs))
+	for _, v := range vs {
+		dst = appendNumber(dst, v)
+	}
+	return dst
+}
+
+func readNumbers(r *codec.Reader, vs []float64) []float64 {
+	n := r.Count(1)
+	vs = slices.Grow(vs[:0], n)
+	for range n {
+		vs = append(vs, readNumber(r))
+	}
+	return vs
+}
+
+func appendSpans(dst []byte, spans []histogram.Span) []byte {
+	dst = codec.AppendCount(dst, len(spans))
+	for _, s := range spans {
+		dst = binary.AppendUvarint(binary.AppendVarint(dst, int64(s.Offset)), uint64(s.Length))
+	}
+	return dst
+}
+
+func readSpans(r *codec.Reader, spans []histogram.Span) []histogram.Span {
+	n := r.Count(2)
+	spans = slices.Grow(spans[:0], n)
+	for range n {
+		spans = append(spans, histogram.Span{Offset: int32(r.Varint()), Length: uint32(r.Uvarint())})
+	}
+	return spans
+}

@@ -1,0 +1,85 @@
+// Package model defines what Tidemark stores: label sets, their hashes, and points.
+//
+// A label set has exactly one encoding, so two series are the same if and only
+// if their Labels are equal as bytes, and an SeriesID can be taken from the bytes alone.
+// Timestamps are Unix milliseconds.
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// Partition numbers one of the cluster's replicated logs, and the shard that it feeds.
+type Partition uint32
+
+// AppendPartitions appends what ReadPartitions reads.
+func AppendPartitions(dst []byte, partitions []Partition) []byte {
+	return codec.AppendList(dst, partitions, func(b []byte, p Partition) []byte { return binary.AppendUvarint(b, uint64(p)) })
+}
+
+// ReadPartitions reads a list of partitions. An empty one is nil.
+func ReadPartitions(r *codec.Reader) []Partition { return codec.ReadList(r, ReadPartition) }
+
+// ReadPartition reads one, which is a uvarint.
+func ReadPartition(r *codec.Reader) Partition {
+	p := r.Uvarint()
+	if p > math.MaxUint32 {
+		r.Fail("partition %d", p)
+	}
+	return Partition(p)
+}
+
+// SeriesID is the 128-bit hash of a series' tenant and labels.
+type SeriesID struct{ Hi, Lo uint64 }
+
+func (id SeriesID) String() string { return fmt.Sprintf("%016x%016x", id.Hi, id.Lo) }
+
+// AppendID appends the sixteen bytes that ReadID reads.
+func AppendID(dst []byte, id SeriesID) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, id.Hi), id.Lo)
+}
+
+// ReadID reads what AppendID wrote.
+func ReadID(r *codec.Reader) SeriesID { return SeriesID{Hi: r.Uint64(), Lo: r.Uint64()} }
+
+// A Hasher gives the IDs of one tenant's series.
+type Hasher struct{ seed uint64 }
+
+// NewHasher returns the Hasher of a tenant in the cluster with the given seed.
+func NewHasher(seed uint64, tenant string) Hasher {
+	return Hasher{seed: xxh3.HashStringSeed(tenant, seed)}
+}
+
+// SeriesID hashes a label set.
+func (h Hasher) ID(l Labels) SeriesID {
+	sum := xxh3.Hash128Seed(l, h.seed)
+	return SeriesID{Hi: sum.Hi, Lo: sum.Lo}
+}
+
+// Point is one float measurement.
+type Point struct {
+	T int64
+	V float64
+}
+
+// Series is some of the points of one series, in any order.
+type Series struct {
+	ID SeriesID
+	// Labels is nil when the receiver is expected to know the series by its SeriesID.
+	Labels     Labels
+	Points     []Point
+	Histograms []Histogram
+}
+
+// HasPointIn reports whether s has a float or a histogram between two times, both included.
+func (s *Series) HasPointIn(minT, maxT int64) bool {
+	return slices.ContainsFunc(s.Points, func(p Point) bool { return minT <= p.T && p.T <= maxT }) ||
+		slices.ContainsFunc(s.Histograms, func(h Histogram) bool { return minT <= h.T && h.T <= maxT })
+}

@@ -1,0 +1,99 @@
+package multiraft
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/multiraft/core"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// The vocabulary that the host shares with its core, which documents it.
+type (
+	Group        = core.Group
+	StateMachine = core.StateMachine
+	Snapshot     = core.Snapshot
+	Status       = core.Status
+	UnsavedSizer = core.UnsavedSizer
+	Limits       = core.Limits
+	NotLeader    = core.NotLeader
+	Inspector    = core.Inspector
+)
+
+// Why a proposal fails, apart from *NotLeader. Only after ErrUnknownOutcome may
+// it still be applied.
+var (
+	ErrBusy           = core.ErrBusy
+	ErrDiskFull       = core.ErrDiskFull
+	ErrEntrySize      = core.ErrEntrySize
+	ErrUnknownOutcome = core.ErrUnknownOutcome
+)
+
+// ErrNoReplica says that this node has no working replica of the group.
+var ErrNoReplica = core.ErrNoReplica
+
+// Why a disk can't be trusted. The node must rejoin empty, under a new ID.
+var (
+	ErrStaleDisk = core.ErrStaleDisk
+	ErrDamaged   = core.ErrDamaged
+)
+
+// Inspect looks for another release's formats in the folder of a host that is not running. See core.Inspect.
+func Inspect(fsys vfs.FS, inspector Inspector) error { return core.Inspect(fsys, inspector) }
+
+// DefaultLimits returns the limits of a Config that has none.
+func DefaultLimits() Limits { return core.DefaultLimits() }
+
+// LimitsWithin returns the default limits, cut down for a node that has only so many bytes of memory.
+func LimitsWithin(memory int64) Limits {
+	l := DefaultLimits()
+	l.UnsavedBytes = min(l.UnsavedBytes, memory/8)
+	l.PendingBytes = min(l.PendingBytes, memory/8)
+	return l
+}
+
+// Network is the part of rpc.Network that the host uses.
+type Network interface {
+	Send(to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) bool
+	Receive(m rpc.Method, f func(from rpc.NodeID, body []byte))
+}
+
+// Config is what a Host is made from.
+type Config struct {
+	Self    rpc.NodeID
+	FS      vfs.FS // a folder of the host's own
+	Network Network
+	// Open makes a group's machine from a checkpoint, which is zero for an empty
+	// one. It is called for many groups at once. An error counts as damage, and
+	// the replica is fetched again from another node, unless it matches codec.ErrVersion.
+	Open func(g Group, dir vfs.FS, from Snapshot) (StateMachine, error)
+
+	// The rest is optional.
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	Limits  Limits
+	// Critical names the small groups that go on when the disk is nearly full.
+	Critical func(Group) bool
+	// Gone names the nodes that will never come back, and that a starting node does not wait for.
+	Gone func(rpc.NodeID) bool
+}
+
+func (c Config) withDefaults() Config {
+	if c.Clock == nil {
+		c.Clock = clock.System()
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Limits == (Limits{}) {
+		c.Limits = DefaultLimits()
+	}
+	if c.Critical == nil {
+		c.Critical = func(Group) bool { return false }
+	}
+	return c
+}

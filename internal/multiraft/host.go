@@ -1,0 +1,230 @@
+// Package multiraft hosts a node's replicated logs: hundreds of Raft groups that
+// share one write-ahead log, one sync a round and one message to each peer.
+//
+// A proposal succeeds once a majority of its group's voters have it on disk and
+// know that it is committed, so package quorum can find it with no leader's help.
+//
+// All decisions are made by package core, which is deterministic. This package
+// gives it a goroutine, a clock, a network and workers. A Host is safe for
+// concurrent use, and no method waits for the disk unless it says so.
+package multiraft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/multiraft/core"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+const (
+	methodEnvelope rpc.Method = "log"
+	methodShipment rpc.Method = "log.ship"
+)
+
+// Host runs all of a node's replicas.
+type Host struct {
+	cfg     Config
+	node    *core.Node // belongs to Run
+	beat    beat       // likewise
+	views   *core.Views
+	inbox   *inbox
+	pools   [core.Queues]*pool
+	metrics *metrics
+}
+
+// Open reads the write-ahead log and registers with the network. Calls made
+// before Run, which opens the machines, wait for it in order.
+func Open(cfg Config) (*Host, error) {
+	cfg = cfg.withDefaults()
+	h := &Host{cfg: cfg, inbox: newInbox(cfg.Limits.PendingBytes), metrics: newMetrics()}
+	for q := range h.pools {
+		h.pools[q] = newPool(workersFor(core.Queue(q)), h.inbox)
+	}
+	var err error
+	h.node, err = core.Open(cfg.core(environment{h}, h.metrics.observe))
+	if err != nil {
+		return nil, err
+	}
+	h.views = h.node.Views()
+	if cfg.Metrics != nil {
+		cfg.Metrics.MustRegister(h.metrics)
+	}
+	cfg.Network.Receive(methodEnvelope, func(from rpc.NodeID, body []byte) {
+		h.inbox.offer(input{from: from, data: body})
+	})
+	cfg.Network.Receive(methodShipment, func(from rpc.NodeID, body []byte) {
+		h.inbox.offer(input{data: body, run: func() { h.node.ReceiveBulk(from, body) }})
+	})
+	return h, nil
+}
+
+func (c Config) core(env core.Env, observe func(core.Event)) core.Config {
+	return core.Config{
+		Self: c.Self, FS: c.FS, Env: env, Now: c.Clock.Mono, Logger: c.Logger,
+		Limits: c.Limits, Open: c.Open, Critical: c.Critical, Gone: c.Gone, Observe: observe,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+}
+
+// Bootstrap makes a founding member's replica, unless the group has ever been on
+// this disk. voters[0] stands for election at once.
+func (h *Host) Bootstrap(g Group, voters []rpc.NodeID) error {
+	if err := h.checkFounders(g, voters); err != nil {
+		return err
+	}
+	voters = slices.Clone(voters)
+	h.inbox.post(func() { h.node.Bootstrap(g, voters) })
+	return nil
+}
+
+func (h *Host) checkFounders(g Group, voters []rpc.NodeID) error {
+	distinct := slices.Compact(slices.Sorted(slices.Values(voters)))
+	if !slices.Contains(voters, h.cfg.Self) || slices.Contains(voters, 0) || len(distinct) < len(voters) {
+		return fmt.Errorf("the founders of group %d must be distinct nodes, this one among them, and %v are not", g, voters)
+	}
+	return nil
+}
+
+// SetTargetVoters names the wanted voters, the preferred leader first. It is for every
+// node of the old or the new membership, at each change and each start. The
+// leader moves there safely; a node that is named fetches a replica, and one
+// that is retired deletes its own.
+func (h *Host) SetTargetVoters(g Group, voters []rpc.NodeID) {
+	voters = slices.Clone(voters)
+	h.inbox.post(func() { h.node.SetTargetVoters(g, voters) })
+}
+
+// Drop says that the group has moved on without this node. A replica that takes
+// itself for a voter stays until another confirms it, so outdated news does no harm.
+func (h *Host) Drop(g Group) { h.inbox.post(func() { h.node.Drop(g) }) }
+
+// Repair stops serving from a group's machine, and fetches another replica's.
+func (h *Host) Repair(g Group) { h.inbox.post(func() { h.node.Repair(g) }) }
+
+// Suspend makes a replica do nothing and answer nothing, or lets it go on.
+func (h *Host) Suspend(g Group, suspended bool) {
+	h.inbox.post(func() { h.node.Suspend(g, suspended) })
+}
+
+// Propose appends entry, which it takes over, to a log that this node leads.
+// done must not block. It is called exactly once, perhaps before Propose
+// returns: with Apply's result once every later read will see the entry, or
+// with an error.
+func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) {
+	if err := h.inbox.offer(input{group: g, data: entry, done: done}); err != nil {
+		done(nil, err)
+	}
+}
+
+// Linger says over how long the proposals that should share a round arrive. Without it the host has to guess.
+func (h *Host) Linger(spread time.Duration) {
+	h.inbox.post(func() {
+		switch now := h.cfg.Clock.Mono(); {
+		case spread >= strayLinger:
+			h.beat.gather(now)
+		case h.node.Queued() > 0:
+			h.beat.hurry(now, spread)
+		}
+	})
+}
+
+// Status describes this node's replica of a group, if it has one.
+func (h *Host) Status(g Group) (Status, bool) { return h.views.Status(g) }
+
+// Groups lists the groups of which this node has a replica, in order.
+func (h *Host) Groups() []Group { return h.views.Groups() }
+
+// Positions answers a probe. It leaves out replicas whose position doesn't count yet.
+func (h *Host) Positions(groups []Group) []quorum.Position { return h.views.Positions(groups) }
+
+// WaitApplied returns once this node's machine can serve the read.
+func (h *Host) WaitApplied(ctx context.Context, g Group, need quorum.ReadIndex) error {
+	for {
+		changed, err := h.views.Applied(g, need.Index)
+		if changed == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Barrier asks the leader how far the log is committed, and returns that index
+// once it is applied here.
+func (h *Host) Barrier(ctx context.Context, g Group) (uint64, error) {
+	for {
+		index, err := await(ctx, h, func(done func(uint64, error)) { h.node.Barrier(g, done) })
+		if err == nil {
+			return index, h.WaitApplied(ctx, g, quorum.ReadIndex{Index: index})
+		} else if !errors.Is(err, core.ErrNoLeader) {
+			return 0, err
+		}
+	}
+}
+
+// await starts something on the node and waits for its outcome.
+func await[T any](ctx context.Context, h *Host, start func(done func(T, error))) (none T, _ error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	done := make(chan outcome, 1)
+	if !h.inbox.post(func() { start(func(value T, err error) { done <- outcome{value, err} }) }) {
+		return none, ErrNoReplica
+	}
+	select {
+	case o := <-done:
+		return o.value, o.err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// Export takes a checkpoint of all that is applied here, and keeps its files in
+// dir until read returns. After a Barrier, that is all that was acknowledged before.
+func (h *Host) Export(ctx context.Context, g Group, read func(cp Snapshot, dir vfs.FS) error) error {
+	type export struct {
+		Snapshot
+		dir vfs.FS
+	}
+	defer h.inbox.post(func() { h.node.Release(g) })
+	e, err := await(ctx, h, func(done func(export, error)) {
+		h.node.Export(g, func(cp Snapshot, dir vfs.FS, err error) { done(export{cp, dir}, err) })
+	})
+	if err != nil {
+		return err
+	}
+	return read(e.Snapshot, e.dir)
+}
+
+// Resign hands over every leadership that another voter can take, for good. It
+// gives up after a few seconds, as there may be none that can.
+func (h *Host) Resign(ctx context.Context) error {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	h.inbox.post(func() { h.node.Resign() })
+	for {
+		left := slices.DeleteFunc(h.Groups(), func(g Group) bool {
+			s, _ := h.Status(g)
+			return s.Leader != h.cfg.Self || len(s.Voters) == 1
+		})
+		if len(left) == 0 {
+			return nil
+		}
+		if !clock.Sleep(ctx, core.TickInterval/5) {
+			return fmt.Errorf("no other node took over %d logs: %w", len(left), ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package batch encodes one tenant's points for one partition.
+//
+// A parcel is made once, by the intake that received the points, and the same
+// bytes cross the network and enter the log. It names series by their IDs and
+// carries labels only for those that the partition has asked for. Values come
+// back bit for bit. docs/formats/parcel.md gives the bytes.
+package batch
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+const (
+	version = 1
+	idSize  = 16
+
+	// The low bits of the number that opens a series' points.
+	codingMask    = 0b0111
+	hasHistograms = 0b1000
+	countShift    = 4
+)
+
+// Append encodes a batch. width is the number of partitions that its sender took the tenant to have.
+func Append(dst []byte, tenant string, width int, batch []model.Series) []byte {
+	dst = codec.AppendString(append(dst, version), tenant)
+	dst = codec.AppendCount(codec.AppendCount(dst, width), len(batch))
+	labelled := 0
+	base := int64(math.MaxInt64)
+	for i := range batch {
+		s := &batch[i]
+		for _, p := range s.Points {
+			base = min(base, p.T)
+		}
+		for _, h := range s.Histograms {
+			base = min(base, h.T)
+		}
+		dst = model.AppendID(dst, s.ID)
+		if s.Labels != nil {
+			labelled++
+		}
+	}
+	dst = codec.AppendCount(dst, labelled)
+	for i := 0; labelled > 0; i++ {
+		if l := batch[i].Labels; l != nil {
+			dst = codec.AppendBytes(codec.AppendCount(dst, i), l)
+			labelled--
+		}
+	}
+	dst = binary.AppendVarint(dst, base)
+	for i := range batch {
+		s := &batch[i]
+		dst = appendPoints(dst, s.Points, len(s.Histograms) > 0, base)
+		if len(s.Points) > 0 {
+			base = s.Points[0].T
+		}
+		if len(s.Histograms) > 0 {
+			dst = codec.AppendCount(dst, len(s.Histograms))
+			for _, h := range s.Histograms {
+				dst = codec.AppendBytes(binary.AppendVarint(dst, h.T-base), h.Data)
+				base = h.T
+			}
+		}
+	}
+	return dst
+}
+
+// First returns the ID of a parcel's first series, if it has one.
+func First(data []byte) (id model.SeriesID, ok bool) {
+	r := codec.NewReader(data)
+	r.Version(version)
+	_, _ = r.Bytes(), r.Uvarint()
+	count := r.Count(idSize)
+	id = model.ReadID(r)
+	return id, count > 0 && r.Err() == nil
+}
+
+// CheckVersion returns an error unless a parcel is in this build's format.
+func CheckVersion(data []byte) error {
+	r := codec.NewReader(data)
+	r.Version(version)
+	return r.Err()
+}
+
+// A Batch is a decoded parcel, and reuses its memory from one to the next.
+// Its labels and histograms point into the encoded bytes.
+type Batch struct {
+	Tenant    string
+	ShardSize int
+	Series    []model.Series
+	// Labelled counts the series that came with labels.
+	Labelled int
+	// MinT and MaxT bound the timestamps.
+	MinT, MaxT int64
+
+	points     []model.Point
+	histograms []model.Histogram
+	tenants    map[string]string
+}
+
+// Empty reports whether the parcel only names series, and has no point of any.
+func (p *Batch) Empty() bool { return p.MinT == math.MaxInt64 }
+
+// Decode decodes everything.
+func (p *Batch) Decode(data []byte) error {
+	r := codec.NewReader(data)
+	p.readSeries(r)
+	p.points = p.points[:0]
+	p.histograms = p.histograms[:0]
+	p.MaxT = math.MinInt64
+	base := p.MinT
+	for i := range p.Series {
+		s := &p.Series[i]
+		head := r.Uvarint()
+		s.Points = p.readPoints(r, head, base)
+		if len(s.Points) > 0 {
+			base = s.Points[0].T
+		}
+		if head&hasHistograms != 0 {
+			first := len(p.histograms)
+			for range r.Count(2) {
+				base += r.Varint()
+				p.MaxT = max(p.MaxT, base)
+				p.histograms = append(p.histograms, model.Histogram{T: base, Data: r.Bytes()})
+			}
+			s.Histograms = slices.Clip(p.histograms[first:])
+		}
+	}
+	return r.Finish()
+}
+
+func (p *Batch) readSeries(r *codec.Reader) {
+	r.Version(version)
+	p.Tenant = p.intern(r.Bytes())
+	p.ShardSize = int(r.Uvarint() & math.MaxInt32)
+	ids := r.Take(r.Count(idSize) * idSize)
+	p.Series = slices.Grow(p.Series[:0], len(ids)/idSize)
+	for ; len(ids) >= idSize; ids = ids[idSize:] {
+		id := model.SeriesID{Hi: binary.LittleEndian.Uint64(ids), Lo: binary.LittleEndian.Uint64(ids[8:])}
+		p.Series = append(p.Series, model.Series{ID: id})
+	}
+	p.Labelled = r.Count(2)
+	for range p.Labelled {
+		i := r.Uvarint()
+		labels := model.Labels(r.Bytes())
+		if i >= uint64(len(p.Series)) || len(labels) == 0 || !labels.Valid() {
+			r.Fail("bad labels for series %d of %d", i, len(p.Series))
+			return
+		}
+		p.Series[i].Labels = labels
+	}
+	p.MinT = r.Varint()
+}
+
+// intern spares an allocation for each parcel of a tenant seen before.
+func (p *Batch) intern(name []byte) string {
+	const mostTenants = 4096
+	if string(name) == p.Tenant {
+		return p.Tenant
+	}
+	tenant, ok := p.tenants[string(name)]
+	if !ok {
+		if p.tenants == nil || len(p.tenants) >= mostTenants {
+			p.tenants = map[string]string{}
+		}
+		tenant = string(name)
+		p.tenants[tenant] = tenant
+	}
+	return tenant
+}

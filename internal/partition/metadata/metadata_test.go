@@ -1,0 +1,174 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func gauges(from, to int, help string) (all []model.Metadata) {
+	for i := from; i < to; i++ {
+		all = append(all, model.Metadata{Metric: fmt.Append(nil, "m", i), Type: model.TypeGauge, Help: []byte(help)})
+	}
+	return all
+}
+
+func TestAFullBookForgetsOnlyItsTenantsOldest(t *testing.T) {
+	var b, restored Store
+	help := strings.Repeat("x", 1000)
+	require.NoError(t, b.Apply(encode("small", gauges(0, 1, "Kept."))))
+	require.NoError(t, b.Apply(encode("large", gauges(0, 1500, help))))
+	require.NoError(t, b.Apply(encode("large", gauges(0, 1, "Changed."))))
+	require.NoError(t, restored.Restore(b.Snapshot()))
+	for _, b := range []*Store{&b, &restored} {
+		require.NoError(t, b.Apply(encode("large", gauges(1500, 3000, help))))
+		require.Equal(t, gauges(0, 1, "Kept."), withoutUnits(b.lookup("small", "")))
+		require.Equal(t, gauges(0, 1, "Changed."), withoutUnits(b.lookup("large", "m0")))
+		require.Empty(t, b.lookup("large", "m1"))
+		require.Less(t, len(b.Snapshot()), MaxTenantBytes)
+	}
+	require.Equal(t, b.Snapshot(), restored.Snapshot())
+}
+
+func withoutUnits(all []model.Metadata) []model.Metadata {
+	for i := range all {
+		all[i].Unit = nil
+	}
+	return all
+}
+
+// A world is a catalog, a network and one partition, of whose replicas only the last answers.
+type world struct {
+	book     Store
+	handlers map[rpc.Method]rpc.Handler
+
+	mu             sync.Mutex
+	down           bool
+	calls, entries int
+}
+
+func (w *world) Tenant(id string) (*tenant.Tenant, bool) {
+	return &tenant.Tenant{ID: id, Layout: tenant.NewLayout(id, 1, 1, tenant.FirstSpan(1))}, id != "unknown"
+}
+func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2} }
+func (w *world) Sync(context.Context) error            { return nil }
+func (w *world) Handle(m rpc.Method, h rpc.Handler)    { w.handlers[m] = h }
+func (w *world) Metadata() *Store                      { return &w.book }
+
+func (w *world) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.down || to == 1 {
+		return nil, errors.New("down")
+	}
+	w.calls++
+	return w.handlers[m](ctx, 0, body)
+}
+
+func (w *world) ProposeMetadata(_ context.Context, page []byte) error {
+	w.entries++
+	return w.book.Apply(page)
+}
+
+func (w *world) with(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
+func (w *world) clerk() *Service {
+	w.handlers = map[rpc.Method]rpc.Handler{}
+	return NewService(Config{
+		Catalog: w, Network: w,
+		Replica: func(model.Partition) (Replica, bool) { return w, true },
+		CatchUp: func(context.Context, model.Partition) error { return nil },
+	})
+}
+
+func TestOnlyNewsTravelsAndWhatIsLostIsNewsAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := &world{}
+		c := w.clerk()
+		go func() { _ = c.Run(t.Context()) }()
+		note := func(all []model.Metadata, calls, entries int) {
+			t.Helper()
+			c.Note("a", all)
+			time.Sleep(time.Minute)
+			w.with(func() { require.Equal(t, []int{calls, entries}, []int{w.calls, w.entries}) })
+		}
+		note(gauges(0, 3, "First."), 1, 1)
+		note(gauges(0, 3, "First."), 1, 1)
+		time.Sleep(forgetEvery)
+		note(gauges(0, 3, "First."), 2, 1)
+
+		w.with(func() { w.down = true })
+		note(gauges(2, 4, "Second."), 2, 1)
+		require.Equal(t, Answer{Missing: []model.Partition{0}}, c.Lookup(t.Context(), "a", ""))
+		w.with(func() { w.down = false })
+		note(gauges(2, 4, "Second."), 3, 2)
+
+		require.Equal(t, slices.Concat(gauges(0, 2, "First."), gauges(2, 4, "Second.")), withoutUnits(c.Lookup(t.Context(), "a", "").Descriptions))
+		require.Equal(t, Answer{Complete: true}, c.Lookup(t.Context(), "b", ""))
+		require.Equal(t, Answer{Complete: true}, c.Lookup(t.Context(), "unknown", ""))
+	})
+}
+
+func TestAFloodLeavesRoomForOthers(t *testing.T) {
+	c := new(world).clerk()
+	c.Note("flood", gauges(0, 20_000, strings.Repeat("x", 1000)))
+	c.Note("quiet", gauges(0, 1, "Kept."))
+	c.fileAll(t.Context())
+	require.Len(t, c.Lookup(t.Context(), "quiet", "").Descriptions, 1)
+	require.InDelta(t, 1000, len(c.Lookup(t.Context(), "flood", "").Descriptions), 100)
+}
+
+func TestWhatIsKnownAllocatesNothing(t *testing.T) {
+	c, all := new(world).clerk(), gauges(0, 100, "Known.")
+	require.Zero(t, testing.AllocsPerRun(10, func() { c.Note("a", all) }))
+}
+
+func BenchmarkNoteKnown(b *testing.B) {
+	c, all := new(world).clerk(), gauges(0, 500, "Seconds that the processors have spent in each mode since the machine started.")
+	for b.Loop() {
+		c.Note("a", all)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/description")
+}
+
+func FuzzBook(f *testing.F) {
+	var seed Store
+	require.NoError(f, seed.Apply(encode("a", gauges(0, 2, "Help."))))
+	f.Add(seed.Snapshot())
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		var b, again Store
+		if b.Restore(snapshot) == nil {
+			require.NoError(t, again.Restore(b.Snapshot()))
+			require.Equal(t, b.Snapshot(), again.Snapshot())
+		}
+	})
+}
+
+func FuzzCalls(f *testing.F) {
+	f.Add(append([]byte{0}, encode("a", gauges(0, 2, "Help."))...))
+	f.Add([]byte("\x00\x01a\x02m0"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		c := new(world).clerk()
+		_, _ = c.serveFile(t.Context(), 0, body)
+		if page, err := c.serveLookup(t.Context(), 0, body); err == nil {
+			_, _, err = decode(page)
+			require.NoError(t, err)
+		}
+	})
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package peer
-
-import "net"
-
-func giveUpSoon(net.Conn) {}
-func resendSoon(net.Conn) {}

@@ -1,0 +1,163 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+const (
+	// redialAfter is how long calls to a peer fail at once after a failed attempt to connect.
+	redialAfter = 200 * time.Millisecond
+	idleAfter   = 2 * time.Minute
+)
+
+var errIdle = errors.New("the connection was closed as idle")
+
+type route struct {
+	to   NodeID
+	lane Class
+}
+
+// A link is the calling side of one connection, from the attempt to dial it until it fails.
+type link struct {
+	to   NodeID
+	out  *outbox
+	ctx  context.Context
+	stop context.CancelCauseFunc
+	used atomic.Bool
+
+	mu       sync.Mutex
+	lastCall uint64
+	waiting  map[uint64]chan frame
+}
+
+func (n *Network) newLink(to NodeID) *link {
+	l := &link{to: to, out: newOutbox(), waiting: map[uint64]chan frame{}}
+	l.ctx, l.stop = context.WithCancelCause(n.ctx)
+	return l
+}
+
+// link returns the link for r, and starts one if there is none.
+func (n *Network) link(r route) (*link, error) {
+	n.mu.RLock()
+	l := n.links[r]
+	n.mu.RUnlock()
+	if l == nil {
+		return n.openLink(r)
+	}
+	if l.ctx.Err() != nil {
+		return nil, l.failure()
+	}
+	l.used.Store(true)
+	return l, nil
+}
+
+func (n *Network) openLink(r route) (*link, error) {
+	address, known := n.cfg.Resolve(r.to)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if c, ok := n.callers[r.to]; ok && c.resolved == address {
+		address, known = c.actual, true
+	}
+	switch {
+	case n.links[r] != nil:
+		return n.links[r], nil
+	case n.ctx.Err() != nil:
+		return nil, fmt.Errorf("node %s is %w: this node is stopping", r.to, ErrUnreachable)
+	case !known:
+		return nil, fmt.Errorf("node %s is %w: its address is not known", r.to, ErrUnreachable)
+	}
+	l := n.newLink(r.to)
+	n.links[r] = l
+	n.running.Go(func() {
+		if connected := l.run(n, n.cluster.Load(), address); !connected {
+			clock.Sleep(n.ctx, redialAfter)
+		}
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.links, r)
+	})
+	return l, nil
+}
+
+// run serves the link until it fails, and reports whether it ever connected.
+func (l *link) run(n *Network, cluster uint64, address string) bool {
+	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, address: n.cfg.Address})
+	if err != nil {
+		l.stop(err)
+		return false
+	}
+	time.AfterFunc(idleAfter, l.closeIfIdle)
+	l.stop(pump(l.ctx, conn, l.out, func(_ context.Context, f frame) {
+		if answer := l.forget(f.call); answer != nil {
+			answer <- f
+		}
+	}))
+	return true
+}
+
+func (l *link) closeIfIdle() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.used.Swap(false) && len(l.waiting) == 0 {
+		l.stop(errIdle)
+	} else if l.ctx.Err() == nil {
+		time.AfterFunc(idleAfter, l.closeIfIdle)
+	}
+}
+
+func (l *link) failure() error {
+	if l.to == 0 {
+		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
+	}
+	if errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED) {
+		return fmt.Errorf("node %s is %w: %w", l.to, ErrUnreachable, ErrAbsent)
+	}
+	return fmt.Errorf("node %s is %w: %v", l.to, ErrUnreachable, context.Cause(l.ctx))
+}
+
+func (l *link) call(ctx context.Context, m Method, body []byte) ([]byte, error) {
+	if len(body) > MaxBody {
+		return nil, fmt.Errorf("%s: a call of %d bytes is over the limit of %d", m, len(body), MaxBody)
+	}
+	answer := make(chan frame, 1)
+	l.mu.Lock()
+	l.lastCall++
+	call := l.lastCall
+	l.waiting[call] = answer
+	l.mu.Unlock()
+
+	if !l.out.offer(frame{kind: kindCall, call: call, method: m, body: body}) {
+		l.forget(call)
+		return nil, fmt.Errorf("node %s: %w", l.to, ErrBacklog)
+	}
+	select {
+	case f := <-answer:
+		if f.kind != kindAnswer {
+			return nil, &RemoteError{string(f.body)}
+		}
+		return f.body, nil
+	case <-l.ctx.Done():
+		return nil, l.failure()
+	case <-ctx.Done():
+		if l.forget(call) != nil {
+			l.out.put(frame{kind: kindCancel, call: call})
+		}
+		return nil, ctx.Err()
+	}
+}
+
+func (l *link) forget(call uint64) chan frame {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	answer := l.waiting[call]
+	delete(l.waiting, call)
+	return answer
+}

@@ -1,0 +1,114 @@
+package rpc
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	maxBacklog   = 64 << 20
+	writeTimeout = 30 * time.Second
+	// A node of a large cluster has thousands of connections, nearly all quiet. So each keeps
+	// only a small buffer, which large frames go past, and borrows one to write.
+	readBuffer, writeBuffer = 4 << 10, 32 << 10
+)
+
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBuffer) }}
+
+// An outbox holds the frames that wait for one connection.
+type outbox struct {
+	wake chan struct{}
+
+	mu     sync.Mutex
+	frames []frame
+	bytes  int
+}
+
+func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+
+// offer queues f unless the backlog is at its limit.
+func (o *outbox) offer(f frame) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.bytes >= maxBacklog {
+		return false
+	}
+	o.add(f)
+	return true
+}
+
+// put queues an answer or a cancellation. Their number is bounded by the calls that were let in.
+func (o *outbox) put(f frame) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.add(f)
+}
+
+func (o *outbox) add(f frame) {
+	o.frames = append(o.frames, f)
+	o.bytes += headerSize + len(f.body)
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (o *outbox) swap(spare []frame) []frame {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	frames := o.frames
+	o.frames, o.bytes = spare[:0], 0
+	return frames
+}
+
+// drain writes frames to conn until ctx ends or a write fails.
+func (o *outbox) drain(ctx context.Context, conn net.Conn) error {
+	var frames []frame
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-o.wake:
+		}
+		if err := conn.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return err
+		}
+		frames = o.swap(frames)
+		if err := writeFrames(conn, frames); err != nil {
+			return err
+		}
+		clear(frames)
+	}
+}
+
+func writeFrames(conn net.Conn, frames []frame) error {
+	w := writers.Get().(*bufio.Writer)
+	defer writers.Put(w)
+	defer w.Reset(nil)
+	w.Reset(conn)
+	for _, f := range frames {
+		f.writeTo(w)
+	}
+	return w.Flush()
+}
+
+// pump runs a connection in both directions until either fails or ctx ends, and closes it.
+func pump(ctx context.Context, conn net.Conn, out *outbox, receive func(context.Context, frame)) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() { stop(out.drain(ctx, conn)) })
+	r := bufio.NewReaderSize(conn, readBuffer)
+	for {
+		f, err := readFrame(r, MaxBody)
+		if err != nil {
+			stop(err)
+			return context.Cause(ctx)
+		}
+		receive(ctx, f)
+	}
+}

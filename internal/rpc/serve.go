@@ -1,0 +1,153 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+// maxCalls bounds the calls of one connection that are being answered. More get an error.
+const maxCalls = 16 << 10
+
+func (n *Network) accept() {
+	for {
+		conn, err := n.cfg.Listener.Accept()
+		if err == nil {
+			pending := n.handshakes.begin(n.ctx, conn)
+			n.running.Go(func() { n.serve(pending) })
+			continue
+		}
+		if !clock.Sleep(n.ctx, redialAfter) {
+			return
+		}
+		n.cfg.Logger.Warn("cannot accept a peer's connection", "error", err)
+	}
+}
+
+func (n *Network) serve(pending *handshake) {
+	conn := pending.Conn
+	resendSoon(conn)
+	if n.tls != nil {
+		conn = tls.Server(pending, n.tls)
+	}
+	h, err := n.admit(conn)
+	n.handshakes.end(pending)
+	if err != nil {
+		n.cfg.Logger.Debug("turned a peer away", "address", conn.RemoteAddr(), "error", err)
+		_ = conn.Close()
+		return
+	}
+	if h.cluster != 0 && h.cluster == n.cluster.Load() {
+		n.noteAddress(h.from, h.address)
+	}
+	c := &caller{network: n, hello: h, out: newOutbox(), calls: map[uint64]context.CancelFunc{}}
+	_ = pump(n.ctx, n.cfg.Wrap(conn, h.from), c.out, c.receive) // The calling side reports failures.
+}
+
+// noteAddress takes a member's own word for where it is. If most have moved at
+// once, there is no majority to record that until they have found each other.
+func (n *Network) noteAddress(id NodeID, actual string) {
+	resolved, _ := n.cfg.Resolve(id)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if resolved == actual {
+		delete(n.callers, id)
+	} else {
+		n.callers[id] = correction{resolved, actual}
+	}
+}
+
+// A caller is the answering side of one connection.
+type caller struct {
+	network *Network
+	hello
+	out *outbox
+
+	mu    sync.Mutex
+	calls map[uint64]context.CancelFunc
+}
+
+func (c *caller) receive(ctx context.Context, f frame) {
+	switch {
+	case f.kind == kindCancel:
+		c.end(f.call)
+	case c.to == 0 && !strings.HasPrefix(string(f.method), Open):
+		c.refuse(f, fmt.Errorf("%s is only for members of the cluster", f.method))
+	case f.kind == kindMessage:
+		c.network.deliver(c.from, f.method, f.body)
+	case f.kind == kindCall:
+		c.start(ctx, f)
+	}
+}
+
+func (c *caller) start(ctx context.Context, f frame) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.calls) >= maxCalls {
+		c.refuse(f, fmt.Errorf("node %s is already answering %d calls from this one", c.network.cfg.Self, maxCalls))
+		return
+	}
+	ctx, c.calls[f.call] = context.WithCancel(ctx)
+	c.network.running.Go(func() {
+		defer c.end(f.call)
+		answer, err := c.network.answer(ctx, c.from, f.method, f.body)
+		switch {
+		case ctx.Err() != nil:
+		case err != nil:
+			c.refuse(f, err)
+		default:
+			c.out.put(frame{kind: kindAnswer, call: f.call, body: answer})
+		}
+	})
+}
+
+func (c *caller) refuse(f frame, err error) {
+	c.out.put(frame{kind: kindError, call: f.call, body: []byte(err.Error())})
+}
+
+func (c *caller) end(call uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.calls[call]; cancel != nil {
+		cancel()
+		delete(c.calls, call)
+	}
+}
+
+func (n *Network) deliver(from NodeID, m Method, body []byte) {
+	n.mu.RLock()
+	receive := n.receivers[m]
+	n.mu.RUnlock()
+	if receive != nil {
+		receive(from, body)
+	}
+}
+
+// answer runs a handler. Whatever goes wrong in it, a panic too, fails only this call.
+func (n *Network) answer(ctx context.Context, from NodeID, m Method, body []byte) (answer []byte, err error) {
+	n.mu.RLock()
+	handle := n.handlers[m]
+	n.mu.RUnlock()
+	if handle == nil {
+		return nil, &RemoteError{fmt.Sprintf("node %s does not serve %s, or is still starting", n.cfg.Self, m)}
+	}
+	defer func() {
+		if p := recover(); p != nil {
+			n.cfg.Logger.Error("a peer's call panicked", "method", m, "panic", p, "stack", string(debug.Stack()))
+			answer, err = nil, &RemoteError{fmt.Sprintf("node %s failed on %s: %v", n.cfg.Self, m, p)}
+		}
+	}()
+	answer, err = handle(ctx, from, body)
+	switch {
+	case err != nil:
+		return nil, &RemoteError{err.Error()}
+	case len(answer) > MaxBody:
+		return nil, &RemoteError{fmt.Sprintf("%s: an answer of %d bytes is over the limit of %d", m, len(answer), MaxBody)}
+	}
+	return answer, nil
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package rpc
+
+import "net"
+
+func giveUpSoon(net.Conn) {}
+func resendSoon(net.Conn) {}

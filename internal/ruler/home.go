@@ -1,0 +1,107 @@
+package ruler
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+)
+
+// entryBytes is the size at which an entry takes no more operations.
+const entryBytes = 256 << 10
+
+// linger lets the operations that one event has set off share an entry, whichever comes first.
+const linger = 100 * time.Microsecond
+
+// A home is a partition during one term of this node's leadership.
+type home struct {
+	Replica
+	term       uint64
+	ctx        context.Context
+	resign     context.CancelFunc
+	dispatcher *notify.Dispatcher
+	room       stateRoom
+
+	// Only the scheduler's loop uses these.
+	jobs         map[uint64]*job
+	rulesVersion uint64
+	listed       bool
+
+	mu sync.Mutex
+	// queue holds the entries to propose, one at a time. It is bounded, as each
+	// job and each of the dispatcher's errands waits for its one operation.
+	queue     []*proposal
+	proposing bool
+	news      uint64
+}
+
+type proposal struct {
+	entry []byte
+	done  chan struct{}
+	err   error
+}
+
+// Commit returns nil once the operations have been through the log. Whether they
+// took effect is for the ledger to say. All that arrive while an entry is under
+// way share the next.
+func (h *home) Commit(ctx context.Context, ops ...rulestate.Op) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	if len(h.queue) == 0 || len(h.queue[len(h.queue)-1].entry) >= entryBytes {
+		h.queue = append(h.queue, &proposal{entry: rulestate.Entry(), done: make(chan struct{})})
+	}
+	p := h.queue[len(h.queue)-1]
+	p.entry = rulestate.Append(p.entry, ops...)
+	if !h.proposing {
+		h.proposing = true
+		go h.propose()
+	}
+	h.mu.Unlock()
+
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *home) propose() {
+	for p := h.nextProposal(); p != nil; p = h.nextProposal() {
+		h.ProposeRules(p.entry, func(result any, err error) {
+			p.err = err
+			if err == nil {
+				p.err, _ = result.(error)
+			}
+			close(p.done)
+		})
+		select {
+		case <-p.done:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *home) nextProposal() *proposal {
+	time.Sleep(linger)
+	news := h.Rules().News()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if news != h.news {
+		h.news = news
+		h.dispatcher.Wake()
+	}
+	if len(h.queue) == 0 {
+		h.queue = nil
+		h.proposing = false
+		return nil
+	}
+	p := h.queue[0]
+	h.queue = h.queue[1:]
+	return p
+}

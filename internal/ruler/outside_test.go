@@ -1,0 +1,186 @@
+package ruler
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A database holds what agents send, all known in advance, and what rules write.
+type database struct {
+	engine *promql.Engine
+
+	lock           sync.Mutex
+	sent, recorded map[string][]promql.FPoint
+}
+
+func (d *database) init() {
+	d.sent, d.recorded = map[string][]promql.FPoint{}, map[string][]promql.FPoint{}
+	d.engine = promql.NewEngine(promql.EngineOpts{
+		MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser(), EnableNegativeOffset: true, EnableAtModifier: true,
+	})
+}
+
+// store keeps points in order, and the first value for each time.
+func (d *database) store(into map[string][]promql.FPoint, ls model.Labels, t int64, v float64) {
+	d.lock.Lock()
+	defer d.lock.Unlock()
+	if i, found := search(into[string(ls)], t); !found {
+		into[string(ls)] = slices.Insert(slices.Clip(into[string(ls)]), i, promql.FPoint{T: t, F: v})
+	}
+}
+
+func search(points []promql.FPoint, t int64) (int, bool) {
+	return slices.BinarySearchFunc(points, t, func(p promql.FPoint, t int64) int { return int(p.T - t) })
+}
+
+func (d *database) find(matchers []*labels.Matcher, arrived int64) (found promql.Matrix) {
+	d.lock.Lock()
+	defer d.lock.Unlock()
+	for _, table := range []map[string][]promql.FPoint{d.sent, d.recorded} {
+		for _, key := range slices.Sorted(maps.Keys(table)) {
+			if ls := model.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
+				n, _ := search(table[key], arrived+1)
+				found = append(found, promql.Series{Metric: ls, Floats: table[key][:n]})
+			}
+		}
+		arrived = time.Now().UnixMilli()
+	}
+	return found
+}
+
+func (w *world) View(context.Context, string, time.Time, []*query.Prepared) (*query.View, error) {
+	return nil, nil
+}
+
+func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
+	switch {
+	case w.fails("queries"):
+		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
+	case w.fails("sandbox") && strings.Contains(p.String(), "costly"):
+		time.Sleep(20 * time.Second)
+		return nil, query.ErrTooCostly
+	case w.fails("kernels") && strings.Contains(p.String(), "costly"):
+		return nil, budget.Exceeded("max_query_seconds", "too long")
+	case w.fails("answers"):
+		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []model.Partition{1}}}, nil
+	}
+	source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix { return w.find(matchers, w.arrived()) })
+	q, err := w.engine.NewInstantQuery(ctx, source, nil, p.String(), at)
+	if err != nil {
+		return nil, err
+	}
+	result := q.Exec(context.WithoutCancel(ctx))
+	if result.Err != nil {
+		return nil, fmt.Errorf("%w: %w", query.ErrExecution, result.Err)
+	}
+	return &query.Answer{Value: result.Value, Coverage: query.Coverage{Complete: true}}, nil
+}
+
+func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
+	time.Sleep(commitTime)
+	if w.fails("writes") {
+		return nil, errors.New("no majority")
+	}
+	for _, s := range batch {
+		w.lock.Lock()
+		known := w.recorded[string(s.Labels)] != nil
+		w.lock.Unlock()
+		if w.fails("room") && !known && headroom(s.Labels) <= 0 {
+			leftOut = append(leftOut, s.Labels)
+		} else {
+			w.store(w.recorded, s.Labels, s.Points[0].T, s.Points[0].V)
+		}
+	}
+	return leftOut, nil
+}
+
+// alertmanagers remember each alert's latest word, as the real one does, and note what changes.
+type alertmanagers struct {
+	destinations []string
+
+	desk   sync.Mutex
+	firing map[string]time.Time
+	heard  []event
+	// stragglers are requests that were given up, but are still on their way.
+	stragglers []*http.Request
+}
+
+type event struct{ alert, text string }
+
+func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if w.fails("posts") {
+		w.desk.Lock()
+		w.stragglers = append(w.stragglers, r)
+		w.desk.Unlock()
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	var alerts []struct {
+		Labels, Annotations map[string]string
+		StartsAt, EndsAt    time.Time
+	}
+	if err := json.NewDecoder(r.Body).Decode(&alerts); err != nil || w.fails(r.URL.Host) {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	w.desk.Lock()
+	defer w.desk.Unlock()
+	if w.firing == nil {
+		w.firing = map[string]time.Time{}
+	}
+	for _, a := range alerts {
+		name := a.Labels["alertname"]
+		delete(a.Labels, "alertname")
+		delete(a.Labels, "tenant")
+		key := fmt.Sprintf("%s: %s%s", r.URL.Host, name, labels.FromMap(a.Labels))
+		since, wasFiring := w.firing[key]
+		switch firing := a.EndsAt.After(time.Now()); {
+		case firing && name == delayedAlert && !wasFiring:
+			w.firing[key] = a.StartsAt
+			w.heard = append(w.heard, event{key, "fires: " + a.Annotations["cause"]})
+		case firing && name != delayedAlert && !since.Equal(a.StartsAt):
+			w.firing[key] = a.StartsAt
+			text := "fires from " + w.format(a.StartsAt.UnixMilli())
+			if len(a.Annotations) > 0 {
+				text += " " + labels.FromMap(a.Annotations).String()
+			}
+			w.heard = append(w.heard, event{key, text})
+		case !firing && wasFiring && name == delayedAlert:
+			delete(w.firing, key)
+			w.heard = append(w.heard, event{key, "resolved"})
+		case !firing && wasFiring:
+			delete(w.firing, key)
+			w.heard = append(w.heard, event{key, "resolved at " + w.format(a.EndsAt.UnixMilli())})
+		}
+	}
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func (w *world) arrive() {
+	w.desk.Lock()
+	stragglers := w.stragglers
+	w.stragglers = nil
+	w.desk.Unlock()
+	for _, r := range stragglers {
+		_, _ = w.RoundTrip(r)
+	}
+}
+
+// format gives whole seconds since the world began.
+func (w *world) format(t int64) string { return fmt.Sprintf("%ds", (t-w.epoch)/1000) }

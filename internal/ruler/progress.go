@@ -1,0 +1,163 @@
+package ruler
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
+)
+
+const (
+	methodProgress rpc.Method = "alert.progress"
+	// leaderGrace is how long followers' answers wait for the leader's.
+	leaderGrace     = 250 * time.Millisecond
+	progressTimeout = 2 * time.Second
+)
+
+// progress is one replica's word on a group. It is committed, but a follower's may be old.
+type progress struct {
+	ID       uint64 `json:"id"`
+	Revision uint64 `json:"revision,omitempty"`
+	First    int64  `json:"first,omitempty"`
+	Last     int64  `json:"last,omitempty"`
+	Next     int64  `json:"next,omitempty"`
+	Delay    int64  `json:"delay,omitempty"`
+	Leading  bool   `json:"leading,omitempty"`
+	Note     note   `json:"note,omitzero"`
+	// Rules are sent only on request, and only those with alerts or an error.
+	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
+
+	// confirmed is set by gather if a majority of the replicas answered.
+	confirmed bool
+}
+
+type ruleProgress struct {
+	Error   string      `json:"error,omitempty"`
+	Alerts  []wireAlert `json:"alerts,omitempty"`
+	Omitted int         `json:"omitted,omitempty"`
+	Firing  bool        `json:"firing,omitempty"`
+}
+
+// A wireAlert carries the bits of its value, since JSON has no NaN.
+type wireAlert struct {
+	Alert rulestate.Alert `json:"alert"`
+	Value uint64          `json:"value"`
+}
+
+func (p progress) after(other progress) bool {
+	if p.Revision != other.Revision {
+		return p.Revision > other.Revision
+	}
+	return p.Next > other.Next || (p.Next == other.Next && p.Leading)
+}
+
+type progressRequest struct {
+	Groups map[model.Partition][]uint64 `json:"groups"`
+	Rules  bool                         `json:"rules,omitempty"`
+}
+
+func (s *Scheduler) localProgress(home model.Partition, id uint64) (progress, bool) {
+	r := (*s.held.Load())[home]
+	if r == nil {
+		return progress{}, false
+	}
+	return progressOf(id, r.Rules().Group(id)), true
+}
+
+func progressOf(id uint64, g *rulestate.Group) progress {
+	if g == nil {
+		return progress{ID: id}
+	}
+	return progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay}
+}
+
+func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progressRequest) (answer []progress, _ error) {
+	held := *s.held.Load()
+	var groups []*rulestate.Group
+	for home, ids := range request.Groups {
+		r := held[home]
+		if r == nil {
+			continue
+		}
+		leading := r.Status().Leading
+		for _, id := range ids {
+			g := r.Rules().Group(id)
+			p := progressOf(id, g)
+			p.Leading = leading
+			if leading {
+				p.Note = s.noteOf(id)
+			}
+			answer = append(answer, p)
+			groups = append(groups, g)
+		}
+	}
+	if request.Rules {
+		quota := listingQuota(groups)
+		for i, g := range groups {
+			answer[i].Rules = listRules(g, quota)
+		}
+	}
+	return answer, nil
+}
+
+// A poll is the replicas' answers about one group.
+type poll struct {
+	source   *catalog.RuleGroup
+	replicas []rpc.NodeID
+	best     progress
+	answers  int
+	led      bool
+}
+
+func (p *poll) add(answer progress) {
+	p.answers++
+	if p.answers == 1 || answer.after(p.best) {
+		p.best = answer
+	}
+	p.led = p.led || answer.Leading
+	p.best.confirmed = p.answers > len(p.replicas)/2
+}
+
+// standing needs a majority beside the leader, who may be deposed without knowing it.
+func (p *poll) standing() scatter.Standing {
+	return scatter.Of(p.answers > 0, p.led && p.best.confirmed)
+}
+
+// gather asks every replica of the groups' homes, and keeps the furthest answer
+// for each group. A group that none answers for is left out.
+func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	polls := make(map[uint64]*poll, len(sources))
+	best := make(map[uint64]progress, len(sources))
+	for _, source := range sources {
+		polls[source.Created] = &poll{source: source, replicas: s.cfg.Catalog.Replicas(source.Owner)}
+	}
+	scatter.Gather[*poll, []progress]{
+		Replicas: func(p *poll) []rpc.NodeID { return p.replicas },
+		Ask: func(ctx context.Context, node rpc.NodeID, asked []*poll) ([]progress, error) {
+			request := progressRequest{map[model.Partition][]uint64{}, withRules}
+			for _, p := range asked {
+				request.Groups[p.source.Owner] = append(request.Groups[p.source.Owner], p.source.Created)
+			}
+			return rpc.CallJSON[[]progress](ctx, s.cfg.Network, node, rpc.Read, methodProgress, request)
+		},
+		Take: func(_ []*poll, answers []progress) {
+			for _, answer := range answers {
+				if p := polls[answer.ID]; p != nil {
+					p.add(answer)
+					best[answer.ID] = p.best
+				}
+			}
+		},
+		Standing: (*poll).standing,
+		Patience: leaderGrace,
+	}.Run(ctx, slices.Collect(maps.Values(polls)))
+	return best
+}

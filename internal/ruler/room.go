@@ -1,0 +1,93 @@
+package ruler
+
+import (
+	"sync"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// smallRuleBytes is the state that a rule may have for as long as its tenant has any room: some dozens of alerts.
+const smallRuleBytes = 32 << 10
+
+// stateRoom divides max_alert_state_bytes among the rules of each tenant on one partition. The zero value is ready.
+//
+// It remembers what it has granted to windows that are not in the ledger yet, so that
+// groups which are evaluated at the same time are not each given the same room.
+type stateRoom struct {
+	mu      sync.Mutex
+	tenants map[string]*tenantRoom
+}
+
+type tenantRoom struct {
+	// usage is the ledger's. It is read again when a window first asks for room.
+	usage rulestate.Usage
+	// grants lapse once their window is no longer its group's next. granted is their sum.
+	grants  map[windowID]map[rulestate.RuleKey]int
+	granted int
+}
+
+type windowID struct {
+	group, revision uint64
+	at              int64
+}
+
+func nextWindow(g *rulestate.Group) windowID { return windowID{g.ID, g.Revision, g.Next} }
+
+// reserve returns how many of the wanted bytes a rule may add to its state in its group's next window.
+func (s *stateRoom) reserve(ledger *rulestate.State, group *rulestate.Group, r *rules.Rule, wanted, limit int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tenants == nil {
+		s.tenants = map[string]*tenantRoom{}
+	}
+	t := s.tenants[group.Tenant]
+	if t == nil {
+		t = &tenantRoom{grants: map[windowID]map[rulestate.RuleKey]int{}}
+		s.tenants[group.Tenant] = t
+	}
+	window := nextWindow(group)
+	if t.grants[window] == nil {
+		t.refresh(ledger, group.Tenant)
+		t.grants[window] = map[rulestate.RuleKey]int{}
+	}
+	// A rule that is evaluated again for the same window gives back what it had.
+	t.granted -= t.grants[window][r.Key]
+	held := group.Rule(r.Key).Bytes() + t.usage.Resolved[r.Name]
+	granted := min(wanted, shareOf(held, limit-t.usage.Total-t.granted, limit))
+	t.grants[window][r.Key] = granted
+	t.granted += granted
+	return granted
+}
+
+// refresh drops grants before it reads the ledger, so that a window committed in between is counted twice rather than never.
+func (t *tenantRoom) refresh(ledger *rulestate.State, tenant string) {
+	for window, byRule := range t.grants {
+		if g := ledger.Group(window.group); g != nil && nextWindow(g) == window {
+			continue
+		}
+		for _, granted := range byRule {
+			t.granted -= granted
+		}
+		delete(t.grants, window)
+	}
+	t.usage = ledger.Usage(tenant)
+}
+
+// shareOf returns by how much a rule that holds so many bytes may grow. It may hold no more than
+// it leaves free, and the last quarter of the limit is kept for small rules. So rules that run away
+// stop growing while the tenant's other rules still have room for their alerts.
+func shareOf(held, free, limit int) int {
+	asLarge := min((free-held)/2, free-limit/4)
+	asSmall := min(smallRuleBytes-held, free)
+	return max(0, asLarge, asSmall)
+}
+
+// Reserve implements rules.Store.
+func (s *step) Reserve(group *rulestate.Group, r *rules.Rule, bytes int) int {
+	limit := s.tenant.Settings.MaxAlertStateBytes
+	if limit == 0 {
+		return bytes
+	}
+	return s.home.room.reserve(s.home.Rules(), group, r, bytes, limit)
+}

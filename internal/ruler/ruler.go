@@ -1,0 +1,153 @@
+// Package ruler evaluates rule groups behind the watermark.
+//
+// Each node's Scheduler works for the groups whose home partition the node leads.
+// It remembers nothing that matters: every step starts from the partition's
+// ledger and ends as an entry in its log, so a new leader simply carries on.
+//
+// A window is evaluated only when
+//   - all earlier windows of its group are committed,
+//   - the watermark of every partition of its tenant has passed it,
+//   - the groups that feed it have written what it may read, and
+//   - each query, begun after all that was seen, is answered in full.
+//
+// Until then it waits, for as long as it takes, and says why. Any replica of the
+// home partition raises TidemarkAlertsDelayed when a wait grows long.
+package ruler
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Config is what a Scheduler needs.
+type Config struct {
+	Catalog Catalog
+	// Replicas lists this node's replicas. See ReplicasOf.
+	Replicas func() []Replica
+	Marks    Watermarks
+	Engine   Engine
+	Writer   Writer
+	Network  rpc.Caller
+	Notifier *notify.Client
+	// ExternalURL is what templates know as $externalURL.
+	ExternalURL url.URL
+
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Catalog is this node's copy of the catalog.
+type Catalog interface {
+	Tenant(id string) (*tenant.Tenant, bool)
+	Replicas(p model.Partition) []rpc.NodeID
+	RuleGroups(tenant string) []*catalog.RuleGroup
+	RuleGroupsAt(p model.Partition) []*catalog.RuleGroup
+	RulesVersion() uint64
+}
+
+// Watermarks finds tenants' watermarks across the cluster. An unknown one is 0.
+type Watermarks interface {
+	Of(ctx context.Context, tenants []*tenant.Tenant) []int64
+	Explain(ctx context.Context, t *tenant.Tenant) (int64, []heartbeat.Cause)
+}
+
+// Engine answers PromQL.
+type Engine interface {
+	View(ctx context.Context, tenant string, at time.Time, coming []*query.Prepared) (*query.View, error)
+	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
+}
+
+// Writer stores the output of rules. It leaves out, and returns, each new series that would take
+// the tenant over max_series by more than its headroom. Without an error all the rest is acknowledged.
+type Writer interface {
+	Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) ([]model.Labels, error)
+}
+
+// A Replica is this node's copy of a partition.
+type Replica interface {
+	ID() model.Partition
+	Status() multiraft.Status
+	Rules() *rulestate.State
+	ProposeRules(entry []byte, done func(result any, err error))
+	// Mark is the tenant's watermark in this partition, and Clock the partition's clock.
+	Mark(t *tenant.Tenant) int64
+	Clock() int64
+}
+
+// ReplicasOf returns Config.Replicas for a node's partitions.
+func ReplicasOf(set *partition.Set) func() []Replica {
+	return func() []Replica {
+		all := set.All()
+		replicas := make([]Replica, len(all))
+		for i, r := range all {
+			replicas[i] = replica{r}
+		}
+		return replicas
+	}
+}
+
+type replica struct{ *partition.Replica }
+
+func (r replica) Clock() int64 { return r.Watermark().Clock() }
+
+type metrics struct {
+	delay, duration       prometheus.Histogram
+	evaluations, failures prometheus.Counter
+	setAside              *prometheus.CounterVec
+	waits                 *prometheus.CounterVec
+	groups, behind, pages prometheus.Gauge
+	delayed               *prometheus.GaugeVec
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	auto := promauto.With(r)
+	gauge := func(name, help string) prometheus.Gauge {
+		return auto.NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		delay: auto.NewHistogram(prometheus.HistogramOpts{
+			Name:    "tidemark_rule_evaluation_delay_seconds",
+			Help:    "Time from the end of a window, less the group's query_offset, until its evaluation was committed.",
+			Buckets: []float64{1, 2, 5, 10, 15, 16, 17, 18, 19, 20, 25, 30, 45, 60, 90, 120, 180, 300, 600, 1800},
+		}),
+		duration: auto.NewHistogram(prometheus.HistogramOpts{
+			Name:    "tidemark_rule_group_duration_seconds",
+			Help:    "Time that a group's queries and writes took for one window.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 9),
+		}),
+		evaluations: auto.NewCounter(prometheus.CounterOpts{Name: "tidemark_rule_evaluations_total", Help: "Rules evaluated."}),
+		failures: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_rule_evaluation_failures_total", Help: "Evaluations that failed by the rule's own fault.",
+		}),
+		setAside: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_rules_set_aside_total", Help: "Times that a rule was set aside for taking too much memory or time.",
+		}, []string{"tenant"}),
+		waits: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_rule_waits_total", Help: "Times that a window behind the watermark had to be tried again.",
+		}, []string{"reason"}),
+		groups: gauge("tidemark_rule_groups", "Rule groups that this node evaluates."),
+		behind: gauge("tidemark_rule_oldest_window_age_seconds", "Age of the oldest window not yet evaluated, among the groups that this node leads."),
+		pages:  gauge("tidemark_notifications_waiting", "Firing and resolved alerts that no Alertmanager has taken yet, on the partitions that this node leads."),
+		delayed: auto.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "tidemark_alerts_delayed", Help: "1 for each tenant for which this node raises TidemarkAlertsDelayed.",
+		}, []string{"tenant"}),
+	}
+}

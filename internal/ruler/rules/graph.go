@@ -1,0 +1,304 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+const (
+	alertsMetric   = "ALERTS"
+	forStateMetric = "ALERTS_FOR_STATE"
+)
+
+// A selector is the part of a vector selector that tells which rules' output it can see.
+type selector struct {
+	// name is the metric, if the selector names one outright.
+	name string
+	// matchers are those on the metric's name, unless name is set, and on the alert's.
+	matchers []*labels.Matcher
+}
+
+func (s selector) admits(label, value string) bool {
+	if label == model.MetricNameLabel && s.name != "" {
+		return s.name == value
+	}
+	return !slices.ContainsFunc(s.matchers, func(m *labels.Matcher) bool { return m.Name == label && !m.Matches(value) })
+}
+
+func (s selector) seesAlerts() bool {
+	return s.admits(model.MetricNameLabel, alertsMetric) || s.admits(model.MetricNameLabel, forStateMetric)
+}
+
+// inspect returns what an expression reads, and how far past its evaluation time.
+func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		v, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		offset := v.OriginalOffset
+		for _, outer := range path {
+			if sub, ok := outer.(*parser.SubqueryExpr); ok {
+				offset += sub.OriginalOffset
+			}
+		}
+		ahead = max(ahead, -offset)
+
+		var s selector
+		for _, m := range v.LabelMatchers {
+			switch {
+			case m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != "":
+				s.name = m.Value
+			case m.Name == model.MetricNameLabel, m.Name == model.AlertNameLabel:
+				s.matchers = append(s.matchers, m)
+			}
+		}
+		reads = append(reads, s)
+		return nil
+	})
+	return reads, ahead
+}
+
+// pinned returns the latest time that an expression reads by an @ with a number, or 0.
+func pinned(expr parser.Expr) (latest int64) {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		v, ok := node.(*parser.VectorSelector)
+		if !ok {
+			return nil
+		}
+		at := v.Timestamp
+		offset := v.OriginalOffset
+		for _, outer := range slices.Backward(path) {
+			if sub, ok := outer.(*parser.SubqueryExpr); ok && at == nil {
+				at = sub.Timestamp
+				offset = offset + sub.OriginalOffset
+			}
+		}
+		if at != nil {
+			latest = max(latest, *at-offset.Milliseconds())
+		}
+		return nil
+	})
+	return latest
+}
+
+// A Flow is what a group reads and writes: all that other groups need to know of it.
+type Flow struct {
+	Interval        time.Duration
+	records, alerts []string
+	reads           []selector
+}
+
+// Flow sums up the group.
+func (g *Group) Flow() Flow {
+	f := Flow{Interval: g.Interval}
+	named := map[string]bool{}
+	for _, r := range g.Rules {
+		if r.Recording {
+			f.records = append(f.records, r.Name)
+		} else {
+			f.alerts = append(f.alerts, r.Name)
+		}
+		for _, s := range r.reads {
+			if len(s.matchers) > 0 {
+				f.reads = append(f.reads, s)
+			} else if !named[s.name] {
+				f.reads = append(f.reads, s)
+				named[s.name] = true
+			}
+		}
+	}
+	return f
+}
+
+// A Dependency is a group whose output another may read.
+type Dependency struct {
+	ID uint64
+	// Named is set if the reader asks for one of its recording rules by name.
+	Named bool
+}
+
+// cachedPerGroup bounds the feeders that a Graph remembers. If every group reads every other, their number is quadratic.
+const cachedPerGroup = 128
+
+// A Graph tells which of a tenant's groups feed which. It is safe for concurrent use.
+type Graph struct {
+	flows           map[uint64]Flow
+	records, alerts map[string][]uint64
+	// readByName are the metrics that any group names, and broadReads the selectors that name none or can see ALERTS.
+	readByName map[string]bool
+	broadReads []selector
+
+	mu      sync.Mutex
+	feeders map[uint64][]Dependency
+	// cached counts the entries of feeders.
+	cached int
+
+	circlesMu sync.Mutex
+	circles   circles
+}
+
+// NewGraph indexes the groups, which are keyed by ID.
+func NewGraph(flows map[uint64]Flow) *Graph {
+	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, feeders: map[uint64][]Dependency{}}
+	g.readByName = map[string]bool{}
+	for id, f := range flows {
+		for _, s := range f.reads {
+			if s.name == "" || s.seesAlerts() {
+				g.broadReads = append(g.broadReads, s)
+			} else {
+				g.readByName[s.name] = true
+			}
+		}
+		for _, name := range f.records {
+			g.records[name] = append(g.records[name], id)
+		}
+		for _, name := range f.alerts {
+			g.alerts[name] = append(g.alerts[name], id)
+		}
+	}
+	return g
+}
+
+// isRead reports whether any rule of the tenant may read the series that r writes.
+func (g *Graph) isRead(r *Rule) bool {
+	if r.Recording && g.readByName[r.Name] {
+		return true
+	}
+	return slices.ContainsFunc(g.broadReads, func(s selector) bool {
+		if r.Recording {
+			return s.admits(model.MetricNameLabel, r.Name)
+		}
+		return s.seesAlerts() && s.admits(model.AlertNameLabel, r.Name)
+	})
+}
+
+// Feeders returns the other groups whose output a group may read, in order of ID.
+func (g *Graph) Feeders(id uint64) []Dependency {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	feeders, ok := g.feeders[id]
+	if !ok {
+		feeders = g.findFeeders(id)
+		if g.cached+len(feeders) <= cachedPerGroup*len(g.flows) {
+			g.feeders[id] = feeders
+			g.cached += len(feeders)
+		}
+	}
+	return feeders
+}
+
+func (g *Graph) findFeeders(reader uint64) (feeders []Dependency) {
+	named := map[uint64]bool{}
+	scan := func(writers map[string][]uint64, s selector, label string) {
+		for name, ids := range writers {
+			if s.admits(label, name) {
+				for _, id := range ids {
+					if _, known := named[id]; !known {
+						named[id] = false
+					}
+				}
+			}
+		}
+	}
+	for _, s := range g.flows[reader].reads {
+		if s.name == "" {
+			scan(g.records, s, model.MetricNameLabel)
+		}
+		for _, id := range g.records[s.name] {
+			named[id] = true
+		}
+		if s.seesAlerts() {
+			scan(g.alerts, s, model.AlertNameLabel)
+		}
+	}
+	delete(named, reader)
+	for _, id := range slices.Sorted(maps.Keys(named)) {
+		feeders = append(feeders, Dependency{ID: id, Named: named[id]})
+	}
+	return feeders
+}
+
+// inOneCircle reports whether the output of each of two groups reaches the other, directly or not.
+func (g *Graph) inOneCircle(a, b uint64) bool {
+	g.circlesMu.Lock()
+	defer g.circlesMu.Unlock()
+	return g.circles.of(g, a) == g.circles.of(g, b)
+}
+
+// circles finds the strongly connected components of a Graph by Tarjan's algorithm, as far as they are asked for.
+type circles struct {
+	visits map[uint64]*visit
+	stack  []*visit
+}
+
+type visit struct {
+	// low is the earliest visit that this one is known to reach. Once it is done, low names its circle.
+	low  int
+	done bool
+}
+
+func (c *circles) of(g *Graph, id uint64) int {
+	if v := c.visits[id]; v != nil {
+		return v.low
+	}
+	if c.visits == nil {
+		c.visits = map[uint64]*visit{}
+	}
+	order := len(c.visits)
+	depth := len(c.stack)
+	v := &visit{low: order}
+	c.visits[id] = v
+	c.stack = append(c.stack, v)
+	feeders := g.Feeders(id)
+	for i := 0; i < len(feeders); i++ {
+		feeder := feeders[i].ID
+		if c.visits[feeder] == nil {
+			c.of(g, feeder)
+			// The list is not held during the descent, since a list for each level would be quadratic too.
+			feeders = g.Feeders(id)
+		}
+		if w := c.visits[feeder]; !w.done {
+			v.low = min(v.low, w.low)
+		}
+	}
+	if v.low == order {
+		for _, w := range c.stack[depth:] {
+			*w = visit{low: order, done: true}
+		}
+		c.stack = c.stack[:depth]
+	}
+	return v.low
+}
+
+// Waits reports whether a reader's window, which reads data up to horizon, must
+// wait for the next window of one of its feeders.
+//
+// Groups that feed each other take turns by window and then by ID. That is a
+// total order, and a circle of waits could only be among such groups, so there is none.
+func (g *Graph) Waits(reader uint64, window, horizon int64, feeder uint64, next int64) bool {
+	switch {
+	case next > horizon:
+		return false
+	case next < window, next == window && feeder < reader:
+		return true
+	default:
+		return !g.inOneCircle(reader, feeder)
+	}
+}
+
+// lookback is how long a query sees a series' last point.
+const lookback = 5 * time.Minute
+
+// Precedes reports whether a new reader's window comes before a feeder had
+// recorded anything, first being the feeder's first window or 0. Evaluating it
+// would find the series absent only because the two groups' phases differ.
+func (g *Graph) Precedes(reader uint64, window int64, f Dependency, first int64) bool {
+	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.inOneCircle(reader, f.ID)
+}

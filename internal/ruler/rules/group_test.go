@@ -1,0 +1,201 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+func TestParse(t *testing.T) {
+	datadriven.RunTest(t, "testdata/parse", func(t *testing.T, d *datadriven.TestData) string {
+		g, err := Parse([]byte(d.Input))
+		if err != nil {
+			return err.Error()
+		}
+		return fmt.Sprintf("%d rules every %v, reading %v ahead", len(g.Rules), g.Interval, g.Ahead)
+	})
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("name: g\ninterval: 1s\nlabels: {a: b}\nrules:\n- {alert: A, expr: up, for: 1m, annotations: {s: '{{ if $value }}x{{ end }}'}}\n- {record: r, expr: 'a.b[1m:] offset -1m'}")
+	f.Fuzz(func(t *testing.T, text string) {
+		if g, err := Parse([]byte(text)); err == nil {
+			require.GreaterOrEqual(t, g.WindowFrom(1, 1000), int64(1000))
+			NewGraph(map[uint64]Flow{1: g.Flow(), 2: g.Flow()}).Waits(1, 5, 5, 2, 5)
+		}
+	})
+}
+
+func mustParse(t testing.TB, rules string) *Group {
+	g, err := Parse([]byte("{name: g, rules: [" + rules + "]}"))
+	require.NoError(t, err)
+	return g
+}
+
+func TestAGroupCannotOutgrowItsText(t *testing.T) {
+	long := strings.Repeat("a", 15_000)
+	for _, c := range []struct{ head, more, says string }{
+		{"rules:\n" + `- {alert: A, expr: &e 'up{host=~"` + strings.Repeat("a{1000}", 90) + `"}'}`, "expr: *e", "regex_size"},
+		{"rules:\n" + `- {alert: A, expr: &e 'up{host="` + long + `"}'}`, "expr: *e", "query_length"},
+		{"rules:\n- {alert: A, expr: up, annotations: &a {text: " + long + "}}", "expr: up, annotations: *a", "labels and annotations"},
+		{"labels: {all: " + long + "}\nrules:\n- {alert: A, expr: up}", "expr: up", "labels and annotations"},
+	} {
+		one := "name: g\n" + c.head + "\n"
+		_, err := Parse([]byte(one))
+		require.NoError(t, err)
+		_, err = Parse([]byte(one + strings.Repeat("- {alert: B, "+c.more+"}\n", 600)))
+		require.ErrorContains(t, err, c.says)
+	}
+}
+
+func TestFeeders(t *testing.T) {
+	writers := map[uint64]Flow{
+		1: mustParse(t, "{record: job.total, expr: up}").Flow(),
+		2: mustParse(t, "{alert: Down, expr: up}").Flow(),
+		3: mustParse(t, "{alert: Slow, expr: up}").Flow(),
+	}
+	for expr, want := range map[string][]Dependency{
+		`up`:                                     nil,
+		`rate(job.total[5m])`:                    {{ID: 1, Named: true}},
+		`{"job.total"}`:                          {{ID: 1, Named: true}},
+		`{__name__=~"job.*"}`:                    {{ID: 1}},
+		`ALERTS`:                                 {{ID: 2}, {ID: 3}},
+		`up unless ALERTS{alertname="Slow"}`:     {{ID: 3}},
+		`ALERTS_FOR_STATE{alertname!~"Slow|Up"}`: {{ID: 2}},
+		`{host="a"}`:                             {{ID: 1}, {ID: 2}, {ID: 3}},
+	} {
+		writers[9] = mustParse(t, "{alert: Reader, expr: '"+expr+"'}").Flow()
+		require.Equal(t, want, NewGraph(writers).Feeders(9), expr)
+	}
+}
+
+func TestGroupsWithTheSameWindowWaitOneWay(t *testing.T) {
+	g := NewGraph(map[uint64]Flow{
+		1: mustParse(t, "{record: d, expr: a}").Flow(),
+		2: mustParse(t, "{record: a, expr: b}").Flow(),
+		3: mustParse(t, "{record: b, expr: c}").Flow(),
+		4: mustParse(t, "{record: c, expr: a}").Flow(),
+	})
+	require.True(t, g.Waits(1, 100, 100, 2, 100), "outside the circle the reader waits")
+	require.False(t, g.Waits(2, 100, 100, 3, 100), "inside it the oldest group goes first")
+	require.True(t, g.Waits(4, 100, 100, 2, 100))
+	require.True(t, g.Waits(1, 100, 160, 2, 130), "a reader that looks ahead waits for later windows")
+	require.False(t, g.Waits(4, 100, 160, 2, 130), "unless they would wait for it")
+}
+
+// A cannedStore gives every query the same vector, after failing with each of errs.
+type cannedStore struct {
+	vector  promql.Vector
+	errs    []error
+	queries int
+	written []model.Series
+}
+
+func (s *cannedStore) Query(context.Context, *query.Prepared, int64) (parser.Value, error) {
+	s.queries++
+	if len(s.errs) > 0 {
+		err := s.errs[0]
+		s.errs = s.errs[1:]
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.vector, nil
+}
+
+func (s *cannedStore) Write(_ context.Context, batch []model.Series, _ func(model.Labels) Priority) ([]model.Labels, error) {
+	s.written = append(s.written, batch...)
+	return nil, nil
+}
+
+func (s *cannedStore) Reserve(_ *rulestate.Group, _ *Rule, bytes int) int { return bytes }
+
+func hosts(n int) (v promql.Vector) {
+	for i := range n {
+		v = append(v, promql.Sample{Metric: labels.FromStrings("__name__", "load", "host", fmt.Sprint("h", i)), F: 1.5})
+	}
+	return v
+}
+
+func firstWindow(g *Group) *Window {
+	return NewWindow(g, &rulestate.Group{Next: 1000}, NewGraph(nil), &url.URL{})
+}
+
+func TestAWindowGoesOnWhereItHadToWait(t *testing.T) {
+	w := firstWindow(mustParse(t, `{alert: A, expr: load}, {alert: B, expr: load, annotations: {n: '{{ query "load" | len }}'}}`))
+	store := &cannedStore{vector: hosts(1), errs: []error{nil, nil, query.ErrUnavailable}}
+	_, err := w.Run(t.Context(), store)
+	require.ErrorIs(t, err, query.ErrUnavailable, "a template's query is waited for like the rule's")
+
+	op, err := w.Run(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, 5, store.queries)
+	require.Len(t, op.Changes, 2)
+	require.Equal(t, "1", string(op.Changes[1].Put[0].Annotations.Get("n")))
+}
+
+func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {
+	for failures, want := range map[int]string{limitStrikes - 1: "", limitStrikes: query.ErrLimit.Error()} {
+		w, store := firstWindow(mustParse(t, "{alert: A, expr: load}")), &cannedStore{vector: hosts(1)}
+		for range failures {
+			store.errs = append(store.errs, query.ErrLimit)
+		}
+		op, err := w.Run(t.Context(), store)
+		for err != nil {
+			op, err = w.Run(t.Context(), store)
+		}
+		require.Equal(t, want, op.Changes[0].Error)
+	}
+}
+
+func TestAResultThatCannotBeKeptFailsItsRule(t *testing.T) {
+	long := strings.Repeat("x", 10_000)
+	for rules, want := range map[string]string{
+		"{alert: A, expr: load, labels: {host: one}}":            "same labelset",
+		"{record: a, expr: load, labels: {host: one}}":           "same labelset",
+		"{alert: A, expr: load, annotations: {s: " + long + "}}": "aggregate it",
+		"{record: a, expr: load, labels: {s: " + long + "}}":     "aggregate it",
+	} {
+		store := &cannedStore{vector: hosts(1000)}
+		op, err := firstWindow(mustParse(t, rules)).Run(t.Context(), store)
+		require.NoError(t, err)
+		require.Contains(t, op.Changes[0].Error, want)
+		require.Empty(t, store.written)
+	}
+}
+
+func TestHistogramsAreRecorded(t *testing.T) {
+	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
+	store := &cannedStore{vector: promql.Vector{{Metric: labels.EmptyLabels(), H: h}}}
+	_, err := firstWindow(mustParse(t, "{record: a, expr: load}")).Run(t.Context(), store)
+	require.NoError(t, err)
+	require.Equal(t, []model.Histogram{{T: 1000, Data: model.AppendHistogram(nil, h)}}, store.written[0].Histograms)
+}
+
+func BenchmarkWindow(b *testing.B) {
+	for _, c := range []struct {
+		name, summary string
+		alerts        int
+	}{{"quiet", "x", 0}, {"plain", "{{ $labels.host }} is at {{ $value }}", 10}, {"interpreted", "{{ .Labels.host }} is at {{ .Value }}", 10}} {
+		b.Run(c.name, func(b *testing.B) {
+			g, vector := mustParse(b, "{alert: A, expr: load, annotations: {summary: '"+c.summary+"'}}"), hosts(c.alerts)
+			b.ReportAllocs()
+			for b.Loop() {
+				_, _ = firstWindow(g).Run(b.Context(), &cannedStore{vector: vector})
+			}
+		})
+	}
+}

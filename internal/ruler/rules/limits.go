@@ -1,0 +1,155 @@
+package rules
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// A Priority says how near to its tenant's max_series a rule's new series is still stored.
+//
+// Senders and rules draw on the same limit, and a sender that is refused holds the watermark. So series
+// on which no page depends stop early, and those on which one may depend go somewhat over.
+type Priority int
+
+// The priorities, from the lowest.
+const (
+	// Expendable are stale markers, and the ALERTS of a rule that has the value in a label.
+	Expendable Priority = iota
+	// History are ALERTS that no rule reads.
+	History
+	// Recorded are recorded series that no rule reads.
+	Recorded
+	// Input are series that a rule reads.
+	Input
+)
+
+// Headroom returns by how many series the tenant may be over max_series, or if negative must be under it.
+func (p Priority) Headroom(maxSeries int) int {
+	switch p {
+	case Expendable:
+		return -maxSeries / 2
+	case History:
+		return -maxSeries / 10
+	case Input:
+		return max(maxSeries/10, 1000)
+	}
+	return 0
+}
+
+func (r *Rule) priority(graph *Graph) Priority {
+	switch {
+	case r.valueLabel() != "":
+		return Expendable
+	case graph.isRead(r):
+		return Input
+	case r.Recording:
+		return Recorded
+	}
+	return History
+}
+
+// valueLabel names a label that makes a new alert whenever the value changes, if the rule has one.
+func (r *Rule) valueLabel() string {
+	if i := slices.IndexFunc(r.labels, func(f field) bool { return f.printsValue }); i >= 0 {
+		return r.labels[i].name
+	}
+	return ""
+}
+
+// A reserver asks for room for a rule's state to grow, and returns how many of the bytes it got.
+type reserver func(bytes int) int
+
+// fitAlerts removes the new alerts for which there is no room, and returns their number.
+// An alert that exists is never ended for lack of room, though it may keep its old annotations.
+func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reserve reserver) (leftOut int) {
+	growth := func(key string) int {
+		if old, known := before.Alerts[key]; known {
+			return max(0, breaches[key].Bytes()-old.Bytes())
+		}
+		return breaches[key].Bytes()
+	}
+	wanted := 0
+	for key := range breaches {
+		wanted += growth(key)
+	}
+	if wanted == 0 {
+		return 0
+	}
+	room := reserve(wanted)
+	if room == wanted {
+		return 0
+	}
+	for _, key := range slices.Sorted(maps.Keys(breaches)) {
+		old, known := before.Alerts[key]
+		switch needed := growth(key); {
+		case needed <= room:
+			room -= needed
+		case known:
+			a := breaches[key]
+			a.Annotations = old.Annotations
+			breaches[key] = a
+		default:
+			delete(breaches, key)
+			leftOut++
+		}
+	}
+	return leftOut
+}
+
+// fitOutputs forgets the new series of a recording rule for which there is no room, and returns their
+// number. Their points are still stored, but they get no stale marker when they end.
+func fitOutputs(c *rulestate.Change, reserve reserver) (forgotten int) {
+	growth := 0
+	for _, ls := range c.Appeared {
+		growth += rulestate.OutputBytes(len(ls))
+	}
+	for _, ls := range c.Vanished {
+		growth -= rulestate.OutputBytes(len(ls))
+	}
+	if growth <= 0 {
+		return 0
+	}
+	for excess := growth - reserve(growth); excess > 0; forgotten++ {
+		last := len(c.Appeared) - 1
+		excess -= rulestate.OutputBytes(len(c.Appeared[last]))
+		c.Appeared = c.Appeared[:last]
+	}
+	return forgotten
+}
+
+// stateError tells the tenant of alerts or series that the ledger had no room for.
+func (r *Rule) stateError(n int) string {
+	switch {
+	case n == 0:
+		return ""
+	case r.Recording:
+		return fmt.Sprintf("max_alert_state_bytes: %d series of this rule are recorded, but will not be marked stale when they end; aggregate it", n)
+	}
+	return fmt.Sprintf("max_alert_state_bytes: this rule has used its share, so %d new alerts were not started; its others go on. %s", n, r.advice())
+}
+
+// seriesError adds to a rule's error, which may be empty, that some of its series were left out.
+func (r *Rule) seriesError(before string, n int) string {
+	text := fmt.Sprintf("max_series: the tenant is at its limit, so %d new series of this rule were not recorded; its others were", n)
+	if !r.Recording {
+		text = fmt.Sprintf("max_series: %d new series of ALERTS and ALERTS_FOR_STATE were not stored, to leave room for other series; the alerts themselves go on", n)
+	}
+	if r.valueLabel() != "" {
+		text += ". " + r.advice()
+	}
+	if before == "" {
+		return text
+	}
+	return strings.TrimSuffix(before, ". "+r.advice()) + ". " + text
+}
+
+func (r *Rule) advice() string {
+	if name := r.valueLabel(); name != "" {
+		return fmt.Sprintf("Each new value makes a new alert, because of its label %q: move that to the annotations", clipTo(name, maxErrorBytes))
+	}
+	return "Aggregate the rule, or ask an administrator to raise the limit"
+}

@@ -1,0 +1,177 @@
+package rules
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// An output collects the points of one window. They are written together, unless
+// a later rule of the group reads them.
+type output struct {
+	at      int64
+	points  []series.Series
+	markers []series.Labels
+	names   map[string]struct{}
+	// bytes is roughly the size of the points and markers.
+	bytes int
+	// writers has the rule of each point that was merged in, and graph tells whether others read its series.
+	writers []*Rule
+	graph   *Graph
+	// leftOut counts the series of each rule that the flushes so far had no room for.
+	leftOut map[*Rule]int
+}
+
+func (o *output) note(ls series.Labels) {
+	o.bytes += itemBytes + len(ls)
+	name := ls.Get(model.MetricNameLabel)
+	if _, ok := o.names[string(name)]; !ok {
+		if o.names == nil {
+			o.names = map[string]struct{}{}
+		}
+		o.names[string(name)] = struct{}{}
+	}
+}
+
+func (o *output) sample(ls series.Labels, s promql.Sample) {
+	point := series.Series{Labels: ls}
+	if s.H != nil {
+		point.Histograms = []series.Histogram{{T: o.at, Data: series.AppendHistogram(nil, s.H)}}
+	} else {
+		point.Points = []series.Point{{T: o.at, V: s.F}}
+	}
+	o.points = append(o.points, point)
+	o.note(ls)
+}
+
+func (o *output) stale(ls series.Labels) {
+	o.markers = append(o.markers, ls)
+	o.note(ls)
+}
+
+func (o *output) alert(a rulestate.Alert) {
+	o.sample(stateSeries(a), promql.Sample{F: 1})
+	o.sample(forStateSeries(a), promql.Sample{F: float64(a.ActiveAt / 1000)})
+}
+
+func (o *output) ended(a rulestate.Alert) {
+	o.stale(stateSeries(a))
+	o.stale(forStateSeries(a))
+}
+
+func (o *output) merge(r *Rule, other output) {
+	o.points = append(o.points, other.points...)
+	for _, p := range other.points {
+		o.note(p.Labels)
+		o.writers = append(o.writers, r)
+	}
+	for _, ls := range other.markers {
+		o.stale(ls)
+	}
+}
+
+func (o *output) visibleTo(s selector) bool {
+	if s.name == "" {
+		return len(o.names) > 0
+	}
+	_, ok := o.names[s.name]
+	return ok
+}
+
+// batch returns the points, and the markers of the series that no rule has a point for.
+func (o *output) batch() []series.Series {
+	batch := slices.Clone(o.points)
+	if len(o.markers) == 0 {
+		return batch
+	}
+	alive := make(map[string]bool, len(o.points))
+	for _, p := range o.points {
+		alive[string(p.Labels)] = true
+	}
+	for _, ls := range o.markers {
+		if !alive[string(ls)] {
+			batch = append(batch, series.Series{Labels: ls, Points: []series.Point{{T: o.at, V: math.Float64frombits(value.StaleNaN)}}})
+		}
+	}
+	return batch
+}
+
+func (o *output) flush(ctx context.Context, store Store) error {
+	if len(o.names) == 0 {
+		return nil
+	}
+	// Only new series are asked about, and most windows have none.
+	writerOf := sync.OnceValue(o.indexWriters)
+	priorities := map[*Rule]Priority{nil: Expendable}
+	leftOut, err := store.Write(ctx, o.batch(), func(ls series.Labels) Priority {
+		r := writerOf()[string(ls)]
+		if _, known := priorities[r]; !known {
+			priorities[r] = r.priority(o.graph)
+		}
+		return priorities[r]
+	})
+	if err != nil {
+		return err
+	}
+	for _, ls := range leftOut {
+		if o.leftOut == nil {
+			o.leftOut = map[*Rule]int{}
+		}
+		o.leftOut[writerOf()[string(ls)]]++
+	}
+	*o = output{at: o.at, graph: o.graph, leftOut: o.leftOut}
+	return nil
+}
+
+// indexWriters finds the rule of each series. A series that has only a marker has none.
+func (o *output) indexWriters() map[string]*Rule {
+	index := make(map[string]*Rule, len(o.writers))
+	for i, r := range o.writers {
+		index[string(o.points[i].Labels)] = r
+	}
+	return index
+}
+
+// EndAlerts marks stale, just after the group's last window, the ALERTS series
+// of its rules other than those to keep.
+func EndAlerts(ctx context.Context, store Store, state *rulestate.Group, keep []rulestate.RuleKey) error {
+	out := output{at: state.Last + 1}
+	for _, r := range state.Rules {
+		if len(r.Alerts) > 0 && !slices.Contains(keep, r.Key) {
+			for _, a := range r.Alerts {
+				out.ended(a)
+			}
+		}
+	}
+	return out.flush(ctx, store)
+}
+
+// EndOutputs marks stale what a deleted group recorded.
+func EndOutputs(ctx context.Context, store Store, state *rulestate.Group, graph *Graph, at int64) error {
+	out := output{at: max(at, state.Last+1)}
+	for _, r := range state.Rules {
+		out.retire(state.ID, r, graph)
+	}
+	return out.flush(ctx, store)
+}
+
+// retire marks stale the outputs of a rule that is gone. It spares a metric that
+// another group records too: when a rule moves between groups, a marker would
+// leave a gap until the new group's first window.
+func (o *output) retire(group uint64, r rulestate.Rule, graph *Graph) {
+	for key := range r.Outputs {
+		ls := series.Labels(key)
+		recorders := graph.records[string(ls.Get(model.MetricNameLabel))]
+		if !slices.ContainsFunc(recorders, func(id uint64) bool { return id != group }) {
+			o.stale(ls)
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+const (
+	// maxResultBytes bounds the labels and annotations of one rule's result, and
+	// maxChangeBytes what a window adds to the log. A rule beyond either fails.
+	maxResultBytes = 8 << 20
+	maxChangeBytes = 16 << 20
+	// itemBytes is charged for each alert or series beside its labels.
+	itemBytes     = 48
+	maxErrorBytes = 512
+	// limitStrikes is how often a healthy rule must hit a query limit in one window
+	// before it is blamed: a node that is paused in mid-query seems to have worked all that time.
+	limitStrikes = 3
+)
+
+// A Store is a tenant's data, as rules see it.
+type Store interface {
+	// Query returns a complete answer that reflects every earlier Write, or an
+	// error. Errors of package query that blame the expression fail the rule;
+	// any other makes the window wait.
+	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
+	// Write returns once the points are acknowledged, but for those of the new
+	// series that the tenant has no room for.
+	Write(ctx context.Context, batch []series.Series, priority func(series.Labels) Priority) (leftOut []series.Labels, _ error)
+	// Reserve returns how many of the bytes a rule may add to its state, in the window that follows the group's.
+	Reserve(group *rulestate.Group, r *Rule, bytes int) int
+}
+
+// A fault is a rule's own failure, which waiting would not cure.
+type fault struct{ error }
+
+func faultf(format string, args ...any) error { return fault{fmt.Errorf(format, args...)} }
+
+func isFault(err error) bool {
+	return errors.As(err, new(fault)) ||
+		errors.Is(err, query.ErrBadQuery) || errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrLimit)
+}
+
+func clip(err error) string { return clipTo(err.Error(), maxErrorBytes) }
+
+func clipTo(text string, limit int) string {
+	if len(text) > limit {
+		text = text[:limit] + "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+// A Window is the evaluation of a group's next window. It can be run again
+// after an error, and goes on from the rule at which it had to stop.
+type Window struct {
+	group    *Group
+	state    *rulestate.Group
+	external *url.URL
+
+	done    int
+	strikes int
+	out     output
+	changes []rulestate.Change
+	logged  int
+}
+
+// NewWindow begins the window state.Next. The state must be of the group's revision.
+func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external *url.URL) *Window {
+	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}}
+	for _, r := range state.Rules {
+		if r.Retired && w.logged <= maxChangeBytes-maxResultBytes {
+			w.out.retire(state.ID, r, graph)
+			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
+		}
+	}
+	return w
+}
+
+// Follows reports whether the window was begun from the given state.
+func (w *Window) Follows(state *rulestate.Group) bool { return w != nil && w.state == state }
+
+// Run evaluates the rules in order and stores their output. An error means that
+// the window must wait; a rule's own failure is part of the result instead.
+func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error) {
+	for ; w.done < len(w.group.Rules); w.done++ {
+		r := w.group.Rules[w.done]
+		// An alerting rule judges no time before it was added. A recording rule
+		// starts at once, so that one that replaces another leaves no gap.
+		if before := w.state.Rule(r.Key); r.Recording || before.Since <= w.state.Next {
+			if err := w.evaluate(ctx, store, r, before); err != nil {
+				return rulestate.Advance{}, err
+			}
+		}
+		w.strikes = 0
+	}
+	if err := w.out.flush(ctx, store); err != nil {
+		return rulestate.Advance{}, err
+	}
+	w.blame()
+	return rulestate.Advance{
+		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
+		Window: w.state.Next, Next: w.state.Next + w.group.Interval.Milliseconds(),
+	}, nil
+}
+
+func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rulestate.Rule) error {
+	if w.out.bytes > maxResultBytes || slices.ContainsFunc(r.reads, w.out.visibleTo) {
+		if err := w.out.flush(ctx, store); err != nil {
+			return err
+		}
+	}
+	out := output{at: w.state.Next}
+	change, err := w.apply(ctx, store, r, before, &out)
+	if err == nil && w.logged+size(change) > maxChangeBytes {
+		err = faultf("the group's alerts and series change by more than %d bytes in one window: split it", maxChangeBytes)
+	}
+	if errors.Is(err, query.ErrLimit) && before.Error == "" {
+		w.strikes++
+		if w.strikes < limitStrikes {
+			return err
+		}
+	}
+	if err != nil {
+		if !isFault(err) {
+			return err
+		}
+		change = rulestate.Change{Rule: r.Key, Error: clip(err)}
+		out = output{at: out.at}
+		for _, a := range before.Alerts {
+			out.alert(a)
+		}
+	}
+	w.out.merge(r, out)
+	if size(change) > 0 || change.Error != before.Error {
+		w.keep(change)
+	}
+	return nil
+}
+
+// blame gives an error to each rule of which series were left out.
+// Its other series are stored, since a gap in them could page.
+func (w *Window) blame() {
+	if len(w.out.leftOut) == 0 {
+		return
+	}
+	changeOf := make(map[rulestate.RuleKey]int, len(w.changes))
+	for i, c := range w.changes {
+		changeOf[c.Rule] = i
+	}
+	for _, r := range w.group.Rules {
+		n := w.out.leftOut[r]
+		if n == 0 {
+			continue
+		}
+		if i, changed := changeOf[r.Key]; changed {
+			w.changes[i].Error = r.seriesError(w.changes[i].Error, n)
+		} else {
+			w.keep(rulestate.Change{Rule: r.Key, Error: r.seriesError(w.state.Rule(r.Key).Error, n)})
+		}
+	}
+	w.out.leftOut = nil
+}
+
+func (w *Window) keep(c rulestate.Change) {
+	w.changes = append(w.changes, c)
+	w.logged += size(c)
+}
+
+// size is roughly what the alerts and series of a change take in the log.
+func size(c rulestate.Change) (n int) {
+	for _, a := range c.Put {
+		n += itemBytes + len(a.Labels) + len(a.Annotations)
+	}
+	for _, list := range [][]series.Labels{c.Drop, c.Appeared, c.Vanished} {
+		for _, ls := range list {
+			n += itemBytes + len(ls)
+		}
+	}
+	return n
+}
+
+func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	vector, err := instant(ctx, store, r.Expr, out.at)
+	if err != nil {
+		return rulestate.Change{}, err
+	}
+	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
+		if r.Recording {
+			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
+		}
+		return rulestate.Change{}, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
+	}
+	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
+	if r.Recording {
+		change, err := r.record(vector, before, out)
+		change.Error = r.stateError(fitOutputs(&change, reserve))
+		return change, err
+	}
+	breaches, err := r.breaches(ctx, vector, &expander{store: store, external: w.external, at: out.at})
+	if err != nil {
+		return rulestate.Change{}, err
+	}
+	leftOut := fitAlerts(breaches, before, reserve)
+	change := r.transition(breaches, before, out)
+	change.Error = r.stateError(leftOut)
+	return change, nil
+}
+
+func instant(ctx context.Context, store Store, expr *query.Prepared, at int64) (promql.Vector, error) {
+	value, err := store.Query(ctx, expr, at)
+	if err != nil {
+		return nil, err
+	}
+	switch v := value.(type) {
+	case promql.Vector:
+		return v, nil
+	case promql.Scalar:
+		return promql.Vector{{T: v.T, F: v.V, Metric: labels.EmptyLabels()}}, nil
+	default:
+		return nil, faultf("rule result is not a vector or scalar")
+	}
+}
+
+func tooLarge() error {
+	return faultf("the rule's result has more than %d bytes of labels and annotations: aggregate it", maxResultBytes)
+}
+
+func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	outputs := make(map[string]struct{}, len(vector))
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	total := 0
+	for _, s := range vector {
+		builder.Reset(s.Metric)
+		builder.Set(model.MetricNameLabel, r.Name)
+		r.Labels.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
+		ls := series.FromPrometheus(builder.Labels())
+		if _, twice := outputs[string(ls)]; twice {
+			return rulestate.Change{}, faultf("vector contains metrics with the same labelset after applying rule labels")
+		}
+		total += itemBytes + len(ls)
+		if total > maxResultBytes {
+			return rulestate.Change{}, tooLarge()
+		}
+		outputs[string(ls)] = struct{}{}
+		out.sample(ls, s)
+	}
+	c := rulestate.Change{Rule: r.Key, Appeared: missing(outputs, before.Outputs), Vanished: missing(before.Outputs, outputs)}
+	for _, ls := range c.Vanished {
+		out.stale(ls)
+	}
+	return c, nil
+}
+
+// missing returns, in order, the label sets that are keys of a and not of b.
+func missing[V any](a, b map[string]V) (keys []series.Labels) {
+	for key := range a {
+		if _, ok := b[key]; !ok {
+			keys = append(keys, series.Labels(key))
+		}
+	}
+	slices.SortFunc(keys, slices.Compare)
+	return keys
+}

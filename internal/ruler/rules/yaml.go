@@ -1,0 +1,143 @@
+package rules
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"go.yaml.in/yaml/v3"
+)
+
+// Limits on the YAML of a group, with its aliases written out. The library has few of its own: it makes a
+// node of 150 bytes from one byte of text, compares every key of a mapping with every other, and
+// words an error for each pair that is equal.
+const (
+	maxYAMLNodes = 250_000
+	maxYAMLBytes = 10 << 20
+	maxYAMLDepth = 16
+	maxYAMLKeys  = 256
+)
+
+var errTooManyNodes = fmt.Errorf("the group's YAML has over %d keys and values: split it", maxYAMLNodes)
+
+// groupNodes are the parts of a group, with their line numbers.
+type groupNodes struct {
+	Name, Interval, Limit, Labels yaml.Node
+	Rules                         []yaml.Node
+}
+
+// decodeYAML reads the one group of a text, and refuses fields that Prometheus does not know.
+func decodeYAML(text []byte) (group rulefmt.RuleGroup, nodes groupNodes, _ error) {
+	if countIndicators(text) > maxYAMLNodes {
+		return group, nodes, errTooManyNodes
+	}
+	var root, extra yaml.Node
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	if err := decoder.Decode(&root); errors.Is(err, io.EOF) {
+		return group, nodes, nil
+	} else if err != nil {
+		return group, nodes, err
+	}
+	if err := decoder.Decode(&extra); err == nil {
+		return group, nodes, fmt.Errorf("line %d: send one rule group at a time", extra.Line)
+	} else if !errors.Is(err, io.EOF) {
+		return group, nodes, err
+	}
+	if err := new(yamlSize).add(&root, 0); err != nil {
+		return group, nodes, err
+	}
+
+	// Only a Decoder can refuse unknown fields, and it does not take a tree.
+	strict := yaml.NewDecoder(bytes.NewReader(text))
+	strict.KnownFields(true)
+	if err := strict.Decode(&group); err != nil {
+		// The library reports a bad duration without its line.
+		if node := badDuration(&root); node != nil {
+			err = fmt.Errorf("line %d: %w", node.Line, err)
+		}
+		return group, nodes, err
+	}
+	err := root.Decode(&nodes)
+	return group, nodes, err
+}
+
+// countIndicators counts the characters that may begin an entry of a list or a mapping. An entry is three nodes at most.
+func countIndicators(text []byte) (n int) {
+	for i, c := range text {
+		switch c {
+		case ',', '[', '{':
+			n++
+		case '-', ':', '?':
+			if i+1 == len(text) || text[i+1] <= ' ' || text[i+1] >= utf8.RuneSelf {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// A yamlSize adds up a tree as it is with its aliases written out.
+type yamlSize struct{ nodes, bytes int }
+
+func (s *yamlSize) add(n *yaml.Node, depth int) error {
+	s.nodes++
+	s.bytes += len(n.Value) + len(n.Tag)
+	switch {
+	case s.nodes > maxYAMLNodes:
+		return errTooManyNodes
+	case s.bytes > maxYAMLBytes:
+		return fmt.Errorf("line %d: with its aliases written out, the group has over %d bytes: split it", n.Line, maxYAMLBytes)
+	case depth > maxYAMLDepth:
+		return fmt.Errorf("line %d: lists, mappings and aliases are nested more than %d deep", n.Line, maxYAMLDepth)
+	case n.Kind == yaml.AliasNode:
+		return s.add(n.Alias, depth+1)
+	case n.Kind == yaml.MappingNode:
+		if err := checkKeys(n); err != nil {
+			return err
+		}
+	}
+	for _, child := range n.Content {
+		if err := s.add(child, depth+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkKeys(mapping *yaml.Node) error {
+	lines := map[string]int{}
+	for i := 0; i < len(mapping.Content); i += 2 {
+		key := mapping.Content[i]
+		if line, twice := lines[key.Value]; twice {
+			return fmt.Errorf("line %d: mapping key %q already defined at line %d", key.Line, key.Value, line)
+		}
+		if len(lines) == maxYAMLKeys {
+			return fmt.Errorf("line %d: a mapping may have %d keys at most", key.Line, maxYAMLKeys)
+		}
+		lines[key.Value] = key.Line
+	}
+	return nil
+}
+
+func badDuration(n *yaml.Node) *yaml.Node {
+	for i, child := range n.Content {
+		if n.Kind == yaml.MappingNode && i%2 == 1 {
+			switch n.Content[i-1].Value {
+			case "labels", "annotations":
+				continue
+			case "interval", "query_offset", "for", "keep_firing_for":
+				if child.Decode(new(model.Duration)) != nil {
+					return child
+				}
+			}
+		}
+		if bad := badDuration(child); bad != nil {
+			return bad
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package ruler
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// slack is how long after its lateness a healthy window may take before it is said to wait.
+const slack = 5 * time.Second
+
+// GroupStatus is how far a group has got, by the word of its home partition.
+type GroupStatus struct {
+	Source *catalog.RuleGroup
+	// Known is false if no replica answered. Only Source and Wait are set then.
+	Known bool
+	// Confirmed is true if a majority did. Otherwise the group may be further than this node knows.
+	Confirmed bool
+	// Last is the latest window evaluated, and Next the one to come. Either may be 0.
+	Last, Next int64
+	// Took is the time of the latest evaluation by the present leader, if any.
+	Took time.Duration
+	// Behind is the age of the next window, less the time that the group itself asks to wait.
+	Behind time.Duration
+	// Wait is nil while the group is on time.
+	Wait *Wait
+	// Rules has the rules with alerts or an error.
+	Rules map[rulestate.RuleKey]RuleStatus
+}
+
+// RuleStatus is the state of one rule.
+type RuleStatus struct {
+	Error  string
+	Alerts []rulestate.Alert
+	// Omitted counts the alerts beyond those, for which the answer had no room.
+	Omitted int
+	// Firing is set if any of them all fires.
+	Firing bool
+}
+
+// Status reports on some of a tenant's groups, wherever they are evaluated.
+func (s *Scheduler) Status(ctx context.Context, sources []*catalog.RuleGroup) []GroupStatus {
+	return s.status(ctx, sources, true, cmp.Or(s.time.now(), s.cfg.Clock.Now().UnixMilli()))
+}
+
+func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, withRules bool, now int64) []GroupStatus {
+	if len(sources) == 0 {
+		return nil
+	}
+	t, ok := s.cfg.Catalog.Tenant(sources[0].Tenant)
+	if !ok {
+		return nil
+	}
+	explain := sync.OnceValues(func() (int64, *Wait) { return s.explain(ctx, t) })
+	answers := s.gather(ctx, sources, withRules)
+	statuses := make([]GroupStatus, len(sources))
+	for i, source := range sources {
+		p, known := answers[source.Created]
+		if !known {
+			statuses[i] = GroupStatus{Source: source, Wait: waitf(WaitLog, "no replica of partition %d answers", source.Owner)}
+			continue
+		}
+		g := GroupStatus{
+			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Note.Took,
+			Behind: behind(source, p, now), Wait: p.Note.Wait, Rules: ruleStatuses(p),
+		}
+		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
+			switch watermark, cause := explain(); {
+			case !p.Leading && !p.confirmed:
+				g.Wait = waitf(WaitLog, "node %s reaches no majority of partition %d. If it is the one that is cut off, the others may be evaluating on time",
+					s.cfg.Network.Self(), source.Owner)
+			case !p.Leading:
+				g.Wait = waitf(WaitLog, "partition %d has no leader that this node can reach", source.Owner)
+			case watermark <= p.Next+p.Delay:
+				g.Wait = cause
+			default:
+				g.Wait = waitf(WaitTurn, "the group is catching up")
+			}
+		}
+		statuses[i] = g
+	}
+	return statuses
+}
+
+func behind(source *catalog.RuleGroup, p progress, now int64) time.Duration {
+	return time.Duration(max(0, now-cmp.Or(p.Next, source.UpdatedAt)-p.Delay)) * time.Millisecond
+}
+
+func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait) {
+	ctx, cancel := context.WithTimeout(ctx, markTimeout)
+	defer cancel()
+	watermark, causes := s.cfg.Marks.Explain(ctx, t)
+	if len(causes) == 0 {
+		return watermark, waitf(WaitWatermark, "the tenant's watermark has not passed the window")
+	}
+	c := causes[0]
+	detail := fmt.Sprintf("partition %d: %s: %s", c.Partition, c.Reason, c.Detail)
+	if c.Sender != "" {
+		detail += " (sender " + c.Sender + ")"
+	}
+	return watermark, &Wait{Reason: WaitWatermark, Detail: detail}
+}
+
+func ruleStatuses(p progress) map[rulestate.RuleKey]RuleStatus {
+	rules := make(map[rulestate.RuleKey]RuleStatus, len(p.Rules))
+	for key, r := range p.Rules {
+		status := RuleStatus{Error: r.Error, Omitted: r.Omitted, Firing: r.Firing}
+		for _, a := range r.Alerts {
+			a.Alert.Value = math.Float64frombits(a.Value)
+			status.Alerts = append(status.Alerts, a.Alert)
+		}
+		rules[key] = status
+	}
+	return rules
+}

@@ -1,0 +1,321 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// gestation bounds how long a new group puts off its first window for its feeders' sake.
+const gestation = 10 * time.Minute
+
+// farAhead is how far in the future a rule must have been added for the date to have been wrong.
+const farAhead = time.Minute
+
+// work is what a job keeps from one step to the next. All of it could be made again.
+type work struct {
+	group    *rules.Group
+	revision uint64
+	window   *rules.Window
+	costly   costlyQueries
+
+	took time.Duration
+}
+
+// A step brings one group's ledger one operation closer to the catalog and the watermark.
+type step struct {
+	*Scheduler
+	id           uint64
+	home         *home
+	work         *work
+	source       *catalog.RuleGroup
+	tenantID     string
+	book         *book
+	rulesVersion uint64
+	watermark    int64
+	era          int
+
+	tenant *tenant.Tenant
+	view   *query.View
+	wrote  bool
+}
+
+// take returns the time that the watermark must pass before the next step, or why this one must be tried again.
+func (s *step) take(ctx context.Context) (due int64, err error) {
+	var ok bool
+	s.tenant, ok = s.cfg.Catalog.Tenant(s.tenantID)
+	if !ok {
+		return 0, waitf(WaitCatalog, "this node does not know the tenant yet")
+	}
+	if s.source == nil {
+		return 0, s.remove(ctx)
+	}
+	if s.work.revision != s.source.Revision {
+		g, err := s.reader.parse(s.source)
+		if err != nil {
+			return 0, waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
+		}
+		*s.work = work{group: g, revision: s.source.Revision}
+	}
+	s.book.offer(s.source, s.work.group)
+
+	switch state := s.state(); {
+	case state != nil && s.inFuture(state):
+		at := s.home.Clock()
+		err = s.commit(ctx, rulestate.Rewind{Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, s.work.group.WindowFrom(s.id, at))})
+		if err == nil {
+			return atOnce, nil
+		}
+	case state == nil || state.Revision < s.source.Revision:
+		err = s.define(ctx, state)
+	case state.Revision == s.source.Revision && s.due(state) < s.watermark:
+		err = s.evaluate(ctx, state)
+	}
+	if err != nil {
+		return 0, err
+	}
+	state := s.state()
+	if state == nil || state.Revision != s.source.Revision {
+		return 0, waitf(WaitCatalog, "this node's copy of the catalog is behind")
+	}
+	return s.due(state), nil
+}
+
+func (s *step) state() *rulestate.Group { return s.home.Rules().Group(s.id) }
+
+// inFuture reports whether a group has run with a date that has since been set back.
+// Nothing else puts a window that was evaluated ahead of its own partition's clock.
+func (s *step) inFuture(state *rulestate.Group) bool {
+	clock := s.home.Clock()
+	limit := s.Now() + farAhead.Milliseconds()
+	return clock != 0 && (state.Last > clock || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
+}
+
+// due is the window, or later if the rules read ahead of it or the group's
+// query_offset asks for more time than the tenant's lateness gives anyway.
+func (s *step) due(state *rulestate.Group) int64 {
+	g := s.work.group
+	return max(g.Pinned, state.Next+max(g.Ahead, g.QueryOffset-s.tenant.Settings.Lateness()).Milliseconds())
+}
+
+func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
+	if err := s.home.Commit(ctx, ops...); err != nil {
+		return waitf(WaitLog, "partition %d: %v", s.home.ID(), err)
+	}
+	return nil
+}
+
+func (s *step) define(ctx context.Context, state *rulestate.Group) error {
+	g := s.work.group
+	// The node that took the group may have had a clock that was ahead.
+	at := min(s.source.UpdatedAt, s.Now())
+	op := rulestate.Define{
+		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: at,
+		Next: g.WindowFrom(s.id, at), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
+	}
+	if state != nil {
+		op.Expect, op.Next = state.Next, g.WindowFrom(s.id, max(state.Last+2, min(state.Next, at)))
+		if err := rules.EndAlerts(ctx, s, state, op.Rules); err != nil {
+			return err
+		}
+	}
+	return s.commit(ctx, op)
+}
+
+func (s *step) remove(ctx context.Context) error {
+	// A definition whose outcome was never learnt is settled once a later entry is.
+	if err := s.commit(ctx); err != nil {
+		return err
+	}
+	state := s.state()
+	if state == nil {
+		return nil
+	}
+	if err := rules.EndAlerts(ctx, s, state, nil); err != nil {
+		return err
+	}
+	if err := rules.EndOutputs(ctx, s, state, s.book.graph(), s.time.now()); err != nil {
+		return err
+	}
+	if err := s.commit(ctx, rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next}); err != nil {
+		return err
+	}
+	if s.state() != nil {
+		return waitf(WaitLog, "the group changed while it was being removed")
+	}
+	return nil
+}
+
+func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
+	if e := s.book.entries[s.id]; e == nil || e.source.Revision != state.Revision {
+		return waitf(WaitCatalog, "the group has just been changed")
+	}
+	g := s.work.group
+	if unborn, err := s.awaitFeeders(ctx, state); err != nil {
+		return err
+	} else if unborn {
+		return s.commit(ctx, rulestate.Advance{
+			Group: s.id, Revision: state.Revision, Window: state.Next, Next: state.Next + g.Interval.Milliseconds(), Unborn: true,
+		})
+	}
+
+	if !s.work.window.Follows(state) {
+		s.work.window = rules.NewWindow(g, state, s.book.graph(), &s.cfg.ExternalURL)
+	}
+	began := s.cfg.Clock.Mono()
+	op, err := s.work.window.Run(ctx, s)
+	if err != nil {
+		return err
+	}
+	took := s.cfg.Clock.Mono() - began
+	if err := s.commit(ctx, op); err != nil {
+		return err
+	}
+
+	now := s.cfg.Clock.Now().UnixMilli()
+	s.work.window = nil
+	s.work.took = took
+	s.metrics.duration.Observe(took.Seconds())
+	s.metrics.delay.Observe(float64(now-state.Next-state.Delay) / 1000)
+	s.metrics.evaluations.Add(float64(len(g.Rules)))
+	if after := s.state(); after != nil {
+		for _, r := range after.Rules {
+			if r.Error != "" {
+				s.metrics.failures.Inc()
+			}
+		}
+	}
+	return nil
+}
+
+// awaitFeeders fails while a group that feeds this one owes it a window. Otherwise
+// it reports whether the window comes before a feeder had recorded anything.
+func (s *step) awaitFeeders(ctx context.Context, state *rulestate.Group) (unborn bool, err error) {
+	graph := s.book.graph()
+	window := state.Next
+	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
+	owing := func() (sources []*catalog.RuleGroup) {
+		for _, f := range graph.Feeders(s.id) {
+			e := s.book.entries[f.ID]
+			if _, next := e.progress(); graph.Waits(s.id, window, horizon, f.ID, next) {
+				sources = append(sources, e.source)
+			}
+		}
+		return sources
+	}
+	for _, source := range owing() {
+		if p, ok := s.localProgress(source.Owner, source.Created); ok {
+			s.book.entries[p.ID].learn(p)
+		}
+	}
+	if sources := owing(); len(sources) > 0 {
+		for id, p := range s.gather(ctx, sources, false) {
+			s.book.entries[id].learn(p)
+		}
+	}
+	if sources := owing(); len(sources) > 0 {
+		return false, waitf(WaitFeeder, "group %s/%s has yet to write what this one reads", sources[0].Namespace, sources[0].Name)
+	}
+
+	if state.First != 0 || window-s.source.CreatedAt > gestation.Milliseconds() {
+		return false, nil
+	}
+	for _, f := range graph.Feeders(s.id) {
+		if first, _ := s.book.entries[f.ID].progress(); graph.Precedes(s.id, window, f, first) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// Query implements rules.Store. A group's rules share one probe, and one call to each node, until one of them writes.
+func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ parser.Value, err error) {
+	if s.view == nil && len(s.work.group.Rules) > 1 {
+		var coming []*query.Prepared
+		if !s.wrote { // Else a chain of rules that feed each other would be read ahead once for each link.
+			for _, r := range s.work.group.Rules {
+				coming = append(coming, r.Expr)
+			}
+		}
+		s.view, err = s.cfg.Engine.View(ctx, s.tenantID, time.UnixMilli(at), coming)
+		if err != nil {
+			return nil, waitf(WaitQuery, "%v", err)
+		}
+	}
+	answer, err := s.evaluateUnlessSetAside(ctx, expr, at)
+	if err != nil {
+		return nil, err
+	}
+	if !answer.Complete {
+		return nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
+	}
+	return answer.Value, nil
+}
+
+// Write implements rules.Store.
+func (s *step) Write(ctx context.Context, batch []model.Series, priority func(model.Labels) rules.Priority) ([]model.Labels, error) {
+	s.view, s.wrote = nil, true
+	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, func(ls model.Labels) int {
+		return priority(ls).Headroom(s.tenant.Settings.MaxSeries)
+	})
+	if err != nil {
+		return nil, waitf(WaitWrite, "%v", err)
+	}
+	return leftOut, nil
+}
+
+// The reasons for which a group waits.
+const (
+	WaitWatermark = "watermark" // more data may be on its way
+	WaitFeeder    = "feeder"    // for another group's recording rules or ALERTS
+	WaitQuery     = "query"     // a query was refused or incomplete
+	WaitWrite     = "write"     // the group's output was not acknowledged
+	WaitLog       = "log"       // the home partition takes no entries
+	WaitCatalog   = "catalog"   // for the group's definition
+	WaitTurn      = "turn"      // behind other windows
+)
+
+// A Wait says what a group's next window is waiting for.
+type Wait struct {
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
+}
+
+func (w *Wait) Error() string { return w.Reason + ": " + w.Detail }
+
+func waitf(reason, format string, args ...any) *Wait {
+	return &Wait{Reason: reason, Detail: fmt.Sprintf(format, args...)}
+}
+
+// A note is what only a group's leader knows of it.
+type note struct {
+	Took time.Duration `json:"took,omitempty"`
+	Wait *Wait         `json:"wait,omitempty"`
+}
+
+func (s *Scheduler) noteOf(id uint64) note {
+	if n, ok := s.notes.Load(id); ok {
+		return *n.(*note)
+	}
+	return note{}
+}
+
+func (s *Scheduler) noteWait(id uint64, err error) {
+	n := s.noteOf(id)
+	if !errors.As(err, &n.Wait) {
+		n.Wait = waitf(WaitQuery, "%v", err)
+	}
+	s.metrics.waits.WithLabelValues(n.Wait.Reason).Inc()
+	s.notes.Store(id, &n)
+}

@@ -1,0 +1,288 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	nodes      = 3
+	partitions = 2
+	commitTime = 7 * time.Millisecond
+)
+
+// A world is three real schedulers and all that they depend on, simulated, for one tenant.
+type world struct {
+	t      *testing.T
+	epoch  int64
+	tenant *tenant.Tenant
+	nodes  [nodes]*node
+
+	mu      sync.Mutex
+	groups  []*catalog.RuleGroup
+	version uint64
+	logs    [partitions]struct {
+		leader int
+		term   uint64
+	}
+	// failing names what is out of order: queries, answers, writes, log, acks, or an Alertmanager.
+	failing map[string]bool
+	// outage is when points stopped arriving and the watermark stood still, or 0.
+	outage int64
+	// ahead is how far the partitions' clocks are ahead of the truth.
+	ahead atomic.Int64
+
+	database
+	alertmanagers
+}
+
+type node struct {
+	network   *rpc.Network
+	scheduler *Scheduler
+	replicas  [partitions]*fakeReplica
+	stop      func()
+	clock     steppedClock
+}
+
+type steppedClock struct {
+	clock.Clock
+	step atomic.Int64
+}
+
+func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(c.step.Load())) }
+
+func newWorld(t *testing.T, destinations ...string) *world {
+	w := &world{
+		t: t, epoch: time.Now().UnixMilli(), failing: map[string]bool{},
+		tenant: tenant.New("acme", tenant.Defaults(), 1, partitions),
+	}
+	w.database.init()
+	w.destinations = destinations
+	for i, network := range rpctest.New(t, nodes) {
+		w.nodes[i] = &node{network: network, clock: steppedClock{Clock: clock.System()}}
+		for p := range partitions {
+			w.nodes[i].replicas[p] = &fakeReplica{w: w, node: i, id: model.Partition(p), ledger: rulestate.New()}
+			w.logs[p].leader, w.logs[p].term = p, 1
+		}
+	}
+	for i := range nodes {
+		w.start(i)
+	}
+	t.Cleanup(func() {
+		for _, n := range w.nodes {
+			n.stop()
+		}
+	})
+	return w
+}
+
+func (w *world) start(i int) {
+	n := w.nodes[i]
+	n.scheduler = NewScheduler(Config{
+		Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
+		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Transport: w}),
+		Replicas: func() []Replica {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			return []Replica{n.replicas[0], n.replicas[1]}
+		},
+	})
+	serve := n.scheduler.serveProgress
+	rpc.HandleJSON(n.network, methodProgress, func(ctx context.Context, from rpc.NodeID, request progressRequest) ([]progress, error) {
+		if w.fails("cut") && (from == nodes) != (i == nodes-1) {
+			return nil, errors.New("cut off")
+		}
+		return serve(ctx, from, request)
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { _ = n.scheduler.Run(ctx) })
+	n.stop = func() { cancel(); running.Wait() }
+}
+
+// restart gives a node a new scheduler, and ledgers restored from snapshots.
+func (w *world) restart(i int) {
+	n := w.nodes[i]
+	n.stop()
+	w.mu.Lock()
+	for p, r := range n.replicas {
+		ledger, err := rulestate.Restore(r.ledger.Snapshot())
+		require.NoError(w.t, err)
+		n.replicas[p] = &fakeReplica{w: w, node: i, id: r.id, ledger: ledger, missed: r.missed, deposed: r.deposed}
+	}
+	w.mu.Unlock()
+	w.start(i)
+}
+
+// elect moves a partition's leadership. If unaware, the old leader hears nothing
+// more, and believes that it leads until the next election.
+func (w *world) elect(p, leader int, unaware bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, n := range w.nodes {
+		r := n.replicas[p]
+		for _, entry := range r.missed {
+			r.ledger.Apply(entry)
+		}
+		r.missed, r.deposed = nil, 0
+		if unaware && i == w.logs[p].leader && i != leader {
+			r.deposed = w.logs[p].term
+		}
+	}
+	w.logs[p].leader = leader
+	w.logs[p].term++
+}
+
+func (w *world) fail(what string, failing bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failing[what] = failing
+	if what == "agents" && !failing {
+		w.outage = 0
+	} else if what == "agents" && w.outage == 0 {
+		w.outage = time.Now().UnixMilli()
+	}
+}
+
+func (w *world) fails(what string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.failing[what]
+}
+
+// arrived is the time of the newest points that the agents have delivered.
+func (w *world) arrived() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.outage != 0 {
+		return w.outage
+	}
+	return time.Now().UnixMilli()
+}
+
+func (w *world) mark() int64 {
+	return (w.arrived()+w.ahead.Load()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
+}
+
+func (w *world) Of(_ context.Context, tenants []*tenant.Tenant) []int64 {
+	return slices.Repeat([]int64{w.mark()}, len(tenants))
+}
+
+func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {
+	return w.mark(), []heartbeat.Cause{{Partition: 1, Cause: watermark.Cause{Reason: "refused", Detail: "no majority"}}}
+}
+
+func (w *world) put(name, text string, home model.Partition) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.version++
+	now := time.Now().UnixMilli() + w.ahead.Load()
+	g := &catalog.RuleGroup{
+		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: []byte(text), Owner: home,
+		Created: w.version, Revision: w.version, CreatedAt: now, UpdatedAt: now,
+	}
+	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
+		g.Owner = w.groups[i].Owner
+		g.Created = w.groups[i].Created
+		g.CreatedAt = w.groups[i].CreatedAt
+		w.groups[i] = g
+	} else {
+		w.groups = append(w.groups, g)
+	}
+}
+
+func (w *world) delete(name string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.version++
+	w.groups = slices.DeleteFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name })
+}
+
+func (w *world) Tenant(string) (*tenant.Tenant, bool)  { return w.tenant, true }
+func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2, 3} }
+
+func (w *world) RuleGroups(string) []*catalog.RuleGroup {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clone(w.groups)
+}
+
+func (w *world) RuleGroupsAt(p model.Partition) []*catalog.RuleGroup {
+	return slices.DeleteFunc(w.RuleGroups(""), func(g *catalog.RuleGroup) bool { return g.Owner != p })
+}
+
+func (w *world) RulesVersion() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.version
+}
+
+type fakeReplica struct {
+	w      *world
+	node   int
+	id     model.Partition
+	ledger *rulestate.State
+	// deposed is the term that the replica still believes it leads, and missed what it has not heard since.
+	deposed uint64
+	missed  [][]byte
+}
+
+func (r *fakeReplica) ID() model.Partition       { return r.id }
+func (r *fakeReplica) Rules() *rulestate.State   { return r.ledger }
+func (r *fakeReplica) Mark(*tenant.Tenant) int64 { return r.w.mark() }
+func (r *fakeReplica) Clock() int64              { return r.w.arrived() + r.w.ahead.Load() }
+
+func (r *fakeReplica) Status() multiraft.Status {
+	r.w.mu.Lock()
+	defer r.w.mu.Unlock()
+	if r.deposed != 0 {
+		return multiraft.Status{Leading: true, Term: r.deposed}
+	}
+	log := r.w.logs[r.id]
+	return multiraft.Status{Leading: log.leader == r.node, Term: log.term}
+}
+
+func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
+	time.Sleep(commitTime)
+	w := r.w
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.logs[r.id].leader != r.node || w.failing["log"] {
+		done(nil, errors.New("no majority"))
+		return
+	}
+	var result any
+	for _, n := range w.nodes {
+		if other := n.replicas[r.id]; other.deposed != 0 || (w.failing["cut"] && other.node == nodes-1) {
+			other.missed = append(other.missed, entry)
+		} else {
+			result = other.ledger.Apply(entry)
+		}
+	}
+	if w.failing["acks"] && rand.N(2) == 0 {
+		done(nil, multiraft.ErrUnknownOutcome)
+		return
+	}
+	done(result, nil)
+}

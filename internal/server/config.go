@@ -1,0 +1,172 @@
+package server
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/unread"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	maxPartitions = 4096
+	maxReplicas   = 7
+	minSecret     = 16
+	// peerPortOffset gives a node's peer port from its HTTP port, unless one is named.
+	peerPortOffset = 100
+)
+
+// Config holds the flags of "tidemark serve".
+type Config struct {
+	Data, Listen, PeerListen, Advertise string
+	Join                                []string
+	Expect                              int
+	Partitions, Replicas                int
+	Zone                                string
+	Roles                               []catalog.Role
+	MemoryBytes                         int64
+	Alertmanagers                       []string
+	DeadAfter                           time.Duration
+	AdminToken, ClusterSecret           string
+	TLSCert, TLSKey                     string
+	Insecure                            bool
+
+	Release string
+	Logger  *slog.Logger
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Partitions < 1 || c.Partitions > maxPartitions:
+		return fmt.Errorf("--partitions must be from 1 to %d, not %d", maxPartitions, c.Partitions)
+	case c.Replicas < 1 || c.Replicas > maxReplicas:
+		return fmt.Errorf("--replicas must be from 1 to %d, not %d", maxReplicas, c.Replicas)
+	case c.Expect < 0:
+		return errors.New("--expect must not be negative")
+	case c.DeadAfter < time.Second:
+		return errors.New("--dead-after must be at least 1s")
+	case len(c.Roles) == 0:
+		return errors.New("--roles must name at least one of intake, storage and query")
+	}
+	for _, role := range c.Roles {
+		if !slices.Contains([]catalog.Role{catalog.Intake, catalog.Storage, catalog.Query}, role) {
+			return fmt.Errorf("--roles: there is no role %q; the roles are intake, storage and query", role)
+		}
+	}
+	for _, address := range c.Alertmanagers {
+		if err := tenant.CheckAlertmanagerURL(address); err != nil {
+			return fmt.Errorf("--alertmanager: %w", err)
+		}
+	}
+	byFlag := map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join}
+	for flag, addresses := range byFlag {
+		for _, address := range addresses {
+			if _, _, err := net.SplitHostPort(address); err != nil && (address != "" || flag == "listen") {
+				return fmt.Errorf("--%s: %q is not HOST:PORT", flag, address)
+			}
+		}
+	}
+	return c.checkExposure()
+}
+
+func (c Config) checkExposure() error {
+	switch {
+	case (c.AdminToken != "" && len(c.AdminToken) < minSecret) || (c.ClusterSecret != "" && len(c.ClusterSecret) < minSecret):
+		return fmt.Errorf("--admin-token and --cluster-secret need at least %d characters; openssl rand -hex 32 makes a good one",
+			minSecret)
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("give both --tls-cert and --tls-key, or neither")
+	case c.Insecure:
+	case !loopback(c.Listen) && c.AdminToken == "":
+		return fmt.Errorf("--listen %s is open to other machines; give --admin-token to require credentials, "+
+			"or --insecure to let anyone do anything", c.Listen)
+	case c.PeerListen != "" && !loopback(c.PeerListen) && c.ClusterSecret == "":
+		return fmt.Errorf("--peer-listen %s is open to other machines; give all nodes the same --cluster-secret, or --insecure",
+			c.PeerListen)
+	}
+	return nil
+}
+
+func loopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// founders is how many nodes found a cluster, or 0 if this one may only join.
+func (c Config) founders() int {
+	if c.Expect == 0 && len(c.Join) == 0 {
+		return 1
+	}
+	return c.Expect
+}
+
+// listenForClients returns the port, and the listener to serve, which is the same unless there is TLS.
+func (c Config) listenForClients(limits unread.Limits) (*unread.Listener, net.Listener, error) {
+	var secure *tls.Config
+	if c.TLSCert != "" {
+		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+		if err != nil {
+			return nil, nil, fmt.Errorf("--tls-cert and --tls-key must be a matching pair of PEM files: %w", err)
+		}
+		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
+	}
+	port, err := unread.Listen(c.Listen, limits)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	if secure != nil {
+		return port, tls.NewListener(port, secure), nil
+	}
+	return port, port, nil
+}
+
+// listenForPeers opens the peer port. A node that was given none and looks for
+// no others must never fail for it, so it falls back on any free port.
+func (c Config) listenForPeers(http net.Addr) (net.Listener, error) {
+	host := "127.0.0.1"
+	if c.Insecure || c.ClusterSecret != "" {
+		host, _, _ = net.SplitHostPort(c.Listen)
+	}
+	usual := net.JoinHostPort(host, strconv.Itoa(http.(*net.TCPAddr).Port+peerPortOffset))
+	l, err := net.Listen("tcp", cmp.Or(c.PeerListen, usual))
+	if err != nil && c.PeerListen == "" && c.founders() == 1 {
+		l, err = net.Listen("tcp", net.JoinHostPort(host, "0"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --peer-listen", err)
+	}
+	return l, nil
+}
+
+// member describes the node to the others, but for its ID.
+func (c Config) member(http, peers net.Addr) catalog.Member {
+	hostname, _ := os.Hostname()
+	m := catalog.Member{Peer: cmp.Or(c.Advertise, reachable(peers, hostname)), Zone: c.Zone, Roles: c.Roles}
+	host, _, _ := net.SplitHostPort(m.Peer)
+	if loopback(m.Peer) {
+		host = hostname
+	}
+	scheme := "http://"
+	if c.TLSCert != "" {
+		scheme = "https://"
+	}
+	m.URL = scheme + reachable(http, host)
+	return m
+}
+
+// reachable returns a listener's address, with host in place of "all interfaces".
+func reachable(listening net.Addr, host string) string {
+	if a := listening.(*net.TCPAddr); a.IP.IsUnspecified() {
+		return net.JoinHostPort(host, strconv.Itoa(a.Port))
+	}
+	return listening.String()
+}

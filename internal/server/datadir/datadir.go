@@ -1,0 +1,228 @@
+// Package datadir owns the top of a node's data folder: the lock that keeps a
+// second process out, the node's identity, and its copy of the catalog.
+//
+// The identity lives and dies with the logs beside it. Logs that cannot be
+// trusted are put aside together with it, so that no node ever votes under an ID
+// whose promises it has forgotten. docs/formats/data-folder.md describes the files.
+package datadir
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path"
+	"path/filepath"
+	"syscall"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+const (
+	catalogFile    = "catalog"
+	nodeDir        = "node"
+	identityFile   = nodeDir + "/identity"
+	logDir         = nodeDir + "/log"
+	lostFile       = nodeDir + "/lost"
+	wroteAloneFile = nodeDir + "/wrote-alone"
+	displacedFile  = nodeDir + "/displaced"
+	discardedDir   = "discarded"
+)
+
+// FormatVersion is the version of the whole data folder. Raise it with any change to what a node keeps
+// on disk: checkpoints, blocks, the write-ahead log, log entries or the catalog. A node refuses a
+// folder of any other version before it touches it.
+//
+// It is the first byte of both the identity and the catalog, under their checksums, so damage to one
+// file neither hides the version nor passes for another.
+const FormatVersion = 5
+
+// ErrDamaged says that one of this package's files has failed its checksum, or is missing.
+var ErrDamaged = errors.New("damaged")
+
+// Lock makes the folder if need be, and keeps other processes out of it until unlock is called.
+func Lock(path string) (unlock func(), err error) {
+	if err := vfs.OS(path).MkdirAll("."); err != nil {
+		return nil, fmt.Errorf("making the data folder: %w; choose another with --data", err)
+	}
+	f, err := os.OpenFile(filepath.Join(path, "lock"), os.O_CREATE|os.O_RDWR, 0o644)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another folder with --data", err)
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		_ = f.Close()
+		return nil, fmt.Errorf("%s is in use by another process; give each node its own --data", path)
+	}
+	return func() { _ = f.Close() }, nil
+}
+
+// Dir is a data folder.
+type Dir struct{ FS vfs.FS }
+
+// CheckFormat returns an error that matches codec.ErrVersion if the folder has another FormatVersion,
+// or holds a file or a log entry in another release's format all the same. It only reads. A missing
+// or damaged file is no error here, and is reported when the file is needed.
+func (d Dir) CheckFormat(logs multiraft.Inspector) error {
+	for _, name := range []string{identityFile, catalogFile, lostFile} {
+		var body json.RawMessage
+		err := d.load(name, &body)
+		if err == nil && name == catalogFile {
+			err = catalog.CheckSnapshot(body)
+		}
+		if errors.Is(err, codec.ErrVersion) {
+			return err
+		}
+	}
+	return multiraft.Inspect(vfs.Sub(d.FS, logDir), logs)
+}
+
+// Identity returns the node's ID, and makes one if the folder has never had logs.
+func (d Dir) Identity() (rpc.NodeID, error) {
+	var id rpc.NodeID
+	err := d.load(identityFile, &id)
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		return id, err
+	case d.HasLogs():
+		return 0, fmt.Errorf("%s is %w: it is missing", identityFile, ErrDamaged)
+	}
+	if err := d.FS.MkdirAll(nodeDir); err != nil {
+		return 0, err
+	}
+	id = rpc.NodeID(rand.Uint64() | 1)
+	return id, d.save(identityFile, id)
+}
+
+// Logs returns the folder of the replicated logs.
+func (d Dir) Logs() (vfs.FS, error) { return vfs.Sub(d.FS, logDir), d.FS.MkdirAll(logDir) }
+
+// HasLogs reports whether Logs has been called under the present identity.
+func (d Dir) HasLogs() bool {
+	_, err := d.FS.List(logDir)
+	return err == nil
+}
+
+// Catalog returns the saved copy of the catalog, or nil if the node has never joined a cluster.
+func (d Dir) Catalog() (*catalog.Snapshot, error) {
+	var s catalog.Snapshot
+	switch err := d.load(catalogFile, &s); {
+	case err == nil:
+		return &s, nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case d.HasLogs():
+		return nil, fmt.Errorf("%s is %w: it is missing", catalogFile, ErrDamaged)
+	}
+	return nil, nil
+}
+
+// SaveCatalog durably replaces the saved copy.
+func (d Dir) SaveCatalog(s catalog.Snapshot) error { return d.save(catalogFile, s) }
+
+// ForgetCatalog deletes a damaged copy.
+func (d Dir) ForgetCatalog() error { return d.FS.RemoveAll(catalogFile) }
+
+// Lost returns the nodes without which this one was recovered by force, until the catalog has been told.
+func (d Dir) Lost() (lost []rpc.NodeID, err error) {
+	err = d.load(lostFile, &lost)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return lost, err
+}
+
+// SaveLost sets what Lost returns.
+func (d Dir) SaveLost(lost []rpc.NodeID) error { return d.save(lostFile, lost) }
+
+// WroteAlone returns when the node last began to take writes as its cluster's only member,
+// in Unix milliseconds, or 0 if it never has.
+func (d Dir) WroteAlone() (at int64, err error) {
+	err = d.load(wroteAloneFile, &at)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return at, err
+}
+
+// SaveWroteAlone sets what WroteAlone returns.
+func (d Dir) SaveWroteAlone(at int64) error { return d.save(wroteAloneFile, at) }
+
+// Displacement records that this folder must not be served at a peer address, which belongs to a cluster that may lack its data.
+type Displacement struct {
+	Address string `json:"address"`
+	// Witness is the peer address of the member that said so.
+	Witness string `json:"witness"`
+}
+
+// Displaced returns what SaveDisplaced has saved, or the zero value.
+func (d Dir) Displaced() (saved Displacement, err error) {
+	err = d.load(displacedFile, &saved)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Displacement{}, nil
+	}
+	return saved, err
+}
+
+// SaveDisplaced sets what Displaced returns.
+func (d Dir) SaveDisplaced(saved Displacement) error { return d.save(displacedFile, saved) }
+
+// Disown puts the identity and the logs aside in one step. They stay on the disk until Purge.
+func (d Dir) Disown() error {
+	if err := d.FS.MkdirAll(discardedDir); err != nil {
+		return err
+	}
+	if err := d.FS.Rename(nodeDir, fmt.Sprintf("%s/%016x", discardedDir, rand.Uint64())); err != nil {
+		return err
+	}
+	return errors.Join(d.FS.SyncDir(discardedDir), d.FS.SyncDir("."))
+}
+
+// HasDiscarded reports whether anything that Disown has put aside is still on the disk.
+func (d Dir) HasDiscarded() bool {
+	names, _ := d.FS.List(discardedDir)
+	return len(names) > 0
+}
+
+// Purge deletes what Disown has put aside, unless the cluster still counts on one of those former identities.
+func (d Dir) Purge(needed func(rpc.NodeID) bool) error {
+	names, _ := d.FS.List(discardedDir)
+	for _, name := range names {
+		var id rpc.NodeID
+		if d.load(path.Join(discardedDir, name, path.Base(identityFile)), &id) == nil && needed(id) {
+			return nil
+		}
+	}
+	return d.FS.RemoveAll(discardedDir)
+}
+
+func (d Dir) save(name string, v any) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	data := append([]byte{FormatVersion}, body...)
+	return vfs.WriteAtomic(d.FS, name, binary.LittleEndian.AppendUint32(data, codec.Checksum(0, data)))
+}
+
+func (d Dir) load(name string, v any) error {
+	data, err := vfs.ReadFile(d.FS, name)
+	if err != nil {
+		return err
+	}
+	end := len(data) - crc32.Size
+	if end < 1 || codec.Checksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return fmt.Errorf("%s is %w: its checksum is wrong", name, ErrDamaged)
+	}
+	if data[0] != FormatVersion {
+		return fmt.Errorf("%s: %w", name, &codec.VersionError{Got: int(data[0]), Want: FormatVersion})
+	}
+	return json.Unmarshal(data[1:end], v)
+}

@@ -1,0 +1,159 @@
+// Package fault makes a running node's clock, disk and network misbehave on request.
+//
+// It stands between the node and the real things, so the code under test is the
+// code that ships. Only a build with the "faults" tag uses it. Every fault ends by itself.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+const (
+	methodStall rpc.Method = "fault.stall"
+	slowSync               = 200 * time.Millisecond
+)
+
+// Injector holds a node's faults. It is the node's Clock.
+type Injector struct {
+	clock.Clock
+	Disk *vfs.Faulty
+
+	step    lapsing[time.Duration]
+	isolate lapsing[bool]
+	cut     lapsing[cut]
+	lag     lapsing[lag]
+
+	mu     sync.Mutex
+	stalls map[multiraft.Group]*time.Timer
+}
+
+// New wraps a clock and a disk, at first without any fault.
+func New(c clock.Clock, fsys vfs.FS) *Injector {
+	return &Injector{Clock: c, Disk: vfs.NewFaulty(fsys), stalls: map[multiraft.Group]*time.Timer{}}
+}
+
+// Now is the wall time, stepped if a fault says so.
+func (in *Injector) Now() time.Time { return in.Clock.Now().Add(in.step.get()) }
+
+// lapsing is a value that returns to zero after a time.
+type lapsing[T any] struct{ current atomic.Pointer[T] }
+
+func (l *lapsing[T]) set(v T, d time.Duration) {
+	l.current.Store(&v)
+	time.AfterFunc(d, func() { l.current.CompareAndSwap(&v, nil) })
+}
+
+func (l *lapsing[T]) get() (v T) {
+	if p := l.current.Load(); p != nil {
+		return *p
+	}
+	return v
+}
+
+// request is the body of POST /admin/faults. All that it names lasts for Seconds, except isolation.
+type request struct {
+	Seconds          float64          `json:"seconds"`
+	StallPartition   *multiraft.Group `json:"stall_partition"`
+	IsolateSeconds   *float64         `json:"isolate_seconds"`
+	CutPeers         []rpc.NodeID     `json:"cut_peers"`
+	Direction        string           `json:"direction"`
+	PeerDelayMillis  float64          `json:"peer_delay_ms"`
+	PeerLossPercent  float64          `json:"peer_loss_percent"`
+	Disk             string           `json:"disk"`
+	ClockStepSeconds float64          `json:"clock_step_seconds"`
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// Cluster is what the stall of a partition acts on.
+type Cluster struct {
+	Network *rpc.Network
+	Holders func(multiraft.Group) []rpc.NodeID
+	Suspend func(multiraft.Group, bool)
+}
+
+// Routes returns POST /admin/faults, and starts to take stalls from other nodes.
+func (in *Injector) Routes(c Cluster) []rest.Route {
+	rpc.HandleJSON(c.Network, methodStall, func(_ context.Context, _ rpc.NodeID, r request) (bool, error) {
+		in.stall(c, *r.StallPartition, seconds(r.Seconds))
+		return true, nil
+	})
+	serve := func(w http.ResponseWriter, r *http.Request, _ string) {
+		var req request
+		err := rest.ReadJSON(w, r, &req)
+		if err == nil {
+			err = in.inject(r.Context(), c, req)
+		}
+		if err != nil {
+			rest.Fail(w, http.StatusBadRequest, "%v", err)
+			return
+		}
+		rest.Success(w, nil)
+	}
+	return []rest.Route{{Pattern: "POST /admin/faults", Scope: rest.Admin, Serve: serve}}
+}
+
+func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
+	switch d := seconds(r.Seconds); {
+	case r.StallPartition != nil:
+		return stallEverywhere(ctx, c, r)
+	case r.IsolateSeconds != nil:
+		in.isolate.set(true, seconds(*r.IsolateSeconds))
+	case r.CutPeers != nil:
+		in.cut.set(cut{peers: r.CutPeers, in: r.Direction != "out", out: r.Direction != "in"}, d)
+	case r.PeerDelayMillis > 0 || r.PeerLossPercent > 0:
+		in.lag.set(lag{delay: seconds(r.PeerDelayMillis / 1000), loss: r.PeerLossPercent / 100}, d)
+	case r.ClockStepSeconds != 0:
+		in.step.set(seconds(r.ClockStepSeconds), d)
+	case r.Disk == "slow":
+		in.Disk.Slow(slowSync, d)
+	case r.Disk == "stalled":
+		in.Disk.Stall(d)
+	case r.Disk == "full":
+		in.Disk.Fill(d)
+	case r.Disk == "failing":
+		in.Disk.FailSync(d)
+	default:
+		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, peer_delay_ms, peer_loss_percent, " +
+			"clock_step_seconds, or disk (slow, stalled, full, failing)")
+	}
+	return nil
+}
+
+func stallEverywhere(ctx context.Context, c Cluster, r request) error {
+	holders := c.Holders(*r.StallPartition)
+	if len(holders) == 0 {
+		return fmt.Errorf("there is no partition %d", *r.StallPartition)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, id := range holders {
+		// A replica that cannot be reached is as good as stalled.
+		all.Go(func() { _, _ = rpc.CallJSON[bool](ctx, c.Network, id, rpc.Control, methodStall, r) })
+	}
+	all.Wait()
+	return nil
+}
+
+func (in *Injector) stall(c Cluster, g multiraft.Group, d time.Duration) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if earlier := in.stalls[g]; earlier != nil {
+		earlier.Stop()
+	}
+	c.Suspend(g, true)
+	in.stalls[g] = time.AfterFunc(d, func() { c.Suspend(g, false) })
+}

@@ -1,0 +1,98 @@
+// Package footprint measures the memory that this process can't do without.
+//
+// That is neither its resident size, which includes garbage, nor the Go heap,
+// which leaves out the shards' slabs and the program itself.
+package footprint
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// roomyHeap is how much garbage a node with memory to spare lets gather between
+	// collections. The shards are outside the heap, which is therefore small and, at
+	// the runtime's usual pace, collected several times a second.
+	roomyHeap = 320 << 20
+	// hugeHeap is how much of such a node's heap is to be in huge pages. It has room for a surge.
+	hugeHeap = 2 << 30
+	// recountEvery is how often a node that is short of memory collects, whether or not it allocates.
+	recountEvery = 2 * time.Second
+)
+
+// A Gauge follows the footprint of a process that has one node, and may use so many bytes.
+type Gauge struct {
+	limit int64
+	used  atomic.Int64
+	// children is the most that the process's children may hold.
+	children atomic.Int64
+
+	percent     int64
+	collectedAt time.Time
+}
+
+// Within returns a Gauge for a limit.
+func Within(limit int64) *Gauge {
+	if limit/32 >= roomyHeap {
+		preferHugePages(hugeHeap)
+	}
+	g := &Gauge{limit: limit, collectedAt: time.Now()}
+	g.Measure()
+	return g
+}
+
+// Used returns the last measure, with the children as they are now. It is cheap, and safe for concurrent use.
+func (g *Gauge) Used() int64 { return g.used.Load() + g.children.Load() }
+
+// AccountChildren adds bytes, which may be negative, to what child processes may hold. It is safe for concurrent use.
+func (g *Gauge) AccountChildren(bytes int64) { g.children.Add(bytes) }
+
+// Free returns what that leaves of the limit.
+func (g *Gauge) Free() int64 { return max(0, g.limit-g.Used()) }
+
+// Measure returns the footprint. It also tells the garbage collector how much of the limit is
+// left for it, so that garbage is never what takes the process beyond. One goroutine at a time may call it.
+func (g *Gauge) Measure() int64 {
+	u := measure()
+	// What counts as live is as old as the last collection, and a node that refuses work allocates too little to start one.
+	if u.runtime+u.outside > g.limit/3*2 && time.Since(g.collectedAt) > recountEvery {
+		g.collectedAt = time.Now()
+		runtime.GC()
+		u = measure()
+	}
+	// With no headroom at all, the collector would run without pause.
+	debug.SetMemoryLimit(max(g.limit/100*85-u.outside-g.children.Load(), u.runtime+u.runtime/8))
+	if p := max(100, 100*min(roomyHeap, g.limit/32)/max(u.live, 16<<20)); p != g.percent {
+		g.percent = p
+		debug.SetGCPercent(int(p))
+	}
+	g.used.Store(u.runtime + u.outside)
+	return g.Used()
+}
+
+type usage struct {
+	// runtime is what Go would hold just after a collection, and live is the objects in that.
+	runtime, live int64
+	// outside is the resident memory that Go knows nothing of. It is 0 where there is no /proc.
+	outside int64
+}
+
+func measure() usage {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	held := value(0) - value(1)
+	free := value(2)
+	objects := value(3)
+	live := value(4)
+	return usage{runtime: held - free - objects + live, outside: max(0, resident()-held), live: live}
+}

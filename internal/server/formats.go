@@ -1,0 +1,36 @@
+package server
+
+import (
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// checkFormats refuses a data folder that holds anything in another release's format. It only reads, and
+// runs before anything else opens the folder, because a normal start truncates, deletes and rewrites files.
+func checkFormats(data string) error {
+	dir := datadir.Dir{FS: vfs.OS(data)}
+	if err := dir.CheckFormat(multiraft.Inspector{Entry: checkEntry, Checkpoint: checkCheckpoint}); err != nil {
+		return fmt.Errorf("%s was written by another release of Tidemark, and has been left untouched (%w); "+
+			"run the release that wrote it, or start this one with an empty --data and send the data again", data, err)
+	}
+	return nil
+}
+
+func checkEntry(g multiraft.Group, entry []byte) error {
+	if g == catalog.Group {
+		return catalog.CheckEntry(entry)
+	}
+	return partition.CheckEntry(entry)
+}
+
+func checkCheckpoint(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) error {
+	if g == catalog.Group {
+		return catalog.CheckSnapshot(from.State)
+	}
+	return partition.CheckCheckpoint(dir, from)
+}

@@ -1,0 +1,73 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// report answers a survey.
+func (l *life) report(q statuspoll.Request) statuspoll.Report {
+	report := statuspoll.Report{Ready: l.ready() == nil, Release: l.cfg.Release, Steered: l.steered.Load()}
+	report.DiskFreeBytes, _ = l.machine.disk.Free()
+	typical := &tenant.Tenant{ID: tenant.Template, Settings: l.catalog.Template()}
+	for _, g := range l.surveyed(q) {
+		s, ok := l.host.Status(g)
+		if !ok {
+			continue
+		}
+		r := statuspoll.Replica{
+			Group: g, Leading: s.Leading, Term: s.Term, Applied: s.Applied,
+			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes, Halted: s.HaltedAt != 0,
+		}
+		if replica, ok := l.replicas.Get(model.Partition(g)); ok {
+			r.Watermark = replica.Mark(typical)
+			if s.Leading && q != (statuspoll.Request{}) {
+				r.Usage = usage(replica, q)
+			}
+		}
+		report.Replicas = append(report.Replicas, r)
+	}
+	return report
+}
+
+// surveyed returns the groups that a question is about.
+func (l *life) surveyed(q statuspoll.Request) (groups []multiraft.Group) {
+	t, ok := l.catalog.Tenant(q.Tenant)
+	if !ok {
+		return l.host.Groups()
+	}
+	for _, p := range t.Layout.Partitions() {
+		groups = append(groups, multiraft.Group(p))
+	}
+	return groups
+}
+
+func usage(r *partition.Replica, q statuspoll.Request) map[string]statuspoll.Usage {
+	asked := map[string]statuspoll.Usage{}
+	for id, u := range r.Shard().Usage() {
+		if q.AllTenants || id == q.Tenant {
+			asked[id] = statuspoll.Usage{Series: u.Series, Points: u.Points, Bytes: u.Bytes}
+		}
+	}
+	return asked
+}
+
+// exportGauges exports what only the node as a whole knows.
+func (l *life) exportGauges() {
+	gauge := func(name, help string, value func() int64) {
+		opts := prometheus.GaugeOpts{Name: name, Help: help}
+		promauto.With(l.metrics).NewGaugeFunc(opts, func() float64 { return float64(value()) })
+	}
+	gauge("tidemark_memory_limit_bytes", "This node's --memory.", func() int64 { return l.cfg.MemoryBytes })
+	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", l.memory.Used)
+	gauge("tidemark_disk_free_bytes", "Free space in the data folder.", func() int64 {
+		free, _ := l.machine.disk.Free()
+		return free
+	})
+}

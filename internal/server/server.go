@@ -1,0 +1,264 @@
+// Package server assembles one Tidemark node from its parts, and runs it from its
+// first socket to its last goodbye. It holds no logic of the database itself.
+//
+// A process has one or more lives, each under one rpc.NodeID. A life ends early only
+// if the disk turns out to be old or damaged; the next begins empty, and is
+// filled from the other replicas.
+//
+// In the order of a start: config.go checks the flags and opens the ports; formats.go refuses another
+// release's data; node.go finds the cluster; assemble.go connects the parts; life.go runs them, says when the node is ready, and
+// stops it gently; follow.go keeps its replicas where the catalog wants them. recover.go is for
+// a cluster that has lost a majority, and displaced.go for a node that was wrong to think itself alone.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api"
+	"github.com/harborlight/tidemark/internal/api/unread"
+	"github.com/harborlight/tidemark/internal/cluster/balancer"
+	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/server/footprint"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+var (
+	errReplaced  = errors.New("another disk has since taken this node's place")
+	errDisplaced = errors.New("this node has given way to its real cluster")
+	errRemoved   = errors.New("this node has been removed from its cluster; to join again, start it with an empty --data")
+)
+
+// A process is what outlasts a life.
+type process struct {
+	cfg     Config
+	machine machine
+	dir     datadir.Dir
+	memory  *footprint.Gauge
+	door    api.FrontHandler
+	server  *http.Server
+	inbox   *unread.Listener
+	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
+	lost []rpc.NodeID
+	// witness is the peer address of the member that has displaced this node, if one has.
+	witness string
+	// listening is the present life's beacon, if it has one.
+	listening atomic.Pointer[heartbeat.Sender]
+}
+
+// Run runs a node until ctx ends, when it stops cleanly, or until it fails.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	if err := checkFormats(cfg.Data); err != nil {
+		return err
+	}
+	unlock, err := datadir.Lock(cfg.Data)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	p := &process{cfg: cfg, machine: newMachine(cfg.Data), memory: footprint.Within(cfg.MemoryBytes)}
+	files := &vfs.Counted{FS: p.machine.disk}
+	p.machine.disk = files
+	p.dir = datadir.Dir{FS: p.machine.disk}
+	port, listener, err := cfg.listenForClients(unread.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
+	if err != nil {
+		return err
+	}
+	p.inbox = port
+	p.inbox.AcceptFailed = p.missed
+	p.server = &http.Server{
+		Handler:           &p.door,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      10 * time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    int(min(max(cfg.MemoryBytes>>13, 32<<10), 256<<10)),
+		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
+	}
+	unread.Equip(p.server)
+	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
+	defer p.server.Close()
+
+	for {
+		err := p.live(ctx)
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			return nil
+		}
+		if errors.Is(err, errDisplaced) {
+			continue
+		}
+		if !untrusted(err) {
+			return err
+		}
+		if err := p.disown(err); err != nil {
+			return err
+		}
+	}
+}
+
+// untrusted reports whether a life has ended because of what its disk holds.
+func untrusted(err error) bool {
+	return errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, multiraft.ErrDamaged) ||
+		errors.Is(err, datadir.ErrDamaged) || errors.Is(err, errReplaced)
+}
+
+// disown gives up the node's identity and logs, unless they may be the only copy.
+func (p *process) disown(why error) error {
+	saved, _ := p.dir.Catalog()
+	alone := len(p.cfg.Join) == 0
+	if saved != nil {
+		alone = min(len(saved.Members), saved.InitialCluster.Cluster.Replicas) < 2
+	}
+	if alone {
+		return fmt.Errorf("%s cannot be trusted, and no other node is known to have its data; restore a backup: %w",
+			p.cfg.Data, why)
+	}
+	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)
+	if saved == nil {
+		if err := p.dir.ForgetCatalog(); err != nil {
+			return err
+		}
+	}
+	return p.dir.Disown()
+}
+
+// live finds the cluster under the disk's identity, and serves it.
+func (p *process) live(ctx context.Context) error {
+	id, err := p.dir.Identity()
+	if err != nil {
+		return err
+	}
+	p.lost, err = p.dir.Lost()
+	if err != nil {
+		return err
+	}
+	listener, err := p.cfg.listenForPeers(p.inbox.Addr())
+	if err != nil {
+		return err
+	}
+	self := p.cfg.member(p.inbox.Addr(), listener.Addr())
+	self.ID = id
+
+	displaced, err := p.dir.Displaced()
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	if displaced.Address == self.Peer {
+		_ = listener.Close() // To its cluster, the node is simply down.
+		return p.awaitOperator(ctx, displaced)
+	}
+
+	l := &life{process: p, self: self}
+	err = l.serve(ctx, listener)
+	if d, ok := errors.AsType[*bootstrap.Displaced](err); ok {
+		return cmp.Or(p.giveWay(d, self.Peer, l.lone.taken.Load()), errDisplaced)
+	}
+	return err
+}
+
+// serve joins the network and the cluster, and runs the node's parts until the life ends.
+func (l *life) serve(ctx context.Context, listener net.Listener) (err error) {
+	var known atomic.Pointer[catalog.Catalog]
+	resolve := func(id rpc.NodeID) (string, bool) {
+		c := known.Load()
+		if c == nil {
+			return "", false
+		}
+		m, ok := c.Member(id)
+		return m.Peer, ok
+	}
+	l.network, err = rpc.Start(rpc.Config{
+		Self: l.self.ID, Address: l.self.Peer, Listener: listener, Resolve: resolve, Alone: l.alone,
+		Secret: l.cfg.ClusterSecret, Wrap: l.machine.wrap, Logger: l.cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer l.network.Close()
+
+	snapshot, err := l.gather(ctx)
+	if err != nil {
+		return err
+	}
+	l.catalog, err = catalog.New(catalog.Config{Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger}, snapshot)
+	if err != nil {
+		return err
+	}
+	known.Store(l.catalog)
+	l.network.Join(l.catalog.Cluster().ID)
+	l.muster.Serve(l.catalog)
+
+	l.born = l.machine.clock.Mono()
+	if err := l.assemble(); err != nil {
+		return err
+	}
+	if err := l.place(snapshot); err != nil {
+		return err
+	}
+	l.recordLoneWrites()
+	follow := func(ctx context.Context) error { return l.followCatalog(ctx, snapshot) }
+	l.tasks = append(l.tasks, l.muster.CheckSeeds, l.muster.CallFounder, l.openOnceVerified, follow)
+	return l.run(ctx)
+}
+
+// gather returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
+func (l *life) gather(ctx context.Context) (catalog.Snapshot, error) {
+	saved, err := l.dir.Catalog()
+	if err != nil {
+		return catalog.Snapshot{}, err
+	}
+	cfg := bootstrap.Config{
+		Network: l.network, Self: l.self, Seeds: slices.Clip(l.cfg.Join), Logger: l.cfg.Logger,
+		Expect: l.cfg.founders(), Partitions: l.cfg.Partitions, Replicas: l.cfg.Replicas,
+		Saved: saved, Lost: l.lost, Save: l.saveCatalog,
+		InitialCluster: func(founders []catalog.Member) (catalog.InitialCluster, error) {
+			return balancer.InitialCluster(founders, l.cfg.Partitions, l.cfg.Replicas)
+		},
+	}
+	if saved == nil && l.dir.HasDiscarded() {
+		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.
+		l.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
+			"to start afresh, move the folder discarded/ out of its --data")
+		cfg.Expect = 0
+	}
+	if saved != nil {
+		if _, member := saved.Members[l.self.ID]; member {
+			l.saved.next = saved.Version + 1
+			l.muster = bootstrap.New(cfg)
+			snapshot, err := l.muster.Verify(ctx, *saved)
+			if err != nil {
+				return catalog.Snapshot{}, err
+			}
+			return snapshot, l.saveCatalog(snapshot)
+		}
+		for _, id := range saved.Placements[catalog.Group].Holders() {
+			cfg.Seeds = append(cfg.Seeds, saved.Members[id].Peer)
+		}
+		if l.witness != "" {
+			cfg.Seeds = append(cfg.Seeds, l.witness)
+		}
+	}
+	l.muster = bootstrap.New(cfg)
+	snapshot, err := l.muster.JoinOrBootstrap(ctx)
+	if err != nil {
+		return catalog.Snapshot{}, err
+	}
+	l.founded = snapshot.Alone(l.self.ID)
+	return snapshot, l.saveCatalog(snapshot)
+}

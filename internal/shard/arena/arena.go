@@ -1,0 +1,117 @@
+// Package arena packs many growing byte strings into one arena.
+//
+// A string is a chain of pieces, each followed by the four-byte offset of the
+// next. Pieces get longer along the chain, so a short string wastes little and a
+// long one is read in few jumps. Nothing is freed but the whole arena.
+package arena
+
+import (
+	"encoding/binary"
+	"math"
+	"runtime"
+
+	"github.com/harborlight/tidemark/internal/shard/slab"
+)
+
+const (
+	linkBytes = 4
+	topLevel  = 12
+)
+
+// payload is how many bytes a piece holds at each level, from 1.
+func payload(level uint8) int {
+	return int([...]uint16{0, 16, 32, 32, 32, 48, 64, 64, 96, 128, 256, 512, 1024}[level]) - linkBytes
+}
+
+// A Buffer is one string of an Arena. The zero Buffer is empty.
+type Buffer struct {
+	head, tail uint32
+	room       uint16 // bytes left in the last piece
+	level      uint8
+}
+
+// Empty reports whether nothing was ever appended.
+func (r Buffer) Empty() bool { return r.level == 0 }
+
+// An Arena holds up to 4 GiB. The zero Arena is empty.
+type Arena struct{ bytes []byte }
+
+// Append adds data to the end of r.
+func (a *Arena) Append(pool *slab.Pool, r *Buffer, data []byte) {
+	for len(data) > 0 {
+		if r.room == 0 {
+			a.extend(pool, r)
+		}
+		n := copy(a.bytes[r.tail:][:r.room], data)
+		r.tail += uint32(n)
+		r.room -= uint16(n)
+		data = data[n:]
+	}
+}
+
+func (a *Arena) extend(pool *slab.Pool, r *Buffer) {
+	at := uint32(len(a.bytes))
+	if r.Empty() {
+		r.head = at
+	} else {
+		binary.LittleEndian.PutUint32(a.bytes[r.tail:], at)
+	}
+	r.level = min(r.level+1, topLevel)
+	r.tail, r.room = at, uint16(payload(r.level))
+	end := len(a.bytes) + payload(r.level) + linkBytes
+	if end > math.MaxUint32 {
+		panic("rope: the arena is full")
+	}
+	a.bytes = slab.Grow(pool, a.bytes, end)
+}
+
+// Touch reads the byte where r goes on.
+func (a *Arena) Touch(r Buffer) byte {
+	if int(r.tail) >= len(a.bytes) {
+		return 0
+	}
+	return a.bytes[r.tail]
+}
+
+// Warm follows some ropes side by side, so that their cache misses overlap. It uses them up.
+func (a *Arena) Warm(ropes []Buffer) {
+	var read byte
+	for _, r := range ropes {
+		read += a.Touch(r)
+	}
+	runtime.KeepAlive(read)
+	for level := uint8(1); level < topLevel && len(ropes) > 0; level++ {
+		longer := ropes[:0]
+		for _, r := range ropes {
+			if r.level > level {
+				r.head = binary.LittleEndian.Uint32(a.bytes[r.head+uint32(payload(level)):])
+				longer = append(longer, r)
+			}
+		}
+		ropes = longer
+	}
+}
+
+// Read appends the contents of r to dst.
+func (a *Arena) Read(dst []byte, r Buffer) []byte {
+	if r.Empty() {
+		return dst
+	}
+	for at, level := r.head, uint8(1); ; level = min(level+1, topLevel) {
+		end := at + uint32(payload(level))
+		if r.tail <= end {
+			return append(dst, a.bytes[at:r.tail]...)
+		}
+		dst = append(dst, a.bytes[at:end]...)
+		at = binary.LittleEndian.Uint32(a.bytes[end:])
+	}
+}
+
+// Bytes is the arena's memory.
+func (a *Arena) Bytes() int64 { return slab.Bytes(a.bytes) }
+
+// Free ends every rope of the arena.
+func (a *Arena) Free(pool *slab.Pool) {
+	slab.Free(pool, a.bytes)
+	a.bytes = nil
+}

@@ -1,0 +1,146 @@
+// Package diskindex is the index, on disk, of the series that a shard has forgotten.
+//
+// A series is written here once, when it leaves memory, so the series that live on
+// cost the archive nothing. A file is a table with two kinds of row for each
+// tenant: one for each series, and one for each label of each series. Keys put
+// the series of a metric together, both among the series and under each label.
+package diskindex
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// After the tenant, a row's key has one of these, and ends with the series' key.
+const (
+	seriesRow  = 0
+	postingRow = 1 // the label comes between
+)
+
+// Format is a compromise between the size of a file and the cost of one look-up.
+func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compress: true} }
+
+// A Series is one life of a series, now over.
+type Series struct {
+	Key    seriestable.Key
+	ID     model.SeriesID
+	Life   seriestable.Life
+	Labels model.Labels
+}
+
+// A Writer fills a table. It holds a tenant's postings in memory until the next tenant begins.
+type Writer struct {
+	table      *table.Writer
+	tenant     uint32
+	postings   map[string]*[]seriestable.Key
+	key, value []byte
+}
+
+// NewWriter writes to an empty table.
+func NewWriter(t *table.Writer) *Writer {
+	return &Writer{table: t, postings: map[string]*[]seriestable.Key{}}
+}
+
+// Add appends a series. They must come in order of tenant, then of key.
+func (w *Writer) Add(tenant uint32, s Series) {
+	if tenant != w.tenant {
+		w.Flush()
+		w.tenant = tenant
+	}
+	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), seriesRow), s.Key)
+	v := model.AppendID(w.value[:0], s.ID)
+	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Life.First)), int64(s.Life.Last))
+	w.value = append(v, s.Labels...)
+	w.table.Add(w.key, w.value)
+	minT, maxT := s.Life.Bounds()
+	w.table.Cover(1, minT, maxT)
+	for l := s.Labels; len(l) > 0; {
+		_, _, rest, _ := l.Next()
+		pair := l[:len(l)-len(rest)]
+		keys := w.postings[string(pair)]
+		if keys == nil {
+			keys = new([]seriestable.Key)
+			w.postings[string(pair)] = keys
+		}
+		*keys = append(*keys, s.Key)
+		l = rest
+	}
+}
+
+// Flush must follow the last Add.
+func (w *Writer) Flush() {
+	for _, pair := range slices.Sorted(maps.Keys(w.postings)) {
+		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), postingRow), pair...)
+		for _, key := range *w.postings[pair] {
+			w.key = appendKey(prefix, key)
+			w.table.Add(w.key, nil)
+		}
+	}
+	clear(w.postings)
+}
+
+func appendKey(dst []byte, key seriestable.Key) []byte {
+	return binary.BigEndian.AppendUint64(dst, uint64(key))
+}
+
+// Merge writes the rows of some files to one. It leaves out a tenant's part of a
+// file if all of those series ended before the tenant's horizon.
+func Merge(ctx context.Context, to *table.Writer, files []*table.Table, horizon func(tenant uint32) int64) error {
+	extents := map[uint32]map[int]table.Extent{}
+	for i, f := range files {
+		for _, e := range f.Extents() {
+			if e.MaxT >= horizon(e.Tenant) {
+				if extents[e.Tenant] == nil {
+					extents[e.Tenant] = map[int]table.Extent{}
+				}
+				extents[e.Tenant][i] = e
+			}
+		}
+	}
+	cursors := make([]table.Cursor, len(files))
+	for _, tenant := range slices.Sorted(maps.Keys(extents)) {
+		var sources []*table.Cursor
+		for i := range extents[tenant] {
+			cursors[i].Use(files[i])
+			cursors[i].Seek(table.AppendTenant(nil, tenant))
+			sources = append(sources, &cursors[i])
+		}
+		copied, err := mergeTenant(ctx, to, sources, tenant)
+		if err != nil {
+			return err
+		}
+		for _, e := range extents[tenant] {
+			if copied {
+				to.Cover(e.Items, e.MinT, e.MaxT)
+			}
+		}
+	}
+	return nil
+}
+
+func mergeTenant(ctx context.Context, to *table.Writer, sources []*table.Cursor, tenant uint32) (copied bool, err error) {
+	for ; to.Err() == nil && ctx.Err() == nil; copied = true {
+		var lowest *table.Cursor
+		for _, c := range sources {
+			if c.Err() != nil {
+				return false, c.Err()
+			}
+			if c.Valid() && c.Tenant() == tenant && (lowest == nil || bytes.Compare(c.Key(), lowest.Key()) < 0) {
+				lowest = c
+			}
+		}
+		if lowest == nil {
+			break
+		}
+		to.Add(lowest.Key(), lowest.Value())
+		lowest.Next()
+	}
+	return copied, ctx.Err()
+}

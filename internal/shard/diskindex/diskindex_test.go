@@ -1,0 +1,128 @@
+package diskindex
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+func create(t testing.TB, dir vfs.FS, fill func(*table.Writer)) *table.Table {
+	w, err := table.Create(dir, "archive", Format())
+	require.NoError(t, err)
+	fill(w)
+	file, err := w.Finish()
+	require.NoError(t, err)
+	return file
+}
+
+// generate returns series from one serial number up to another, in order of key. The nth lives in tick n.
+func generate(from, to int) (all []Series) {
+	for n := from; n < to; n++ {
+		metric := fmt.Sprint("m", n%4)
+		all = append(all, Series{
+			Key: seriestable.NewKey([]byte(metric), uint64(n)), ID: model.SeriesID{Lo: uint64(n)}, Life: seriestable.Life{First: int32(n), Last: int32(n)},
+			Labels: model.FromStrings("__name__", metric, "id", fmt.Sprint(n), "seven", fmt.Sprint(n%7), "odd", []string{"", "1"}[n%2]),
+		})
+	}
+	slices.SortFunc(all, func(a, b Series) int { return cmp.Compare(a.Key, b.Key) })
+	return all
+}
+
+func archiveOf(t testing.TB, dir vfs.FS, all []Series) *table.Table {
+	return create(t, dir, func(to *table.Writer) {
+		w := NewWriter(to)
+		for tenant := range uint32(3) {
+			for _, s := range all {
+				w.Add(tenant, s)
+			}
+		}
+		w.Flush()
+	})
+}
+
+func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
+	files := []*table.Table{archiveOf(t, vfstest.NewMemory(), generate(0, 500)), archiveOf(t, vfstest.NewMemory(), generate(500, 1200))}
+	horizons := []int64{math.MinInt64, 600 << 16, math.MaxInt64}
+	kept := [][]Series{generate(0, 1200), generate(500, 1200), nil}
+	merged := create(t, vfstest.NewMemory(), func(to *table.Writer) {
+		require.NoError(t, Merge(t.Context(), to, files, func(tenant uint32) int64 { return horizons[tenant] }))
+	})
+
+	rng := rand.New(rand.NewPCG(1, 1))
+	names := []string{"__name__", "id", "seven", "odd", "none"}
+	values := []string{"", "1", "m1", "m2|m3", "1|5|777", "1|", ".+", "1.*", ".*99"}
+	var search Search
+	for range 1000 {
+		q := Query{Tenant: rng.Uint32N(3), During: seriestable.Life{First: rng.Int32N(600), Last: 500 + rng.Int32N(900)}}
+		for range rng.IntN(4) {
+			q.Matchers = append(q.Matchers, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))]))
+		}
+		var want, got []model.SeriesID
+		for _, s := range kept[q.Tenant] {
+			if s.Life.Overlaps(q.During) && !slices.ContainsFunc(q.Matchers, func(m *labels.Matcher) bool { return !m.Matches(string(s.Labels.Get(m.Name))) }) {
+				want = append(want, s.ID)
+			}
+		}
+		require.NoError(t, search.Find(t.Context(), merged, q, func(s Series) error {
+			got = append(got, s.ID)
+			return nil
+		}))
+		require.True(t, slices.Equal(want, got), "%+v", q)
+	}
+}
+
+func TestOneSeriesIsFoundWithoutReadingTheRest(t *testing.T) {
+	dir := &countingFS{FS: vfstest.NewMemory()}
+	file := archiveOf(t, dir, generate(0, 20_000))
+	dir.reads = 0
+	q := Query{Tenant: 1, During: seriestable.Between(math.MinInt64, math.MaxInt64), Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "id", "12345")}}
+	found := 0
+	require.NoError(t, new(Search).Find(t.Context(), file, q, func(Series) error { found++; return nil }))
+	require.Equal(t, []int{1, 2}, []int{found, dir.reads})
+}
+
+type countingFS struct {
+	vfs.FS
+	reads int
+}
+
+type countingFile struct {
+	vfs.File
+	reads *int
+}
+
+func (c *countingFS) Open(name string) (vfs.File, error) {
+	f, err := c.FS.Open(name)
+	return countingFile{f, &c.reads}, err
+}
+
+func (c countingFile) ReadAt(p []byte, offset int64) (int, error) {
+	*c.reads++
+	return c.File.ReadAt(p, offset)
+}
+
+func FuzzRows(f *testing.F) {
+	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x00\x01"), []byte("0123456789abcdef\x00\x02\x01a\x01b"), []byte("\x01\x01a\x01b\x00\x00\x00\x00\x00\x00\x00\x01"))
+	f.Fuzz(func(t *testing.T, key, value, posting []byte) {
+		file := create(t, vfstest.NewMemory(), func(w *table.Writer) {
+			w.Add(append(table.AppendTenant(nil, 0), key...), value)
+			w.Add(append(table.AppendTenant(nil, 0), posting...), nil)
+		})
+		for how := range labels.MatchType(4) {
+			q := Query{During: seriestable.Life{Last: 5}, Matchers: []*labels.Matcher{labels.MustNewMatcher(how, "a", []string{"b", "", ".+", "c"}[how])}}
+			_ = new(Search).Find(t.Context(), file, q, func(Series) error { return nil })
+		}
+	})
+}

@@ -1,0 +1,186 @@
+package diskindex
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A Query asks for the series of a tenant that lived at some time and satisfy every matcher.
+type Query struct {
+	Tenant   uint32
+	During   seriestable.Life
+	Matchers []*labels.Matcher
+}
+
+// A Search holds buffers. The zero Search is ready.
+type Search struct {
+	cursor          table.Cursor
+	lowest, highest seriestable.Key
+	key             []byte
+	keys, others    []seriestable.Key
+	values          []string
+}
+
+// Once no more series than this are left, reading them is cheaper than another list.
+const fewSeries = 8
+
+// Find calls found, which must not keep the labels, for each series in file that q
+// asks for, and stops at its first error.
+//
+// The metric, if q names one, and the postings only narrow down which series are
+// read. Each is then tried against every matcher.
+func (s *Search) Find(ctx context.Context, file *table.Table, q Query, found func(Series) error) error {
+	s.cursor.Use(file)
+	narrowed, err := s.narrow(ctx, q)
+	if err != nil {
+		return err
+	}
+	c := &s.cursor
+	prefix := append(table.AppendTenant(s.key[:0], q.Tenant), seriesRow)
+	if narrowed {
+		for _, key := range s.keys {
+			s.key = appendKey(prefix, key)
+			if c.Seek(s.key) && bytes.Equal(c.Key(), s.key) {
+				if err := s.try(ctx, q, key, found); err != nil {
+					return err
+				}
+			}
+		}
+		return c.Err()
+	}
+	s.key = appendKey(prefix, s.lowest)
+	for c.Seek(s.key); ; c.Next() {
+		key, ok := s.under(prefix)
+		if !ok {
+			return c.Err()
+		}
+		if err := s.try(ctx, q, key, found); err != nil {
+			return err
+		}
+	}
+}
+
+// under returns the series of the cursor's row, if the row is under prefix and within the metric.
+func (s *Search) under(prefix []byte) (seriestable.Key, bool) {
+	rest, ok := bytes.CutPrefix(s.cursor.Key(), prefix)
+	if !s.cursor.Valid() || !ok || len(rest) != 8 {
+		return 0, false
+	}
+	key := seriestable.Key(binary.BigEndian.Uint64(rest))
+	return key, key <= s.highest
+}
+
+func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found func(Series) error) error {
+	r := codec.NewReader(s.cursor.Value())
+	row := Series{
+		Key:    key,
+		ID:     model.ReadID(r),
+		Life:   seriestable.Life{First: int32(r.Varint()), Last: int32(r.Varint())},
+		Labels: r.Rest(),
+	}
+	if r.Err() != nil {
+		s.cursor.Fail(r.Err())
+		return nil
+	}
+	if !row.Life.Overlaps(q.During) {
+		return ctx.Err()
+	}
+	for _, m := range q.Matchers {
+		if !index.Matches(m, row.Labels.Get(m.Name)) {
+			return ctx.Err()
+		}
+	}
+	return found(row)
+}
+
+// narrow sets the range of keys, and reports whether it has also listed the candidates in s.keys.
+func (s *Search) narrow(ctx context.Context, q Query) (narrowed bool, err error) {
+	s.lowest = 0
+	s.highest = math.MaxUint64
+	var metric, pattern *labels.Matcher
+	for _, m := range q.Matchers {
+		if m.Type == labels.MatchEqual && m.Name == model.MetricName {
+			metric = m
+			s.lowest, s.highest = seriestable.KeysOf([]byte(m.Value))
+		}
+	}
+	for _, m := range q.Matchers {
+		if m == metric || m.Matches("") || (narrowed && len(s.keys) <= fewSeries) {
+			continue
+		}
+		s.values = index.Literals(s.values[:0], m)
+		if len(s.values) == 0 {
+			pattern = m
+			continue
+		}
+		s.others = s.others[:0]
+		for _, value := range s.values {
+			s.readPostings(q.Tenant, m.Name, value)
+		}
+		slices.Sort(s.others)
+		s.others = slices.Compact(s.others)
+		if narrowed {
+			s.keys = slices.DeleteFunc(s.keys, func(k seriestable.Key) bool {
+				_, ok := slices.BinarySearch(s.others, k)
+				return !ok
+			})
+		} else {
+			s.keys, s.others, narrowed = s.others, s.keys, true
+		}
+	}
+	if !narrowed && metric == nil && pattern != nil {
+		return true, s.tryValues(ctx, q.Tenant, pattern)
+	}
+	return narrowed, s.cursor.Err()
+}
+
+// readPostings appends to s.others the series of the metric that have a label.
+func (s *Search) readPostings(tenant uint32, name, value string) {
+	prefix := model.AppendLabel(append(table.AppendTenant(s.key[:0], tenant), postingRow), name, value)
+	s.key = appendKey(prefix, s.lowest)
+	for s.cursor.Seek(s.key); ; s.cursor.Next() {
+		key, ok := s.under(prefix)
+		if !ok {
+			return
+		}
+		s.others = append(s.others, key)
+	}
+}
+
+// tryValues lists in s.keys the series that have a label that m accepts.
+func (s *Search) tryValues(ctx context.Context, tenant uint32, m *labels.Matcher) error {
+	s.keys = s.keys[:0]
+	s.key = codec.AppendString(append(table.AppendTenant(s.key[:0], tenant), postingRow), m.Name)
+	c := &s.cursor
+	var last []byte
+	var accepted bool
+	for ok := c.Seek(s.key); ok && bytes.HasPrefix(c.Key(), s.key) && ctx.Err() == nil; ok = c.Next() {
+		r := codec.NewReader(c.Key()[len(s.key):])
+		value := r.Bytes()
+		key := r.Take(8)
+		if err := r.Finish(); err != nil {
+			c.Fail(err)
+			break
+		}
+		if !bytes.Equal(value, last) {
+			last, accepted = append(last[:0], value...), index.Matches(m, value)
+		}
+		if accepted {
+			s.keys = append(s.keys, seriestable.Key(binary.BigEndian.Uint64(key)))
+		}
+	}
+	slices.Sort(s.keys)
+	return errors.Join(c.Err(), ctx.Err())
+}

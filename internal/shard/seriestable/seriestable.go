@@ -1,0 +1,182 @@
+// Package seriestable lists the series that a shard has in memory.
+//
+// A series keeps one slot from Add to Remove, and other structures refer to it by
+// that number. Slots are reused, lowest first, so whoever keeps one while the
+// roster may change must keep the series' Key too, and check it with Holds.
+package seriestable
+
+import (
+	"hash/maphash"
+	"iter"
+	"runtime"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/hashtab"
+	"github.com/harborlight/tidemark/internal/shard/slab"
+)
+
+// A Record is all that is kept about a series but its labels and points.
+type Record struct {
+	ID     model.SeriesID
+	Key    Key // zero in a free slot
+	Life   Life
+	Tenant uint32
+	Via    uint32 // the intake that last wrote it
+	At     uint32 // when, in Unix seconds
+	// A forgotten series can't be found by its ID. It can be read until it is archived.
+	Forgotten bool
+	// Roaming rises by two with each write through another intake than the last, and falls by one with any other.
+	Roaming uint8
+}
+
+// MaxRoaming bounds Record.Roaming.
+const MaxRoaming = 15
+
+// Note records a write through an intake.
+func (rec *Record) Note(via, at uint32) {
+	if via != rec.Via && rec.Via != 0 {
+		rec.Roaming = min(rec.Roaming+2, MaxRoaming)
+	} else {
+		rec.Roaming = max(rec.Roaming, 1) - 1
+	}
+	rec.Via, rec.At = via, at
+}
+
+// Roams reports whether the series' sender goes from intake to intake as a habit. It
+// takes three changes, since a sender with one address sees one whenever that node is wiped.
+func (rec *Record) Roams() bool { return rec.Roaming > 4 }
+
+// A Table is not safe for concurrent use while it is written.
+type Table struct {
+	pool      *slab.Pool
+	seed      maphash.Seed
+	records   []Record
+	byID      hashtab.Table
+	count     int
+	firstFree int // no slot before it is free
+}
+
+// New returns an empty Table.
+func New(pool *slab.Pool) *Table { return &Table{pool: pool, seed: maphash.MakeSeed()} }
+
+// hash leaves out of an ID what the series of one partition have in common.
+func (r *Table) hash(id model.SeriesID) uint32 {
+	return uint32(maphash.Comparable(r.seed, id.Lo^id.Hi*0x9e3779b97f4a7c15))
+}
+
+// Find returns the slot of a known series. It tries guess first: senders repeat
+// their series in one order, so the slot after the last one found is usually right.
+func (r *Table) Find(tenant uint32, id model.SeriesID, guess uint32) (slot uint32, ok bool) {
+	is := func(slot uint32) bool {
+		rec := &r.records[slot]
+		return rec.ID == id && rec.Tenant == tenant && rec.Key != 0 && !rec.Forgotten
+	}
+	if int(guess) < len(r.records) && is(guess) {
+		return guess, true
+	}
+	return r.byID.Find(r.hash(id), is)
+}
+
+// Likely appends the slots that some series probably have. It reads the table for
+// all of them before it looks at any, so that their cache misses overlap.
+func (r *Table) Likely(slots []uint32, ids []model.SeriesID) []uint32 {
+	var read uint32
+	for _, id := range ids {
+		read += r.byID.Touch(r.hash(id))
+	}
+	runtime.KeepAlive(read)
+	for _, id := range ids {
+		if slot, ok := r.byID.Find(r.hash(id), func(uint32) bool { return true }); ok {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// Touch reads both ends of a slot's record. What it returns means nothing.
+func (r *Table) Touch(slot uint32) uint32 {
+	return uint32(r.records[slot].ID.Hi) + r.records[slot].At
+}
+
+// Warm reads the records of some slots, which may be out of date, so that the cache misses overlap.
+func (r *Table) Warm(slots []uint32) {
+	var read uint32
+	for _, slot := range slots {
+		if int(slot) < len(r.records) {
+			read += r.Touch(slot)
+		}
+	}
+	runtime.KeepAlive(read)
+}
+
+// Add gives a record a slot.
+func (r *Table) Add(rec Record) uint32 {
+	slot := r.firstFree
+	for slot < len(r.records) && r.records[slot].Key != 0 {
+		slot++
+	}
+	r.records = slab.Grow(r.pool, r.records, slot+1)
+	r.records[slot] = rec
+	r.byID.Insert(r.pool, r.hash(rec.ID), uint32(slot))
+	r.firstFree = slot + 1
+	r.count++
+	return uint32(slot)
+}
+
+// Get returns the record in a slot, which may be changed until the next Add.
+func (r *Table) Get(slot uint32) *Record { return &r.records[slot] }
+
+// Holds reports whether a slot still belongs to the series with this key.
+func (r *Table) Holds(slot uint32, key Key) bool {
+	return int(slot) < len(r.records) && r.records[slot].Key == key
+}
+
+// All yields the slots in use.
+func (r *Table) All() iter.Seq2[uint32, *Record] {
+	return func(yield func(uint32, *Record) bool) {
+		for slot := range r.records {
+			if rec := &r.records[slot]; rec.Key != 0 && !yield(uint32(slot), rec) {
+				return
+			}
+		}
+	}
+}
+
+// Len counts the slots in use.
+func (r *Table) Len() int { return r.count }
+
+// Remove frees a slot.
+func (r *Table) Remove(slot uint32) {
+	r.byID.Delete(r.hash(r.records[slot].ID), slot)
+	r.records[slot] = Record{}
+	r.firstFree = min(r.firstFree, int(slot))
+	r.count--
+}
+
+// Shrink gives back the memory of removed records.
+func (r *Table) Shrink() {
+	if r.count == 0 {
+		r.Free()
+	}
+	end := 0
+	for slot := range r.All() {
+		slab.Release(r.records, end, int(slot))
+		end = int(slot) + 1
+	}
+	slab.Release(r.records, end, len(r.records))
+	r.records = r.records[:end]
+	r.firstFree = min(r.firstFree, end)
+	r.byID.Shrink(r.pool)
+}
+
+// Bytes is the roster's memory.
+func (r *Table) Bytes() int64 { return slab.Bytes(r.records[:r.count]) + r.byID.Bytes() }
+
+// Free empties the roster.
+func (r *Table) Free() {
+	slab.Free(r.pool, r.records)
+	r.byID.Free(r.pool)
+	r.records = nil
+	r.count = 0
+	r.firstFree = 0
+}

@@ -1,0 +1,189 @@
+// Package agents sends a fleet's points the way real agents do: many small senders and a
+// few big relays, each with a buffer, and with the timeouts and backoff of a real program.
+//
+// A sender's buffer is only a cursor, since the fleet can work out any point again. So it
+// never overflows, and a sender never gives up on a batch that its style would retry. One
+// goroutine wakes all senders; others exist only while a request is under way or backing off.
+package agents
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/fleet"
+)
+
+// Config describes the senders of a fleet.
+type Config struct {
+	Fleet  *fleet.Fleet
+	Client *Client
+
+	// From is the oldest timestamp to send. The default is the time of New on each sender's clock.
+	From int64
+	// Styles are dealt to the senders at random. The default is all of Styles.
+	Styles []Style
+	// Relayed is the fraction of all hosts that send through relays of up to RelayHosts
+	// hosts (500 by default). They are taken from the largest tenants.
+	Relayed    float64
+	RelayHosts int
+	// Pinned is the fraction of senders that know only one node. The others use the balancer.
+	Pinned float64
+	// Skew, if set, says how far a host's clock is ahead. A relay has its first host's clock.
+	Skew func(*fleet.Host) time.Duration
+
+	// Observe, if set, is called after every attempt, from many goroutines, and before
+	// Settled reflects the attempt.
+	Observe func(Attempt)
+}
+
+// An Attempt is one try at delivering a batch.
+type Attempt struct {
+	Reply
+	Sender  *Sender
+	Scrapes []fleet.Scrape // the batch; it may be kept, but not changed
+	Try     int            // 1 for a batch's first
+	Dropped bool           // refused, and the sender will not try again
+}
+
+// Points counts the batch's points.
+func (a Attempt) Points() int { return len(a.Scrapes) * fleet.SeriesPerHost }
+
+// Agents are all the senders of a fleet.
+type Agents struct {
+	cfg      Config
+	byTenant [][]*Sender
+	queue    wakeQueue
+	workers  sync.WaitGroup
+
+	mu    sync.Mutex
+	until int64 // no scrape from this time on is sent
+}
+
+// New gives every host a sender.
+func New(cfg Config) *Agents {
+	if len(cfg.Styles) == 0 {
+		cfg.Styles = Styles()
+	}
+	a := &Agents{cfg: cfg, byTenant: make([][]*Sender, len(cfg.Fleet.Tenants)), until: math.MaxInt64}
+	rng := rand.New(rand.NewPCG(cfg.Fleet.Config.Seed, 1))
+	relayed := int(cfg.Relayed * float64(len(cfg.Fleet.Hosts)))
+	now := time.Now().UnixMilli()
+	for _, t := range cfg.Fleet.Tenants {
+		for hosts := t.Hosts; len(hosts) > 0; {
+			n := max(1, min(relayed, cmp.Or(cfg.RelayHosts, 500), len(hosts)))
+			s := newSender(cfg, hosts[:n], now, rng)
+			a.byTenant[t.Index] = append(a.byTenant[t.Index], s)
+			a.queue = append(a.queue, wake{at: s.nextWake(s.released), sender: s})
+			hosts = hosts[n:]
+			relayed = relayed - n
+		}
+	}
+	heap.Init(&a.queue)
+	return a
+}
+
+// Run sends until ctx ends, and returns once no request is under way.
+func (a *Agents) Run(ctx context.Context) error {
+	defer a.workers.Wait()
+	for Sleep(ctx, time.Millisecond) {
+		a.mu.Lock()
+		until := a.until
+		a.mu.Unlock()
+		now := time.Now().UnixMilli()
+		for a.queue[0].at <= now {
+			s := a.queue[0].sender
+			scraped := now + s.skew - s.delay + 1
+			for range s.release(min(scraped, until)) {
+				a.workers.Go(func() { a.drain(ctx, s) })
+			}
+			a.queue[0].at = max(s.nextWake(scraped), now+1)
+			heap.Fix(&a.queue, 0)
+		}
+	}
+	return nil
+}
+
+// StopAt makes the senders ignore scrapes from t on. They still deliver the earlier ones,
+// and have done so once every tenant is Settled up to t.
+func (a *Agents) StopAt(t int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.until = t
+}
+
+// Settled returns a time such that all the tenant's points before it have been acknowledged.
+// It stays behind a dropped batch for good. It costs a few nanoseconds for each sender.
+func (a *Agents) Settled(t *fleet.Tenant) int64 {
+	settled := int64(math.MaxInt64)
+	for _, s := range a.byTenant[t.Index] {
+		settled = min(settled, s.Settled())
+	}
+	return settled
+}
+
+// SenderOf returns the sender of one of the fleet's hosts.
+func (a *Agents) SenderOf(h *fleet.Host) *Sender {
+	senders := a.byTenant[h.Tenant.Index]
+	return senders[slices.IndexFunc(senders, func(s *Sender) bool { return slices.Contains(s.Hosts, h) })]
+}
+
+// drain is one of a sender's parallel workers.
+func (a *Agents) drain(ctx context.Context, s *Sender) {
+	for {
+		from, to, ok := s.take()
+		if !ok {
+			return
+		}
+		var scrapes []fleet.Scrape
+		for _, h := range s.Hosts {
+			for scrape := range h.Scrapes(from, to) {
+				scrapes = append(scrapes, scrape)
+			}
+		}
+		delivered := len(scrapes) == 0 || a.deliver(ctx, s, scrapes)
+		if ctx.Err() != nil {
+			return
+		}
+		s.finish(from, delivered)
+	}
+}
+
+// deliver tries until the batch is acknowledged or dropped, or ctx ends.
+func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape) bool {
+	client := a.cfg.Client
+	req := Request{Tenant: s.Tenant, Body: client.encode(scrapes), Agent: s.Name, Timeout: s.Style.Timeout}
+	for try := 1; ; try++ {
+		node := s.Node
+		if node == Balanced {
+			node = client.Pick()
+		}
+		reply := client.Post(ctx, node, req)
+		dropped := reply.Status != 0 && !reply.Acknowledged() && !s.Style.Retries(reply.Status)
+		if a.cfg.Observe != nil {
+			a.cfg.Observe(Attempt{Reply: reply, Sender: s, Scrapes: scrapes, Try: try, Dropped: dropped})
+		}
+		if reply.Acknowledged() || dropped || !Sleep(ctx, s.Style.Wait(try, reply.RetryAfter)) {
+			return reply.Acknowledged()
+		}
+	}
+}
+
+type wake struct {
+	at     int64
+	sender *Sender
+}
+
+// wakeQueue is a heap of constant size, with the earliest wake first.
+type wakeQueue []wake
+
+func (q wakeQueue) Len() int           { return len(q) }
+func (q wakeQueue) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q wakeQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q wakeQueue) Push(any)           { panic("agents: the wake queue never grows") }
+func (q wakeQueue) Pop() any           { panic("agents: the wake queue never shrinks") }

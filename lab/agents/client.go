@@ -1,0 +1,191 @@
+package agents
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/fleet"
+)
+
+// ClientConfig says where points go.
+type ClientConfig struct {
+	// URLs are the addresses of remote write, one for each node, such as
+	// http://127.0.0.1:9400/api/v1/write. See Expand for what they may contain.
+	URLs []string
+	// Connections bounds those open to all the nodes together. The default is as many as the process can bear.
+	Connections int
+	// Token is sent as a bearer token, if it is not empty.
+	Token string
+	// Transport replaces the network.
+	Transport http.RoundTripper
+}
+
+// A Client is the network between senders and nodes: a pool of connections, and a load
+// balancer that takes the nodes in turn. It is safe for concurrent use.
+type Client struct {
+	cfg      ClientConfig
+	turn     atomic.Uint64
+	down     []atomic.Bool
+	encoders sync.Pool
+	pool     *pool
+}
+
+// NewClient returns a Client that takes every node to be up. There must be a URL.
+func NewClient(cfg ClientConfig) *Client {
+	pool := newPool(cfg.Connections)
+	if cfg.Transport == nil {
+		cfg.Transport = pool
+	}
+	return &Client{
+		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), pool: pool,
+		encoders: sync.Pool{New: func() any { return NewEncoder() }},
+	}
+}
+
+// Queued counts the requests that found every connection in use. They
+// waited here, where no node could know of them, as real agents would not have.
+func (c *Client) Queued() int64 { return c.pool.queued.Load() }
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.pool.close() }
+
+// Expand replaces {tenant} in a URL with the tenant's ID, and {n} with its number.
+func Expand(url string, t *fleet.Tenant) string {
+	if !strings.Contains(url, "{") {
+		return url
+	}
+	return strings.ReplaceAll(strings.ReplaceAll(url, "{tenant}", t.ID), "{n}", strconv.Itoa(t.Number))
+}
+
+// Pick returns the next node that is up, or just the next if none is.
+func (c *Client) Pick() (node int) {
+	for range len(c.down) {
+		node = int(c.turn.Add(1) % uint64(len(c.down)))
+		if !c.down[node].Load() {
+			return node
+		}
+	}
+	return int(c.turn.Add(1) % uint64(len(c.down)))
+}
+
+// Watch is the balancer's health check. It asks each node's URL every second until ctx ends,
+// and Pick avoids the nodes that did not answer 200 within a second.
+func (c *Client) Watch(ctx context.Context, readyURLs []string) {
+	probe := &http.Client{Timeout: time.Second, Transport: new(http.Transport)}
+	defer probe.CloseIdleConnections()
+	var wg sync.WaitGroup
+	for node, url := range readyURLs {
+		wg.Go(func() {
+			for Sleep(ctx, time.Second) {
+				resp, err := probe.Get(url)
+				c.down[node].Store(err != nil || resp.StatusCode != http.StatusOK)
+				if err == nil {
+					_, _ = io.Copy(io.Discard, resp.Body)
+					resp.Body.Close()
+				}
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// A Request is one remote write call.
+type Request struct {
+	Tenant   *fleet.Tenant
+	Body     []byte      // from an Encoder
+	Header   http.Header // says what the Body is instead, if it is not remote write 1.0
+	Agent    string      // the User-Agent
+	Backfill bool
+	Timeout  time.Duration
+}
+
+// A Reply is what came of a Request.
+type Reply struct {
+	Node         int
+	Began, Ended time.Time
+	Sent         time.Time // when its headers were written to a connection; zero if they never were
+	Status       int       // 0 if no answer came
+	Message      string    // the start of a refusal's body, or why no answer came
+	RetryAfter   time.Duration
+}
+
+// Acknowledged reports whether the node took the points.
+func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
+
+// Post makes one attempt at one node.
+func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
+	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
+	defer cancel()
+	reply := Reply{Node: node, Began: time.Now()}
+	var sent atomic.Int64
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(time.Now().UnixNano()) }}
+	resp, err := c.roundTrip(httptrace.WithClientTrace(ctx, trace), node, r)
+	if at := sent.Load(); at != 0 {
+		reply.Sent = time.Unix(0, at)
+	}
+	if err != nil {
+		reply.Ended, reply.Message = time.Now(), err.Error()
+		return reply
+	}
+	defer resp.Body.Close()
+	reply.Ended = time.Now()
+	reply.Status = resp.StatusCode
+	if resp.ContentLength != 0 {
+		body, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
+		reply.Message = string(bytes.TrimSpace(body))
+	}
+	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
+		reply.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return reply
+}
+
+func (c *Client) roundTrip(ctx context.Context, node int, r Request) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, Expand(c.cfg.URLs[node], r.Tenant), bytes.NewReader(r.Body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header = http.Header{
+		"Content-Type":                      {"application/x-protobuf"},
+		"Content-Encoding":                  {"snappy"},
+		"X-Prometheus-Remote-Write-Version": {"0.1.0"},
+		"X-Scope-Orgid":                     {r.Tenant.ID},
+		"User-Agent":                        {r.Agent},
+	}
+	maps.Copy(req.Header, r.Header)
+	if r.Backfill {
+		req.Header.Set("X-Tidemark-Backfill", "true")
+	}
+	if c.cfg.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	}
+	return c.cfg.Transport.RoundTrip(req)
+}
+
+func (c *Client) encode(scrapes []fleet.Scrape) []byte {
+	e := c.encoders.Get().(*Encoder)
+	defer c.encoders.Put(e)
+	e.AddScrapes(scrapes)
+	return e.Finish()
+}
+
+// Sleep waits for d, and reports false if ctx ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-timer.C:
+		return ctx.Err() == nil
+	}
+}

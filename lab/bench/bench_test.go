@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+func execute(t *testing.T, args string) (report, error) {
+	var out bytes.Buffer
+	cmd := Command()
+	cmd.SilenceUsage = true
+	cmd.SetArgs(strings.Fields("--json --scale 0.0005 --qps 20 --warmup 0s --duration 2s " + args))
+	cmd.SetOut(&out)
+	cmd.SetErr(io.Discard)
+	err := cmd.ExecuteContext(t.Context())
+	var r report
+	if out.Len() > 0 {
+		require.NoError(t, json.Unmarshal(out.Bytes(), &r))
+	}
+	return r, err
+}
+
+func TestAWholeRun(t *testing.T) {
+	r, err := execute(t, "--nodes 3 --partitions 16 --fill 10m --scenario restart,burst --scenario-duration 2s --recovery 1s"+
+		" --binary "+clustertest.Binary(t)+" --data "+t.TempDir())
+	require.NoError(t, err, r.Problems)
+	require.Len(t, r.Phases, 6)
+	require.Positive(t, r.Phases[1].Latencies[allQueries].Count)
+	require.Positive(t, r.Phases[2].Figures["restart_seconds"])
+	require.Positive(t, r.Phases[4].Figures["series_acknowledged"])
+	require.Positive(t, r.Audits.Count)
+	require.Positive(t, r.DiskBytes)
+
+	var table strings.Builder
+	r.print(&table)
+	require.Contains(t, table.String(), "after restart")
+	require.True(t, strings.HasSuffix(table.String(), "wrong=0 false=0 missed=0\n"))
+}
+
+func TestPartsShareARunningClusterInStep(t *testing.T) {
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8, Replicas: 1})
+	var (
+		reports [2]report
+		parts   errgroup.Group
+	)
+	for i, fill := range []string{"2m", "30m"} {
+		parts.Go(func() (err error) {
+			time.Sleep(time.Duration(i) * 3 * time.Second)
+			reports[i], err = execute(t, fmt.Sprintf("--url %s --partitions 8 --fill %s --part %d/2", c.Nodes[0].URL, fill, i+1))
+			return err
+		})
+	}
+	require.NoError(t, parts.Wait())
+	require.True(t, reports[0].Phases[1].Began.After(reports[1].Phases[0].Began), "the first is measured only once the second has come")
+	require.Positive(t, reports[0].Checked)
+	require.Positive(t, reports[1].Checked)
+}
+
+func TestASystemThatForgetsFails(t *testing.T) {
+	for answer, broken := range map[string]bool{
+		`{"status":"success","data":{"result":[]}}`:                              true,
+		`{"status":"success","data":{"result":[]},"warnings":["incomplete: 1"]}`: false,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, answer) }))
+		defer server.Close()
+		r, err := execute(t, "--rules 0 --fill 10m --write-url "+server.URL+" --query-url "+server.URL)
+		require.Equal(t, broken, err != nil, answer)
+		require.Equal(t, broken, r.Audits.Wrong > 0)
+		require.EqualValues(t, queryTimeout.Milliseconds(), r.Phases[1].Latencies[allQueries].P50)
+	}
+}
+
+func TestBadFlagsAreExplained(t *testing.T) {
+	for args, want := range map[string]string{
+		"--scenario quake":               "there is no scenario",
+		"--scenario ingest":              "takes a rate",
+		"--scenario kill --url http://a": "starts itself",
+		"--scenario pause --nodes 1":     "--victim",
+		"--part 3/2":                     "1/3, 2/3 and 3/3",
+		"--part 1/2":                     "give --url",
+		"--mix galaxy=1":                 "--mix takes",
+		"--write-url http://a/write":     "go together",
+		"--fill 10s":                     "longer --fill",
+	} {
+		_, err := execute(t, args)
+		require.ErrorContains(t, err, want, args)
+	}
+}
+
+func TestPercentilesAreByNearestRank(t *testing.T) {
+	var durations []time.Duration
+	for ms := range time.Duration(200) {
+		durations = append(durations, (200-ms)*time.Millisecond)
+	}
+	require.Equal(t, latency{Count: 200, P50: 100, P99: 198, Max: 200}, spread(durations))
+	require.Equal(t, latency{Count: 3, P50: 2, P99: 3, Max: 3}, spread(durations[:3]))
+}

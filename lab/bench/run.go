@@ -1,0 +1,311 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/agents"
+	"github.com/harborlight/tidemark/lab/fleet"
+	"github.com/harborlight/tidemark/lab/pager"
+	"github.com/harborlight/tidemark/lab/panel"
+)
+
+// A run is one benchmark.
+type run struct {
+	options
+	log     io.Writer
+	plan    []step
+	deck    []uint8
+	fleet   *fleet.Fleet
+	board   *panel.Board
+	pager   *pager.Pager
+	servers *servers
+	system  *system
+	client  *agents.Client
+	meter   *meter
+
+	origin  int64 // the oldest timestamp that is sent
+	agents  *agents.Agents
+	live    atomic.Bool // agents is set
+	points  atomic.Int64
+	readers atomic.Uint64
+	phases  []*phase
+
+	writes, queries, probes, audits record
+	slowest                         slowest
+	trail                           trail
+	noise                           record // the requests of whoever floods the system
+}
+
+func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err error) {
+	r := &run{options: o, log: log, fleet: fleet.New(o.fleet)}
+	r.board, r.pager = panel.NewBoard(r.fleet), pager.New(r.fleet, o.rules)
+	r.deck, err = deck(o.mix)
+	if err != nil {
+		return nil, err
+	}
+	r.plan, err = planScenarios(o)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", o.receiver)
+	if err != nil {
+		return nil, err
+	}
+	receiver := &http.Server{Handler: r.pager, ReadHeaderTimeout: time.Minute}
+	go receiver.Serve(listener)
+	defer receiver.Close()
+
+	r.servers, err = startServers(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { r.servers.stop(log, err == nil && rep.failure() == nil) }()
+	r.system = newSystem(o, r.servers.urls())
+	defer r.system.http.CloseIdleConnections()
+	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Token: o.token})
+	defer r.client.Close()
+	r.meter = &meter{pids: r.servers.pids, backlog: r.backlog, spent: map[int]float64{}}
+
+	if err := r.execute(ctx, "http://"+listener.Addr().String()); err != nil {
+		return nil, err
+	}
+	return r.report(), nil
+}
+
+func (r *run) execute(ctx context.Context, receiverURL string) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	background.Go(func() { r.meter.run(ctx) })
+
+	if err := r.createTenants(ctx, receiverURL); err != nil {
+		return err
+	}
+	r.meet(ctx, "created")
+	filled, err := r.fillHistory(ctx)
+	if err != nil {
+		return err
+	}
+	observe := r.observer(&r.writes)
+	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Observe: func(a agents.Attempt) {
+		observe(a)
+		r.trail.note(a)
+	}})
+	r.live.Store(true)
+	background.Go(func() { _ = r.agents.Run(ctx) })
+	if r.system.tidemark {
+		background.Go(func() { r.client.Watch(ctx, r.servers.readyURLs()) })
+	}
+	if err := r.loadRules(ctx); err != nil {
+		return err
+	}
+	r.meet(ctx, "loaded")
+	// With a shorter interval the point is to exceed what the default limits allow.
+	if r.fleet.Config.Interval >= 15*time.Second && r.scale <= 1 {
+		if err := r.system.configure(ctx, "_default", ingestLimits(nil)); err != nil {
+			return err
+		}
+	}
+	if err := r.servers.confine(); err != nil {
+		return err
+	}
+	if err := r.measure(ctx); err != nil {
+		return err
+	}
+	r.conclude(ctx)
+	return ctx.Err()
+}
+
+// createTenants does what an operator would: it lifts the limits for the fill, and gives large
+// tenants a partition for every 2,000 series or so, which puts the largest on all 512.
+func (r *run) createTenants(ctx context.Context, receiverURL string) error {
+	if err := r.system.configure(ctx, "_default", ingestLimits(0)); err != nil {
+		return err
+	}
+	largest := len(r.fleet.Tenants[0].Hosts)
+	return forEach(ctx, r.fleet.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
+		width := 8
+		for width*2*largest <= r.partitions*len(t.Hosts) {
+			width *= 2
+		}
+		return r.system.configure(ctx, t.ID, settings{"partitions": min(width, r.partitions), "alertmanager_urls": []string{receiverURL}})
+	})
+}
+
+// fillHistory backfills in rounds, each up to the present, until it has caught up or stops gaining.
+func (r *run) fillHistory(ctx context.Context) (filled int64, err error) {
+	p := &phase{Name: "fill", from: time.Now()}
+	r.origin = p.from.Add(-r.fill).UnixMilli()
+	rate := fleet.PointsPerSecond(r.fleet.Hosts)
+	stop := showProgress(r.log, p.Name, func() (float64, string) {
+		points := float64(r.points.Load())
+		return points / rate / time.Since(time.UnixMilli(r.origin)).Seconds(), fmt.Sprintf("%.1fM points/s", points/1e6/time.Since(p.from).Seconds())
+	})
+	defer stop()
+	defer r.profile(ctx, p.Name, 20*time.Second)()
+
+	if err := r.fillNoisyTenant(ctx); err != nil {
+		return 0, err
+	}
+	for filled = r.origin; ; {
+		began := time.Now()
+		behind := began.Sub(time.UnixMilli(filled))
+		if err := agents.Backfill(ctx, r.client, r.fleet, filled, began.UnixMilli(), r.fillers, r.count); err != nil {
+			return 0, err
+		}
+		filled = began.UnixMilli()
+		if took := time.Since(began); took < time.Second || took > behind*9/10 {
+			break
+		}
+	}
+	p.to = time.Now()
+	p.PointsPerSecond = int(float64(r.points.Load()) / p.to.Sub(p.from).Seconds())
+	r.phases = append(r.phases, p)
+	return filled, nil
+}
+
+func (r *run) count(points int) { r.points.Add(int64(points)) }
+
+func (r *run) observer(into *record) func(agents.Attempt) {
+	return func(a agents.Attempt) { r.noteWrite(into, a.Sender.Tenant, a.Points(), a.Reply) }
+}
+
+func (r *run) noteWrite(into *record, t *fleet.Tenant, points int, reply agents.Reply) {
+	e := event{at: reply.Began.UnixNano(), took: reply.Ended.Sub(reply.Began), tenant: int32(t.Index), node: int16(reply.Node)}
+	if reply.Acknowledged() {
+		e.points = int32(points)
+		r.count(points)
+		into.add(e, "")
+		return
+	}
+	e.outcome = refused
+	if reply.Status == 0 {
+		e.outcome = failed
+	}
+	into.add(e, fmt.Sprintf("write of %s to node %d: status %d: %s", t.ID, reply.Node, reply.Status, reply.Message))
+}
+
+func (r *run) backlog() time.Duration {
+	if !r.live.Load() {
+		return 0
+	}
+	return backlogOf(r.agents, r.fleet)
+}
+
+func backlogOf(a *agents.Agents, f *fleet.Fleet) (age time.Duration) {
+	for _, t := range f.Tenants {
+		age = max(age, time.Since(time.UnixMilli(a.Settled(t))))
+	}
+	return age
+}
+
+// loadRules waits until the agents have caught up, since their backlog so far is the
+// benchmark's doing, and older than the tenants' lateness allows.
+func (r *run) loadRules(ctx context.Context) error {
+	var loaded atomic.Int64
+	defer showProgress(r.log, "rules", func() (float64, string) {
+		return float64(loaded.Load()+1) / float64(len(r.pager.Groups)+1), fmt.Sprintf("backlog %.0f s", r.backlog().Seconds())
+	})()
+	for began := time.Now(); r.backlog() > 5*time.Second && agents.Sleep(ctx, time.Second); {
+		if time.Since(began) > 3*time.Minute {
+			return fmt.Errorf("the system does not hold this load: the agents are %.0f s behind: %v", r.backlog().Seconds(), r.writes.problems())
+		}
+	}
+	agents.Sleep(ctx, r.visibleLag)
+	if r.rulesDir != "" {
+		loaded.Store(int64(len(r.pager.Groups)))
+		return writeRuleFiles(ctx, r.rulesDir, r.rulesCommand, r.pager.Groups)
+	}
+	return forEach(ctx, r.pager.Groups, func(ctx context.Context, g pager.Group) error {
+		defer loaded.Add(1)
+		return r.system.postRules(ctx, g.Tenant.ID, g.YAML())
+	})
+}
+
+// measure goes through the phases, with readers at work in all of them.
+func (r *run) measure(ctx context.Context) error {
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	clients.Go(func() { r.read(ctx, r.qps, r.deck) })
+	clients.Go(func() { r.probe(ctx) })
+	r.cueIncidents(r.warmup + r.duration + time.Duration(len(r.plan))*(r.upset+r.recovery))
+
+	r.pass(ctx, &phase{Name: "warm-up"}, r.warmup)
+	r.phases = append(r.phases, r.pass(ctx, &phase{Name: "steady", Figures: map[string]float64{}}, r.duration))
+	for _, s := range r.plan {
+		if err := errors.Join(r.play(ctx, s), ctx.Err()); err != nil {
+			return fmt.Errorf("scenario %s: %w", s.name, err)
+		}
+	}
+	return ctx.Err()
+}
+
+// cueIncidents spreads deaths and breaches over the run, early enough for a healthy system
+// to have paged by its end.
+func (r *run) cueIncidents(length time.Duration) {
+	const each, deathShows, breachShows = 20, 100 * time.Second, 80 * time.Second
+	first := time.Now().Add(time.Second)
+	for i := range time.Duration(each) {
+		if length >= deathShows {
+			r.pager.Kill(first.Add((length - deathShows) * i / each))
+		}
+		if length >= breachShows {
+			r.pager.Breach(first.Add((length - breachShows) * i / each))
+		}
+	}
+}
+
+// pass lets the time of a phase go by.
+func (r *run) pass(ctx context.Context, p *phase, d time.Duration) *phase {
+	p.from = time.Now()
+	defer r.profile(ctx, p.Name, d)()
+	defer showProgress(r.log, p.Name, func() (float64, string) {
+		q := summarize(r.queries.during(p.from, time.Now()))
+		return time.Since(p.from).Seconds() / d.Seconds(), fmt.Sprintf("query p99 %.0f ms, %d wrong, backlog %.0f s", q.P99, q.Wrong, r.backlog().Seconds())
+	})()
+	agents.Sleep(ctx, d)
+	p.to = time.Now()
+	return p
+}
+
+func (r *run) profile(ctx context.Context, phase string, d time.Duration) (wait func()) {
+	var wg sync.WaitGroup
+	if r.profiles != "" && phase != "warm-up" {
+		wg.Go(func() {
+			if err := r.system.saveProfiles(ctx, r.profiles, phase, d); err != nil {
+				fmt.Fprintln(r.log, "no profile:", err)
+			}
+		})
+	}
+	return wg.Wait
+}
+
+// conclude waits for the pages that are due, and then audits a sample of the tenants.
+func (r *run) conclude(ctx context.Context) {
+	patience := 4 * time.Minute
+	if r.system.lost.Load() != 0 {
+		// A tenant whose host died while an intake was gone waits for that intake's roll call.
+		patience += 10 * time.Minute
+	}
+	began := time.Now()
+	defer showProgress(r.log, "last checks", func() (float64, string) {
+		v := r.pager.Verdict()
+		return float64(v.Expected-v.Missed+1) / float64(v.Expected+1), fmt.Sprintf("%d of %d pages", v.Expected-v.Missed, v.Expected)
+	})()
+	for r.pager.Verdict().Missed > 0 && time.Since(began) < patience && agents.Sleep(ctx, time.Second) {
+	}
+	for i := 0; i < len(r.fleet.Tenants); i += 1 + i/8 {
+		r.audit(ctx, r.fleet.Tenants[i], r.knowledge(r.fleet.Tenants[i]))
+	}
+}

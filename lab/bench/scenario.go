@@ -1,0 +1,202 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/lab/agents"
+	"github.com/harborlight/tidemark/lab/panel"
+)
+
+// A scenario upsets the system for one phase, and puts things right in the next.
+type scenario struct {
+	name, help string
+	needs      need
+	// act does its harm until a.during ends. It may then take its time to undo it.
+	act func(a *act) error
+}
+
+type need uint8
+
+const (
+	fault    need = 1 << iota // it befalls the victim
+	restarts                  // the benchmark must have started the nodes
+	noisy                     // it is the noisy tenant's doing
+	history                   // of the noisy tenant
+	byHand                    // where the benchmark cannot reach the nodes, whoever runs it does the harm
+	ownAPI                    // Tidemark's, for rules or for its members
+	rate                      // it takes one, after "="
+	backlog                   // it leaves one, and is over only when that has been sent
+)
+
+func scenarios() []scenario {
+	return []scenario{
+		{"kill", "a node is killed, and started again afterwards", fault | restarts, func(a *act) error { return a.crash(a.upset, false) }},
+		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *act) error { return a.crash(10*time.Second, false) }},
+		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *act) error { return a.crash(10*time.Second, true) }},
+		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*act).lose},
+		{"add", "one more node joins", byHand | ownAPI, (*act).add},
+		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*act).stall},
+		{"refuse", "every tenant is over its limit of points", 0, (*act).refuse},
+		{"pause", "a node is frozen", fault | byHand, func(a *act) error { return a.freeze(a.upset, time.Second) }},
+		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *act) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
+		{"slow", "a node runs for only 5 ms of every 50", fault, func(a *act) error { return a.freeze(45*time.Millisecond, 5*time.Millisecond) }},
+		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *act) error { return a.burst(ingestLimits(nil)) }},
+		{"burst-unlimited", "the same with no limits", noisy, func(a *act) error { return a.burst(ingestLimits(0)) }},
+		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*act).floodPoints},
+		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*act).floodQueries},
+		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | ownAPI, (*act).floodRules},
+		{"ingest", "50 more tenants without limits offer RATE points a second", rate, func(a *act) error { return a.surge(a.during) }},
+		{"overload", "the same, and afterwards they send all their backlog", rate | backlog, func(a *act) error { return a.surge(a.ctx) }},
+		{"queries", "readers ask RATE queries a second in all", rate, func(a *act) error {
+			a.read(a.during, a.rate-a.qps, a.deck)
+			return nil
+		}},
+		{"largest", "RATE more queries a second of 100,000 series each (times --scale)", rate, alsoRead(panel.Largest)},
+		{"million", "RATE more queries a second of a million series each (likewise)", rate, alsoRead(panel.Million)},
+	}
+}
+
+func alsoRead(class panel.Class) func(*act) error {
+	return func(a *act) error {
+		a.read(a.during, a.rate, []uint8{uint8(slices.Index(panel.Classes(), class))})
+		return nil
+	}
+}
+
+func describeScenarios() string {
+	var b strings.Builder
+	for _, s := range scenarios() {
+		if s.needs&rate != 0 {
+			s.name += "=RATE"
+		}
+		fmt.Fprintf(&b, "  %-16s %s\n", s.name, s.help)
+	}
+	return strings.TrimRight(b.String(), "\n")
+}
+
+// A step is a scenario as --scenario names it.
+type step struct {
+	scenario
+	rate float64
+	// culprit numbers its noisy tenant. Each has its own, so that none starts at its limits,
+	// except that those that need history share number 0.
+	culprit int
+}
+
+func planScenarios(o options) (plan []step, err error) {
+	all := scenarios()
+	for _, word := range o.scenarios {
+		name, arg, _ := strings.Cut(word, "=")
+		i := slices.IndexFunc(all, func(s scenario) bool { return s.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no scenario %q; these are:\n%s", name, describeScenarios())
+		}
+		s := step{scenario: all[i]}
+		s.name = word
+		if s.needs&history == 0 {
+			s.culprit = len(plan) + 1
+		}
+		s.rate, _ = strconv.ParseFloat(arg, 64)
+		victims := o.nodes
+		if o.running() {
+			victims = len(o.pids)
+		}
+		remote := s.needs&byHand != 0 && len(o.urls) > 0 && len(o.pids) == 0
+		switch {
+		case s.needs&rate != 0 && !(s.rate > 0):
+			return nil, fmt.Errorf("the scenario %s takes a rate, as in %[1]s=1000", name)
+		case s.needs&restarts != 0 && o.running():
+			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
+		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):
+			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
+		case s.needs&ownAPI != 0 && len(o.writeURLs) > 0:
+			return nil, fmt.Errorf("the scenario %s needs Tidemark's own API", name)
+		}
+		plan = append(plan, s)
+	}
+	return plan, nil
+}
+
+// An act is a scenario being played.
+type act struct {
+	*run
+	ctx     context.Context // of the whole run
+	during  context.Context // of the scenario's phase
+	rate    float64
+	culprit int
+	phase   *phase
+}
+
+func (r *run) play(ctx context.Context, s step) (err error) {
+	p := &phase{Name: s.name, fault: s.needs&fault != 0, Figures: map[string]float64{}}
+	if s.needs&noisy != 0 {
+		p.sharing, err = r.neighbours(ctx, r.noisyTenant(s.culprit).ID)
+		if err != nil {
+			return err
+		}
+	}
+	if p.fault && r.system.tidemark {
+		// No system can answer through a frozen node. The question is what the others do.
+		r.system.avoided.Store(int64(r.victim) + 1)
+		defer r.system.avoided.Store(0)
+		agents.Sleep(ctx, time.Second)
+	}
+	during, cancel := context.WithTimeout(ctx, r.upset)
+	defer cancel()
+	acting, done := context.WithCancel(ctx)
+	var actor errgroup.Group
+	actor.Go(func() error {
+		defer done()
+		return s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+	})
+
+	r.phases = append(r.phases, r.pass(ctx, p, r.upset))
+	if s.needs&backlog != 0 {
+		catchingUp := &phase{Name: "backlog of " + s.name, from: p.to, Figures: map[string]float64{}}
+		<-acting.Done()
+		catchingUp.to = time.Now()
+		r.phases = append(r.phases, catchingUp)
+	}
+	after := r.pass(ctx, &phase{Name: "after " + s.name, sharing: p.sharing, Figures: map[string]float64{}}, r.recovery)
+	err = actor.Wait()
+	after.to = time.Now()
+	r.phases = append(r.phases, after)
+	return err
+}
+
+func (a *act) crash(down time.Duration, wipe bool) error {
+	if err := a.servers.kill(a.victim, wipe); err != nil {
+		return err
+	}
+	agents.Sleep(a.during, down)
+	ctx, cancel := context.WithTimeout(a.ctx, 5*time.Minute)
+	defer cancel()
+	began := time.Now()
+	if err := a.servers.restart(ctx, a.victim); err != nil {
+		return err
+	}
+	a.phase.Figures["restart_seconds"] = round(time.Since(began).Seconds())
+	return nil
+}
+
+func (a *act) freeze(frozen, running time.Duration) error {
+	for a.during.Err() == nil && len(a.servers.pids()) > 0 {
+		if err := a.servers.signal(a.victim, syscall.SIGSTOP); err != nil {
+			return err
+		}
+		agents.Sleep(a.during, frozen)
+		if err := a.servers.signal(a.victim, syscall.SIGCONT); err != nil {
+			return err
+		}
+		agents.Sleep(a.during, running)
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// servers are the processes of the system: a cluster of the benchmark's own, or the ones named by flags.
+type servers struct {
+	options
+	cluster *localcluster.Cluster // nil for a system that was running
+	dir     string
+	// started is a copy of the cluster's nodes, for the meter to read while one is added.
+	started atomic.Pointer[[]*localcluster.Node]
+}
+
+func startServers(ctx context.Context, o options) (s *servers, err error) {
+	s = &servers{options: o}
+	if o.running() {
+		s.options.pids = slices.Concat(o.pids, pidsNamed(o.processes))
+		return s, nil
+	}
+	s.dir, err = os.MkdirTemp(o.data, "tidemark-bench-")
+	if err != nil {
+		return nil, err
+	}
+	args := o.serveArgs
+	if slices.Contains(o.scenarios, "lose") {
+		args = append([]string{"--dead-after", deadAfter.String()}, args...)
+	}
+	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Intakes: o.intakes, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
+		Args: func(int) []string { return args },
+	})
+	if err == nil {
+		s.started.Store(new(slices.Clone(s.cluster.Nodes)))
+	}
+	return s, err
+}
+
+func (s *servers) nodes() []*localcluster.Node { return *s.started.Load() }
+
+// add starts one more node, which takes no clients.
+func (s *servers) add(ctx context.Context) error {
+	if _, err := s.cluster.Add(ctx); err != nil {
+		return err
+	}
+	s.started.Store(new(slices.Clone(s.cluster.Nodes)))
+	return s.confine()
+}
+
+// stop ends a cluster of the benchmark's own. Its data goes, and its logs too if all was well.
+func (s *servers) stop(log io.Writer, clean bool) {
+	if s.cluster == nil {
+		return
+	}
+	s.cluster.Kill()
+	doomed := []string{s.dir}
+	if !clean {
+		doomed = s.dirs()
+		fmt.Fprintln(log, "the nodes' logs are in", s.dir)
+	}
+	for _, dir := range doomed {
+		if err := os.RemoveAll(dir); err != nil {
+			fmt.Fprintln(log, err)
+		}
+	}
+}
+
+// each collects something of every node of the benchmark's own, or else returns what the flags gave.
+func each[T any](s *servers, given []T, of func(*localcluster.Node) T) []T {
+	if s.cluster == nil {
+		return given
+	}
+	nodes := s.nodes()
+	all := make([]T, len(nodes))
+	for i, n := range nodes {
+		all[i] = of(n)
+	}
+	return all
+}
+
+// urls are those of the nodes that take clients.
+func (s *servers) urls() []string {
+	urls := each(s, s.options.urls, func(n *localcluster.Node) string { return n.URL })
+	if s.intakes > 0 {
+		return urls[:min(s.intakes, len(urls))]
+	}
+	return urls
+}
+
+func (s *servers) pids() []int { return each(s, s.options.pids, (*localcluster.Node).PID) }
+
+func (s *servers) dirs() []string {
+	return each(s, s.dataDirs, func(n *localcluster.Node) string { return n.Data })
+}
+
+// crashed returns the logs of the nodes that ended without being told to, and how each did.
+func (s *servers) crashed() (logs []string) {
+	for _, n := range each(s, nil, func(n *localcluster.Node) *localcluster.Node { return n }) {
+		if n.Crashed() {
+			logs = append(logs, fmt.Sprintf("%s (%s)", n.Log(), n.Ending()))
+		}
+	}
+	return logs
+}
+
+func (s *servers) readyURLs() (ready []string) {
+	for _, url := range s.urls() {
+		ready = append(ready, strings.TrimSuffix(url, "/")+"/-/ready")
+	}
+	return ready
+}
+
+func (s *servers) copies() int { return max(1, min(s.replicas, s.options.nodes)) }
+
+// confine binds every thread of every server to --cpus. Later threads inherit that.
+func (s *servers) confine() error {
+	if s.cpus == "" {
+		return nil
+	}
+	for node, pid := range s.pids() {
+		if s.cluster != nil && !s.nodes()[node].Running() {
+			continue
+		}
+		if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", s.cpus, strconv.Itoa(pid)).CombinedOutput(); err != nil {
+			return fmt.Errorf("taskset: %w: %s", err, out)
+		}
+	}
+	return nil
+}
+
+func (s *servers) signal(node int, sig syscall.Signal) error {
+	// The ID of a process that has ended may be another's by now.
+	if s.cluster != nil && !s.nodes()[node].Running() {
+		return fmt.Errorf("node %d has ended (%s)", node, s.nodes()[node].Ending())
+	}
+	return syscall.Kill(s.pids()[node], sig)
+}
+
+func (s *servers) kill(node int, wipe bool) error {
+	n := s.cluster.Nodes[node]
+	n.Kill()
+	if wipe {
+		return n.Wipe()
+	}
+	return nil
+}
+
+func (s *servers) restart(ctx context.Context, node int) error {
+	n := s.cluster.Nodes[node]
+	if err := n.Start(); err != nil {
+		return err
+	}
+	if err := s.confine(); err != nil {
+		return err
+	}
+	return n.WaitReady(ctx)
+}

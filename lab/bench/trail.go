@@ -1,0 +1,178 @@
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/agents"
+	"github.com/harborlight/tidemark/lab/fleet"
+	"github.com/harborlight/tidemark/lab/pager"
+)
+
+const (
+	// These are a tenant's defaults, which the benchmark leaves alone.
+	lateness, retryHorizon = 15 * time.Second, 90 * time.Second
+	// An attempt leaves no trail if it is acknowledged while its sender is less than this far behind.
+	prompt = 5 * time.Second
+
+	maxFindings, printedFindings, hostsInFinding = 1000, 5, 3
+
+	clockTime = "15:04:05.000"
+)
+
+// A trail is the attempts of senders that were in trouble, kept to say where a false page's points were.
+type trail struct {
+	mu       sync.Mutex
+	attempts map[*agents.Sender][]attempt
+}
+
+type attempt struct {
+	agents.Reply
+	oldest, newest int64 // of its scrapes
+}
+
+func (t *trail) note(a agents.Attempt) {
+	if a.Acknowledged() && a.Ended.Sub(time.UnixMilli(a.Sender.Settled())) < prompt {
+		return
+	}
+	byTime := func(a, b fleet.Scrape) int { return cmp.Compare(a.T, b.T) }
+	kept := attempt{a.Reply, slices.MinFunc(a.Scrapes, byTime).T, slices.MaxFunc(a.Scrapes, byTime).T}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.attempts == nil {
+		t.attempts = map[*agents.Sender][]attempt{}
+	}
+	t.attempts[a.Sender] = append(t.attempts[a.Sender], kept)
+}
+
+// A finding explains a false page. The page fails the run whoever is to blame.
+type finding struct {
+	Page string `json:"page"`
+	// Unseen is set only if no node could have known in time of any of the points that were missing.
+	Unseen bool     `json:"unseen"`
+	Story  []string `json:"story"`
+}
+
+// A journey is what became of one host's points of a window.
+type journey struct {
+	acknowledged time.Time // the first of them, at the latest
+	seen         bool
+	story, tries []string
+}
+
+// explain follows the hosts that had no point acknowledged when the page came. If all had, it follows the last of them.
+func (t *trail) explain(page pager.FalsePage, a *agents.Agents) finding {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var journeys []journey
+	for _, h := range page.Hosts {
+		sender := a.SenderOf(h)
+		j := journey{acknowledged: time.UnixMilli(fleet.Forever / 2)}
+		for s := range h.Scrapes(page.From.UnixMilli()+1, page.To.UnixMilli()+1) {
+			j.follow(s, sender, t.attempts[sender])
+		}
+		if j.story != nil {
+			journeys = append(journeys, j)
+		}
+	}
+	slices.SortFunc(journeys, func(a, b journey) int { return b.acknowledged.Compare(a.acknowledged) })
+	f := finding{
+		Page:   fmt.Sprintf("%s, for the window that ended at %s, heard at %s", page.Rule, page.To.Format(clockTime), page.Heard.Format(clockTime)),
+		Unseen: len(journeys) > 0 && journeys[0].acknowledged.After(page.To.Add(lateness)),
+	}
+	for i, j := range journeys {
+		if i > 0 && j.acknowledged.Before(page.Heard) {
+			break
+		}
+		if i < hostsInFinding || (j.seen && f.Unseen) {
+			f.Story = slices.Concat(f.Story, j.story, j.tries)
+		}
+		f.Unseen = f.Unseen && !j.seen
+	}
+	return f
+}
+
+// follow adds one scrape. A node has had a sign of it if, within the lateness, the sender wrote
+// a request that carried it, or an earlier one that was still open or due to be sent again.
+func (j *journey) follow(s fleet.Scrape, sender *agents.Sender, attempts []attempt) {
+	taken := time.UnixMilli(s.T)
+	var first, sign *attempt
+	for _, a := range attempts {
+		carries := a.oldest <= s.T && s.T <= a.newest
+		sent := !a.Sent.IsZero()
+		delays := a.newest < s.T && (a.Ended.After(taken) || (!a.Acknowledged() && taken.Sub(a.Ended) < retryHorizon))
+		if !carries && !delays {
+			continue
+		}
+		if try := a.describe(); !slices.Contains(j.tries, try) {
+			j.tries = append(j.tries, try)
+		}
+		if sent && a.Sent.Sub(taken) <= lateness && (sign == nil || carries) {
+			sign = &a
+		}
+		if carries && sent && first == nil {
+			first = &a
+		}
+		if carries && a.Acknowledged() {
+			j.acknowledge(a.Ended)
+		}
+	}
+	var outcome string
+	switch {
+	case first == nil && s.T < sender.Settled():
+		j.acknowledge(taken.Add(prompt))
+		j.seen, outcome = true, fmt.Sprintf("was acknowledged within %v", prompt)
+	case sign != nil && sign.newest >= s.T:
+		j.seen, outcome = true, fmt.Sprintf("had been sent to node %d at %s", sign.Node, sign.Sent.Format(clockTime))
+	case sign != nil:
+		j.seen, outcome = true, fmt.Sprintf("waited behind a request that was sent to node %d at %s", sign.Node, sign.Sent.Format(clockTime))
+	case first == nil:
+		outcome = "never left the sender"
+	default:
+		outcome = fmt.Sprintf("was held in the sender for %.1f s, past the tenant's lateness", first.Sent.Sub(taken).Seconds())
+	}
+	j.story = append(j.story, fmt.Sprintf("%s (%s, %s): the point of %s %s", s.Host.Name, s.Host.Tenant.ID, sender.Style.Name, taken.Format(clockTime), outcome))
+}
+
+func (j *journey) acknowledge(at time.Time) {
+	if at.Before(j.acknowledged) {
+		j.acknowledged = at
+	}
+}
+
+func (a attempt) describe() string {
+	sent := "never written"
+	answer := "no answer"
+	if !a.Sent.IsZero() {
+		sent = "written " + a.Sent.Format(clockTime)
+	}
+	if a.Status != 0 {
+		answer = fmt.Sprint("status ", a.Status)
+	}
+	return fmt.Sprintf("    the batch from %s, for node %d: begun %s, %s, ended %s with %s %.100q",
+		time.UnixMilli(a.oldest).Format(clockTime), a.Node, a.Began.Format(clockTime), sent, a.Ended.Format(clockTime), answer, a.Message)
+}
+
+// printFindings gives the first few, and the system's own faults before any others.
+func printFindings(w io.Writer, findings []finding) {
+	if len(findings) == 0 {
+		return
+	}
+	seen := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool { return f.Unseen })
+	unseen := slices.DeleteFunc(slices.Clone(findings), func(f finding) bool { return !f.Unseen })
+	fmt.Fprintf(w, "\nOf %d false pages traced, %d are the system's fault, and %d are for points that reached no node in time.\n", len(findings), len(seen), len(unseen))
+	for _, f := range append(seen, unseen...)[:min(len(findings), printedFindings)] {
+		blame := "the system's fault"
+		if f.Unseen {
+			blame = "late in the sender"
+		}
+		fmt.Fprintf(w, "  %s: %s\n", f.Page, blame)
+		for _, line := range f.Story {
+			fmt.Fprintln(w, "   ", line)
+		}
+	}
+}

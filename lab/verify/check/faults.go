@@ -1,0 +1,166 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/verify/record"
+)
+
+// patience is how long a cluster with a live majority may keep a client waiting.
+const patience = 10 * time.Second
+
+// detection is how long a health check may take to show that a node has failed or been cut off.
+const detection = 8 * time.Second
+
+// A suspicion is a wait that is too long, unless it turns out that a node had just failed.
+type suspicion struct {
+	Violation
+	node, tenant int
+}
+
+type fault struct {
+	record.Fault
+	since time.Duration
+}
+
+// faults knows what is in force, and so what the cluster owes its clients.
+type faults struct {
+	tolerated int // nodes that may fail while every partition keeps a majority
+	active    map[int]fault
+	changed   time.Duration
+	last      record.Fault
+
+	// A wait is counted from the last time that a fault of nodes, or one aimed at the tenant, began or ended.
+	nodesChanged  time.Duration
+	tenantChanged map[int]time.Duration
+
+	touched    map[int]bool // tenants that some fault has been aimed at
+	allTouched bool
+	gentle     bool // there have been faults, and none but Gentle ones
+
+	retired    []int
+	suspicions []suspicion // oldest first
+
+	noQuorumSince, noQuorumUntil time.Duration
+}
+
+func (c *Checker) fault(f record.Fault) {
+	fs, touches := &c.faults, f
+	switch {
+	case f.Retired:
+		fs.retired = append(fs.retired, f.Nodes...)
+		fs.last = f
+	case f.Over:
+		fs.last = fs.active[f.ID].Fault
+		delete(fs.active, f.ID)
+		touches = fs.last
+	default:
+		fs.active[f.ID] = fault{f, c.now}
+		fs.gentle = f.Gentle && (fs.gentle || fs.changed == 0)
+		c.report.Faults[f.Kind]++
+		c.countPending()
+		fs.allTouched = fs.allTouched || len(f.Tenants) == 0 || len(f.Nodes) > 0
+		for _, t := range f.Tenants {
+			fs.touched[t] = true
+		}
+	}
+	fs.changed = c.now
+	if len(touches.Nodes) > 0 {
+		fs.nodesChanged = c.now
+	}
+	for _, t := range touches.Tenants {
+		fs.tenantChanged[t] = c.now
+	}
+	if f.Kind == record.NotReady {
+		fs.suspicions = slices.DeleteFunc(fs.suspicions, func(s suspicion) bool { return !fs.owed(s.node, s.tenant) })
+	}
+}
+
+func (c *Checker) suspect(check Check, node, tenant int, format string, args ...any) {
+	c.faults.suspicions = append(c.faults.suspicions, suspicion{c.violation(check, format, args...), node, tenant})
+}
+
+// confirm reports the suspicions that nothing can excuse any more.
+func (c *Checker) confirm() {
+	fs := &c.faults
+	for len(fs.suspicions) > 0 && (c.now-fs.suspicions[0].At > detection || c.phase == record.Done) {
+		c.report.add(fs.suspicions[0].Violation)
+		fs.suspicions = fs.suspicions[1:]
+	}
+}
+
+// owed reports whether a node should now be serving a tenant.
+func (fs *faults) owed(node, tenant int) bool {
+	var down []int
+	for _, f := range fs.active {
+		if slices.Contains(f.Nodes, node) || slices.Contains(f.Tenants, tenant) {
+			return false
+		}
+		if f.Spares {
+			f.Nodes = f.Nodes[:min(len(f.Nodes), fs.tolerated)]
+		}
+		down = append(down, f.Nodes...)
+	}
+	slices.Sort(down)
+	return len(slices.Compact(down)) <= fs.tolerated && !slices.Contains(fs.retired, node)
+}
+
+// unnoticed reports whether clients must see nothing of what has happened so far. A faster run
+// is not held to that, since Tidemark's own waits do not shrink with its clients' patience.
+func (c *Checker) unnoticed() bool { return c.faults.gentle && c.w.Speed == 1 }
+
+// outFor reports whether a fault has kept nodes out for so long.
+func (fs *faults) outFor(d, now time.Duration) bool {
+	for _, f := range fs.active {
+		if len(f.Nodes) > 0 && now-f.since > d {
+			return true
+		}
+	}
+	return false
+}
+
+// overdue reports whether a failed attempt ended a longer wait than the faults can excuse.
+func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool {
+	if a.Status == 0 && a.Start < fs.nodesChanged && strings.Contains(a.Error, "connection reset") {
+		return false // it was sent to a machine that was off, and TCP took this long to find out
+	}
+	return now-max(a.Since, fs.nodesChanged, fs.tenantChanged[tenant]) >= patience && fs.owed(a.Node, tenant)
+}
+
+// dragged reports whether an attempt that succeeded took too long, with no fault beginning or ending to explain it.
+func (fs *faults) dragged(a record.Attempt, tenant int, now time.Duration) bool {
+	return now-a.Start >= patience && a.Start > max(fs.nodesChanged, fs.tenantChanged[tenant])
+}
+
+// judgeRecovery requires that no node is still failing its health check, which nothing else would hold against it.
+func (c *Checker) judgeRecovery() {
+	for _, id := range slices.Sorted(maps.Keys(c.faults.active)) {
+		if f := c.faults.active[id]; f.Kind == record.NotReady {
+			c.broke(NoRecovery, "node %v has not been ready since %s", f.Nodes, seconds(f.since))
+		}
+	}
+}
+
+func (fs *faults) describe(now time.Duration) string {
+	name := func(f record.Fault) string {
+		if len(f.Nodes) == 0 {
+			return f.Kind
+		}
+		return fmt.Sprint(f.Kind, " ", f.Nodes)
+	}
+	var names []string
+	for _, id := range slices.Sorted(maps.Keys(fs.active)) {
+		names = append(names, name(fs.active[id].Fault))
+	}
+	switch {
+	case len(names) > 0:
+		return "during " + strings.Join(names, ", ")
+	case fs.last.Kind != "":
+		return fmt.Sprintf("%s after %s", seconds(now-fs.changed), name(fs.last))
+	}
+	return "before any fault"
+}

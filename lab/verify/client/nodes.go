@@ -1,0 +1,209 @@
+// Package client acts a world out against a cluster: its agents, its readers,
+// its Alertmanager, and an evaluator with a fixed delay for comparison.
+//
+// The clients judge nothing. They use only Tidemark's public HTTP interface,
+// and note all that they send and get back.
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/agents"
+	"github.com/harborlight/tidemark/lab/verify/record"
+	"github.com/harborlight/tidemark/lab/verify/world"
+)
+
+// Recorder takes events, and stamps them with its own clock.
+type Recorder interface {
+	Now() time.Duration
+	Note(record.Event)
+}
+
+// Nodes is the cluster as its clients know it: addresses, numbered in the
+// order they were added, and a load balancer over them.
+type Nodes struct {
+	http     *http.Client
+	founders int
+	list     atomic.Pointer[[]*node]
+}
+
+type node struct {
+	url            string
+	writers        [world.Formats]*agents.Client
+	ready, retired atomic.Bool
+}
+
+// NewNodes returns nodes that are all taken to be ready.
+func NewNodes(urls []string) *Nodes {
+	const idle = 2500
+	n := &Nodes{founders: len(urls), http: &http.Client{Transport: &http.Transport{
+		DialContext:         dialTimed,
+		MaxIdleConns:        idle,
+		MaxIdleConnsPerHost: idle,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}}}
+	n.list.Store(new([]*node))
+	for i, url := range urls {
+		n.Add(url)
+		n.all()[i].ready.Store(true)
+	}
+	return n
+}
+
+// Close closes the idle connections.
+func (n *Nodes) Close() { n.http.CloseIdleConnections() }
+
+func (n *Nodes) all() []*node { return *n.list.Load() }
+
+// Add puts one more node behind the balancer, once it is seen to be ready. Calls must not overlap.
+func (n *Nodes) Add(url string) {
+	added := &node{url: url}
+	for f := range added.writers {
+		added.writers[f] = agents.NewClient(agents.ClientConfig{URLs: []string{url + formats[f].path}, Transport: n.http.Transport})
+	}
+	list := append(slices.Clone(n.all()), added)
+	n.list.Store(&list)
+}
+
+// Retire points every client away from a node for good.
+func (n *Nodes) Retire(i int) { n.all()[i].retired.Store(true) }
+
+// Founders is how many nodes there were at first.
+func (n *Nodes) Founders() int { return n.founders }
+
+// Len is how many nodes there have been.
+func (n *Nodes) Len() int { return len(n.all()) }
+
+// URL is a node's address.
+func (n *Nodes) URL(i int) string { return n.all()[i].url }
+
+// Members lists the nodes that are not retired.
+func (n *Nodes) Members() []int {
+	var members []int
+	for i, node := range n.all() {
+		if !node.retired.Load() {
+			members = append(members, i)
+		}
+	}
+	return members
+}
+
+// Pick is the load balancer. Like HAProxy, it sends nowhere if no node is ready.
+func (n *Nodes) Pick() int {
+	picked, seen := record.NoNode, 0
+	for i, node := range n.all() {
+		if node.ready.Load() && !node.retired.Load() {
+			seen++
+			if rand.IntN(seen) == 0 {
+				picked = i
+			}
+		}
+	}
+	return picked
+}
+
+// any picks a member, ready or not.
+func (n *Nodes) any() int {
+	members := n.Members()
+	return members[rand.IntN(len(members))]
+}
+
+// home is the one node that a pinned host knows.
+func (n *Nodes) home(host int) int {
+	list := n.all()
+	i := host % n.founders
+	for list[i].retired.Load() {
+		i = (i + 1) % len(list)
+	}
+	return i
+}
+
+// Ready asks a node whether it can take writes and queries.
+func (n *Nodes) Ready(ctx context.Context, i int) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, err := n.Call(ctx, i, http.MethodGet, "/-/ready", "", nil)
+	return err == nil
+}
+
+// Watch is the balancer's health check. It tells changed of each change, until ctx ends.
+func (n *Nodes) Watch(ctx context.Context, every time.Duration, changed func(node int, ready bool)) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for watched := 0; agents.Sleep(ctx, every); {
+		for list := n.all(); watched < len(list); watched++ {
+			i := watched
+			wg.Go(func() {
+				for agents.Sleep(ctx, every) {
+					if ready := n.Ready(ctx, i); ctx.Err() == nil && list[i].ready.Swap(ready) != ready {
+						changed(i, ready)
+					}
+				}
+			})
+		}
+	}
+}
+
+// StatusError is a reply other than 2xx.
+type StatusError struct {
+	Status int
+	Body   string
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %s", e.Status, e.Body) }
+
+// Call makes one request of one node, and returns the body of a 2xx reply.
+func (n *Nodes) Call(ctx context.Context, node int, method, path, tenant string, body []byte) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, method, n.URL(node)+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if tenant != "" {
+		req.Header.Set("X-Scope-OrgID", tenant)
+	}
+	if bytes.HasPrefix(body, []byte("{")) {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	resp, err := n.http.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(resp.Body)
+	if resp.StatusCode/100 != 2 {
+		return nil, &StatusError{resp.StatusCode, clip(string(bytes.TrimSpace(reply)))}
+	}
+	return reply, err
+}
+
+// Insist repeats a request on whichever node is ready until it succeeds, is
+// refused for good with a 4xx, or ctx ends.
+func (n *Nodes) Insist(ctx context.Context, method, path, tenant string, body []byte) ([]byte, error) {
+	for {
+		node := n.Pick()
+		if node == record.NoNode {
+			node = n.any()
+		}
+		attempt, cancel := context.WithTimeout(ctx, 15*time.Second)
+		reply, err := n.Call(attempt, node, method, path, tenant, body)
+		cancel()
+		if err == nil {
+			return reply, nil
+		}
+		if status(err)/100 == 4 || !agents.Sleep(ctx, 250*time.Millisecond) {
+			return nil, fmt.Errorf("%s %s at node %d: %w", method, path, node, err)
+		}
+	}
+}
+
+func clip(s string) string { return s[:min(len(s), 300)] }

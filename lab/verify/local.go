@@ -1,0 +1,116 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// local is a cluster on this machine, as the faults see it.
+type local struct {
+	ctx         context.Context
+	cluster     *localcluster.Cluster
+	binary, dir string
+	backedUp    bool
+
+	mu    sync.Mutex
+	nodes []*localcluster.Node
+}
+
+const startWithin = 3 * time.Minute
+
+// shortDeadAfter stands in for the ten minutes after which a dead node is replaced.
+const shortDeadAfter = "20s"
+
+func startLocal(ctx context.Context, cfg Config, impatient bool, alertmanager string) (*local, error) {
+	starting, cancel := context.WithTimeout(ctx, startWithin)
+	defer cancel()
+	cluster, err := localcluster.Start(starting, localcluster.Config{
+		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
+		Alertmanagers: []string{alertmanager},
+		Args: func(i int) (args []string) {
+			if cfg.Zones > 0 {
+				args = append(args, "--zone", fmt.Sprint("zone-", i%cfg.Zones))
+			}
+			if impatient {
+				args = append(args, "--dead-after", shortDeadAfter)
+			}
+			return args
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &local{ctx: ctx, cluster: cluster, binary: cluster.Nodes[0].Command[0], dir: cfg.Dir, nodes: slices.Clone(cluster.Nodes)}, nil
+}
+
+func (l *local) Node(i int) *localcluster.Node {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.nodes[i]
+}
+
+// Add leaves it to its caller to judge a node that does not become ready.
+func (l *local) Add() *localcluster.Node {
+	ctx, cancel := context.WithTimeout(l.ctx, startWithin)
+	defer cancel()
+	node, _ := l.cluster.Add(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.nodes = append(l.nodes, node)
+	return node
+}
+
+func (l *local) Backup(ctx context.Context, url string) error {
+	last := filepath.Join(l.dir, "backup")
+	next := last + ".new"
+	defer os.RemoveAll(next)
+	if err := l.command(ctx, "backup", next, "--url", url); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(last); err != nil {
+		return err
+	}
+	l.backedUp = true
+	return os.Rename(next, last)
+}
+
+// startSpare starts an empty cluster of one node, and a number of partitions that no run is likely to have.
+func (l *local) startSpare(ctx context.Context) (*localcluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, startWithin)
+	defer cancel()
+	return localcluster.Start(ctx, localcluster.Config{Binary: l.binary, Dir: filepath.Join(l.dir, "restored"), Nodes: 1, Partitions: 11})
+}
+
+func (l *local) restore(ctx context.Context, url string) error {
+	return l.command(ctx, "restore", filepath.Join(l.dir, "backup"), "--url", url)
+}
+
+func (l *local) command(ctx context.Context, args ...string) error {
+	if out, err := exec.CommandContext(ctx, l.binary, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("tidemark %s: %w: %s", args[0], err, out[max(len(out)-300, 0):])
+	}
+	return nil
+}
+
+// crashed names a node that has exited unbidden. Of a cluster elsewhere, which is nil, it knows nothing.
+func (l *local) crashed() error {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, n := range l.nodes {
+		if n.Crashed() {
+			return fmt.Errorf("%s exited unbidden (%s); see %s", n.Name, n.Ending(), n.Log())
+		}
+	}
+	return nil
+}
