@@ -5,11 +5,11 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-sim test-e2e test-faults lint tools raced clean
+.PHONY: build run test test-sim test-e2e test-faults lint proto tools raced clean
 
-## build: bin/tidemark. TAGS=faults adds the fault endpoint.
+## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
-	go build -tags '$(TAGS)' -o bin/tidemark ./cmd/tidemark
+	go build -tags '$(TAGS)' -o bin/ ./cmd/...
 
 ## run: three nodes, simulated agents and a few rules, until Ctrl-C.
 run: build
@@ -35,11 +35,15 @@ test-faults:
 ## lint: formatting, types, go vet and staticcheck.
 lint: tools $(NODE_MODULES)
 	cd web && npm run --silent lint
-	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
+	@unformatted=$$(gofmt -l cmd internal lab test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./...
 	go vet -tags faults,e2e ./...
 	bin/staticcheck ./...
 	bin/staticcheck -tags faults,e2e ./...
+
+## proto: regenerates the Go code of every .proto file. That code is committed, so building does not need this.
+proto:
+	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
 
 tools:
 	cd tools && go build -o ../bin/ tool

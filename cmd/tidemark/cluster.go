@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,13 @@ addresses, process id and command. A node that dies is not restarted; its comman
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return fmt.Errorf("unexpected %q; flags for the nodes go after --", args[0])
 			}
-			cfg.Args, cfg.Output = func(int) []string { return args }, cmd.ErrOrStderr()
+			self, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			cfg.Binary = self
+			cfg.Args = func(int) []string { return args }
+			cfg.Output = cmd.ErrOrStderr()
 			cluster, err := localcluster.Start(cmd.Context(), cfg)
 			if err != nil {
 				return err

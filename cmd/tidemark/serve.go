@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/harborlight/tidemark/internal/cli"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/server"
 )
@@ -17,7 +18,7 @@ import (
 const minMemory = 128 << 20
 
 func serveCommand() *cobra.Command {
-	cfg := server.Config{Release: release()}
+	cfg := server.Config{Release: cli.Version()}
 	var roles []string
 	var memory, level string
 	cmd := &cobra.Command{

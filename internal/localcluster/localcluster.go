@@ -31,7 +31,7 @@ const maxSeeds = 7
 
 // Config describes a cluster.
 type Config struct {
-	// Binary is the tidemark program; by default, the running one.
+	// Binary is the tidemark program; by default, the one in the same folder as the running program.
 	Binary string
 	// Dir gets a folder and a log for each node, and cluster.json.
 	Dir   string
@@ -89,7 +89,7 @@ func plan(cfg Config) (_ *Cluster, err error) {
 		return nil, errors.New("a cluster needs at least 1 node")
 	}
 	if cfg.Binary == "" {
-		cfg.Binary, err = os.Executable()
+		cfg.Binary, err = siblingBinary()
 		if err != nil {
 			return nil, err
 		}
@@ -123,6 +123,19 @@ func plan(cfg Config) (_ *Cluster, err error) {
 	}
 	_ = os.Remove(c.file()) // Its presence tells others that the cluster is ready.
 	return c, nil
+}
+
+// siblingBinary finds the tidemark program in the folder of the running one.
+func siblingBinary() (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(filepath.Dir(self), "tidemark")
+	if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("starting nodes needs the tidemark program beside this one; run make build: %w", err)
+	}
+	return path, nil
 }
 
 // awaitFree gives a process that has just been killed time to go. One that stayed would answer in the new node's place.

@@ -132,7 +132,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.nodes, "nodes", 6, "nodes to start")
 	f.IntVar(&o.intakes, "intakes", 0, "how many of the first nodes take the writes and the dashboards (default all)")
-	f.StringVar(&o.binary, "binary", "", "the tidemark program that they run (default this one)")
+	f.StringVar(&o.binary, "binary", "", "the tidemark program that they run (default: the one beside this program)")
 	f.StringVar(&o.data, "data", "", "where to keep their data during the run (default the temporary folder)")
 	f.IntVar(&o.port, "port", 0, "their first port (default any free ones)")
 	f.IntVar(&o.partitions, "partitions", 512, "their partitions")

@@ -17,6 +17,7 @@ import (
 const (
 	root     = "../.."
 	internal = "github.com/harborlight/tidemark/internal/"
+	lab      = "github.com/harborlight/tidemark/lab/"
 )
 
 func read(t *testing.T, path string) string {
@@ -54,23 +55,32 @@ func TestImportsRunDownward(t *testing.T) {
 	for _, line := range goList(t, "-f", "{{.ImportPath}} {{join .Imports ` `}}", "./internal/...") {
 		paths := strings.Fields(line)
 		from := folder(paths[0])
-		assert.True(t, from == "lab" || row[from] > 0, "%s is not in docs/architecture.md", from)
+		assert.Positive(t, row[from], "%s is not in docs/architecture.md", from)
 		for _, path := range paths[1:] {
+			assert.False(t, strings.HasPrefix(path, lab), "%s imports %s", paths[0], path)
 			if to := folder(path); strings.HasPrefix(path, internal) && to != from {
-				assert.True(t, from != "lab" && row[to] > row[from], "%s imports %s", paths[0], path)
+				assert.Greater(t, row[to], row[from], "%s imports %s", paths[0], path)
 			}
 		}
 	}
 }
 
+func TestTheLabKnowsTheServerOnlyAsAClientDoes(t *testing.T) {
+	for _, path := range goList(t, "-deps", "./lab/...") {
+		if strings.HasPrefix(path, internal) {
+			assert.Equal(t, internal+"localcluster", path)
+		}
+	}
+}
+
 func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
-	for _, line := range goList(t, "-f", "{{.ImportPath}} {{.Doc}}", "./internal/...") {
+	for _, line := range goList(t, "-f", "{{.ImportPath}} {{.Doc}}", "./internal/...", "./lab/...") {
 		assert.Contains(t, line, " Package ")
 	}
 }
 
 func TestTheProgramLeavesOutHeavyAndTestOnlyLibraries(t *testing.T) {
-	unwanted := regexp.MustCompile(`^github.com/prometheus/prometheus/(tsdb|rules|notifier|storage/remote|web/.*)$|aws-sdk|azure-sdk|k8s.io|google.golang.org/grpc$|testify|^testing$`)
+	unwanted := regexp.MustCompile(`^github.com/prometheus/prometheus/(tsdb|rules|notifier|storage/remote|web/.*)$|aws-sdk|azure-sdk|k8s.io|google.golang.org/grpc$|tidemark/lab/|testify|^testing$`)
 	for _, path := range goList(t, "-deps", "./cmd/tidemark") {
 		assert.NotRegexp(t, unwanted, path)
 	}
@@ -107,7 +117,7 @@ func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
 }
 
 func TestBubblesAreStartedInTheWayThatTheRaceDetectorSurvives(t *testing.T) {
-	for _, line := range goList(t, "-f", "{{range .TestGoFiles}}{{$.Dir}}/{{.}} {{end}}{{range .XTestGoFiles}}{{$.Dir}}/{{.}} {{end}}", "./internal/...") {
+	for _, line := range goList(t, "-f", "{{range .TestGoFiles}}{{$.Dir}}/{{.}} {{end}}{{range .XTestGoFiles}}{{$.Dir}}/{{.}} {{end}}", "./internal/...", "./lab/...") {
 		for path := range strings.FieldsSeq(line) {
 			assert.False(t, strings.Contains(read(t, path), "synctest.Test("), "%s must use bubble.Test", path)
 		}
