@@ -112,7 +112,9 @@ func (n *Node) Start() error {
 	}
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, dieWithParent()
+	cmd.Stdout = log
+	cmd.Stderr = log
+	cmd.SysProcAttr = dieWithParent()
 	var lines io.Reader = strings.NewReader("")
 	if n.cluster.cfg.Output != nil {
 		cmd.Stderr = nil

@@ -58,7 +58,7 @@ func (a Attempt) Points() int { return len(a.Scrapes) * fleet.SeriesPerHost }
 type Agents struct {
 	cfg      Config
 	byTenant [][]*Sender
-	queue    wakeQueue
+	queue    wakeupQueue
 	workers  sync.WaitGroup
 
 	mu    sync.Mutex
@@ -79,7 +79,7 @@ func New(cfg Config) *Agents {
 			n := max(1, min(relayed, cmp.Or(cfg.RelayHosts, 500), len(hosts)))
 			s := newSender(cfg, hosts[:n], now, rng)
 			a.byTenant[t.Index] = append(a.byTenant[t.Index], s)
-			a.queue = append(a.queue, wake{at: s.nextWake(s.released), sender: s})
+			a.queue = append(a.queue, wakeup{at: s.nextWake(s.released), sender: s})
 			hosts = hosts[n:]
 			relayed = relayed - n
 		}
@@ -174,16 +174,16 @@ func (a *Agents) deliver(ctx context.Context, s *Sender, scrapes []fleet.Scrape)
 	}
 }
 
-type wake struct {
+type wakeup struct {
 	at     int64
 	sender *Sender
 }
 
-// wakeQueue is a heap of constant size, with the earliest wake first.
-type wakeQueue []wake
+// wakeupQueue is a heap of constant size, with the earliest wake first.
+type wakeupQueue []wakeup
 
-func (q wakeQueue) Len() int           { return len(q) }
-func (q wakeQueue) Less(i, j int) bool { return q[i].at < q[j].at }
-func (q wakeQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-func (q wakeQueue) Push(any)           { panic("agents: the wake queue never grows") }
-func (q wakeQueue) Pop() any           { panic("agents: the wake queue never shrinks") }
+func (q wakeupQueue) Len() int           { return len(q) }
+func (q wakeupQueue) Less(i, j int) bool { return q[i].at < q[j].at }
+func (q wakeupQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q wakeupQueue) Push(any)           { panic("agents: the wake queue never grows") }
+func (q wakeupQueue) Pop() any           { panic("agents: the wake queue never shrinks") }

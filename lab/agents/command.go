@@ -88,7 +88,7 @@ func (o options) run(ctx context.Context, out io.Writer) error {
 	if err := Backfill(ctx, client, f, now-o.fill.Milliseconds(), now, 32, func(int) {}); err != nil {
 		return err
 	}
-	var t tally
+	var t counters
 	cfg := Config{Fleet: f, Client: client, Relayed: o.relayed, Pinned: o.pinned, Observe: t.observe}
 	if o.fill > 0 {
 		cfg.From = now
@@ -126,12 +126,12 @@ func cueIncidents(ctx context.Context, t *fleet.Tenant, gap time.Duration) {
 	}
 }
 
-type tally struct {
+type counters struct {
 	points, failures atomic.Int64
 	lastFailure      atomic.Pointer[Reply]
 }
 
-func (t *tally) observe(a Attempt) {
+func (t *counters) observe(a Attempt) {
 	if a.Acknowledged() {
 		t.points.Add(int64(a.Points()))
 		return
@@ -140,7 +140,7 @@ func (t *tally) observe(a Attempt) {
 	t.failures.Add(1)
 }
 
-func (t *tally) report(ctx context.Context, out io.Writer) {
+func (t *counters) report(ctx context.Context, out io.Writer) {
 	const seconds = 30
 	for Sleep(ctx, seconds*time.Second) {
 		line := fmt.Sprintf("%s  %d points/s acknowledged", time.Now().Format(time.TimeOnly), t.points.Swap(0)/seconds)

@@ -25,11 +25,11 @@ type pool struct {
 	queued atomic.Int64
 
 	mu   sync.Mutex
-	idle map[string][]*line // by address, the longest idle first
-	kept int                // in all
+	idle map[string][]*pooledConn // by address, the longest idle first
+	kept int                      // in all
 }
 
-type line struct {
+type pooledConn struct {
 	*http.ClientConn
 	tcp   *net.TCPConn
 	since time.Time
@@ -42,7 +42,7 @@ func newPool(size int) *pool {
 		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If there is no telling, there is no bound.
 		size = int(min(limit.Cur, math.MaxInt32) / 4 * 3)
 	}
-	return &pool{busy: make(chan struct{}, size), idle: map[string][]*line{}}
+	return &pool{busy: make(chan struct{}, size), idle: map[string][]*pooledConn{}}
 }
 
 // RoundTrip has the connection until the answer's body is closed.
@@ -71,12 +71,12 @@ func (p *pool) RoundTrip(r *http.Request) (resp *http.Response, err error) {
 		<-p.busy
 		return nil, err
 	}
-	resp.Body = &loan{ReadCloser: resp.Body, pool: p, line: l, address: r.URL.Host}
+	resp.Body = &pooledBody{ReadCloser: resp.Body, pool: p, conn: l, address: r.URL.Host}
 	return resp, nil
 }
 
 // take returns an idle connection that is fit for use, or else makes room for a new one.
-func (p *pool) take(address string) *line {
+func (p *pool) take(address string) *pooledConn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for lines := p.idle[address]; len(lines) > 0; lines = p.idle[address] {
@@ -96,7 +96,7 @@ func (p *pool) take(address string) *line {
 	return nil
 }
 
-func (p *pool) put(address string, l *line) {
+func (p *pool) put(address string, l *pooledConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l.since = time.Now()
@@ -126,8 +126,8 @@ func (p *pool) close() {
 	}
 }
 
-func dial(ctx context.Context, to *url.URL) (l *line, err error) {
-	l = new(line)
+func dial(ctx context.Context, to *url.URL) (l *pooledConn, err error) {
+	l = new(pooledConn)
 	transport := &http.Transport{DisableCompression: true, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
 		l.tcp, _ = conn.(*net.TCPConn)
@@ -137,18 +137,18 @@ func dial(ctx context.Context, to *url.URL) (l *line, err error) {
 	return l, err
 }
 
-// A loan is an answer's body, which gives its connection back when it is closed.
-type loan struct {
+// A pooledBody is an answer's body, which gives its connection back when it is closed.
+type pooledBody struct {
 	io.ReadCloser
 	pool    *pool
-	line    *line
+	conn    *pooledConn
 	address string
 }
 
-func (b *loan) Close() error {
+func (b *pooledBody) Close() error {
 	_, err := io.Copy(io.Discard, b.ReadCloser)
 	b.ReadCloser.Close()
-	b.pool.put(b.address, b.line)
+	b.pool.put(b.address, b.conn)
 	<-b.pool.busy
 	return err
 }

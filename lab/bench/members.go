@@ -27,7 +27,7 @@ type member struct {
 func (m member) moving() bool { return m.Arriving+m.Leaving > 0 }
 
 // lose kills a node for good, and times the rebuilding of its replicas from when it is given up.
-func (a *act) lose() error {
+func (a *scenarioRun) lose() error {
 	if !a.running() {
 		if err := a.servers.kill(a.victim, false); err != nil {
 			return err
@@ -47,7 +47,7 @@ func (a *act) lose() error {
 }
 
 // add starts one more node, and times how long it takes to be given its share.
-func (a *act) add() error {
+func (a *scenarioRun) add() error {
 	began := time.Now()
 	before, err := a.members(a.ctx)
 	if err == nil && !a.running() {
@@ -71,7 +71,7 @@ func (a *act) add() error {
 	return nil
 }
 
-func (a *act) members(ctx context.Context) (all []member, err error) {
+func (a *scenarioRun) members(ctx context.Context) (all []member, err error) {
 	body, err := a.system.operate(ctx, http.MethodGet, "/admin/nodes", "", "")
 	if err == nil {
 		err = json.Unmarshal(body, &all)
@@ -80,7 +80,7 @@ func (a *act) members(ctx context.Context) (all []member, err error) {
 }
 
 // await returns when the cluster came to be as wanted. It must stay so for a few seconds, since moves come in waves.
-func (a *act) await(wanted func([]member) bool) (since time.Time, all []member, err error) {
+func (a *scenarioRun) await(wanted func([]member) bool) (since time.Time, all []member, err error) {
 	const stable = 3 * time.Second
 	ctx, cancel := context.WithTimeout(a.ctx, settleWithin)
 	defer cancel()
@@ -101,7 +101,7 @@ func (a *act) await(wanted func([]member) bool) (since time.Time, all []member, 
 }
 
 // stall stops one of the largest tenant's partitions on all its replicas.
-func (a *act) stall() error {
+func (a *scenarioRun) stall() error {
 	partitions, err := a.system.partitionsOf(a.ctx, a.fleet.Tenants[0].ID)
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (a *act) stall() error {
 }
 
 // refuse gives every tenant a limit that even one host is over.
-func (a *act) refuse() error {
+func (a *scenarioRun) refuse() error {
 	if err := a.system.configure(a.ctx, "_default", settings{"max_points_per_second": 1}); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ const burstBatch = 2000 // series
 
 // burst is a bad deploy that puts a request's ID in a label. Each refused batch is sent again
 // until the scenario ends, and afterwards a sample of the acknowledged ones is looked for.
-func (a *act) burst(limits settings) error {
+func (a *scenarioRun) burst(limits settings) error {
 	t := a.noisyTenant(a.culprit)
 	if err := a.system.configure(a.ctx, t.ID, limits); err != nil {
 		return err
@@ -97,7 +97,7 @@ func (a *act) burst(limits settings) error {
 	return nil
 }
 
-func (a *act) mint(t *fleet.Tenant, batch string) bool {
+func (a *scenarioRun) mint(t *fleet.Tenant, batch string) bool {
 	encoder := agents.NewEncoder()
 	now := time.Now().UnixMilli()
 	for i := range burstBatch {
@@ -117,7 +117,7 @@ func (a *act) mint(t *fleet.Tenant, batch string) bool {
 	}
 }
 
-func (a *act) auditBatch(t *fleet.Tenant, batch string, age time.Duration) {
+func (a *scenarioRun) auditBatch(t *fleet.Tenant, batch string, age time.Duration) {
 	began := time.Now()
 	expr := fmt.Sprintf(`count(last_over_time(checkout_requests_total{batch=%q}[%ds]))`, batch, int(age.Seconds())+600)
 	at := began.Add(-a.visibleLag).UnixMilli()
@@ -131,7 +131,7 @@ func (a *act) auditBatch(t *fleet.Tenant, batch string, age time.Duration) {
 	a.audits.add(event{at: began.UnixNano(), took: time.Since(began), outcome: result}, fmt.Sprintf("%s: %v", expr, err))
 }
 
-func (a *act) floodPoints() error {
+func (a *scenarioRun) floodPoints() error {
 	f := a.noisyFleet(a.culprit, 10*fleet.PointsPerSecond(a.fleet.Hosts))
 	if err := a.system.configure(a.ctx, f.Tenants[0].ID, ingestLimits(nil)); err != nil {
 		return err
@@ -141,7 +141,7 @@ func (a *act) floodPoints() error {
 }
 
 // surge finds the highest ingest, or exceeds it.
-func (a *act) surge(sending context.Context) error {
+func (a *scenarioRun) surge(sending context.Context) error {
 	f := a.intruders("surge", len(a.plan)+1, 50, len(a.fleet.Hosts)/5, a.rate)
 	err := forEach(a.ctx, f.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
 		wide := ingestLimits(0)
@@ -156,7 +156,7 @@ func (a *act) surge(sending context.Context) error {
 
 // pour has relays send what a fleet scrapes during the scenario. If sending ends
 // before they are done, they leave with their backlog. It then audits what was acknowledged.
-func (a *act) pour(sending context.Context, f *fleet.Fleet) {
+func (a *scenarioRun) pour(sending context.Context, f *fleet.Fleet) {
 	origin := time.Now().UnixMilli()
 	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Token: a.token, Connections: 4000})
 	defer client.Close()
@@ -179,7 +179,7 @@ func (a *act) pour(sending context.Context, f *fleet.Fleet) {
 
 	agents.Sleep(a.ctx, a.visibleLag)
 	for _, t := range f.Tenants[max(0, len(f.Tenants)-5):] {
-		a.audit(a.ctx, t, panel.Knowledge{Origin: origin, Settled: relays.Settled(t)})
+		a.audit(a.ctx, t, panel.Expectation{Origin: origin, Settled: relays.Settled(t)})
 	}
 }
 
@@ -188,7 +188,7 @@ func hugeQuery(t *fleet.Tenant, n int, window string) string {
 	return fmt.Sprintf("sum by (zone, le) (quantile_over_time(0.%d, %s[%s]))", 500+n, t.Selector("http_request_duration_seconds_bucket", ""), window)
 }
 
-func (a *act) floodQueries() error {
+func (a *scenarioRun) floodQueries() error {
 	t := a.noisyTenant(a.culprit)
 	var wg sync.WaitGroup
 	for n := range 64 {
@@ -209,7 +209,7 @@ func (a *act) floodQueries() error {
 	return nil
 }
 
-func (a *act) floodRules() error {
+func (a *scenarioRun) floodRules() error {
 	t := a.noisyTenant(a.culprit)
 	for group := range 100 {
 		var yaml strings.Builder

@@ -50,7 +50,7 @@ func (r *run) read(ctx context.Context, qps float64, deck []uint8) {
 			rng.Shuffle(len(classes), func(i, j int) { classes[i], classes[j] = classes[j], classes[i] })
 		}
 		class := classes[i%len(classes)]
-		p := r.board.Draw(panel.Classes()[class], rng)
+		p := r.panels.Draw(panel.Classes()[class], rng)
 		due = due.Add(time.Duration(rng.ExpFloat64() / qps * float64(time.Second)))
 		if !agents.Sleep(ctx, time.Until(due)) {
 			return
@@ -75,7 +75,7 @@ func (r *run) dashboard(ctx context.Context, p panel.Panel, e event) (event, str
 	step := r.span.Milliseconds() / 240
 	end := time.Now().UnixMilli() / step * step
 	steps := panel.Range{Start: end - 240*step, End: end, Step: step}
-	known := r.knowledge(p.Tenant)
+	known := r.expectation(p.Tenant)
 	if r.dialect {
 		known.Settled = 0
 	}
@@ -104,12 +104,12 @@ func judge(answer panel.Answer, err error, check func() error) (outcome, error) 
 	return good, nil
 }
 
-func (r *run) knowledge(t *fleet.Tenant) panel.Knowledge {
-	return panel.Knowledge{Origin: r.origin, Settled: r.agents.Settled(t) - r.visibleLag.Milliseconds()}
+func (r *run) expectation(t *fleet.Tenant) panel.Expectation {
+	return panel.Expectation{Origin: r.origin, Settled: r.agents.Settled(t) - r.visibleLag.Milliseconds()}
 }
 
 // audit counts one metric's points in a tenant from k.Origin up to the settled time.
-func (r *run) audit(ctx context.Context, t *fleet.Tenant, k panel.Knowledge) {
+func (r *run) audit(ctx context.Context, t *fleet.Tenant, k panel.Expectation) {
 	at := min(k.Settled-1, time.Now().UnixMilli())
 	if at <= k.Origin {
 		return

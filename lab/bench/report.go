@@ -88,10 +88,15 @@ func classRow(c panel.Class) string { return "queries: " + string(c) }
 
 func (r *run) report() *report {
 	rep := &report{MachineCores: runtime.NumCPU(), Phases: r.phases, Pages: r.pager.Verdict(), Points: r.points.Load()}
-	rep.Load.Tenants, rep.Load.Series, rep.Load.Rules, rep.Load.QPS = len(r.fleet.Tenants), r.fleet.Series(), r.rules, r.qps
+	rep.Load.Tenants = len(r.fleet.Tenants)
+	rep.Load.Series = r.fleet.Series()
+	rep.Load.Rules = r.rules
+	rep.Load.QPS = r.qps
 	rep.Load.PointsPerSecond = int(fleet.PointsPerSecond(r.fleet.Hosts))
 	for i, p := range r.phases {
-		p.Began, p.Seconds, p.resources = p.from, round(p.to.Sub(p.from).Seconds()), r.meter.during(p.from, p.to)
+		p.Began = p.from
+		p.Seconds = round(p.to.Sub(p.from).Seconds())
+		p.resources = r.meter.during(p.from, p.to)
 		if i > 0 {
 			r.sumUp(p)
 		}
@@ -112,9 +117,11 @@ func (r *run) report() *report {
 	}
 	rep.Problems = append(rep.Problems, rep.Pages.Examples...)
 	for _, page := range rep.Pages.FalsePages[:min(rep.Pages.False, maxFindings)] {
-		rep.Findings = append(rep.Findings, r.trail.explain(page, r.agents))
+		rep.Findings = append(rep.Findings, r.attempts.explain(page, r.agents))
 	}
-	rep.DiskByKind, rep.Crashed, rep.Slowest = diskUse(r.servers.dirs()), r.servers.crashed(), r.slowest.list()
+	rep.DiskByKind = diskUse(r.servers.dirs())
+	rep.Crashed = r.servers.crashed()
+	rep.Slowest = r.slowest.list()
 	for _, bytes := range rep.DiskByKind {
 		rep.DiskBytes += bytes
 	}

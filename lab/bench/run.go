@@ -24,7 +24,7 @@ type run struct {
 	plan    []step
 	deck    []uint8
 	fleet   *fleet.Fleet
-	board   *panel.Board
+	panels  *panel.Generator
 	pager   *pager.Pager
 	servers *servers
 	system  *system
@@ -40,13 +40,13 @@ type run struct {
 
 	writes, queries, probes, audits record
 	slowest                         slowest
-	trail                           trail
+	attempts                        attemptLog
 	noise                           record // the requests of whoever floods the system
 }
 
 func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err error) {
 	r := &run{options: o, log: log, fleet: fleet.New(o.fleet)}
-	r.board, r.pager = panel.NewBoard(r.fleet), pager.New(r.fleet, o.rules)
+	r.panels, r.pager = panel.NewGenerator(r.fleet), pager.New(r.fleet, o.rules)
 	r.deck, err = deck(o.mix)
 	if err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	observe := r.observer(&r.writes)
 	r.agents = agents.New(agents.Config{Fleet: r.fleet, Client: r.client, From: filled, Relayed: r.relayed, Observe: func(a agents.Attempt) {
 		observe(a)
-		r.trail.note(a)
+		r.attempts.note(a)
 	}})
 	r.live.Store(true)
 	background.Go(func() { _ = r.agents.Run(ctx) })
@@ -293,19 +293,19 @@ func (r *run) profile(ctx context.Context, phase string, d time.Duration) (wait 
 
 // conclude waits for the pages that are due, and then audits a sample of the tenants.
 func (r *run) conclude(ctx context.Context) {
-	patience := 4 * time.Minute
+	timeout := 4 * time.Minute
 	if r.system.lost.Load() != 0 {
 		// A tenant whose host died while an intake was gone waits for that intake's roll call.
-		patience += 10 * time.Minute
+		timeout += 10 * time.Minute
 	}
 	began := time.Now()
 	defer showProgress(r.log, "last checks", func() (float64, string) {
 		v := r.pager.Verdict()
 		return float64(v.Expected-v.Missed+1) / float64(v.Expected+1), fmt.Sprintf("%d of %d pages", v.Expected-v.Missed, v.Expected)
 	})()
-	for r.pager.Verdict().Missed > 0 && time.Since(began) < patience && agents.Sleep(ctx, time.Second) {
+	for r.pager.Verdict().Missed > 0 && time.Since(began) < timeout && agents.Sleep(ctx, time.Second) {
 	}
 	for i := 0; i < len(r.fleet.Tenants); i += 1 + i/8 {
-		r.audit(ctx, r.fleet.Tenants[i], r.knowledge(r.fleet.Tenants[i]))
+		r.audit(ctx, r.fleet.Tenants[i], r.expectation(r.fleet.Tenants[i]))
 	}
 }

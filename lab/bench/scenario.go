@@ -18,44 +18,44 @@ import (
 // A scenario upsets the system for one phase, and puts things right in the next.
 type scenario struct {
 	name, help string
-	needs      need
-	// act does its harm until a.during ends. It may then take its time to undo it.
-	act func(a *act) error
+	needs      requirement
+	// play does its harm until a.during ends. It may then take its time to undo it.
+	play func(a *scenarioRun) error
 }
 
-type need uint8
+type requirement uint8
 
 const (
-	fault    need = 1 << iota // it befalls the victim
-	restarts                  // the benchmark must have started the nodes
-	noisy                     // it is the noisy tenant's doing
-	history                   // of the noisy tenant
-	byHand                    // where the benchmark cannot reach the nodes, whoever runs it does the harm
-	ownAPI                    // Tidemark's, for rules or for its members
-	rate                      // it takes one, after "="
-	backlog                   // it leaves one, and is over only when that has been sent
+	fault    requirement = 1 << iota // it befalls the victim
+	restarts                         // the benchmark must have started the nodes
+	noisy                            // it is the noisy tenant's doing
+	history                          // of the noisy tenant
+	byHand                           // where the benchmark cannot reach the nodes, whoever runs it does the harm
+	ownAPI                           // Tidemark's, for rules or for its members
+	rate                             // it takes one, after "="
+	backlog                          // it leaves one, and is over only when that has been sent
 )
 
 func scenarios() []scenario {
 	return []scenario{
-		{"kill", "a node is killed, and started again afterwards", fault | restarts, func(a *act) error { return a.crash(a.upset, false) }},
-		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *act) error { return a.crash(10*time.Second, false) }},
-		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *act) error { return a.crash(10*time.Second, true) }},
-		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*act).lose},
-		{"add", "one more node joins", byHand | ownAPI, (*act).add},
-		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*act).stall},
-		{"refuse", "every tenant is over its limit of points", 0, (*act).refuse},
-		{"pause", "a node is frozen", fault | byHand, func(a *act) error { return a.freeze(a.upset, time.Second) }},
-		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *act) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
-		{"slow", "a node runs for only 5 ms of every 50", fault, func(a *act) error { return a.freeze(45*time.Millisecond, 5*time.Millisecond) }},
-		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *act) error { return a.burst(ingestLimits(nil)) }},
-		{"burst-unlimited", "the same with no limits", noisy, func(a *act) error { return a.burst(ingestLimits(0)) }},
-		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*act).floodPoints},
-		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*act).floodQueries},
-		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | ownAPI, (*act).floodRules},
-		{"ingest", "50 more tenants without limits offer RATE points a second", rate, func(a *act) error { return a.surge(a.during) }},
-		{"overload", "the same, and afterwards they send all their backlog", rate | backlog, func(a *act) error { return a.surge(a.ctx) }},
-		{"queries", "readers ask RATE queries a second in all", rate, func(a *act) error {
+		{"kill", "a node is killed, and started again afterwards", fault | restarts, func(a *scenarioRun) error { return a.crash(a.upset, false) }},
+		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, false) }},
+		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, true) }},
+		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*scenarioRun).lose},
+		{"add", "one more node joins", byHand | ownAPI, (*scenarioRun).add},
+		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*scenarioRun).stall},
+		{"refuse", "every tenant is over its limit of points", 0, (*scenarioRun).refuse},
+		{"pause", "a node is frozen", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.upset, time.Second) }},
+		{"stutter", "a node is frozen for 300 ms of every second", fault, func(a *scenarioRun) error { return a.freeze(300*time.Millisecond, 700*time.Millisecond) }},
+		{"slow", "a node runs for only 5 ms of every 50", fault, func(a *scenarioRun) error { return a.freeze(45*time.Millisecond, 5*time.Millisecond) }},
+		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil)) }},
+		{"burst-unlimited", "the same with no limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(0)) }},
+		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*scenarioRun).floodPoints},
+		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*scenarioRun).floodQueries},
+		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | ownAPI, (*scenarioRun).floodRules},
+		{"ingest", "50 more tenants without limits offer RATE points a second", rate, func(a *scenarioRun) error { return a.surge(a.during) }},
+		{"overload", "the same, and afterwards they send all their backlog", rate | backlog, func(a *scenarioRun) error { return a.surge(a.ctx) }},
+		{"queries", "readers ask RATE queries a second in all", rate, func(a *scenarioRun) error {
 			a.read(a.during, a.rate-a.qps, a.deck)
 			return nil
 		}},
@@ -64,8 +64,8 @@ func scenarios() []scenario {
 	}
 }
 
-func alsoRead(class panel.Class) func(*act) error {
-	return func(a *act) error {
+func alsoRead(class panel.Class) func(*scenarioRun) error {
+	return func(a *scenarioRun) error {
 		a.read(a.during, a.rate, []uint8{uint8(slices.Index(panel.Classes(), class))})
 		return nil
 	}
@@ -125,8 +125,8 @@ func planScenarios(o options) (plan []step, err error) {
 	return plan, nil
 }
 
-// An act is a scenario being played.
-type act struct {
+// An scenarioRun is a scenario being played.
+type scenarioRun struct {
 	*run
 	ctx     context.Context // of the whole run
 	during  context.Context // of the scenario's phase
@@ -155,7 +155,7 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	var actor errgroup.Group
 	actor.Go(func() error {
 		defer done()
-		return s.act(&act{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+		return s.play(&scenarioRun{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
 	})
 
 	r.phases = append(r.phases, r.pass(ctx, p, r.upset))
@@ -172,7 +172,7 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	return err
 }
 
-func (a *act) crash(down time.Duration, wipe bool) error {
+func (a *scenarioRun) crash(down time.Duration, wipe bool) error {
 	if err := a.servers.kill(a.victim, wipe); err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (a *act) crash(down time.Duration, wipe bool) error {
 	return nil
 }
 
-func (a *act) freeze(frozen, running time.Duration) error {
+func (a *scenarioRun) freeze(frozen, running time.Duration) error {
 	for a.during.Err() == nil && len(a.servers.pids()) > 0 {
 		if err := a.servers.signal(a.victim, syscall.SIGSTOP); err != nil {
 			return err

@@ -43,7 +43,9 @@ func newSystem(o options, nodeURLs []string) *system {
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}},
 	}
 	if len(nodeURLs) > 0 {
-		s.tidemark, s.writeURLs, s.queryURLs = true, agents.WriteURLs(nodeURLs), nodeURLs
+		s.tidemark = true
+		s.writeURLs = agents.WriteURLs(nodeURLs)
+		s.queryURLs = nodeURLs
 	}
 	return s
 }

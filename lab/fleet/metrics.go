@@ -58,18 +58,18 @@ const (
 
 // A metric gives a slot its name and the look of its values.
 type metric struct {
-	name   string
-	labels []labels.Label
-	shape  shape
-	size   float64 // a typical gauge's value, or a typical counter's gain in a second
-	noise  float64 // the part of a gauge that is new in every scrape
-	grain  grain
+	name      string
+	labels    []labels.Label
+	shape     shape
+	size      float64 // a typical gauge's value, or a typical counter's gain in a second
+	noise     float64 // the part of a gauge that is new in every scrape
+	precision precision
 }
 
-// A grain rounds down to a multiple of step/per. The zero grain keeps all 53 bits.
-type grain struct{ step, per float64 }
+// A precision rounds down to a multiple of step/per. The zero value keeps all 53 bits.
+type precision struct{ step, per float64 }
 
-func (g grain) round(v float64) float64 {
+func (g precision) round(v float64) float64 {
 	if g.step == 0 {
 		return v
 	}
@@ -80,23 +80,23 @@ func (g grain) round(v float64) float64 {
 // are constant or nearly so, far fewer than on a real host, and four use every bit.
 var catalogue = func() [SeriesPerHost]metric {
 	var all []metric
-	add := func(name string, s shape, size, noise float64, g grain, pairs ...string) {
+	add := func(name string, s shape, size, noise float64, g precision, pairs ...string) {
 		ls := []labels.Label{{Name: "__name__", Value: name}}
 		for i := 0; i < len(pairs); i += 2 {
 			ls = append(ls, labels.Label{Name: pairs[i], Value: pairs[i+1]})
 		}
-		all = append(all, metric{name: name, labels: ls, shape: s, size: size, noise: noise, grain: g})
+		all = append(all, metric{name: name, labels: ls, shape: s, size: size, noise: noise, precision: g})
 	}
-	whole := grain{1, 1}
-	pages := grain{4096, 1}
-	exact := grain{}
-	decimals := func(n int) grain { return grain{1, math.Pow10(n)} }
+	whole := precision{1, 1}
+	pages := precision{4096, 1}
+	exact := precision{}
+	decimals := func(n int) precision { return precision{1, math.Pow10(n)} }
 
 	add("up", one, 1, 0, whole)
 	add("node_os_info", one, 1, 0, whole, "os", "Debian GNU/Linux 13 (trixie)")
 	add("node_boot_time_seconds", bootTime, 0, 0, whole)
-	add("node_memory_total_bytes", constant, 32<<30, 0, grain{1 << 30, 1})
-	add("process_max_fds", constant, 65536, 0, grain{1024, 1})
+	add("node_memory_total_bytes", constant, 32<<30, 0, precision{1 << 30, 1})
+	add("process_max_fds", constant, 65536, 0, precision{1024, 1})
 
 	add("node_load1", gauge, 2, 0.3, decimals(2))
 	add("node_load5", gauge, 2, 0.03, decimals(2))

@@ -38,15 +38,15 @@ func (s Scrape) own(slot Slot) float64 {
 	case one:
 		return 1
 	case constant:
-		return m.grain.round(size)
+		return m.precision.round(size)
 	case bootTime:
 		return float64((s.n - s.age) * s.Host.Interval / 1000)
 	case gauge:
 		// The less noise a gauge has, the less it wanders.
 		level := 1 + float64(min(0.0005+4*m.noise, 0.6)*(wander(seed, s.n)-0.5))
-		return m.grain.round(size * (level + float64(m.noise*(2*unit(seed+1, s.n)-1)*0.7)))
+		return m.precision.round(size * (level + float64(m.noise*(2*unit(seed+1, s.n)-1)*0.7)))
 	case stepwise:
-		return m.grain.round(size * (1 + float64(0.02*unit(seed, (s.n+int64(seed&15))>>4))))
+		return m.precision.round(size * (1 + float64(0.02*unit(seed, (s.n+int64(seed&15))>>4))))
 	case diskUsage:
 		if s.Host.suffers(false, s.T) {
 			return 0.95 + float64(0.01*wander(seed, s.n))
@@ -56,7 +56,7 @@ func (s Scrape) own(slot Slot) float64 {
 		// Progress is the age plus two disturbances that together never outrun it, so a
 		// counter gains between a tenth and twice its usual amount, and never falls.
 		progress := float64(s.age) + float64(0.5*unit(seed+1, s.n)) + float64(12*wander(seed, s.n))
-		return m.grain.round(size * float64(s.Host.Interval) / 1000 * progress)
+		return m.precision.round(size * float64(s.Host.Interval) / 1000 * progress)
 	}
 	return 0
 }

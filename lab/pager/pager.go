@@ -189,7 +189,9 @@ func (p *Pager) Verdict() Verdict {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	v := p.verdict
-	v.Examples, v.Delays, v.Expected = slices.Clone(v.Examples), slices.Clone(v.Delays), len(p.due)
+	v.Examples = slices.Clone(v.Examples)
+	v.Delays = slices.Clone(v.Delays)
+	v.Expected = len(p.due)
 	v.FalsePages = slices.Clone(v.FalsePages)
 	for r, due := range p.due {
 		if !p.paged[r].IsZero() {

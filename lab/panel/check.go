@@ -86,8 +86,8 @@ func (a Answer) Last() (float64, bool) {
 	return v, err == nil
 }
 
-// Knowledge is what the asker knew when a query began.
-type Knowledge struct {
+// Expectation is what the asker knew when a query began.
+type Expectation struct {
 	Origin  int64 // no point before this time was ever sent
 	Settled int64 // all the tenant's points from Origin to before this time had been acknowledged
 }
@@ -100,7 +100,7 @@ const (
 // Check reports the first way in which an answer is wrong. Every series must be in order and
 // on the steps. Settled steps must have exactly the expected series and values: all of them
 // for one host, and for more the newest and at least two more at random.
-func (p Panel) Check(a Answer, r Range, k Knowledge) error {
+func (p Panel) Check(a Answer, r Range, k Expectation) error {
 	names := make([]string, len(a.series))
 	for i, s := range a.series {
 		names[i] = s.Metric.String()

@@ -37,16 +37,16 @@ type Panel struct {
 // Query returns the panel's PromQL.
 func (p Panel) Query() string { return p.expr.String() }
 
-// A Board draws panels for a fleet. It is safe for concurrent use.
-type Board struct {
+// A Generator draws panels for a fleet. It is safe for concurrent use.
+type Generator struct {
 	fleet  *fleet.Fleet
 	medium []scope // for the class Tenant
 }
 
-// NewBoard prepares the fleet's panels.
-func NewBoard(f *fleet.Fleet) *Board {
+// NewGenerator prepares the fleet's panels.
+func NewGenerator(f *fleet.Fleet) *Generator {
 	const fewest, most = 1000/6 + 1, 10000 / 6 // hosts, with six series of requests each
-	b := &Board{fleet: f}
+	b := &Generator{fleet: f}
 	for _, t := range f.Tenants {
 		scopes := []scope{{tenant: t, hosts: t.Hosts}}
 		if len(t.Hosts) > most {
@@ -77,7 +77,7 @@ func split(t *fleet.Tenant, label string, value func(*fleet.Host) string) (scope
 }
 
 // Draw returns a random panel of a class. Those of hosts and services seldom repeat.
-func (b *Board) Draw(class Class, rng *rand.Rand) Panel {
+func (b *Generator) Draw(class Class, rng *rand.Rand) Panel {
 	largest := scope{tenant: b.fleet.Tenants[0], hosts: b.fleet.Tenants[0].Hosts}
 	switch class {
 	case Host:
@@ -100,7 +100,7 @@ func (b *Board) Draw(class Class, rng *rand.Rand) Panel {
 }
 
 // drawHost is fair to tenants half of the time, and to hosts the other half.
-func (b *Board) drawHost(rng *rand.Rand) *fleet.Host {
+func (b *Generator) drawHost(rng *rand.Rand) *fleet.Host {
 	hosts := b.fleet.Hosts
 	if rng.IntN(2) == 0 {
 		hosts = b.fleet.Tenants[rng.IntN(len(b.fleet.Tenants))].Hosts

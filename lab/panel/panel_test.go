@@ -57,8 +57,8 @@ func TestCheck(t *testing.T) {
 	f.Hosts[0].Silence(origin+60_000, origin+420_000)
 	ask := stock(t, f)
 	steps := panel.Range{Start: origin - 30_000, End: end, Step: 15_000}
-	known := panel.Knowledge{Origin: origin, Settled: end}
-	board, rng := panel.NewBoard(f), rand.New(rand.NewPCG(1, 2))
+	known := panel.Expectation{Origin: origin, Settled: end}
+	board, rng := panel.NewGenerator(f), rand.New(rand.NewPCG(1, 2))
 
 	t.Run("agrees with Prometheus", func(t *testing.T) {
 		panels := []panel.Panel{panel.Census(f.Tenants[0], "up", 200_001)}
@@ -89,7 +89,7 @@ func TestCheck(t *testing.T) {
 		m := ask(p, steps)
 		m[0].Floats = m[0].Floats[:len(m[0].Floats)-2]
 		require.Error(t, p.Check(answer(t, m), steps, known))
-		require.NoError(t, p.Check(answer(t, m), steps, panel.Knowledge{Origin: origin, Settled: end - 15_000}))
+		require.NoError(t, p.Check(answer(t, m), steps, panel.Expectation{Origin: origin, Settled: end - 15_000}))
 	})
 }
 

@@ -24,8 +24,8 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
-// patience bounds every wait. It is no measure of speed.
-const patience = 3 * time.Minute
+// waitLimit bounds every wait. It is no measure of speed.
+const waitLimit = 3 * time.Minute
 
 func start(t *testing.T, nodes int, args ...string) *localcluster.Cluster {
 	return clustertest.Start(t, localcluster.Config{Nodes: nodes, Partitions: 16, Args: func(int) []string { return args }})
@@ -63,7 +63,7 @@ func decode[T any](t require.TestingT, a answer) (v T) {
 
 func eventually(t *testing.T, check func(t *assert.CollectT)) {
 	t.Helper()
-	require.EventuallyWithT(t, check, patience, 100*time.Millisecond)
+	require.EventuallyWithT(t, check, waitLimit, 100*time.Millisecond)
 }
 
 func remoteWrite(series ...prompb.TimeSeries) string {
@@ -153,7 +153,7 @@ func (f *feed) judge(t *testing.T, a answer) bool {
 func (f *feed) check(t *testing.T, nodes ...*localcluster.Node) {
 	t.Helper()
 	for _, n := range nodes {
-		for deadline := time.Now().Add(patience); !f.read(t, n.URL); time.Sleep(100 * time.Millisecond) {
+		for deadline := time.Now().Add(waitLimit); !f.read(t, n.URL); time.Sleep(100 * time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), "%s gives no complete answer", n.Name)
 		}
 	}

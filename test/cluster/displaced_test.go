@@ -106,7 +106,7 @@ func (c grownCluster) awaitRejoin(t *testing.T, formerID string) {
 // askUntilComplete queries a node from its first moment, ready or not, and fails on a short answer.
 func askUntilComplete(t *testing.T, f *feed, n *localcluster.Node) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); ; time.Sleep(5 * time.Millisecond) {
 		if a := f.ask(n.URL, ""); a.status == http.StatusOK && f.judge(t, a) {
 			return
 		}

@@ -167,7 +167,7 @@ func TestADiskFromBeforeTheClusterGrewGivesNoShortAnswer(t *testing.T) {
 			prepare(n, c.Nodes[1:])
 			require.NoError(t, n.Start())
 			// It is asked from its first moment, ready or not.
-			for deadline := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+			for deadline := time.Now().Add(waitLimit); ; time.Sleep(5 * time.Millisecond) {
 				if a := f.ask(n.URL, ""); a.status == http.StatusOK && f.judge(t, a) {
 					break
 				}

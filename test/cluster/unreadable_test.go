@@ -33,7 +33,7 @@ func TestANodeRefusesAnotherReleasesDataAndLeavesItUntouched(t *testing.T) {
 	n, good := c.Nodes[0], filepath.Join(t.TempDir(), "good")
 	f.write(t, n.URL)
 	partition := partitionOf(t, n, f.tenant)
-	takeCheckpoint(t, n, partition)
+	takeSnapshot(t, n, partition)
 	f.write(t, n.URL)
 	n.Stop()
 	require.NoError(t, n.SaveDisk(good))
@@ -44,7 +44,7 @@ func TestANodeRefusesAnotherReleasesDataAndLeavesItUntouched(t *testing.T) {
 			setEnvelopeVersion(t, filepath.Join(n.Data, "catalog"))
 			require.NoError(t, os.WriteFile(filepath.Join(n.Data, "node", "identity"), []byte("rubbish"), 0o644))
 		},
-		"a checkpoint": func() {
+		"a snapshot": func() {
 			folder := snapshot.Folder{FS: logsOf(n), Path: fmt.Sprint("groups/", partition)}
 			manifest, err := folder.Read()
 			require.NoError(t, err)
@@ -132,8 +132,8 @@ func partitionOf(t *testing.T, n *localcluster.Node, tenant string) multiraft.Gr
 	}](t, call("GET", n.URL+"/admin/tenants/"+tenant, "")).IDs[0]
 }
 
-// takeCheckpoint relies on a backup of a partition beginning with a checkpoint.
-func takeCheckpoint(t *testing.T, n *localcluster.Node, partition multiraft.Group) {
+// takeSnapshot relies on a backup of a partition beginning with a snapshot.
+func takeSnapshot(t *testing.T, n *localcluster.Node, partition multiraft.Group) {
 	require.Equal(t, http.StatusOK, call("GET", fmt.Sprint(n.URL, "/admin/backup/partitions/", partition), "").status)
 }
 
@@ -186,7 +186,7 @@ func commitOffline(t *testing.T, n *localcluster.Node, g multiraft.Group, entry 
 	require.NoError(t, <-outcome)
 }
 
-// A standIn is a network without peers, and a machine that takes any entry and leaves the real one's checkpoint alone.
+// A standIn is a network without peers, and a machine that takes any entry and leaves the real one's snapshot alone.
 type standIn struct{}
 
 func (standIn) Send(rpc.NodeID, rpc.Class, rpc.Method, []byte) bool { return false }

@@ -25,12 +25,12 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
-// patience bounds every wait for something that must happen. It is no measure of speed.
-const patience = 5 * time.Minute
+// waitLimit bounds every wait for something that must happen. It is no measure of speed.
+const waitLimit = 5 * time.Minute
 
 func await(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !done(); time.Sleep(200 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "waited in vain for %s", what)
 	}
 }

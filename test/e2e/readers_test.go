@@ -191,7 +191,7 @@ func TestSlowAndOversizedClientsAreShownOut(t *testing.T) {
 	open := func(start string) net.Conn {
 		conn := must(net.Dial("tcp", strings.TrimPrefix(node, "http://")))
 		t.Cleanup(func() { _ = conn.Close() })
-		require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+		require.NoError(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 		go func() { _, _ = io.WriteString(conn, start) }()
 		return conn
 	}

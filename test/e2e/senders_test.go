@@ -135,7 +135,7 @@ func newMeter(t *testing.T, node, tenant string, exemplars exemplar.Filter, opti
 	exporter, err := otlpmetrichttp.New(t.Context(), options...)
 	require.NoError(t, err)
 	provider := sdk.NewMeterProvider(
-		sdk.WithReader(sdk.NewPeriodicReader(exporter, sdk.WithInterval(time.Hour), sdk.WithTimeout(patience))),
+		sdk.WithReader(sdk.NewPeriodicReader(exporter, sdk.WithInterval(time.Hour), sdk.WithTimeout(waitLimit))),
 		sdk.WithExemplarFilter(exemplars),
 		sdk.WithResource(resource.NewSchemaless(attribute.String("service.name", "cart"), attribute.String("host.name", "h1"))),
 		sdk.WithView(sdk.NewView(sdk.Instrument{Name: "basket.value"}, sdk.Stream{Aggregation: sdk.AggregationBase2ExponentialHistogram{MaxSize: 160, MaxScale: 20}})))

@@ -16,7 +16,7 @@ import (
 const (
 	// These are a tenant's defaults, which the benchmark leaves alone.
 	lateness, retryHorizon = 15 * time.Second, 90 * time.Second
-	// An attempt leaves no trail if it is acknowledged while its sender is less than this far behind.
+	// An attempt is not logged if it is acknowledged while its sender is less than this far behind.
 	prompt = 5 * time.Second
 
 	maxFindings, printedFindings, hostsInFinding = 1000, 5, 3
@@ -24,8 +24,8 @@ const (
 	clockTime = "15:04:05.000"
 )
 
-// A trail is the attempts of senders that were in trouble, kept to say where a false page's points were.
-type trail struct {
+// A attemptLog is the attempts of senders that were in trouble, kept to say where a false page's points were.
+type attemptLog struct {
 	mu       sync.Mutex
 	attempts map[*agents.Sender][]attempt
 }
@@ -35,7 +35,7 @@ type attempt struct {
 	oldest, newest int64 // of its scrapes
 }
 
-func (t *trail) note(a agents.Attempt) {
+func (t *attemptLog) note(a agents.Attempt) {
 	if a.Acknowledged() && a.Ended.Sub(time.UnixMilli(a.Sender.Settled())) < prompt {
 		return
 	}
@@ -57,21 +57,21 @@ type finding struct {
 	Story  []string `json:"story"`
 }
 
-// A journey is what became of one host's points of a window.
-type journey struct {
+// A deliveryHistory is what became of one host's points of a window.
+type deliveryHistory struct {
 	acknowledged time.Time // the first of them, at the latest
 	seen         bool
 	story, tries []string
 }
 
 // explain follows the hosts that had no point acknowledged when the page came. If all had, it follows the last of them.
-func (t *trail) explain(page pager.FalsePage, a *agents.Agents) finding {
+func (t *attemptLog) explain(page pager.FalsePage, a *agents.Agents) finding {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var journeys []journey
+	var journeys []deliveryHistory
 	for _, h := range page.Hosts {
 		sender := a.SenderOf(h)
-		j := journey{acknowledged: time.UnixMilli(fleet.Forever / 2)}
+		j := deliveryHistory{acknowledged: time.UnixMilli(fleet.Forever / 2)}
 		for s := range h.Scrapes(page.From.UnixMilli()+1, page.To.UnixMilli()+1) {
 			j.follow(s, sender, t.attempts[sender])
 		}
@@ -79,7 +79,7 @@ func (t *trail) explain(page pager.FalsePage, a *agents.Agents) finding {
 			journeys = append(journeys, j)
 		}
 	}
-	slices.SortFunc(journeys, func(a, b journey) int { return b.acknowledged.Compare(a.acknowledged) })
+	slices.SortFunc(journeys, func(a, b deliveryHistory) int { return b.acknowledged.Compare(a.acknowledged) })
 	f := finding{
 		Page:   fmt.Sprintf("%s, for the window that ended at %s, heard at %s", page.Rule, page.To.Format(clockTime), page.Heard.Format(clockTime)),
 		Unseen: len(journeys) > 0 && journeys[0].acknowledged.After(page.To.Add(lateness)),
@@ -98,7 +98,7 @@ func (t *trail) explain(page pager.FalsePage, a *agents.Agents) finding {
 
 // follow adds one scrape. A node has had a sign of it if, within the lateness, the sender wrote
 // a request that carried it, or an earlier one that was still open or due to be sent again.
-func (j *journey) follow(s fleet.Scrape, sender *agents.Sender, attempts []attempt) {
+func (j *deliveryHistory) follow(s fleet.Scrape, sender *agents.Sender, attempts []attempt) {
 	taken := time.UnixMilli(s.T)
 	var first, sign *attempt
 	for _, a := range attempts {
@@ -138,7 +138,7 @@ func (j *journey) follow(s fleet.Scrape, sender *agents.Sender, attempts []attem
 	j.story = append(j.story, fmt.Sprintf("%s (%s, %s): the point of %s %s", s.Host.Name, s.Host.Tenant.ID, sender.Style.Name, taken.Format(clockTime), outcome))
 }
 
-func (j *journey) acknowledge(at time.Time) {
+func (j *deliveryHistory) acknowledge(at time.Time) {
 	if at.Before(j.acknowledged) {
 		j.acknowledged = at
 	}

@@ -49,7 +49,7 @@ func TestAFalsePageIsTracedToWhoeverHeldItsPoints(t *testing.T) {
 		"was acknowledged within":          {},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			var tr trail
+			var tr attemptLog
 			began, f := time.Now(), fleet.New(fleet.Config{Hosts: 3})
 			a := agents.New(agents.Config{
 				Fleet: f, Styles: []agents.Style{agents.Prometheus()}, Observe: tr.note,
