@@ -89,17 +89,17 @@ groups:
         annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, or will be within a day."}
 
       - alert: TidemarkDiskFailing
-        expr: tidemark_log_disk_full + tidemark_log_disk_stalled > 0
+        expr: tidemark_raft_disk_full + tidemark_raft_disk_stalled > 0
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot write to its disk."}
 
       - alert: TidemarkReplicaHalted
-        expr: tidemark_log_halted_replicas > 0
+        expr: tidemark_raft_halted_replicas > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has a replica that cannot apply its log."}
 
       - alert: TidemarkDataDamaged
-        expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_log_damaged_replicas > 0
+        expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_raft_damaged_replicas > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found a damaged file."}

@@ -255,7 +255,7 @@ func (n *node) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 	n.mu.Unlock()
 	switch {
 	case dead:
-		return nil, rpc.ErrAbsent
+		return nil, rpc.ErrConnectionRefused
 	case handler == nil, requestLost:
 		return nil, rpc.ErrUnreachable
 	case !reached:

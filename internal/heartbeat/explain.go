@@ -139,8 +139,8 @@ func (m *Watermarks) accounts(ctx context.Context, q question) map[model.Partiti
 				}
 			}
 		},
-		Standing: func(p model.Partition) scatter.Standing { return scatter.Of(best[p].Reading != reading{}, false) },
-		Patience: settleAfter,
+		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(best[p].Reading != reading{}, false) },
+		Timeout: settleAfter,
 	}.Run(ctx, q.Partitions)
 	return best
 }
@@ -197,7 +197,7 @@ func (m *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 				delete(left, p)
 			}
 		},
-		Standing: func(p model.Partition) scatter.Standing { return scatter.Of(false, !left[p]) },
+		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(false, !left[p]) },
 	}
 	for {
 		attempt, cancel := context.WithTimeout(ctx, giveUpAfter)

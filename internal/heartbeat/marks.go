@@ -150,8 +150,8 @@ func (m *Watermarks) improve(ctx context.Context, slots []slot) {
 				s.Tick = max(s.Tick, readings[i].Tick)
 			}
 		},
-		Standing: func(s *slot) scatter.Standing { return scatter.Of(s.Tick != 0, s.Tick >= recent) },
-		Hedge:    hedgeAfter, Patience: settleAfter,
+		Quality: func(s *slot) scatter.Quality { return scatter.QualityOf(s.Tick != 0, s.Tick >= recent) },
+		Hedge:   hedgeAfter, Timeout: settleAfter,
 	}.Run(ctx, stale)
 }
 

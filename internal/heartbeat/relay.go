@@ -47,7 +47,7 @@ func (b *Sender) goBetweenAfter(last rpc.NodeID) rpc.NodeID {
 
 // noteRoute takes the outcome of a call, which was direct if via is zero.
 func (b *Sender) noteRoute(to, via rpc.NodeID, err error) {
-	if via == 0 && err != nil && !errors.Is(err, rpc.ErrAbsent) {
+	if via == 0 && err != nil && !errors.Is(err, rpc.ErrConnectionRefused) {
 		b.silent[to] = true
 	} else if via == 0 {
 		delete(b.silent, to)

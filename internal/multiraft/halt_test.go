@@ -18,7 +18,7 @@ func TestReplicasHaltAtAnEntryThatTheyCannotApplyAndKeepTheirLog(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		all := []rpc.NodeID{1, 2, 3}
 		c.outdated = all
-		c.limits.LogBytes, c.limits.SegmentBytes = 256<<10, 16<<10
+		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
 		c.founded(2, all...).write(0, "a")
 		_, err := c.leader(0).propose(0, novelEntry)
 		require.ErrorIs(t, err, multiraft.ErrUnknownOutcome)

@@ -24,7 +24,7 @@ func scenario(t *testing.T, run func(t *testing.T, c *cluster)) {
 }
 
 func (c *cluster) withShortMemory() *cluster {
-	c.limits.CheckpointAge, c.limits.Retention = 5*time.Second, time.Second
+	c.limits.SnapshotInterval, c.limits.Retention = 5*time.Second, time.Second
 	return c
 }
 
@@ -132,10 +132,10 @@ func TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		// The log lasts five seconds, and the first fetch takes twenty.
 		const entry, perSecond = 2 << 10, 20
-		c.limits.LogBytes = 256 << 10
+		c.limits.WALBytes = 256 << 10
 		c.limits.SegmentBytes = 16 << 10
 		c.limits.MessageBytes = 4 << 10
-		c.limits.FetchBytesPerSecond = 2 * entry * perSecond
+		c.limits.SnapshotBytesPerSecond = 2 * entry * perSecond
 		memory := c.founded(1, 1, 2, 3).crash(3)
 		write := func() {
 			c.leader(0).Propose(0, []byte(strings.Repeat("x", entry)), func(any, error) {})
@@ -153,7 +153,7 @@ func TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches(t *testing.T) {
 
 func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.limits.LogBytes, c.limits.SegmentBytes = 256<<10, 16<<10
+		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
 		c.founded(2, 1, 2, 3).crash(3)
 		for i := range 400 {
 			c.write(multiraft.Group(i%2), strings.Repeat("x", 4<<10))
@@ -167,7 +167,7 @@ func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 
 func TestTheLargestHoarderTakesItsCheckpointEarly(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.limits.CheckpointAge, c.limits.UnsavedBytes = 1000*time.Hour, 1000
+		c.limits.SnapshotInterval, c.limits.UnsavedBytes = 1000*time.Hour, 1000
 		c.founded(2, 1)
 		savedSoon := func() []bool {
 			time.Sleep(time.Second)

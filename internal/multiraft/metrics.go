@@ -19,14 +19,14 @@ type metrics struct {
 func newMetrics() *metrics {
 	m := &metrics{
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "tidemark_log_events_total", Help: "Elections, checkpoints, changes of membership and other uncommon events.",
+			Name: "tidemark_raft_events_total", Help: "Elections, snapshots, changes of membership and other uncommon events.",
 		}, []string{"event"}),
 		flushed: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidemark_log_flush_proposals", Help: "Proposals that shared a round.",
+			Name: "tidemark_raft_flush_proposals", Help: "Proposals that shared a group commit.",
 			Buckets: prometheus.ExponentialBuckets(1, 4, 7),
 		}),
 		writes: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidemark_log_write_seconds", Help: "Time to write and sync a round.",
+			Name: "tidemark_raft_wal_write_seconds", Help: "Time to write and sync a group commit.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 		}),
 	}
@@ -36,7 +36,7 @@ func newMetrics() *metrics {
 	m.stats.Store(&core.Stats{})
 	m.all = []prometheus.Collector{m.events, m.flushed, m.writes}
 	gauge := func(name, help string, value func(*core.Stats) float64) {
-		m.all = append(m.all, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_log_" + name, Help: help},
+		m.all = append(m.all, prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_raft_" + name, Help: help},
 			func() float64 { return value(m.stats.Load()) }))
 	}
 	gauge("replicas", "Replicas on this node.", func(s *core.Stats) float64 { return float64(s.Replicas) })
@@ -46,8 +46,10 @@ func newMetrics() *metrics {
 	gauge("halted_replicas", "Replicas that cannot apply a committed entry, and do not serve.", func(s *core.Stats) float64 {
 		return float64(s.Halted)
 	})
-	gauge("fetches", "Checkpoints being fetched from other nodes.", func(s *core.Stats) float64 { return float64(s.Fetching) })
-	gauge("disk_bytes", "Size of the write-ahead log.", func(s *core.Stats) float64 { return float64(s.LogBytes) })
+	gauge("incoming_snapshots", "Snapshots being received from other nodes.", func(s *core.Stats) float64 {
+		return float64(s.ReceivingSnapshots)
+	})
+	gauge("wal_bytes", "Size of the write-ahead log.", func(s *core.Stats) float64 { return float64(s.WALBytes) })
 	gauge("memory_bytes", "Size of the entries in memory.", func(s *core.Stats) float64 { return float64(s.MemoryBytes) })
 	gauge("pending_bytes", "Size of the proposals in progress.", func(s *core.Stats) float64 { return float64(s.PendingBytes) })
 	gauge("unapplied_entries", "Entries committed but not yet applied here.", func(s *core.Stats) float64 {

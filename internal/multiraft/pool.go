@@ -14,7 +14,7 @@ const reportEvery = 500 * time.Microsecond
 
 func workersFor(q core.Queue) int {
 	switch cores := runtime.GOMAXPROCS(0); q {
-	case core.QueueLog:
+	case core.QueueWAL:
 		return 1
 	case core.QueueApply:
 		return min(max(cores/2, 2), 6)

@@ -95,7 +95,7 @@ func (e environment) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
 }
 
 func (e environment) Go(q core.Queue, work, then func()) {
-	if write := work; q == core.QueueLog {
+	if write := work; q == core.QueueWAL {
 		work = func() {
 			began := e.h.cfg.Clock.Mono()
 			write()

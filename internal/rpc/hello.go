@@ -70,7 +70,7 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 	case err != nil:
 		err = fmt.Errorf("%s hung up; check that both nodes have the same --cluster-secret: %w", address, err)
 	case answer.kind != kindHello:
-		err = fmt.Errorf("%s %w: %s", address, ErrStranger, answer.body)
+		err = fmt.Errorf("%s %w: %s", address, ErrRejected, answer.body)
 	default:
 		return conn, nil
 	}

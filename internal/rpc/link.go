@@ -118,7 +118,7 @@ func (l *link) failure() error {
 		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
 	}
 	if errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED) {
-		return fmt.Errorf("node %s is %w: %w", l.to, ErrUnreachable, ErrAbsent)
+		return fmt.Errorf("node %s is %w: %w", l.to, ErrUnreachable, ErrConnectionRefused)
 	}
 	return fmt.Errorf("node %s is %w: %v", l.to, ErrUnreachable, context.Cause(l.ctx))
 }

@@ -102,7 +102,7 @@ func TestAPeerThatReturnsIsReachedAgain(t *testing.T) {
 		b.Close()
 		require.ErrorIs(t, call(), rpc.ErrUnreachable)
 		time.Sleep(time.Second)
-		require.ErrorIs(t, call(), rpc.ErrAbsent)
+		require.ErrorIs(t, call(), rpc.ErrConnectionRefused)
 		start(2)
 		time.Sleep(time.Second)
 		require.NoError(t, call())

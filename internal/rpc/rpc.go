@@ -76,10 +76,10 @@ const MaxBody = 256 << 20
 var (
 	// ErrUnreachable means that there is no connection. The call may have been carried out.
 	ErrUnreachable = errors.New("unreachable")
-	// ErrAbsent comes with ErrUnreachable if the other machine refused the connection, so that the node is surely not running.
-	ErrAbsent = errors.New("nothing listens at its address")
-	// ErrStranger, from Ask, means that the other node is of another cluster or release.
-	ErrStranger = errors.New("turned this node away")
+	// ErrConnectionRefused comes with ErrUnreachable if the other machine refused the connection, so that the node is surely not running.
+	ErrConnectionRefused = errors.New("nothing listens at its address")
+	// ErrRejected, from Ask, means that the other node is of another cluster or release.
+	ErrRejected = errors.New("turned this node away")
 	// ErrBacklog means that too much is waiting to be sent to the peer. The call was not sent.
 	ErrBacklog = errors.New("too much is queued for it")
 )

@@ -125,8 +125,8 @@ func (p *poll) add(answer progress) {
 }
 
 // standing needs a majority beside the leader, who may be deposed without knowing it.
-func (p *poll) standing() scatter.Standing {
-	return scatter.Of(p.answers > 0, p.led && p.best.confirmed)
+func (p *poll) standing() scatter.Quality {
+	return scatter.QualityOf(p.answers > 0, p.led && p.best.confirmed)
 }
 
 // gather asks every replica of the groups' homes, and keeps the furthest answer
@@ -156,8 +156,8 @@ func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, wi
 				}
 			}
 		},
-		Standing: (*poll).standing,
-		Patience: leaderGrace,
+		Quality: (*poll).standing,
+		Timeout: leaderGrace,
 	}.Run(ctx, slices.Collect(maps.Values(polls)))
 	return best
 }

@@ -88,7 +88,7 @@ func TestAReplicaThatCannotApplyAnEntryStopsServingAndSaysSo(t *testing.T) {
 	other.write(t, n.URL)
 	other.check(t, n)
 	eventually(t, func(t *assert.CollectT) {
-		require.Contains(t, call("GET", n.URL+"/metrics", "").body, "\ntidemark_log_halted_replicas 1\n")
+		require.Contains(t, call("GET", n.URL+"/metrics", "").body, "\ntidemark_raft_halted_replicas 1\n")
 		require.Equal(t, 1, decode[[]struct{ Halted int }](t, call("GET", n.URL+"/admin/nodes", ""))[0].Halted)
 	})
 	require.Contains(t, logOf(t, n), "cannot apply a committed log entry")

@@ -177,13 +177,13 @@ func (m *Bootstrapper) CheckSeeds(ctx context.Context) error {
 			if len(met) > 0 {
 				accepted.Store(true)
 			}
-			if errors.Is(errs[i], rpc.ErrStranger) && m.mayBeMember(ctx, seed) {
+			if errors.Is(errs[i], rpc.ErrRejected) && m.mayBeMember(ctx, seed) {
 				errs[i] = nil
 			}
 		})
 	}
 	greetings.Wait()
-	if err := errors.Join(errs...); !accepted.Load() && errors.Is(err, rpc.ErrStranger) {
+	if err := errors.Join(errs...); !accepted.Load() && errors.Is(err, rpc.ErrRejected) {
 		return err
 	}
 	return nil
@@ -193,7 +193,7 @@ func (m *Bootstrapper) CheckSeeds(ctx context.Context) error {
 func (m *Bootstrapper) mayBeMember(ctx context.Context, seed string) bool {
 	f, err := m.inquire(ctx, seed, inquiry{})
 	if err != nil {
-		return !errors.Is(err, rpc.ErrStranger)
+		return !errors.Is(err, rpc.ErrRejected)
 	}
 	_, listed := m.served().Snapshot().MemberAt(f.Address)
 	return listed

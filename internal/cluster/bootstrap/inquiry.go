@@ -145,7 +145,7 @@ func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry
 // nobodyThere reports whether a failed call proves that no node of this cluster runs at its address.
 func nobodyThere(err error) bool {
 	name, ok := errors.AsType[*net.DNSError](err)
-	return (ok && name.IsNotFound) || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrStranger)
+	return (ok && name.IsNotFound) || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, rpc.ErrRejected)
 }
 
 // knownAddresses returns the addresses of some other members, and the seeds but for those of members that have gone.

@@ -179,9 +179,9 @@ func (k *QuotaOwner) count(ctx context.Context, c *claim, a *account) {
 			return k.askCounts(ctx, node, c.tenant, asked)
 		},
 		Take: func(_ []model.Partition, counts map[model.Partition]int) { maps.Copy(counted, counts) },
-		Standing: func(p model.Partition) scatter.Standing {
+		Quality: func(p model.Partition) scatter.Quality {
 			_, ok := counted[p]
-			return scatter.Of(ok, ok)
+			return scatter.QualityOf(ok, ok)
 		},
 		Hedge: countHedge,
 	}.Run(ctx, c.partitions)

@@ -28,14 +28,14 @@ type schedule struct {
 func (n *Node) scheduleIn(fraction float64) schedule {
 	limits := n.cfg.Limits
 	return schedule{
-		time:   n.now + ticks(fraction*float64(ticksIn(limits.CheckpointAge))),
-		offset: n.journal.end() + wal.Offset(fraction*float64(limits.LogBytes/2)),
+		time:   n.now + ticks(fraction*float64(ticksIn(limits.SnapshotInterval))),
+		offset: n.journal.end() + wal.Offset(fraction*float64(limits.WALBytes/2)),
 	}
 }
 
 // shortOfSpace says that the oldest segment must go as soon as it can.
 func (n *Node) shortOfSpace() bool {
-	return n.condition&full != 0 || n.journal.bytes() > n.cfg.Limits.LogBytes*3/4
+	return n.condition&full != 0 || n.journal.bytes() > n.cfg.Limits.WALBytes*3/4
 }
 
 // planCheckpoints picks the machines that take a checkpoint next: first those
@@ -113,7 +113,7 @@ func (r *replica) takeCheckpoint() {
 		err   error
 	)
 	r.work(QueueApply, func() { write = open.Capture() }, func() {
-		r.n.do(QueueFiles, func() {
+		r.n.do(QueueSnapshot, func() {
 			err = writeCheckpoint(folder, &manifest, write, known)
 			if err == nil && sweep {
 				err = folder.Sweep(manifest)
@@ -147,7 +147,7 @@ func (r *replica) checkpointWritten(manifest snapshot.Manifest, err error) {
 	m.writing = false
 	r.touch()
 	if err != nil {
-		n.note(CheckpointFailed)
+		n.note(SnapshotFailed)
 		n.failIfBroken(err)
 		if m.due.notBefore == 0 {
 			n.cfg.Logger.Warn("could not write a checkpoint; will try again", "group", r.group, "error", err)
@@ -155,7 +155,7 @@ func (r *replica) checkpointWritten(manifest snapshot.Manifest, err error) {
 		m.due.notBefore = n.now + checkpointRetryTicks
 		return
 	}
-	n.note(CheckpointTaken)
+	n.note(SnapshotTaken)
 	m.checkpointed, m.files, m.bytes, m.due = manifest.Index, manifest.Files, manifest.Bytes(), n.scheduleIn(1)
 	if m.early {
 		// A bulk load has every machine take one at about the same time.
@@ -179,7 +179,7 @@ func (n *Node) trim() {
 	for len(j.segments) > 1 {
 		next := j.segments[1]
 		urgent := n.shortOfSpace()
-		if n.now-next.opened < ticksIn(limits.Retention) && j.bytes() <= limits.LogBytes/2 && !urgent {
+		if n.now-next.opened < ticksIn(limits.Retention) && j.bytes() <= limits.WALBytes/2 && !urgent {
 			return
 		}
 		needed := false
@@ -198,7 +198,7 @@ func (n *Node) trim() {
 		j.segments = j.segments[1:]
 		j.filling.trim = next.start
 		j.filling.urgent = true
-		n.note(LogTrimmed)
+		n.note(WALTrimmed)
 	}
 }
 

@@ -36,10 +36,10 @@ func (n *Node) assess() {
 		c |= stalled
 	}
 	// The headroom grows with the log, as the checkpoints that replace it do.
-	if j.outOfRoom || (j.free >= 0 && j.free < limits.Headroom+min(j.bytes(), limits.LogBytes/2)/4) {
+	if j.outOfRoom || (j.free >= 0 && j.free < limits.Headroom+min(j.bytes(), limits.WALBytes/2)/4) {
 		c |= full
 	}
-	if j.bytes() >= limits.LogBytes {
+	if j.bytes() >= limits.WALBytes {
 		c |= crowded
 	}
 	if j.unsynced() >= limits.PendingBytes/2 {

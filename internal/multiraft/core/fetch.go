@@ -33,7 +33,7 @@ type fetch struct {
 }
 
 func (n *Node) tickFetches() {
-	perTick := n.cfg.Limits.FetchBytesPerSecond / int64(time.Second/TickInterval)
+	perTick := n.cfg.Limits.SnapshotBytesPerSecond / int64(time.Second/TickInterval)
 	n.fetchBudget = min(n.fetchBudget+perTick, perTick)
 	for _, r := range n.order {
 		switch f := r.fetch; {
@@ -182,7 +182,7 @@ func (r *replica) abandonFetch() {
 	}
 	f.abandoned = true
 	if !f.busy {
-		r.n.note(FetchAbandoned)
+		r.n.note(SnapshotTransferAborted)
 		r.fetchAfter = r.n.now + fetchPauseTicks
 		r.endFetch()
 	}
@@ -245,7 +245,7 @@ func (r *replica) install() {
 			r.abandonFetch()
 			return
 		}
-		r.n.note(CheckpointInstalled)
+		r.n.note(SnapshotInstalled)
 		r.endFetch()
 	})
 }

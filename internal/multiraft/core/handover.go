@@ -35,7 +35,7 @@ func (l *leadership) tickHandover() {
 	r, n := l.r, l.r.n
 	if h := l.handover; h != nil {
 		if n.now >= h.until {
-			n.note(HandoverAbandoned)
+			n.note(LeaderTransferAborted)
 			r.raft.TransferLeader(n.raftID)
 			l.handover = nil
 			l.stayUntil = n.now + handoverPauseTicks
@@ -52,12 +52,12 @@ func (l *leadership) tickHandover() {
 	if n.condition&unfit != 0 || !r.machine.replayed || r.machine.state != machineOpen {
 		l.abdicate(anyone)
 	} else if r.remote() && l.abdicate(n.muchNearer) {
-		n.note(TooFarToLead)
+		n.note(LeaderLatencyHigh)
 	} else if n.condition&sluggish != 0 && l.abdicate(n.brisker) {
-		n.note(TooSlowToLead)
+		n.note(LeaderShortOfCPU)
 	} else if len(r.wanted) > 0 && r.wanted[0] != n.cfg.Self && n.handBacks > 0 {
 		if f := l.follower(r.wanted[0]); f != nil && l.couldLead(f) && n.now-f.node.wellSince >= wellTicks {
-			n.note(HandedBack)
+			n.note(TransferredToPreferred)
 			n.handBacks--
 			l.handOver(f)
 		}
@@ -98,7 +98,7 @@ func (l *leadership) abdicate(suitable func(*neighbour) bool) bool {
 		}
 	}
 	if best != nil {
-		l.r.n.note(Abdicated)
+		l.r.n.note(TransferredAway)
 		l.handOver(best)
 	}
 	return best != nil

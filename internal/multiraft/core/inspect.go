@@ -12,8 +12,8 @@ import (
 
 // An Inspector says whether the machines could read their entries and checkpoints. It must not write.
 type Inspector struct {
-	Entry      func(g Group, entry []byte) error
-	Checkpoint func(g Group, dir vfs.FS, from Snapshot) error
+	Entry    func(g Group, entry []byte) error
+	Snapshot func(g Group, dir vfs.FS, from Snapshot) error
 }
 
 // Inspect reads a node's checkpoints and write-ahead log without changing them, and returns the first
@@ -42,7 +42,7 @@ func (in Inspector) inspectFolder(fsys vfs.FS, name string) error {
 	if err != nil {
 		return err
 	}
-	return in.Checkpoint(Group(number), folder.Dir(manifest.Generation), Snapshot{State: manifest.State, Files: manifest.Names()})
+	return in.Snapshot(Group(number), folder.Dir(manifest.Generation), Snapshot{State: manifest.State, Files: manifest.Names()})
 }
 
 func (in Inspector) inspectRecord(_ wal.Offset, _ wal.Ref, record []byte) error {

@@ -105,7 +105,7 @@ func (n *Node) segmentIsDone() bool {
 	current := j.segments[len(j.segments)-1]
 	size := int64(j.end() - current.start)
 	return size >= limits.SegmentBytes ||
-		(j.entries && n.now-current.opened >= ticksIn(limits.CheckpointAge)/segmentsPerAge) ||
+		(j.entries && n.now-current.opened >= ticksIn(limits.SnapshotInterval)/segmentsPerAge) ||
 		(j.entries && n.condition&full != 0 && size >= limits.Headroom/4)
 }
 
@@ -197,7 +197,7 @@ func (n *Node) write() {
 		free int64
 		err  error
 	)
-	n.do(QueueLog, func() {
+	n.do(QueueWAL, func() {
 		err = log.Write(batch)
 		if err == nil {
 			free, err = fsys.Free()
@@ -210,7 +210,7 @@ func (n *Node) written(free int64, err error) {
 	j.free, j.outOfRoom = free, errors.Is(err, wal.ErrNoRoom)
 	switch {
 	case j.outOfRoom:
-		n.note(LogOutOfRoom)
+		n.note(WALOutOfSpace)
 		j.retrying = true
 	case err != nil:
 		n.fail(err)

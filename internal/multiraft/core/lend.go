@@ -86,7 +86,7 @@ func (l *loan) begin(throughLog bool) {
 				l.refuse()
 				return
 			}
-			r.n.note(CheckpointLent)
+			r.n.note(SnapshotOffered)
 			l.manifest = &manifest
 			l.send(shipment{kind: shipOffer, data: manifest.Encode()})
 		})

@@ -88,7 +88,7 @@ func (r *replica) drive() {
 	case r.n.stopped:
 	case m.erase:
 		if folder := r.folder; r.fetch == nil {
-			r.work(QueueFiles, func() { _ = folder.Erase() }, func() { r.machine = machine{loans: m.loans} })
+			r.work(QueueSnapshot, func() { _ = folder.Erase() }, func() { r.machine = machine{loans: m.loans} })
 		}
 	case r.fetch != nil && r.fetch.complete:
 		if !m.writing {
@@ -290,7 +290,7 @@ func (r *replica) adopt(opened StateMachine, manifest snapshot.Manifest, err err
 		return
 	}
 	if !r.log.has(manifest.Index, manifest.Term) {
-		n.note(CheckpointAhead)
+		n.note(SnapshotAhead)
 		r.log.reset(manifest.Index, manifest.Term)
 	}
 	if manifest.Term > r.term {

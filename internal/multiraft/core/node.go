@@ -198,10 +198,10 @@ func (n *Node) Close() error { return n.journal.log.Close() }
 
 // Stats are a node's gauges.
 type Stats struct {
-	Replicas, Leading, Leaderless, Damaged, Halted, Fetching int
-	LogBytes, MemoryBytes, PendingBytes                      int64
-	Unapplied                                                uint64
-	DiskFull, DiskStalled                                    bool
+	Replicas, Leading, Leaderless, Damaged, Halted, ReceivingSnapshots int
+	WALBytes, MemoryBytes, PendingBytes                                int64
+	Unapplied                                                          uint64
+	DiskFull, DiskStalled                                              bool
 	// Unwritten says that records wait for room on the disk.
 	Unwritten bool
 }
@@ -209,7 +209,7 @@ type Stats struct {
 // Stats measures the node.
 func (n *Node) Stats() Stats {
 	s := Stats{
-		Fetching: n.fetches, LogBytes: n.journal.bytes(), PendingBytes: n.pendingBytes,
+		ReceivingSnapshots: n.fetches, WALBytes: n.journal.bytes(), PendingBytes: n.pendingBytes,
 		DiskFull: n.condition&full != 0, DiskStalled: n.condition&stalled != 0, Unwritten: n.journal.outOfRoom,
 	}
 	for _, r := range n.order {

@@ -62,10 +62,10 @@ type Queue int
 
 // The kinds of job.
 const (
-	QueueLog      Queue = iota // writes the write-ahead log; one at a time
+	QueueWAL      Queue = iota // writes the write-ahead log; one at a time
 	QueueApply                 // applies fresh entries; short
 	QueueReplay                // opens machines and reads old entries
-	QueueFiles                 // writes checkpoints
+	QueueSnapshot              // writes checkpoints
 	QueueTransfer              // moves checkpoints in transit, and deletes segments
 	Queues
 )
@@ -98,14 +98,14 @@ func ticksIn(d time.Duration) ticks { return ticks(d / TickInterval) }
 
 // Limits bound a node's disk and memory.
 type Limits struct {
-	// CheckpointAge is how often a replica that changes takes a checkpoint.
-	CheckpointAge time.Duration
+	// SnapshotInterval is how often a replica that changes takes a checkpoint.
+	SnapshotInterval time.Duration
 	// Retention is the least time that entries are kept for absent replicas,
 	// unless the space is needed.
 	Retention time.Duration
-	// LogBytes is the size of the write-ahead log at which proposals are refused.
+	// WALBytes is the size of the write-ahead log at which proposals are refused.
 	// Checkpoints are paced to keep it at half of that.
-	LogBytes     int64
+	WALBytes     int64
 	SegmentBytes int64
 	// UnsavedBytes is what Hoarders may hold between them before the largest take
 	// their checkpoints early. With 0 they never do.
@@ -116,22 +116,22 @@ type Limits struct {
 	PendingBytes int64
 	// MessageBytes is the size to which catching up is cut, by entries or by files.
 	MessageBytes int64
-	// FetchBytesPerSecond throttles the checkpoints that a node fetches.
-	FetchBytesPerSecond int64
+	// SnapshotBytesPerSecond throttles the checkpoints that a node fetches.
+	SnapshotBytesPerSecond int64
 }
 
 // DefaultLimits suit a node that takes up to a few hundred megabytes a second.
 func DefaultLimits() Limits {
 	return Limits{
-		CheckpointAge:       5 * time.Minute,
-		Retention:           2 * time.Minute,
-		LogBytes:            4 << 30,
-		SegmentBytes:        64 << 20,
-		UnsavedBytes:        160 << 20,
-		Headroom:            16 << 20,
-		PendingBytes:        256 << 20,
-		MessageBytes:        512 << 10,
-		FetchBytesPerSecond: 128 << 20,
+		SnapshotInterval:       5 * time.Minute,
+		Retention:              2 * time.Minute,
+		WALBytes:               4 << 30,
+		SegmentBytes:           64 << 20,
+		UnsavedBytes:           160 << 20,
+		Headroom:               16 << 20,
+		PendingBytes:           256 << 20,
+		MessageBytes:           512 << 10,
+		SnapshotBytesPerSecond: 128 << 20,
 	}
 }
 

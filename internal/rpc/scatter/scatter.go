@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A node gets one call for all the items that it is asked about at one time.
-//   - A node that is silent costs at most Hedge or Patience, if another has an answer.
+//   - A node that is silent costs at most Hedge or Timeout, if another has an answer.
 //   - Run returns by the end of its context, and cancels the calls that it leaves behind.
 package scatter
 
@@ -17,16 +17,16 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Standing is how good the answers about one item are so far. It never goes back.
-type Standing int
+// Quality is how good the answers about one item are so far. It never goes back.
+type Quality int
 
 const (
 	// Unknown is waited on until every replica has answered or failed.
-	Unknown Standing = iota
-	// Known will do, if nothing better comes within Patience.
+	Unknown Quality = iota
+	// Known will do, if nothing better comes within Timeout.
 	Known
-	// Settled needs no other answer.
-	Settled
+	// Final needs no other answer.
+	Final
 )
 
 // A Gather is one kind of question. All its functions but Ask run on Run's goroutine.
@@ -35,12 +35,12 @@ type Gather[Item, Answer any] struct {
 	Replicas func(Item) []rpc.NodeID
 	Ask      func(ctx context.Context, node rpc.NodeID, items []Item) (Answer, error)
 	// Take receives what each successful Ask was given, and what it returned.
-	Take     func(items []Item, answer Answer)
-	Standing func(Item) Standing
+	Take    func(items []Item, answer Answer)
+	Quality func(Item) Quality
 
 	// Hedge, unless zero, is how long each item's first replica is the only one asked.
-	Hedge    time.Duration
-	Patience time.Duration
+	Hedge   time.Duration
+	Timeout time.Duration
 }
 
 type reply[Item, Answer any] struct {
@@ -49,24 +49,24 @@ type reply[Item, Answer any] struct {
 	err    error
 }
 
-// Run asks about the items that are not settled, until the answers will do or no more can come.
+// Run asks about the items that are not final, until the answers will do or no more can come.
 func (c Gather[Item, Answer]) Run(ctx context.Context, items []Item) {
-	unsettled := c.skip(items, Settled)
-	if len(unsettled) == 0 {
+	unfinished := c.skip(items, Final)
+	if len(unfinished) == 0 {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan reply[Item, Answer])
-	asked := make([]rpc.NodeID, len(unsettled))
-	items, unknown := unsettled, unsettled
+	asked := make([]rpc.NodeID, len(unfinished))
+	items, unknown := unfinished, unfinished
 	pending := c.send(ctx, items, asked, c.Hedge > 0, replies)
-	patience := time.After(c.Patience)
+	timeout := time.After(c.Timeout)
 	hedge := (<-chan time.Time)(nil)
 	if c.Hedge > 0 {
 		hedge = time.After(c.Hedge)
 	}
-	for len(unsettled) > 0 && (patience != nil || len(unknown) > 0) {
+	for len(unfinished) > 0 && (timeout != nil || len(unknown) > 0) {
 		if pending == 0 && hedge != nil {
 			hedge, pending = nil, c.send(ctx, items, asked, false, replies)
 		}
@@ -81,18 +81,18 @@ func (c Gather[Item, Answer]) Run(ctx context.Context, items []Item) {
 			}
 		case <-hedge:
 			hedge, pending = nil, pending+c.send(ctx, items, asked, false, replies)
-		case <-patience:
-			patience = nil
+		case <-timeout:
+			timeout = nil
 		case <-ctx.Done():
 			return
 		}
-		unsettled, unknown = c.skip(unsettled, Settled), c.skip(unknown, Known)
+		unfinished, unknown = c.skip(unfinished, Final), c.skip(unknown, Known)
 	}
 }
 
-// skip returns the items from the first whose standing is below want.
-func (c Gather[Item, Answer]) skip(items []Item, want Standing) []Item {
-	for len(items) > 0 && c.Standing(items[0]) >= want {
+// skip returns the items from the first whose quality is below want.
+func (c Gather[Item, Answer]) skip(items []Item, want Quality) []Item {
+	for len(items) > 0 && c.Quality(items[0]) >= want {
 		items = items[1:]
 	}
 	return items
@@ -104,7 +104,7 @@ func (c Gather[Item, Answer]) send(
 ) int {
 	byNode := map[rpc.NodeID][]Item{}
 	for i, item := range items {
-		if c.Standing(item) == Settled {
+		if c.Quality(item) == Final {
 			continue
 		}
 		for _, node := range c.Replicas(item) {
@@ -139,17 +139,17 @@ func First[Answer any](
 		Replicas: func(whole) []rpc.NodeID { return nodes },
 		Ask:      func(ctx context.Context, node rpc.NodeID, _ []whole) (Answer, error) { return ask(ctx, node) },
 		Take:     func(_ []whole, answer Answer) { first, ok = answer, true },
-		Standing: func(whole) Standing { return Of(ok, ok) },
+		Quality:  func(whole) Quality { return QualityOf(ok, ok) },
 		Hedge:    hedge,
 	}.Run(ctx, []whole{{}})
 	return first, ok
 }
 
-// Of returns the standing of an item that is known, settled, or neither.
-func Of(known, settled bool) Standing {
+// QualityOf returns the quality of an item that is known, settled, or neither.
+func QualityOf(known, final bool) Quality {
 	switch {
-	case settled:
-		return Settled
+	case final:
+		return Final
 	case known:
 		return Known
 	}

@@ -22,10 +22,10 @@ const ms = time.Millisecond
 // A node answers after a time, with the same standing for all that it is asked. Unknown stands for a failure.
 type node struct {
 	after time.Duration
-	says  scatter.Standing
+	says  scatter.Quality
 }
 
-func (n node) ask(ctx context.Context) (scatter.Standing, error) {
+func (n node) ask(ctx context.Context) (scatter.Quality, error) {
 	if !clock.Sleep(ctx, n.after) || n.says == scatter.Unknown {
 		return 0, errors.New("no answer")
 	}
@@ -33,7 +33,7 @@ func (n node) ask(ctx context.Context) (scatter.Standing, error) {
 }
 
 func TestWhoIsAskedAndForHowLong(t *testing.T) {
-	good, vague := node{10 * ms, scatter.Settled}, node{10 * ms, scatter.Known}
+	good, vague := node{10 * ms, scatter.Final}, node{10 * ms, scatter.Known}
 	slow := node{500 * ms, scatter.Known}
 	dead := node{after: ms}
 	paused := node{after: time.Hour}
@@ -61,22 +61,22 @@ func TestWhoIsAskedAndForHowLong(t *testing.T) {
 				defer cancel()
 				var mu sync.Mutex
 				var calls []string
-				began, standings := time.Now(), map[string]scatter.Standing{"settled": scatter.Settled}
-				scatter.Gather[string, scatter.Standing]{
+				began, standings := time.Now(), map[string]scatter.Quality{"settled": scatter.Final}
+				scatter.Gather[string, scatter.Quality]{
 					Replicas: func(item string) []rpc.NodeID { return replicas[item] },
-					Ask: func(ctx context.Context, id rpc.NodeID, items []string) (scatter.Standing, error) {
+					Ask: func(ctx context.Context, id rpc.NodeID, items []string) (scatter.Quality, error) {
 						mu.Lock()
 						calls = append(calls, fmt.Sprintf("%d%v", id, items))
 						mu.Unlock()
 						return c.nodes[id-1].ask(ctx)
 					},
-					Take: func(items []string, answer scatter.Standing) {
+					Take: func(items []string, answer scatter.Quality) {
 						for _, item := range items {
 							standings[item] = max(standings[item], answer)
 						}
 					},
-					Standing: func(item string) scatter.Standing { return standings[item] },
-					Hedge:    c.hedge, Patience: 300 * ms,
+					Quality: func(item string) scatter.Quality { return standings[item] },
+					Hedge:   c.hedge, Timeout: 300 * ms,
 				}.Run(ctx, []string{"a", "settled", "b"})
 				mu.Lock()
 				defer mu.Unlock()
@@ -90,7 +90,7 @@ func TestWhoIsAskedAndForHowLong(t *testing.T) {
 func TestFirstGivesUpOnlyWhenAllHaveFailed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		nodes := []node{{after: ms}, {after: ms}, {time.Minute, scatter.Known}}
-		ask := func(ctx context.Context, id rpc.NodeID) (scatter.Standing, error) { return nodes[id-1].ask(ctx) }
+		ask := func(ctx context.Context, id rpc.NodeID) (scatter.Quality, error) { return nodes[id-1].ask(ctx) }
 		answer, ok := scatter.First(t.Context(), []rpc.NodeID{1, 2, 3}, time.Second, ask)
 		require.True(t, ok)
 		require.Equal(t, scatter.Known, answer)

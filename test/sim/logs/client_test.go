@@ -70,9 +70,9 @@ func (w *world) startClients() {
 	w.Tell("a point every %v", w.pace)
 	// Whatever the estimate says, roomy limits must carry the fastest pace, and all but the very smallest the slowest.
 	var least float64
-	if l := w.limits; l.LogBytes >= 1<<20 && l.MessageBytes >= 16<<10 {
+	if l := w.limits; l.WALBytes >= 1<<20 && l.MessageBytes >= 16<<10 {
 		least = 1 / w.pace.Seconds()
-	} else if l.LogBytes >= 128<<10 || l.MessageBytes > 128 {
+	} else if l.WALBytes >= 128<<10 || l.MessageBytes > 128 {
 		least = 1 / (400 * ms).Seconds()
 	}
 	for _, g := range w.groups {
@@ -118,7 +118,7 @@ func (w *world) capacity(g *group) float64 {
 	resent := max(max(message, pointBytes)/(3*sync+sync+trip).Seconds()-owed/healingTime.Seconds(), 1) / max(behind, 1)
 	// The log must not turn over while a checkpoint is fetched, two messages' worth at a time.
 	fetch := (4 + float64(8*points)/(2*message)) * (3*sync + 3*sync + trip).Seconds()
-	kept := float64(w.limits.LogBytes*3/4-w.limits.SegmentBytes) / fetch / float64(len(w.groups))
+	kept := float64(w.limits.WALBytes*3/4-w.limits.SegmentBytes) / fetch / float64(len(w.groups))
 	return (1/(1/resent+1/kept) - otherBytes) / pointBytes
 }
 

@@ -83,7 +83,7 @@ func stutter(w *world) {
 
 func ambush(w *world) {
 	w.cutPowerAt = string(sim.Pick(w, "acknowledged", "acknowledged", core.Elected, core.LearnerPromoted, core.VoterDemoted, core.LearnerRemoved,
-		core.CheckpointInstalled, core.CheckpointTaken, core.LogTrimmed, core.ReplicaDeleted, core.TailRewritten))
+		core.SnapshotInstalled, core.SnapshotTaken, core.WALTrimmed, core.ReplicaDeleted, core.TailRewritten))
 }
 
 func stopCleanly(w *world) {
@@ -260,7 +260,7 @@ func (w *world) amiss(g *group) string {
 		switch s, has := n.status(g); {
 		case n.life == nil:
 			return fmt.Sprintf("node %d is down", n.id)
-		case n.life.core.Stats().LogBytes > w.limits.LogBytes:
+		case n.life.core.Stats().WALBytes > w.limits.WALBytes:
 			return fmt.Sprintf("node %d has too much log", n.id)
 		case !slices.Contains(g.wanted, n.id) && has:
 			if s.ConfigIndex < leader.ConfigIndex && !slices.ContainsFunc(s.Voters, func(id rpc.NodeID) bool { return slices.Contains(g.wanted, id) }) {

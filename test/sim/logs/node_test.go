@@ -211,7 +211,7 @@ func (l *life) Go(q core.Queue, work, then func()) {
 		wait = w.UpTo(ms)
 	case w.Now < l.stalledUntil:
 		wait += l.stalledUntil - w.Now
-	case q != core.QueueLog:
+	case q != core.QueueWAL:
 		wait *= 3
 	}
 	if w.stormy && w.OneIn(50) {

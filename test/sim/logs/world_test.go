@@ -61,10 +61,10 @@ func (w *world) script() {
 
 func (w *world) found() {
 	w.limits = core.Limits{
-		CheckpointAge: sim.Pick[time.Duration](w, 1, 3, 10, 60) * time.Second, Retention: w.UpTo(sim.Pick(w, 4*time.Second, 4*time.Second, 2*time.Minute)),
-		LogBytes: sim.Pick[int64](w, 48, 128, 1024) << 10, SegmentBytes: sim.Pick[int64](w, 2, 8) << 10,
+		SnapshotInterval: sim.Pick[time.Duration](w, 1, 3, 10, 60) * time.Second, Retention: w.UpTo(sim.Pick(w, 4*time.Second, 4*time.Second, 2*time.Minute)),
+		WALBytes: sim.Pick[int64](w, 48, 128, 1024) << 10, SegmentBytes: sim.Pick[int64](w, 2, 8) << 10,
 		Headroom: 4 << 10, UnsavedBytes: sim.Pick[int64](w, 1, 1024) << 10, PendingBytes: sim.Pick[int64](w, 32, 1024) << 10,
-		MessageBytes: sim.Pick[int64](w, 128, 1024, 16384), FetchBytesPerSecond: sim.Pick[int64](w, 64, 1024) << 10,
+		MessageBytes: sim.Pick[int64](w, 128, 1024, 16384), SnapshotBytesPerSecond: sim.Pick[int64](w, 64, 1024) << 10,
 	}
 	w.net = network{latency: sim.Pick(w, ms/5, 2*ms, 20*ms), cut: map[link]time.Duration{}, last: map[link]time.Duration{}, lagUntil: map[rpc.NodeID]time.Duration{}}
 	for range sim.Pick(w, 1, 3, 3, 4, 5, 5, 6) {
