@@ -19,7 +19,7 @@ const (
 )
 
 // WriteArchive writes a checkpoint and its files as a tar archive.
-func WriteArchive(w io.Writer, cp multiraft.Snapshot, dir vfs.FS) error {
+func WriteArchive(w io.Writer, snapshot multiraft.Snapshot, dir vfs.FS) error {
 	archive := tar.NewWriter(w)
 	add := func(name string, r io.ReaderAt, size int64) error {
 		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: size}); err != nil {
@@ -28,10 +28,10 @@ func WriteArchive(w io.Writer, cp multiraft.Snapshot, dir vfs.FS) error {
 		_, err := io.Copy(archive, io.NewSectionReader(r, 0, size))
 		return err
 	}
-	if err := add(stateName, bytes.NewReader(cp.State), int64(len(cp.State))); err != nil {
+	if err := add(stateName, bytes.NewReader(snapshot.State), int64(len(snapshot.State))); err != nil {
 		return err
 	}
-	for _, name := range cp.Files {
+	for _, name := range snapshot.Files {
 		f, err := dir.Open(name)
 		if err != nil {
 			return err
@@ -48,12 +48,12 @@ func WriteArchive(w io.Writer, cp multiraft.Snapshot, dir vfs.FS) error {
 }
 
 // readArchive unpacks what WriteArchive wrote into dir.
-func readArchive(r io.Reader, dir vfs.FS) (cp multiraft.Snapshot, err error) {
+func readArchive(r io.Reader, dir vfs.FS) (snapshot multiraft.Snapshot, err error) {
 	for archive := tar.NewReader(r); err == nil; {
 		var h *tar.Header
 		h, err = archive.Next()
 		if errors.Is(err, io.EOF) {
-			return cp, nil
+			return snapshot, nil
 		} else if err != nil {
 			break
 		}
@@ -61,14 +61,14 @@ func readArchive(r io.Reader, dir vfs.FS) (cp multiraft.Snapshot, err error) {
 		case h.Typeflag != tar.TypeReg || len(h.PAXRecords) > 1:
 			err = fmt.Errorf("%q is not a plain file", h.Name)
 		case h.Name == stateName:
-			cp.State, err = io.ReadAll(archive)
+			snapshot.State, err = io.ReadAll(archive)
 		case isFile && fs.ValidPath(name) && !strings.Contains(name, "/"):
-			cp.Files, err = append(cp.Files, name), unpack(archive, dir, name)
+			snapshot.Files, err = append(snapshot.Files, name), unpack(archive, dir, name)
 		default:
 			err = fmt.Errorf("%q does not belong in a partition's archive", h.Name)
 		}
 	}
-	return cp, err
+	return snapshot, err
 }
 
 func unpack(r io.Reader, dir vfs.FS, name string) error {

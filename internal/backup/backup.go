@@ -40,8 +40,8 @@ const (
 	formatVersion = 1
 	manifestName  = "manifest.json"
 	catalogPath   = "/admin/backup/catalog"
-	// atOnce is how many partitions are copied at a time.
-	atOnce = 4
+	// copyConcurrency is how many partitions are copied at a time.
+	copyConcurrency = 4
 )
 
 // Manifest describes a backup.
@@ -69,8 +69,8 @@ func (m Manifest) fileName(p model.Partition) string {
 	return archiveName(p)
 }
 
-// sealed is the manifest's file.
-type sealed struct {
+// manifestFile is the manifest's file.
+type manifestFile struct {
 	CRC32    uint32          `json:"crc32"`
 	Manifest json.RawMessage `json:"manifest"`
 }
@@ -119,7 +119,7 @@ func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store
 	if err := get(ctx, from, catalogPath, &m.Catalog); err != nil {
 		return err
 	}
-	t, err := m.narrow()
+	t, err := m.keepOnlyTenant()
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,7 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 	}
 	m.Archives = make([]Archive, len(partitions))
 	copies, copying := errgroup.WithContext(ctx)
-	copies.SetLimit(atOnce)
+	copies.SetLimit(copyConcurrency)
 	for p, placed := range partitions {
 		copies.Go(func() error {
 			defer progress(len(partitions))
@@ -178,7 +178,7 @@ func put(ctx context.Context, to Store, name string, body io.Reader) (Archive, e
 func (m Manifest) save(ctx context.Context, to Store) error {
 	data, err := json.Marshal(m)
 	if err == nil {
-		data, err = json.Marshal(sealed{crc32.ChecksumIEEE(data), data})
+		data, err = json.Marshal(manifestFile{crc32.ChecksumIEEE(data), data})
 	}
 	if err == nil {
 		_, err = to.Put(ctx, manifestName, bytes.NewReader(data))
@@ -192,7 +192,7 @@ func loadManifest(ctx context.Context, from Store) (m Manifest, err error) {
 		return m, fmt.Errorf("there is no finished backup there: %w", err)
 	}
 	defer r.Close()
-	var s sealed
+	var s manifestFile
 	if err := json.NewDecoder(r).Decode(&s); err != nil || crc32.ChecksumIEEE(s.Manifest) != s.CRC32 {
 		return m, fmt.Errorf("%s is damaged", manifestName)
 	}

@@ -41,11 +41,11 @@ type tempReplica struct {
 func unpackReplica(p model.Partition, archive io.Reader, checksum *string) (*tempReplica, error) {
 	folder, err := os.MkdirTemp("", "tidemark-partition-")
 	if err != nil {
-		return nil, final{err}
+		return nil, permanentError{err}
 	}
 	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{})}
 	sum := sha256.New()
-	cp, err := readArchive(io.TeeReader(archive, sum), vfs.OS(folder))
+	snapshot, err := readArchive(io.TeeReader(archive, sum), vfs.OS(folder))
 	if err == nil {
 		_, err = io.Copy(sum, archive)
 	}
@@ -53,7 +53,7 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string) (*tem
 		err = errDamaged
 	}
 	if err == nil {
-		r.machine, err = partition.NewSet(partition.Config{Store: r.store}).Open(multiraft.Group(p), vfs.OS(folder), cp)
+		r.machine, err = partition.NewSet(partition.Config{Store: r.store}).Open(multiraft.Group(p), vfs.OS(folder), snapshot)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(folder))

@@ -51,7 +51,7 @@ func Restore(ctx context.Context, from Store, to client.Cluster, only []string, 
 		return done, err
 	}
 	replays, replaying := errgroup.WithContext(ctx)
-	replays.SetLimit(2 * atOnce)
+	replays.SetLimit(2 * copyConcurrency)
 	for p := range r.Archives {
 		replays.Go(func() error {
 			defer progress(len(r.Archives))

@@ -10,11 +10,11 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 )
 
-// patience is how long a step is tried again, while a node fails over or refuses for load.
-const patience = 5 * time.Minute
+// retryTimeout is how long a step is tried again, while a node fails over or refuses for load.
+const retryTimeout = 5 * time.Minute
 
-// A final error would only come again.
-type final struct{ error }
+// A permanentError error would only come again.
+type permanentError struct{ error }
 
 // send makes a change that is safe to repeat, until the cluster takes it.
 func send(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
@@ -34,7 +34,7 @@ func get(ctx context.Context, from client.Cluster, path string, answer any) erro
 func retry(ctx context.Context, try func(attempt int) error) error {
 	for attempt, began := 0, time.Now(); ; attempt++ {
 		err := try(attempt)
-		if err == nil || errors.As(err, new(final)) || client.StatusOf(err)/100 == 4 || time.Since(began) > patience {
+		if err == nil || errors.As(err, new(permanentError)) || client.StatusOf(err)/100 == 4 || time.Since(began) > retryTimeout {
 			return err
 		}
 		if !clock.Sleep(ctx, min(time.Duration(attempt)*100*time.Millisecond, 2*time.Second)) {

@@ -26,8 +26,8 @@ import (
 
 func extractName(p model.Partition) string { return fmt.Sprintf("partition-%04d.series.zst", p) }
 
-// narrow removes from the manifest's catalog whatever concerns other tenants, and returns the tenant that is left.
-func (m *Manifest) narrow() (*tenant.Tenant, error) {
+// keepOnlyTenant removes from the manifest's catalog whatever concerns other tenants, and returns the tenant that is left.
+func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 	record, ok := m.Catalog.Tenants[m.Tenant]
 	if !ok {
 		return nil, fmt.Errorf("the cluster has no tenant %q", m.Tenant)

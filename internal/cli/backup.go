@@ -11,14 +11,14 @@ import (
 	"github.com/harborlight/tidemark/internal/backup"
 )
 
-const vaultHelp = `
+const placeHelp = `
 
 PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
 AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
 	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules; with --tenant, only that tenant's", 1, 1, c.backup)
-	cmd.Long = cmd.Short + "." + vaultHelp
+	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark backup s3://backups/tidemark/$(date +%F)"
 	return cmd
 }
@@ -26,18 +26,18 @@ func backupCommand(c *invocation) *cobra.Command {
 func restoreCommand(c *invocation) *cobra.Command {
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
 		1, 1, c.restore)
-	cmd.Long = cmd.Short + "." + vaultHelp
+	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
 }
 
 func (c *invocation) backup(args []string) error {
 	place := args[0]
-	vault, err := backup.OpenVault(place)
+	store, err := backup.OpenStore(place)
 	if err != nil {
 		return err
 	}
-	m, err := backup.Take(c.ctx, c.cluster.As(""), vault, c.cluster.Tenant, c.progress())
+	m, err := backup.Take(c.ctx, c.cluster.As(""), store, c.cluster.Tenant, c.progress())
 	if err != nil {
 		return err
 	}
@@ -57,11 +57,11 @@ func (c *invocation) backup(args []string) error {
 }
 
 func (c *invocation) restore(args []string) error {
-	vault, err := backup.OpenVault(args[0])
+	store, err := backup.OpenStore(args[0])
 	if err != nil {
 		return err
 	}
-	done, err := backup.Restore(c.ctx, vault, c.cluster.As(""), strings.Fields(c.cluster.Tenant), c.progress())
+	done, err := backup.Restore(c.ctx, store, c.cluster.As(""), strings.Fields(c.cluster.Tenant), c.progress())
 	if err != nil {
 		return err
 	}

@@ -61,8 +61,8 @@ func Commands() []*cobra.Command {
 	return commands
 }
 
-// patience is how long a node may take over one request.
-const patience = 5 * time.Minute
+// requestTimeout is how long a node may take over one request.
+const requestTimeout = 5 * time.Minute
 
 // An invocation is one run of a command.
 type invocation struct {
@@ -127,13 +127,13 @@ func action(use, short string, least, most int, run func(args []string) error) *
 }
 
 func (c *invocation) send(method, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
 	return c.cluster.Send(ctx, method, path, body)
 }
 
 func call[Answer any](c *invocation, method, path string, request any) (answer Answer, err error) {
-	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 	defer cancel()
 	err = c.cluster.Call(ctx, method, path, request, &answer)
 	return answer, err

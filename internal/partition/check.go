@@ -33,7 +33,7 @@ func CheckEntry(entry []byte) (err error) {
 		readFenceEntry(in)
 	case kindForget:
 		in.Varint()
-	case kindGlossary:
+	case kindMetadata:
 		err = metadata.CheckEntry(in.Rest())
 	default:
 		err = unknownKind(kind)
@@ -45,8 +45,8 @@ func unknownKind(kind byte) error {
 	return fmt.Errorf("an entry of kind %d was %w", kind, codec.ErrVersion)
 }
 
-// CheckCheckpoint returns an error if a checkpoint is not in this build's formats. It only reads.
-func CheckCheckpoint(dir vfs.FS, from multiraft.Snapshot) error {
+// CheckSnapshot returns an error if a checkpoint is not in this build's formats. It only reads.
+func CheckSnapshot(dir vfs.FS, from multiraft.Snapshot) error {
 	shardState, err := new(Replica).restoreAllButShard(from.State)
 	if err != nil || shardState == nil {
 		return err

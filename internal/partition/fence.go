@@ -16,25 +16,25 @@ import (
 // is none yet, the leader sets one for width, at a time no earlier than notBefore that
 // is after every point the tenant has stored here. From then on whatever assumes
 // a smaller width and touches that time or a later one is Stale.
-func (r *Replica) Fence(ctx context.Context, id string, narrow, width int, notBefore int64) (tenant.Span, error) {
-	if standing, ok := r.fences.beyond(id, narrow); ok {
-		return standing, nil
+func (r *Replica) Fence(ctx context.Context, id string, oldShardSize, shardSize int, notBefore int64) (tenant.Span, error) {
+	if existing, ok := r.fences.largerThan(id, oldShardSize); ok {
+		return existing, nil
 	}
-	if width <= narrow {
-		return tenant.Span{}, fmt.Errorf("tenant %s is not being widened beyond %d partitions", id, narrow)
+	if shardSize <= oldShardSize {
+		return tenant.Span{}, fmt.Errorf("tenant %s is not being widened beyond %d partitions", id, oldShardSize)
 	}
 	entry := codec.AppendString(newEntry(kindFence, len(id)+4*binary.MaxVarintLen64), id)
-	entry = binary.AppendVarint(codec.AppendCount(codec.AppendCount(entry, narrow), width), notBefore)
-	return resultOf[tenant.Span](r.commit(ctx, entry))
+	entry = binary.AppendVarint(codec.AppendCount(codec.AppendCount(entry, oldShardSize), shardSize), notBefore)
+	return resultOf[tenant.Span](r.proposeAndWait(ctx, entry))
 }
 
 // Stale reports whether a read or write that reaches up to maxT must be turned
 // back, because the tenant may by then be wider than its sender assumed.
-func (r *Replica) Stale(id string, assumedWidth int, maxT int64) bool {
+func (r *Replica) Stale(id string, assumedShardSize int, maxT int64) bool {
 	r.fences.mu.RLock()
 	defer r.fences.mu.RUnlock()
 	for _, f := range r.fences.byTenant[id] {
-		if assumedWidth < f.ShardSize && maxT >= f.From {
+		if assumedShardSize < f.ShardSize && maxT >= f.From {
 			return true
 		}
 	}
@@ -54,7 +54,7 @@ func readFenceEntry(in *codec.Reader) fenceEntry {
 
 func (r *Replica) applyFence(in *codec.Reader) tenant.Span {
 	e := readFenceEntry(in)
-	fence, ok := r.fences.beyond(e.tenant, e.narrow)
+	fence, ok := r.fences.largerThan(e.tenant, e.narrow)
 	if !ok && in.Finish() == nil {
 		fence = tenant.Span{ShardSize: e.width, From: max(e.notBefore, r.shard.Newest(e.tenant)+1)}
 		r.fences.add(e.tenant, fence)
@@ -67,11 +67,11 @@ type fences struct {
 	byTenant map[string][]tenant.Span // oldest first
 }
 
-func (fs *fences) beyond(id string, narrow int) (tenant.Span, bool) {
+func (fs *fences) largerThan(id string, oldShardSize int) (tenant.Span, bool) {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
 	for _, f := range fs.byTenant[id] {
-		if f.ShardSize > narrow {
+		if f.ShardSize > oldShardSize {
 			return f, true
 		}
 	}

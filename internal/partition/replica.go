@@ -28,7 +28,7 @@ const (
 	kindRules
 	kindFence
 	kindForget
-	kindGlossary
+	kindMetadata
 )
 
 // Replica is one node's copy of a partition.
@@ -39,7 +39,7 @@ type Replica struct {
 	watermark *watermark.State
 	rules     *rulestate.State
 	fences    fences
-	glossary  metadata.Store
+	metadata  metadata.Store
 }
 
 // The log finds Unsaved by a type assertion, which would fail in silence.
@@ -61,7 +61,7 @@ func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 func (r *Replica) Rules() *rulestate.State { return r.rules }
 
 // Metadata describes the metrics of the tenants whose first partition this is. Only the log may change it.
-func (r *Replica) Metadata() *metadata.Store { return &r.glossary }
+func (r *Replica) Metadata() *metadata.Store { return &r.metadata }
 
 // Status reports on the partition's log. It is zero if the host does not run it.
 func (r *Replica) Status() multiraft.Status {
@@ -90,12 +90,12 @@ func (r *Replica) ProposeForget(before int64, done func(result any, err error)) 
 
 // ProposeMetadata proposes a page for metadata.Store.Apply, and waits until it is applied.
 func (r *Replica) ProposeMetadata(ctx context.Context, page []byte) error {
-	_, err := r.commit(ctx, append(newEntry(kindGlossary, len(page)), page...))
+	_, err := r.proposeAndWait(ctx, append(newEntry(kindMetadata, len(page)), page...))
 	return err
 }
 
-func newEntry(kind byte, room int) []byte {
-	return append(make([]byte, 0, 2+room), entryVersion, kind)
+func newEntry(kind byte, capacity int) []byte {
+	return append(make([]byte, 0, 2+capacity), entryVersion, kind)
 }
 
 // propose keeps out of the log any entry that would halt the replicas.
@@ -114,8 +114,8 @@ func (r *Replica) propose(entry []byte, done func(result any, err error)) {
 	(*host).Propose(multiraft.Group(r.id), entry, done)
 }
 
-// commit proposes an entry, and waits for what Apply makes of it.
-func (r *Replica) commit(ctx context.Context, entry []byte) (any, error) {
+// proposeAndWait proposes an entry, and waits for what Apply makes of it.
+func (r *Replica) proposeAndWait(ctx context.Context, entry []byte) (any, error) {
 	type outcome struct {
 		result any
 		err    error
@@ -147,8 +147,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		if before := in.Varint(); in.Finish() == nil {
 			r.shard.Forget(before)
 		}
-	case kindGlossary:
-		err = r.glossary.Apply(in.Rest())
+	case kindMetadata:
+		err = r.metadata.Apply(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}
@@ -164,7 +164,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	head := r.fences.append([]byte{checkpointVersion})
 	head = codec.AppendBytes(head, r.watermark.Snapshot())
 	head = codec.AppendBytes(head, r.rules.Snapshot())
-	head = codec.AppendBytes(head, r.glossary.Snapshot())
+	head = codec.AppendBytes(head, r.metadata.Snapshot())
 	writeShard := r.shard.Capture()
 	return func() (multiraft.Snapshot, error) {
 		shardState, files, err := writeShard()
@@ -210,7 +210,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	if err != nil {
 		return nil, err
 	}
-	return shardState, r.glossary.Restore(descriptions)
+	return shardState, r.metadata.Restore(descriptions)
 }
 
 // Close implements multiraft.StateMachine.

@@ -56,12 +56,12 @@ func (h host) Propose(_ multiraft.Group, entry []byte, done func(any, error)) {
 	done(h.Apply(uint64(len(h.entries)), entry))
 }
 
-func (s *solo) write(t testing.TB, parcels ...[]byte) (short []Shortfall) {
-	s.ProposeWrite(9, parcels, func(result []Shortfall, err error) {
+func (s *solo) write(t testing.TB, batches ...[]byte) (failed []BatchError) {
+	s.ProposeWrite(9, batches, func(result []BatchError, err error) {
 		require.NoError(t, err)
-		short = result
+		failed = result
 	})
-	return short
+	return failed
 }
 
 func (s *solo) tick(now int64) {
@@ -69,25 +69,25 @@ func (s *solo) tick(now int64) {
 	s.ProposeWatermark(tick.Encode(), func(any, error) {})
 }
 
-func point(width int, name string, labelled bool, at int64) []byte {
+func point(shardSize int, name string, labelled bool, at int64) []byte {
 	labels := model.FromStrings("__name__", name)
 	s := model.Series{ID: model.NewHasher(1, "team").ID(labels), Points: []model.Point{{T: at, V: 1}}}
 	if labelled {
 		s.Labels = labels
 	}
-	return batch.Append(nil, "team", width, []model.Series{s})
+	return batch.Append(nil, "team", shardSize, []model.Series{s})
 }
 
 func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s := empty(t)
 	s.tick(1_000_000)
-	require.Equal(t, []Shortfall{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
+	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
 	require.Equal(t, map[string]int{"team": 1}, s.Shard().Census(9, 1_000_000))
 
 	s.ProposeForget(2_000_000, func(any, error) {})
-	require.Equal(t, []Shortfall{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
+	require.Equal(t, []BatchError{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
 
-	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []Shortfall, err error) { require.ErrorIs(t, err, codec.ErrMalformed) })
+	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []BatchError, err error) { require.ErrorIs(t, err, codec.ErrMalformed) })
 }
 
 func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
@@ -103,7 +103,7 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	raced, err := s.Apply(9, s.entries[1])
 	require.NoError(t, err)
 	require.Equal(t, tenant.Span{From: 501, ShardSize: 16}, raced, "or when two proposals race")
-	require.Equal(t, []Shortfall{{Batch: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
+	require.Equal(t, []BatchError{{Batch: 1, Stale: true}}, s.write(t, point(8, "a", false, 500), point(8, "a", false, 700), point(16, "a", false, 600)))
 	require.EqualValues(t, 600, s.Shard().Newest("team"))
 	require.False(t, s.Stale("another", 8, 700))
 }
@@ -133,7 +133,7 @@ func TestACheckpointHoldsEverythingAsOfItsCapture(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 1_000_000, restored.Watermark().Clock())
 	require.Contains(t, string(restored.Metadata().Snapshot()), onePage)
-	require.Equal(t, []Shortfall{{Batch: 1, Unknown: []int{0}}, {Batch: 2, Stale: true}},
+	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}, {Batch: 2, Stale: true}},
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
 
@@ -147,14 +147,14 @@ func TestAnEntryThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
 		"a parcel of another version": {append(newEntry(kindWrite, 0), 0, 0, 0, 0, 1, 99), codec.ErrVersion},
 		"a tick of another version":   {append(newEntry(kindWatermark, 0), 99), codec.ErrVersion},
 		"rules of another version":    {append(newEntry(kindRules, 0), 99), codec.ErrVersion},
-		"a page of another version":   {append(newEntry(kindGlossary, 0), 99), codec.ErrVersion},
+		"a page of another version":   {append(newEntry(kindMetadata, 0), 99), codec.ErrVersion},
 		"a short fence":               {newEntry(kindFence, 0), codec.ErrMalformed},
 		"a long forget":               {append(newEntry(kindForget, 0), 0, 0), codec.ErrMalformed},
 	} {
 		s := empty(t)
 		_, err := s.Apply(1, c.entry)
 		assert.ErrorIs(t, err, c.want, name)
-		_, err = s.commit(t.Context(), c.entry)
+		_, err = s.proposeAndWait(t.Context(), c.entry)
 		assert.ErrorIs(t, err, c.want, name)
 		assert.Empty(t, s.entries, name)
 	}

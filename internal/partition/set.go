@@ -41,10 +41,10 @@ type Config struct {
 
 // Set holds the replicas that are open on one node.
 type Set struct {
-	store   *shard.Store
-	logger  *slog.Logger
-	host    atomic.Pointer[Host]
-	parcels sync.Pool
+	store     *shard.Store
+	logger    *slog.Logger
+	host      atomic.Pointer[Host]
+	batchPool sync.Pool
 
 	mu       sync.RWMutex
 	replicas map[model.Partition]*Replica
@@ -53,10 +53,10 @@ type Set struct {
 // NewSet returns an empty Set.
 func NewSet(cfg Config) *Set {
 	return &Set{
-		store:    cfg.Store,
-		logger:   cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		parcels:  sync.Pool{New: func() any { return new(batch.Batch) }},
-		replicas: map[model.Partition]*Replica{},
+		store:     cfg.Store,
+		logger:    cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		batchPool: sync.Pool{New: func() any { return new(batch.Batch) }},
+		replicas:  map[model.Partition]*Replica{},
 	}
 }
 

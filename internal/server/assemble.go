@@ -40,87 +40,87 @@ import (
 )
 
 // assemble makes the parts, from the disk up.
-func (l *life) assemble() error {
-	l.metrics = prometheus.NewRegistry()
-	l.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	store, err := l.assembleStorage()
+func (n *node) assemble() error {
+	n.metrics = prometheus.NewRegistry()
+	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	store, err := n.assembleStorage()
 	if err != nil {
 		return err
 	}
-	marks := l.assembleWatermarks()
-	clerk := l.assembleGlossary()
-	writer := l.assembleWrites(clerk)
-	l.assembleAlerts(marks, l.assembleQueries(store, marks, clerk), writer)
-	l.assembleUpkeep(marks)
-	l.guard = access.NewAuthorizer(l.cfg.AdminToken, l.catalog, l.machine.clock)
-	l.guard.TurnedAway = l.holdFor
-	l.inbox.Overflowed = l.overflowed
-	l.routes = append(l.routes, l.guard.Routes()...)
-	l.guard.MayHaveForgotten = l.mayHaveForgotten
+	watermarks := n.assembleWatermarks()
+	metadataService := n.assembleMetadata()
+	writer := n.assembleWrites(metadataService)
+	n.assembleRuler(watermarks, n.assembleQueries(store, watermarks, metadataService), writer)
+	n.assembleAdministration(watermarks)
+	n.authorizer = access.NewAuthorizer(n.cfg.AdminToken, n.catalog, n.env.clock)
+	n.authorizer.TurnedAway = n.holdFor
+	n.listener.Overflowed = n.overflowed
+	n.routes = append(n.routes, n.authorizer.Routes()...)
+	n.authorizer.MayHaveForgotten = n.mayHaveForgotten
 	return nil
 }
 
-func (l *life) assembleStorage() (*shard.Store, error) {
+func (n *node) assembleStorage() (*shard.Store, error) {
 	store := shard.New(shard.Config{
-		Logger: l.cfg.Logger, Metrics: l.metrics, Clock: l.machine.clock,
+		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.env.clock,
 		Retention: func(id string) time.Duration {
-			if t, ok := l.catalog.Tenant(id); ok {
+			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.Retention()
 			}
 			return 0
 		},
 		Damaged: func(p model.Partition, _ error) {
 			// An only copy has nothing to be repaired from, and serves what is still whole.
-			if len(l.catalog.Replicas(p)) != 1 {
-				l.host.Repair(multiraft.Group(p))
+			if len(n.catalog.Replicas(p)) != 1 {
+				n.host.Repair(multiraft.Group(p))
 			}
 		},
 	})
-	l.replicas = partition.NewSet(partition.Config{Store: store, Logger: l.cfg.Logger})
-	catalogReplica := catalog.NewReplica(l.catalog.InitialCluster())
-	logs, err := l.dir.Logs()
+	n.replicas = partition.NewSet(partition.Config{Store: store, Logger: n.cfg.Logger})
+	catalogReplica := catalog.NewReplica(n.catalog.InitialCluster())
+	logs, err := n.dir.Logs()
 	if err != nil {
 		return nil, err
 	}
-	l.host, err = multiraft.Open(multiraft.Config{
-		Self: l.self.ID, FS: logs, Clock: l.machine.clock, Network: l.network, Logger: l.cfg.Logger, Metrics: l.metrics,
+	n.host, err = multiraft.Open(multiraft.Config{
+		Self: n.self.ID, FS: logs, Clock: n.env.clock, Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Gone: func(id rpc.NodeID) bool {
-			m, _ := l.catalog.Member(id)
-			return m.State.Gone() || slices.Contains(l.lost, id)
+			m, _ := n.catalog.Member(id)
+			return m.State.Gone() || slices.Contains(n.lost, id)
 		},
-		Limits:   multiraft.LimitsWithin(l.cfg.MemoryBytes),
+		Limits:   multiraft.LimitsWithin(n.cfg.MemoryBytes),
 		Critical: func(g multiraft.Group) bool { return g == catalog.Group },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			if g == catalog.Group {
 				return catalogReplica.Open(g, dir, from)
 			}
-			return l.replicas.Open(g, dir, from)
+			return n.replicas.Open(g, dir, from)
 		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	l.replicas.Attach(l.host)
-	catalogReplica.Serve(l.network, l.host)
-	l.tasks = append(l.tasks, l.host.Run, l.catalog.Run, l.announce, l.announceLost)
+	n.replicas.Attach(n.host)
+	catalogReplica.Serve(n.network, n.host)
+	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
 	return store, nil
 }
 
-func (l *life) assembleWatermarks() *heartbeat.Watermarks {
-	local := heartbeat.Local(l.replicas)
-	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: local, Intakes: l.intakes, Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+func (n *node) assembleWatermarks() *heartbeat.Watermarks {
+	local := heartbeat.Local(n.replicas)
+	proposer := heartbeat.NewProposer(heartbeat.ProposerConfig{
+		Replicas: local, Intakes: n.intakes, Network: n.network, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
-	marks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
-		Replicas: local, Placement: l.catalog, Network: l.network, Clock: l.machine.clock,
+	watermarks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{
+		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.env.clock,
 	})
-	l.tasks = append(l.tasks, recorder.Run)
-	l.routes = append(l.routes, watermarkapi.Routes(watermarkapi.Config{Marks: marks, Tenants: l.catalog, Metrics: l.metrics})...)
-	return marks
+	n.tasks = append(n.tasks, proposer.Run)
+	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Marks: watermarks, Tenants: n.catalog, Metrics: n.metrics})...)
+	return watermarks
 }
 
-func (l *life) intakes() (ids []rpc.NodeID) {
-	for _, m := range l.catalog.Members() {
+func (n *node) intakes() (ids []rpc.NodeID) {
+	for _, m := range n.catalog.Members() {
 		if m.Has(catalog.Intake) {
 			ids = append(ids, m.ID)
 		}
@@ -128,132 +128,132 @@ func (l *life) intakes() (ids []rpc.NodeID) {
 	return ids
 }
 
-func (l *life) assembleGlossary() *metadata.Service {
-	clerk := metadata.NewService(metadata.Config{
-		Catalog: l.catalog, Network: l.network,
-		Replica: func(p model.Partition) (metadata.Replica, bool) { return l.replicas.Get(p) },
+func (n *node) assembleMetadata() *metadata.Service {
+	metadataService := metadata.NewService(metadata.Config{
+		Catalog: n.catalog, Network: n.network,
+		Replica: func(p model.Partition) (metadata.Replica, bool) { return n.replicas.Get(p) },
 		CatchUp: func(ctx context.Context, p model.Partition) error {
-			_, err := l.host.Barrier(ctx, multiraft.Group(p))
+			_, err := n.host.Barrier(ctx, multiraft.Group(p))
 			return err
 		},
 	})
-	l.tasks = append(l.tasks, clerk.Run)
-	return clerk
+	n.tasks = append(n.tasks, metadataService.Run)
+	return metadataService
 }
 
-func (l *life) assembleWrites(clerk *metadata.Service) *intake.Writer {
-	cluster := l.catalog.Cluster()
+func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer {
+	cluster := n.catalog.Cluster()
 	service := intake.New(intake.Config{
-		Seed: cluster.Seed, Catalog: l.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, l.catalog.Replicas),
-		Network: l.network, Replicas: l.replicas, Memory: l.cfg.MemoryBytes, MemoryUsed: l.memory.Measure,
-		Clock: l.machine.clock, Metrics: l.metrics,
+		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
+		Network: n.network, Replicas: n.replicas, Memory: n.cfg.MemoryBytes, MemoryUsed: n.memory.Measure,
+		Clock: n.env.clock, Metrics: n.metrics,
 	})
-	l.tasks = append(l.tasks, service.Run)
+	n.tasks = append(n.tasks, service.Run)
 	var accept writeapi.Intake
-	if l.self.Has(catalog.Intake) {
-		l.beacon = heartbeat.NewSender(heartbeat.SenderConfig{
-			Name: l.self.URL, Partitions: cluster.Partitions, Placement: l.catalog,
-			Template: l.catalog.Template, CatchUp: l.inbox.CatchUp,
-			Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+	if n.self.Has(catalog.Intake) {
+		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
+			Name: n.self.URL, Partitions: cluster.Partitions, Placement: n.catalog,
+			Template: n.catalog.Template, CatchUp: n.listener.CatchUp,
+			Network: n.network, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
-		l.tasks = append(l.tasks, l.beacon.Run)
-		rpc.HandleJSON(l.network, methodRefused, l.serveRefused)
-		accept = service.NewIntake(l.beacon, clerk)
+		n.tasks = append(n.tasks, n.sender.Run)
+		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
+		accept = service.NewIntake(n.sender, metadataService)
 	}
-	l.serveAs(catalog.Intake, writeapi.Routes(accept))
+	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	return service.Writer()
 }
 
-func (l *life) assembleQueries(store *shard.Store, marks *heartbeat.Watermarks, clerk *metadata.Service) *query.Engine {
+func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Watermarks, metadataService *metadata.Service) *query.Engine {
 	engine := query.New(query.Config{
-		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics, Network: l.network,
-		Catalog: l.catalog, Log: l.host, Store: store, Memory: l.cfg.MemoryBytes / 4, Free: l.memory.Free,
-		Replica:         func(p model.Partition) (query.Replica, bool) { return l.replicas.Get(p) },
-		AccountChildren: l.memory.AccountChildren,
+		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics, Network: n.network,
+		Catalog: n.catalog, Log: n.host, Store: store, Memory: n.cfg.MemoryBytes / 4, Free: n.memory.Free,
+		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
+		AccountChildren: n.memory.AccountChildren,
 	})
-	l.tasks = append(l.tasks, engine.Run)
-	l.serveAs(catalog.Query, promapi.Routes(promapi.Config{
-		Engine: engine, Metadata: clerk, Clock: l.machine.clock, Version: l.cfg.Release, Watermark: l.watermarkBy(marks),
+	n.tasks = append(n.tasks, engine.Run)
+	n.serveAs(catalog.Query, promapi.Routes(promapi.Config{
+		Engine: engine, Metadata: metadataService, Clock: n.env.clock, Version: n.cfg.Release, Watermark: n.watermarkBy(watermarks),
 	}))
 	return engine
 }
 
 // watermarkBy returns a function that gives a tenant's watermark, or 0.
-func (l *life) watermarkBy(marks *heartbeat.Watermarks) func(context.Context, string) int64 {
+func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Context, string) int64 {
 	return func(ctx context.Context, id string) int64 {
-		if t, ok := l.catalog.Tenant(id); ok {
-			return marks.Of(ctx, []*tenant.Tenant{t})[0]
+		if t, ok := n.catalog.Tenant(id); ok {
+			return watermarks.Of(ctx, []*tenant.Tenant{t})[0]
 		}
 		return 0
 	}
 }
 
-func (l *life) assembleAlerts(marks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
+func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
 	notifier := notify.NewClient(notify.Config{
-		URLs: l.cfg.Alertmanagers, Link: l.self.URL, Metrics: l.metrics,
+		URLs: n.cfg.Alertmanagers, Link: n.self.URL, Metrics: n.metrics,
 		TenantURLs: func(id string) []string {
-			if t, ok := l.catalog.Tenant(id); ok {
+			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.AlertmanagerURLs
 			}
 			return nil
 		},
 	})
-	external, _ := url.Parse(l.self.URL) // Made from a listener's address.
+	external, _ := url.Parse(n.self.URL) // Made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{
-		Catalog: l.catalog, Replicas: ruler.ReplicasOf(l.replicas), Marks: marks, Engine: engine, Writer: writer,
-		Network: l.network, Notifier: notifier, ExternalURL: *external,
-		Clock: steadyClock{l.machine.clock, l.beacon}, Logger: l.cfg.Logger, Metrics: l.metrics,
+		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Writer: writer,
+		Network: n.network, Notifier: notifier, ExternalURL: *external,
+		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
-	l.tasks = append(l.tasks, scheduler.Run)
-	l.routes = append(l.routes, rulesapi.Routes(l.catalog, scheduler, l.watermarkBy(marks), l.cfg.MemoryBytes)...)
+	n.tasks = append(n.tasks, scheduler.Run)
+	n.routes = append(n.routes, rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.cfg.MemoryBytes)...)
 }
 
 // A steadyClock goes by the intake's time, if the node has that role, because a step of the wall clock does not move it.
 type steadyClock struct {
 	clock.Clock
-	beacon *heartbeat.Sender
+	sender *heartbeat.Sender
 }
 
 func (c steadyClock) Now() time.Time {
-	if c.beacon == nil {
+	if c.sender == nil {
 		return c.Clock.Now()
 	}
-	return c.beacon.Now()
+	return c.sender.Now()
 }
 
-func (l *life) assembleUpkeep(marks *heartbeat.Watermarks) {
-	l.exportGauges()
-	statuspoll.Serve(l.network, l.report)
-	catalog.ServeFences(l.network, func(ctx context.Context, f catalog.Fence) (tenant.Span, error) {
-		r, ok := l.replicas.Get(f.Partition)
+func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
+	n.exportGauges()
+	statuspoll.Serve(n.network, n.report)
+	catalog.ServeFences(n.network, func(ctx context.Context, f catalog.Fence) (tenant.Span, error) {
+		r, ok := n.replicas.Get(f.Partition)
 		if !ok {
 			return tenant.Span{}, fmt.Errorf("partition %d: %w", f.Partition, multiraft.ErrNoReplica)
 		}
 		return r.Fence(ctx, f.Tenant, f.OldShardSize, f.ShardSize, f.NotBefore)
 	})
-	upkeep := balancer.New(balancer.Config{
-		Catalog: l.catalog, Network: l.network, DeadAfter: l.cfg.DeadAfter, CaughtUp: marks.CaughtUp,
-		Clock: l.machine.clock, Logger: l.cfg.Logger, Metrics: l.metrics,
+	replicaBalancer := balancer.New(balancer.Config{
+		Catalog: n.catalog, Network: n.network, DeadAfter: n.cfg.DeadAfter, CaughtUp: watermarks.CaughtUp,
+		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Leading: func() bool {
-			status, _ := l.host.Status(catalog.Group)
+			status, _ := n.host.Status(catalog.Group)
 			return status.Leading
 		},
 	})
-	l.tasks = append(l.tasks, upkeep.Run)
-	l.routes = append(l.routes, adminapi.Routes(l.catalog, l.network)...)
-	l.routes = append(l.routes, ui.Routes()...)
-	l.routes = append(l.routes, backupapi.Routes(l.catalog, l.host)...)
-	l.routes = append(l.routes, api.Diagnostics(l.metrics)...)
-	l.routes = append(l.routes, l.machine.routes(l)...)
+	n.tasks = append(n.tasks, replicaBalancer.Run)
+	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network)...)
+	n.routes = append(n.routes, ui.Routes()...)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host)...)
+	n.routes = append(n.routes, api.Diagnostics(n.metrics)...)
+	n.routes = append(n.routes, n.env.routes(n)...)
 }
 
 // serveAs serves routes that need a role, or says where to go instead.
-func (l *life) serveAs(role catalog.Role, routes []rest.Route) {
-	if !l.self.Has(role) {
+func (n *node) serveAs(role catalog.Role, routes []rest.Route) {
+	if !n.self.Has(role) {
 		routes = api.Elsewhere(routes, string(role))
 		if role == catalog.Intake {
-			l.relayRefusals(routes)
+			n.relayRefusals(routes)
 		}
 	}
-	l.routes = append(l.routes, routes...)
+	n.routes = append(n.routes, routes...)
 }

@@ -101,8 +101,8 @@ func loopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// founders is how many nodes found a cluster, or 0 if this one may only join.
-func (c Config) founders() int {
+// initialMembers is how many nodes found a cluster, or 0 if this one may only join.
+func (c Config) initialMembers() int {
 	if c.Expect == 0 && len(c.Join) == 0 {
 		return 1
 	}
@@ -137,14 +137,14 @@ func (c Config) listenForPeers(http net.Addr) (net.Listener, error) {
 		host, _, _ = net.SplitHostPort(c.Listen)
 	}
 	usual := net.JoinHostPort(host, strconv.Itoa(http.(*net.TCPAddr).Port+peerPortOffset))
-	l, err := net.Listen("tcp", cmp.Or(c.PeerListen, usual))
-	if err != nil && c.PeerListen == "" && c.founders() == 1 {
-		l, err = net.Listen("tcp", net.JoinHostPort(host, "0"))
+	n, err := net.Listen("tcp", cmp.Or(c.PeerListen, usual))
+	if err != nil && c.PeerListen == "" && c.initialMembers() == 1 {
+		n, err = net.Listen("tcp", net.JoinHostPort(host, "0"))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address with --peer-listen", err)
 	}
-	return l, nil
+	return n, nil
 }
 
 // member describes the node to the others, but for its ID.

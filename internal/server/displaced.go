@@ -27,17 +27,17 @@ type loneWrites struct {
 
 // recordLoneWrites makes the routes that change data note on the disk when they first do so on a node that is
 // alone. If the node is displaced later, that tells whether it has acknowledged anything that its real cluster lacks.
-func (l *life) recordLoneWrites() {
-	for i, route := range l.routes {
+func (n *node) recordLoneWrites() {
+	for i, route := range n.routes {
 		method, path, _ := strings.Cut(route.Pattern, " ")
 		settings := strings.HasPrefix(path, "/admin/tenants") || strings.HasPrefix(path, "/admin/tokens")
 		holdsData := route.Scope == rest.Write || route.Scope == rest.Rules || settings
 		if !holdsData || method == http.MethodGet {
 			continue
 		}
-		l.routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
-			if err := l.recordLoneWrite(); err != nil {
-				l.missed("its disk could not be written")
+		n.routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
+			if err := n.recordLoneWrite(); err != nil {
+				n.missed("its disk could not be written")
 				rest.Fail(w, http.StatusServiceUnavailable, "this node cannot write to its disk: %v", err)
 				return
 			}
@@ -46,58 +46,58 @@ func (l *life) recordLoneWrites() {
 	}
 }
 
-func (l *life) recordLoneWrite() error {
-	if l.lone.taken.Load() || !l.alone() {
+func (n *node) recordLoneWrite() error {
+	if n.lone.taken.Load() || !n.alone() {
 		return nil
 	}
-	l.lone.mu.Lock()
-	defer l.lone.mu.Unlock()
-	if l.lone.taken.Load() {
+	n.lone.mu.Lock()
+	defer n.lone.mu.Unlock()
+	if n.lone.taken.Load() {
 		return nil
 	}
-	err := l.dir.SaveWroteAlone(time.Now().UnixMilli())
-	l.lone.taken.Store(err == nil)
+	err := n.dir.SaveWroteAlone(time.Now().UnixMilli())
+	n.lone.taken.Store(err == nil)
 	return err
 }
 
-func (l *life) alone() bool { return len(l.catalog.Members()) == 1 }
+func (n *node) alone() bool { return len(n.catalog.Members()) == 1 }
 
 // mayHaveForgotten reports whether a token may have been issued in a past that this disk lacks.
 // Only a node that is alone has nobody to ask.
-func (l *life) mayHaveForgotten(tokenID string) bool {
-	_, known := l.catalog.Token(tokenID)
-	return !known && l.alone() && !l.catalog.Revoked(tokenID)
+func (n *node) mayHaveForgotten(tokenID string) bool {
+	_, known := n.catalog.Token(tokenID)
+	return !known && n.alone() && !n.catalog.Revoked(tokenID)
 }
 
 // openOnceVerified lets clients in once the node has no reason to doubt its catalog, and shuts them out as soon as it has.
-func (l *life) openOnceVerified(ctx context.Context) error {
-	defer l.door.Open(nil)
+func (n *node) openOnceVerified(ctx context.Context) error {
+	defer n.front.Open(nil)
 	// A node that has just founded a cluster has nothing on its disk that could do harm, so it
 	// starts its parts while it listens. That keeps a first start short.
-	if l.founded {
-		if _, err := l.muster.Verify(ctx, l.catalog.Snapshot()); err != nil {
+	if n.bootstrappedAlone {
+		if _, err := n.bootstrapper.Verify(ctx, n.catalog.Snapshot()); err != nil {
 			return err
 		}
 	}
-	l.door.Open(&api.Service{Node: l.self.ID.String(), Handler: api.Handler(l.routes, l.guard), Ready: l.ready})
-	l.opened.Store(true)
-	return l.muster.Watch(ctx)
+	n.front.Open(&api.Service{Node: n.self.ID.String(), Handler: api.Handler(n.routes, n.authorizer), Ready: n.ready})
+	n.opened.Store(true)
+	return n.bootstrapper.Watch(ctx)
 }
 
-// giveWay prepares the disk of a displaced node for its next life. If the node has nothing that its real cluster
+// handleDisplacement prepares the disk of a displaced node for its next life. If the node has nothing that its real cluster
 // lacks, that life joins the cluster. Otherwise the disk is kept as it is, and the node waits for an operator.
-func (p *process) giveWay(d *bootstrap.Displaced, address string, wroteInThisLife bool) error {
+func (p *process) handleDisplacement(d *bootstrap.Displaced, address string, wroteSinceStart bool) error {
 	id, err := p.dir.Identity()
 	if err != nil {
 		return err
 	}
 	wroteAlone, err := p.dir.WroteAlone()
-	if err != nil || wroteInThisLife || d.MayLack(id, wroteAlone) {
+	if err != nil || wroteSinceStart || d.MayLack(id, wroteAlone) {
 		return p.dir.SaveDisplaced(datadir.Displacement{Address: address, Witness: d.Witness})
 	}
 	p.cfg.Logger.Warn("rejoining as a new node; this disk has nothing that the cluster lacks", "why", d)
 	// In the other order, a crash would leave the old logs beside a catalog that they do not belong to.
-	if err := p.dir.Disown(); err != nil {
+	if err := p.dir.Discard(); err != nil {
 		return err
 	}
 	p.witness = d.Witness
@@ -111,7 +111,7 @@ func (p *process) awaitOperator(ctx context.Context, d datadir.Displacement) err
 	refuse := func(w http.ResponseWriter, _ *http.Request) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", reason)
 	}
-	p.door.Open(&api.Service{Handler: http.HandlerFunc(refuse), Ready: func() error { return reason }})
+	p.front.Open(&api.Service{Handler: http.HandlerFunc(refuse), Ready: func() error { return reason }})
 	advice := fmt.Sprintf("Stop this node, move %s elsewhere, and start the node again: it will rejoin. To keep the data, "+
 		"serve the moved folder with another --listen and --peer-listen and no --join or --advertise, run tidemark backup there, "+
 		"and tidemark restore into the cluster. If that cluster is not this node's, give this node another peer address.",

@@ -14,7 +14,7 @@ import (
 // runs before anything else opens the folder, because a normal start truncates, deletes and rewrites files.
 func checkFormats(data string) error {
 	dir := datadir.Dir{FS: vfs.OS(data)}
-	if err := dir.CheckFormat(multiraft.Inspector{Entry: checkEntry, Snapshot: checkCheckpoint}); err != nil {
+	if err := dir.CheckFormat(multiraft.Inspector{Entry: checkEntry, Snapshot: checkSnapshot}); err != nil {
 		return fmt.Errorf("%s was written by another release of Tidemark, and has been left untouched (%w); "+
 			"run the release that wrote it, or start this one with an empty --data and send the data again", data, err)
 	}
@@ -28,9 +28,9 @@ func checkEntry(g multiraft.Group, entry []byte) error {
 	return partition.CheckEntry(entry)
 }
 
-func checkCheckpoint(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) error {
+func checkSnapshot(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) error {
 	if g == catalog.Group {
 		return catalog.CheckSnapshot(from.State)
 	}
-	return partition.CheckCheckpoint(dir, from)
+	return partition.CheckSnapshot(dir, from)
 }

@@ -35,7 +35,7 @@ type Recovery struct {
 
 // Recover revives the groups on a stopped node that have no majority without the lost nodes.
 // It empties the partitions in reset, of which no other surviving node may hold a replica. A rehearsal changes nothing.
-func Recover(data string, lost []rpc.NodeID, reset []model.Partition, rehearse bool) (r Recovery, err error) {
+func Recover(data string, lost []rpc.NodeID, reset []model.Partition, dryRun bool) (r Recovery, err error) {
 	dir := datadir.Dir{FS: vfs.OS(data)}
 	if !dir.HasLogs() {
 		return r, fmt.Errorf("%s is not the data folder of a node", data)
@@ -63,14 +63,14 @@ func Recover(data string, lost []rpc.NodeID, reset []model.Partition, rehearse b
 		return r, err
 	}
 	logs, err := dir.Logs()
-	if err == nil && !rehearse && len(lost) > 0 {
+	if err == nil && !dryRun && len(lost) > 0 {
 		err = dir.SaveLost(lost)
 	}
 	if err != nil {
 		return r, err
 	}
-	survivors, err := multiraft.Force(self, logs, lost, rehearse)
-	if err == nil && !rehearse {
+	survivors, err := multiraft.Force(self, logs, lost, dryRun)
+	if err == nil && !dryRun {
 		groups := make([]multiraft.Group, len(reset))
 		for i, p := range reset {
 			groups[i] = multiraft.Group(p)
@@ -138,32 +138,32 @@ func allLost(p catalog.Placement, lost []rpc.NodeID) bool {
 }
 
 // announceLost tells the catalog of a recovery, so that the lost nodes' replicas are rebuilt.
-func (l *life) announceLost(ctx context.Context) error {
-	if len(l.lost) == 0 {
+func (n *node) announceLost(ctx context.Context) error {
+	if len(n.lost) == 0 {
 		return nil
 	}
-	for l.claimReset(ctx) != nil || l.catalog.Apply(ctx, catalog.Change{Lost: l.lost}) != nil {
+	for n.claimReset(ctx) != nil || n.catalog.Apply(ctx, catalog.Change{Lost: n.lost}) != nil {
 		if !clock.Sleep(ctx, time.Second) {
 			return nil
 		}
 	}
-	return l.dir.SaveLost(nil)
+	return n.dir.SaveLost(nil)
 }
 
 // claimReset has the catalog place here the partitions that were reset here, and that it has on lost nodes alone.
-func (l *life) claimReset(ctx context.Context) error {
+func (n *node) claimReset(ctx context.Context) error {
 	for {
 		var moves []catalog.Move
-		for g, p := range l.catalog.Placements() {
-			status, _ := l.host.Status(g)
-			if allLost(p, l.lost) && slices.Equal(status.Voters, []rpc.NodeID{l.self.ID}) {
+		for g, p := range n.catalog.Placements() {
+			status, _ := n.host.Status(g)
+			if allLost(p, n.lost) && slices.Equal(status.Voters, []rpc.NodeID{n.self.ID}) {
 				moves = append(moves, catalog.Move{Group: g, Version: p.Version, Voters: status.Voters})
 			}
 		}
 		if moves == nil {
 			return nil
 		}
-		if err := l.catalog.Apply(ctx, catalog.Change{Moves: moves}); err != nil {
+		if err := n.catalog.Apply(ctx, catalog.Change{Moves: moves}); err != nil {
 			return err
 		}
 	}

@@ -15,30 +15,30 @@ import (
 const (
 	methodRefused rpc.Method = "node.refused"
 	relayHedge               = 100 * time.Millisecond
-	relayWithin              = 3 * time.Second
+	relayTimeout             = 3 * time.Second
 )
 
 // missed reports a client that was turned away before it had named its tenant.
 func (p *process) missed(how string) {
-	if beacon := p.listening.Load(); beacon != nil {
-		beacon.Missed(how)
+	if sender := p.currentSender.Load(); sender != nil {
+		sender.Missed(how)
 	}
 }
 
 // holdFor holds the watermark of a tenant whose write was turned away before it reached the intake.
-func (l *life) holdFor(id, sender, why string) {
-	if l.beacon == nil {
+func (n *node) holdFor(id, sender, why string) {
+	if n.sender == nil {
 		return
 	}
-	if t, known := l.catalog.Tenant(id); known {
-		l.beacon.Begin(t, sender).Refused(limits.Unavailable, why)
+	if t, known := n.catalog.Tenant(id); known {
+		n.sender.Begin(t, sender).Refused(limits.Unavailable, why)
 	} else if tenant.CheckID(id) == nil {
-		l.beacon.BeginStranger(id, sender).Refused(limits.Unavailable, why)
+		n.sender.BeginStranger(id, sender).Refused(limits.Unavailable, why)
 	}
 }
 
-func (l *life) overflowed(id string) {
-	l.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
+func (n *node) overflowed(id string) {
+	n.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
 // A refusal is a write that reached a node without the intake role.
@@ -46,30 +46,30 @@ type refusal struct{ Tenant, Sender, Node string }
 
 // relayRefusals has an intake hold the watermark for each write that the routes refuse,
 // as this node has no heartbeats to do it with.
-func (l *life) relayRefusals(routes []rest.Route) {
+func (n *node) relayRefusals(routes []rest.Route) {
 	for i, route := range routes {
 		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
 			if !rest.IsBackfill(r) {
-				l.relay(refusal{tenant, r.RemoteAddr, l.self.URL})
+				n.relay(refusal{tenant, r.RemoteAddr, n.self.URL})
 			}
 			route.Serve(w, r, tenant)
 		}
 	}
 }
 
-func (l *life) relay(r refusal) {
+func (n *node) relay(r refusal) {
 	const most = 3
-	ctx, cancel := context.WithTimeout(context.Background(), relayWithin)
+	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
 	defer cancel()
-	intakes := l.intakes()
+	intakes := n.intakes()
 	scatter.First(ctx, intakes[:min(len(intakes), most)], relayHedge, func(ctx context.Context, id rpc.NodeID) (struct{}, error) {
-		return rpc.CallJSON[struct{}](ctx, l.network, id, rpc.Write, methodRefused, r)
+		return rpc.CallJSON[struct{}](ctx, n.network, id, rpc.Write, methodRefused, r)
 	})
 }
 
-func (l *life) serveRefused(_ context.Context, _ rpc.NodeID, r refusal) (struct{}, error) {
-	if t, ok := l.catalog.Tenant(r.Tenant); ok {
-		l.beacon.Begin(t, r.Sender).Refused("no_intake_role", "it wrote to "+r.Node+", which takes no writes")
+func (n *node) serveRefused(_ context.Context, _ rpc.NodeID, r refusal) (struct{}, error) {
+	if t, ok := n.catalog.Tenant(r.Tenant); ok {
+		n.sender.Begin(t, r.Sender).Refused("no_intake_role", "it wrote to "+r.Node+", which takes no writes")
 	}
 	return struct{}{}, nil
 }

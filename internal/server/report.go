@@ -12,12 +12,12 @@ import (
 )
 
 // report answers a survey.
-func (l *life) report(q statuspoll.Request) statuspoll.Report {
-	report := statuspoll.Report{Ready: l.ready() == nil, Release: l.cfg.Release, Steered: l.steered.Load()}
-	report.DiskFreeBytes, _ = l.machine.disk.Free()
-	typical := &tenant.Tenant{ID: tenant.Template, Settings: l.catalog.Template()}
-	for _, g := range l.surveyed(q) {
-		s, ok := l.host.Status(g)
+func (n *node) report(q statuspoll.Request) statuspoll.Report {
+	report := statuspoll.Report{Ready: n.ready() == nil, Release: n.cfg.Release, PlacementVersion: n.placementVersion.Load()}
+	report.DiskFreeBytes, _ = n.env.disk.Free()
+	typical := &tenant.Tenant{ID: tenant.Template, Settings: n.catalog.Template()}
+	for _, g := range n.requestedGroups(q) {
+		s, ok := n.host.Status(g)
 		if !ok {
 			continue
 		}
@@ -25,7 +25,7 @@ func (l *life) report(q statuspoll.Request) statuspoll.Report {
 			Group: g, Leading: s.Leading, Term: s.Term, Applied: s.Applied,
 			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes, Halted: s.HaltedAt != 0,
 		}
-		if replica, ok := l.replicas.Get(model.Partition(g)); ok {
+		if replica, ok := n.replicas.Get(model.Partition(g)); ok {
 			r.Watermark = replica.Mark(typical)
 			if s.Leading && q != (statuspoll.Request{}) {
 				r.Usage = usage(replica, q)
@@ -36,11 +36,11 @@ func (l *life) report(q statuspoll.Request) statuspoll.Report {
 	return report
 }
 
-// surveyed returns the groups that a question is about.
-func (l *life) surveyed(q statuspoll.Request) (groups []multiraft.Group) {
-	t, ok := l.catalog.Tenant(q.Tenant)
+// requestedGroups returns the groups that a question is about.
+func (n *node) requestedGroups(q statuspoll.Request) (groups []multiraft.Group) {
+	t, ok := n.catalog.Tenant(q.Tenant)
 	if !ok {
-		return l.host.Groups()
+		return n.host.Groups()
 	}
 	for _, p := range t.Layout.Partitions() {
 		groups = append(groups, multiraft.Group(p))
@@ -59,15 +59,15 @@ func usage(r *partition.Replica, q statuspoll.Request) map[string]statuspoll.Usa
 }
 
 // exportGauges exports what only the node as a whole knows.
-func (l *life) exportGauges() {
+func (n *node) exportGauges() {
 	gauge := func(name, help string, value func() int64) {
 		opts := prometheus.GaugeOpts{Name: name, Help: help}
-		promauto.With(l.metrics).NewGaugeFunc(opts, func() float64 { return float64(value()) })
+		promauto.With(n.metrics).NewGaugeFunc(opts, func() float64 { return float64(value()) })
 	}
-	gauge("tidemark_memory_limit_bytes", "This node's --memory.", func() int64 { return l.cfg.MemoryBytes })
-	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", l.memory.Used)
+	gauge("tidemark_memory_limit_bytes", "This node's --memory.", func() int64 { return n.cfg.MemoryBytes })
+	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", n.memory.Used)
 	gauge("tidemark_disk_free_bytes", "Free space in the data folder.", func() int64 {
-		free, _ := l.machine.disk.Free()
+		free, _ := n.env.disk.Free()
 		return free
 	})
 }

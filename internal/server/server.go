@@ -44,19 +44,19 @@ var (
 
 // A process is what outlasts a life.
 type process struct {
-	cfg     Config
-	machine machine
-	dir     datadir.Dir
-	memory  *footprint.Gauge
-	door    api.FrontHandler
-	server  *http.Server
-	inbox   *unread.Listener
+	cfg      Config
+	env      environment
+	dir      datadir.Dir
+	memory   *footprint.Gauge
+	front    api.FrontHandler
+	server   *http.Server
+	listener *unread.Listener
 	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
 	lost []rpc.NodeID
 	// witness is the peer address of the member that has displaced this node, if one has.
 	witness string
-	// listening is the present life's beacon, if it has one.
-	listening atomic.Pointer[heartbeat.Sender]
+	// currentSender is the present life's beacon, if it has one.
+	currentSender atomic.Pointer[heartbeat.Sender]
 }
 
 // Run runs a node until ctx ends, when it stops cleanly, or until it fails.
@@ -72,18 +72,18 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	p := &process{cfg: cfg, machine: newMachine(cfg.Data), memory: footprint.Within(cfg.MemoryBytes)}
-	files := &vfs.Counted{FS: p.machine.disk}
-	p.machine.disk = files
-	p.dir = datadir.Dir{FS: p.machine.disk}
+	p := &process{cfg: cfg, env: newEnvironment(cfg.Data), memory: footprint.Within(cfg.MemoryBytes)}
+	files := &vfs.Counted{FS: p.env.disk}
+	p.env.disk = files
+	p.dir = datadir.Dir{FS: p.env.disk}
 	port, listener, err := cfg.listenForClients(unread.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
 	if err != nil {
 		return err
 	}
-	p.inbox = port
-	p.inbox.AcceptFailed = p.missed
+	p.listener = port
+	p.listener.AcceptFailed = p.missed
 	p.server = &http.Server{
-		Handler:           &p.door,
+		Handler:           &p.front,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		WriteTimeout:      10 * time.Minute,
@@ -96,7 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer p.server.Close()
 
 	for {
-		err := p.live(ctx)
+		err := p.runNode(ctx)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -106,7 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 		if !untrusted(err) {
 			return err
 		}
-		if err := p.disown(err); err != nil {
+		if err := p.discardDisk(err); err != nil {
 			return err
 		}
 	}
@@ -118,8 +118,8 @@ func untrusted(err error) bool {
 		errors.Is(err, datadir.ErrDamaged) || errors.Is(err, errReplaced)
 }
 
-// disown gives up the node's identity and logs, unless they may be the only copy.
-func (p *process) disown(why error) error {
+// discardDisk gives up the node's identity and logs, unless they may be the only copy.
+func (p *process) discardDisk(why error) error {
 	saved, _ := p.dir.Catalog()
 	alone := len(p.cfg.Join) == 0
 	if saved != nil {
@@ -135,11 +135,11 @@ func (p *process) disown(why error) error {
 			return err
 		}
 	}
-	return p.dir.Disown()
+	return p.dir.Discard()
 }
 
-// live finds the cluster under the disk's identity, and serves it.
-func (p *process) live(ctx context.Context) error {
+// runNode finds the cluster under the disk's identity, and serves it.
+func (p *process) runNode(ctx context.Context) error {
 	id, err := p.dir.Identity()
 	if err != nil {
 		return err
@@ -148,11 +148,11 @@ func (p *process) live(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := p.cfg.listenForPeers(p.inbox.Addr())
+	listener, err := p.cfg.listenForPeers(p.listener.Addr())
 	if err != nil {
 		return err
 	}
-	self := p.cfg.member(p.inbox.Addr(), listener.Addr())
+	self := p.cfg.member(p.listener.Addr(), listener.Addr())
 	self.ID = id
 
 	displaced, err := p.dir.Displaced()
@@ -164,16 +164,16 @@ func (p *process) live(ctx context.Context) error {
 		return p.awaitOperator(ctx, displaced)
 	}
 
-	l := &life{process: p, self: self}
-	err = l.serve(ctx, listener)
+	n := &node{process: p, self: self}
+	err = n.serve(ctx, listener)
 	if d, ok := errors.AsType[*bootstrap.Displaced](err); ok {
-		return cmp.Or(p.giveWay(d, self.Peer, l.lone.taken.Load()), errDisplaced)
+		return cmp.Or(p.handleDisplacement(d, self.Peer, n.lone.taken.Load()), errDisplaced)
 	}
 	return err
 }
 
 // serve joins the network and the cluster, and runs the node's parts until the life ends.
-func (l *life) serve(ctx context.Context, listener net.Listener) (err error) {
+func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	var known atomic.Pointer[catalog.Catalog]
 	resolve := func(id rpc.NodeID) (string, bool) {
 		c := known.Load()
@@ -183,82 +183,82 @@ func (l *life) serve(ctx context.Context, listener net.Listener) (err error) {
 		m, ok := c.Member(id)
 		return m.Peer, ok
 	}
-	l.network, err = rpc.Start(rpc.Config{
-		Self: l.self.ID, Address: l.self.Peer, Listener: listener, Resolve: resolve, Alone: l.alone,
-		Secret: l.cfg.ClusterSecret, Wrap: l.machine.wrap, Logger: l.cfg.Logger,
+	n.network, err = rpc.Start(rpc.Config{
+		Self: n.self.ID, Address: n.self.Peer, Listener: listener, Resolve: resolve, Alone: n.alone,
+		Secret: n.cfg.ClusterSecret, Wrap: n.env.wrap, Logger: n.cfg.Logger,
 	})
 	if err != nil {
 		return err
 	}
-	defer l.network.Close()
+	defer n.network.Close()
 
-	snapshot, err := l.gather(ctx)
+	snapshot, err := n.findCluster(ctx)
 	if err != nil {
 		return err
 	}
-	l.catalog, err = catalog.New(catalog.Config{Network: l.network, Clock: l.machine.clock, Logger: l.cfg.Logger}, snapshot)
+	n.catalog, err = catalog.New(catalog.Config{Network: n.network, Clock: n.env.clock, Logger: n.cfg.Logger}, snapshot)
 	if err != nil {
 		return err
 	}
-	known.Store(l.catalog)
-	l.network.Join(l.catalog.Cluster().ID)
-	l.muster.Serve(l.catalog)
+	known.Store(n.catalog)
+	n.network.Join(n.catalog.Cluster().ID)
+	n.bootstrapper.Serve(n.catalog)
 
-	l.born = l.machine.clock.Mono()
-	if err := l.assemble(); err != nil {
+	n.startedAt = n.env.clock.Mono()
+	if err := n.assemble(); err != nil {
 		return err
 	}
-	if err := l.place(snapshot); err != nil {
+	if err := n.placeReplicas(snapshot); err != nil {
 		return err
 	}
-	l.recordLoneWrites()
-	follow := func(ctx context.Context) error { return l.followCatalog(ctx, snapshot) }
-	l.tasks = append(l.tasks, l.muster.CheckSeeds, l.muster.CallFounder, l.openOnceVerified, follow)
-	return l.run(ctx)
+	n.recordLoneWrites()
+	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
+	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, follow)
+	return n.run(ctx)
 }
 
-// gather returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
-func (l *life) gather(ctx context.Context) (catalog.Snapshot, error) {
-	saved, err := l.dir.Catalog()
+// findCluster returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
+func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
+	saved, err := n.dir.Catalog()
 	if err != nil {
 		return catalog.Snapshot{}, err
 	}
 	cfg := bootstrap.Config{
-		Network: l.network, Self: l.self, Seeds: slices.Clip(l.cfg.Join), Logger: l.cfg.Logger,
-		Expect: l.cfg.founders(), Partitions: l.cfg.Partitions, Replicas: l.cfg.Replicas,
-		Saved: saved, Lost: l.lost, Save: l.saveCatalog,
+		Network: n.network, Self: n.self, Seeds: slices.Clip(n.cfg.Join), Logger: n.cfg.Logger,
+		Expect: n.cfg.initialMembers(), Partitions: n.cfg.Partitions, Replicas: n.cfg.Replicas,
+		Saved: saved, Lost: n.lost, Save: n.saveCatalog,
 		InitialCluster: func(founders []catalog.Member) (catalog.InitialCluster, error) {
-			return balancer.InitialCluster(founders, l.cfg.Partitions, l.cfg.Replicas)
+			return balancer.InitialCluster(founders, n.cfg.Partitions, n.cfg.Replicas)
 		},
 	}
-	if saved == nil && l.dir.HasDiscarded() {
+	if saved == nil && n.dir.HasDiscarded() {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.
-		l.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
+		n.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
 			"to start afresh, move the folder discarded/ out of its --data")
 		cfg.Expect = 0
 	}
 	if saved != nil {
-		if _, member := saved.Members[l.self.ID]; member {
-			l.saved.next = saved.Version + 1
-			l.muster = bootstrap.New(cfg)
-			snapshot, err := l.muster.Verify(ctx, *saved)
+		if _, member := saved.Members[n.self.ID]; member {
+			n.saved.next = saved.Version + 1
+			n.bootstrapper = bootstrap.New(cfg)
+			snapshot, err := n.bootstrapper.Verify(ctx, *saved)
 			if err != nil {
 				return catalog.Snapshot{}, err
 			}
-			return snapshot, l.saveCatalog(snapshot)
+			return snapshot, n.saveCatalog(snapshot)
 		}
 		for _, id := range saved.Placements[catalog.Group].Holders() {
 			cfg.Seeds = append(cfg.Seeds, saved.Members[id].Peer)
 		}
-		if l.witness != "" {
-			cfg.Seeds = append(cfg.Seeds, l.witness)
+		if n.witness != "" {
+			cfg.Seeds = append(cfg.Seeds, n.witness)
 		}
 	}
-	l.muster = bootstrap.New(cfg)
-	snapshot, err := l.muster.JoinOrBootstrap(ctx)
+	n.bootstrapper = bootstrap.New(cfg)
+	snapshot, err := n.bootstrapper.JoinOrBootstrap(ctx)
 	if err != nil {
 		return catalog.Snapshot{}, err
 	}
-	l.founded = snapshot.Alone(l.self.ID)
-	return snapshot, l.saveCatalog(snapshot)
+	n.bootstrappedAlone = snapshot.Alone(n.self.ID)
+	return snapshot, n.saveCatalog(snapshot)
 }

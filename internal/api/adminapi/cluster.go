@@ -85,7 +85,7 @@ func (s server) refresh(ctx context.Context) error {
 }
 
 func (s server) survey(ctx context.Context, q statuspoll.Request) statuspoll.Result {
-	return statuspoll.Take(ctx, s.network, s.catalog.Members(), q)
+	return statuspoll.Poll(ctx, s.network, s.catalog.Members(), q)
 }
 
 // voters returns the members that hold a voting replica, going by the catalog if no replica answered.

@@ -97,7 +97,7 @@ func (s server) surveyed(ctx context.Context, t *tenant.Tenant) Tenant {
 			holders[id], _ = s.catalog.Member(id)
 		}
 	}
-	return s.view(t, statuspoll.Take(ctx, s.network, slices.Collect(maps.Values(holders)), statuspoll.Request{Tenant: t.ID}).Groups())
+	return s.view(t, statuspoll.Poll(ctx, s.network, slices.Collect(maps.Values(holders)), statuspoll.Request{Tenant: t.ID}).Groups())
 }
 
 func (s server) lookUp(id string) (*tenant.Tenant, bool) {

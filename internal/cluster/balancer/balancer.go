@@ -28,12 +28,12 @@ import (
 
 const (
 	tick = 500 * time.Millisecond
-	// idleRound is the time between rounds while nothing is rearranged and nothing moves.
+	// minIdleInterval is the time between rounds while nothing is rearranged and nothing moves.
 	// It is longer in a cluster so large that surveying it is work.
-	idleRound, idlePerMember = 3 * time.Second, 20 * time.Millisecond
-	weighEvery               = time.Minute
-	// settleWithin keeps silent replicas from slowing a round that asks about many tenants.
-	settleWithin = time.Second
+	minIdleInterval, idlePerMember = 3 * time.Second, 20 * time.Millisecond
+	loadUpdateInterval             = time.Minute
+	// caughtUpTimeout keeps silent replicas from slowing a round that asks about many tenants.
+	caughtUpTimeout = time.Second
 )
 
 // Config connects a steward to its node.
@@ -56,10 +56,10 @@ type Balancer struct {
 	cfg    Config
 	health *health
 
-	judge            *judge
-	rounded, weighed time.Duration
-	// settled is the catalog's Arranged at the last round that left nothing under way.
-	settled uint64
+	policy                        *policy
+	lastReconcile, lastLoadUpdate time.Duration
+	// convergedVersion is the catalog's Arranged at the last round that left nothing under way.
+	convergedVersion uint64
 }
 
 // New returns a steward, which does nothing until Run.
@@ -72,14 +72,14 @@ func (s *Balancer) Run(ctx context.Context) error {
 	for clock.Sleep(ctx, tick) {
 		switch now := s.cfg.Clock.Mono(); {
 		case !s.cfg.Leading():
-			s.judge = nil
+			s.policy = nil
 			s.health.last.Store(nil)
-		case s.judge == nil:
-			s.judge = newJudge(s.cfg.DeadAfter)
-			s.rounded = now
-			s.weighed = now
-		case s.settled != s.cfg.Catalog.TopologyVersion() || now-s.rounded >= s.idle():
-			if err := s.round(ctx, now); err != nil && ctx.Err() == nil && s.cfg.Leading() {
+		case s.policy == nil:
+			s.policy = newPolicy(s.cfg.DeadAfter)
+			s.lastReconcile = now
+			s.lastLoadUpdate = now
+		case s.convergedVersion != s.cfg.Catalog.TopologyVersion() || now-s.lastReconcile >= s.idleInterval():
+			if err := s.reconcile(ctx, now); err != nil && ctx.Err() == nil && s.cfg.Leading() {
 				s.cfg.Logger.Warn("the cluster's upkeep is delayed", "error", err)
 			}
 		}
@@ -87,31 +87,31 @@ func (s *Balancer) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s *Balancer) idle() time.Duration {
-	return max(idleRound, time.Duration(len(s.cfg.Catalog.Members()))*idlePerMember)
+func (s *Balancer) idleInterval() time.Duration {
+	return max(minIdleInterval, time.Duration(len(s.cfg.Catalog.Members()))*idlePerMember)
 }
 
-func (s *Balancer) round(ctx context.Context, now time.Duration) error {
+func (s *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	c := s.cfg.Catalog
 	version := c.TopologyVersion()
-	weigh := now-s.weighed >= weighEvery
+	updateLoad := now-s.lastLoadUpdate >= loadUpdateInterval
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
-	v.reports = statuspoll.Take(ctx, s.cfg.Network, v.members, statuspoll.Request{AllTenants: weigh})
+	v.reports = statuspoll.Poll(ctx, s.cfg.Network, v.members, statuspoll.Request{AllTenants: updateLoad})
 	v.groups = v.reports.Groups()
-	s.health.last.Store(v.tally())
+	s.health.last.Store(v.countStates())
 
 	// Time in which this node was itself stalled counts against nobody.
-	changes := s.judge.members(v, min(now-s.rounded, 2*s.idle()))
-	s.rounded = now
-	if weigh {
-		s.judge.weigh(v, weighEvery)
-		changes = append(changes, s.judge.widenings(v, c.Tenants(), weighEvery)...)
-		s.weighed = now
+	changes := s.policy.members(v, min(now-s.lastReconcile, 2*s.idleInterval()))
+	s.lastReconcile = now
+	if updateLoad {
+		s.policy.updateLoad(v, loadUpdateInterval)
+		changes = append(changes, s.policy.reshardings(v, c.Tenants(), loadUpdateInterval)...)
+		s.lastLoadUpdate = now
 	}
-	if moves := s.judge.moves(v); moves != nil {
+	if moves := s.policy.moves(v); moves != nil {
 		changes = append(changes, catalog.Change{Moves: moves})
 	}
-	changes = append(changes, s.settlements(ctx)...)
+	changes = append(changes, s.finishedReshardings(ctx)...)
 	var errs []error
 	for _, change := range changes {
 		if err := c.Apply(ctx, change); err != nil {
@@ -123,7 +123,7 @@ func (s *Balancer) round(ctx context.Context, now time.Duration) error {
 	busy := false
 	for _, t := range c.Tenants() {
 		if t.Settings.Partitions > t.Layout.ShardSize() {
-			errs = append(errs, s.widen(ctx, v, t))
+			errs = append(errs, s.reshard(ctx, v, t))
 			busy = true
 		}
 	}
@@ -131,29 +131,29 @@ func (s *Balancer) round(ctx context.Context, now time.Duration) error {
 		busy = busy || p.Moving
 	}
 	if !busy {
-		s.settled = version
+		s.convergedVersion = version
 	}
 	return errors.Join(errs...)
 }
 
-// widen enters a tenant's next span in the catalog. A fence turns writes back, so it sets none unless all can be set.
-func (s *Balancer) widen(ctx context.Context, v view, t *tenant.Tenant) error {
+// reshard enters a tenant's next span in the catalog. A fence turns writes back, so it sets none unless all can be set.
+func (s *Balancer) reshard(ctx context.Context, v view, t *tenant.Tenant) error {
 	partitions := t.Layout.Partitions()
 	if slices.ContainsFunc(partitions, func(p model.Partition) bool { return v.groups[multiraft.Group(p)].Leader == 0 }) {
 		return nil
 	}
-	wider, err := s.cfg.Catalog.Resharded(ctx, t)
+	resharded, err := s.cfg.Catalog.Resharded(ctx, t)
 	if err != nil {
 		return fmt.Errorf("widening tenant %s: %w", t.ID, err)
 	}
-	span := wider.Layout.Spans[len(t.Layout.Spans)]
+	span := resharded.Layout.Spans[len(t.Layout.Spans)]
 	s.cfg.Logger.Info("widening a tenant", "tenant", t.ID, "partitions", span.ShardSize, "from", time.UnixMilli(span.From))
 	return s.cfg.Catalog.Apply(ctx, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
 }
 
-// settlements ends the hand-over of each widening that its tenant has caught up with.
-func (s *Balancer) settlements(ctx context.Context) (changes []catalog.Change) {
-	ctx, cancel := context.WithTimeout(ctx, settleWithin)
+// finishedReshardings ends the hand-over of each widening that its tenant has caught up with.
+func (s *Balancer) finishedReshardings(ctx context.Context) (changes []catalog.Change) {
+	ctx, cancel := context.WithTimeout(ctx, caughtUpTimeout)
 	defer cancel()
 	for _, t := range s.cfg.Catalog.Tenants() {
 		for _, span := range t.Layout.Spans[1:] {

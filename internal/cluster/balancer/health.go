@@ -8,11 +8,11 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
-// A tally counts nodes and partitions by their state. A partition may be in several.
-type tally struct{ nodes, partitions map[string]int }
+// A stateCounts counts nodes and partitions by their state. A partition may be in several.
+type stateCounts struct{ nodes, partitions map[string]int }
 
-func (v view) tally() *tally {
-	t := &tally{
+func (v view) countStates() *stateCounts {
+	t := &stateCounts{
 		nodes:      map[string]int{"up": 0, "not_ready": 0, "down": 0},
 		partitions: map[string]int{"led": 0, "leaderless": 0, "underreplicated": 0, "moving": 0},
 	}
@@ -51,7 +51,7 @@ func (v view) tally() *tally {
 // health exports the acting steward's last tally. Other nodes export nothing,
 // so the metrics' absence says that the catalog has no leader.
 type health struct {
-	last              atomic.Pointer[tally]
+	last              atomic.Pointer[stateCounts]
 	nodes, partitions *prometheus.Desc
 }
 

@@ -30,14 +30,14 @@ import (
 )
 
 const (
-	methodMeet rpc.Method = rpc.Open + "meet"
-	methodJoin rpc.Method = rpc.Open + "join"
+	methodDiscover rpc.Method = rpc.Open + "meet"
+	methodJoin     rpc.Method = rpc.Open + "join"
 
-	meetWithin = 2 * time.Second
-	joinWithin = 30 * time.Second
+	discoverTimeout = 2 * time.Second
+	joinTimeout     = 30 * time.Second
 	// rememberFor is how long a report to the convener counts, and a pledge binds.
-	rememberFor   = 10 * time.Second
-	complainEvery = 10 * time.Second
+	rememberFor  = 10 * time.Second
+	warnInterval = 10 * time.Second
 	// seedsFirst is how long a node whose seeds are all silent ignores a cluster that calls at its
 	// address. It has then most likely lost its disk, and its seeds have left since it first joined.
 	seedsFirst = 10 * time.Second
@@ -52,7 +52,7 @@ type Config struct {
 	Expect               int
 	Partitions, Replicas int
 	// InitialCluster writes the charter for some founders.
-	InitialCluster func(founders []catalog.Member) (catalog.InitialCluster, error)
+	InitialCluster func(members []catalog.Member) (catalog.InitialCluster, error)
 	// Saved is the catalog on the node's disk, if there is one. Such a node founds no cluster, whatever Expect says.
 	Saved *catalog.Snapshot
 	// Lost are the members that "tidemark recover" has given up.
@@ -71,15 +71,15 @@ type Bootstrapper struct {
 	lastCaller string
 	ignoredAt  time.Time
 
-	mu       sync.Mutex
-	catalog  *catalog.Catalog
-	gathered bool
-	convener string
-	// rumours are the conveners that callers have named since the last round.
-	rumours   []string
-	reports   map[string]report
-	pledgedTo string
-	pledgedAt time.Time
+	mu          sync.Mutex
+	catalog     *catalog.Catalog
+	joined      bool
+	coordinator string
+	// candidates are the conveners that callers have named since the last round.
+	candidates []string
+	reports    map[string]report
+	promisedTo string
+	promisedAt time.Time
 }
 
 type report struct {
@@ -87,29 +87,29 @@ type report struct {
 	at     time.Time
 }
 
-// terms are the flags that all founders must share.
-type terms struct{ Expect, Partitions, Replicas int }
+// clusterFlags are the flags that all founders must share.
+type clusterFlags struct{ Expect, Partitions, Replicas int }
 
-type greeting struct {
-	From     catalog.Member `json:"from"`
-	Terms    terms          `json:"terms"`
-	Convener string         `json:"convener"`
-	Pledge   bool           `json:"pledge,omitempty"`
+type discoverRequest struct {
+	From        catalog.Member `json:"from"`
+	Flags       clusterFlags   `json:"terms"`
+	Coordinator string         `json:"convener"`
+	WantPromise bool           `json:"pledge,omitempty"`
 }
 
-type meeting struct {
-	Member   catalog.Member `json:"member"`
-	Formed   bool           `json:"formed,omitempty"`
-	Convener string         `json:"convener,omitempty"`
-	Pledged  bool           `json:"pledged,omitempty"`
+type discoverResponse struct {
+	Member      catalog.Member `json:"member"`
+	InCluster   bool           `json:"formed,omitempty"`
+	Coordinator string         `json:"convener,omitempty"`
+	Promised    bool           `json:"pledged,omitempty"`
 }
 
 // New starts to answer other nodes.
 func New(cfg Config) *Bootstrapper {
-	m := &Bootstrapper{cfg: cfg, verified: make(chan struct{}), convener: cfg.Self.Peer, reports: map[string]report{}}
-	rpc.HandleJSON(cfg.Network, methodMeet, m.greet)
-	rpc.HandleJSON(cfg.Network, methodJoin, m.admit)
-	rpc.HandleJSON(cfg.Network, methodInquire, m.answer)
+	m := &Bootstrapper{cfg: cfg, verified: make(chan struct{}), coordinator: cfg.Self.Peer, reports: map[string]report{}}
+	rpc.HandleJSON(cfg.Network, methodDiscover, m.serveDiscover)
+	rpc.HandleJSON(cfg.Network, methodJoin, m.serveJoin)
+	rpc.HandleJSON(cfg.Network, methodInquire, m.serveInquiry)
 	return m
 }
 
@@ -117,7 +117,7 @@ func New(cfg Config) *Bootstrapper {
 func (m *Bootstrapper) Serve(c *catalog.Catalog) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.catalog, m.gathered = c, true
+	m.catalog, m.joined = c, true
 }
 
 func (m *Bootstrapper) served() *catalog.Catalog {
@@ -129,28 +129,28 @@ func (m *Bootstrapper) served() *catalog.Catalog {
 // JoinOrBootstrap returns once the node is a member of a cluster, with that cluster's catalog.
 func (m *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, error) {
 	began := time.Now()
-	complaint := began.Add(complainEvery)
+	nextWarning := began.Add(warnInterval)
 	for hints := []string(nil); ; {
-		met, err := m.meet(ctx, append(hints, m.cfg.Seeds...), false)
+		responses, err := m.discover(ctx, append(hints, m.cfg.Seeds...), false)
 		var s catalog.Snapshot
 		var tryErr error
-		if i := slices.IndexFunc(met, func(x meeting) bool { return x.Formed }); i >= 0 {
-			s, tryErr = m.join(ctx, met[i].Member.Peer)
+		if i := slices.IndexFunc(responses, func(x discoverResponse) bool { return x.InCluster }); i >= 0 {
+			s, tryErr = m.join(ctx, responses[i].Member.Peer)
 		} else {
-			s, tryErr = m.found(ctx, m.converge(met))
+			s, tryErr = m.bootstrap(ctx, m.chooseCoordinator(responses))
 		}
 		if tryErr == nil {
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			m.gathered = true
+			m.joined = true
 			return s, nil
 		}
-		if time.Now().After(complaint) {
+		if time.Now().After(nextWarning) {
 			m.cfg.Logger.Warn("still looking for the cluster", "why", errors.Join(tryErr, err))
-			complaint = time.Now().Add(complainEvery)
+			nextWarning = time.Now().Add(warnInterval)
 		}
-		hints = m.hints(met)
-		if len(met) == 0 && time.Since(began) > seedsFirst {
+		hints = m.hints(responses)
+		if len(responses) == 0 && time.Since(began) > seedsFirst {
 			select {
 			case caller := <-m.cfg.Network.UnknownCallers():
 				hints = append(hints, caller)
@@ -168,13 +168,13 @@ func (m *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, e
 // of one of this node's own members does not count: it is that member, which has lost its disk.
 func (m *Bootstrapper) CheckSeeds(ctx context.Context) error {
 	var accepted atomic.Bool
-	var greetings sync.WaitGroup
+	var calls sync.WaitGroup
 	errs := make([]error, len(m.cfg.Seeds))
 	for i, seed := range m.cfg.Seeds {
-		greetings.Go(func() {
-			var met []meeting
-			met, errs[i] = m.meet(ctx, []string{seed}, false)
-			if len(met) > 0 {
+		calls.Go(func() {
+			var responses []discoverResponse
+			responses, errs[i] = m.discover(ctx, []string{seed}, false)
+			if len(responses) > 0 {
 				accepted.Store(true)
 			}
 			if errors.Is(errs[i], rpc.ErrRejected) && m.mayBeMember(ctx, seed) {
@@ -182,7 +182,7 @@ func (m *Bootstrapper) CheckSeeds(ctx context.Context) error {
 			}
 		})
 	}
-	greetings.Wait()
+	calls.Wait()
 	if err := errors.Join(errs...); !accepted.Load() && errors.Is(err, rpc.ErrRejected) {
 		return err
 	}
@@ -199,53 +199,53 @@ func (m *Bootstrapper) mayBeMember(ctx context.Context, seed string) bool {
 	return listed
 }
 
-// meet greets all addresses at once, and returns the answers of those that are not this node.
-func (m *Bootstrapper) meet(ctx context.Context, addresses []string, pledge bool) ([]meeting, error) {
-	ctx, cancel := context.WithTimeout(ctx, meetWithin+time.Duration(len(addresses))*10*time.Millisecond)
+// discover greets all addresses at once, and returns the answers of those that are not this node.
+func (m *Bootstrapper) discover(ctx context.Context, addresses []string, wantPromise bool) ([]discoverResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, discoverTimeout+time.Duration(len(addresses))*10*time.Millisecond)
 	defer cancel()
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
-	met := make([]meeting, len(addresses))
+	responses := make([]discoverResponse, len(addresses))
 	errs := make([]error, len(addresses))
 	m.mu.Lock()
-	g := greeting{From: m.cfg.Self, Terms: m.terms(), Convener: m.convener, Pledge: pledge}
+	g := discoverRequest{From: m.cfg.Self, Flags: m.flags(), Coordinator: m.coordinator, WantPromise: wantPromise}
 	m.mu.Unlock()
 	var all sync.WaitGroup
 	for i, address := range addresses {
 		all.Go(func() {
-			met[i], errs[i] = rpc.AskJSON[meeting](ctx, m.cfg.Network, address, methodMeet, g)
-			if met[i].Formed && met[i].Member.ID != m.cfg.Self.ID {
+			responses[i], errs[i] = rpc.AskJSON[discoverResponse](ctx, m.cfg.Network, address, methodDiscover, g)
+			if responses[i].InCluster && responses[i].Member.ID != m.cfg.Self.ID {
 				cancel()
 			}
 		})
 	}
 	all.Wait()
-	met = slices.DeleteFunc(met, func(x meeting) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID })
-	return met, errors.Join(errs...)
+	responses = slices.DeleteFunc(responses, func(x discoverResponse) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID })
+	return responses, errors.Join(errs...)
 }
 
-func (m *Bootstrapper) terms() terms {
-	t := terms{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas}
+func (m *Bootstrapper) flags() clusterFlags {
+	t := clusterFlags{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas}
 	if m.cfg.Saved != nil {
 		t.Expect = 0
 	}
 	return t
 }
 
-// converge picks the convener among the nodes that this one has heard from
+// chooseCoordinator picks the convener among the nodes that this one has heard from
 // itself, so that a dead one is forgotten. If that is this node, it returns who has reported.
-func (m *Bootstrapper) converge(met []meeting) (present []catalog.Member) {
+func (m *Bootstrapper) chooseCoordinator(responses []discoverResponse) (present []catalog.Member) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, x := range met {
-		if x.Convener != "" {
+	for _, x := range responses {
+		if x.Coordinator != "" {
 			m.reports[x.Member.Peer] = report{x.Member, time.Now()}
 		}
 	}
 	m.reports[m.cfg.Self.Peer] = report{m.cfg.Self, time.Now()}
 	maps.DeleteFunc(m.reports, func(_ string, r report) bool { return time.Since(r.at) > rememberFor })
 	addresses := slices.Sorted(maps.Keys(m.reports))
-	m.convener = addresses[0]
-	if m.convener != m.cfg.Self.Peer {
+	m.coordinator = addresses[0]
+	if m.coordinator != m.cfg.Self.Peer {
 		return nil
 	}
 	for _, address := range addresses {
@@ -254,20 +254,20 @@ func (m *Bootstrapper) converge(met []meeting) (present []catalog.Member) {
 	return present
 }
 
-func (m *Bootstrapper) hints(met []meeting) []string {
+func (m *Bootstrapper) hints(responses []discoverResponse) []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	hints := append(m.rumours, m.convener)
-	m.rumours = nil
-	for _, x := range met {
-		hints = append(hints, cmp.Or(x.Convener, m.convener))
+	hints := append(m.candidates, m.coordinator)
+	m.candidates = nil
+	for _, x := range responses {
+		hints = append(hints, cmp.Or(x.Coordinator, m.coordinator))
 	}
 	return hints
 }
 
-func (m *Bootstrapper) found(ctx context.Context, present []catalog.Member) (catalog.Snapshot, error) {
+func (m *Bootstrapper) bootstrap(ctx context.Context, present []catalog.Member) (catalog.Snapshot, error) {
 	switch {
-	case m.terms().Expect == 0:
+	case m.flags().Expect == 0:
 		return catalog.Snapshot{}, errors.New("no node of --join belongs to a cluster; give --expect to found one")
 	case present == nil:
 		return catalog.Snapshot{}, errors.New("another node is to found the cluster, and has not yet")
@@ -278,69 +278,69 @@ func (m *Bootstrapper) found(ctx context.Context, present []catalog.Member) (cat
 	for _, member := range present[1:] {
 		others = append(others, member.Peer)
 	}
-	met, err := m.meet(ctx, others, true)
-	founders := []catalog.Member{m.cfg.Self}
-	for _, x := range met {
-		if x.Formed {
+	responses, err := m.discover(ctx, others, true)
+	members := []catalog.Member{m.cfg.Self}
+	for _, x := range responses {
+		if x.InCluster {
 			return m.join(ctx, x.Member.Peer)
 		}
-		if x.Pledged {
-			founders = append(founders, x.Member)
+		if x.Promised {
+			members = append(members, x.Member)
 		}
 	}
-	if len(founders) < m.cfg.Expect || !m.pledge(m.cfg.Self.Peer) {
-		short := fmt.Errorf("%d of the %d expected nodes have pledged", len(founders), m.cfg.Expect)
+	if len(members) < m.cfg.Expect || !m.promise(m.cfg.Self.Peer) {
+		short := fmt.Errorf("%d of the %d expected nodes have pledged", len(members), m.cfg.Expect)
 		return catalog.Snapshot{}, errors.Join(short, err)
 	}
-	for i := range founders {
-		founders[i].Joined = time.Now().UnixMilli()
+	for i := range members {
+		members[i].Joined = time.Now().UnixMilli()
 	}
-	initial, err := m.cfg.InitialCluster(founders)
+	initial, err := m.cfg.InitialCluster(members)
 	return catalog.InitialSnapshot(initial), err
 }
 
-func (m *Bootstrapper) pledge(to string) bool {
+func (m *Bootstrapper) promise(to string) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.gathered || to > m.convener || (m.pledgedTo != to && time.Since(m.pledgedAt) < rememberFor) {
+	if m.joined || to > m.coordinator || (m.promisedTo != to && time.Since(m.promisedAt) < rememberFor) {
 		return false
 	}
-	m.pledgedTo, m.pledgedAt = to, time.Now()
+	m.promisedTo, m.promisedAt = to, time.Now()
 	return true
 }
 
 func (m *Bootstrapper) join(ctx context.Context, through string) (catalog.Snapshot, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinWithin)
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	return rpc.AskJSON[catalog.Snapshot](ctx, m.cfg.Network, through, methodJoin, m.cfg.Self)
 }
 
-func (m *Bootstrapper) greet(_ context.Context, _ rpc.NodeID, g greeting) (meeting, error) {
-	answer, err := m.note(g)
-	answer.Pledged = g.Pledge && answer.Convener != "" && m.pledge(g.From.Peer)
+func (m *Bootstrapper) serveDiscover(_ context.Context, _ rpc.NodeID, g discoverRequest) (discoverResponse, error) {
+	answer, err := m.recordCaller(g)
+	answer.Promised = g.WantPromise && answer.Coordinator != "" && m.promise(g.From.Peer)
 	return answer, err
 }
 
-func (m *Bootstrapper) note(g greeting) (meeting, error) {
+func (m *Bootstrapper) recordCaller(g discoverRequest) (discoverResponse, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	switch mine := m.terms(); {
+	switch mine := m.flags(); {
 	case m.catalog != nil:
-		return meeting{Member: m.cfg.Self, Formed: true}, nil
-	case mine.Expect == 0 || g.Terms.Expect == 0:
-		return meeting{Member: m.cfg.Self}, nil
-	case g.Terms != mine:
-		return meeting{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v",
-			g.From.Peer, g.Terms, m.cfg.Self.Peer, mine)
+		return discoverResponse{Member: m.cfg.Self, InCluster: true}, nil
+	case mine.Expect == 0 || g.Flags.Expect == 0:
+		return discoverResponse{Member: m.cfg.Self}, nil
+	case g.Flags != mine:
+		return discoverResponse{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v",
+			g.From.Peer, g.Flags, m.cfg.Self.Peer, mine)
 	}
 	m.reports[g.From.Peer] = report{g.From, time.Now()}
-	if g.Convener < m.convener && !m.gathered && !slices.Contains(m.rumours, g.Convener) {
-		m.rumours = append(m.rumours, g.Convener)
+	if g.Coordinator < m.coordinator && !m.joined && !slices.Contains(m.candidates, g.Coordinator) {
+		m.candidates = append(m.candidates, g.Coordinator)
 	}
-	return meeting{Member: m.cfg.Self, Convener: m.convener}, nil
+	return discoverResponse{Member: m.cfg.Self, Coordinator: m.coordinator}, nil
 }
 
-func (m *Bootstrapper) admit(ctx context.Context, _ rpc.NodeID, newcomer catalog.Member) (catalog.Snapshot, error) {
+func (m *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, newcomer catalog.Member) (catalog.Snapshot, error) {
 	c := m.served()
 	if c == nil {
 		return catalog.Snapshot{}, errors.New("this node has not joined a cluster yet")

@@ -30,13 +30,13 @@ type field struct {
 	clusters map[rpc.NodeID]uint64
 }
 
-func (f *field) charter(founders []catalog.Member) (catalog.InitialCluster, error) {
+func (f *field) charter(members []catalog.Member) (catalog.InitialCluster, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.founded++
-	voters := []rpc.NodeID{founders[0].ID}
+	voters := []rpc.NodeID{members[0].ID}
 	return catalog.InitialCluster{
-		Cluster: catalog.Cluster{ID: uint64(founders[0].ID), Partitions: 1}, Members: founders,
+		Cluster: catalog.Cluster{ID: uint64(members[0].ID), Partitions: 1}, Members: members,
 		Voters: map[multiraft.Group][]rpc.NodeID{0: voters, catalog.Group: voters},
 	}, nil
 }
@@ -231,11 +231,11 @@ func FuzzGreeting(f *testing.F) {
 	f.Add([]byte(`{"from": {"id": "0000000000000002", "peer": "b"}, "convener": "a", "pledge": true}`))
 	network := rpctest.New(f, 1)[0]
 	f.Fuzz(func(t *testing.T, body []byte) {
-		var g greeting
+		var g discoverRequest
 		if json.Unmarshal(body, &g) == nil {
 			m := New(Config{Network: network, Self: catalog.Member{ID: 1, Peer: "a"}, Expect: 2, Logger: slog.New(slog.DiscardHandler)})
-			g.Terms = m.terms()
-			_, _ = m.greet(t.Context(), 2, g)
+			g.Flags = m.flags()
+			_, _ = m.serveDiscover(t.Context(), 2, g)
 		}
 	})
 }

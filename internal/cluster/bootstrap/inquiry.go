@@ -54,8 +54,8 @@ func (q inquiry) wants(s catalog.Snapshot) bool {
 	return listed && m.Joined < q.JoinedBefore
 }
 
-// A finding is the answer to an inquiry.
-type finding struct {
+// A inquiryResponse is the answer to an inquiry.
+type inquiryResponse struct {
 	// Address is the peer address of the node that answers.
 	Address string `json:"address"`
 	// Cluster is 0 if that node has no catalog.
@@ -64,9 +64,9 @@ type finding struct {
 	Catalog *catalog.Snapshot `json:"catalog,omitempty"`
 }
 
-// answer goes by the saved catalog until the node runs, so that a member that is starting does not pass for an empty node.
-func (m *Bootstrapper) answer(_ context.Context, _ rpc.NodeID, q inquiry) (finding, error) {
-	f := finding{Address: m.cfg.Self.Peer}
+// serveInquiry goes by the saved catalog until the node runs, so that a member that is starting does not pass for an empty node.
+func (m *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
+	f := inquiryResponse{Address: m.cfg.Self.Peer}
 	s := m.cfg.Saved
 	if c := m.served(); c != nil {
 		s = new(c.Snapshot())
@@ -81,10 +81,10 @@ func (m *Bootstrapper) answer(_ context.Context, _ rpc.NodeID, q inquiry) (findi
 	return f, nil
 }
 
-func (m *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (finding, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinWithin)
+func (m *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (inquiryResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	f, err := rpc.AskAnyClusterJSON[finding](ctx, m.cfg.Network, address, methodInquire, q)
+	f, err := rpc.AskAnyClusterJSON[inquiryResponse](ctx, m.cfg.Network, address, methodInquire, q)
 	if f.Catalog != nil && (f.Catalog.Check() != nil || !q.wants(*f.Catalog)) {
 		f.Catalog = nil
 	}
@@ -93,11 +93,11 @@ func (m *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (
 
 // search asks the addresses, and whoever calls within listenFor, until a finding is decisive.
 // If none is, it returns nil and the errors of the inquiries that failed.
-func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry, decisive func(finding) bool) (*finding, []error) {
+func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry, decisive func(inquiryResponse) bool) (*inquiryResponse, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
-		finding
+		inquiryResponse
 		err error
 	}
 	most := len(addresses) + maxAsked
@@ -132,8 +132,8 @@ func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry
 			pending--
 			if r.err != nil {
 				errs = append(errs, r.err)
-			} else if decisive(r.finding) {
-				return &r.finding, nil
+			} else if decisive(r.inquiryResponse) {
+				return &r.inquiryResponse, nil
 			}
 		case <-ctx.Done():
 			return nil, []error{ctx.Err()}

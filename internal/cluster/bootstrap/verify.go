@@ -36,7 +36,7 @@ func (d *Displaced) Error() string {
 //
 // A node saves its catalog before it answers a newcomer. A member of its own cluster that its catalog
 // does not list has therefore joined in a past that this disk has not seen.
-func (m *Bootstrapper) displacement(mine catalog.Snapshot, f finding) error {
+func (m *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) error {
 	if f.Catalog == nil || !mine.Alone(m.cfg.Self.ID) {
 		return nil
 	}
@@ -78,13 +78,13 @@ func (m *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catal
 		return mine, nil
 	}
 	alone := mine.Alone(self.ID)
-	decisive := func(f finding) bool {
+	decisive := func(f inquiryResponse) bool {
 		if alone {
 			return m.displacement(mine, f) != nil
 		}
 		return f.Cluster == mine.InitialCluster.Cluster.ID
 	}
-	for complaint := time.Now().Add(complainEvery); ctx.Err() == nil; {
+	for nextWarning := time.Now().Add(warnInterval); ctx.Err() == nil; {
 		f, errs := m.search(ctx, m.knownAddresses(mine), inquiryFor(mine, self), decisive)
 		if !m.expectsOthers(mine) {
 			errs = slices.DeleteFunc(errs, nobodyThere)
@@ -96,11 +96,11 @@ func (m *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catal
 			return *f.Catalog, nil
 		case len(errs) == 0:
 			return mine, nil
-		case time.Now().After(complaint):
+		case time.Now().After(nextWarning):
 			m.cfg.Logger.Warn("waiting for another node to say whether this disk is old; if this node is alone, "+
 				"start it without --join and --expect, and give any member that is gone for good to tidemark recover --lost",
 				"why", errors.Join(errs...))
-			complaint = time.Now().Add(complainEvery)
+			nextWarning = time.Now().Add(warnInterval)
 		}
 	}
 	return mine, ctx.Err()
@@ -161,7 +161,7 @@ func (m *Bootstrapper) callBack(ctx context.Context, c *catalog.Catalog, caller 
 	if displaced := m.displacement(c.Snapshot(), f); displaced != nil {
 		return displaced
 	}
-	if time.Since(m.ignoredAt) > complainEvery && ctx.Err() == nil {
+	if time.Since(m.ignoredAt) > warnInterval && ctx.Err() == nil {
 		m.ignoredAt = time.Now()
 		m.cfg.Logger.Warn("ignoring a node that looks for a member of its cluster at this address, "+
 			"as it has not shown that this node was that member", "caller", caller, "error", err)
@@ -172,8 +172,8 @@ func (m *Bootstrapper) callBack(ctx context.Context, c *catalog.Catalog, caller 
 // catchUp returns once the node's copy of the catalog has been current. A copy that is so old that it names none
 // of today's members cannot reach them by their IDs, so it takes a newer one from whoever is at the addresses.
 func (m *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
-	for complaint := time.Now().Add(complainEvery); ; {
-		syncing, cancel := context.WithTimeout(ctx, meetWithin)
+	for nextWarning := time.Now().Add(warnInterval); ; {
+		syncing, cancel := context.WithTimeout(ctx, discoverTimeout)
 		err := c.Sync(syncing)
 		cancel()
 		if err == nil || ctx.Err() != nil {
@@ -185,29 +185,29 @@ func (m *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
 			addresses = append(addresses, m.lastCaller)
 		}
 		newer := inquiry{Cluster: mine.InitialCluster.Cluster.ID, After: mine.Version}
-		f, errs := m.search(ctx, addresses, newer, func(f finding) bool { return f.Catalog != nil })
+		f, errs := m.search(ctx, addresses, newer, func(f inquiryResponse) bool { return f.Catalog != nil })
 		if f != nil {
 			errs = append(errs, c.Adopt(*f.Catalog))
 		}
-		if time.Now().After(complaint) && ctx.Err() == nil {
+		if time.Now().After(nextWarning) && ctx.Err() == nil {
 			m.cfg.Logger.Warn("this node reaches no majority of the catalog that its disk names; start those nodes, "+
 				"or if this disk is older than today's members, give --join a present member", "why", errors.Join(errs...))
-			complaint = time.Now().Add(complainEvery)
+			nextWarning = time.Now().Add(warnInterval)
 		}
 	}
 }
 
-// CallFounder has the catalog's replicas keep a connection open to the address of a node that founded the
+// PingFirstMember has the catalog's replicas keep a connection open to the address of a node that founded the
 // cluster alone, until ctx ends. That node may have no --join, and must hear from its cluster within
 // listenFor even if it shares no group with anyone, as when it has been dead for long.
-func (m *Bootstrapper) CallFounder(ctx context.Context) error {
+func (m *Bootstrapper) PingFirstMember(ctx context.Context) error {
 	c := m.served()
-	founders := c.InitialCluster().Members
-	for len(founders) == 1 && clock.Sleep(ctx, pingEvery) {
+	members := c.InitialCluster().Members
+	for len(members) == 1 && clock.Sleep(ctx, pingEvery) {
 		if !slices.Contains(c.Holders(catalog.Group), m.cfg.Self.ID) {
 			continue
 		}
-		founder, _ := c.Member(founders[0].ID)
+		founder, _ := c.Member(members[0].ID)
 		for _, member := range c.Members() {
 			if member.Peer == founder.Peer {
 				m.cfg.Network.Send(member.ID, rpc.Control, methodPing, nil)

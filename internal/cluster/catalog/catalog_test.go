@@ -130,12 +130,12 @@ func TestARuleGroupKeepsItsHome(t *testing.T) {
 		Change{Reshard: &Reshard{Tenant: "a", Span: tenant.Span{From: 1, ShardSize: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))
 	home, g := s.tenants["a"].Layout.Partitions()[0], s.RuleGroups["a"][1]
 	require.Equal(t, []any{"new", home, uint64(2), uint64(5)}, []any{string(g.YAML), g.Owner, g.Created, g.Revision})
-	require.Len(t, s.homes[home], 2)
+	require.Len(t, s.groupsByOwner[home], 2)
 	requireRefused(t, s, put("n", "h", "more", 1), "max_rules of 5")
 
 	require.NoError(t, s.apply(Change{DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "m"}}))
 	require.Equal(t, []*RuleGroup{g}, s.RuleGroups["a"])
-	require.Equal(t, []*RuleGroup{g}, s.homes[home])
+	require.Equal(t, []*RuleGroup{g}, s.groupsByOwner[home])
 }
 
 // soleLog stands for the catalog's log, of which node 2 is the leader.
@@ -212,8 +212,8 @@ func TestAnAttemptThatWasGivenUpCannotUndoALaterChange(t *testing.T) {
 		outcome error
 		revoker int
 	}{
-		"a retry succeeds":       {slowFor: attemptFor / 2, revoker: 2},
-		"every attempt is stuck": {slowFor: changeFor + time.Second, outcome: ErrUnavailable},
+		"a retry succeeds":       {slowFor: attemptTimeout / 2, revoker: 2},
+		"every attempt is stuck": {slowFor: changeTimeout + time.Second, outcome: ErrUnavailable},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			nodes, log := copies(t)
@@ -251,7 +251,7 @@ func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 
 func TestASyncNeverJoinsOneThatHasBegun(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var r rounds
+		var r coalescer
 		var begun atomic.Int64
 		var callers sync.WaitGroup
 		for range 9 {

@@ -134,7 +134,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.Configure != nil:
 		err = s.configure(*c.Configure)
 	case c.Reshard != nil:
-		err = s.widen(*c.Reshard)
+		err = s.reshard(*c.Reshard)
 	case c.PutGroup != nil:
 		err = s.putGroup(*c.PutGroup)
 	case c.DeleteGroups != nil:
@@ -144,7 +144,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.Revoke != "":
 		s.revoke(c.Revoke)
 	case c.Lost != nil:
-		s.lose(c.Lost)
+		s.removeLost(c.Lost)
 	default:
 		err = invalid("the change is empty")
 	}
@@ -174,7 +174,7 @@ func (s *state) join(m Member) error {
 		if !returning && old.Peer == m.Peer {
 			old.State = Replaced
 			s.Members[old.ID] = old
-			s.bequeath(old.ID, m.ID)
+			s.replaceVoter(old.ID, m.ID)
 		}
 	}
 	s.Members[m.ID] = m
@@ -182,8 +182,8 @@ func (s *state) join(m Member) error {
 	return nil
 }
 
-// bequeath gives one node's place among the voters of each group to another.
-func (s *state) bequeath(from, to rpc.NodeID) {
+// replaceVoter gives one node's place among the voters of each group to another.
+func (s *state) replaceVoter(from, to rpc.NodeID) {
 	for g, p := range s.Placements {
 		if i := slices.Index(p.Voters, from); i >= 0 && !slices.Contains(p.Voters, to) {
 			s.place(g, slices.Replace(slices.Clone(p.Voters), i, i+1, to))
@@ -204,9 +204,9 @@ func (s *state) setState(c SetState) error {
 	return nil
 }
 
-// lose removes members. Copies may hold changes that the log has lost with them,
+// removeLost removes members. Copies may hold changes that the log has lost with them,
 // so the version leaps beyond the changes that a replica keeps, and every copy starts afresh.
-func (s *state) lose(ids []rpc.NodeID) {
+func (s *state) removeLost(ids []rpc.NodeID) {
 	for _, id := range ids {
 		_ = s.setState(SetState{ID: id, To: Removed}) // It may have gone already.
 	}
@@ -215,7 +215,7 @@ func (s *state) lose(ids []rpc.NodeID) {
 }
 
 func (s *state) move(moves []Move) {
-	s.arranged = s.Version
+	s.topologyVersion = s.Version
 	for _, m := range moves {
 		switch p, ok := s.Placements[m.Group]; {
 		case !ok || p.Version != m.Version:
@@ -256,21 +256,21 @@ func (s *state) configure(c Configure) error {
 	if err != nil {
 		return invalid("%v", err)
 	}
-	width := min(settings.Partitions, s.InitialCluster.Cluster.Partitions)
+	shardSize := min(settings.Partitions, s.InitialCluster.Cluster.Partitions)
 	switch named := c.Overrides["partitions"] != nil && record.Overrides["partitions"] != nil; {
 	case !exists:
-		record.ShardSize, record.Spans = width, []tenant.Span{tenant.FirstSpan(width)}
-	case named && width < record.ShardSize:
+		record.ShardSize, record.Spans = shardSize, []tenant.Span{tenant.FirstSpan(shardSize)}
+	case named && shardSize < record.ShardSize:
 		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move",
 			c.Tenant, record.ShardSize)
-	case named && width > record.ShardSize:
-		record.ShardSize = width
-		s.arranged = s.Version
+	case named && shardSize > record.ShardSize:
+		record.ShardSize = shardSize
+		s.topologyVersion = s.Version
 	}
 	return s.setTenant(c.Tenant, record)
 }
 
-func (s *state) widen(c Reshard) error {
+func (s *state) reshard(c Reshard) error {
 	record, ok := s.Tenants[c.Tenant]
 	if !ok {
 		return invalid("there is no tenant %s", c.Tenant)
@@ -324,7 +324,7 @@ func (s *state) putGroup(g RuleGroup) error {
 	g.Revision = s.Version
 	s.RulesVersion = s.Version
 	s.RuleGroups[g.Tenant] = slices.Insert(others, i, &g)
-	s.homes[g.Owner] = append(without(s.homes[g.Owner], old), &g)
+	s.groupsByOwner[g.Owner] = append(without(s.groupsByOwner[g.Owner], old), &g)
 	return nil
 }
 
@@ -358,7 +358,7 @@ func (s *state) deleteGroups(c DeleteGroups) {
 			kept = append(kept, g)
 			continue
 		}
-		s.homes[g.Owner] = without(s.homes[g.Owner], g)
+		s.groupsByOwner[g.Owner] = without(s.groupsByOwner[g.Owner], g)
 		s.RulesVersion = s.Version
 	}
 	s.RuleGroups[c.Tenant] = kept

@@ -26,19 +26,19 @@ type Config struct {
 
 // Catalog is a node's copy. It is safe for concurrent use.
 type Catalog struct {
-	cfg       Config
-	cluster   Cluster
-	leader    atomic.Uint64
-	syncs     rounds
-	widenings singleflight.Group
+	cfg         Config
+	cluster     Cluster
+	leader      atomic.Uint64
+	syncs       coalescer
+	reshardings singleflight.Group
 
 	mu      sync.RWMutex
 	state   *state
 	changed chan struct{}
-	// ahead are the layouts that this node has had from tenants' partitions.
-	ahead map[string]tenant.Layout
-	// unsettled is the least Fence that voids all of this node's attempts whose outcome is unknown.
-	unsettled uint64
+	// newerLayouts are the layouts that this node has had from tenants' partitions.
+	newerLayouts map[string]tenant.Layout
+	// neededFence is the least Fence that voids all of this node's attempts whose outcome is unknown.
+	neededFence uint64
 }
 
 // New returns a copy that starts from a snapshot. Run keeps it current.
@@ -51,7 +51,7 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 		cfg.Clock = clock.System()
 	}
 	return &Catalog{
-		cfg: cfg, ahead: map[string]tenant.Layout{}, cluster: from.InitialCluster.Cluster, state: s,
+		cfg: cfg, newerLayouts: map[string]tenant.Layout{}, cluster: from.InitialCluster.Cluster, state: s,
 		changed: make(chan struct{}),
 	}, nil
 }
@@ -79,7 +79,7 @@ func (c *Catalog) Version() uint64 { return read(c, func(s *state) uint64 { retu
 // TopologyVersion rises whenever members or placements change, or a tenant is to be widened.
 // Those are rare, beside the changes that tenants make.
 func (c *Catalog) TopologyVersion() uint64 {
-	return read(c, func(s *state) uint64 { return s.arranged })
+	return read(c, func(s *state) uint64 { return s.topologyVersion })
 }
 
 // Changed returns a channel that is closed at the next change.
@@ -114,8 +114,8 @@ func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	t := c.state.tenants[id]
-	if ahead, ok := c.ahead[id]; ok && t != nil && ahead.ShardSize() > t.Layout.ShardSize() {
-		t = &tenant.Tenant{ID: id, Settings: t.Settings, Layout: ahead}
+	if newer, ok := c.newerLayouts[id]; ok && t != nil && newer.ShardSize() > t.Layout.ShardSize() {
+		t = &tenant.Tenant{ID: id, Settings: t.Settings, Layout: newer}
 	}
 	return t, t != nil
 }
@@ -150,7 +150,7 @@ func (c *Catalog) RuleGroups(tenant string) []*RuleGroup {
 
 // RuleGroupsAt returns the groups whose home is p.
 func (c *Catalog) RuleGroupsAt(p model.Partition) []*RuleGroup {
-	return read(c, func(s *state) []*RuleGroup { return s.homes[p] })
+	return read(c, func(s *state) []*RuleGroup { return s.groupsByOwner[p] })
 }
 
 // RulesVersion is the Version at the last change of any rule group.

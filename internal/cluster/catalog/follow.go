@@ -18,18 +18,18 @@ const (
 	methodExchange rpc.Method = "catalog.exchange"
 	methodSnapshot rpc.Method = "catalog.snapshot"
 
-	// pollFor is how long a replica holds a follower's request when it has no news.
+	// minLongPoll is how long a replica holds a follower's request when it has no news.
 	// In a large cluster it is longer, so that the replicas answer 100 idle polls a second at most.
-	pollFor, pollPerMember = 2 * time.Second, 10 * time.Millisecond
-	// attemptFor is how long a change waits on one replica before it tries another.
-	attemptFor = 1500 * time.Millisecond
-	// changeFor is how long a change or a Sync is tried in all.
-	changeFor  = 8 * time.Second
-	fetchFor   = 30 * time.Second
-	retryAfter = 25 * time.Millisecond
+	minLongPoll, pollPerMember = 2 * time.Second, 10 * time.Millisecond
+	// attemptTimeout is how long a change waits on one replica before it tries another.
+	attemptTimeout = 1500 * time.Millisecond
+	// changeTimeout is how long a change or a Sync is tried in all.
+	changeTimeout   = 8 * time.Second
+	snapshotTimeout = 30 * time.Second
+	retryAfter      = 25 * time.Millisecond
 	// A follower that has had news rests this long for each member, so that however large
 	// the cluster and however many the changes, the replicas answer 2,000 polls a second at most.
-	restPerMember = 500 * time.Microsecond
+	pausePerMember = 500 * time.Microsecond
 )
 
 // ErrUnavailable says that the catalog's log has no majority that this node can reach.
@@ -76,28 +76,30 @@ func (c *Catalog) Run(ctx context.Context) error {
 		if c.Version() == before {
 			turn++
 		} else {
-			clock.Sleep(ctx, time.Duration(len(c.Members()))*restPerMember)
+			clock.Sleep(ctx, time.Duration(len(c.Members()))*pausePerMember)
 		}
 	}
 	return nil
 }
 
-func longPoll(members int) time.Duration { return max(pollFor, time.Duration(members)*pollPerMember) }
+func longPoll(members int) time.Duration {
+	return max(minLongPoll, time.Duration(members)*pollPerMember)
+}
 
 func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid or ErrUnavailable.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
-		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.unsettled} })
+		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence} })
 		entry, err := json.Marshal(a)
 		if err != nil {
 			return reply{Invalid: err.Error()}, nil
 		}
-		rep, err := c.exchange(ctx, leader, request{Change: entry}, attemptFor)
+		rep, err := c.exchange(ctx, leader, request{Change: entry}, attemptTimeout)
 		if err != nil {
 			c.mu.Lock()
-			c.unsettled = max(c.unsettled, a.After+1)
+			c.neededFence = max(c.neededFence, a.After+1)
 			c.mu.Unlock()
 		}
 		return rep, err
@@ -108,7 +110,7 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 func (c *Catalog) Sync(ctx context.Context) error {
 	return c.syncs.join(ctx, func() error {
 		return c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
-			return c.exchange(ctx, leader, request{Sync: true}, attemptFor)
+			return c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
 		})
 	})
 }
@@ -142,7 +144,7 @@ func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name 
 }
 
 func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.NodeID) (reply, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, changeFor)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	for tries := 0; ctx.Err() == nil; tries++ {
 		sources := c.sources()
@@ -176,14 +178,14 @@ func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, ti
 		return reply{}, err
 	}
 	if len(rep.Changes) == 0 && rep.Version > c.Version() {
-		return rep, c.fetch(ctx, with)
+		return rep, c.fetchSnapshot(ctx, with)
 	}
-	return rep, c.absorb(rep)
+	return rep, c.applyChanges(rep)
 }
 
-// fetch replaces this copy by another node's whole catalog, if that is newer.
-func (c *Catalog) fetch(ctx context.Context, from rpc.NodeID) error {
-	ctx, cancel := context.WithTimeout(ctx, fetchFor)
+// fetchSnapshot replaces this copy by another node's whole catalog, if that is newer.
+func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, methodSnapshot, nil)
 	if err != nil {
@@ -210,17 +212,17 @@ func (c *Catalog) replace(s *state) {
 	defer c.mu.Unlock()
 	if s.Version > c.state.Version {
 		c.state = s
-		c.announce()
+		c.notifyChanged()
 	}
 }
 
-func (c *Catalog) absorb(rep reply) error {
+func (c *Catalog) applyChanges(rep reply) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if rep.Version <= c.state.Version {
 		return nil
 	}
-	defer c.announce()
+	defer c.notifyChanged()
 	missed := rep.Version - c.state.Version
 	if missed > uint64(len(rep.Changes)) {
 		return fmt.Errorf("%d changes of the catalog were missed, but only %d came", missed, len(rep.Changes))
@@ -234,27 +236,27 @@ func (c *Catalog) absorb(rep reply) error {
 	return nil
 }
 
-func (c *Catalog) announce() {
+func (c *Catalog) notifyChanged() {
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
 
-// rounds lets callers share one run of a function, but only a run that has not begun.
-type rounds struct {
+// coalescer lets callers share one run of a function, but only a run that has not begun.
+type coalescer struct {
 	mu         sync.Mutex
-	next, last *round
+	next, last *sharedCall
 }
 
-type round struct {
+type sharedCall struct {
 	done chan struct{}
 	err  error
 }
 
-func (r *rounds) join(ctx context.Context, run func() error) error {
+func (r *coalescer) join(ctx context.Context, run func() error) error {
 	r.mu.Lock()
 	joined := r.next
 	if joined == nil {
-		joined = &round{done: make(chan struct{})}
+		joined = &sharedCall{done: make(chan struct{})}
 		r.next = joined
 		go r.start(joined, r.last, run)
 		r.last = joined
@@ -268,7 +270,7 @@ func (r *rounds) join(ctx context.Context, run func() error) error {
 	}
 }
 
-func (r *rounds) start(this, previous *round, run func() error) {
+func (r *coalescer) start(this, previous *sharedCall, run func() error) {
 	if previous != nil {
 		<-previous.done
 	}

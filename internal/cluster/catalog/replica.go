@@ -28,7 +28,7 @@ type Log interface {
 
 // Replica is the machine that the catalog's log feeds, on the nodes that hold that log.
 type Replica struct {
-	charter InitialCluster
+	initial InitialCluster
 
 	mu      sync.Mutex
 	state   *state // nil while this node holds no replica
@@ -52,11 +52,11 @@ func (c *recentChanges) add(entry []byte) {
 }
 
 // NewReplica returns a replica that is not open yet.
-func NewReplica(c InitialCluster) *Replica { return &Replica{charter: c, changed: make(chan struct{})} }
+func NewReplica(c InitialCluster) *Replica { return &Replica{initial: c, changed: make(chan struct{})} }
 
 // Open is multiraft.Config.Open for Group.
 func (r *Replica) Open(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
-	s, err := newState(InitialSnapshot(r.charter))
+	s, err := newState(InitialSnapshot(r.initial))
 	if len(from.State) > 0 {
 		s, err = decodeState(from.State)
 	}
@@ -179,12 +179,12 @@ func (r *Replica) await(ctx context.Context, after uint64) {
 		return
 	}
 	changed := r.changed
-	patience := longPoll(len(r.state.members))
+	timeout := longPoll(len(r.state.members))
 	r.mu.Unlock()
 	select {
 	case <-changed:
 	case <-ctx.Done():
-	case <-time.After(patience):
+	case <-time.After(timeout):
 	}
 }
 

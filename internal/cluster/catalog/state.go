@@ -94,11 +94,11 @@ func (s Snapshot) clone() Snapshot {
 // state is a Snapshot with the indexes that are derived from it.
 type state struct {
 	Snapshot
-	// arranged is the Version at, or after, the last change that the cluster's upkeep must act on.
-	arranged uint64
-	members  []Member
-	tenants  map[string]*tenant.Tenant
-	homes    map[model.Partition][]*RuleGroup
+	// topologyVersion is the Version at, or after, the last change that the cluster's upkeep must act on.
+	topologyVersion uint64
+	members         []Member
+	tenants         map[string]*tenant.Tenant
+	groupsByOwner   map[model.Partition][]*RuleGroup
 }
 
 // CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
@@ -119,14 +119,14 @@ func newState(from Snapshot) (*state, error) {
 	if err := from.Check(); err != nil {
 		return nil, fmt.Errorf("reading the catalog: %w", err)
 	}
-	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, homes: map[model.Partition][]*RuleGroup{}}
+	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, groupsByOwner: map[model.Partition][]*RuleGroup{}}
 	s.indexMembers()
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		if err := s.setTenant(id, s.Tenants[id]); err != nil {
 			return nil, fmt.Errorf("reading the catalog: tenant %s: %w", id, err)
 		}
 		for _, g := range s.RuleGroups[id] {
-			s.homes[g.Owner] = append(s.homes[g.Owner], g)
+			s.groupsByOwner[g.Owner] = append(s.groupsByOwner[g.Owner], g)
 		}
 	}
 	return s, nil
@@ -152,7 +152,7 @@ func (s Snapshot) Check() error {
 
 func (s *state) indexMembers() {
 	s.members = nil
-	s.arranged = s.Version
+	s.topologyVersion = s.Version
 	for _, m := range s.Members {
 		if !m.State.Gone() {
 			s.members = append(s.members, m)

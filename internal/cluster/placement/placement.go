@@ -30,8 +30,8 @@ type Node struct {
 	Zone, Machine string
 	// Retiring says that it must give up its replicas.
 	Retiring bool
-	// Away says that it does not answer just now. It keeps what it has, and gets nothing.
-	Away bool
+	// Unreachable says that it does not answer just now. It keeps what it has, and gets nothing.
+	Unreachable bool
 }
 
 // Group is one replicated log.
@@ -50,12 +50,12 @@ type Group struct {
 
 func (g *Group) movable() bool { return !g.Leaderless && len(g.Arriving) == 0 }
 
-// Found places groups that have no replicas yet on at least one node, and returns the voters of each.
-func Found(nodes []Node, groups []Group) [][]rpc.NodeID {
-	b := newBoard(nodes, groups)
-	b.founding = true
+// Initial places groups that have no replicas yet on at least one node, and returns the voters of each.
+func Initial(nodes []Node, groups []Group) [][]rpc.NodeID {
+	b := newPlanner(nodes, groups)
+	b.initial = true
 	b.repair()
-	b.levelLeaders()
+	b.balanceLeaders()
 	voters := make([][]rpc.NodeID, len(groups))
 	for i, g := range b.groups {
 		voters[i] = g.Voters
@@ -65,12 +65,12 @@ func Found(nodes []Node, groups []Group) [][]rpc.NodeID {
 
 // Plan returns new voters for those groups, by index, that should start to move now.
 func Plan(nodes []Node, groups []Group) map[int][]rpc.NodeID {
-	b := newBoard(nodes, groups)
+	b := newPlanner(nodes, groups)
 	b.repair()
-	if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Away && !n.Retiring }) {
+	if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Unreachable && !n.Retiring }) {
 		b.spread()
-		b.levelLoad()
-		b.levelLeaders()
+		b.balanceLoad()
+		b.balanceLeaders()
 	}
 	moves := map[int][]rpc.NodeID{}
 	for i, g := range b.groups {
@@ -81,33 +81,33 @@ func Plan(nodes []Node, groups []Group) map[int][]rpc.NodeID {
 	return moves
 }
 
-// A board is the placement being worked on.
-type board struct {
-	nodes    map[rpc.NodeID]*holder
-	open     []*holder // those that can be given replicas
+// A planner is the placement being worked on.
+type planner struct {
+	nodes    map[rpc.NodeID]*nodeLoad
+	eligible []*nodeLoad // those that can be given replicas
 	groups   []Group
-	founding bool
+	initial  bool
 }
 
-type holder struct {
+type nodeLoad struct {
 	Node
 	load            float64
 	leads, incoming int
 }
 
-func newBoard(nodes []Node, groups []Group) *board {
-	b := &board{nodes: map[rpc.NodeID]*holder{}, groups: slices.Clone(groups)}
+func newPlanner(nodes []Node, groups []Group) *planner {
+	b := &planner{nodes: map[rpc.NodeID]*nodeLoad{}, groups: slices.Clone(groups)}
 	for _, n := range nodes {
-		b.nodes[n.ID] = &holder{Node: n}
-		if !n.Retiring && !n.Away {
-			b.open = append(b.open, b.nodes[n.ID])
+		b.nodes[n.ID] = &nodeLoad{Node: n}
+		if !n.Retiring && !n.Unreachable {
+			b.eligible = append(b.eligible, b.nodes[n.ID])
 		}
 	}
 	for i, g := range groups {
 		b.groups[i].Voters, b.groups[i].Arriving = slices.Clone(g.Voters), slices.Clone(g.Arriving)
 		for _, id := range g.Voters {
 			if b.nodes[id] == nil {
-				b.nodes[id] = &holder{Node: Node{ID: id, Retiring: true}}
+				b.nodes[id] = &nodeLoad{Node: Node{ID: id, Retiring: true}}
 			}
 			b.nodes[id].load += g.Load
 		}
@@ -118,8 +118,8 @@ func newBoard(nodes []Node, groups []Group) *board {
 	return b
 }
 
-// crowding is the cost of putting replica slot of g on n, beside the other replicas.
-func (b *board) crowding(g *Group, slot int, n *holder) int {
+// colocationCost is the cost of putting replica slot of g on n, beside the other replicas.
+func (b *planner) colocationCost(g *Group, slot int, n *nodeLoad) int {
 	cost := 0
 	for i, id := range g.Voters {
 		if other := b.nodes[id]; i != slot && !other.Retiring {
@@ -136,34 +136,34 @@ func (b *board) crowding(g *Group, slot int, n *holder) int {
 
 // best returns the node for a slot of group i, or nil. Ties are broken by a hash,
 // so that a node shares groups with many others and its loss falls on many.
-func (b *board) best(i, slot int) *holder {
+func (b *planner) best(i, slot int) *nodeLoad {
 	g := &b.groups[i]
-	var best *holder
+	var best *nodeLoad
 	var least int
-	for _, n := range b.open {
+	for _, n := range b.eligible {
 		if slices.Contains(g.Voters, n.ID) {
 			continue
 		}
-		if crowding := b.crowding(g, slot, n); best == nil || cmp.Or(
-			cmp.Compare(crowding, least),
+		if cost := b.colocationCost(g, slot, n); best == nil || cmp.Or(
+			cmp.Compare(cost, least),
 			cmp.Compare(n.load, best.load),
-			cmp.Compare(scramble(i, n.ID), scramble(i, best.ID)),
+			cmp.Compare(tieBreak(i, n.ID), tieBreak(i, best.ID)),
 		) < 0 {
-			best, least = n, crowding
+			best, least = n, cost
 		}
 	}
 	return best
 }
 
-func scramble(group int, id rpc.NodeID) uint64 {
+func tieBreak(group int, id rpc.NodeID) uint64 {
 	const odd = 0x9e3779b97f4a7c15
 	h := (uint64(id)*odd ^ uint64(group)) * odd
 	return (h ^ h>>32) * odd
 }
 
 // put gives a slot of g, which may be one past the last, to n, unless n is being sent enough.
-func (b *board) put(g *Group, slot int, n *holder) bool {
-	if n == nil || (n.incoming >= maxIncoming && !b.founding) {
+func (b *planner) put(g *Group, slot int, n *nodeLoad) bool {
+	if n == nil || (n.incoming >= maxIncoming && !b.initial) {
 		return false
 	}
 	if slot == len(g.Voters) {
@@ -173,7 +173,7 @@ func (b *board) put(g *Group, slot int, n *holder) bool {
 		g.Voters[slot] = n.ID
 	}
 	n.load += g.Load
-	if !b.founding {
+	if !b.initial {
 		n.incoming++
 		g.Arriving = append(g.Arriving, n.ID)
 	}
@@ -181,7 +181,7 @@ func (b *board) put(g *Group, slot int, n *holder) bool {
 }
 
 // repair gives each group its number of replicas, off retiring nodes. With nowhere to go, a replica stays.
-func (b *board) repair() {
+func (b *planner) repair() {
 	for i := range b.groups {
 		g := &b.groups[i]
 		if g.Leaderless {
@@ -206,52 +206,52 @@ func (b *board) repair() {
 }
 
 // spread moves a replica wherever that puts it in a zone, or on a machine, of its own.
-func (b *board) spread() {
+func (b *planner) spread() {
 	// Nodes of one zone and machine crowd alike, so one of each shows whether a search is worth it.
-	var sites []*holder
+	var sites []*nodeLoad
 	seen := map[[2]string]bool{}
 	oneZone := true
-	for _, n := range b.open {
+	for _, n := range b.eligible {
 		if site := [2]string{n.Zone, n.Machine}; !seen[site] {
 			seen[site] = true
 			sites = append(sites, n)
-			oneZone = oneZone && n.Zone == b.open[0].Zone
+			oneZone = oneZone && n.Zone == b.eligible[0].Zone
 		}
 	}
 	for i := range b.groups {
 		g := &b.groups[i]
 		for slot := len(g.Voters) - 1; slot >= 0 && g.movable(); slot-- {
-			now := b.crowding(g, slot, b.nodes[g.Voters[slot]])
+			now := b.colocationCost(g, slot, b.nodes[g.Voters[slot]])
 			ideal := now == 0 || (oneZone && now%sameZone == 0)
-			if ideal || !slices.ContainsFunc(sites, func(n *holder) bool { return b.crowding(g, slot, n) < now }) {
+			if ideal || !slices.ContainsFunc(sites, func(n *nodeLoad) bool { return b.colocationCost(g, slot, n) < now }) {
 				continue
 			}
-			if n := b.best(i, slot); n != nil && b.crowding(g, slot, n) < now {
+			if n := b.best(i, slot); n != nil && b.colocationCost(g, slot, n) < now {
 				b.put(g, slot, n)
 			}
 		}
 	}
 }
 
-// levelLoad fills each light node from the heaviest that have a replica which it can take.
-func (b *board) levelLoad() {
+// balanceLoad fills each light node from the heaviest that have a replica which it can take.
+func (b *planner) balanceLoad() {
 	var total float64
-	for _, n := range b.open {
+	for _, n := range b.eligible {
 		total += n.load
 	}
-	slack := tolerance * total / float64(max(1, len(b.open)))
-	lightestFirst := slices.SortedStableFunc(slices.Values(b.open), func(x, y *holder) int { return cmp.Compare(x.load, y.load) })
+	slack := tolerance * total / float64(max(1, len(b.eligible)))
+	lightestFirst := slices.SortedStableFunc(slices.Values(b.eligible), func(x, y *nodeLoad) int { return cmp.Compare(x.load, y.load) })
 	for moved := true; moved; {
 		moved = false
 		for _, to := range lightestFirst {
-			moved = b.relieve(to, slack) || moved
+			moved = b.moveReplicaTo(to, slack) || moved
 		}
 	}
 }
 
-// relieve moves one replica to a node from the heaviest that can spare it, and reports whether it did.
-func (b *board) relieve(to *holder, slack float64) bool {
-	var from *holder
+// moveReplicaTo moves one replica to a node from the heaviest that can spare it, and reports whether it did.
+func (b *planner) moveReplicaTo(to *nodeLoad, slack float64) bool {
+	var from *nodeLoad
 	var group *Group
 	var slot int
 	for i := range b.groups {
@@ -263,7 +263,7 @@ func (b *board) relieve(to *holder, slack float64) bool {
 			n := b.nodes[id]
 			// The move must leave the two nodes clearly closer than they were, or the next plan would undo it.
 			worthIt := n.load-to.load > max(slack, 1.5*g.Load)
-			if worthIt && (from == nil || n.load > from.load) && b.crowding(g, s, to) <= b.crowding(g, s, n) {
+			if worthIt && (from == nil || n.load > from.load) && b.colocationCost(g, s, to) <= b.colocationCost(g, s, n) {
 				from = n
 				group = g
 				slot = s
@@ -273,8 +273,8 @@ func (b *board) relieve(to *holder, slack float64) bool {
 	return from != nil && b.put(group, slot, to)
 }
 
-// levelLeaders reorders voters until no replica's node leads two fewer groups than its leader's.
-func (b *board) levelLeaders() {
+// balanceLeaders reorders voters until no replica's node leads two fewer groups than its leader's.
+func (b *planner) balanceLeaders() {
 	for _, g := range b.groups {
 		b.nodes[g.Voters[0]].leads++
 	}

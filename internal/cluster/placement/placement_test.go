@@ -21,7 +21,7 @@ func newWorld(nodes, zones int) *world {
 	for i := range nodes {
 		w.add(fmt.Sprint(i % zones))
 	}
-	for i, voters := range Found(w.nodes, w.groups) {
+	for i, voters := range Initial(w.nodes, w.groups) {
 		w.groups[i].Voters = voters
 	}
 	return w
@@ -126,7 +126,7 @@ func TestARetiringNodeIsEmptiedOnlyIfThereIsSomewhereToGo(t *testing.T) {
 
 func TestNothingIsRebalancedWhileANodeIsAway(t *testing.T) {
 	w := newWorld(6, 1)
-	w.nodes[0].Away = true
+	w.nodes[0].Unreachable = true
 	w.add("0")
 	require.Empty(t, Plan(w.nodes, w.groups))
 }
@@ -151,7 +151,7 @@ func BenchmarkPlanForAThousandNodes(b *testing.B) {
 		nodes[i] = Node{ID: rpc.NodeID(i + 1), Machine: string(rune(i % 50))}
 	}
 	groups := slices.Repeat([]Group{{Replicas: 3, Load: 1}}, 512)
-	for i, voters := range Found(nodes, groups) {
+	for i, voters := range Initial(nodes, groups) {
 		groups[i].Voters = voters
 	}
 	for b.Loop() {

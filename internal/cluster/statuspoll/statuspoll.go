@@ -18,8 +18,8 @@ import (
 
 const (
 	method rpc.Method = "survey"
-	// patience is how long a node has to answer.
-	patience = time.Second
+	// timeout is how long a node has to answer.
+	timeout = time.Second
 )
 
 // Request says what to report beyond the node and its replicas.
@@ -34,10 +34,10 @@ type Request struct {
 type Report struct {
 	Ready   bool   `json:"ready"`
 	Release string `json:"release"`
-	// Steered is the version of the catalog whose placement the node follows.
-	Steered       uint64    `json:"steered"`
-	DiskFreeBytes int64     `json:"disk_free_bytes"`
-	Replicas      []Replica `json:"replicas"`
+	// PlacementVersion is the version of the catalog whose placement the node follows.
+	PlacementVersion uint64    `json:"steered"`
+	DiskFreeBytes    int64     `json:"disk_free_bytes"`
+	Replicas         []Replica `json:"replicas"`
 }
 
 // Replica is one replica's view of its group.
@@ -73,9 +73,9 @@ func Serve(network *rpc.Network, report func(Request) Report) {
 // Result holds the reports of the nodes that answered.
 type Result map[rpc.NodeID]Report
 
-// Take asks all members at once.
-func Take(ctx context.Context, network *rpc.Network, members []catalog.Member, q Request) Result {
-	ctx, cancel := context.WithTimeout(ctx, patience+time.Duration(len(members))*time.Millisecond)
+// Poll asks all members at once.
+func Poll(ctx context.Context, network *rpc.Network, members []catalog.Member, q Request) Result {
+	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(len(members))*time.Millisecond)
 	defer cancel()
 	s := Result{}
 	var mu sync.Mutex

@@ -211,7 +211,7 @@ func (d *AppendHandler) enter(replica *partition.Replica, parcels [][]byte, tick
 	}
 	d.entries.Inc()
 	d.bytes.Add(float64(size))
-	replica.ProposeWrite(r.via, parcels, func(short []partition.Shortfall, err error) {
+	replica.ProposeWrite(r.via, parcels, func(short []partition.BatchError, err error) {
 		for i := range tickets {
 			tickets[i].leave()
 		}
@@ -285,7 +285,7 @@ func (r *reply) expect() {
 }
 
 // conclude gives the usual receipt to each parcel of an expected proposal that has no shortfall.
-func (r *reply) conclude(tickets []ticket, usual Ack, short []partition.Shortfall) {
+func (r *reply) conclude(tickets []ticket, usual Ack, short []partition.BatchError) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := r.told == len(r.answer)

@@ -26,9 +26,9 @@ const (
 )
 
 // Append encodes a batch. width is the number of partitions that its sender took the tenant to have.
-func Append(dst []byte, tenant string, width int, batch []model.Series) []byte {
+func Append(dst []byte, tenant string, shardSize int, batch []model.Series) []byte {
 	dst = codec.AppendString(append(dst, version), tenant)
-	dst = codec.AppendCount(codec.AppendCount(dst, width), len(batch))
+	dst = codec.AppendCount(codec.AppendCount(dst, shardSize), len(batch))
 	labelled := 0
 	base := int64(math.MaxInt64)
 	for i := range batch {

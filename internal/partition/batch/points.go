@@ -19,13 +19,13 @@ func appendPoints(dst []byte, points []model.Point, histogramsFollow bool, base 
 		head |= hasHistograms
 	}
 	for c := decimal.Scale(0); ; {
-		out, misfit := appendCoded(binary.AppendUvarint(dst, head|uint64(c)), points, c, base)
-		if misfit < 0 {
+		out, firstUnfit := appendCoded(binary.AppendUvarint(dst, head|uint64(c)), points, c, base)
+		if firstUnfit < 0 {
 			return out
 		}
 		dst = out[:len(dst)]
 		for c++; c < raw; c++ {
-			if _, ok := c.Round(points[misfit].V); ok {
+			if _, ok := c.Round(points[firstUnfit].V); ok {
 				break
 			}
 		}
@@ -33,7 +33,7 @@ func appendPoints(dst []byte, points []model.Point, histogramsFollow bool, base 
 }
 
 // appendCoded stops at the first point that c cannot hold, and returns its position, or else -1.
-func appendCoded(dst []byte, points []model.Point, c decimal.Scale, base int64) (_ []byte, misfit int) {
+func appendCoded(dst []byte, points []model.Point, c decimal.Scale, base int64) (_ []byte, firstUnfit int) {
 	var step, last int64
 	for i, p := range points {
 		dst = binary.AppendVarint(dst, p.T-base-step)

@@ -77,9 +77,9 @@ func (w *world) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, m rpc.Meth
 	return w.handlers[m](ctx, 0, body)
 }
 
-func (w *world) ProposeMetadata(_ context.Context, page []byte) error {
+func (w *world) ProposeMetadata(_ context.Context, entry []byte) error {
 	w.entries++
-	return w.book.Apply(page)
+	return w.book.Apply(entry)
 }
 
 func (w *world) with(f func()) {
@@ -129,7 +129,7 @@ func TestAFloodLeavesRoomForOthers(t *testing.T) {
 	c := new(world).clerk()
 	c.Note("flood", gauges(0, 20_000, strings.Repeat("x", 1000)))
 	c.Note("quiet", gauges(0, 1, "Kept."))
-	c.fileAll(t.Context())
+	c.flush(t.Context())
 	require.Len(t, c.Lookup(t.Context(), "quiet", "").Descriptions, 1)
 	require.InDelta(t, 1000, len(c.Lookup(t.Context(), "flood", "").Descriptions), 100)
 }
@@ -165,9 +165,9 @@ func FuzzCalls(f *testing.F) {
 	f.Add([]byte("\x00\x01a\x02m0"))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		c := new(world).clerk()
-		_, _ = c.serveFile(t.Context(), 0, body)
-		if page, err := c.serveLookup(t.Context(), 0, body); err == nil {
-			_, _, err = decode(page)
+		_, _ = c.serveStore(t.Context(), 0, body)
+		if entry, err := c.serveLookup(t.Context(), 0, body); err == nil {
+			_, _, err = decode(entry)
 			require.NoError(t, err)
 		}
 	})

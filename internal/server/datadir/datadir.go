@@ -174,8 +174,8 @@ func (d Dir) Displaced() (saved Displacement, err error) {
 // SaveDisplaced sets what Displaced returns.
 func (d Dir) SaveDisplaced(saved Displacement) error { return d.save(displacedFile, saved) }
 
-// Disown puts the identity and the logs aside in one step. They stay on the disk until Purge.
-func (d Dir) Disown() error {
+// Discard puts the identity and the logs aside in one step. They stay on the disk until Purge.
+func (d Dir) Discard() error {
 	if err := d.FS.MkdirAll(discardedDir); err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ func TestAnIdentityGoesWithItsLogs(t *testing.T) {
 	_, err = d.Logs()
 	require.NoError(t, err)
 
-	require.NoError(t, d.Disown())
+	require.NoError(t, d.Discard())
 	require.False(t, d.HasLogs())
 	next, err := d.Identity()
 	require.NoError(t, err)
@@ -41,7 +41,7 @@ func TestDiscardedLogsStayWhileTheClusterCountsOnThem(t *testing.T) {
 	d := Dir{vfs.OS(t.TempDir())}
 	former, err := d.Identity()
 	require.NoError(t, err)
-	require.NoError(t, d.Disown())
+	require.NoError(t, d.Discard())
 
 	require.NoError(t, d.Purge(func(id rpc.NodeID) bool { return id == former }))
 	require.True(t, d.HasDiscarded())

@@ -30,10 +30,10 @@ type Injector struct {
 	clock.Clock
 	Disk *vfs.Faulty
 
-	step    lapsing[time.Duration]
-	isolate lapsing[bool]
-	cut     lapsing[cut]
-	lag     lapsing[lag]
+	step    expiring[time.Duration]
+	isolate expiring[bool]
+	cut     expiring[cut]
+	lag     expiring[lag]
 
 	mu     sync.Mutex
 	stalls map[multiraft.Group]*time.Timer
@@ -47,15 +47,15 @@ func New(c clock.Clock, fsys vfs.FS) *Injector {
 // Now is the wall time, stepped if a fault says so.
 func (in *Injector) Now() time.Time { return in.Clock.Now().Add(in.step.get()) }
 
-// lapsing is a value that returns to zero after a time.
-type lapsing[T any] struct{ current atomic.Pointer[T] }
+// expiring is a value that returns to zero after a time.
+type expiring[T any] struct{ current atomic.Pointer[T] }
 
-func (l *lapsing[T]) set(v T, d time.Duration) {
+func (l *expiring[T]) set(v T, d time.Duration) {
 	l.current.Store(&v)
 	time.AfterFunc(d, func() { l.current.CompareAndSwap(&v, nil) })
 }
 
-func (l *lapsing[T]) get() (v T) {
+func (l *expiring[T]) get() (v T) {
 	if p := l.current.Load(); p != nil {
 		return *p
 	}

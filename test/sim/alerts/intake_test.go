@@ -175,7 +175,7 @@ func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Dura
 				continue
 			}
 			l.send(r.life, func() {
-				r.machine.ProposeWrite(via, [][]byte{data}, func(short []partition.Shortfall, err error) {
+				r.machine.ProposeWrite(via, [][]byte{data}, func(short []partition.BatchError, err error) {
 					r.send(l, func() {
 						if len(short) > 0 {
 							w.Reached["write_met_fence"]++

@@ -19,25 +19,25 @@ import (
 )
 
 const (
-	// loadMemory is how slowly a partition's load follows its series, so that a burst moves nothing.
-	loadMemory = 30 * time.Minute
-	// A tenant is widened once it has had over largeShare series in each partition for
-	// largeFor. That is longer than the idle series of a burst stay active.
-	largeShare = 100_000
-	largeFor   = 2 * time.Hour
+	// loadTimeConstant is how slowly a partition's load follows its series, so that a burst moves nothing.
+	loadTimeConstant = 30 * time.Minute
+	// A tenant is widened once it has had over maxSeriesPerPartition series in each partition for
+	// reshardAfter. That is longer than the idle series of a burst stay active.
+	maxSeriesPerPartition = 100_000
+	reshardAfter          = 2 * time.Hour
 )
 
 // InitialCluster places a new cluster's groups on its founders.
-func InitialCluster(founders []catalog.Member, partitions, replicas int) (catalog.InitialCluster, error) {
+func InitialCluster(members []catalog.Member, partitions, replicas int) (catalog.InitialCluster, error) {
 	c := catalog.InitialCluster{
 		Cluster: catalog.Cluster{ID: rand.Uint64() | 1, Seed: rand.Uint64(), Partitions: partitions, Replicas: replicas},
-		Members: founders,
+		Members: members,
 		Voters:  map[multiraft.Group][]rpc.NodeID{},
 	}
 	var nodes []placement.Node
-	for _, m := range founders {
+	for _, m := range members {
 		if m.Has(catalog.Storage) {
-			nodes = append(nodes, place(m))
+			nodes = append(nodes, placementNode(m))
 		}
 	}
 	if len(nodes) == 0 {
@@ -45,13 +45,13 @@ func InitialCluster(founders []catalog.Member, partitions, replicas int) (catalo
 	}
 	groups := slices.Repeat([]placement.Group{{Replicas: replicas, Load: 1}}, partitions)
 	groups = append(groups, placement.Group{Replicas: catalogReplicas(len(nodes))})
-	for i, voters := range placement.Found(nodes, groups) {
+	for i, voters := range placement.Initial(nodes, groups) {
 		c.Voters[groupAt(i, partitions)] = voters
 	}
 	return c, nil
 }
 
-func place(m catalog.Member) placement.Node {
+func placementNode(m catalog.Member) placement.Node {
 	host, _, _ := net.SplitHostPort(m.Peer)
 	return placement.Node{ID: m.ID, Zone: m.Zone, Machine: host}
 }
@@ -79,8 +79,8 @@ type view struct {
 	groups     statuspoll.Groups
 }
 
-// A judge decides what to change. It is pure, and remembers only how long things have been so.
-type judge struct {
+// A policy decides what to change. It is pure, and remembers only how long things have been so.
+type policy struct {
 	deadAfter time.Duration
 	silent    map[rpc.NodeID]time.Duration
 	large     map[string]time.Duration
@@ -88,12 +88,12 @@ type judge struct {
 	excess map[multiraft.Group]float64
 }
 
-func newJudge(deadAfter time.Duration) *judge {
-	return &judge{deadAfter: deadAfter, excess: map[multiraft.Group]float64{}}
+func newPolicy(deadAfter time.Duration) *policy {
+	return &policy{deadAfter: deadAfter, excess: map[multiraft.Group]float64{}}
 }
 
 // members marks as dead those that have been silent for too long, revives those that answer, and lets emptied ones go.
-func (j *judge) members(v view, elapsed time.Duration) (changes []catalog.Change) {
+func (j *policy) members(v view, elapsed time.Duration) (changes []catalog.Change) {
 	holding := map[rpc.NodeID]bool{}
 	for _, p := range v.placements {
 		for _, id := range p.Holders() {
@@ -124,14 +124,14 @@ func (j *judge) members(v view, elapsed time.Duration) (changes []catalog.Change
 }
 
 // moves ends the moves that are complete, and starts the next ones.
-func (j *judge) moves(v view) (moves []catalog.Move) {
+func (j *policy) moves(v view) (moves []catalog.Move) {
 	var nodes []placement.Node
 	inService := 0
 	for _, m := range v.members {
-		n := place(m)
+		n := placementNode(m)
 		_, answered := v.reports[m.ID]
 		n.Retiring = m.State != catalog.Active || !m.Has(catalog.Storage)
-		n.Away = !answered
+		n.Unreachable = !answered
 		nodes = append(nodes, n)
 		if !n.Retiring {
 			inService++
@@ -155,7 +155,7 @@ func (j *judge) moves(v view) (moves []catalog.Move) {
 			})
 		}
 		groups[i] = g
-		if v.arrived(id) {
+		if v.moveComplete(id) {
 			moves = append(moves, catalog.Move{Group: id, Version: want.Version})
 		}
 	}
@@ -167,16 +167,16 @@ func (j *judge) moves(v view) (moves []catalog.Move) {
 	return moves
 }
 
-// arrived reports whether a moving group is where it should be, under a leader that knows so and will not move it back.
-func (v view) arrived(id multiraft.Group) bool {
+// moveComplete reports whether a moving group is where it should be, under a leader that knows so and will not move it back.
+func (v view) moveComplete(id multiraft.Group) bool {
 	want := v.placements[id]
 	is := v.groups[id]
-	return want.Moving && is.Leader != 0 && v.reports[is.Leader].Steered >= want.Version && len(is.Learners) == 0 &&
+	return want.Moving && is.Leader != 0 && v.reports[is.Leader].PlacementVersion >= want.Version && len(is.Learners) == 0 &&
 		slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(want.Voters)))
 }
 
-// weigh moves each partition's load towards its share of the series, half of the load being the same for all.
-func (j *judge) weigh(v view, elapsed time.Duration) {
+// updateLoad moves each partition's load towards its share of the series, half of the load being the same for all.
+func (j *policy) updateLoad(v view, elapsed time.Duration) {
 	series := map[multiraft.Group]float64{}
 	total := 0.0
 	for id, g := range v.groups {
@@ -190,29 +190,29 @@ func (j *judge) weigh(v view, elapsed time.Duration) {
 	for id, g := range v.groups {
 		if g.Leader != 0 {
 			now := (series[id] - mean) / max(mean, 10_000) / 2
-			j.excess[id] += (now - j.excess[id]) * min(1, float64(elapsed)/float64(loadMemory))
+			j.excess[id] += (now - j.excess[id]) * min(1, float64(elapsed)/float64(loadTimeConstant))
 		}
 	}
 }
 
-// widenings doubles the width of tenants that have stayed large, until their partitions are half full at most.
-func (j *judge) widenings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
+// reshardings doubles the width of tenants that have stayed large, until their partitions are half full at most.
+func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
 	large := map[string]time.Duration{}
 	for _, t := range tenants {
 		usage, _ := v.groups.Usage(t)
 		series := usage.Series
-		width := t.Settings.Partitions
-		if series <= largeShare*width || width == v.cluster.Partitions {
+		shardSize := t.Settings.Partitions
+		if series <= maxSeriesPerPartition*shardSize || shardSize == v.cluster.Partitions {
 			continue
 		}
 		large[t.ID] = j.large[t.ID] + elapsed
-		if large[t.ID] < largeFor {
+		if large[t.ID] < reshardAfter {
 			continue
 		}
-		for 2*series > largeShare*width {
-			width *= 2
+		for 2*series > maxSeriesPerPartition*shardSize {
+			shardSize *= 2
 		}
-		overrides := tenant.Overrides{"partitions": json.RawMessage(strconv.Itoa(min(width, v.cluster.Partitions)))}
+		overrides := tenant.Overrides{"partitions": json.RawMessage(strconv.Itoa(min(shardSize, v.cluster.Partitions)))}
 		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
 	}
 	j.large = large

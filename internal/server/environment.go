@@ -9,11 +9,11 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A machine is the clock, disk and network that a node is handed. A build with
+// A environment is the clock, disk and network that a node is handed. A build with
 // the "faults" tag hands it ones that can be told to misbehave.
-type machine struct {
+type environment struct {
 	clock  clock.Clock
 	disk   vfs.FS
 	wrap   func(net.Conn, rpc.NodeID) net.Conn
-	routes func(*life) []rest.Route
+	routes func(*node) []rest.Route
 }

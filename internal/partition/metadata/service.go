@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	methodFile   rpc.Method = "glossary.file"
+	methodStore  rpc.Method = "glossary.file"
 	methodLookup rpc.Method = "glossary.lookup"
 
 	// These bound the descriptions that wait to be filed. Others are passed over until they are sent again.
@@ -29,11 +29,11 @@ const (
 	maxRemembered = 1 << 20
 	forgetEvery   = time.Hour
 
-	rest        = 500 * time.Millisecond
-	hedgeAfter  = 100 * time.Millisecond
-	callWithin  = 2 * time.Second
-	filingTries = 3
-	sideBySide  = 32
+	flushInterval        = 500 * time.Millisecond
+	hedgeAfter           = 100 * time.Millisecond
+	callTimeout          = 2 * time.Second
+	maxAttempts          = 3
+	maxConcurrentTenants = 32
 )
 
 var errNoReplica = errors.New("this node has no replica of the partition")
@@ -55,7 +55,7 @@ type Network interface {
 type Replica interface {
 	Metadata() *Store
 	// ProposeMetadata proposes a page, and waits until it is applied.
-	ProposeMetadata(ctx context.Context, page []byte) error
+	ProposeMetadata(ctx context.Context, entry []byte) error
 }
 
 // Config connects a Service to its node.
@@ -74,20 +74,20 @@ type Service struct {
 	wake chan struct{}
 
 	mu           sync.RWMutex
-	noted        map[uint64]struct{} // fingerprints of what is filed or on its way
-	waiting      map[string]*pile
+	seen         map[uint64]struct{} // fingerprints of what is filed or on its way
+	waiting      map[string]*pendingMetadata
 	waitingBytes int
 }
 
-type pile struct {
+type pendingMetadata struct {
 	descriptions []model.Metadata
 	bytes        int
 }
 
 // NewService returns a Service, which answers its peers from now on, and files while Run runs.
 func NewService(cfg Config) *Service {
-	c := &Service{cfg: cfg, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), noted: map[uint64]struct{}{}, waiting: map[string]*pile{}}
-	cfg.Network.Handle(methodFile, c.serveFile)
+	c := &Service{cfg: cfg, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), seen: map[uint64]struct{}{}, waiting: map[string]*pendingMetadata{}}
+	cfg.Network.Handle(methodStore, c.serveStore)
 	cfg.Network.Handle(methodLookup, c.serveLookup)
 	return c
 }
@@ -105,7 +105,7 @@ func (c *Service) Note(tenant string, all []model.Metadata) (added int) {
 	owner := maphash.String(c.seed, tenant)
 	c.mu.RLock()
 	first := slices.IndexFunc(all, func(d model.Metadata) bool {
-		_, known := c.noted[c.fingerprint(owner, d)]
+		_, known := c.seen[c.fingerprint(owner, d)]
 		return !known
 	})
 	c.mu.RUnlock()
@@ -117,20 +117,20 @@ func (c *Service) Note(tenant string, all []model.Metadata) (added int) {
 	for _, d := range all[first:] {
 		key := c.fingerprint(owner, d)
 		p := c.waiting[tenant]
-		if _, known := c.noted[key]; known {
+		if _, known := c.seen[key]; known {
 			continue
 		}
 		if c.waitingBytes >= maxWaitingBytes || (p != nil && p.bytes >= maxTenantWaitingBytes) {
 			break
 		}
 		if p == nil {
-			p = &pile{}
+			p = &pendingMetadata{}
 			c.waiting[tenant] = p
 		}
-		if len(c.noted) >= maxRemembered {
-			clear(c.noted)
+		if len(c.seen) >= maxRemembered {
+			clear(c.seen)
 		}
-		c.noted[key] = struct{}{}
+		c.seen[key] = struct{}{}
 		added++
 		p.descriptions, p.bytes, c.waitingBytes = append(p.descriptions, clone(d)), p.bytes+size(d), c.waitingBytes+size(d)
 	}
@@ -151,55 +151,55 @@ func (c *Service) Run(ctx context.Context) error {
 			return nil
 		case <-forget.C:
 			c.mu.Lock()
-			c.noted = map[uint64]struct{}{}
+			c.seen = map[uint64]struct{}{}
 			c.mu.Unlock()
 		case <-c.wake:
-			c.fileAll(ctx)
-			clock.Sleep(ctx, rest)
+			c.flush(ctx)
+			clock.Sleep(ctx, flushInterval)
 		}
 	}
 }
 
-func (c *Service) fileAll(ctx context.Context) {
+func (c *Service) flush(ctx context.Context) {
 	c.mu.Lock()
-	piles := c.waiting
-	c.waiting = map[string]*pile{}
+	pending := c.waiting
+	c.waiting = map[string]*pendingMetadata{}
 	c.waitingBytes = 0
 	c.mu.Unlock()
 	var all errgroup.Group
-	all.SetLimit(sideBySide)
-	for tenant, p := range piles {
+	all.SetLimit(maxConcurrentTenants)
+	for tenant, p := range pending {
 		all.Go(func() error {
-			c.file(ctx, tenant, p.descriptions)
+			c.store(ctx, tenant, p.descriptions)
 			return nil
 		})
 	}
 	_ = all.Wait() // None fails.
 }
 
-// file tries each replica, of which the leader accepts. If none does, the descriptions are news again.
-func (c *Service) file(ctx context.Context, tenant string, all []model.Metadata) {
-	page := encode(tenant, all)
-	for range filingTries {
+// store tries each replica, of which the leader accepts. If none does, the descriptions are news again.
+func (c *Service) store(ctx context.Context, tenant string, all []model.Metadata) {
+	entry := encode(tenant, all)
+	for range maxAttempts {
 		if t, ok := c.cfg.Catalog.Tenant(tenant); ok {
-			if _, filed := c.ask(ctx, home(t), methodFile, page); filed {
+			if _, stored := c.ask(ctx, ownerPartition(t), methodStore, entry); stored {
 				return
 			}
 		}
-		clock.Sleep(ctx, rest)
+		clock.Sleep(ctx, flushInterval)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, d := range all {
-		delete(c.noted, c.fingerprint(maphash.String(c.seed, tenant), d))
+		delete(c.seen, c.fingerprint(maphash.String(c.seed, tenant), d))
 	}
 }
 
-// home stays the same when a tenant is widened.
-func home(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
+// ownerPartition stays the same when a tenant is widened.
+func ownerPartition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
 
 func (c *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, body []byte) (answer []byte, ok bool) {
-	ctx, cancel := context.WithTimeout(ctx, callWithin)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	body = append(codec.AppendCount(nil, int(p)), body...)
 	return scatter.First(ctx, c.cfg.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
@@ -207,8 +207,8 @@ func (c *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, body
 	})
 }
 
-// serveFile proposes only what the book lacks, so that nodes that start or forget cost the log nothing.
-func (c *Service) serveFile(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+// serveStore proposes only what the book lacks, so that nodes that start or forget cost the log nothing.
+func (c *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	in := codec.NewReader(body)
 	r, ok := c.cfg.Replica(model.Partition(in.Uvarint()))
 	if !ok {
@@ -234,7 +234,7 @@ type Answer struct {
 func (c *Service) Lookup(ctx context.Context, tenant, metric string) Answer {
 	t, ok := c.cfg.Catalog.Tenant(tenant)
 	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, callWithin)
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		err := c.cfg.Catalog.Sync(ctx)
 		t, ok = c.cfg.Catalog.Tenant(tenant)
@@ -242,11 +242,11 @@ func (c *Service) Lookup(ctx context.Context, tenant, metric string) Answer {
 			return Answer{Complete: err == nil}
 		}
 	}
-	page, ok := c.ask(ctx, home(t), methodLookup, codec.AppendString(codec.AppendString(nil, tenant), metric))
-	if _, all, malformed := decode(page); ok && malformed == nil {
+	entry, ok := c.ask(ctx, ownerPartition(t), methodLookup, codec.AppendString(codec.AppendString(nil, tenant), metric))
+	if _, all, malformed := decode(entry); ok && malformed == nil {
 		return Answer{Descriptions: all, Complete: true}
 	}
-	return Answer{Missing: []model.Partition{home(t)}}
+	return Answer{Missing: []model.Partition{ownerPartition(t)}}
 }
 
 func (c *Service) serveLookup(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {

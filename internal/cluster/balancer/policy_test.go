@@ -35,7 +35,7 @@ func healthy(t *testing.T, nodes int) view {
 }
 
 func TestASilentNodeLosesItsReplicasOnlyOnceItIsDead(t *testing.T) {
-	v, j := healthy(t, 6), newJudge(10*time.Minute)
+	v, j := healthy(t, 6), newPolicy(10*time.Minute)
 	require.Len(t, v.placements[catalog.Group].Voters, 5)
 	delete(v.reports, 1)
 	require.Empty(t, j.members(v, 9*time.Minute))
@@ -57,7 +57,7 @@ func TestASilentNodeLosesItsReplicasOnlyOnceItIsDead(t *testing.T) {
 }
 
 func TestSilencesDoNotAddUp(t *testing.T) {
-	v, j := healthy(t, 3), newJudge(10*time.Minute)
+	v, j := healthy(t, 3), newPolicy(10*time.Minute)
 	for range 3 {
 		delete(v.reports, 1)
 		require.Empty(t, j.members(v, 9*time.Minute))
@@ -67,14 +67,14 @@ func TestSilencesDoNotAddUp(t *testing.T) {
 }
 
 func TestAMoveEndsOnlyUnderALeaderThatKnowsOfIt(t *testing.T) {
-	v, j := healthy(t, 3), newJudge(time.Minute)
+	v, j := healthy(t, 3), newPolicy(time.Minute)
 	voters := v.placements[0].Voters
 	v.placements[0] = catalog.Placement{Voters: voters, Leaving: []rpc.NodeID{9}, Moving: true, Version: 5}
 	v.members = append(v.members, catalog.Member{ID: 9, State: catalog.Leaving})
 	require.Empty(t, j.moves(v))
 	require.Empty(t, j.members(v, 0), "it may still hold a replica")
 
-	v.reports[voters[0]] = statuspoll.Report{Steered: 5}
+	v.reports[voters[0]] = statuspoll.Report{PlacementVersion: 5}
 	require.Equal(t, []catalog.Move{{Group: 0, Version: 5}}, j.moves(v))
 	v.groups[0] = statuspoll.Group{Leader: voters[0], Replica: statuspoll.Replica{Voters: append(slices.Clone(voters), 9)}}
 	require.Empty(t, j.moves(v))
@@ -84,13 +84,13 @@ func TestAMoveEndsOnlyUnderALeaderThatKnowsOfIt(t *testing.T) {
 }
 
 func TestATenantIsWidenedForStayingLargeAndNotForABurst(t *testing.T) {
-	v, j := healthy(t, 3), newJudge(time.Minute)
+	v, j := healthy(t, 3), newPolicy(time.Minute)
 	settings := tenant.Defaults()
 	settings.Partitions = 2
 	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
 	observe := func(series int, d time.Duration) []catalog.Change {
 		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: map[string]statuspoll.Usage{"a": {Series: series}}}}
-		return j.widenings(v, tenants, d)
+		return j.reshardings(v, tenants, d)
 	}
 	for range 5 {
 		require.Empty(t, observe(3_000_000, time.Hour))

@@ -43,16 +43,16 @@ func clone(d model.Metadata) model.Metadata {
 
 // encode gives a page: some descriptions of one tenant.
 func encode(tenant string, all []model.Metadata) []byte {
-	page := codec.AppendCount(codec.AppendString([]byte{formatVersion}, tenant), len(all))
+	entry := codec.AppendCount(codec.AppendString([]byte{formatVersion}, tenant), len(all))
 	for _, d := range all {
-		page = appendDescription(page, d)
+		entry = appendDescription(entry, d)
 	}
-	return page
+	return entry
 }
 
 // decode reads a page. The descriptions point into it.
-func decode(page []byte) (tenant string, all []model.Metadata, err error) {
-	in := codec.NewReader(page)
+func decode(entry []byte) (tenant string, all []model.Metadata, err error) {
+	in := codec.NewReader(entry)
 	in.Version(formatVersion)
 	tenant = in.Text()
 	count := in.Count(4)
@@ -66,37 +66,37 @@ func decode(page []byte) (tenant string, all []model.Metadata, err error) {
 }
 
 // CheckEntry returns the error that Store.Apply would return for a page.
-func CheckEntry(page []byte) error {
-	_, _, err := decode(page)
+func CheckEntry(entry []byte) error {
+	_, _, err := decode(entry)
 	return err
 }
 
 // A Store is one partition's descriptions. It may be read while it is applied to. The zero value is empty.
 type Store struct {
 	mu      sync.RWMutex
-	tenants map[string]*chapter
+	tenants map[string]*tenantMetadata
 }
 
-type chapter struct {
+type tenantMetadata struct {
 	byMetric map[string]*list.Element
 	byAge    list.List // of model.Metadata, oldest first
 	bytes    int
 }
 
 // Apply adds a page from the log.
-func (b *Store) Apply(page []byte) error {
-	tenant, all, err := decode(page)
+func (b *Store) Apply(entry []byte) error {
+	tenant, all, err := decode(entry)
 	if err != nil {
 		return err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.tenants == nil {
-		b.tenants = map[string]*chapter{}
+		b.tenants = map[string]*tenantMetadata{}
 	}
 	c := b.tenants[tenant]
 	if c == nil {
-		c = &chapter{byMetric: map[string]*list.Element{}}
+		c = &tenantMetadata{byMetric: map[string]*list.Element{}}
 		b.tenants[tenant] = c
 	}
 	for _, d := range all {
@@ -111,14 +111,14 @@ func (b *Store) Apply(page []byte) error {
 	return nil
 }
 
-func (c *chapter) remove(e *list.Element) {
+func (c *tenantMetadata) remove(e *list.Element) {
 	d := c.byAge.Remove(e).(model.Metadata)
 	delete(c.byMetric, string(d.Metric))
 	c.bytes -= size(d)
 }
 
 // lookup returns the description of one metric or, if metric is empty, of all.
-func (c *chapter) lookup(metric string) (found []model.Metadata) {
+func (c *tenantMetadata) lookup(metric string) (found []model.Metadata) {
 	switch {
 	case c == nil:
 	case metric == "":

@@ -9,9 +9,9 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-func newMachine(data string) machine {
+func newEnvironment(data string) environment {
 	faults := fault.New(clock.System(), vfs.OS(data))
-	return machine{clock: faults, disk: faults.Disk, wrap: faults.Wrap, routes: func(l *life) []rest.Route {
-		return faults.Routes(fault.Cluster{Network: l.network, Holders: l.catalog.Holders, Suspend: l.host.Suspend})
+	return environment{clock: faults, disk: faults.Disk, wrap: faults.Wrap, routes: func(n *node) []rest.Route {
+		return faults.Routes(fault.Cluster{Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
 	}}
 }

@@ -18,10 +18,10 @@ import (
 const (
 	methodFence rpc.Method = "catalog.fence"
 
-	// widenAhead gives the nodes time to hear of a new width before it applies.
-	widenAhead  = 5 * time.Second
-	fenceWithin = 5 * time.Second
-	fenceRetry  = 100 * time.Millisecond
+	// reshardLeadTime gives the nodes time to hear of a new width before it applies.
+	reshardLeadTime = 5 * time.Second
+	fenceTimeout    = 5 * time.Second
+	fenceRetry      = 100 * time.Millisecond
 )
 
 // A Fence asks a partition for the span that follows a tenant's present width, Narrow.
@@ -52,7 +52,7 @@ func ServeFences(network *rpc.Network, fence Fencer) {
 func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer) (tenant.Span, error) {
 	partitions := t.Layout.Partitions()
 	last := t.Layout.Spans[len(t.Layout.Spans)-1]
-	notBefore := max(now.Add(widenAhead).UnixMilli(), last.From+1)
+	notBefore := max(now.Add(reshardLeadTime).UnixMilli(), last.From+1)
 	first, err := fence(ctx, Fence{partitions[0], t.ID, last.ShardSize, t.Settings.Partitions, notBefore})
 	if err != nil {
 		return tenant.Span{}, err
@@ -77,15 +77,15 @@ func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tena
 		return now, nil
 	}
 	select {
-	case r := <-c.widenings.DoChan(fmt.Sprintln(t.ID, t.Layout.ShardSize()), func() (any, error) { return c.widen(t) }):
+	case r := <-c.reshardings.DoChan(fmt.Sprintln(t.ID, t.Layout.ShardSize()), func() (any, error) { return c.reshard(t) }):
 		return r.Val.(*tenant.Tenant), r.Err
 	case <-ctx.Done():
 		return nil, fmt.Errorf("its partitions have yet to agree on the new width: %w", context.Cause(ctx))
 	}
 }
 
-func (c *Catalog) widen(t *tenant.Tenant) (*tenant.Tenant, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), fenceWithin)
+func (c *Catalog) reshard(t *tenant.Tenant) (*tenant.Tenant, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), fenceTimeout)
 	defer cancel()
 	span, err := NextSpan(ctx, t, c.cfg.Clock.Now(), c.fence)
 	if err != nil {
@@ -94,8 +94,8 @@ func (c *Catalog) widen(t *tenant.Tenant) (*tenant.Tenant, error) {
 	layout := tenant.NewLayout(t.ID, c.cluster.Seed, c.cluster.Partitions, append(slices.Clip(t.Layout.Spans), span)...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if ahead, ok := c.ahead[t.ID]; !ok || ahead.ShardSize() < layout.ShardSize() {
-		c.ahead[t.ID] = layout
+	if newer, ok := c.newerLayouts[t.ID]; !ok || newer.ShardSize() < layout.ShardSize() {
+		c.newerLayouts[t.ID] = layout
 	}
 	return &tenant.Tenant{ID: t.ID, Settings: t.Settings, Layout: layout}, nil
 }

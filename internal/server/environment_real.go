@@ -8,6 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-func newMachine(data string) machine {
-	return machine{clock: clock.System(), disk: disk.OS(data), routes: func(*life) []rest.Route { return nil }}
+func newEnvironment(data string) environment {
+	return environment{clock: clock.System(), disk: vfs.OS(data), routes: func(*node) []rest.Route { return nil }}
 }

@@ -26,9 +26,9 @@ type Store interface {
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
-// OpenVault returns the vault at a folder, or at s3://bucket/prefix. The store's
+// OpenStore returns the vault at a folder, or at s3://bucket/prefix. The store's
 // address and credentials come from AWS's usual variables, files and roles.
-func OpenVault(place string) (Store, error) {
+func OpenStore(place string) (Store, error) {
 	rest, isBucket := strings.CutPrefix(place, "s3://")
 	if !isBucket {
 		return folder{vfs.OS(place)}, nil
@@ -52,11 +52,11 @@ type folder struct{ vfs.FS }
 
 func (f folder) Put(_ context.Context, name string, r io.Reader) (int64, error) {
 	if err := f.MkdirAll("."); err != nil {
-		return 0, final{err}
+		return 0, permanentError{err}
 	}
 	file, err := f.Create(name)
 	if err != nil {
-		return 0, final{err}
+		return 0, permanentError{err}
 	}
 	size, err := io.Copy(file, r)
 	return size, errors.Join(err, file.Sync(), file.Close(), f.SyncDir("."))
@@ -101,6 +101,6 @@ func (b bucket) refusal(err error) error {
 	if minio.ToErrorResponse(err).StatusCode/100 != 4 {
 		return err
 	}
-	return final{fmt.Errorf("bucket %s at %s refused; check its name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION: %w",
+	return permanentError{fmt.Errorf("bucket %s at %s refused; check its name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION: %w",
 		b.name, b.client.EndpointURL(), err)}
 }

@@ -17,7 +17,7 @@ func TestAStoreThatRefusesIsNotMistakenForTheCluster(t *testing.T) {
 	t.Setenv("AWS_REGION", "here")
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "key")
-	vault, err := OpenVault("s3://backups/today")
+	vault, err := OpenStore("s3://backups/today")
 	require.NoError(t, err)
 
 	_, err = vault.Open(t.Context(), manifestName)
