@@ -18,19 +18,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/harborlight/tidemark/internal/api/access"
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/api/unread"
 )
 
 // Handler serves the routes to those whom the guard lets in. Routes under /api/v1 are also served under /prometheus.
-func Handler(routes []rest.Route, guard *access.Authorizer) http.Handler {
+func Handler(routes []rest.Route, authorizer *access.Authorizer) http.Handler {
 	mux := http.NewServeMux()
 	// Below this size, compression costs more time than it saves.
 	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
 	// Without this, any web page could make a browser change a cluster that has no credentials.
 	sameSite := http.NewCrossOriginProtection()
 	for _, route := range withIndex(routes) {
-		var handler http.Handler = admit(route, guard)
+		var handler http.Handler = authorize(route, authorizer)
 		if route.Scope != rest.Write {
 			handler = compress(handler)
 		}
@@ -56,14 +56,14 @@ func withIndex(routes []rest.Route) []rest.Route {
 	return routes
 }
 
-func admit(route rest.Route, guard *access.Authorizer) http.HandlerFunc {
+func authorize(route rest.Route, authorizer *access.Authorizer) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if route.Scope != rest.Write {
-			unread.Seen(r.Context())
+			conntrack.MarkSeen(r.Context())
 		}
-		tenant, denial := guard.Admit(r, route.Scope)
+		tenant, denial := authorizer.Authorize(r, route.Scope)
 		if denial == nil {
-			account(w, r, route.Scope, tenant)
+			attributeConnection(w, r, route.Scope, tenant)
 			route.Serve(w, r, tenant)
 			return
 		}
@@ -74,19 +74,19 @@ func admit(route rest.Route, guard *access.Authorizer) http.HandlerFunc {
 	}
 }
 
-// account says whose connection a request has come on.
-func account(w http.ResponseWriter, r *http.Request, scope rest.Scope, tenant string) {
+// attributeConnection says whose connection a request has come on.
+func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scope, tenant string) {
 	// No tenant can have this name.
 	const administrators = "/admin"
 	switch scope {
 	case rest.Public:
 	case rest.Admin:
-		unread.Identify(w, r, administrators)
+		conntrack.Identify(w, r, administrators)
 	case rest.Read:
-		unread.ChargeBody(r.Context())
+		conntrack.ChargeBody(r.Context())
 		fallthrough
 	default:
-		unread.Identify(w, r, tenant)
+		conntrack.Identify(w, r, tenant)
 	}
 }
 
@@ -104,8 +104,8 @@ func Diagnostics(metrics prometheus.Gatherer) []rest.Route {
 	}
 }
 
-// Elsewhere returns routes that refuse what the given ones would do, because this node lacks a role.
-func Elsewhere(routes []rest.Route, role string) []rest.Route {
+// RefuseWithoutRole returns routes that refuse what the given ones would do, because this node lacks a role.
+func RefuseWithoutRole(routes []rest.Route, role string) []rest.Route {
 	message := fmt.Sprintf("this node does not have the %s role; send the request to one that does", role)
 	refusals := make([]rest.Route, len(routes))
 	for i, route := range routes {

@@ -22,7 +22,7 @@ const (
 	// What a request holds besides its data: a goroutine's stack, its parcels' bookkeeping.
 	requestOverhead = 8 << 10
 	// The room that a body is given before any of it has come. A slow sender holds no more, whatever it announces.
-	firstBytes = 16 << 10
+	initialBodyBytes = 16 << 10
 )
 
 // A Request is one write from a sender.
@@ -56,18 +56,18 @@ type MetadataStore interface {
 
 // An Intake takes the writes of senders.
 type Intake struct {
-	writer    *Writer
-	limiter   *limits.Limiter
-	guard     *limits.MemoryLimiter
-	beacon    *heartbeat.Sender
-	glossary  MetadataStore
-	clock     clock.Clock
-	metrics   *metrics
-	requested chan<- struct{}
+	writer     *Writer
+	limiter    *limits.Limiter
+	memory     *limits.MemoryLimiter
+	heartbeats *heartbeat.Sender
+	metadata   MetadataStore
+	clock      clock.Clock
+	metrics    *metrics
+	requested  chan<- struct{}
 
-	arrivals  pools[arrival]
-	inflaters pools[decode.Inflater]
-	jobs      pools[job]
+	bodies        pools[bodyBuffer]
+	decompressors pools[decode.Decompressor]
+	jobs          pools[job]
 }
 
 // A request is a Request under way.
@@ -101,13 +101,13 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	if err := in.findTenant(ctx, r); err != nil {
 		return Written{}, err
 	}
-	written, err := in.run(ctx, r)
+	written, err := in.process(ctx, r)
 	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// The watermark must know of the refusal at once, but the sender's horizon starts only with its answer.
-		if brake := in.limiter.TarpitDelay(r.Tenant, r.Length); brake > 0 {
+		if delay := in.limiter.TarpitDelay(r.Tenant, r.Length); delay > 0 {
 			in.begin(r)
-			clock.Sleep(ctx, brake)
+			clock.Sleep(ctx, delay)
 			err = r.report(ctx, err)
 		}
 	}
@@ -124,7 +124,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 		return nil
 	}
 	if !r.Backfill {
-		r.watch = in.beacon.BeginStranger(r.Tenant, r.Sender)
+		r.watch = in.heartbeats.BeginStranger(r.Tenant, r.Sender)
 	}
 	r.seen(ctx)
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
@@ -141,7 +141,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 
 func (in *Intake) begin(r *request) {
 	if !r.Backfill {
-		r.watch = in.beacon.Begin(r.tenant, r.Sender)
+		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
 	}
 }
 
@@ -171,10 +171,10 @@ func (r *request) report(ctx context.Context, err error) error {
 	return &capped
 }
 
-func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
-	refusal := cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.guard.Requests.Hopeless(r.Tenant, r.Backfill))
+func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
+	refusal := cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.memory.Requests.RefuseIfBacklogged(r.Tenant, r.Backfill))
 	if refusal == nil && r.Backfill {
-		refusal = in.guard.MayBackfill()
+		refusal = in.memory.MayBackfill()
 	}
 	if refusal != nil {
 		return Written{}, refusal
@@ -186,7 +186,7 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 	if err != nil {
 		return Written{}, err
 	}
-	b := &j.batch
+	b := &j.builder
 	if cost := b.Cost() + r.newMetadata; cost > 0 {
 		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {
 			return Written{}, refusal
@@ -205,37 +205,37 @@ func (in *Intake) run(ctx context.Context, r *request) (Written, error) {
 // receive reads and decodes a request. A job that it returns must be released, even with an error.
 func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	// Memory is taken from a pool only behind the gate that counts it.
-	pass, refusal := in.guard.Arrivals.Acquire(ctx, r.Tenant, r.Backfill, firstBytes)
+	permit, refusal := in.memory.Arrivals.Acquire(ctx, r.Tenant, r.Backfill, initialBodyBytes)
 	if refusal != nil {
 		return nil, refusal
 	}
-	a := in.arrivals.get(int(r.Length))
-	a.hold(pass, firstBytes, in.guard)
+	a := in.bodies.get(int(r.Length))
+	a.hold(permit, initialBodyBytes, in.memory)
 	defer func() {
-		a.pass.Release()
-		in.arrivals.put(a, a.body.Size()/2)
+		a.permit.Release()
+		in.bodies.put(a, a.body.Size()/2)
 	}()
-	if err := a.body.Receive(r.Body, a.room); err != nil {
+	if err := a.body.Receive(r.Body, a.reserve); err != nil {
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
-	estimate := min(requestOverhead+3*expected, in.guard.Largest())
-	pass, refusal = in.guard.Requests.Acquire(ctx, r.Tenant, r.Backfill, estimate)
+	estimate := min(requestOverhead+3*expected, in.memory.Largest())
+	permit, refusal = in.memory.Requests.Acquire(ctx, r.Tenant, r.Backfill, estimate)
 	if refusal != nil {
 		return nil, refusal
 	}
 	// It may have waited while others used up the tenant's points, or the node's memory.
-	refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.guard.MayHold(estimate))
+	refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.memory.MayHold(estimate))
 	if refusal != nil {
-		pass.Release()
+		permit.Release()
 		return nil, refusal
 	}
 	j := in.jobs.get(expected)
-	inflater := in.inflaters.get(expected)
-	defer func() { in.inflaters.put(inflater, inflater.Size()) }()
-	j.hold(pass, estimate, in.guard)
+	decompressor := in.decompressors.get(expected)
+	defer func() { in.decompressors.put(decompressor, decompressor.Size()) }()
+	j.hold(permit, estimate, in.memory)
 	j.largest = max(j.largest, expected)
-	plain, err := inflater.Plain(&a.body, r.Encoding, j.room)
+	plain, err := decompressor.Decompress(&a.body, r.Encoding, j.reserve)
 	if err != nil {
 		return j, err
 	}
@@ -244,29 +244,29 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 
 // decode fills the job's batch, and leaves its pass at the size that the request needs from now on.
 func (in *Intake) decode(plain []byte, j *job, r *request) error {
-	j.beside = len(plain)
-	now := in.beacon.Now()
+	j.base = len(plain)
+	now := in.heartbeats.Now()
 	s := &r.tenant.Settings
 	// A step of the wall clock may be a correction, which only the points that agree with it can prove.
 	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
-	err := j.batch.Decode(r.Decoder, plain, decode.Rules{
+	err := j.builder.Decode(r.Decoder, plain, decode.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
-		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Room: j.room,
+		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Reserve: j.reserve,
 	})
-	j.largest = max(j.largest, j.batch.Size()/4)
+	j.largest = max(j.largest, j.builder.Size()/4)
 	if err != nil {
 		return err
 	}
-	if described := j.batch.Descriptions; len(described) > 0 {
-		r.newMetadata = in.glossary.Note(r.Tenant, described)
+	if metadata := j.builder.Metadata; len(metadata) > 0 {
+		r.newMetadata = in.metadata.Note(r.Tenant, metadata)
 	}
 	// Sorting and encoding take about as much again as the batch.
-	return j.resize(requestOverhead + 2*j.batch.Size())
+	return j.resize(requestOverhead + 2*j.builder.Size())
 }
 
 func (in *Intake) release(j *job) {
-	j.pass.Release()
-	if !j.lent {
+	j.permit.Release()
+	if !j.stillInUse {
 		in.jobs.put(j, j.largest)
 	}
 }
@@ -279,27 +279,27 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 	if r.Backfill {
 		class = forward.Backfill
 	}
-	r.watch.Covers(j.batch.Series, j.batch.Oldest, j.batch.Newest)
+	r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
 	for {
 		if err := r.watch.Await(ctx); err != nil {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
-		err := in.writer.write(ctx, &j.write, r.tenant, class, j.batch.Series, in.limiter)
+		err := in.writer.write(ctx, &j.write, r.tenant, class, j.builder.Series, in.limiter)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
-			return cmp.Or(in.writer.handOver(ctx, &j.write, in.beacon.Now()), err)
+			return cmp.Or(in.writer.handOver(ctx, &j.write, in.heartbeats.Now()), err)
 		}
 		if !errors.Is(err, errStale) {
 			return err
 		}
-		wider, err := in.writer.widened(ctx, r.tenant)
+		resharded, err := in.writer.awaitResharded(ctx, r.tenant)
 		if err != nil {
 			return err
 		}
 		// The new watch begins before the old one ends, so the request is never unseen.
 		old := r.watch
-		r.tenant = wider
+		r.tenant = resharded
 		in.begin(r)
-		r.watch.Covers(j.batch.Series, j.batch.Oldest, j.batch.Newest)
+		r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
 		old.Rejected()
 	}
 }

@@ -9,57 +9,57 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
-// An arrival is the memory of a request until it is decoded.
-type arrival struct {
+// An bodyBuffer is the memory of a request until it is decoded.
+type bodyBuffer struct {
 	body decode.Body
-	allowance
+	reservation
 }
 
 // A job is the memory of a request from then on.
 type job struct {
 	write
-	batch decode.Builder
+	builder decode.Builder
 	// largest is the size of request that its memory has grown for.
 	largest int
-	allowance
+	reservation
 }
 
-// An allowance is a pass that grows on demand.
-type allowance struct {
-	pass          limits.Permit
-	bytes, beside int
-	guard         *limits.MemoryLimiter
-	// room is grow, bound once so that no request allocates it.
-	room decode.Room
+// An reservation is a pass that grows on demand.
+type reservation struct {
+	permit      limits.Permit
+	bytes, base int
+	limiter     *limits.MemoryLimiter
+	// reserve is grow, bound once so that no request allocates it.
+	reserve decode.Reserve
 }
 
-func (a *allowance) hold(pass limits.Permit, bytes int, guard *limits.MemoryLimiter) {
-	if a.room == nil {
-		a.room = a.grow
+func (a *reservation) hold(permit limits.Permit, bytes int, memory *limits.MemoryLimiter) {
+	if a.reserve == nil {
+		a.reserve = a.grow
 	}
-	a.pass = pass
+	a.permit = permit
 	a.bytes = bytes
-	a.beside = 0
-	a.guard = guard
+	a.base = 0
+	a.limiter = memory
 }
 
-func (a *allowance) grow(bytes int) error {
-	if a.beside+bytes <= a.bytes {
+func (a *reservation) grow(bytes int) error {
+	if a.base+bytes <= a.bytes {
 		return nil
 	}
-	return a.resize(a.beside + bytes)
+	return a.resize(a.base + bytes)
 }
 
-func (a *allowance) resize(bytes int) error {
-	if most := a.guard.Largest(); bytes > most {
+func (a *reservation) resize(bytes int) error {
+	if most := a.limiter.Largest(); bytes > most {
 		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", decode.ErrTooLarge, most>>20)
 	}
-	if refusal := a.guard.MayHold(bytes); refusal != nil && bytes > a.bytes {
+	if refusal := a.limiter.MayHold(bytes); refusal != nil && bytes > a.bytes {
 		return refusal
 	}
 	// A small request that has had its turn is not sent away because others have filled the gate since.
 	const small = 64 << 10
-	if refusal := a.pass.Resize(bytes); refusal != nil && bytes > small {
+	if refusal := a.permit.Resize(bytes); refusal != nil && bytes > small {
 		return refusal
 	}
 	a.bytes = bytes

@@ -17,12 +17,12 @@ type metrics struct {
 	seconds        prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, gate *limits.Semaphore) *metrics {
+func newMetrics(registerer prometheus.Registerer, semaphore *limits.Semaphore) *metrics {
 	auto := promauto.With(registerer)
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_held_bytes", Help: "Memory held by the write requests under way."},
-		func() float64 { bytes, _ := gate.Load(); return float64(bytes) })
+		func() float64 { bytes, _ := semaphore.Load(); return float64(bytes) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_waiting_requests", Help: "Write requests that wait for their tenant's share of memory."},
-		func() float64 { _, waiting := gate.Load(); return float64(waiting) })
+		func() float64 { _, waiting := semaphore.Load(); return float64(waiting) })
 	requests := auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tidemark_intake_requests_total", Help: "Write requests by outcome: accepted, invalid, or the reason for refusing them.",
 	}, []string{"outcome"})

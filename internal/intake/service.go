@@ -36,8 +36,8 @@ const (
 	// A node that has had no request in a stretch of paceFor looks only at its memory, every measureEvery.
 	paceFor, measureEvery = time.Minute, 500 * time.Millisecond
 	// Each partition is told to forget its idle series once in a round.
-	forgetRound = limits.SeriesIdle / 4
-	forgetTurns = 64
+	forgetPeriod = limits.SeriesIdle / 4
+	forgetSteps  = 64
 )
 
 // Network is the part of rpc.Network that the write path uses.
@@ -66,7 +66,7 @@ type Service struct {
 	cfg     Config
 	writer  *Writer
 	limiter *limits.Limiter
-	guard   *limits.MemoryLimiter
+	memory  *limits.MemoryLimiter
 	lag     prometheus.Histogram
 	// requested holds a token if there has been a request since watch last looked.
 	requested chan struct{}
@@ -74,18 +74,18 @@ type Service struct {
 
 // New returns a Service, which answers its peers from now on, and sends while Run runs.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, guard: limits.NewMemoryLimiter(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
+	s := &Service{cfg: cfg, memory: limits.NewMemoryLimiter(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
 	s.lag = promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tidemark_processor_wait_seconds", Help: "How long work that is ready waits for a processor. Heavy writers are slowed when it rises.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 10),
 	})
-	s.limiter = limits.NewLimiter(limits.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.active, Clock: cfg.Clock})
+	s.limiter = limits.NewLimiter(limits.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Clock: cfg.Clock})
 	s.writer = &Writer{
 		limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog,
-		courier: forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics}),
+		forwarder: forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics}),
 	}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
-		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, MemoryLimiter: s.guard, Metrics: cfg.Metrics,
+		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, MemoryLimiter: s.memory, Metrics: cfg.Metrics,
 	})
 	return s
 }
@@ -94,25 +94,25 @@ func New(cfg Config) *Service {
 func (s *Service) Writer() *Writer { return s.writer }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
-func (s *Service) NewIntake(beacon *heartbeat.Sender, glossary MetadataStore) *Intake {
+func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore) *Intake {
 	return &Intake{
-		writer: s.writer, limiter: s.limiter, guard: s.guard, beacon: beacon, glossary: glossary,
-		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.guard.Requests), requested: s.requested,
+		writer: s.writer, limiter: s.limiter, memory: s.memory, heartbeats: heartbeats, metadata: metadata,
+		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.memory.Requests), requested: s.requested,
 	}
 }
 
 // Run works until ctx ends. That must not be before the last request has been answered.
 func (s *Service) Run(ctx context.Context) error {
 	parts, ctx := errgroup.WithContext(ctx)
-	parts.Go(func() error { return s.writer.courier.Run(ctx) })
+	parts.Go(func() error { return s.writer.forwarder.Run(ctx) })
 	parts.Go(func() error { return s.limiter.Run(ctx) })
-	parts.Go(func() error { return s.forget(ctx) })
-	parts.Go(func() error { return s.watch(ctx) })
+	parts.Go(func() error { return s.forgetIdleSeries(ctx) })
+	parts.Go(func() error { return s.monitorLoad(ctx) })
 	return parts.Wait()
 }
 
-// watch tells the guard how short the node is of memory and of processors.
-func (s *Service) watch(ctx context.Context) error {
+// monitorLoad tells the guard how short the node is of memory and of processors.
+func (s *Service) monitorLoad(ctx context.Context) error {
 	var paceUntil time.Duration
 	for lags := []time.Duration(nil); ; lags = lags[:0] {
 		if s.cfg.Clock.Mono() >= paceUntil {
@@ -121,7 +121,7 @@ func (s *Service) watch(ctx context.Context) error {
 			}
 			paceUntil = s.cfg.Clock.Mono() + paceFor
 		}
-		for end := s.cfg.Clock.Mono() + limits.TurnLength; s.cfg.Clock.Mono() < end; {
+		for end := s.cfg.Clock.Mono() + limits.TickInterval; s.cfg.Clock.Mono() < end; {
 			due := s.cfg.Clock.Mono() + sampleLagEvery
 			if !clock.Sleep(ctx, sampleLagEvery) {
 				return nil
@@ -132,15 +132,15 @@ func (s *Service) watch(ctx context.Context) error {
 		}
 		slices.Sort(lags[:])
 		s.lag.Observe(lags[len(lags)/2].Seconds())
-		s.guard.Requests.Pace(lags[len(lags)/2], lags[len(lags)-1], s.writer.courier.TurnWait())
-		s.guard.Observe(s.cfg.MemoryUsed())
+		s.memory.Requests.Pace(lags[len(lags)/2], lags[len(lags)-1], s.writer.forwarder.StaggerDelay())
+		s.memory.Observe(s.cfg.MemoryUsed())
 	}
 }
 
 // awaitRequest watches only the memory until there has been a request. It is false if ctx ends first.
 func (s *Service) awaitRequest(ctx context.Context) bool {
 	for {
-		s.guard.Observe(s.cfg.MemoryUsed())
+		s.memory.Observe(s.cfg.MemoryUsed())
 		select {
 		case <-s.requested:
 			return true
@@ -151,12 +151,12 @@ func (s *Service) awaitRequest(ctx context.Context) bool {
 	}
 }
 
-// forget has the partitions that this node leads let go of their idle series, a few at a time.
+// forgetIdleSeries has the partitions that this node leads let go of their idle series, a few at a time.
 // A proposal that fails is made up for in the next round.
-func (s *Service) forget(ctx context.Context) error {
-	for turn := 0; clock.Sleep(ctx, forgetRound/forgetTurns); turn = (turn + 1) % forgetTurns {
+func (s *Service) forgetIdleSeries(ctx context.Context) error {
+	for turn := 0; clock.Sleep(ctx, forgetPeriod/forgetSteps); turn = (turn + 1) % forgetSteps {
 		for _, r := range s.cfg.Replicas.All() {
-			if now := r.Watermark().Clock(); int(r.ID())%forgetTurns == turn && now > 0 && r.Status().Leading {
+			if now := r.Watermark().Clock(); int(r.ID())%forgetSteps == turn && now > 0 && r.Status().Leading {
 				r.ProposeForget(now-limits.SeriesIdle.Milliseconds(), func(any, error) {})
 			}
 		}
@@ -164,7 +164,7 @@ func (s *Service) forget(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) active(p model.Partition, tenant string) (int, bool) {
+func (s *Service) activeSeries(p model.Partition, tenant string) (int, bool) {
 	r, ok := s.cfg.Replicas.Get(p)
 	if !ok {
 		return 0, false

@@ -64,7 +64,7 @@ func TestMakingParcelsAllocatesNothingOnceWarm(t *testing.T) {
 		job.sort(model.NewHasher(1, team.ID), team.Layout, batch)
 		job.begin(team)
 	}))
-	require.Len(t, job.leaving, 8)
+	require.Len(t, job.outgoing, 8)
 }
 
 func BenchmarkMakingParcels(b *testing.B) {

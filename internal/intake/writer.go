@@ -17,8 +17,8 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// maxParcelBytes keeps the entries of a huge request small. A single series may exceed it.
-const maxParcelBytes = 1 << 20
+// maxBatchBytes keeps the entries of a huge request small. A single series may exceed it.
+const maxBatchBytes = 1 << 20
 
 var errStale = errors.New("the tenant is being widened")
 
@@ -33,11 +33,11 @@ type Catalog interface {
 // A Writer stores series that are made inside the cluster. Of the tenant's limits
 // it applies only max_series, and it holds no watermark.
 type Writer struct {
-	seed    uint64
-	catalog Catalog
-	courier *forward.Forwarder
-	limiter *limits.Limiter
-	writes  pools[write]
+	seed      uint64
+	catalog   Catalog
+	forwarder *forward.Forwarder
+	limiter   *limits.Limiter
+	writes    pools[write]
 }
 
 // Write stores a batch whose Labels are set, and does not change it. A new series is left out if it would take the
@@ -51,13 +51,13 @@ func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Seri
 	quota := &derivedQuota{limiter: w.limiter, headroom: headroom}
 	err := w.write(ctx, job, t, forward.Derived, batch, quota)
 	for errors.Is(err, errStale) {
-		t, err = w.widened(ctx, t)
+		t, err = w.awaitResharded(ctx, t)
 		if err == nil {
 			quota.leftOut = nil
 			err = w.write(ctx, job, t, forward.Derived, batch, quota)
 		}
 	}
-	if !job.lent {
+	if !job.stillInUse {
 		w.writes.put(job, cap(job.sorted)*bytesPerSeries)
 	}
 	if errors.Is(err, &quota.refusal) {
@@ -95,7 +95,7 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []mod
 		for n, i := range positions {
 			asked[n] = fresh[i]
 		}
-		for n, yes := range q.limiter.Room(ctx, t, asked, headroom) {
+		for n, yes := range q.limiter.SeriesWithHeadroom(ctx, t, asked, headroom) {
 			allowed[positions[n]] = yes
 			if yes == 0 {
 				q.leftOut = append(q.leftOut, slices.Clone(asked[n].Labels))
@@ -109,19 +109,19 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []mod
 // A write is one batch on its way, and the memory for the next.
 type write struct {
 	sorter
-	shipment forward.Request
-	tenant   *tenant.Tenant
-	// lent says that the courier may still be reading this memory, which can't be used again.
-	lent bool
+	request forward.Request
+	tenant  *tenant.Tenant
+	// stillInUse says that the courier may still be reading this memory, which can't be used again.
+	stillInUse bool
 
 	items   []forward.Item // Tag is the position in spans
 	spans   []span
 	states  []state // beside sorted
 	encoded []byte
 
-	leaving []*forward.Item
-	scratch []model.Series
-	asked   []int
+	outgoing []*forward.Item
+	scratch  []model.Series
+	unknown  []int
 
 	// refusal says why some series were left out; the others were stored.
 	refusal *limits.Refusal
@@ -135,8 +135,8 @@ type span struct{ start, end int }
 type state byte
 
 const (
-	bare     state = iota // sent as an ID
-	labelled              // sent with its labels
+	idOnly     state = iota // sent as an ID
+	withLabels              // sent with its labels
 	omitted
 )
 
@@ -150,13 +150,13 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 // deliver is write for series that are sorted already.
 func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, limiter seriesLimiter) error {
 	job.begin(t)
-	w.courier.Open(&job.shipment, class)
-	defer func() { job.lent = !job.shipment.Close() }()
+	w.forwarder.Open(&job.request, class)
+	defer func() { job.stillInUse = !job.request.Close() }()
 	var failure error
 	for {
-		job.shipment.Send(job.leaving)
-		job.leaving = job.leaving[:0]
-		returned, err := job.shipment.Wait(ctx)
+		job.request.Send(job.outgoing)
+		job.outgoing = job.outgoing[:0]
+		returned, err := job.request.Wait(ctx)
 		switch {
 		case err != nil:
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
@@ -167,17 +167,17 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 		}
 		var throttled string
 		for _, item := range returned {
-			switch receipt := &item.Ack; receipt.Outcome {
-			case forward.Stale:
+			switch ack := &item.Ack; ack.Outcome {
+			case forward.StaleLayout:
 				failure = errStale
 			case forward.Malformed:
-				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, receipt.Detail))
+				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, ack.Detail))
 			case forward.Throttled:
-				throttled = receipt.Detail
-				job.leaving = append(job.leaving, item)
+				throttled = ack.Detail
+				job.outgoing = append(job.outgoing, item)
 			}
 		}
-		job.introduce(ctx, returned, limiter)
+		job.resolveUnknown(ctx, returned, limiter)
 		if throttled != "" && !forward.Pause(ctx) {
 			return limits.Refuse(limits.Overload, 5*time.Second, "%s", throttled)
 		}
@@ -192,26 +192,26 @@ func (job *write) begin(t *tenant.Tenant) {
 	job.items = job.items[:0]
 	job.spans = job.spans[:0]
 	job.encoded = job.encoded[:0]
-	job.leaving = job.leaving[:0]
+	job.outgoing = job.outgoing[:0]
 	job.states = slices.Grow(job.states[:0], len(job.sorted))[:len(job.sorted)]
 	clear(job.states)
 	next := 0
 	for _, p := range job.partitions {
 		for next < int(job.ends[p]) {
 			start := next
-			for size := 0; next < int(job.ends[p]) && size < maxParcelBytes; next++ {
-				size += mostBytes(&job.sorted[next])
+			for size := 0; next < int(job.ends[p]) && size < maxBatchBytes; next++ {
+				size += maxEncodedSize(&job.sorted[next])
 			}
 			job.items = append(job.items, forward.Item{Partition: p, Tag: len(job.spans)})
 			job.spans = append(job.spans, span{start, next})
 		}
 	}
 	for i := range job.items {
-		job.pack(&job.items[i])
+		job.encode(&job.items[i])
 	}
 }
 
-func mostBytes(s *model.Series) int {
+func maxEncodedSize(s *model.Series) int {
 	size := 32 + len(s.Labels) + 12*len(s.Points)
 	for _, h := range s.Histograms {
 		size += 8 + len(h.Data)
@@ -219,14 +219,14 @@ func mostBytes(s *model.Series) int {
 	return size
 }
 
-// pack encodes an item's parcel as the states of its series now say, and readies it to leave.
-func (job *write) pack(item *forward.Item) {
+// encode encodes an item's parcel as the states of its series now say, and readies it to leave.
+func (job *write) encode(item *forward.Item) {
 	job.scratch = job.scratch[:0]
 	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end; i++ {
 		if job.states[i] != omitted {
 			job.scratch = append(job.scratch, job.sorted[i])
 		}
-		if job.states[i] == bare {
+		if job.states[i] == idOnly {
 			job.scratch[len(job.scratch)-1].Labels = nil
 		}
 	}
@@ -236,40 +236,40 @@ func (job *write) pack(item *forward.Item) {
 	start := len(job.encoded)
 	size := 0
 	for i := range job.scratch {
-		size += mostBytes(&job.scratch[i])
+		size += maxEncodedSize(&job.scratch[i])
 	}
 	job.encoded = batch.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.scratch)
 	item.Batch = job.encoded[start:]
-	job.leaving = append(job.leaving, item)
+	job.outgoing = append(job.outgoing, item)
 }
 
-// introduce answers the leaders that did not know some series: each gets its labels, or is left out.
-func (job *write) introduce(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
-	job.asked = job.asked[:0]
+// resolveUnknown answers the leaders that did not know some series: each gets its labels, or is left out.
+func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
+	job.unknown = job.unknown[:0]
 	for _, item := range returned {
-		first := len(job.asked)
-		job.asked = job.locate(job.asked, item)
-		if item.Ack.Outcome == forward.NoRoom {
-			job.omit(job.asked[first:], &limits.Refusal{Reason: limits.Memory, Detail: item.Ack.Detail, RetryAfter: 10 * time.Second})
-			job.asked = job.asked[:first]
+		first := len(job.unknown)
+		job.unknown = job.locate(job.unknown, item)
+		if item.Ack.Outcome == forward.NoMemory {
+			job.omit(job.unknown[first:], &limits.Refusal{Reason: limits.Memory, Detail: item.Ack.Detail, RetryAfter: 10 * time.Second})
+			job.unknown = job.unknown[:first]
 		}
 	}
 	job.scratch = job.scratch[:0]
-	for _, i := range job.asked {
-		job.states[i] = labelled
+	for _, i := range job.unknown {
+		job.states[i] = withLabels
 		job.scratch = append(job.scratch, job.sorted[i])
 	}
-	if limiter != nil && len(job.asked) > 0 {
+	if limiter != nil && len(job.unknown) > 0 {
 		allowed, refusal := limiter.Series(ctx, job.tenant, job.scratch)
 		for n, yes := range allowed {
 			if yes == 0 {
-				job.omit(job.asked[n:n+1], refusal)
+				job.omit(job.unknown[n:n+1], refusal)
 			}
 		}
 	}
 	for _, item := range returned {
-		if v := item.Ack.Outcome; v == forward.Unknown || v == forward.NoRoom {
-			job.pack(item)
+		if v := item.Ack.Outcome; v == forward.UnknownSeries || v == forward.NoMemory {
+			job.encode(item)
 		}
 	}
 }

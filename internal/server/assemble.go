@@ -53,7 +53,7 @@ func (n *node) assemble() error {
 	n.assembleRuler(watermarks, n.assembleQueries(store, watermarks, metadataService), writer)
 	n.assembleAdministration(watermarks)
 	n.authorizer = access.NewAuthorizer(n.cfg.AdminToken, n.catalog, n.env.clock)
-	n.authorizer.TurnedAway = n.holdFor
+	n.authorizer.OnLookupFailure = n.holdFor
 	n.listener.Overflowed = n.overflowed
 	n.routes = append(n.routes, n.authorizer.Routes()...)
 	n.authorizer.MayHaveForgotten = n.mayHaveForgotten
@@ -115,7 +115,7 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.env.clock,
 	})
 	n.tasks = append(n.tasks, proposer.Run)
-	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Marks: watermarks, Tenants: n.catalog, Metrics: n.metrics})...)
+	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Metrics: n.metrics})...)
 	return watermarks
 }
 
@@ -250,7 +250,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 // serveAs serves routes that need a role, or says where to go instead.
 func (n *node) serveAs(role catalog.Role, routes []rest.Route) {
 	if !n.self.Has(role) {
-		routes = api.Elsewhere(routes, string(role))
+		routes = api.RefuseWithoutRole(routes, string(role))
 		if role == catalog.Intake {
 			n.relayRefusals(routes)
 		}

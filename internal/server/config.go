@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/api/unread"
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -110,7 +110,7 @@ func (c Config) initialMembers() int {
 }
 
 // listenForClients returns the port, and the listener to serve, which is the same unless there is TLS.
-func (c Config) listenForClients(limits unread.Limits) (*unread.Listener, net.Listener, error) {
+func (c Config) listenForClients(limits conntrack.Limits) (*conntrack.Listener, net.Listener, error) {
 	var secure *tls.Config
 	if c.TLSCert != "" {
 		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
@@ -119,7 +119,7 @@ func (c Config) listenForClients(limits unread.Limits) (*unread.Listener, net.Li
 		}
 		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
 	}
-	port, err := unread.Listen(c.Listen, limits)
+	port, err := conntrack.Listen(c.Listen, limits)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}

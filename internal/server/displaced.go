@@ -71,7 +71,7 @@ func (n *node) mayHaveForgotten(tokenID string) bool {
 
 // openOnceVerified lets clients in once the node has no reason to doubt its catalog, and shuts them out as soon as it has.
 func (n *node) openOnceVerified(ctx context.Context) error {
-	defer n.front.Open(nil)
+	defer n.front.SetBackend(nil)
 	// A node that has just founded a cluster has nothing on its disk that could do harm, so it
 	// starts its parts while it listens. That keeps a first start short.
 	if n.bootstrappedAlone {
@@ -79,7 +79,7 @@ func (n *node) openOnceVerified(ctx context.Context) error {
 			return err
 		}
 	}
-	n.front.Open(&api.Service{Node: n.self.ID.String(), Handler: api.Handler(n.routes, n.authorizer), Ready: n.ready})
+	n.front.SetBackend(&api.Backend{Node: n.self.ID.String(), Handler: api.Handler(n.routes, n.authorizer), Ready: n.ready})
 	n.opened.Store(true)
 	return n.bootstrapper.Watch(ctx)
 }
@@ -111,7 +111,7 @@ func (p *process) awaitOperator(ctx context.Context, d datadir.Displacement) err
 	refuse := func(w http.ResponseWriter, _ *http.Request) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", reason)
 	}
-	p.front.Open(&api.Service{Handler: http.HandlerFunc(refuse), Ready: func() error { return reason }})
+	p.front.SetBackend(&api.Backend{Handler: http.HandlerFunc(refuse), Ready: func() error { return reason }})
 	advice := fmt.Sprintf("Stop this node, move %s elsewhere, and start the node again: it will rejoin. To keep the data, "+
 		"serve the moved folder with another --listen and --peer-listen and no --join or --advertise, run tidemark backup there, "+
 		"and tidemark restore into the cluster. If that cluster is not this node's, give this node another peer address.",

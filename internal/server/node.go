@@ -126,7 +126,7 @@ func (n *node) shutDown(ctx context.Context) {
 		n.sender.GiveNotice()
 	}
 	n.stopping.Store(true)
-	n.listener.GiveNotice()
+	n.listener.DisableKeepAlives()
 	if len(n.catalog.Members()) > 1 {
 		within(noticePeriod, func(ctx context.Context) {
 			_ = n.host.Resign(ctx) // What is not handed over is taken over, a little later.

@@ -24,7 +24,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
-	"github.com/harborlight/tidemark/internal/api/unread"
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -50,7 +50,7 @@ type process struct {
 	memory   *footprint.Gauge
 	front    api.FrontHandler
 	server   *http.Server
-	listener *unread.Listener
+	listener *conntrack.Listener
 	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
 	lost []rpc.NodeID
 	// witness is the peer address of the member that has displaced this node, if one has.
@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config) error {
 	files := &vfs.Counted{FS: p.env.disk}
 	p.env.disk = files
 	p.dir = datadir.Dir{FS: p.env.disk}
-	port, listener, err := cfg.listenForClients(unread.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
+	port, listener, err := cfg.listenForClients(conntrack.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxHeaderBytes:    int(min(max(cfg.MemoryBytes>>13, 32<<10), 256<<10)),
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	unread.Equip(p.server)
+	conntrack.ConfigureServer(p.server)
 	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
 	defer p.server.Close()
 

@@ -19,7 +19,7 @@ type Span struct {
 }
 
 // FirstSpan is the span of a new tenant, which covers all time.
-func FirstSpan(width int) Span { return Span{From: math.MinInt64, ShardSize: width} }
+func FirstSpan(shardSize int) Span { return Span{From: math.MinInt64, ShardSize: shardSize} }
 
 // Layout maps a tenant's points to partitions. The tenant uses a prefix of its
 // own shuffle of the cluster's partitions, and the prefix only grows.
@@ -71,8 +71,8 @@ func (l Layout) Route(id model.SeriesID, t int64) model.Partition {
 	return l.order[(id.Hi>>32)*uint64(l.Spans[i].ShardSize)>>32]
 }
 
-// signOffFor is a stretch of time in which every live series has a point.
-const signOffFor = 2 * 60_000
+// releaseWindow is a stretch of time in which every live series has a point.
+const releaseWindow = 2 * 60_000
 
 // Handovers yields the partitions that widenings have taken a series out of, and that must still
 // hear of this write of it. With true they are to take it off their rolls, and with false to keep it on.
@@ -82,7 +82,7 @@ const signOffFor = 2 * 60_000
 func (l Layout) Handovers(s *model.Series, now int64) iter.Seq2[model.Partition, bool] {
 	return func(yield func(model.Partition, bool) bool) {
 		for _, span := range l.Spans[1:] {
-			until := span.Settled + signOffFor
+			until := span.Settled + releaseWindow
 			if span.Settled == 0 || now < until {
 				until = math.MaxInt64
 			}

@@ -23,8 +23,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/api/unread"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -34,7 +34,7 @@ const (
 	// A token is prefix and then, joined by underscores, its ID, a secret, its tenant and a signature of all that.
 	prefix = "tm_"
 	// Heartbeats wait while a write's token is looked up, if it is signed. This is too short to cost an intake its place.
-	syncWithin = time.Second
+	syncTimeout = time.Second
 )
 
 // Catalog keeps the tokens.
@@ -52,8 +52,8 @@ type Authorizer struct {
 	// A write with such a token is told to try again. It holds no watermark, since anyone can make one up.
 	MayHaveForgotten func(id string) bool
 
-	// TurnedAway, if set, is told when a write must be sent again because its token could not be looked up.
-	TurnedAway func(tenant, sender, why string)
+	// OnLookupFailure, if set, is told when a write must be sent again because its token could not be looked up.
+	OnLookupFailure func(tenant, sender, why string)
 
 	adminHash []byte
 	catalog   Catalog
@@ -79,8 +79,8 @@ func deny(status int, format string, args ...any) *Denial {
 	return &Denial{status, fmt.Sprintf(format, args...)}
 }
 
-// Admit returns the tenant that a request acts for, or a Denial.
-func (g *Authorizer) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
+// Authorize returns the tenant that a request acts for, or a Denial.
+func (g *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denial) {
 	if need == rest.Write && g.mayBeForgotten(credential(r)) {
 		return "", deny(http.StatusServiceUnavailable, "this node has no record of the token; "+
 			"either the token is another cluster's, or the node has lost data and its cluster has yet to reach it")
@@ -115,8 +115,8 @@ func (g *Authorizer) Admit(r *http.Request, need rest.Scope) (string, *Denial) {
 func (g *Authorizer) reportRetry(r *http.Request, named, why string) {
 	owner, signed := g.verify(credential(r))
 	id := cmp.Or(owner, named, tenant.Default)
-	if signed && g.TurnedAway != nil && tenant.CheckID(id) == nil {
-		g.TurnedAway(id, r.RemoteAddr, why)
+	if signed && g.OnLookupFailure != nil && tenant.CheckID(id) == nil {
+		g.OnLookupFailure(id, r.RemoteAddr, why)
 	}
 }
 
@@ -138,7 +138,7 @@ func (g *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	token, known := g.catalog.Token(id)
 	if !known && strings.HasPrefix(offered, prefix) {
 		if _, signed := g.verify(offered); !signed {
-			unread.Seen(r.Context())
+			conntrack.MarkSeen(r.Context())
 		}
 		// A client that hangs up must not make the catalog look unreachable.
 		if err := g.sync(context.WithoutCancel(r.Context())); err != nil {
@@ -153,7 +153,7 @@ func (g *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 }
 
 func (g *Authorizer) sync(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, syncWithin)
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	return g.catalog.Sync(ctx)
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/api/unread"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
@@ -28,14 +28,14 @@ func (unreachableCatalog) Cluster() catalog.Cluster { return catalog.Cluster{ID:
 func status(ctx context.Context, g *Authorizer, token string, need rest.Scope) int {
 	r := httptest.NewRequestWithContext(ctx, "POST", "/", nil)
 	r.Header.Set("Authorization", "Bearer "+token)
-	_, denial := g.Admit(r, need)
+	_, denial := g.Authorize(r, need)
 	return denial.Status
 }
 
 func TestOnlyAWriteWithAnIssuedTokenIsReportedAsTurnedAway(t *testing.T) {
 	var held []string
 	g := NewAuthorizer("secret", unreachableCatalog{}, clock.System())
-	g.TurnedAway = func(tenant, _, _ string) { held = append(held, tenant) }
+	g.OnLookupFailure = func(tenant, _, _ string) { held = append(held, tenant) }
 	issued := g.sign("tm_id_secret_team_a")
 	require.Equal(t, http.StatusUnauthorized, status(t.Context(), g, "a guess", rest.Write))
 	require.Equal(t, http.StatusServiceUnavailable, status(t.Context(), g, issued, rest.Read))
@@ -73,10 +73,10 @@ func (c slowCatalog) Sync(context.Context) error {
 func TestHeartbeatsWaitForAWriteWhoseTokenIsLookedUpUnlessItIsMadeUp(t *testing.T) {
 	slow := slowCatalog{syncing: make(chan struct{})}
 	g := NewAuthorizer("secret", slow, clock.System())
-	in, err := unread.Listen("127.0.0.1:0", unread.LimitsFor(1<<30, func() int64 { return 1 << 30 }, func() int { return 0 }))
+	in, err := conntrack.Listen("127.0.0.1:0", conntrack.LimitsFor(1<<30, func() int64 { return 1 << 30 }, func() int { return 0 }))
 	require.NoError(t, err)
-	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { g.Admit(r, rest.Write) })}
-	unread.Equip(server)
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { g.Authorize(r, rest.Write) })}
+	conntrack.ConfigureServer(server)
 	go server.Serve(in)
 	defer server.Close()
 

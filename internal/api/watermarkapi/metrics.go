@@ -50,7 +50,7 @@ func (c *collector) Collect(out chan<- prometheus.Metric) {
 	var longest time.Duration
 	byReason := map[string]int{}
 	for _, t := range c.cfg.Tenants.Tenants() {
-		delay, cause := c.cfg.Marks.Delay(t)
+		delay, cause := c.cfg.Watermarks.Delay(t)
 		longest = max(longest, delay)
 		if cause.Reason != "" {
 			held = append(held, heldTenant{t.ID, delay, cause})

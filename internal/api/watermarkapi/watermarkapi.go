@@ -39,8 +39,8 @@ type Tenants interface {
 
 // Config is what the endpoints need.
 type Config struct {
-	Marks   Watermarks
-	Tenants Tenants
+	Watermarks Watermarks
+	Tenants    Tenants
 	// Metrics, if set, gets the metrics of delay.
 	Metrics prometheus.Registerer
 }
@@ -82,9 +82,9 @@ func (cfg Config) watermark(w http.ResponseWriter, r *http.Request, id string) {
 		rest.Fail(w, http.StatusServiceUnavailable, "looking up tenant %q: %v", id, err)
 	case t == nil:
 		cluster := cfg.Tenants.Cluster()
-		answer(w, r, tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions), cfg.Marks.Preview)
+		answer(w, r, tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions), cfg.Watermarks.Preview)
 	default:
-		answer(w, r, t, cfg.Marks.Explain)
+		answer(w, r, t, cfg.Watermarks.Explain)
 	}
 }
 
@@ -92,7 +92,7 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, _ string) {
 	id := r.PathValue("id")
 	t, err := cfg.find(r.Context(), id)
 	if err == nil && t != nil {
-		err = cfg.Marks.Release(r.Context(), t)
+		err = cfg.Watermarks.Release(r.Context(), t)
 	}
 	switch {
 	case err != nil:
@@ -100,7 +100,7 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, _ string) {
 	case t == nil:
 		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", id)
 	default:
-		answer(w, r, t, cfg.Marks.Explain)
+		answer(w, r, t, cfg.Watermarks.Explain)
 	}
 }
 

@@ -74,7 +74,7 @@ func (f *fake) Delay(t *tenant.Tenant) (time.Duration, heartbeat.Cause) {
 
 func (f *fake) call(method, path, id string) *httptest.ResponseRecorder {
 	mux, w := http.NewServeMux(), httptest.NewRecorder()
-	for _, route := range watermarkapi.Routes(watermarkapi.Config{Marks: f, Tenants: f}) {
+	for _, route := range watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f}) {
 		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, id) })
 	}
 	mux.ServeHTTP(w, httptest.NewRequest(method, path, nil))
@@ -111,7 +111,7 @@ func TestMetricsStayFewWhenAllAreHeld(t *testing.T) {
 	for i := range 1000 {
 		f.known = append(f.known, named(fmt.Sprint("team-", i)))
 	}
-	watermarkapi.Routes(watermarkapi.Config{Marks: f, Tenants: f, Metrics: registry})
+	watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f, Metrics: registry})
 
 	n, err := testutil.GatherAndCount(registry, "tidemark_watermark_delay_seconds")
 	require.NoError(t, err)

@@ -17,8 +17,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/api/unread"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -91,7 +91,7 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
 		Tenant: tenant, Sender: sender(r), Backfill: rest.IsBackfill(r),
-		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: unread.Seen,
+		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: conntrack.MarkSeen,
 	})
 }
 
@@ -111,7 +111,7 @@ func fail(w http.ResponseWriter, r *http.Request, err error) {
 
 // prepareFailure does all that an answer with err needs but its body, and returns its status.
 func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status int) {
-	unread.Seen(r.Context())
+	conntrack.MarkSeen(r.Context())
 	// A sender whose body is left unread sees a broken connection, and not why.
 	const mostDrained = 4 * decode.MaxBodyBytes
 	if r.ContentLength <= mostDrained {

@@ -37,8 +37,8 @@ var (
 	ErrUnsupported = errors.New("unsupported content")
 )
 
-// Room is asked before memory grows to so many bytes in all, and stops the request by returning an error.
-type Room func(bytes int) error
+// Reserve is asked before memory grows to so many bytes in all, and stops the request by returning an error.
+type Reserve func(bytes int) error
 
 // Rules say what a valid series is.
 type Rules struct {
@@ -48,8 +48,8 @@ type Rules struct {
 	Now int64
 	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
 	MaxLabels, MaxLabelBytes int
-	// Room, if set, is asked as the batch grows.
-	Room Room
+	// Reserve, if set, is asked as the batch grows.
+	Reserve Reserve
 }
 
 // A Builder gathers the valid series of one request. For each series a decoder
@@ -61,8 +61,8 @@ type Builder struct {
 	Points, Histograms int
 	// Exemplars counts those that a decoder passed over. They are not stored.
 	Exemplars int
-	// Descriptions are the metadata that came along. Unlike all else, they point into the request's body.
-	Descriptions []model.Metadata
+	// Metadata are the metadata that came along. Unlike all else, they point into the request's body.
+	Metadata []model.Metadata
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
 	Oldest, Newest int64
 
@@ -73,33 +73,33 @@ type Builder struct {
 	histograms []model.Histogram
 	data       []byte
 
-	open     draft
+	open     pendingSeries
 	symbols  [][]byte
 	bad      int
 	firstBad string
 	wasted   int   // on the labels of series that were dropped
-	granted  int   // by Room
+	granted  int   // by Reserve
 	err      error // ends the request
 }
 
-// draft is the series being spelled out.
-type draft struct {
+// pendingSeries is the series being spelled out.
+type pendingSeries struct {
 	pairs              []pair
 	size               int // of the pairs
 	points, histograms int // where its own begin in the arenas
-	flawed             bool
-	flaw               string // left empty once the batch has a firstBad
+	invalid            bool
+	reason             string // left empty once the batch has a firstBad
 }
 
 type pair struct{ name, value []byte }
 
 // Reset empties b for another request, and invalidates its Series.
 func (b *Builder) Reset(rules Rules) {
-	clear(b.Descriptions)
+	clear(b.Metadata)
 	*b = Builder{
-		Series: b.Series[:0], Descriptions: b.Descriptions[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
+		Series: b.Series[:0], Metadata: b.Metadata[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
 		labels: b.labels[:0], points: b.points[:0], histograms: b.histograms[:0], data: b.data[:0],
-		open: draft{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0],
+		open: pendingSeries{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0],
 	}
 }
 
@@ -120,8 +120,8 @@ func (b *Builder) fits(more int) bool {
 		b.err = fmt.Errorf("%w: it takes over %d MiB once decoded; send fewer series at a time", ErrTooLarge, maxBatchBytes>>20)
 	default:
 		b.granted = min(max(size+size/4, 16<<10), maxBatchBytes)
-		if b.rules.Room != nil {
-			b.err = b.rules.Room(b.granted)
+		if b.rules.Reserve != nil {
+			b.err = b.rules.Reserve(b.granted)
 		}
 	}
 	return b.err == nil
@@ -131,7 +131,7 @@ func (b *Builder) fits(more int) bool {
 func (b *Builder) Size() int {
 	return len(b.labels) + len(b.data) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
-		len(b.Descriptions)*int(unsafe.Sizeof(model.Metadata{})) +
+		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
 		len(b.Series)*int(unsafe.Sizeof(model.Series{})) +
 		len(b.points)*int(unsafe.Sizeof(model.Point{})) +
 		len(b.histograms)*int(unsafe.Sizeof(model.Histogram{}))
@@ -184,13 +184,13 @@ func (b *Builder) Point(t int64, v float64) {
 	b.points = append(codec.Double(b.points, 1), model.Point{T: t, V: v})
 }
 
-// Describe adds a metric's metadata, unless it says nothing or repeats the last. A long help is cut short.
-func (b *Builder) Describe(d model.Metadata) {
+// AddMetadata adds a metric's metadata, unless it says nothing or repeats the last. A long help is cut short.
+func (b *Builder) AddMetadata(d model.Metadata) {
 	const maxTextBytes = 1024
-	switch last := len(b.Descriptions) - 1; {
+	switch last := len(b.Metadata) - 1; {
 	case len(d.Metric) == 0 || max(len(d.Metric), len(d.Unit)) > maxTextBytes:
 	case d.Type == model.TypeUnknown && len(d.Help)+len(d.Unit) == 0:
-	case last >= 0 && bytes.Equal(b.Descriptions[last].Metric, d.Metric):
+	case last >= 0 && bytes.Equal(b.Metadata[last].Metric, d.Metric):
 	case b.fits(0):
 		if len(d.Help) > maxTextBytes {
 			end := maxTextBytes
@@ -199,35 +199,37 @@ func (b *Builder) Describe(d model.Metadata) {
 			}
 			d.Help = d.Help[:end]
 		}
-		b.Descriptions = append(b.Descriptions, d)
+		b.Metadata = append(b.Metadata, d)
 	}
 }
 
-// Flaw reports something in the open series that is left out. Its other points are kept.
-func (b *Builder) Flaw(format string, args ...any) {
-	if !b.open.flawed && b.bad == 0 {
-		b.open.flaw = fmt.Sprintf(format, args...)
+// Invalidate reports something in the open series that is left out. Its other points are kept.
+func (b *Builder) Invalidate(format string, args ...any) {
+	if !b.open.invalid && b.bad == 0 {
+		b.open.reason = fmt.Sprintf(format, args...)
 	}
-	b.open.flawed = true
+	b.open.invalid = true
 }
 
 func (b *Builder) outOfBounds(t int64) {
 	switch {
-	case b.open.flawed || b.bad > 0:
-		b.open.flawed = true
+	case b.open.invalid || b.bad > 0:
+		b.open.invalid = true
 	case t < b.rules.MinT:
-		b.Flaw("the point at %s is too old: retention_days reaches back to %s (check the unit of its timestamp)", stamp(t), stamp(b.rules.MinT))
+		b.Invalidate("the point at %s is too old: retention_days reaches back to %s (check the unit of its timestamp)", formatTimestamp(t), formatTimestamp(b.rules.MinT))
 	default:
-		b.Flaw("the point at %s is too far in the future: the limit is %s (check the sender's clock, and the unit of its timestamp)", stamp(t), stamp(b.rules.MaxT))
+		b.Invalidate("the point at %s is too far in the future: the limit is %s (check the sender's clock, and the unit of its timestamp)", formatTimestamp(t), formatTimestamp(b.rules.MaxT))
 	}
 }
 
-func stamp(t int64) string { return time.UnixMilli(t).UTC().Format("2006-01-02T15:04:05.999Z") }
+func formatTimestamp(t int64) string {
+	return time.UnixMilli(t).UTC().Format("2006-01-02T15:04:05.999Z")
+}
 
 // Drop ends the open series and leaves all of it out, for the reason given.
 func (b *Builder) Drop(format string, args ...any) {
-	b.open.flawed = false
-	b.Flaw(format, args...)
+	b.open.invalid = false
+	b.Invalidate(format, args...)
 	b.points = b.points[:b.open.points]
 	b.histograms = b.histograms[:b.open.histograms]
 	// Formats that share labels among series could otherwise keep a processor busy for hours, and take no memory.
@@ -280,13 +282,13 @@ func (b *Builder) End() {
 }
 
 func (b *Builder) close() {
-	if b.open.flawed {
+	if b.open.invalid {
 		b.bad++
 		if b.bad == 1 {
-			b.firstBad = fmt.Sprintf("series %s: %s", describe(b.open.pairs), b.open.flaw)
+			b.firstBad = fmt.Sprintf("series %s: %s", describe(b.open.pairs), b.open.reason)
 		}
 	}
-	b.open = draft{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms)}
+	b.open = pendingSeries{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms)}
 }
 
 // encodeLabels appends the open series' labels to the arena, or else drops the series.

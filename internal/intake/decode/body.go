@@ -66,20 +66,20 @@ func ParseEncoding(header string, usual Encoding) (Encoding, error) {
 
 // A buffer grows for the bytes that come, never for those that a header announces.
 type buffer struct {
-	bytes []byte
-	room  Room
-	full  error // why it could not grow
+	bytes   []byte
+	reserve Reserve
+	full    error // why it could not grow
 }
 
 // Size is the memory kept for reuse, in bytes.
 func (b *buffer) Size() int { return cap(b.bytes) }
 
-func (b *buffer) reset(room Room) { *b = buffer{bytes: b.bytes[:0], room: room} }
+func (b *buffer) reset(reserve Reserve) { *b = buffer{bytes: b.bytes[:0], reserve: reserve} }
 
 func (b *buffer) grow(size int) error {
 	b.full = CheckLength(int64(size))
 	if b.full == nil {
-		b.full = b.room(size)
+		b.full = b.reserve(size)
 	}
 	if b.full == nil {
 		b.bytes = slices.Grow(b.bytes, size-len(b.bytes))
@@ -114,8 +114,8 @@ func (b *buffer) readAll(r io.Reader) error {
 type Body struct{ buffer }
 
 // Receive reads a request.
-func (b *Body) Receive(r io.Reader, room Room) error {
-	b.reset(room)
+func (b *Body) Receive(r io.Reader, reserve Reserve) error {
+	b.reset(reserve)
 	if err := b.readAll(r); err != nil {
 		return cmp.Or(b.full, fmt.Errorf("%w: %w", ErrInterrupted, err))
 	}
@@ -135,17 +135,17 @@ func (b *Body) Expected(e Encoding) int {
 	return min(len(b.bytes)*usualRatio, MaxBodyBytes)
 }
 
-// An Inflater decompresses bodies, and reuses its memory from one to the next.
-type Inflater struct {
+// An Decompressor decompresses bodies, and reuses its memory from one to the next.
+type Decompressor struct {
 	buffer
 	source bytes.Reader
 	gzip   *gzip.Reader
 	zstd   *zstd.Decoder
 }
 
-// Plain decompresses a body. The result is valid until either is next used.
-func (f *Inflater) Plain(body *Body, e Encoding, room Room) (plain []byte, err error) {
-	f.reset(room)
+// Decompress decompresses a body. The result is valid until either is next used.
+func (f *Decompressor) Decompress(body *Body, e Encoding, reserve Reserve) (plain []byte, err error) {
+	f.reset(reserve)
 	f.source.Reset(body.bytes)
 	switch e {
 	case Identity:
@@ -164,7 +164,7 @@ func (f *Inflater) Plain(body *Body, e Encoding, room Room) (plain []byte, err e
 	return f.bytes, nil
 }
 
-func (f *Inflater) unsnappy(sent []byte) error {
+func (f *Decompressor) unsnappy(sent []byte) error {
 	size, n := binary.Uvarint(sent)
 	if n <= 0 || size > math.MaxUint32 || (size <= MaxBodyBytes && size > uint64(len(sent))*maxSnappyRatio) {
 		return snappy.ErrCorrupt
@@ -177,7 +177,7 @@ func (f *Inflater) unsnappy(sent []byte) error {
 	return err
 }
 
-func (f *Inflater) gunzip() error {
+func (f *Decompressor) gunzip() error {
 	if f.gzip == nil {
 		f.gzip = new(gzip.Reader)
 	}
@@ -189,7 +189,7 @@ func (f *Inflater) gunzip() error {
 
 // unzstd decodes into the buffer, and starts again with twice the room if that is too small.
 // A streaming decoder would allocate whatever window the frame announces, however little follows.
-func (f *Inflater) unzstd(body *Body) (err error) {
+func (f *Decompressor) unzstd(body *Body) (err error) {
 	if f.zstd == nil {
 		f.zstd, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxBodyBytes), zstd.WithDecodeAllCapLimit(true))
 		if err != nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func roomFor(most int, full error) Room {
+func roomFor(most int, full error) Reserve {
 	return func(bytes int) error {
 		if bytes > most {
 			return full
@@ -30,14 +30,14 @@ func anyRoom(int) error { return nil }
 
 type reader struct {
 	body     Body
-	inflater Inflater
+	inflater Decompressor
 }
 
-func (b *reader) read(r io.Reader, e Encoding, room Room) ([]byte, error) {
-	if err := b.body.Receive(r, room); err != nil {
+func (b *reader) read(r io.Reader, e Encoding, reserve Reserve) ([]byte, error) {
+	if err := b.body.Receive(r, reserve); err != nil {
 		return nil, err
 	}
-	return b.inflater.Plain(&b.body, e, room)
+	return b.inflater.Decompress(&b.body, e, reserve)
 }
 
 func compress(t testing.TB, e Encoding, plain []byte) []byte {

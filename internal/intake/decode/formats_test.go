@@ -37,7 +37,7 @@ func show(t testing.TB, decode Decoder, body []byte) string {
 		return fmt.Sprintln("failed:", err)
 	}
 	var out strings.Builder
-	for _, d := range b.Descriptions {
+	for _, d := range b.Metadata {
 		fmt.Fprintf(&out, "# %s %v %q %q\n", d.Metric, d.Type, d.Unit, d.Help)
 	}
 	number := func(v float64, text any) any {

@@ -52,7 +52,7 @@ func (b *Builder) checkIntegers(t int64, h histogram.Histogram) bool {
 }
 
 func (b *Builder) invalidHistogram(t int64, err error) {
-	b.Flaw("the histogram at %s is invalid: %v", stamp(t), err)
+	b.Invalidate("the histogram at %s is invalid: %v", formatTimestamp(t), err)
 }
 
 func tooFine(schema int32) bool {

@@ -77,16 +77,16 @@ func TestAFloatHistogramsCountNeedNotMatch(t *testing.T) {
 }
 
 func TestOneLongSeriesAsksForRoomAsItGrows(t *testing.T) {
-	const room = 64 << 10
+	const reserve = 64 << 10
 	rules := testRules
 	rules.MaxT = math.MaxInt64
-	rules.Room = roomFor(room, ErrTooLarge)
+	rules.Reserve = roomFor(reserve, ErrTooLarge)
 	floats := one("__name__", "m")
 	floats.samples = slices.Repeat(floats.samples, 100_000)
 	histograms := sent{labels: floats.labels, histograms: slices.Repeat([]*histogram.Histogram{ones(1)}, 100_000)}
 	for _, s := range []sent{floats, histograms} {
 		var b Builder
 		require.ErrorIs(t, b.Decode(RemoteWrite1, encode1(t, s), rules), ErrTooLarge)
-		require.Less(t, cap(b.points)*16+cap(b.histograms)*32, 4*room)
+		require.Less(t, cap(b.points)*16+cap(b.histograms)*32, 4*reserve)
 	}
 }

@@ -132,7 +132,7 @@ func (d *otlpDecoder) metric(message []byte) error {
 		point = d.summaryPoint
 	}
 	if d.refusal == "" {
-		d.b.Describe(about)
+		d.b.AddMetadata(about)
 	}
 	return each(data, 1, point)
 }

@@ -45,7 +45,7 @@ func metadata1(message []byte, b *Builder) error {
 			d.Unit = f.bytes
 		}
 	}
-	b.Describe(d)
+	b.AddMetadata(d)
 	return f.err
 }
 
@@ -121,7 +121,7 @@ func sample(message []byte, b *Builder) error {
 // nativeHistogram reads a Histogram of either version.
 func nativeHistogram(message []byte, b *Builder) error {
 	if len(message) > maxHistogramBytes {
-		b.Flaw("it has a histogram of %d bytes, and the limit is %d", len(message), maxHistogramBytes)
+		b.Invalidate("it has a histogram of %d bytes, and the limit is %d", len(message), maxHistogramBytes)
 		return nil
 	}
 	var sent prompb.Histogram
@@ -231,7 +231,7 @@ func metadata2(message []byte, b *Builder) error {
 	if native := len(b.histograms) > b.open.histograms; !native {
 		d.Metric = family(d.Metric, d.Type)
 	}
-	b.Describe(d)
+	b.AddMetadata(d)
 	return f.err
 }
 

@@ -173,7 +173,7 @@ func TestReferencesCannotExpandWithoutBound(t *testing.T) {
 	require.ErrorIs(t, b.Decode(RemoteWrite2, body, Rules{MaxT: 9}), ErrTooLarge)
 
 	full := errors.New("full")
-	require.ErrorIs(t, b.Decode(RemoteWrite2, body, Rules{MaxT: 9, Room: roomFor(5<<20, full)}), full)
+	require.ErrorIs(t, b.Decode(RemoteWrite2, body, Rules{MaxT: 9, Reserve: roomFor(5<<20, full)}), full)
 	require.LessOrEqual(t, b.Size(), 5<<20)
 }
 

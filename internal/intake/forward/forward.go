@@ -40,7 +40,7 @@ const (
 
 	maxMessageBytes = 2 << 20
 	// So many open shipments are a rush.
-	rush = 256
+	busyRequests = 256
 )
 
 // Network is the part of rpc.Network that this package uses.
@@ -73,34 +73,34 @@ type Forwarder struct {
 	clock    clock.Clock
 	messages prometheus.Counter
 	retries  prometheus.Counter
-	kick     chan struct{}
+	wake     chan struct{}
 
-	mu        sync.Mutex
-	open      int // shipments
-	tempo     tempo
-	beating   bool
-	queues    []*queue // by partition and class
-	due       []*queue // to be sent on the next beat
-	prompt    []*queue // to be sent now
-	flights   map[uint64]*flight
-	lastID    uint64
-	heard     map[route]time.Duration
-	silent    map[rpc.NodeID]bool
-	slack     map[rpc.NodeID]time.Duration
-	goroutine sync.WaitGroup
+	mu           sync.Mutex
+	open         int // shipments
+	policy       batchPolicy
+	timerSet     bool
+	queues       []*queue // by partition and class
+	due          []*queue // to be sent on the next beat
+	immediate    []*queue // to be sent now
+	inflight     map[uint64]*call
+	lastID       uint64
+	lastHeard    map[route]time.Duration
+	unresponsive map[rpc.NodeID]bool
+	extraTimeout map[rpc.NodeID]time.Duration
+	goroutines   sync.WaitGroup
 }
 
 // A queue holds the parcels of one class that wait to leave for one partition.
 type queue struct {
-	partition   model.Partition
-	class       Class
-	items       []*Item
-	due, prompt bool
+	partition      model.Partition
+	class          Class
+	items          []*Item
+	due, immediate bool
 
 	failures int // in a row
 	cause    string
 	retryAt  time.Duration
-	scout    *Item // the one parcel that is out while failures > 0
+	probe    *Item // the one parcel that is out while failures > 0
 }
 
 // An Item is one parcel on its way. From Send until Wait returns it, it belongs to the Forwarder.
@@ -111,25 +111,25 @@ type Item struct {
 	Tag int
 	Ack Ack
 
-	shipment *Request
-	queue    *queue
+	request *Request
+	queue   *queue
 }
 
 // A Request follows the parcels of one request. It is used by one goroutine,
 // and may be opened again if Close says so.
 type Request struct {
-	courier *Forwarder
-	class   Class
-	wake    chan struct{}
-	handed  []*Item
+	forwarder *Forwarder
+	class     Class
+	wake      chan struct{}
+	handed    []*Item
 
 	// Guarded by the Forwarder's lock.
-	out       int
-	sent      bool
-	hurry     bool
-	returned  []*Item
-	failing   *queue
-	abandoned bool
+	outstanding int
+	sent        bool
+	immediate   bool
+	returned    []*Item
+	failing     *queue
+	abandoned   bool
 }
 
 // New returns a Forwarder.
@@ -139,20 +139,20 @@ func New(cfg Config) *Forwarder {
 		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock,
 		// A late receipt for this node's previous life must not match a message of this one.
 		lastID: rand.Uint64() >> 1,
-		kick:   make(chan struct{}, 1), flights: map[uint64]*flight{},
-		heard: map[route]time.Duration{}, silent: map[rpc.NodeID]bool{}, slack: map[rpc.NodeID]time.Duration{},
+		wake:   make(chan struct{}, 1), inflight: map[uint64]*call{},
+		lastHeard: map[route]time.Duration{}, unresponsive: map[rpc.NodeID]bool{}, extraTimeout: map[rpc.NodeID]time.Duration{},
 		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_messages_total", Help: "Messages of parcels sent to leaders."}),
 		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_retries_total", Help: "Parcels sent again because a leader had moved, failed or fallen silent."}),
 	}
-	c.network.Receive(methodProgress, c.progress)
+	c.network.Receive(methodProgress, c.handleProgress)
 	return c
 }
 
-// TurnWait is how long a shipment waits for its leaders' turns. It is zero unless there are many of them.
-func (c *Forwarder) TurnWait() time.Duration {
+// StaggerDelay is how long a shipment waits for its leaders' turns. It is zero unless there are many of them.
+func (c *Forwarder) StaggerDelay() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Duration(c.tempo.turns(c.clock.Mono())-1) * beat
+	return time.Duration(c.policy.period(c.clock.Mono())-1) * flushInterval
 }
 
 // Open begins a shipment.
@@ -160,10 +160,10 @@ func (c *Forwarder) Open(s *Request, class Class) {
 	if s.wake == nil {
 		s.wake = make(chan struct{}, 1)
 	}
-	s.courier = c
+	s.forwarder = c
 	s.class = class
 	s.sent = false
-	s.hurry = false
+	s.immediate = false
 	s.failing = nil
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -173,30 +173,30 @@ func (c *Forwarder) Open(s *Request, class Class) {
 // Send queues items. A shipment's later ones have waited for the beat once already, and do so again only
 // in a rush, when each would otherwise make messages and entries of its own.
 func (s *Request) Send(items []*Item) {
-	c := s.courier
+	c := s.forwarder
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	prompt := s.class == Backfill || (s.sent && c.open <= rush)
-	if !prompt && !s.sent {
-		s.hurry = c.tempo.departs(c.clock.Now(), c.clock.Mono(), c.open)
-		prompt = s.hurry
+	immediate := s.class == Backfill || (s.sent && c.open <= busyRequests)
+	if !immediate && !s.sent {
+		s.immediate = c.policy.observeRequest(c.clock.Now(), c.clock.Mono(), c.open)
+		immediate = s.immediate
 	}
-	s.out = s.out + len(items)
+	s.outstanding = s.outstanding + len(items)
 	s.sent = true
 	for _, item := range items {
-		item.shipment, item.queue = s, c.queueOf(item.Partition, s.class)
-		c.enqueue(item, prompt)
+		item.request, item.queue = s, c.queueOf(item.Partition, s.class)
+		c.enqueue(item, immediate)
 	}
 }
 
 // Wait returns the items that have come back without being Stored, as soon as
 // there are any. It returns none once all are stored. The slice is valid until the next call.
 func (s *Request) Wait(ctx context.Context) ([]*Item, error) {
-	c := s.courier
+	c := s.forwarder
 	for {
 		c.mu.Lock()
 		s.handed, s.returned = s.returned, s.handed[:0]
-		out := s.out
+		out := s.outstanding
 		c.mu.Unlock()
 		if len(s.handed) > 0 || out == 0 {
 			return s.handed, nil
@@ -204,17 +204,17 @@ func (s *Request) Wait(ctx context.Context) ([]*Item, error) {
 		select {
 		case <-s.wake:
 		case <-ctx.Done():
-			return nil, s.overdue()
+			return nil, s.timeoutError()
 		}
 	}
 }
 
 // Pause waits a beat, before throttled items are sent again. It is false if ctx ends first.
-func Pause(ctx context.Context) bool { return clock.Sleep(ctx, beat) }
+func Pause(ctx context.Context) bool { return clock.Sleep(ctx, flushInterval) }
 
-func (s *Request) overdue() error {
-	s.courier.mu.Lock()
-	defer s.courier.mu.Unlock()
+func (s *Request) timeoutError() error {
+	s.forwarder.mu.Lock()
+	defer s.forwarder.mu.Unlock()
 	if q := s.failing; q != nil {
 		return fmt.Errorf("partition %d has not stored the write in time: %s", q.partition, q.cause)
 	}
@@ -224,17 +224,17 @@ func (s *Request) overdue() error {
 // Close ends the shipment. Unless reusable, the Forwarder may still be reading
 // it, its items and their parcels, and they must be left to the garbage collector.
 func (s *Request) Close() (reusable bool) {
-	c := s.courier
+	c := s.forwarder
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open--
 	s.returned = s.returned[:0]
-	s.abandoned = s.out > 0
+	s.abandoned = s.outstanding > 0
 	return !s.abandoned
 }
 
 func (c *Forwarder) queueOf(p model.Partition, class Class) *queue {
-	i := int(p)*int(classes) + int(class)
+	i := int(p)*int(numClasses) + int(class)
 	if i >= len(c.queues) {
 		c.queues = append(c.queues, make([]*queue, i+1-len(c.queues))...)
 	}
@@ -244,24 +244,24 @@ func (c *Forwarder) queueOf(p model.Partition, class Class) *queue {
 	return c.queues[i]
 }
 
-func (c *Forwarder) enqueue(item *Item, prompt bool) {
+func (c *Forwarder) enqueue(item *Item, immediate bool) {
 	q := item.queue
 	q.items = append(q.items, item)
 	if q.failures > 0 {
-		item.shipment.failing = q
+		item.request.failing = q
 	}
-	c.schedule(q, prompt)
+	c.schedule(q, immediate)
 }
 
-func (c *Forwarder) schedule(q *queue, prompt bool) {
+func (c *Forwarder) schedule(q *queue, immediate bool) {
 	switch {
-	case prompt && !q.prompt:
-		q.prompt, c.prompt = true, append(c.prompt, q)
-		signal(c.kick)
-	case !prompt && !q.due:
+	case immediate && !q.immediate:
+		q.immediate, c.immediate = true, append(c.immediate, q)
+		signal(c.wake)
+	case !immediate && !q.due:
 		q.due, c.due = true, append(c.due, q)
-		if !c.beating {
-			signal(c.kick)
+		if !c.timerSet {
+			signal(c.wake)
 		}
 	}
 }
@@ -275,27 +275,27 @@ func signal(c chan<- struct{}) {
 
 // Run sends what is queued until ctx ends.
 func (c *Forwarder) Run(ctx context.Context) error {
-	defer c.goroutine.Wait()
-	next := time.NewTimer(beat)
+	defer c.goroutines.Wait()
+	next := time.NewTimer(flushInterval)
 	defer next.Stop()
 	for {
-		onBeat := false
+		onTimer := false
 		select {
-		case <-c.kick:
+		case <-c.wake:
 		case <-next.C:
-			onBeat = true
+			onTimer = true
 		case <-ctx.Done():
 			return nil
 		}
 		c.mu.Lock()
-		if onBeat {
-			c.beating = false
-			c.abandonSilent()
+		if onTimer {
+			c.timerSet = false
+			c.cancelSilentCalls()
 		}
-		c.dispatch(ctx, onBeat)
-		if !c.beating && len(c.due)+len(c.flights) > 0 {
-			c.beating = true
-			next.Reset(c.tempo.untilBeat(c.clock.Now(), c.clock.Mono()))
+		c.dispatch(ctx, onTimer)
+		if !c.timerSet && len(c.due)+len(c.inflight) > 0 {
+			c.timerSet = true
+			next.Reset(c.policy.untilFlush(c.clock.Now(), c.clock.Mono()))
 		}
 		c.mu.Unlock()
 	}

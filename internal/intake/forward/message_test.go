@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzMessage(f *testing.F) {
-	f.Add(appendMessage(nil, 99, Backfill, beatSpread, []*Item{{Partition: 511, Batch: []byte("one")}, {Partition: 3}}))
+	f.Add(appendMessage(nil, 99, Backfill, flushLinger, []*Item{{Partition: 511, Batch: []byte("one")}, {Partition: 3}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var first, second message
 		if first.decode(body) != nil {
@@ -15,27 +15,27 @@ func FuzzMessage(f *testing.F) {
 		}
 		var items []*Item
 		for i, p := range first.partitions {
-			items = append(items, &Item{Partition: p, Batch: first.parcels[i]})
+			items = append(items, &Item{Partition: p, Batch: first.batches[i]})
 		}
-		require.NoError(t, second.decode(appendMessage(nil, first.id, first.class, first.company, items)))
+		require.NoError(t, second.decode(appendMessage(nil, first.id, first.class, first.linger, items)))
 		require.Equal(t, first, second)
 	})
 }
 
 func FuzzAnswer(f *testing.F) {
-	answer := appendReceipt(newAnswer(7, 0), 300, Ack{Outcome: NoRoom, Series: []int{0, 1, 900}, Detail: "full"})
-	f.Add(appendReceipt(appendReceipt(answer, 1, Ack{Outcome: elsewhere, leader: 1 << 63}), 0, Ack{}))
+	response := appendAck(newResponse(7, 0), 300, Ack{Outcome: NoMemory, Series: []int{0, 1, 900}, Detail: "full"})
+	f.Add(appendAck(appendAck(response, 1, Ack{Outcome: notLeader, leader: 1 << 63}), 0, Ack{}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, receipts := openAnswer(body)
-		for receipts.Len() > 0 {
-			position, receipt := readReceipt(receipts)
-			if receipts.Err() != nil {
+		_, acks := openResponse(body)
+		for acks.Len() > 0 {
+			position, ack := readAck(acks)
+			if acks.Err() != nil {
 				return
 			}
-			_, again := openAnswer(appendReceipt(newAnswer(0, 0), position, receipt))
-			samePosition, same := readReceipt(again)
+			_, again := openResponse(appendAck(newResponse(0, 0), position, ack))
+			samePosition, same := readAck(again)
 			require.NoError(t, again.Finish())
-			require.Equal(t, []any{position, receipt}, []any{samePosition, same})
+			require.Equal(t, []any{position, ack}, []any{samePosition, same})
 		}
 	})
 }

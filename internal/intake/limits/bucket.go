@@ -46,9 +46,9 @@ func (m *meter) add(n float64, now time.Duration) {
 
 func (m *meter) perSecond() float64 { return math.Round(m.sum / meterSeconds) }
 
-// A suspects table finds the most frequent of many metric names in a few
+// A topMetrics table finds the most frequent of many metric names in a few
 // slots. A name that is not there takes over the weakest slot, count and all.
-type suspects struct {
+type topMetrics struct {
 	slots [8]struct {
 		name  []byte
 		count float64
@@ -57,7 +57,7 @@ type suspects struct {
 }
 
 // age makes what was seen before now count for less.
-func (s *suspects) age(now time.Duration) {
+func (s *topMetrics) age(now time.Duration) {
 	const memorySeconds = 20
 	keep := math.Exp(-max(0, now-s.at).Seconds() / memorySeconds)
 	for i := range s.slots {
@@ -66,7 +66,7 @@ func (s *suspects) age(now time.Duration) {
 	s.at = max(s.at, now)
 }
 
-func (s *suspects) add(name []byte, weight float64) {
+func (s *topMetrics) add(name []byte, weight float64) {
 	weakest := &s.slots[0]
 	for i := range s.slots {
 		slot := &s.slots[i]
@@ -82,7 +82,7 @@ func (s *suspects) add(name []byte, weight float64) {
 	weakest.count = weakest.count + weight
 }
 
-func (s *suspects) worst() string {
+func (s *topMetrics) worst() string {
 	worst := &s.slots[0]
 	for i := range s.slots {
 		if s.slots[i].count > worst.count {

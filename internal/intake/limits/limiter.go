@@ -14,19 +14,19 @@ import (
 )
 
 const (
-	claimTimeout = countTimeout + 200*time.Millisecond
+	quotaTimeout = countTimeout + 200*time.Millisecond
 	// A refusal of new series is repeated for this long without asking the keeper again.
 	refusalMemory = 250 * time.Millisecond
 
 	// An intake answers so many of a tenant's requests a second with a refusal at once. A large one counts as several.
 	refusalsPerSecond, bytesPerRefusal = 50, 64 << 10
-	longestBrake                       = time.Second
+	maxTarpitDelay                     = time.Second
 
 	// SeriesIdle is how long a series stays active without a point, at least.
 	SeriesIdle = 20 * time.Minute
 	// After a widening each series is in two partitions until it is settled and the old one has forgotten it.
-	wideningOverlap = 2 * SeriesIdle
-	wideningRush    = 5 * time.Minute
+	reshardOverlap = 2 * SeriesIdle
+	reshardBurst   = 5 * time.Minute
 )
 
 // Config configures a Limiter.
@@ -47,22 +47,22 @@ type Limiter struct {
 	network   Network
 	placement Placement
 	clock     clock.Clock
-	keeper    *QuotaOwner
-	absent    absentees
+	owner     *QuotaOwner
+	failed    failedNodes
 	tenants   sync.Map // of *tally, by tenant
 }
 
-// A tally is one intake's view of one tenant.
-type tally struct {
+// A tenantState is one intake's view of one tenant.
+type tenantState struct {
 	mu         sync.Mutex
 	points     bucket
 	unreported int
 	reporting  bool
 	usage      float64
-	busiest    suspects
+	busiest    topMetrics
 	refusals   bucket
 
-	growing      suspects
+	growing      topMetrics
 	refusal      *Refusal
 	refusedAt    time.Duration
 	refusedUnder *tenant.Tenant
@@ -70,7 +70,7 @@ type tally struct {
 
 // NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.
 func NewLimiter(cfg Config) *Limiter {
-	return &Limiter{network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, keeper: newKeeper(cfg)}
+	return &Limiter{network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, owner: newQuotaOwner(cfg)}
 }
 
 // Run frees the accounts of idle tenants until ctx ends.
@@ -80,19 +80,19 @@ func (l *Limiter) Run(ctx context.Context) error {
 	for {
 		select {
 		case <-tick.C:
-			l.keeper.sweep()
+			l.owner.sweep()
 		case <-ctx.Done():
 			return nil
 		}
 	}
 }
 
-func (l *Limiter) tallyOf(id string) *tally {
+func (l *Limiter) stateOf(id string) *tenantState {
 	found, ok := l.tenants.Load(id)
 	if !ok {
-		found, _ = l.tenants.LoadOrStore(id, &tally{})
+		found, _ = l.tenants.LoadOrStore(id, &tenantState{})
 	}
-	return found.(*tally)
+	return found.(*tenantState)
 }
 
 // Exhausted refuses a tenant that has no points to spare, so that its request need not be decoded.
@@ -100,7 +100,7 @@ func (l *Limiter) Exhausted(t *tenant.Tenant, backfill bool) *Refusal {
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}
-	y := l.tallyOf(t.ID)
+	y := l.stateOf(t.ID)
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	y.points.fill(t.Settings.MaxPointsPerSecond, l.clock.Mono())
@@ -112,7 +112,7 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, bac
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}
-	y := l.tallyOf(t.ID)
+	y := l.stateOf(t.ID)
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	now := l.clock.Mono()
@@ -135,7 +135,7 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, bac
 
 // afford lets live data overdraw the bucket. So a tenant at its limit is mostly in
 // debt, and is refused by Exhausted and not after each request has been decoded.
-func (y *tally) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
+func (y *tenantState) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
 	need := 1.0
 	if backfill {
 		need = min(float64(points)+y.points.burst()/2, y.points.burst())
@@ -151,22 +151,22 @@ func (y *tally) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
 // TarpitDelay returns how long to keep a refusal from a sender whose body had so many bytes.
 // It is zero unless the tenant is refused so often that its retries would become a load of their own.
 func (l *Limiter) TarpitDelay(tenant string, bytes int64) time.Duration {
-	y := l.tallyOf(tenant)
+	y := l.stateOf(tenant)
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	y.refusals.fill(refusalsPerSecond, l.clock.Mono())
-	y.refusals.level = max(y.refusals.level-1-float64(bytes)/bytesPerRefusal, -refusalsPerSecond*longestBrake.Seconds())
+	y.refusals.level = max(y.refusals.level-1-float64(bytes)/bytesPerRefusal, -refusalsPerSecond*maxTarpitDelay.Seconds())
 	return max(0, y.refusals.until(0))
 }
 
-func (y *tally) worthReporting() bool { return float64(y.unreported) >= y.points.burst()/200 }
+func (y *tenantState) worthReporting() bool { return float64(y.unreported) >= y.points.burst()/200 }
 
 // report tells the keeper what this intake has let in, and learns what the others have.
-func (l *Limiter) report(t *tenant.Tenant, y *tally) {
+func (l *Limiter) report(t *tenant.Tenant, y *tenantState) {
 	y.mu.Lock()
 	defer y.mu.Unlock()
 	for y.worthReporting() {
-		c := claim{tenant: t.ID, pointsRate: y.points.rate, points: y.unreported}
+		c := quotaRequest{tenant: t.ID, pointsRate: y.points.rate, points: y.unreported}
 		y.unreported = 0
 		y.mu.Unlock()
 		g := l.ask(context.Background(), t, &c)
@@ -183,11 +183,11 @@ func (l *Limiter) report(t *tenant.Tenant, y *tally) {
 // Series decides which of a tenant's new series may be created. If not all,
 // it returns why, and allowed is nonzero at the positions of those that may.
 func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
-	c := l.seriesClaim(t)
+	c := l.seriesRequest(t)
 	if c.maxSeries == 0 && c.seriesRate == 0 {
 		return nil, nil
 	}
-	y := l.tallyOf(t.ID)
+	y := l.stateOf(t.ID)
 	now := l.clock.Mono()
 	y.mu.Lock()
 	y.growing.age(now)
@@ -217,9 +217,9 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 	return g.allowed, refusal
 }
 
-// Room is Series by max_series alone, which the headroom raises or, if negative, lowers.
-func (l *Limiter) Room(ctx context.Context, t *tenant.Tenant, fresh []model.Series, headroom int) (allowed []byte) {
-	c := l.seriesClaim(t)
+// SeriesWithHeadroom is Series by max_series alone, which the headroom raises or, if negative, lowers.
+func (l *Limiter) SeriesWithHeadroom(ctx context.Context, t *tenant.Tenant, fresh []model.Series, headroom int) (allowed []byte) {
+	c := l.seriesRequest(t)
 	c.headroom = headroom
 	c.seriesRate, c.fresh = 0, idsOf(fresh)
 	return l.ask(ctx, t, &c).allowed
@@ -233,23 +233,23 @@ func idsOf(fresh []model.Series) []uint64 {
 	return ids
 }
 
-// seriesClaim relaxes the limits just after a widening, when old series turn up as new in other partitions.
-func (l *Limiter) seriesClaim(t *tenant.Tenant) claim {
+// seriesRequest relaxes the limits just after a widening, when old series turn up as new in other partitions.
+func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 	s := &t.Settings
-	c := claim{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
+	c := quotaRequest{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
 	for _, span := range t.Layout.Spans[1:] {
 		age := l.clock.Now().Sub(time.UnixMilli(span.From))
-		if -time.Minute < age && (span.Settled == 0 || l.clock.Now().Sub(time.UnixMilli(span.Settled)) < wideningOverlap) {
+		if -time.Minute < age && (span.Settled == 0 || l.clock.Now().Sub(time.UnixMilli(span.Settled)) < reshardOverlap) {
 			c.maxSeries += s.MaxSeries
 		}
-		if -time.Minute < age && age < wideningRush {
+		if -time.Minute < age && age < reshardBurst {
 			c.seriesRate = 0
 		}
 	}
 	return c
 }
 
-func refuseSeries(t *tenant.Tenant, g *grant, culprit string) *Refusal {
+func refuseSeries(t *tenant.Tenant, g *quotaGrant, culprit string) *Refusal {
 	if g.byRate {
 		return Refuse(MaxNewSeries, 2*time.Second,
 			"tenant %s may create %s series a second and has used up its burst; it is asking for about %s a second%s. Points of its existing series are stored",
@@ -263,26 +263,26 @@ func refuseSeries(t *tenant.Tenant, g *grant, culprit string) *Refusal {
 }
 
 // ask takes a claim to the first of the tenant's keepers that answers, and in the end to this node's own.
-func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *claim) (g grant) {
-	keepers := l.placement.Replicas(t.Layout.Partitions()[0])
-	for range keepers {
-		node := l.absent.firstPresent(keepers, l.clock.Mono())
+func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) (g quotaGrant) {
+	owners := l.placement.Replicas(t.Layout.Partitions()[0])
+	for range owners {
+		node := l.failed.firstHealthy(owners, l.clock.Mono())
 		if node == 0 || node == l.network.Self() {
 			break
 		}
-		call, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTimeout)
-		answer, err := l.network.Call(call, node, rpc.Control, methodClaim, c.encode())
+		call, cancel := context.WithTimeout(context.WithoutCancel(ctx), quotaTimeout)
+		answer, err := l.network.Call(call, node, rpc.Control, methodQuota, c.encode())
 		cancel()
 		if err == nil && g.decode(answer, len(c.fresh)) == nil {
 			return g
 		}
-		l.absent.add(node, l.clock.Mono())
+		l.failed.add(node, l.clock.Mono())
 	}
-	return l.keeper.settle(ctx, c)
+	return l.owner.decide(ctx, c)
 }
 
 // sampleMetrics shows a few evenly spaced series of a batch to a table of suspects.
-func sampleMetrics(to *suspects, batch []model.Series, weight func(*model.Series) int) {
+func sampleMetrics(to *topMetrics, batch []model.Series, weight func(*model.Series) int) {
 	const samples = 16
 	step := len(batch)/samples + 1
 	for i := rand.IntN(step); i < len(batch); i += step {
@@ -290,7 +290,7 @@ func sampleMetrics(to *suspects, batch []model.Series, weight func(*model.Series
 	}
 }
 
-func blame(lead string, s *suspects) string {
+func blame(lead string, s *topMetrics) string {
 	if metric := s.worst(); metric != "" {
 		return lead + " " + metric
 	}

@@ -174,9 +174,9 @@ func TestAWideningIsNotMistakenForABurst(t *testing.T) {
 		require.Nil(t, w.create(0, numbered("m", 0, 100)))
 		w.tenant.Layout = tenant.NewLayout("team", 1, 512, tenant.FirstSpan(8), tenant.Span{From: time.Now().UnixMilli(), ShardSize: 64})
 		require.Nil(t, w.create(0, numbered("moved", 0, 100)))
-		time.Sleep(wideningOverlap)
+		time.Sleep(reshardOverlap)
 		w.tenant.Layout.Spans[1].Settled = time.Now().UnixMilli()
-		time.Sleep(wideningOverlap)
+		time.Sleep(reshardOverlap)
 		require.Equal(t, MaxSeries, w.create(0, numbered("more", 0, 1)).Reason)
 	})
 }
@@ -250,23 +250,23 @@ func TestRetriesThatNeverPauseAreSlowed(t *testing.T) {
 			time.Sleep(time.Microsecond + l.TarpitDelay("flood", 0))
 		}
 		require.InEpsilon(t, refusalsPerSecond*(60+burstSeconds), refusals, 0.01)
-		require.Equal(t, longestBrake, l.TarpitDelay("flood", 32<<20))
+		require.Equal(t, maxTarpitDelay, l.TarpitDelay("flood", 32<<20))
 		require.Zero(t, l.TarpitDelay("neighbour", 1000))
 	})
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add((&claim{tenant: "team", partitions: []model.Partition{3}, maxSeries: 5, seriesRate: 1, fresh: []uint64{7}}).encode())
-	f.Add((&grant{allowed: []byte{1}}).encode())
+	f.Add((&quotaRequest{tenant: "team", partitions: []model.Partition{3}, maxSeries: 5, seriesRate: 1, fresh: []uint64{7}}).encode())
+	f.Add((&quotaGrant{allowed: []byte{1}}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_ = new(grant).decode(body, 1)
+		_ = new(quotaGrant).decode(body, 1)
 		model.ReadPartitions(codec.NewReader(body))
-		var c claim
+		var c quotaRequest
 		if c.decode(body) == nil {
-			a, g := account{}, grant{}
+			a, g := account{}, quotaGrant{}
 			a.rotate(0)
 			a.grantSeries(&c, 0, &g)
-			require.NoError(t, new(grant).decode(g.encode(), len(c.fresh)))
+			require.NoError(t, new(quotaGrant).decode(g.encode(), len(c.fresh)))
 		}
 	})
 }
@@ -285,7 +285,7 @@ func FuzzCounts(f *testing.F) {
 	f.Add(model.AppendPartitions(codec.AppendString([]byte{version}, "team"), []model.Partition{3, 4}))
 	f.Add([]byte{1, 7, 0, 0})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		k := newKeeper(Config{Network: echo(body), Active: new(world).active})
+		k := newQuotaOwner(Config{Network: echo(body), Active: new(world).active})
 		_, _ = k.serveCount(t.Context(), 0, body)
 		counts, _ := k.askCounts(t.Context(), 2, "team", []model.Partition{3, 4})
 		for _, n := range counts {

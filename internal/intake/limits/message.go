@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	methodClaim rpc.Method = "admit.claim"
+	methodQuota rpc.Method = "admit.claim"
 	methodCount rpc.Method = "admit.count"
 
 	version = 2
@@ -32,9 +32,9 @@ type Placement interface {
 	Replicas(p model.Partition) []rpc.NodeID
 }
 
-// A claim is what a Limiter tells a tenant's QuotaOwner. It carries the limits and
+// A quotaRequest is what a Limiter tells a tenant's QuotaOwner. It carries the limits and
 // partitions, so that a keeper never has to wait for the catalog.
-type claim struct {
+type quotaRequest struct {
 	tenant     string
 	partitions []model.Partition
 	maxSeries  int
@@ -45,8 +45,8 @@ type claim struct {
 	fresh      []uint64 // the series that it wants to create, by ID.Lo
 }
 
-// A grant answers a claim.
-type grant struct {
+// A quotaGrant answers a claim.
+type quotaGrant struct {
 	pointsLevel float64
 	pointsUsage float64 // per second, in the whole cluster
 	active      int
@@ -55,7 +55,7 @@ type grant struct {
 	allowed     []byte  // for each fresh series, 1 or 0
 }
 
-func (c *claim) encode() []byte {
+func (c *quotaRequest) encode() []byte {
 	out := model.AppendPartitions(codec.AppendString([]byte{version}, c.tenant), c.partitions)
 	out = codec.AppendFloat(codec.AppendFloat(codec.AppendCount(out, c.maxSeries), c.seriesRate), c.pointsRate)
 	out = binary.AppendVarint(out, int64(c.headroom))
@@ -66,7 +66,7 @@ func (c *claim) encode() []byte {
 	return out
 }
 
-func (c *claim) decode(body []byte) error {
+func (c *quotaRequest) decode(body []byte) error {
 	r := codec.NewReader(body)
 	r.Version(version)
 	c.tenant, c.partitions = r.Text(), model.ReadPartitions(r)
@@ -82,13 +82,13 @@ func (c *claim) decode(body []byte) error {
 	return r.Finish()
 }
 
-func (g *grant) encode() []byte {
+func (g *quotaGrant) encode() []byte {
 	out := codec.AppendFloat(codec.AppendFloat([]byte{version}, g.pointsLevel), g.pointsUsage)
 	out = codec.AppendFloat(codec.AppendCount(out, g.active), g.seriesUsage)
 	return codec.AppendBytes(codec.AppendBool(out, g.byRate), g.allowed)
 }
 
-func (g *grant) decode(body []byte, fresh int) error {
+func (g *quotaGrant) decode(body []byte, fresh int) error {
 	r := codec.NewReader(body)
 	r.Version(version)
 	g.pointsLevel, g.pointsUsage, g.active, g.seriesUsage = r.Float(), r.Float(), readInt(r), r.Float()
@@ -101,14 +101,14 @@ func (g *grant) decode(body []byte, fresh int) error {
 
 func readInt(r *codec.Reader) int { return int(min(r.Uvarint(), math.MaxInt>>8)) }
 
-// absentees remembers the nodes that have just failed to answer, so that one
+// failedNodes remembers the nodes that have just failed to answer, so that one
 // paused node costs a wait every few seconds and not on every call.
-type absentees struct {
+type failedNodes struct {
 	mu    sync.Mutex
 	until map[rpc.NodeID]time.Duration
 }
 
-func (a *absentees) add(node rpc.NodeID, now time.Duration) {
+func (a *failedNodes) add(node rpc.NodeID, now time.Duration) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.until == nil {
@@ -117,8 +117,8 @@ func (a *absentees) add(node rpc.NodeID, now time.Duration) {
 	a.until[node] = now + 10*time.Second
 }
 
-// firstPresent returns the first of nodes that is not absent, or 0.
-func (a *absentees) firstPresent(nodes []rpc.NodeID, now time.Duration) rpc.NodeID {
+// firstHealthy returns the first of nodes that is not absent, or 0.
+func (a *failedNodes) firstHealthy(nodes []rpc.NodeID, now time.Duration) rpc.NodeID {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, node := range nodes {

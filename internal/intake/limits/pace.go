@@ -2,14 +2,14 @@ package limits
 
 import "time"
 
-// TurnLength is how often [Semaphore.Turn] and [Semaphore.Pace] are to be called.
-const TurnLength = 100 * time.Millisecond
+// TickInterval is how often [Semaphore.Turn] and [Semaphore.Pace] are to be called.
+const TickInterval = 100 * time.Millisecond
 
 const (
 	// Work that waits this long for a processor makes neighbours slower.
 	busyLag = 3 * time.Millisecond
 	// A write is slow if it is still under way after so many turns, and later stuck.
-	slowTurns, stuckTurns = 3, 10
+	slowTicks, stuckTicks = 3, 10
 )
 
 // A rank says how soon a request must give way. See [habits.rank].
@@ -22,18 +22,18 @@ const (
 	ranks
 )
 
-// A pace keeps what is under way down to what the cluster gets done promptly. So an
+// A pacer keeps what is under way down to what the cluster gets done promptly. So an
 // overload waits outside, undecoded, where it costs nothing, and falls on those who brought it.
 //
 // Each rank has a window, which holds its requests and those of the ranks after it. The
 // windows differ in what closes them: see [Semaphore.Pace]. Any one request fits while none of its windows is full.
-type pace struct {
+type pacer struct {
 	windows [ranks]window
-	habits
+	baselines
 
-	turn int
+	tick int
 	// Requests older than the cohorts are in no window, or a stalled partition could fill them all.
-	cohorts [stuckTurns + 1]cohort // by turn
+	cohorts [stuckTicks + 1]cohort // by turn
 }
 
 // A window bounds the bytes under way.
@@ -41,8 +41,8 @@ type window struct {
 	// In each turn its size is multiplied by one of these. The later their effect shows, the nearer they are to 1.
 	closing, opening float64
 	narrowest        float64
-	// A wary window stays near what is in use, so that a flood starts slowly and not with a shock.
-	wary bool
+	// A slowStart window stays near what is in use, so that a flood starts slowly and not with a shock.
+	slowStart bool
 
 	size       float64
 	used, peak int // the peak is this turn's
@@ -56,15 +56,15 @@ type cohort struct {
 
 // A stamp says when a request entered, and as what.
 type stamp struct {
-	turn int
+	tick int
 	rank rank
 }
 
-func newPace() *pace {
-	return &pace{turn: stuckTurns, windows: [ranks]window{
-		usual: {closing: 0.96, opening: 1.03, narrowest: 12 << 20, size: widestGate},
-		surge: {closing: 0.85, opening: 1.1, narrowest: 2 << 20, wary: true, size: 2 << 20},
-		noise: {closing: 0.8, opening: 1.05, narrowest: 1 << 20, wary: true, size: 1 << 20},
+func newPacer() *pacer {
+	return &pacer{tick: stuckTicks, windows: [ranks]window{
+		usual: {closing: 0.96, opening: 1.03, narrowest: 12 << 20, size: maxCapacity},
+		surge: {closing: 0.85, opening: 1.1, narrowest: 2 << 20, slowStart: true, size: 2 << 20},
+		noise: {closing: 0.8, opening: 1.05, narrowest: 1 << 20, slowStart: true, size: 1 << 20},
 	}}
 }
 
@@ -76,15 +76,15 @@ func newPace() *pace {
 func (g *Semaphore) Pace(mostly, worst, idling time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	p := g.pace
-	idle := int((idling + TurnLength/2) / TurnLength)
-	stuck := p.lingers(stuckTurns)
-	slow := p.lingers(min(slowTurns+idle, stuckTurns))
+	p := g.pacer
+	idle := int((idling + TickInterval/2) / TickInterval)
+	stuck := p.lingers(stuckTicks)
+	slow := p.lingers(min(slowTicks+idle, stuckTicks))
 	busy := mostly > busyLag
 	closing := [ranks]bool{usual: stuck && busy, surge: stuck || (slow && busy), noise: worst > busyLag}
 
-	p.turn++
-	oldest := p.cohort(p.turn)
+	p.tick++
+	oldest := p.cohort(p.tick)
 	for r := range ranks {
 		w := &p.windows[r]
 		w.adjust(closing[r], 1+idle)
@@ -100,15 +100,15 @@ func (w *window) adjust(closing bool, floors int) {
 	switch inUse := min(w.size, float64(w.peak)); {
 	case closing:
 		w.size = inUse * w.closing
-	case w.wary && w.size > 2*inUse:
+	case w.slowStart && w.size > 2*inUse:
 		w.size *= 0.98
 	default:
 		w.size *= w.opening
 	}
-	w.size = max(min(w.size, 2*widestGate), w.narrowest*float64(floors))
+	w.size = max(min(w.size, 2*maxCapacity), w.narrowest*float64(floors))
 }
 
-func (p *pace) allows(s *share, bytes int) bool {
+func (p *pacer) allows(s *share, bytes int) bool {
 	for r := range p.rank(s, bytes) + 1 {
 		if w := &p.windows[r]; float64(w.used) >= w.size {
 			return false
@@ -117,27 +117,27 @@ func (p *pace) allows(s *share, bytes int) bool {
 	return true
 }
 
-func (p *pace) cohort(turn int) *cohort { return &p.cohorts[turn%len(p.cohorts)] }
+func (p *pacer) cohort(tick int) *cohort { return &p.cohorts[tick%len(p.cohorts)] }
 
 // lingers reports whether most of the requests that entered so many turns ago are still under way.
-func (p *pace) lingers(turns int) bool {
-	c := p.cohort(p.turn - turns)
+func (p *pacer) lingers(ticks int) bool {
+	c := p.cohort(p.tick - ticks)
 	return 2*c.open > c.entered
 }
 
-func (p *pace) started(s *share, bytes int) stamp {
-	c := p.cohort(p.turn)
+func (p *pacer) started(s *share, bytes int) stamp {
+	c := p.cohort(p.tick)
 	c.entered = c.entered + 1
 	c.open = c.open + 1
-	return stamp{p.turn, p.rank(s, bytes)}
+	return stamp{p.tick, p.rank(s, bytes)}
 }
 
 // resized follows a request's bytes. They begin at 0, and it has ended when they are 0 again.
-func (p *pace) resized(s stamp, from, to int) {
-	if p.turn-s.turn > stuckTurns {
+func (p *pacer) resized(s stamp, from, to int) {
+	if p.tick-s.tick > stuckTicks {
 		return
 	}
-	c := p.cohort(s.turn)
+	c := p.cohort(s.tick)
 	more := to - from
 	if to == 0 {
 		c.open--

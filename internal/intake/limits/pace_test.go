@@ -53,11 +53,11 @@ func grind(t *testing.T, speed int, test func(m *mill)) {
 	})
 }
 
-func (m *mill) run(turns int, loads ...load) {
+func (m *mill) run(ticks int, loads ...load) {
 	m.done = map[string]int{}
 	m.waited = map[string]int{}
 	m.longest = 0
-	for range turns {
+	for range ticks {
 		for _, l := range loads {
 			for range l.requests {
 				go func(j job) {
@@ -69,7 +69,7 @@ func (m *mill) run(turns int, loads ...load) {
 				}(job{tenant: l.tenant, bytes: l.bytes, left: l.bytes, arrived: m.turn})
 			}
 		}
-		time.Sleep(TurnLength)
+		time.Sleep(TickInterval)
 		for len(m.entered) > 0 {
 			j := <-m.entered
 			j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived)
@@ -84,7 +84,7 @@ func (m *mill) run(turns int, loads ...load) {
 
 func (m *mill) work() {
 	spare := m.speed
-	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/TurnLength) {
+	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/TickInterval) {
 		j := &m.jobs[0]
 		j.left, spare = j.left-spare, spare-j.left
 		if j.left <= 0 {
@@ -122,7 +122,7 @@ func TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt(t *testing.T) {
 		m.run(400, regular)
 		m.run(1000, slices.Concat(tenants(10, 1, 4*megabyte), tenants(20, 4, megabyte/2)[10:], []load{regular, {"history", 1, megabyte, true}})...)
 		require.Greater(t, m.total(), 1000*m.speed*9/10)
-		require.Less(t, m.longest, stuckTurns)
+		require.Less(t, m.longest, stuckTicks)
 		require.Zero(t, m.waited["regular"])
 		require.InEpsilon(t, m.done["surge-0"], m.done["surge-19"], 0.25, "whatever the size of their requests")
 		require.Less(t, m.done["history"], m.done["surge-0"]/10)
@@ -131,7 +131,7 @@ func TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt(t *testing.T) {
 
 func TestWritesThatWaitForTheirLeadersTurnsAreNotSlow(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
-		m.idling = 5 * TurnLength
+		m.idling = 5 * TickInterval
 		fleet := tenants(10, 1, megabyte)
 		m.run(100, fleet...)
 		m.run(100, fleet...)
@@ -147,7 +147,7 @@ func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
 		m.run(200, fleet...)
 		m.run(200, fleet...)
 		require.Greater(t, m.total(), 200*m.speed*9/10)
-		require.Less(t, m.longest, 3*stuckTurns)
+		require.Less(t, m.longest, 3*stuckTicks)
 	})
 }
 

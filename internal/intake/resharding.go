@@ -10,12 +10,12 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// widened finds the layout for which a partition turned t's back.
-func (w *Writer) widened(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
+// awaitResharded finds the layout for which a partition turned t's back.
+func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	for {
-		wider, err := w.catalog.Resharded(ctx, t)
+		resharded, err := w.catalog.Resharded(ctx, t)
 		if err == nil {
-			return wider, nil
+			return resharded, nil
 		}
 		if !forward.Pause(ctx) {
 			return nil, limits.Refuse(limits.Unavailable, time.Second, "%v, and %v", errStale, err)
@@ -44,13 +44,13 @@ func (w *Writer) handOver(ctx context.Context, stored *write, now time.Time) err
 			}
 		}
 	}
-	if err := w.mention(ctx, stored.tenant, forward.Live, kept); err != nil {
+	if err := w.writeIDs(ctx, stored.tenant, forward.Live, kept); err != nil {
 		return err
 	}
-	return w.mention(ctx, stored.tenant, forward.Derived, signedOff)
+	return w.writeIDs(ctx, stored.tenant, forward.Derived, signedOff)
 }
 
-func (w *Writer) mention(ctx context.Context, t *tenant.Tenant, class forward.Class, names []piece) error {
+func (w *Writer) writeIDs(ctx context.Context, t *tenant.Tenant, class forward.Class, names []piece) error {
 	if len(names) == 0 {
 		return nil
 	}

@@ -36,17 +36,17 @@ type Semaphore struct {
 	// A huge request counts as a quarter of the capacity, so that it can enter
 	// beside others. The rest of all such requests is here, and has a bound of its own.
 	beyond  int
-	pace    *pace // nil unless the Semaphore is paced
+	pacer   *pacer // nil unless the Semaphore is paced
 	shares  map[shareKey]*share
 	queued  []*share // those that have waiters
 	cursor  int      // goes round queued
 	waiters int
-	// places is how many may wait. A tenant may have a quarter of them.
-	places int
+	// maxWaiters is how many may wait. A tenant may have a quarter of them.
+	maxWaiters int
 
-	// left are the passes that found mu taken. Nobody who asks for room takes leftMu.
-	leftMu sync.Mutex
-	left   []Permit
+	// left are the passes that found mu taken. Nobody who asks for room takes releasedMu.
+	releasedMu sync.Mutex
+	released   []Permit
 }
 
 type shareKey struct {
@@ -72,7 +72,7 @@ type waiter struct {
 
 // A Permit is the room that one request holds.
 type Permit struct {
-	gate          *Semaphore
+	semaphore     *Semaphore
 	share         *share
 	bytes, beyond int
 	stamp         stamp
@@ -80,17 +80,17 @@ type Permit struct {
 
 // NewSemaphore returns a Semaphore for so many bytes.
 func NewSemaphore(capacity int) *Semaphore {
-	return &Semaphore{capacity: capacity, places: min(max(capacity/waiterBytes, leastWaiters), mostWaiters), shares: map[shareKey]*share{}}
+	return &Semaphore{capacity: capacity, maxWaiters: min(max(capacity/waiterBytes, leastWaiters), mostWaiters), shares: map[shareKey]*share{}}
 }
 
-// Turn sets the capacity, and lets what tenants were given fade. It is to be
+// Tick sets the capacity, and lets what tenants were given fade. It is to be
 // called about ten times a second. Passes already given stay.
-func (g *Semaphore) Turn(capacity int) {
+func (g *Semaphore) Tick(capacity int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.capacity = capacity
 	for key, s := range g.shares {
-		s.recent *= fading
+		s.recent *= decay
 		if s.held+s.waiters.Len() == 0 && s.recent+s.usual < 1 {
 			delete(g.shares, key)
 		}
@@ -107,8 +107,8 @@ func (g *Semaphore) Load() (bytes, waiting int) {
 	return g.used + g.beyond, g.waiters
 }
 
-// Hopeless refuses a tenant whose queue moves too slowly for one more request, which then need not even be read.
-func (g *Semaphore) Hopeless(tenant string, backfill bool) *Refusal {
+// RefuseIfBacklogged refuses a tenant whose queue moves too slowly for one more request, which then need not even be read.
+func (g *Semaphore) RefuseIfBacklogged(tenant string, backfill bool) *Refusal {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.shares[shareKey{tenant, backfill}]
@@ -130,10 +130,10 @@ func (g *Semaphore) Acquire(ctx context.Context, tenant string, backfill bool, b
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.shareOf(tenant, backfill)
-	if pass, ok := g.try(s, bytes); ok {
-		return pass, nil
+	if permit, ok := g.try(s, bytes); ok {
+		return permit, nil
 	}
-	if s.waiters.Len() >= g.places/4 || (g.waiters >= g.places && s.waiters.Len() > 0) {
+	if s.waiters.Len() >= g.maxWaiters/4 || (g.waiters >= g.maxWaiters && s.waiters.Len() > 0) {
 		return Permit{}, g.refuse(s)
 	}
 	w := &waiter{bytes: bytes, since: time.Now(), entered: make(chan Permit, 1)}
@@ -143,11 +143,11 @@ func (g *Semaphore) Acquire(ctx context.Context, tenant string, backfill bool, b
 		g.queue(s)
 	}
 	g.mu.Unlock()
-	pass, entered := w.await(ctx)
+	permit, entered := w.await(ctx)
 	g.mu.Lock()
 	switch {
 	case entered:
-		return pass, nil
+		return permit, nil
 	case len(w.entered) > 0:
 		return <-w.entered, nil
 	}
@@ -160,8 +160,8 @@ func (w *waiter) await(ctx context.Context) (Permit, bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	select {
-	case pass := <-w.entered:
-		return pass, true
+	case permit := <-w.entered:
+		return permit, true
 	case <-ctx.Done():
 		return Permit{}, false
 	}
@@ -170,7 +170,7 @@ func (w *waiter) await(ctx context.Context) (Permit, bool) {
 // Resize changes the room that p holds, without waiting. It may go twice as
 // far as Enter would, since the request is already under way.
 func (p *Permit) Resize(bytes int) *Refusal {
-	g, s := p.gate, p.share
+	g, s := p.semaphore, p.share
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	within, beyond := g.split(bytes)
@@ -189,16 +189,16 @@ func (p *Permit) Resize(bytes int) *Refusal {
 // Release gives the room back. p must not be used again. It never waits, since the log's loop
 // calls it: in a rush thousands queue for the Semaphore's lock, and then the room comes back a little later.
 func (p *Permit) Release() {
-	g := p.gate
+	g := p.semaphore
 	if g.mu.TryLock() {
 		defer g.mu.Unlock()
-		p.leave()
+		p.releaseLocked()
 		return
 	}
-	g.leftMu.Lock()
-	defer g.leftMu.Unlock()
-	g.left = append(g.left, *p)
-	if len(g.left) == 1 {
+	g.releasedMu.Lock()
+	defer g.releasedMu.Unlock()
+	g.released = append(g.released, *p)
+	if len(g.released) == 1 {
 		go g.collect()
 	}
 }
@@ -207,24 +207,24 @@ func (p *Permit) Release() {
 func (g *Semaphore) collect() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.leftMu.Lock()
-	left := g.left
-	g.left = nil
-	g.leftMu.Unlock()
+	g.releasedMu.Lock()
+	left := g.released
+	g.released = nil
+	g.releasedMu.Unlock()
 	for i := range left {
-		left[i].leave()
+		left[i].releaseLocked()
 	}
 }
 
-func (p *Permit) leave() {
+func (p *Permit) releaseLocked() {
 	p.hold(0, 0)
-	p.gate.serve(p.share)
+	p.semaphore.serve(p.share)
 }
 
 func (p *Permit) hold(within, beyond int) {
-	g := p.gate
-	if g.pace != nil {
-		g.pace.resized(p.stamp, p.bytes+p.beyond, within+beyond)
+	g := p.semaphore
+	if g.pacer != nil {
+		g.pacer.resized(p.stamp, p.bytes+p.beyond, within+beyond)
 	}
 	p.share.held += within - p.bytes
 	g.used += within - p.bytes
@@ -266,16 +266,16 @@ func (g *Semaphore) fits(s *share, bytes int) bool {
 	switch {
 	case g.used == 0:
 		return true
-	case s.backfill && free < g.capacity/2, g.pace != nil && !g.pace.allows(s, bytes):
+	case s.backfill && free < g.capacity/2, g.pacer != nil && !g.pacer.allows(s, bytes):
 		return false
 	}
 	return s.held+within <= free && g.fitsBeyond(0, beyond)
 }
 
 func (g *Semaphore) start(s *share, bytes int) Permit {
-	p := Permit{gate: g, share: s}
-	if g.pace != nil {
-		p.stamp = g.pace.started(s, bytes)
+	p := Permit{semaphore: g, share: s}
+	if g.pacer != nil {
+		p.stamp = g.pacer.started(s, bytes)
 	}
 	s.recent += float64(bytes)
 	p.hold(g.split(bytes))

@@ -1,4 +1,4 @@
-package unread
+package conntrack
 
 import (
 	"context"
@@ -9,8 +9,8 @@ import (
 
 type key struct{}
 
-// Equip prepares a server, whose Handler must be set, to serve an Listener, with or without TLS.
-func Equip(server *http.Server) {
+// ConfigureServer prepares a server, whose Handler must be set, to serve an Listener, with or without TLS.
+func ConfigureServer(server *http.Server) {
 	server.DisableGeneralOptionsHandler = true
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		c := unwrap(accepted)
@@ -25,7 +25,7 @@ func Equip(server *http.Server) {
 		if state == http.StateIdle {
 			c := unwrap(accepted)
 			c.awaitRequest()
-			c.hasHadTurn.Store(true)
+			c.justAnswered.Store(true)
 		}
 		if notify != nil {
 			notify(accepted, state)
@@ -36,13 +36,13 @@ func Equip(server *http.Server) {
 		c := r.Context().Value(key{}).(*conn)
 		c.beginRequest(headerBytes(r))
 		// Go lets a goroutine run for 10 ms. Thousands of clients that never wait for an answer would make a turn last seconds.
-		if c.hasHadTurn.Load() {
+		if c.justAnswered.Load() {
 			runtime.Gosched()
 		}
 		c.setKeepAlive(w)
 		handler.ServeHTTP(w, r)
-		c.cleared.Store(c.inbox.round.Load())
-		c.attended.Store(false)
+		c.cleared.Store(c.listener.round.Load())
+		c.seen.Store(false)
 	})
 }
 
@@ -65,7 +65,7 @@ func headerBytes(r *http.Request) int64 {
 
 // setKeepAlive decides whether the answer is the last on its connection.
 func (c *conn) setKeepAlive(w http.ResponseWriter) {
-	if c.inbox.mayKeepAlive(c.tenant) {
+	if c.listener.mayKeepAlive(c.tenant) {
 		w.Header().Del("Connection")
 	} else {
 		w.Header().Set("Connection", "close")
@@ -79,16 +79,16 @@ func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
 	if !ok || c.tenant == tenant {
 		return
 	}
-	c.inbox.mu.Lock()
-	if _, open := c.inbox.conns[c]; open {
+	c.listener.mu.Lock()
+	if _, open := c.listener.conns[c]; open {
 		if c.tenant == "" {
-			c.inbox.opened[tenant]++
+			c.listener.opened[tenant]++
 		}
-		c.inbox.count(c.tenant, -1)
-		c.inbox.count(tenant, 1)
+		c.listener.count(c.tenant, -1)
+		c.listener.count(tenant, 1)
 		c.tenant = tenant
 	}
-	c.inbox.mu.Unlock()
+	c.listener.mu.Unlock()
 	c.setKeepAlive(w)
 }
 
@@ -100,11 +100,11 @@ func ChargeBody(ctx context.Context) {
 	}
 }
 
-// Seen reports that heartbeats need not wait for the request whose context this is:
+// MarkSeen reports that heartbeats need not wait for the request whose context this is:
 // it is no write, or is under a hold. A handler must call it before it waits for anything
 // but the catalog's word on a token that this cluster issued, which takes a second at most.
-func Seen(ctx context.Context) {
+func MarkSeen(ctx context.Context) {
 	if c, ok := ctx.Value(key{}).(*conn); ok {
-		c.attended.Store(true)
+		c.seen.Store(true)
 	}
 }

@@ -23,7 +23,7 @@ import (
 const (
 	progressEvery = 200 * time.Millisecond
 	// A message's partitions mostly commit together. The first receipt waits this long for the others.
-	linger = 2 * time.Millisecond
+	ackDelay = 2 * time.Millisecond
 )
 
 // AppendHandlerConfig configures a AppendHandler.
@@ -39,7 +39,7 @@ type AppendHandlerConfig struct {
 // A AppendHandler takes the messages of every Forwarder, for the partitions that its node leads.
 type AppendHandler struct {
 	cfg     AppendHandlerConfig
-	parcels sync.Pool
+	scratch sync.Pool
 	entries prometheus.Counter
 	bytes   prometheus.Counter
 	late    prometheus.Counter
@@ -52,30 +52,30 @@ func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 	}
 	d := &AppendHandler{
 		cfg:     cfg,
-		parcels: sync.Pool{New: func() any { return new(batch.Batch) }},
+		scratch: sync.Pool{New: func() any { return new(batch.Batch) }},
 		entries: counter("tidemark_courier_entries_total", "Log entries of points proposed by this node."),
 		bytes:   counter("tidemark_courier_entry_bytes_total", "Bytes of the parcels in those entries."),
 		late:    counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
 	}
-	cfg.Network.Handle(methodDeliver, d.serve)
+	cfg.Network.Handle(methodAppend, d.serve)
 	return d
 }
 
 // A reply gathers the receipts of one message.
 type reply struct {
-	via  uint32 // the intake, if the message is live
-	news chan struct{}
+	via     uint32 // the intake, if the message is live
+	changed chan struct{}
 
-	mu      sync.Mutex
-	answer  []byte
-	told    int // how much of answer has gone ahead
-	waiting int // proposals
+	mu        sync.Mutex
+	response  []byte
+	sentAhead int // how much of answer has gone ahead
+	waiting   int // proposals
 }
 
-func (r *reply) add(position int, receipt Ack) {
+func (r *reply) add(position int, ack Ack) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.answer = appendReceipt(r.answer, position, receipt)
+	r.response = appendAck(r.response, position, ack)
 }
 
 func (d *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error) {
@@ -83,147 +83,147 @@ func (d *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	if err := m.decode(body); err != nil {
 		return nil, err
 	}
-	r := &reply{news: make(chan struct{}, 1), answer: newAnswer(m.id, 3*len(m.parcels))}
-	r.told = len(r.answer)
+	r := &reply{changed: make(chan struct{}, 1), response: newResponse(m.id, 3*len(m.batches))}
+	r.sentAhead = len(r.response)
 	if m.class == Live {
 		r.via = uint32(from)
 	}
-	scratch := d.parcels.Get().(*batch.Batch)
-	for start, end := 0, 0; start < len(m.parcels); start = end {
-		for end < len(m.parcels) && m.partitions[end] == m.partitions[start] {
+	scratch := d.scratch.Get().(*batch.Batch)
+	for start, end := 0, 0; start < len(m.batches); start = end {
+		for end < len(m.batches) && m.partitions[end] == m.partitions[start] {
 			end++
 		}
-		d.propose(ctx, &m, start, end, scratch, r)
+		d.handlePartition(ctx, &m, start, end, scratch, r)
 	}
-	d.parcels.Put(scratch)
-	if m.company != anyCompany {
-		d.cfg.Replicas.Linger(m.company)
+	d.scratch.Put(scratch)
+	if m.linger != defaultLinger {
+		d.cfg.Replicas.Linger(m.linger)
 	}
-	return d.follow(ctx, from, m.id, r)
+	return d.awaitAcks(ctx, from, m.id, r)
 }
 
-// follow waits for a message's proposals, and sends ahead the receipts that are ready.
+// awaitAcks waits for a message's proposals, and sends ahead the receipts that are ready.
 // The answer repeats them all, since those may be lost.
-func (d *AppendHandler) follow(ctx context.Context, to rpc.NodeID, id uint64, r *reply) ([]byte, error) {
+func (d *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64, r *reply) ([]byte, error) {
 	timer := time.NewTimer(progressEvery)
 	defer timer.Stop()
-	for lingering, speak := false, false; ; {
+	for lingering, sendNow := false, false; ; {
 		r.mu.Lock()
-		answer, fresh, waiting := r.answer, r.answer[r.told:], r.waiting
-		if speak {
-			r.told = len(r.answer)
+		response, fresh, waiting := r.response, r.response[r.sentAhead:], r.waiting
+		if sendNow {
+			r.sentAhead = len(r.response)
 		}
 		r.mu.Unlock()
 		switch {
 		case waiting == 0:
-			return answer, nil
-		case speak:
-			d.cfg.Network.Send(to, rpc.Control, methodProgress, append(newAnswer(id, len(fresh)), fresh...))
-			lingering, speak = false, false
+			return response, nil
+		case sendNow:
+			d.cfg.Network.Send(to, rpc.Control, methodProgress, append(newResponse(id, len(fresh)), fresh...))
+			lingering, sendNow = false, false
 			timer.Reset(progressEvery)
 		case len(fresh) > 0 && !lingering:
 			lingering = true
-			timer.Reset(linger)
+			timer.Reset(ackDelay)
 		}
 		select {
-		case <-r.news:
+		case <-r.changed:
 		case <-timer.C:
-			speak = true
+			sendNow = true
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
 }
 
-// A ticket is one parcel of a proposal.
-type ticket struct {
-	position int
-	tenant   string
-	fresh    int // series that it creates
+// A admitted is one parcel of a proposal.
+type admitted struct {
+	position  int
+	tenant    string
+	newSeries int // series that it creates
 	// The room that it holds. It has some among the births only if it has fresh series.
-	memory, births limits.Permit
+	memory, creation limits.Permit
 }
 
-// leave is called from the log's loop. While that waits, the node leads and follows nothing.
-func (t *ticket) leave() {
+// release is called from the log's loop. While that waits, the node leads and follows nothing.
+func (t *admitted) release() {
 	t.memory.Release()
-	if t.fresh > 0 {
-		t.births.Release()
+	if t.newSeries > 0 {
+		t.creation.Release()
 	}
 }
 
-// propose makes one entry of those parcels from start to end that may enter their partition's log now.
-func (d *AppendHandler) propose(ctx context.Context, m *message, start, end int, scratch *batch.Batch, r *reply) {
+// handlePartition makes one entry of those parcels from start to end that may enter their partition's log now.
+func (d *AppendHandler) handlePartition(ctx context.Context, m *message, start, end int, scratch *batch.Batch, r *reply) {
 	var status multiraft.Status
 	replica, ok := d.cfg.Replicas.Get(m.partitions[start])
 	if ok {
 		status = replica.Status()
-		replica.Warm(m.parcels[start:end])
+		replica.Warm(m.batches[start:end])
 	}
-	parcels := m.parcels[start:start]
-	tickets := make([]ticket, 0, end-start)
+	batches := m.batches[start:start]
+	entries := make([]admitted, 0, end-start)
 	for i := start; i < end; i++ {
 		if !status.Leading {
-			r.add(i, Ack{Outcome: elsewhere, leader: status.Leader})
+			r.add(i, Ack{Outcome: notLeader, leader: status.Leader})
 			continue
 		}
-		data := m.parcels[i]
-		t, receipt := d.check(replica, m.class, data, scratch)
+		data := m.batches[i]
+		t, ack := d.admit(replica, m.class, data, scratch)
 		t.position = i
-		if receipt != nil {
-			r.add(i, *receipt)
+		if ack != nil {
+			r.add(i, *ack)
 			continue
 		}
-		if t.fresh > 0 {
-			t.births, ok = d.cfg.MemoryLimiter.SeriesCreation.TryAcquire(t.tenant, m.class == Backfill, t.fresh)
+		if t.newSeries > 0 {
+			t.creation, ok = d.cfg.MemoryLimiter.SeriesCreation.TryAcquire(t.tenant, m.class == Backfill, t.newSeries)
 			if !ok {
 				r.expect()
-				go d.enterLater(ctx, replica, m.class, data, t, r)
+				go d.proposeLater(ctx, replica, m.class, data, t, r)
 				continue
 			}
 		}
-		parcels = append(parcels, data)
-		tickets = append(tickets, t)
+		batches = append(batches, data)
+		entries = append(entries, t)
 	}
-	if len(tickets) > 0 {
+	if len(entries) > 0 {
 		r.expect()
-		d.enter(replica, parcels, tickets, r)
+		d.propose(replica, batches, entries, r)
 	}
 }
 
-// enterLater keeps a parcel out of the log until it is its tenant's turn to create series.
+// proposeLater keeps a parcel out of the log until it is its tenant's turn to create series.
 // Here it delays only its sender; in the log it would delay every reader of the partition.
-func (d *AppendHandler) enterLater(ctx context.Context, replica *partition.Replica, class Class, data []byte, t ticket, r *reply) {
+func (d *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, class Class, data []byte, t admitted, r *reply) {
 	var refusal *limits.Refusal
-	t.births, refusal = d.cfg.MemoryLimiter.SeriesCreation.Acquire(ctx, t.tenant, class == Backfill, t.fresh)
+	t.creation, refusal = d.cfg.MemoryLimiter.SeriesCreation.Acquire(ctx, t.tenant, class == Backfill, t.newSeries)
 	if refusal != nil {
 		t.memory.Release()
-		r.conclude([]ticket{t}, *throttled(t.tenant, replica), nil)
+		r.complete([]admitted{t}, *throttled(t.tenant, replica), nil)
 		return
 	}
-	d.enter(replica, [][]byte{data}, []ticket{t}, r)
+	d.propose(replica, [][]byte{data}, []admitted{t}, r)
 }
 
-func (d *AppendHandler) enter(replica *partition.Replica, parcels [][]byte, tickets []ticket, r *reply) {
+func (d *AppendHandler) propose(replica *partition.Replica, batches [][]byte, entries []admitted, r *reply) {
 	size := 0
-	for _, data := range parcels {
+	for _, data := range batches {
 		size += len(data)
 	}
 	d.entries.Inc()
 	d.bytes.Add(float64(size))
-	replica.ProposeWrite(r.via, parcels, func(short []partition.BatchError, err error) {
-		for i := range tickets {
-			tickets[i].leave()
+	replica.ProposeWrite(r.via, batches, func(short []partition.BatchError, err error) {
+		for i := range entries {
+			entries[i].release()
 		}
-		r.conclude(tickets, receiptFor(err), short)
+		r.complete(entries, ackFor(err), short)
 	})
 }
 
-// check takes memory for a parcel, or says why it can't be proposed as it is.
-func (d *AppendHandler) check(replica *partition.Replica, class Class, data []byte, p *batch.Batch) (ticket, *Ack) {
+// admit takes memory for a parcel, or says why it can't be proposed as it is.
+func (d *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, p *batch.Batch) (admitted, *Ack) {
 	// The points are decoded too, because a committed parcel that cannot be would halt every replica.
 	if err := p.Decode(data); err != nil {
-		return ticket{}, &Ack{Outcome: Malformed, Detail: err.Error()}
+		return admitted{}, &Ack{Outcome: Malformed, Detail: err.Error()}
 	}
 	var unknown []int
 	if !p.Empty() {
@@ -233,20 +233,20 @@ func (d *AppendHandler) check(replica *partition.Replica, class Class, data []by
 	unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil })
 	if len(unknown) > 0 {
 		if refusal := d.cfg.MemoryLimiter.MayCreate(p.Tenant, len(unknown)); refusal != nil {
-			return ticket{}, &Ack{Outcome: NoRoom, Series: unknown, Detail: refusal.Detail}
+			return admitted{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: refusal.Detail}
 		}
-		return ticket{}, &Ack{Outcome: Unknown, Series: unknown}
+		return admitted{}, &Ack{Outcome: UnknownSeries, Series: unknown}
 	}
 	// Creating a series is as much work as storing this many bytes of points.
 	const seriesCost = 512
-	pass, ok := d.cfg.MemoryLimiter.Proposals.TryAcquire(p.Tenant, class == Backfill, len(data)+fresh*seriesCost)
+	permit, ok := d.cfg.MemoryLimiter.Proposals.TryAcquire(p.Tenant, class == Backfill, len(data)+fresh*seriesCost)
 	if !ok {
-		return ticket{}, throttled(p.Tenant, replica)
+		return admitted{}, throttled(p.Tenant, replica)
 	}
 	if class == Live {
 		d.countLate(replica, p)
 	}
-	return ticket{tenant: p.Tenant, fresh: fresh, memory: pass}, nil
+	return admitted{tenant: p.Tenant, newSeries: fresh, memory: permit}, nil
 }
 
 func throttled(tenant string, replica *partition.Replica) *Ack {
@@ -284,40 +284,40 @@ func (r *reply) expect() {
 	r.waiting++
 }
 
-// conclude gives the usual receipt to each parcel of an expected proposal that has no shortfall.
-func (r *reply) conclude(tickets []ticket, usual Ack, short []partition.BatchError) {
+// complete gives the usual receipt to each parcel of an expected proposal that has no shortfall.
+func (r *reply) complete(entries []admitted, usual Ack, short []partition.BatchError) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	first := r.told == len(r.answer)
-	for i, t := range tickets {
-		receipt := usual
+	first := r.sentAhead == len(r.response)
+	for i, t := range entries {
+		ack := usual
 		if usual.Outcome == Stored && len(short) > 0 && short[0].Batch == i {
-			receipt = (Ack{Outcome: Unknown, Series: short[0].Unknown})
+			ack = (Ack{Outcome: UnknownSeries, Series: short[0].Unknown})
 			if short[0].Stale {
-				receipt.Outcome = Stale
+				ack.Outcome = StaleLayout
 			}
 			short = short[1:]
 		}
-		r.answer = appendReceipt(r.answer, t.position, receipt)
+		r.response = appendAck(r.response, t.position, ack)
 	}
 	r.waiting--
 	if first || r.waiting == 0 {
-		signal(r.news)
+		signal(r.changed)
 	}
 }
 
-func receiptFor(err error) Ack {
+func ackFor(err error) Ack {
 	if err == nil {
 		return Ack{Outcome: Stored}
 	}
 	if moved, ok := errors.AsType[*multiraft.NotLeader](err); ok {
-		return Ack{Outcome: elsewhere, leader: moved.Leader}
+		return Ack{Outcome: notLeader, leader: moved.Leader}
 	}
 	switch {
 	case errors.Is(err, multiraft.ErrNoReplica):
-		return Ack{Outcome: elsewhere}
+		return Ack{Outcome: notLeader}
 	case errors.Is(err, codec.ErrMalformed), errors.Is(err, multiraft.ErrEntrySize):
 		return Ack{Outcome: Malformed, Detail: err.Error()}
 	}
-	return Ack{Outcome: trouble, Detail: err.Error()}
+	return Ack{Outcome: unavailable, Detail: err.Error()}
 }

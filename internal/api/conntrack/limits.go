@@ -1,4 +1,4 @@
-package unread
+package conntrack
 
 import (
 	"cmp"
@@ -30,9 +30,9 @@ const (
 	// TLS also reads the handshake, and whole records.
 	largestWriteHeader    = 8 << 10
 	largestTLSWriteHeader = 48 << 10
-	// fewStrangers is enough for the health checks of load balancers. When there are more, each gets one answer
+	// maxKeptAnonymous is enough for the health checks of load balancers. When there are more, each gets one answer
 	// and must connect again, so that together they cannot ask faster than one goroutine accepts.
-	fewStrangers = 32
+	maxKeptAnonymous = 32
 	// oversizedPause follows each read of longer headers than those from one of many strangers, since parsing them
 	// would take all the processors. The longest headers that are allowed still arrive before their deadline.
 	oversizedPause = 100 * time.Millisecond
@@ -86,7 +86,9 @@ func (in *Listener) full() bool {
 	return in.open.Load()*b.perConnection+in.charged.Load() > b.bytes
 }
 
-func (in *Listener) manyStrangers() bool { return in.open.Load()-in.identified.Load() > fewStrangers }
+func (in *Listener) manyAnonymous() bool {
+	return in.open.Load()-in.identified.Load() > maxKeptAnonymous
+}
 
 // mayKeepAlive reports whether a connection may stay open after its answer.
 // Near the limit, tenants that have the average number or more take turns instead.
@@ -95,7 +97,7 @@ func (in *Listener) mayKeepAlive(tenant string) bool {
 		return false
 	}
 	if tenant == "" {
-		return !in.manyStrangers()
+		return !in.manyAnonymous()
 	}
 	b := in.limits.budget()
 	if in.identified.Load()*b.perConnection <= b.keptAlive() {
@@ -117,10 +119,10 @@ func (in *Listener) makeRoom() {
 		return
 	}
 	b := in.limits.budget()
-	tenants, strangers := in.usage(b)
-	excess := tenants.total + strangers.total - b.afterEviction()
+	tenants, anonymous := in.usage(b)
+	excess := tenants.total + anonymous.total - b.afterEviction()
 	excess -= tenants.evict(min(excess, tenants.total-b.forTenants()))
-	excess -= strangers.evict(min(excess, strangers.total-(b.afterEviction()-b.forTenants())))
+	excess -= anonymous.evict(min(excess, anonymous.total-(b.afterEviction()-b.forTenants())))
 	if in.full() {
 		in.nextScan = in.now() + rescanAfter
 	}
@@ -144,9 +146,9 @@ type candidate struct {
 	clientCost int64
 }
 
-func (in *Listener) usage(b budget) (tenants, strangers *usage) {
+func (in *Listener) usage(b budget) (tenants, anonymous *usage) {
 	tenants = &usage{byClient: map[string]int64{}}
-	strangers = &usage{byClient: map[string]int64{}}
+	anonymous = &usage{byClient: map[string]int64{}}
 	now := in.now()
 	grace := in.limits.Grace
 	// A connection that the kernel turns away is seen by nobody, so the queue must not be left to fill.
@@ -161,18 +163,18 @@ func (in *Listener) usage(b budget) (tenants, strangers *usage) {
 		}
 		u := tenants
 		if c.tenant == "" {
-			u = strangers
+			u = anonymous
 		}
 		client := cmp.Or(c.tenant, c.address)
 		cost := b.perConnection + c.charged.Load()
 		age := now - time.Duration(c.since.Load())
 		u.total += cost
 		u.byClient[client] += cost
-		if c.carriesNoWrite() || (!c.holding.Load() && (c.tenant != "" || age >= grace)) {
+		if c.carriesNoWrite() || (!c.hasRead.Load() && (c.tenant != "" || age >= grace)) {
 			u.candidates = append(u.candidates, candidate{conn: c, client: client, cost: cost, waste: float64(cost) * float64(age)})
 		}
 	}
-	return tenants, strangers
+	return tenants, anonymous
 }
 
 // evict frees so many bytes if it can, and returns how many it freed. It takes from whichever
@@ -202,12 +204,12 @@ func (u *usage) evict(bytes int64) (freed int64) {
 
 // carriesNoWrite reports whether c cannot hold a write that heartbeats have yet to learn of, whatever it has left to read.
 func (c *conn) carriesNoWrite() bool {
-	return c.attended.Load() || c.over.Load() || c.stalled.Load() || c.oversized.Load()
+	return c.seen.Load() || c.readDone.Load() || c.stalled.Load() || c.oversized.Load()
 }
 
 // waitsForClient reports whether c has dealt with all that has reached the machine.
 // The kernel is asked first: bytes that have left it by then have marked their connection.
 func (c *conn) waitsForClient() bool {
 	socket := []unix.PollFd{{Fd: c.fd, Events: unix.POLLIN}}
-	return poll(socket) && socket[0].Revents == 0 && !c.holding.Load()
+	return poll(socket) && socket[0].Revents == 0 && !c.hasRead.Load()
 }

@@ -12,21 +12,21 @@ import (
 
 // drive beats from one time to another, every fifth time late by the given amount. For the last
 // second it returns when each leader was sent to, and the most that were on one beat.
-func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[rpc.NodeID][]time.Duration, most int) {
+func drive(t *batchPolicy, leaders int, from, to, late time.Duration) (sent map[rpc.NodeID][]time.Duration, most int) {
 	sent = map[rpc.NodeID][]time.Duration{}
 	for n, now := 0, from; now < to; n++ {
-		t.strike(time.Unix(0, 0).Add(now))
+		t.beginFlush(time.Unix(0, 0).Add(now))
 		var served []rpc.NodeID
 		for leader := range rpc.NodeID(leaders) {
-			if t.serves(leader, now) {
+			if t.isDue(leader, now) {
 				served = append(served, leader)
 				if now >= to-time.Second {
 					sent[leader], most = append(sent[leader], now), max(most, len(served))
 				}
 			}
 		}
-		t.sent(served, now)
-		now += t.untilBeat(time.Unix(0, 0).Add(now+time.Millisecond), now) + time.Millisecond
+		t.endFlush(served, now)
+		now += t.untilFlush(time.Unix(0, 0).Add(now+time.Millisecond), now) + time.Millisecond
 		if n%5 == 0 {
 			now += late
 		}
@@ -35,7 +35,7 @@ func drive(t *tempo, leaders int, from, to, late time.Duration) (sent map[rpc.No
 }
 
 func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
-	var tempo tempo
+	var tempo batchPolicy
 	for i, step := range []struct{ leaders, perSecond, together int }{
 		{15, 24, 15}, {24, 8, 8}, {48, 4, 8}, {240, 4, 40}, {480, 2, 40}, {192, 2, 16}, {180, 4, 30}, {6, 24, 6},
 	} {
@@ -50,18 +50,18 @@ func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
 }
 
 func TestALeaderThatGetsTwoMessagesOnABeatCountsOnce(t *testing.T) {
-	var tempo tempo
+	var tempo batchPolicy
 	twelve := []rpc.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
-	tempo.sent(append(twelve, twelve...), 0)
-	require.Equal(t, 1, tempo.turns(0))
+	tempo.endFlush(append(twelve, twelve...), 0)
+	require.Equal(t, 1, tempo.period(0))
 }
 
 func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
-	sent, _ := drive(new(tempo), 480, 0, 4*time.Second, 2*beat)
+	sent, _ := drive(new(batchPolicy), 480, 0, 4*time.Second, 2*flushInterval)
 	require.Len(t, sent, 480)
 	for _, times := range sent {
 		for i := 1; i < len(times); i++ {
-			require.LessOrEqual(t, times[i]-times[i-1], (12+2)*beat+time.Millisecond)
+			require.LessOrEqual(t, times[i]-times[i-1], (12+2)*flushInterval+time.Millisecond)
 		}
 	}
 }
@@ -69,16 +69,16 @@ func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
 func TestShipmentsThatComeAtRandomAreBackOnTheBeatWithinSeconds(t *testing.T) {
 	for _, rate := range []float64{50, 200, 500} {
 		const settling, span = 10 * time.Second, 10 * time.Minute
-		tempo, rng := tempo{score: topScore, eagerUntil: time.Second}, rand.New(rand.NewPCG(1, 2))
+		tempo, rng := batchPolicy{score: maxScore, eagerUntil: time.Second}, rand.New(rand.NewPCG(1, 2))
 		var nextBeat time.Duration
 		early := 0
 		for now := time.Duration(0); now < span; now += time.Duration(rng.ExpFloat64() / rate * float64(time.Second)) {
 			wall := time.Unix(0, int64(now))
 			if now >= nextBeat {
-				tempo.sent(nil, now)
-				nextBeat = now + tempo.untilBeat(wall, now)
+				tempo.endFlush(nil, now)
+				nextBeat = now + tempo.untilFlush(wall, now)
 			}
-			if tempo.departs(wall, now, 2) && now > settling {
+			if tempo.observeRequest(wall, now, 2) && now > settling {
 				early++
 			}
 		}

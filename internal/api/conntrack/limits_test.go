@@ -1,4 +1,4 @@
-package unread
+package conntrack
 
 import (
 	"bufio"
@@ -24,7 +24,7 @@ func crowded(t *testing.T, limits Limits) *Listener {
 		if r.Host != "stranger" {
 			Identify(w, r, r.Host)
 		}
-		Seen(r.Context())
+		MarkSeen(r.Context())
 		switch r.URL.Path {
 		case "/stuck":
 			<-r.Context().Done()
@@ -130,7 +130,7 @@ func TestMoreAgentsThanConnectionsTakeTurns(t *testing.T) {
 
 func TestManyStrangersGetOneAnswerEach(t *testing.T) {
 	in := crowded(t, limitsOf(1000, 1<<30))
-	agents(t, in, "stranger", fewStrangers)
+	agents(t, in, "stranger", maxKeptAnonymous)
 	require.False(t, keptAlive(t, send(t, in, ""), "stranger"))
 	require.True(t, keptAlive(t, send(t, in, ""), "honest"))
 }

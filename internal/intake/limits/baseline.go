@@ -2,11 +2,11 @@ package limits
 
 const (
 	// What a tenant was given counts this much less with each turn, so "lately" is about two seconds.
-	fading = 0.95
+	decay = 0.95
 	// A tenant's usual rate follows its recent one in about 20 s. A noisy one takes 5 minutes to prove it lasting.
-	learning, doubting = 1.0 / 200, 1.0 / 3000
+	learnRate, noisyLearnRate = 1.0 / 200, 1.0 / 3000
 	// A wait, or being swamped, is remembered for this many turns.
-	memoryTurns = 100
+	memoryTicks = 100
 	// So much may be sent lately by a tenant that writes too seldom to have a usual rate.
 	seldom = 128 << 10
 	// Once a request this small has been heard, storing it costs little more than refusing it, after which it would come back.
@@ -21,10 +21,10 @@ type flow struct {
 
 func (f flow) excess() float64 { return f.recent - f.usual }
 
-// habits tell what tenants usually send from what they don't.
-type habits struct {
-	swamped int      // turns for which that is still remembered
-	noisy   shareKey // a sender, or the zero value
+// baselines tell what tenants usually send from what they don't.
+type baselines struct {
+	overloaded int      // turns for which that is still remembered
+	noisy      shareKey // a sender, or the zero value
 }
 
 // sender is the key itself, except that all backfill counts as one.
@@ -37,7 +37,7 @@ func (k shareKey) sender() shareKey {
 
 // rank is usual for up to twice a tenant's usual rate. The rest, and all backfill, is
 // noise if its sender is noisy, and otherwise surge, unless it is a small live request.
-func (h *habits) rank(s *share, bytes int) rank {
+func (h *baselines) rank(s *share, bytes int) rank {
 	switch {
 	case !s.backfill && s.recent+float64(bytes) <= 2*s.usual+seldom:
 		return usual
@@ -50,22 +50,22 @@ func (h *habits) rank(s *share, bytes int) rank {
 }
 
 // learn ends a turn. What swamps the node never becomes usual.
-func (h *habits) learn(shares map[shareKey]*share, swamped bool) {
-	h.swamped = max(0, h.swamped-1)
-	if swamped {
-		h.swamped = memoryTurns
+func (h *baselines) learn(shares map[shareKey]*share, overloaded bool) {
+	h.overloaded = max(0, h.overloaded-1)
+	if overloaded {
+		h.overloaded = memoryTicks
 	}
 	for _, s := range shares {
 		s.waited = max(0, s.waited-1)
 		if s.waiters.Len() > 0 {
-			s.waited = memoryTurns
+			s.waited = memoryTicks
 		}
 		switch {
-		case s.backfill, s.waited > 0 && h.swamped > 0:
+		case s.backfill, s.waited > 0 && h.overloaded > 0:
 		case s.waited > 0 && s.shareKey == h.noisy:
-			s.usual += s.excess() * doubting
+			s.usual += s.excess() * noisyLearnRate
 		default:
-			s.usual += s.excess() * learning
+			s.usual += s.excess() * learnRate
 		}
 	}
 	h.findNoisy(shares)
@@ -73,7 +73,7 @@ func (h *habits) learn(shares map[shareKey]*share, swamped bool) {
 
 // findNoisy looks for a sender that is twice as far beyond its usual rate as any other. It becomes noisy once it sends
 // a third of everything. Its neighbours must have settled in: after a start, every tenant has time to show what is usual.
-func (h *habits) findNoisy(shares map[shareKey]*share) {
+func (h *baselines) findNoisy(shares map[shareKey]*share) {
 	var all, backfill, first flow
 	var who shareKey
 	var second float64

@@ -19,11 +19,11 @@ import (
 // grab takes passes of 10 bytes for as long as the gate gives them.
 func grab(g *Semaphore, tenant string, backfill bool) (passes []Permit) {
 	for {
-		pass, ok := g.TryAcquire(tenant, backfill, 10)
+		permit, ok := g.TryAcquire(tenant, backfill, 10)
 		if !ok {
 			return passes
 		}
-		passes = append(passes, pass)
+		passes = append(passes, permit)
 	}
 }
 
@@ -38,8 +38,8 @@ func TestGreedyTenantsLeaveRoom(t *testing.T) {
 func TestManyGreedyTenantsStillLeaveRoom(t *testing.T) {
 	g := NewSemaphore(1600)
 	for i := range 100 {
-		if pass, ok := g.TryAcquire(string(rune('A'+i)), false, 50); ok {
-			_ = pass.Resize(100)
+		if permit, ok := g.TryAcquire(string(rune('A'+i)), false, 50); ok {
+			_ = permit.Resize(100)
 		}
 	}
 	_, ok := g.TryAcquire("modest", false, 10)
@@ -58,17 +58,17 @@ func TestWaitersTakeTurnsByTenant(t *testing.T) {
 		g := NewSemaphore(40)
 		var holders []Permit
 		for _, tenant := range []string{"x", "y", "z"} {
-			pass, _ := g.TryAcquire(tenant, false, 10)
-			holders = append(holders, pass)
+			permit, _ := g.TryAcquire(tenant, false, 10)
+			holders = append(holders, permit)
 		}
 		entered := make(chan string, 10)
 		for _, tenant := range []string{"flood", "flood", "flood", "quiet"} {
 			go func() {
-				pass, refusal := g.Acquire(t.Context(), tenant, false, 10)
+				permit, refusal := g.Acquire(t.Context(), tenant, false, 10)
 				if refusal == nil {
 					entered <- tenant
 					time.Sleep(time.Millisecond)
-					pass.Release()
+					permit.Release()
 				}
 			}()
 			synctest.Wait()
@@ -107,10 +107,10 @@ func TestManyWaitingTenantsAreAllServed(t *testing.T) {
 		var parcels sync.WaitGroup
 		for i := range 3000 {
 			parcels.Go(func() {
-				pass, refusal := g.Acquire(t.Context(), strconv.Itoa(max(i-1500, 0)/3), false, 50)
+				permit, refusal := g.Acquire(t.Context(), strconv.Itoa(max(i-1500, 0)/3), false, 50)
 				if assert.Nil(t, refusal) {
 					time.Sleep(10 * time.Millisecond)
-					pass.Release()
+					permit.Release()
 				}
 			})
 		}
@@ -146,13 +146,13 @@ func TestAQueueThatHasFailedTurnsAwayAtTheDoor(t *testing.T) {
 		grab(g, "flood", false)
 		for range 2 {
 			go g.Acquire(t.Context(), "flood", false, 10)
-			require.Nil(t, g.Hopeless("flood", false))
+			require.Nil(t, g.RefuseIfBacklogged("flood", false))
 			time.Sleep(maxWait * 2 / 3)
 		}
-		require.Equal(t, Overload, g.Hopeless("flood", false).Reason)
-		require.Nil(t, g.Hopeless("quiet", false))
+		require.Equal(t, Overload, g.RefuseIfBacklogged("flood", false).Reason)
+		require.Nil(t, g.RefuseIfBacklogged("quiet", false))
 		time.Sleep(maxWait)
-		require.Nil(t, g.Hopeless("flood", false))
+		require.Nil(t, g.RefuseIfBacklogged("flood", false))
 	})
 }
 
@@ -172,13 +172,13 @@ func allRoomComesBack(t *testing.T, largest, mostHeld int) {
 				rng := rand.New(rand.NewPCG(1, uint64(i)))
 				for range 100 {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Duration(rng.IntN(50))*time.Millisecond)
-					if pass, refusal := g.Acquire(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(largest)); refusal == nil {
-						_ = pass.Resize(rng.IntN(largest))
+					if permit, refusal := g.Acquire(ctx, string(rune('a'+rng.IntN(9))), i%5 == 0, rng.IntN(largest)); refusal == nil {
+						_ = permit.Resize(rng.IntN(largest))
 						if held, _ := g.Load(); held > mostHeld {
 							t.Errorf("%d bytes held", held)
 						}
 						time.Sleep(time.Duration(rng.IntN(10)) * time.Millisecond)
-						pass.Release()
+						permit.Release()
 					}
 					cancel()
 				}
@@ -229,9 +229,9 @@ func TestLeavingNeverWaitsForTheGate(t *testing.T) {
 		}
 		g.mu.Unlock()
 
-		pass, refusal := g.Acquire(t.Context(), "a", false, 250)
+		permit, refusal := g.Acquire(t.Context(), "a", false, 250)
 		require.Nil(t, refusal, "the room must come back with nobody's help")
-		pass.Release()
+		permit.Release()
 		require.Eventually(t, func() bool { held, _ := g.Load(); return held == 0 }, time.Minute, time.Millisecond)
 	}
 }

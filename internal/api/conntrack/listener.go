@@ -1,4 +1,4 @@
-// Package unread is the listener for clients. It knows when a node has seen every request
+// Package conntrack is the listener for clients. It knows when a node has seen every request
 // that has reached its machine, and it keeps the connections within their [Limits].
 //
 // A heartbeat vouches for the time before it. On a node that is short of processor
@@ -19,7 +19,7 @@
 //   - CatchUp waits for the node alone. No client can prolong it, by sending
 //     slowly, without pause, or without reading its answers.
 //   - A connection carries one request at a time. The server must not speak HTTP/2.
-package unread
+package conntrack
 
 import (
 	"context"
@@ -57,8 +57,8 @@ type Listener struct {
 	// round counts the rounds of CatchUp, and drained is the last whose queued connections have all been accepted.
 	round, drained  atomic.Uint64
 	closing, closed atomic.Bool
-	// crowded says that the accept queue was still half full or more at the end of that round.
-	crowded atomic.Bool
+	// backlogHigh says that the accept queue was still half full or more at the end of that round.
+	backlogHigh atomic.Bool
 	// draining is the round that Accept is working on, and ahead is how many connections it has yet to accept for it.
 	draining uint64
 	ahead    int
@@ -138,7 +138,7 @@ func (in *Listener) noteProgress() {
 		in.ahead = length
 	}
 	if length == 0 || (in.ahead <= 0 && capacity > 1) {
-		in.crowded.Store(length > 0 && length >= capacity/2)
+		in.backlogHigh.Store(length > 0 && length >= capacity/2)
 		in.drained.Store(round)
 	}
 }
@@ -155,9 +155,9 @@ func (in *Listener) count(tenant string, change int) {
 	}
 }
 
-// GiveNotice makes each answer from now on the last on its connection. Closing
+// DisableKeepAlives makes each answer from now on the last on its connection. Closing
 // idle connections instead would fail the requests that are just setting out on them.
-func (in *Listener) GiveNotice() { in.closing.Store(true) }
+func (in *Listener) DisableKeepAlives() { in.closing.Store(true) }
 
 // Close stops listening. Open connections are still kept track of.
 func (in *Listener) Close() error {
@@ -169,7 +169,7 @@ func (in *Listener) Close() error {
 // time of the call has been Seen or answered. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	for in.readAll(ctx) {
-		if !in.crowded.Load() || in.closed.Load() || in.blameOverflow() {
+		if !in.backlogHigh.Load() || in.closed.Load() || in.blameOverflow() {
 			return true
 		}
 	}
@@ -244,7 +244,7 @@ func behind(conns []*conn, round uint64) []*conn {
 		for i, c := range some {
 			unread := fds[i].Revents&^unix.POLLOUT != 0
 			clogged := fds[i].Revents&unix.POLLOUT == 0
-			if (!polled || (!clogged && (unread || c.holding.Load()))) && !c.caughtUp(round) {
+			if (!polled || (!clogged && (unread || c.hasRead.Load()))) && !c.caughtUp(round) {
 				kept = append(kept, c)
 			}
 		}

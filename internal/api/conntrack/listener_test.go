@@ -1,4 +1,4 @@
-package unread
+package conntrack
 
 import (
 	"bufio"
@@ -28,7 +28,7 @@ func listenWithin(t testing.TB, limits Limits) *Listener {
 }
 
 func serve(t testing.TB, in *Listener, server *http.Server) {
-	Equip(server)
+	ConfigureServer(server)
 	go func() { _ = server.Serve(in) }()
 	t.Cleanup(func() { _ = server.Close() })
 }
@@ -68,7 +68,7 @@ func TestARequestIsAwaitedWhereverItIsHeldUp(t *testing.T) {
 				Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 					if r.Method == http.MethodPost {
 						at("handler")
-						Seen(r.Context())
+						MarkSeen(r.Context())
 						<-t.Context().Done()
 					}
 				}),
@@ -118,7 +118,7 @@ func TestAllThatWasSentBeforeIsSeenAfter(t *testing.T) {
 	var sent, seen [16]atomic.Int64
 	serve(t, in, &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		seen[r.URL.Path[1]-'a'].Add(1)
-		Seen(r.Context())
+		MarkSeen(r.Context())
 	})})
 	var clients sync.WaitGroup
 	defer clients.Wait()

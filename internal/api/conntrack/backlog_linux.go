@@ -1,4 +1,4 @@
-package unread
+package conntrack
 
 import "golang.org/x/sys/unix"
 

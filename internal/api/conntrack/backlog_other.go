@@ -1,5 +1,5 @@
 //go:build !linux
 
-package unread
+package conntrack
 
 func backlog(listener int32) (length, capacity int) { return pollBacklog(listener) }

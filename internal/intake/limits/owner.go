@@ -44,8 +44,8 @@ type QuotaOwner struct {
 type account struct {
 	usedAt time.Duration // guarded by the QuotaOwner's lock
 
-	// turn guards the rest. It is held while other nodes are asked for counts.
-	turn chan struct{}
+	// lock guards the rest. It is held while other nodes are asked for counts.
+	lock chan struct{}
 
 	points, series           bucket
 	pointsUsage, seriesUsage meter
@@ -61,31 +61,31 @@ type account struct {
 	rotatedAt     time.Duration
 }
 
-func newKeeper(cfg Config) *QuotaOwner {
+func newQuotaOwner(cfg Config) *QuotaOwner {
 	k := &QuotaOwner{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
-	k.network.Handle(methodClaim, k.serveClaim)
+	k.network.Handle(methodQuota, k.serveQuota)
 	k.network.Handle(methodCount, k.serveCount)
 	return k
 }
 
-func (k *QuotaOwner) serveClaim(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var c claim
+func (k *QuotaOwner) serveQuota(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var c quotaRequest
 	if err := c.decode(body); err != nil {
 		return nil, err
 	}
-	g := k.settle(ctx, &c)
+	g := k.decide(ctx, &c)
 	return g.encode(), nil
 }
 
-func (k *QuotaOwner) settle(ctx context.Context, c *claim) grant {
+func (k *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant {
 	a := k.accountOf(c.tenant)
-	a.turn <- struct{}{}
-	defer func() { <-a.turn }()
+	a.lock <- struct{}{}
+	defer func() { <-a.lock }()
 	now := k.clock.Mono()
 	a.points.fill(c.pointsRate, now)
 	a.points.level -= float64(c.points)
 	a.pointsUsage.add(float64(c.points), now)
-	g := grant{pointsLevel: a.points.level, pointsUsage: a.pointsUsage.perSecond()}
+	g := quotaGrant{pointsLevel: a.points.level, pointsUsage: a.pointsUsage.perSecond()}
 	if len(c.fresh) == 0 {
 		return g
 	}
@@ -102,7 +102,7 @@ func (k *QuotaOwner) accountOf(tenant string) *account {
 	defer k.mu.Unlock()
 	a := k.accounts[tenant]
 	if a == nil {
-		a = &account{turn: make(chan struct{}, 1)}
+		a = &account{lock: make(chan struct{}, 1)}
 		k.accounts[tenant] = a
 	}
 	a.usedAt = k.clock.Mono()
@@ -130,13 +130,13 @@ func (a *account) rotate(now time.Duration) {
 	}
 }
 
-func (a *account) needsCount(c *claim, now time.Duration) bool {
+func (a *account) needsCount(c *quotaRequest, now time.Duration) bool {
 	age := now - a.countedAt
 	near := a.estimate+len(c.fresh) > c.maxSeries/2
 	return c.maxSeries > 0 && (c.maxSeries != a.countedFor || age >= recountFar || (near && age >= recountNear))
 }
 
-func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
+func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant) {
 	// A claim without a rate must neither use up the tenant's bucket nor start it afresh.
 	tokens := &bucket{}
 	if c.seriesRate > 0 {
@@ -166,7 +166,7 @@ func (a *account) grantSeries(c *claim, now time.Duration, g *grant) {
 }
 
 // count asks for the series in each of the tenant's partitions. One that does not answer keeps its last count.
-func (k *QuotaOwner) count(ctx context.Context, c *claim, a *account) {
+func (k *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account) {
 	if a.counts == nil {
 		a.counts = map[model.Partition]int{}
 	}

@@ -15,11 +15,11 @@ const (
 	critical = 0.90
 
 	// Each Semaphore gets this part of the limit.
-	gatesPerLimit = 16
+	limitPerSemaphore = 16
 	// More than this under way stores nothing sooner, however much memory there is.
-	widestGate = 256 << 20
+	maxCapacity = 256 << 20
 	// Replicas create this many series in a few tens of milliseconds, for which readers of their logs wait.
-	birthsAtOnce = 16 << 10
+	maxSeriesInCreation = 16 << 10
 
 	// What a series costs, for judging whether a tenant's growth matters.
 	bytesPerSeries = 1000
@@ -52,33 +52,33 @@ type MemoryLimiter struct {
 
 // NewMemoryLimiter returns a MemoryLimiter for a node that may use limit bytes.
 func NewMemoryLimiter(limit int64, c clock.Clock) *MemoryLimiter {
-	capacity := gateCapacity(limit)
+	capacity := semaphoreCapacity(limit)
 	g := &MemoryLimiter{
-		Arrivals: NewSemaphore(capacity), Requests: NewSemaphore(capacity), Proposals: NewSemaphore(capacity), SeriesCreation: NewSemaphore(birthsAtOnce),
+		Arrivals: NewSemaphore(capacity), Requests: NewSemaphore(capacity), Proposals: NewSemaphore(capacity), SeriesCreation: NewSemaphore(maxSeriesInCreation),
 		limit: limit, clock: c, growth: map[string]float64{},
 	}
 	// What waits to create series is a parcel, which has no connection of its own.
-	g.Requests.pace = newPace()
-	g.SeriesCreation.places = mostWaiters
+	g.Requests.pacer = newPacer()
+	g.SeriesCreation.maxWaiters = mostWaiters
 	return g
 }
 
-func gateCapacity(limit int64) int { return int(min(limit/gatesPerLimit, widestGate)) }
+func semaphoreCapacity(limit int64) int { return int(min(limit/limitPerSemaphore, maxCapacity)) }
 
 // Observe tells g how much memory the node is using. It is to be called several times a second.
 func (g *MemoryLimiter) Observe(used int64) {
 	g.used.Store(used)
-	const ajar = 1.0 / 16
-	capacity := int(float64(gateCapacity(g.limit)) * max(ajar, leeway(g.pressure())))
-	g.Arrivals.Turn(capacity)
-	g.Requests.Turn(capacity)
-	g.Proposals.Turn(capacity)
-	g.SeriesCreation.Turn(birthsAtOnce)
+	const minFraction = 1.0 / 16
+	capacity := int(float64(semaphoreCapacity(g.limit)) * max(minFraction, leeway(g.pressure())))
+	g.Arrivals.Tick(capacity)
+	g.Requests.Tick(capacity)
+	g.Proposals.Tick(capacity)
+	g.SeriesCreation.Tick(maxSeriesInCreation)
 	g.fade()
 }
 
 // Largest is the most room that one request may ever need.
-func (g *MemoryLimiter) Largest() int { return int(2 * g.limit / gatesPerLimit) }
+func (g *MemoryLimiter) Largest() int { return int(2 * g.limit / limitPerSemaphore) }
 
 // MayHold decides whether one request may have so much room now. On its way into the log it is copied several times.
 func (g *MemoryLimiter) MayHold(bytes int) *Refusal {

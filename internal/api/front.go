@@ -9,11 +9,11 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
-// startupPatience is how long a request waits for a node that is still starting.
-const startupPatience = 5 * time.Second
+// startupTimeout is how long a request waits for a node that is still starting.
+const startupTimeout = 5 * time.Second
 
-// Service is what a node offers once it has been assembled.
-type Service struct {
+// Backend is what a node offers once it has been assembled.
+type Backend struct {
 	Node    string
 	Handler http.Handler
 	// Ready returns nil if the node can take writes and queries, or else the reason.
@@ -21,23 +21,23 @@ type Service struct {
 }
 
 // FrontHandler answers HTTP from the moment that the process starts: the health checks
-// by itself, and all else through the node's Service, when there is one. The zero value is ready.
+// by itself, and all else through the node's Backend, when there is one. The zero value is ready.
 type FrontHandler struct {
-	service atomic.Pointer[Service]
+	backend atomic.Pointer[Backend]
 }
 
-// Open lets requests through to s. With nil it makes them wait again.
-func (d *FrontHandler) Open(s *Service) { d.service.Store(s) }
+// SetBackend lets requests through to s. With nil it makes them wait again.
+func (d *FrontHandler) SetBackend(s *Backend) { d.backend.Store(s) }
 
 func (d *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	s := d.service.Load()
+	s := d.backend.Load()
 	switch r.URL.Path {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
 	case "/-/ready", "/prometheus/-/ready":
 		serveReady(w, s)
 	default:
-		for deadline := time.Now().Add(startupPatience); s == nil && time.Now().Before(deadline); s = d.service.Load() {
+		for deadline := time.Now().Add(startupTimeout); s == nil && time.Now().Before(deadline); s = d.backend.Load() {
 			time.Sleep(50 * time.Millisecond)
 		}
 		if s == nil {
@@ -49,7 +49,7 @@ func (d *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func serveReady(w http.ResponseWriter, s *Service) {
+func serveReady(w http.ResponseWriter, s *Backend) {
 	if s == nil {
 		http.Error(w, "looking for the cluster", http.StatusServiceUnavailable)
 		return

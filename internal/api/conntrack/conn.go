@@ -1,4 +1,4 @@
-package unread
+package conntrack
 
 import (
 	"context"
@@ -15,9 +15,9 @@ import (
 // and how much memory its client has made it hold.
 type conn struct {
 	net.Conn
-	inbox *Listener
-	raw   syscall.RawConn
-	fd    int32
+	listener *Listener
+	raw      syscall.RawConn
+	fd       int32
 	// address is the client's, without its port.
 	address string
 	secure  bool
@@ -26,18 +26,18 @@ type conn struct {
 	// cancel ends the context of its requests.
 	cancel atomic.Pointer[context.CancelFunc]
 
-	holding  atomic.Bool   // it has read since it last found the socket empty
-	attended atomic.Bool   // its request has been Seen, and has no answer yet
+	hasRead  atomic.Bool   // it has read since it last found the socket empty
+	seen     atomic.Bool   // its request has been Seen, and has no answer yet
 	cleared  atomic.Uint64 // the last round in which it had nothing unseen
-	over     atomic.Bool   // it will be read no more
+	readDone atomic.Bool   // it will be read no more
 
 	since     atomic.Int64 // when it was accepted or last written to, by the Listener's time
 	factor    atomic.Int64 // what each byte that it reads is charged
 	stalled   atomic.Bool  // it waits for its client to take an answer
 	oversized atomic.Bool  // its headers are too large to be a write's
 	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
-	// hasHadTurn says that it has not waited for its client since it last answered.
-	hasHadTurn atomic.Bool
+	// justAnswered says that it has not waited for its client since it last answered.
+	justAnswered atomic.Bool
 
 	// charged is changed only under chargeMu, and stays zero once the connection is closed.
 	chargeMu sync.Mutex
@@ -52,12 +52,12 @@ type conn struct {
 }
 
 func newConn(in *Listener, tcp *net.TCPConn) *conn {
-	c := &conn{Conn: tcp, inbox: in}
+	c := &conn{Conn: tcp, listener: in}
 	c.raw, c.fd = descriptor(tcp)
 	c.attempt = c.tryRead
 	c.address, _, _ = net.SplitHostPort(tcp.RemoteAddr().String())
 	c.since.Store(int64(in.now()))
-	c.holding.Store(true) // Its request may be there already.
+	c.hasRead.Store(true) // Its request may be there already.
 	return c
 }
 
@@ -83,10 +83,10 @@ func (c *conn) Read(p []byte) (int, error) {
 	if factor := c.factor.Load(); factor > 0 {
 		c.charge(factor * int64(c.n))
 		c.oversized.Store(factor == headerFactor && c.charged.Load() > c.largestWriteCharge())
-		c.inbox.makeRoom()
+		c.listener.makeRoom()
 	}
-	if c.oversized.Load() && c.tenant == "" && c.inbox.manyStrangers() {
-		c.cleared.Store(c.inbox.round.Load())
+	if c.oversized.Load() && c.tenant == "" && c.listener.manyAnonymous() {
+		c.cleared.Store(c.listener.round.Load())
 		time.Sleep(oversizedPause)
 	}
 	return c.n, nil
@@ -101,7 +101,7 @@ func (c *conn) largestWriteCharge() int64 {
 
 // Write charges the connection for as long as the kernel has no room for p.
 func (c *conn) Write(p []byte) (int, error) {
-	c.since.Store(int64(c.inbox.now()))
+	c.since.Store(int64(c.listener.now()))
 	sent := 0
 	// Whatever fails here fails again below, where it is reported.
 	_ = c.raw.Write(func(fd uintptr) bool {
@@ -115,7 +115,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	cost := stalledBytes + int64(len(p))
 	c.stalled.Store(true)
 	c.charge(cost)
-	c.inbox.makeRoom()
+	c.listener.makeRoom()
 	n, err := c.Conn.Write(p[sent:])
 	c.charge(-cost)
 	c.stalled.Store(false)
@@ -127,7 +127,7 @@ func (c *conn) charge(bytes int64) {
 	defer c.chargeMu.Unlock()
 	if !c.closed {
 		c.charged.Add(bytes)
-		c.inbox.charged.Add(bytes)
+		c.listener.charged.Add(bytes)
 	}
 }
 
@@ -147,8 +147,8 @@ func (c *conn) resetCharge(bytes, factor int64) {
 }
 
 func (c *conn) tryRead(fd uintptr) (done bool) {
-	round := c.inbox.round.Load()
-	c.holding.Store(true)
+	round := c.listener.round.Load()
+	c.hasRead.Store(true)
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
 		c.n, c.err = syscall.Read(int(fd), c.buffer)
 	}
@@ -156,18 +156,18 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		return true
 	}
 	c.cleared.Store(round)
-	c.holding.Store(false)
-	c.hasHadTurn.Store(false)
+	c.hasRead.Store(false)
+	c.justAnswered.Store(false)
 	return false
 }
 
 func (c *conn) caughtUp(round uint64) bool {
-	return c.attended.Load() || c.cleared.Load() >= round || c.over.Load()
+	return c.seen.Load() || c.cleared.Load() >= round || c.readDone.Load()
 }
 
 // CloseWrite is how the server ends a connection on which it will read no more.
 func (c *conn) CloseWrite() error {
-	c.over.Store(true)
+	c.readDone.Store(true)
 	return c.Conn.(*net.TCPConn).CloseWrite()
 }
 
@@ -181,7 +181,7 @@ func (c *conn) evict() {
 }
 
 func (c *conn) Close() error {
-	c.over.Store(true)
+	c.readDone.Store(true)
 	c.closing.Store(true)
 	err := c.Conn.Close()
 	if cancel := c.cancel.Load(); cancel != nil {
@@ -189,15 +189,15 @@ func (c *conn) Close() error {
 	}
 	c.chargeMu.Lock()
 	c.closed = true
-	c.inbox.charged.Add(-c.charged.Swap(0))
+	c.listener.charged.Add(-c.charged.Swap(0))
 	c.chargeMu.Unlock()
 
-	c.inbox.mu.Lock()
-	defer c.inbox.mu.Unlock()
-	if _, open := c.inbox.conns[c]; open {
-		delete(c.inbox.conns, c)
-		c.inbox.count(c.tenant, -1)
-		c.inbox.open.Add(-1)
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	if _, open := c.listener.conns[c]; open {
+		delete(c.listener.conns, c)
+		c.listener.count(c.tenant, -1)
+		c.listener.open.Add(-1)
 	}
 	return err
 }
