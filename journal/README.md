@@ -58,6 +58,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How does a read see every write?](leaderless-reads.md) | Ask a majority of replicas | Ask the leader (a668157) |
 | [What if a node stalls during a query?](hedging.md) | Ask another once it is silent | Always asking two (ad7a933) |
 | [Where does PromQL run?](push-down.md) | On the nodes that have the points | All in one engine (80efd05) |
+| [Must a graph and a rule agree to the bit?](exact-answers.md) | Yes: Prometheus's own arithmetic, and exact sums | A cheaper formula for graphs (before ec94c9c) |
 | [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |
 | [How many indexes?](series-index.md) | One for each tenant and node | One for each partition (9c16ed8) |
@@ -72,6 +73,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What if queries flood a node?](query-floods.md) | Large ones give way, and rest | Pacing, and idle threads (7078b84) |
 | [What if a rule finds no room?](rules-short-of-room.md) | It starts again in a reserve, one at a time | Blaming it (before 57b5710); retrying for ever |
 | [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
+| [And a regular expression?](regular-expressions.md) | Pause inside a match; compile in the tenant's turn | A smaller limit on its size |
 | [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
 | [And a tenant's rules, all together?](rule-limits.md) | Measure what each parsed rule holds, and add it up in the catalog | Counting rules or text; always storing `ALERTS` |
 

@@ -22,7 +22,7 @@ that people run. So the flag is off, and 55 expressions of the corpus are listed
 windows straddle it, and the asker stitches those from a few minutes of points.
 
 **Speed**, on a shared machine. A five-minute rate of one series at 241 steps, added to a sum, took 4.4 µs with jittered timestamps. Three fifths of that was the extrapolation, with its six divisions a step. A call-free loop for the ordinary windows, with one division,
-takes 3.0 µs (`BenchmarkSeries`). It may differ in the last bit, so it is used only for graphs of sums, never for rules or comparisons. A cache of the last window's factor, tried first (c6f97ac), helped only series with no jitter at all, and is gone.
+takes 3.0 µs (`BenchmarkSeries`). It could differ in the last bit, which we thought harmless in a graph of a sum. [It was not](exact-answers.md), and the loop now divides as Prometheus does. A cache of the last window's factor, tried first (c6f97ac), helped only series with no jitter at all, and is gone.
 
 A wrong guess: when the class of 1,000 to 10,000 series showed a higher p99 than the 100,000-series query, we suspected the merging of many groups, and gave the cores shared tables. The stats of slow queries then showed the real cause. `sum by (service)`
 has hundreds of series in its answer, and writing and compressing them on one core took as long as the cluster took to compute them: 15 ms in the median, and up to 66, at a tenth of the stand-in. Large answers are now encoded and deflated in pieces,

@@ -8,28 +8,28 @@ import (
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
-// Parsing runs parse, which reads text from a tenant, once it is that tenant's turn.
-func (e *Engine) Parsing(ctx context.Context, tenant string, parse func() error) error {
-	leave, err := e.admission.EnterParser(ctx, tenant)
-	if errors.Is(err, budget.ErrFull) {
-		return failure{ErrUnavailable, err}
-	}
-	if err != nil {
+// Parsing runs parse, which parses some texts for a query with the given options, once it is the tenant's
+// turn. A few small texts are parsed at a time, and any others go on to ParsingLarge.
+func (e *Engine) Parsing(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) error {
+	if done, err := e.parseSmall(ctx, tenant, texts, parse); done || err != nil {
 		return err
 	}
-	defer leave()
-	return parse()
+	return e.ParsingLarge(ctx, tenant, o, texts, parse)
 }
 
-func (e *Engine) prepare(ctx context.Context, tenant, expr string, o Options) (p *Prepared, err error) {
-	if o.Background {
-		return Prepare(expr)
+func (e *Engine) parseSmall(ctx context.Context, tenant string, texts []string, parse func() error) (done bool, _ error) {
+	leave, err := e.admission.EnterParser(ctx, tenant)
+	if errors.Is(err, budget.ErrFull) {
+		return false, failure{ErrUnavailable, err}
 	}
-	err = e.Parsing(ctx, tenant, func() (err error) {
-		p, err = Prepare(expr)
-		return err
-	})
-	return p, err
+	if err != nil {
+		return false, err
+	}
+	defer leave()
+	if !small(texts...) {
+		return false, nil
+	}
+	return true, parse()
 }
 
 // enter probes, passes the door and takes a seat. The probe comes first, so that queries

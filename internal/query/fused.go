@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/scan"
@@ -32,21 +33,60 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.
 	if err != nil {
 		return nil, nil, err
 	}
-	if s.step == 0 {
-		vector := make(promql.Vector, len(rows))
-		for i, row := range rows {
-			vector[i] = promql.Sample{Metric: row.Labels.Prometheus(), T: g.Start, F: row.Values[0]}
+	var value parser.Value
+	err = r.onCore(ctx, 0, func(ctx context.Context) (err error) {
+		if err := r.reserveLabels(rows); err != nil {
+			return err
 		}
-		return vector, warnings, nil
-	}
-	matrix, err := r.matrix(kernel.Sorted(rows), g)
-	return matrix, warnings, err
+		if s.step == 0 {
+			value, err = vector(ctx, rows, g)
+		} else {
+			value, err = r.matrix(ctx, rows, g)
+		}
+		return err
+	})
+	return value, warnings, err
 }
 
-func (r *read) matrix(rows []kernel.Row, g kernel.Grid) (promql.Matrix, error) {
+// onCore runs this node's own part of the query in turns with other tenants' work.
+func (r *read) onCore(ctx context.Context, turns int, f func(context.Context) error) error {
+	return r.server.OnCore(ctx, scan.Request{Tenant: r.id, Background: r.options.Background, MaxWork: r.maxWork}, turns, f)
+}
+
+// reserveLabels accounts for the answer's copy of the rows' labels, and for writing them out: several
+// series are turned into JSON at once, in which a byte may take six, and that text is copied once.
+func (r *read) reserveLabels(rows []kernel.Row) error {
+	const bytesPerSeries, seriesAtOnce, jsonGrowth = 64, 12, 12
+	total, longest := 0, 0
+	for _, row := range rows {
+		total += len(row.Labels)
+		longest = max(longest, len(row.Labels))
+	}
+	return r.lease.Grow(int64(bytesPerSeries*len(rows) + total + jsonGrowth*min(total, seriesAtOnce*longest)))
+}
+
+func vector(ctx context.Context, rows []kernel.Row, g kernel.Grid) (promql.Vector, error) {
+	vector := make(promql.Vector, len(rows))
+	for i, row := range rows {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		vector[i] = promql.Sample{Metric: row.Labels.Prometheus(), T: g.Start, F: row.Values[0]}
+	}
+	return vector, nil
+}
+
+func (r *read) matrix(ctx context.Context, rows []kernel.Row, g kernel.Grid) (promql.Matrix, error) {
 	const bytesPerPoint = 16
+	rows, err := kernel.Sorted(ctx, rows)
+	if err != nil {
+		return nil, err
+	}
 	total := 0
 	for _, row := range rows {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		for _, v := range row.Values {
 			if kernel.Present(v) {
 				total++
@@ -59,6 +99,9 @@ func (r *read) matrix(rows []kernel.Row, g kernel.Grid) (promql.Matrix, error) {
 	matrix := make(promql.Matrix, len(rows))
 	free := make([]promql.FPoint, total)
 	for i, row := range rows {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		n := 0
 		for step, v := range row.Values {
 			if kernel.Present(v) {
@@ -83,8 +126,15 @@ func tasksOf(p *plan.Plan, g kernel.Grid, lookback time.Duration) []scan.Task {
 	return tasks
 }
 
-func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, results [][][]byte) ([]kernel.Row, annotations.Annotations, error) {
-	rows, warnings, err := p.Evaluate(ctx, plan.Input{Grid: g, Results: results, Grow: r.lease.Grow})
+func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, results [][][]byte) (rows []kernel.Row, warnings annotations.Annotations, err error) {
+	turns := 0
+	if p.RegexSize() > regex.Small {
+		turns = scan.UninterruptedTurns
+	}
+	err = r.onCore(ctx, turns, func(ctx context.Context) (err error) {
+		rows, warnings, err = p.Evaluate(ctx, plan.Input{Grid: g, Results: results, Grow: r.lease.Grow})
+		return err
+	})
 	switch {
 	case errors.Is(err, plan.ErrSameLabels):
 		err = failure{ErrExecution, err}

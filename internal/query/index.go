@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/ctxsort"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -69,26 +72,46 @@ func list[T string | model.Labels](ctx context.Context, e *Engine, tenant string
 		if err != nil {
 			return err
 		}
-		items, err := scan.DecodeLists(slices.Concat(results...))
-		if err != nil {
-			return failure{ErrUnavailable, err}
-		}
-		slices.SortFunc(items, compare)
-		items = slices.CompactFunc(items, bytes.Equal)
-		l.Truncated = s.Limit > 0 && len(items) > s.Limit
-		if l.Truncated {
-			items = items[:s.Limit]
-		}
-		l.Items = make([]T, len(items))
-		for i, item := range items {
-			l.Items[i] = T(item)
-		}
-		return nil
+		return r.onCore(ctx, 0, func(ctx context.Context) error {
+			items, err := r.mergeLists(ctx, slices.Concat(results...), compare)
+			if err != nil {
+				return err
+			}
+			l.Truncated = s.Limit > 0 && len(items) > s.Limit
+			if l.Truncated {
+				items = items[:s.Limit]
+			}
+			l.Items = make([]T, len(items))
+			for i, item := range items {
+				l.Items[i] = T(item)
+			}
+			return nil
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
 	return l, nil
+}
+
+// mergeLists returns the items of the nodes' lists in order, each once.
+func (r *read) mergeLists(ctx context.Context, lists [][]byte, compare func(a, b []byte) int) ([][]byte, error) {
+	const bytesPerItem = 72 // for its place here, with room to grow, and in the answer
+	var items [][]byte
+	err := scan.DecodeLists(lists, func(item []byte) error {
+		items = append(items, item)
+		return cmp.Or(r.lease.Grow(int64(bytesPerItem+len(item))), ctx.Err())
+	})
+	if errors.Is(err, codec.ErrMalformed) {
+		return nil, failure{ErrUnavailable, err}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := ctxsort.Func(ctx, items, compare); err != nil {
+		return nil, err
+	}
+	return slices.CompactFunc(items, bytes.Equal), nil
 }
 
 // Cardinality describes a tenant's active series. Counts of series are sums over the

@@ -1,8 +1,8 @@
 package query
 
 import (
-	"regexp/syntax"
-	"strings"
+	"cmp"
+	"context"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -10,8 +10,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/plan"
+	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
 // Limits on the text of a query. They are far beyond what dashboards send, and
@@ -20,7 +22,12 @@ const (
 	maxQueryBytes = 256 << 10
 	maxTotalBytes = 1 << 20 // of a rule group's expressions, which YAML's aliases can repeat
 	maxTerms      = 5000    // names, numbers and operators; the parser's time grows with their square
-	maxRegexSize  = 200_000 // of all a query's regular expressions, with repetitions written out
+)
+
+const (
+	smallBytes = 2 << 10
+	// bytesPerCharacter is about the size of a syntax tree and its plan, for each character of the text.
+	bytesPerCharacter = 32
 )
 
 var promQL = parser.NewParser(parser.Options{
@@ -54,32 +61,81 @@ func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
 	return selectors, nil
 }
 
+// ParsingLarge is Parsing for work that may take long. It first
+// waits, as a query does, for memory and a core. The time that all this takes is deducted from the options.
+func (e *Engine) ParsingLarge(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) error {
+	_, stats, err := e.run(ctx, tenant, *o, func(ctx context.Context, r *read) error {
+		r.fetched = true // There is no answer that needs a watermark.
+		return r.parsing(ctx, texts, parse)
+	})
+	o.spent += stats.Total
+	return err
+}
+
+// parsing calls parse on a core that no small query needs, once the read has the memory for the result.
+func (r *read) parsing(ctx context.Context, texts []string, parse func() error) error {
+	return r.onCore(ctx, scan.UninterruptedTurns, func(ctx context.Context) error {
+		size, err := weigh(scan.MaxRegexSize, texts...)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(r.lease.Grow(int64(size*regex.BytesPerStep+length(texts)*bytesPerCharacter)), ctx.Err()); err != nil {
+			return err
+		}
+		return parse()
+	})
+}
+
+// small reports whether some texts can be parsed in a few milliseconds.
+func small(texts ...string) bool {
+	if length(texts) > smallBytes {
+		return false
+	}
+	_, err := weigh(regex.Small, texts...)
+	return err == nil
+}
+
+func length(texts []string) (bytes int) {
+	for _, text := range texts {
+		bytes += len(text)
+	}
+	return bytes
+}
+
 // Weigh checks what must be checked before parsing, which compiles the matchers.
 // Expressions that will be in memory together are weighed together.
 func Weigh(texts ...string) error {
-	bytes, regexes := 0, 0
-	for _, text := range texts {
-		if len(text) > maxQueryBytes {
-			return budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
-		}
-		terms, steps := measure(text)
-		bytes = bytes + len(text)
-		regexes = regexes + steps
-		switch {
-		case terms > maxTerms:
-			return budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
-		case bytes > maxTotalBytes:
-			return budget.Exceeded("query_length", "its expressions have over %d bytes between them; split it up", maxTotalBytes)
-		case regexes > maxRegexSize:
-			return budget.Exceeded("regex_size", "its regular expressions have over %d steps once their repetitions are written out; use smaller counts", maxRegexSize)
-		}
-	}
-	return nil
+	_, err := weigh(scan.MaxRegexSize, texts...)
+	return err
 }
 
-// measure counts an expression's terms, and the steps of its regular expressions, without parsing it.
-func measure(text string) (terms, regexes int) {
-	for i := 0; i < len(text); i++ {
+// weigh returns the size of the texts' regular expressions, and fails as soon as that is over a limit.
+func weigh(regexLimit int, texts ...string) (regexSize int, _ error) {
+	bytes := 0
+	for _, text := range texts {
+		if len(text) > maxQueryBytes {
+			return 0, budget.Exceeded("query_length", "it is %d bytes long, and the most is %d", len(text), maxQueryBytes)
+		}
+		terms, size := measure(text, regexLimit-regexSize)
+		bytes += len(text)
+		regexSize += size
+		switch {
+		case terms > maxTerms:
+			return 0, budget.Exceeded("query_length", "it has %d terms, and the most is %d; split it up, or use recording rules", terms, maxTerms)
+		case bytes > maxTotalBytes:
+			return 0, budget.Exceeded("query_length", "its expressions have over %d bytes between them; split it up", maxTotalBytes)
+		case regexSize > regexLimit:
+			return 0, scan.RegexTooLarge()
+		}
+	}
+	return regexSize, nil
+}
+
+// measure counts an expression's terms, and the size of its regular expressions,
+// without parsing it. It stops early once that size is over the limit.
+func measure(text string, limit int) (terms, regexSize int) {
+	var previous byte // the last character of the term before
+	for i := 0; i < len(text) && regexSize <= limit; i++ {
 		switch c := text[i]; c {
 		case '#':
 			for i < len(text) && text[i] != '\n' && text[i] != '\r' {
@@ -92,42 +148,33 @@ func measure(text string) (terms, regexes int) {
 					i++
 				}
 			}
-			// Any string may be a regular expression, but only a count or an escape lets one outgrow its text.
-			if literal := text[from:min(i+1, len(text))]; strings.Contains(literal, "{") || strings.Contains(literal, `\`) {
-				pattern, _ := strutil.Unquote(literal)
-				regexes += regexSize(pattern)
-			}
+			regexSize += stringSize(previous, text[from:min(i+1, len(text))], limit-regexSize)
 		case ' ', '\t', '\n', '\r', ')', ']', '}':
 		default:
 			if i == 0 || !inWord(c) || !inWord(text[i-1]) {
 				terms++
 			}
+			previous = c
 		}
 	}
-	return terms, regexes
+	return terms, regexSize
+}
+
+// stringSize weighs a quoted string by the character before it. Any that is
+// not a matcher's value may be the regular expression of a label_replace.
+func stringSize(previous byte, quoted string, limit int) int {
+	if previous == '=' {
+		return 0
+	}
+	pattern, _ := strutil.Unquote(quoted)
+	if previous == '~' {
+		return regex.MatcherSize(pattern, limit)
+	}
+	return regex.Size(pattern, limit)
 }
 
 func inWord(c byte) bool {
 	return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= ':') || c == '_' || c == '.' || c >= utf8.RuneSelf
-}
-
-func regexSize(pattern string) int {
-	re, err := syntax.Parse(pattern, syntax.Perl)
-	if err != nil {
-		return 0
-	}
-	var size func(*syntax.Regexp) int
-	size = func(re *syntax.Regexp) int {
-		n := max(1, len(re.Rune)/2)
-		for _, sub := range re.Sub {
-			n += size(sub)
-		}
-		if re.Op == syntax.OpRepeat {
-			n *= max(1, re.Min, re.Max)
-		}
-		return n
-	}
-	return size(re)
 }
 
 // Prepared is an expression that is known to parse. It is safe for concurrent use.

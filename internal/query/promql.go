@@ -31,11 +31,22 @@ func (s span) grid() kernel.Grid {
 
 // Instant evaluates expr at one time.
 func (e *Engine) Instant(ctx context.Context, tenant, expr string, at time.Time, o Options) (*Answer, error) {
-	p, err := e.prepare(ctx, tenant, expr, o)
+	p, err := e.prepare(ctx, tenant, expr, &o)
 	if err != nil {
 		return nil, err
 	}
 	return e.Evaluate(ctx, tenant, p, at, o)
+}
+
+func (e *Engine) prepare(ctx context.Context, tenant, expr string, o *Options) (p *Prepared, err error) {
+	if o.Background {
+		return Prepare(expr)
+	}
+	err = e.Parsing(ctx, tenant, o, []string{expr}, func() (err error) {
+		p, err = Prepare(expr)
+		return err
+	})
+	return p, err
 }
 
 // Evaluate is Instant for a prepared expression.
@@ -53,7 +64,7 @@ func (e *Engine) Range(ctx context.Context, tenant, expr string, start, end time
 	case end.Sub(start)/step.Truncate(time.Millisecond) > maxSteps:
 		return nil, failure{ErrBadQuery, errors.New("exceeded maximum resolution of 11,000 points per timeseries; use a longer step")}
 	}
-	p, err := e.prepare(ctx, tenant, expr, o)
+	p, err := e.prepare(ctx, tenant, expr, &o)
 	if err != nil {
 		return nil, err
 	}

@@ -65,6 +65,8 @@ type Options struct {
 	// Linger counts the answer's memory against the tenant until the query's
 	// context ends, for a caller that may be slow to pass the answer on.
 	Linger bool
+
+	spent time.Duration // on parsing, which counts towards the timeout
 }
 
 // Coverage says how far an answer can be trusted.

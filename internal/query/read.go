@@ -144,7 +144,7 @@ func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Contex
 	if t.limit == 0 {
 		return context.WithCancel(ctx)
 	}
-	return context.WithTimeoutCause(ctx, t.limit-r.elapsed(), t)
+	return context.WithTimeoutCause(ctx, t.limit-r.elapsed()-r.options.spent, t)
 }
 
 // probe does nothing if the read has its survey.

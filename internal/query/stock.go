@@ -47,9 +47,9 @@ func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
 
 // evaluateStock answers a query with Prometheus's engine. With carve, the parts that have a plan reach it ready made.
 func (r *read) evaluateStock(ctx context.Context, text string, s span, carve bool) (parser.Value, annotations.Annotations, error) {
-	q, err := r.stock.Prepare(ctx, stock.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, Carve: carve})
+	q, err := r.prepareStock(ctx, stock.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, Carve: carve})
 	if err != nil {
-		return nil, nil, failure{ErrBadQuery, err}
+		return nil, nil, err
 	}
 	r.stats.Path = Raw
 	data, warnings, err := r.fetchSelections(ctx, q.Selections, s.lookback)
@@ -71,6 +71,23 @@ func (r *read) evaluateStock(ctx context.Context, text string, s span, carve boo
 		return nil, nil, failure{ErrExecution, result.Err}
 	}
 	return result.Value, result.Warnings.Merge(warnings), nil
+}
+
+// prepareStock has the engine parse the query again.
+func (r *read) prepareStock(ctx context.Context, request stock.Request) (q *stock.Query, err error) {
+	prepare := func() (err error) {
+		q, err = r.stock.Prepare(ctx, request)
+		if err != nil {
+			return failure{ErrBadQuery, err}
+		}
+		return nil
+	}
+	if small(request.Text) {
+		err = prepare()
+	} else {
+		err = r.parsing(ctx, []string{request.Text}, prepare)
+	}
+	return q, err
 }
 
 // fetchSelections gets the data for all the selections with one call to each node.

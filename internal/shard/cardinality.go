@@ -84,14 +84,15 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 		if p.open.Err() != nil {
 			return Cardinality{}, notOpen(p.partition)
 		}
-		all.Add(docs)
-		recent.Add(newDocs)
+		if err := cmp.Or(all.Add(ctx, docs), recent.Add(ctx, newDocs)); err != nil {
+			return Cardinality{}, err
+		}
 		total += len(docs)
 	}
-	return summarize(total, all, recent), nil
+	return summarize(ctx, total, all, recent)
 }
 
-func summarize(total int, all, recent *index.Tally) Cardinality {
+func summarize(ctx context.Context, total int, all, recent *index.Tally) (Cardinality, error) {
 	type label struct {
 		values, bytes, newValues int
 		sample, newSample        Sample
@@ -100,7 +101,7 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 	var metrics, newMetrics, pairs, values, bytes, newValues ranking
 	var text []byte
 	c := Cardinality{Series: total, ValueSamples: map[string]Sample{}, NewValueSamples: map[string]Sample{}}
-	all.Each(recent, func(name, value []byte, count, newCount int) {
+	err := all.Each(ctx, recent, func(name, value []byte, count, newCount int) error {
 		l := byName[string(name)]
 		if l == nil {
 			l = &label{}
@@ -121,7 +122,11 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 			metrics.offer(value, count)
 			newMetrics.offer(value, newCount)
 		}
+		return nil
 	})
+	if err != nil {
+		return Cardinality{}, err
+	}
 	for name, l := range byName {
 		values.offer([]byte(name), l.values)
 		bytes.offer([]byte(name), l.bytes)
@@ -133,7 +138,7 @@ func summarize(total int, all, recent *index.Tally) Cardinality {
 		c.ValueSamples[row.Name] = byName[row.Name].sample
 		c.NewValueSamples[row.Name] = byName[row.Name].newSample
 	}
-	return c
+	return c, nil
 }
 
 // A ranking keeps the largest of any number of rows.

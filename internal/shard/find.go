@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -25,6 +26,15 @@ type Selection struct {
 	Latest bool
 	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
 	Room func(series int) error
+	// Hold, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
+	Hold func(bytes int) error
+}
+
+func (sel *Selection) hold(bytes int) error {
+	if sel.Hold == nil {
+		return nil
+	}
+	return sel.Hold(bytes)
 }
 
 // A finder finds the series of one Selection, in memory and in archives. Its buffers
@@ -37,6 +47,8 @@ type finder struct {
 	search  index.Search
 	archive diskindex.Search
 	refs    []index.Ref
+	// matchers are the Selection's, for the archives.
+	matchers []regex.Matcher
 	found
 }
 
@@ -52,6 +64,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	f := s.finders.Get().(*finder)
 	f.sel = sel
 	f.parts = f.parts[:0]
+	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := s.cfg.Retention(sel.Tenant)
 	wall := s.cfg.Clock.Now().UnixMilli()
 	s.mu.RLock()
@@ -92,6 +105,7 @@ func (s *Store) release(f *finder) {
 		f.view.Close()
 	}
 	clear(f.parts)
+	clear(f.matchers)
 	f.sel = Selection{}
 	f.view = index.View{}
 	f.viewed = false
@@ -142,7 +156,7 @@ func (f *finder) searchArchives(ctx context.Context, i int, visit func(diskindex
 			return nil
 		}
 		p.tenant = t.number
-		q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.sel.Matchers}
+		q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.matchers}
 		var err error
 		for j := 0; j < len(list) && err == nil; j++ {
 			if list[j].overlaps(t.number, p.minT, f.sel.MaxT) {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/model/ctxsort"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -36,11 +38,14 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 	}
 	defer s.release(f)
 	seen := map[string]struct{}{}
-	note := func(name, value []byte) {
+	note := func(name, value []byte) error {
+		const bytesPerEntry = 64
 		picked := pick(name, value)
-		if _, ok := seen[string(picked)]; !ok && picked != nil {
-			seen[string(picked)] = struct{}{}
+		if _, ok := seen[string(picked)]; ok || picked == nil {
+			return nil
 		}
+		seen[string(picked)] = struct{}{}
+		return sel.hold(bytesPerEntry + len(picked))
 	}
 	tally := f.view.Tally()
 	var docs []index.Doc
@@ -53,10 +58,14 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 		if err != nil {
 			return nil, err
 		}
-		tally.Add(docs)
+		if err := tally.Add(ctx, docs); err != nil {
+			return nil, err
+		}
 		err = f.searchArchives(ctx, i, func(s diskindex.Series) error {
 			for name, value := range s.Labels.All() {
-				note(name, value)
+				if err := note(name, value); err != nil {
+					return err
+				}
 			}
 			return ctx.Err()
 		})
@@ -64,6 +73,9 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 			return nil, err
 		}
 	}
-	tally.Each(nil, func(name, value []byte, _, _ int) { note(name, value) })
-	return slices.Sorted(maps.Keys(seen)), nil
+	if err := tally.Each(ctx, nil, func(name, value []byte, _, _ int) error { return note(name, value) }); err != nil {
+		return nil, err
+	}
+	list := slices.Collect(maps.Keys(seen))
+	return list, ctxsort.Func(ctx, list, strings.Compare)
 }

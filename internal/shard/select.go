@@ -94,6 +94,9 @@ func (f *finder) collect(ctx context.Context, part int) error {
 			l.at = f.lives[other].at
 			l.size = f.lives[other].size
 		} else {
+			if err := f.sel.hold(len(s.Labels)); err != nil {
+				return err
+			}
 			l.at = len(f.labels)
 			l.size = uint32(len(s.Labels))
 			f.labels = append(f.labels, s.Labels...)

@@ -22,7 +22,8 @@ import (
 
 // Engine answers the queries. *query.Engine is one.
 type Engine interface {
-	Parsing(ctx context.Context, tenant string, parse func() error) error
+	Parsing(ctx context.Context, tenant string, o *query.Options, texts []string, parse func() error) error
+	ParsingLarge(ctx context.Context, tenant string, o *query.Options, texts []string, parse func() error) error
 	Instant(ctx context.Context, tenant, expr string, at time.Time, o query.Options) (*query.Answer, error)
 	Range(ctx context.Context, tenant, expr string, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
 	Series(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[model.Labels], error)
@@ -62,8 +63,8 @@ func Routes(cfg Config) []rest.Route {
 		{"labels", a.labelNames},
 		{"label/{name}/values", a.labelValues},
 		{"metadata", a.metadata},
-		{"format_query", a.inTurn(formatQuery)},
-		{"parse_query", a.inTurn(parseQuery)},
+		{"format_query", a.formatQuery},
+		{"parse_query", a.parseQuery},
 		{"status/tsdb", a.cardinality},
 		{"status/buildinfo", a.buildInfo},
 	} {
@@ -74,17 +75,6 @@ func Routes(cfg Config) []rest.Route {
 		}
 	}
 	return routes
-}
-
-// inTurn makes an endpoint that only parses wait for the parser, as queries do.
-func (a api) inTurn(serve func(*request) (*response, error)) func(*request) (*response, error) {
-	return func(q *request) (answer *response, err error) {
-		err = a.Engine.Parsing(q.ctx, q.tenant, func() (err error) {
-			answer, err = serve(q)
-			return err
-		})
-		return answer, err
-	}
 }
 
 // response is a successful answer.

@@ -1,6 +1,7 @@
 package promapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,22 +145,18 @@ func (q *request) search(engine Engine) (query.Search, query.Options, error) {
 		q.fail("match[]", "there are %d selectors, and the most is %d", len(texts), maxSelectors)
 		texts = nil
 	}
-	var selectors [][]*labels.Matcher
-	err := engine.Parsing(q.ctx, q.tenant, func() (err error) {
-		selectors, err = query.ParseSelectors(texts)
+	o := q.options()
+	err := engine.Parsing(q.ctx, q.tenant, &o, texts, func() (err error) {
+		s.Selectors, err = query.ParseSelectors(texts)
+		if slices.ContainsFunc(s.Selectors, matchesEverything) {
+			q.fail("match[]", "match[] must contain at least one non-empty matcher")
+		}
 		return err
 	})
-	switch {
-	case errors.Is(err, query.ErrLimit), errors.Is(err, query.ErrUnavailable), errors.Is(err, context.Canceled):
-		return s, query.Options{}, err
-	case err != nil:
+	if errors.Is(err, query.ErrBadQuery) {
 		q.fail("match[]", "%v", err)
-	case slices.ContainsFunc(selectors, matchesEverything):
-		q.fail("match[]", "match[] must contain at least one non-empty matcher")
 	}
-	s.Selectors = selectors
-	o := q.options()
-	return s, o, q.err
+	return s, o, cmp.Or(q.err, err)
 }
 
 func matchesEverything(matchers []*labels.Matcher) bool {

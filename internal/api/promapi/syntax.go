@@ -11,17 +11,15 @@ import (
 
 // maxFormatWork bounds a query's length times the square of its depth. Prometheus's formatter prints
 // each subexpression once for every level above it, and cannot be interrupted.
-const maxFormatWork = 1 << 30
+const maxFormatWork = 1 << 27
 
-func formatQuery(q *request) (*response, error) {
-	expr, err := q.expression()
-	if err != nil {
-		return nil, err
-	}
-	if levels := depth(expr); levels*levels*len(q.Form.Get("query")) > maxFormatWork {
-		return nil, budget.Exceeded("query_length", "it is nested %d deep, which is too much to format at its length", levels)
-	}
-	return &response{data: value(expr.Pretty(0))}, nil
+func (a api) formatQuery(q *request) (*response, error) {
+	return a.describe(q, func(expr parser.Expr) (any, error) {
+		if levels := depth(expr); levels*levels*len(q.Form.Get("query")) > maxFormatWork {
+			return nil, budget.Exceeded("query_length", "it is nested %d deep, which is too much to format at its length", levels)
+		}
+		return expr.Pretty(0), nil
+	})
 }
 
 func depth(n parser.Node) (levels int) {
@@ -31,20 +29,28 @@ func depth(n parser.Node) (levels int) {
 	return levels + 1
 }
 
-func parseQuery(q *request) (*response, error) {
-	expr, err := q.expression()
-	if err != nil {
-		return nil, err
-	}
-	return &response{data: value(tree(expr))}, nil
+func (a api) parseQuery(q *request) (*response, error) {
+	return a.describe(q, func(expr parser.Expr) (any, error) { return tree(expr), nil })
 }
 
-func (q *request) expression() (parser.Expr, error) {
+// describe answers with what f makes of the request's expression. It waits for a core even if the text is short, since f may be slow.
+func (a api) describe(q *request, f func(parser.Expr) (any, error)) (r *response, err error) {
 	q.require("query")
+	text := q.Form.Get("query")
+	o := q.options()
 	if q.err != nil {
 		return nil, q.err
 	}
-	return query.Parse(q.Form.Get("query"))
+	err = a.Engine.ParsingLarge(q.ctx, q.tenant, &o, []string{text}, func() error {
+		expr, err := query.Parse(text)
+		if err != nil {
+			return err
+		}
+		description, err := f(expr)
+		r = &response{data: value(description)}
+		return err
+	})
+	return r, err
 }
 
 // tree gives an expression the shape that Prometheus's query explainer reads.

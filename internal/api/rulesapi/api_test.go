@@ -111,6 +111,15 @@ func TestAnOversizedGroupIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusRequestEntityTooLarge, w.Code)
 }
 
+func TestAFilterThatIsSlowToMatchIsRefused(t *testing.T) {
+	f := &fake{}
+	group := "{name: g, rules: [{alert: A, expr: up, labels: {v: " + strings.Repeat("a", 4000) + "}}]}"
+	require.Equal(t, http.StatusAccepted, serve(f, "POST", "/prometheus/config/v1/rules/ns", group).Code)
+	w := serve(f, "GET", "/api/v1/rules?match[]="+url.QueryEscape(`{v=~"`+strings.Repeat("(?:a?[ab]?){1000}", 30)+`"}`), "")
+	require.Equal(t, http.StatusBadRequest, w.Code)
+	require.Contains(t, w.Body.String(), "too long to match")
+}
+
 func TestAFilterHasTheLimitsOfAQuery(t *testing.T) {
 	w := serve(&fake{}, "GET", `/api/v1/rules?match[]={host=~"`+strings.Repeat("a{1000}", 300)+`"}`, "")
 	require.Equal(t, http.StatusBadRequest, w.Code)

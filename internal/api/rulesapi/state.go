@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler"
@@ -105,7 +106,11 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	all, current := a.groups(r, tenant)
-	sources, next := a.page(r.Context(), all, f)
+	sources, next, err := a.page(r.Context(), all, f)
+	if err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
 	statuses := a.reporter.Status(r.Context(), sources)
 	a.answer(w, r, tenant, statuses, warningsAbout(statuses, current, !f.excludeAlerts), func() {
 		if next != nil {
@@ -116,7 +121,7 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		for _, status := range statuses {
 			var described groupJSON
 			a.admission.withParser(r.Context(), func() {
-				g, _ := f.parse(status.Source)
+				g, _, _ := f.parse(status.Source) // It has passed the filter once.
 				described = describe(g, status, f.excludeAlerts)
 			})
 			list.add(described)
@@ -126,21 +131,24 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 // page returns the groups that pass the filter up to its limit, and the first one beyond that, if any.
-func (a api) page(ctx context.Context, all []*catalog.RuleGroup, f filter) (page []*catalog.RuleGroup, next *catalog.RuleGroup) {
+func (a api) page(ctx context.Context, all []*catalog.RuleGroup, f filter) (page []*catalog.RuleGroup, next *catalog.RuleGroup, err error) {
 	for _, source := range all {
 		wanted := !f.skipsGroup(source)
 		if wanted && !f.keepsAllRules() {
-			a.admission.withParser(ctx, func() { _, wanted = f.parse(source) })
+			a.admission.withParser(ctx, func() { _, wanted, err = f.parse(source) })
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 		if !wanted {
 			continue
 		}
 		if len(page) == f.limit {
-			return page, source
+			return page, source, nil
 		}
 		page = append(page, source)
 	}
-	return page, nil
+	return page, nil, nil
 }
 
 // A jsonList writes the elements of a JSON array as they come.
@@ -297,7 +305,7 @@ func moment(t int64) time.Time {
 type filter struct {
 	kind                 string
 	files, groups, rules []string
-	matchers             [][]*labels.Matcher
+	matchers             [][]regex.Matcher
 	excludeAlerts        bool
 	// limit is -1 for none, and from is the position of the first group wanted.
 	limit int
@@ -312,9 +320,12 @@ func parseFilter(q url.Values) (f filter, err error) {
 	if f.kind != "" && f.kind != "alert" && f.kind != "record" {
 		return f, fmt.Errorf("type must be alert or record, not %q", f.kind)
 	}
-	f.matchers, err = query.ParseSelectors(q["match[]"])
+	selectors, err := query.ParseSelectors(q["match[]"])
 	if err != nil {
 		return f, fmt.Errorf("match[]: %w", err)
+	}
+	for _, selector := range selectors {
+		f.matchers = append(f.matchers, regex.AppendMatchers(nil, selector))
 	}
 	f.excludeAlerts, err = strconv.ParseBool(cmp.Or(q.Get("exclude_alerts"), "false"))
 	if err != nil {
@@ -346,13 +357,23 @@ func (f filter) skipsGroup(g *catalog.RuleGroup) bool {
 }
 
 // parse returns a group with only the rules that pass the filter, and whether it is to be listed.
-func (f filter) parse(source *catalog.RuleGroup) (*rules.Group, bool) {
+func (f filter) parse(source *catalog.RuleGroup) (_ *rules.Group, listed bool, _ error) {
 	g, err := rules.Parse(source.YAML)
 	if err != nil {
-		return &rules.Group{}, true // Its status says what is wrong with it.
+		return &rules.Group{}, true, nil // Its status says what is wrong with it.
 	}
-	g.Rules = slices.DeleteFunc(g.Rules, f.skipsRule)
-	return g, len(g.Rules) > 0
+	var allowance regex.Allowance
+	g.Rules = slices.DeleteFunc(g.Rules, func(r *rules.Rule) bool {
+		if f.skipsRule(r) {
+			return true
+		}
+		selected, known := f.selects(&allowance, r)
+		if !known {
+			err = fmt.Errorf("match[]: it would take too long to match the labels of group %q; use a simpler regular expression", source.Name)
+		}
+		return !selected
+	})
+	return g, len(g.Rules) > 0, err
 }
 
 func (f filter) keepsAllRules() bool {
@@ -360,10 +381,22 @@ func (f filter) keepsAllRules() bool {
 }
 
 func (f filter) skipsRule(r *rules.Rule) bool {
-	if excludes(f.rules, r.Name) || (f.kind != "" && (f.kind == "record") != r.Recording) {
-		return true
+	return excludes(f.rules, r.Name) || (f.kind != "" && (f.kind == "record") != r.Recording)
+}
+
+// selects reports whether a rule's labels pass match[], if that can be known within the allowance.
+func (f filter) selects(allowance *regex.Allowance, r *rules.Rule) (selected, known bool) {
+	for _, set := range f.matchers {
+		selected = true
+		for i := 0; i < len(set) && selected; i++ {
+			selected, known = allowance.Accepts(&set[i], r.Labels.Get(set[i].Name))
+			if !known {
+				return false, false
+			}
+		}
+		if selected {
+			return true, true
+		}
 	}
-	return len(f.matchers) > 0 && !slices.ContainsFunc(f.matchers, func(set []*labels.Matcher) bool {
-		return !slices.ContainsFunc(set, func(m *labels.Matcher) bool { return !m.Matches(r.Labels.Get(m.Name)) })
-	})
+	return len(f.matchers) == 0, true
 }

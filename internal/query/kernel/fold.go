@@ -1,12 +1,14 @@
 package kernel
 
 import (
+	"context"
 	"slices"
 
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/ctxsort"
 )
 
 // Grouping picks some of a series' labels.
@@ -55,15 +57,16 @@ func (f Fold) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
 
 // A Table folds rows. Tables that took different rows can be merged, in any
 // order, into one that might have taken them all. It is not safe for concurrent use.
+// The methods that go through a whole table call their context's Err on the way.
 type Table interface {
 	// Add takes a row that is not empty. It keeps neither argument.
 	Add(l model.Labels, row []float64) error
 	// AppendTo appends the table's encoding. Encodings appended to each other are an encoding.
-	AppendTo(dst []byte) []byte
+	AppendTo(ctx context.Context, dst []byte) ([]byte, error)
 	// Merge takes the next entry of another table's encoding.
 	Merge(r *codec.Reader) error
 	// Rows ends the fold. They are in order of labels, or for a ranking at one step, of rank.
-	Rows() []Row
+	Rows(ctx context.Context) ([]Row, error)
 	// Size is about the bytes held.
 	Size() int64
 }
@@ -99,7 +102,15 @@ func (t *list) keep(r Row) {
 	t.size += int64(entryOverhead + len(r.Labels) + 8*t.steps)
 }
 
-func (t *list) AppendTo(dst []byte) []byte { return appendRows(dst, t.rows) }
+func (t *list) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
+	for _, r := range t.rows {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		dst = AppendRow(dst, r.Labels, r.Values)
+	}
+	return dst, nil
+}
 
 func (t *list) Merge(r *codec.Reader) error {
 	row := Row{Labels: r.Bytes(), Values: make([]float64, t.steps)}
@@ -108,11 +119,11 @@ func (t *list) Merge(r *codec.Reader) error {
 	return r.Err()
 }
 
-func (t *list) Rows() []Row { return Sorted(t.rows) }
+func (t *list) Rows(ctx context.Context) ([]Row, error) { return Sorted(ctx, t.rows) }
+
 func (t *list) Size() int64 { return t.size }
 
 // Sorted sorts rows by their labels.
-func Sorted(rows []Row) []Row {
-	slices.SortFunc(rows, func(a, b Row) int { return a.Labels.Compare(b.Labels) })
-	return rows
+func Sorted(ctx context.Context, rows []Row) ([]Row, error) {
+	return rows, ctxsort.Func(ctx, rows, func(a, b Row) int { return a.Labels.Compare(b.Labels) })
 }

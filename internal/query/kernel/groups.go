@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -91,15 +92,18 @@ func (t *groups) Add(l model.Labels, row []float64) error {
 	return err
 }
 
-func (t *groups) AppendTo(dst []byte) []byte {
+func (t *groups) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
 	dst = slices.Grow(dst, int(t.size))
 	for key, state := range t.states {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		dst = codec.AppendCount(codec.AppendString(dst, key), len(state)/t.steps)
 		for column := range slices.Chunk(state, t.steps) {
 			dst = appendColumn(dst, column)
 		}
 	}
-	return dst
+	return dst, nil
 }
 
 func (t *groups) Merge(r *codec.Reader) error {
@@ -118,13 +122,16 @@ func (t *groups) Merge(r *codec.Reader) error {
 	return r.Err()
 }
 
-func (t *groups) Rows() []Row {
+func (t *groups) Rows(ctx context.Context) ([]Row, error) {
 	rows := make([]Row, 0, len(t.states))
 	for key, state := range t.states {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		t.finish(state, t.steps)
 		rows = append(rows, Row{model.Labels(key), state[:t.steps]})
 	}
-	return Sorted(rows)
+	return Sorted(ctx, rows)
 }
 
 func (t *groups) Size() int64 { return t.size }

@@ -73,12 +73,20 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 	}
 }
 
-func merged(t testing.TB, f kernel.Fold, steps int, encoding []byte) kernel.Table {
+func merged(t testing.TB, f kernel.Fold, steps int, encoding []byte) []kernel.Row {
 	table := kernel.NewTable(f, steps)
 	for r := codec.NewReader(encoding); r.Len() > 0; {
 		require.NoError(t, table.Merge(r))
 	}
-	return table
+	rows, err := table.Rows(t.Context())
+	require.NoError(t, err)
+	return rows
+}
+
+func encode(t testing.TB, table kernel.Table, dst []byte) []byte {
+	dst, err := table.AppendTo(t.Context(), dst)
+	require.NoError(t, err)
+	return dst
 }
 
 func TestASumLosesNothingBetweenNodes(t *testing.T) {
@@ -88,9 +96,9 @@ func TestASumLosesNothingBetweenNodes(t *testing.T) {
 		for _, v := range values {
 			require.NoError(t, table.Add(nil, []float64{v}))
 		}
-		encoding = table.AppendTo(encoding)
+		encoding = encode(t, table, encoding)
 	}
-	require.Equal(t, []float64{3}, merged(t, kernel.Fold{Op: "sum"}, 1, encoding).Rows()[0].Values)
+	require.Equal(t, []float64{3}, merged(t, kernel.Fold{Op: "sum"}, 1, encoding)[0].Values)
 }
 
 // spread folds values in a random order on a few nodes, and merges the nodes' tables.
@@ -105,9 +113,9 @@ func spread(t *testing.T, random *rand.Rand, op string, values []float64) float6
 	}
 	var encoding []byte
 	for _, table := range tables {
-		encoding = table.AppendTo(encoding)
+		encoding = encode(t, table, encoding)
 	}
-	return merged(t, fold, 1, encoding).Rows()[0].Values[0]
+	return merged(t, fold, 1, encoding)[0].Values[0]
 }
 
 func TestAggregationsDoNotDependOnOrderOrPlacement(t *testing.T) {
@@ -152,7 +160,7 @@ func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
 		for i, host := range rand.Perm(9) {
 			require.NoError(t, tables[i%2].Add(model.FromStrings("host", fmt.Sprint(host)), []float64{1}))
 		}
-		rows := merged(t, fold, 1, tables[0].AppendTo(tables[1].AppendTo(nil))).Rows()
+		rows := merged(t, fold, 1, encode(t, tables[0], encode(t, tables[1], nil)))
 		require.Equal(t, `{host="0"} {host="1"}`, fmt.Sprint(rows[0].Labels, " ", rows[1].Labels))
 	}
 }
@@ -165,7 +173,7 @@ func TestASeriesCostsNoAllocation(t *testing.T) {
 		slider := kernel.NewSlider(pipeline(name, "sum"))
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			_, _ = slider.Slide(times, values, row)
-			kernel.Op{Func: "*", Arg: 8}.Apply(hour, row)
+			_ = kernel.Op{Func: "*", Arg: 8}.Apply(t.Context(), hour, row)
 			_ = table.Add(labels, row)
 		}), name)
 	}
@@ -175,7 +183,7 @@ func FuzzMerge(f *testing.F) {
 	for i, fold := range folds {
 		table := kernel.NewTable(fold, 6)
 		require.NoError(f, table.Add(model.FromStrings("a", "b"), []float64{1, 2, 2, 2, kernel.Absent(), 3}))
-		f.Add(uint8(i), table.AppendTo(nil))
+		f.Add(uint8(i), encode(f, table, nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, encoding []byte) {
 		table := kernel.NewTable(folds[int(kind)%len(folds)], 6)
@@ -184,7 +192,9 @@ func FuzzMerge(f *testing.F) {
 				return
 			}
 		}
-		for _, row := range table.Rows() {
+		rows, err := table.Rows(t.Context())
+		require.NoError(t, err)
+		for _, row := range rows {
 			require.Len(t, row.Values, 6)
 		}
 	})

@@ -1,6 +1,9 @@
 package kernel
 
-import "math"
+import (
+	"context"
+	"math"
+)
 
 // Op combines each value of a row with a scalar.
 type Op struct {
@@ -24,36 +27,57 @@ func (o Op) Valid() bool { return arithmetic(o.Func) != nil || comparison(o.Func
 // KeepsName reports whether the op only filters.
 func (o Op) KeepsName() bool { return !o.Bool && comparison(o.Func) != nil }
 
-// Apply changes a row in place.
-func (o Op) Apply(g Grid, row []float64) {
+// stepsPerCheck are computed between two calls of a context's Err. One remainder can take 20 microseconds.
+const stepsPerCheck = 256
+
+// Apply changes a row in place. It fails if the context ends.
+func (o Op) Apply(ctx context.Context, g Grid, row []float64) error {
 	compute := arithmetic(o.Func)
 	test := comparison(o.Func)
-	for i, v := range row {
-		if !Present(v) {
-			continue
+	for from := 0; from < len(row); from += stepsPerCheck {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		a, b := v, o.Arg
-		if o.Time {
-			b = seconds(g.At(i))
+		for i := from; i < min(from+stepsPerCheck, len(row)); i++ {
+			v := row[i]
+			if !Present(v) {
+				continue
+			}
+			a, b := v, o.Arg
+			if o.Time {
+				b = seconds(g.At(i))
+			}
+			if o.Swap {
+				a, b = b, a
+			}
+			row[i] = o.result(compute, test, a, b, v)
 		}
-		if o.Swap {
-			a, b = b, a
-		}
-		row[i] = o.result(compute, test, a, b, v)
 	}
+	return nil
 }
 
-// Pair combines two rows into dst, which may be either of them.
-func (o Op) Pair(dst, left, right []float64) {
+// Pair combines two rows into dst, which may be either of them. It fails if the context ends.
+func (o Op) Pair(ctx context.Context, dst, left, right []float64) error {
 	compute := arithmetic(o.Func)
 	test := comparison(o.Func)
-	for i, a := range left {
-		b := right[i]
-		dst[i] = Absent()
-		if Present(a) && Present(b) {
-			dst[i] = o.result(compute, test, a, b, a)
+	for from := 0; from < len(left); from += stepsPerCheck {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		for i := from; i < min(from+stepsPerCheck, len(left)); i++ {
+			a, b := left[i], right[i]
+			dst[i] = Absent()
+			if Present(a) && Present(b) {
+				dst[i] = o.result(compute, test, a, b, a)
+			}
 		}
 	}
+	return nil
+}
+
+// Of applies the op to one number.
+func (o Op) Of(v float64) float64 {
+	return o.result(arithmetic(o.Func), comparison(o.Func), v, o.Arg, v)
 }
 
 func (o Op) result(compute func(a, b float64) float64, test func(a, b float64) bool, a, b, kept float64) float64 {

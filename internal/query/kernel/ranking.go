@@ -2,11 +2,13 @@ package kernel
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/ctxsort"
 )
 
 // ranking is the Table of topk and bottomk. The best k of all are among the best
@@ -23,6 +25,9 @@ type ranking struct {
 	key    model.Labels
 	row    []float64
 }
+
+// bytesPerPlace allows for a place, for its stand at the end, and for the spare room of their slices.
+const bytesPerPlace = 64
 
 type place struct {
 	score  float64 // the value times the sign
@@ -66,7 +71,7 @@ func (t *ranking) Add(l model.Labels, row []float64) error {
 		if len(heap) < t.k {
 			heaps[i] = t.push(heap, p)
 			placed = true
-			t.size += 32
+			t.size += bytesPerPlace
 			continue
 		}
 		c := cmp.Compare(p.score, heap[0].score)
@@ -115,14 +120,22 @@ type stand struct {
 	value float64
 }
 
-// winners yields each series that has a place, in a row that it reuses.
-func (t *ranking) winners(yield func(model.Labels, []float64)) {
-	stands := make([][]stand, len(t.labels))
-	var order []int
-	for _, key := range slices.SortedFunc(maps.Keys(t.heaps), func(a, b string) int { return model.Labels(a).Compare(model.Labels(b)) }) {
+// stands returns each series' places, and the series that have any in the order of Rows.
+func (t *ranking) stands(ctx context.Context) (stands [][]stand, order []int, _ error) {
+	stands = make([][]stand, len(t.labels))
+	keys := slices.Collect(maps.Keys(t.heaps))
+	if err := ctxsort.Func(ctx, keys, func(a, b string) int { return model.Labels(a).Compare(model.Labels(b)) }); err != nil {
+		return nil, nil, err
+	}
+	for _, key := range keys {
 		for step, heap := range t.heaps[key] {
+			var err error
 			if t.steps == 1 {
-				heap = slices.SortedFunc(slices.Values(heap), func(a, b place) int { return t.compare(b, a) })
+				heap = slices.Clone(heap)
+				err = ctxsort.Func(ctx, heap, func(a, b place) int { return t.compare(b, a) })
+			}
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return nil, nil, err
 			}
 			for _, p := range heap {
 				if stands[p.series] == nil {
@@ -132,22 +145,35 @@ func (t *ranking) winners(yield func(model.Labels, []float64)) {
 			}
 		}
 	}
-	if t.steps > 1 {
-		slices.SortFunc(order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
+	if t.steps == 1 {
+		return stands, order, nil
+	}
+	return stands, order, ctxsort.Func(ctx, order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
+}
+
+// winners yields each series that has a place, in a row that it reuses.
+func (t *ranking) winners(ctx context.Context, yield func(model.Labels, []float64)) error {
+	stands, order, err := t.stands(ctx)
+	if err != nil {
+		return err
 	}
 	row := make([]float64, t.steps)
 	for _, number := range order {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		Fill(row, Absent())
 		for _, s := range stands[number] {
 			row[s.step] = s.value
 		}
 		yield(t.labels[number], row)
 	}
+	return nil
 }
 
-func (t *ranking) AppendTo(dst []byte) []byte {
-	t.winners(func(l model.Labels, row []float64) { dst = AppendRow(dst, l, row) })
-	return dst
+func (t *ranking) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
+	err := t.winners(ctx, func(l model.Labels, row []float64) { dst = AppendRow(dst, l, row) })
+	return dst, err
 }
 
 func (t *ranking) Merge(r *codec.Reader) error {
@@ -164,9 +190,9 @@ func (t *ranking) Merge(r *codec.Reader) error {
 	return t.Add(l, t.row)
 }
 
-func (t *ranking) Rows() (rows []Row) {
-	t.winners(func(l model.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
-	return rows
+func (t *ranking) Rows(ctx context.Context) (rows []Row, err error) {
+	err = t.winners(ctx, func(l model.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
+	return rows, err
 }
 
 func (t *ranking) Size() int64 { return t.size }

@@ -65,13 +65,6 @@ func AppendRow(dst []byte, l model.Labels, row []float64) []byte {
 	return appendColumn(codec.AppendBytes(dst, l), row)
 }
 
-func appendRows(dst []byte, rows []Row) []byte {
-	for _, r := range rows {
-		dst = AppendRow(dst, r.Labels, r.Values)
-	}
-	return dst
-}
-
 // appendColumn writes runs: each a length, and either so many values or one that repeats.
 func appendColumn(dst []byte, column []float64) []byte {
 	const worthRepeating = 3

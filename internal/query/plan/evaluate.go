@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
@@ -26,9 +27,13 @@ type Input struct {
 	Grow func(bytes int64) error
 }
 
-// Evaluate returns the expression's value, in which no row is empty.
+// Evaluate returns the expression's value, in which no row is empty. It calls ctx.Err
+// at least once for each row that a part of the plan takes, and stops at its first error.
 func (p *Plan) Evaluate(ctx context.Context, in Input) ([]kernel.Row, annotations.Annotations, error) {
 	e := &evaluation{Input: in, ctx: ctx}
+	if err := e.grow(p.regexSize * regex.BytesPerStep); err != nil {
+		return nil, nil, err
+	}
 	rows, err := p.root.evaluate(e)
 	return rows, e.annotations, err
 }
@@ -106,7 +111,11 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 		// One name, but with different types or units, which were dropped too.
 		return nil, kernel.ErrIrregular
 	}
-	rows, err := distinct(table.Rows())
+	rows, err := table.Rows(e.ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows, err = e.distinct(rows)
 	if err != nil || l.pin == nil {
 		return rows, err
 	}
@@ -115,10 +124,10 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 
 // repeat gives rows of one value that value at every step.
 func (e *evaluation) repeat(rows []kernel.Row) error {
-	if err := e.grow(8 * len(rows) * e.Grid.Count); err != nil {
-		return err
-	}
 	for i, r := range rows {
+		if err := e.grow(8 * e.Grid.Count); err != nil {
+			return err
+		}
 		rows[i].Values = slices.Repeat(r.Values, e.Grid.Count)
 	}
 	return nil
@@ -129,14 +138,19 @@ func namedAsCounter(name string) bool {
 }
 
 // distinct drops empty rows and joins those with the same labels, which must not overlap.
-func distinct(rows []kernel.Row) ([]kernel.Row, error) {
-	rows = slices.DeleteFunc(rows, func(r kernel.Row) bool { return kernel.Empty(r.Values) })
-	if len(rows) < 2 {
+func (e *evaluation) distinct(rows []kernel.Row) ([]kernel.Row, error) {
+	if len(rows) == 1 && !kernel.Empty(rows[0].Values) {
 		return rows, nil
 	}
 	seen := make(map[string][]float64, len(rows))
 	kept := rows[:0]
 	for _, r := range rows {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
+		if kernel.Empty(r.Values) {
+			continue
+		}
 		if first, ok := seen[string(r.Labels)]; !ok {
 			seen[string(r.Labels)] = r.Values
 			kept = append(kept, r)
@@ -170,15 +184,14 @@ func (a *applied) evaluate(e *evaluation) ([]kernel.Row, error) {
 		return nil, err
 	}
 	for i := range rows {
-		a.op.Apply(e.Grid, rows[i].Values)
+		if err := a.op.Apply(e.ctx, e.Grid, rows[i].Values); err != nil {
+			return nil, err
+		}
 		if !a.op.KeepsName() {
 			rows[i].Labels = nameless(rows[i].Labels)
 		}
 	}
-	if err := e.ctx.Err(); err != nil {
-		return nil, err
-	}
-	return distinct(rows)
+	return e.distinct(rows)
 }
 
 type folded struct {
@@ -197,7 +210,7 @@ func (f *folded) evaluate(e *evaluation) ([]kernel.Row, error) {
 			return nil, err
 		}
 	}
-	return table.Rows(), nil
+	return table.Rows(e.ctx)
 }
 
 type absent struct {
@@ -210,6 +223,9 @@ func (a *absent) evaluate(e *evaluation) ([]kernel.Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := e.grow(8*e.Grid.Count + len(a.labels)); err != nil {
+		return nil, err
+	}
 	row := make([]float64, e.Grid.Count)
 	for i := range row {
 		row[i] = 1
@@ -217,5 +233,5 @@ func (a *absent) evaluate(e *evaluation) ([]kernel.Row, error) {
 			row[i] = kernel.Absent()
 		}
 	}
-	return distinct([]kernel.Row{{Labels: a.labels, Values: row}})
+	return e.distinct([]kernel.Row{{Labels: a.labels, Values: row}})
 }

@@ -60,22 +60,32 @@ func (s *set) evaluate(e *evaluation) ([]kernel.Row, error) {
 		return nil, err
 	}
 	if s.op == parser.LOR {
-		s.sift(right, left, false)
-		return distinct(append(left, right...))
+		err = s.sift(e, right, left, false)
+		left = append(left, right...)
+	} else {
+		err = s.sift(e, left, right, s.op == parser.LAND)
 	}
-	s.sift(left, right, s.op == parser.LAND)
-	return distinct(left)
+	if err != nil {
+		return nil, err
+	}
+	return e.distinct(left)
 }
 
 // sift leaves the values of rows that have a match among others, or else those that have none.
-func (s *set) sift(rows, others []kernel.Row, keepMatched bool) {
+func (s *set) sift(e *evaluation, rows, others []kernel.Row, keepMatched bool) error {
 	var key model.Labels
 	present := census{}
 	for _, r := range others {
+		if err := e.ctx.Err(); err != nil {
+			return err
+		}
 		key = s.on.Append(key[:0], r.Labels)
 		present.add(key, r.Values)
 	}
 	for _, r := range rows {
+		if err := e.ctx.Err(); err != nil {
+			return err
+		}
 		key = s.on.Append(key[:0], r.Labels)
 		match := present[string(key)].values
 		for i := range r.Values {
@@ -84,6 +94,7 @@ func (s *set) sift(rows, others []kernel.Row, keepMatched bool) {
 			}
 		}
 	}
+	return nil
 }
 
 // join is arithmetic or a comparison between vectors. Each series of the "many" side, which is the
@@ -111,7 +122,7 @@ func (j *join) evaluate(e *evaluation) ([]kernel.Row, error) {
 	if j.card == parser.CardOneToMany {
 		many, one = one, many
 	}
-	partners, err := j.partners(one)
+	partners, err := j.partners(e, one)
 	if err != nil {
 		return nil, err
 	}
@@ -122,20 +133,26 @@ func (j *join) evaluate(e *evaluation) ([]kernel.Row, error) {
 	rows := make([]kernel.Row, len(matches))
 	for i, m := range matches {
 		rows[i] = m.Row
+		left := m.Values
+		right := m.partner
 		if j.card == parser.CardOneToMany {
-			j.op.Pair(m.Values, m.partner, m.Values)
-		} else {
-			j.op.Pair(m.Values, m.Values, m.partner)
+			left, right = right, left
+		}
+		if err := j.op.Pair(e.ctx, m.Values, left, right); err != nil {
+			return nil, err
 		}
 	}
-	return distinct(rows)
+	return e.distinct(rows)
 }
 
 // partners indexes the "one" side. A key has one row for each set of included labels that it had in turn.
-func (j *join) partners(rows []kernel.Row) (map[string][]kernel.Row, error) {
+func (j *join) partners(e *evaluation, rows []kernel.Row) (map[string][]kernel.Row, error) {
 	partners := make(map[string][]kernel.Row, len(rows))
 	present := make(census, len(rows))
 	for _, r := range rows {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
 		key := j.on.Append(nil, r.Labels)
 		if !present.add(key, r.Values) {
 			return nil, kernel.ErrIrregular
@@ -156,6 +173,9 @@ func (j *join) match(e *evaluation, many []kernel.Row, partners map[string][]ker
 	matches := make([]match, 0, len(many))
 	present := make(census, len(many))
 	for _, r := range many {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
 		key = j.on.Append(key[:0], r.Labels)
 		for i, partner := range partners[string(key)] {
 			m := match{kernel.Row{Labels: j.labels(r.Labels, partner.Labels), Values: r.Values}, partner.Values}

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
@@ -26,6 +27,8 @@ import (
 type Plan struct {
 	root   node
 	leaves []*leaf
+	// regexSize is that of the patterns of label_replace, which each evaluation compiles.
+	regexSize int
 }
 
 // New returns the plan of an expression, or nil if it has none.
@@ -46,6 +49,9 @@ type Scan struct {
 
 // Leaves counts the plan's scans.
 func (p *Plan) Leaves() int { return len(p.leaves) }
+
+// RegexSize is the size, as package regex counts it, of the patterns that Evaluate compiles.
+func (p *Plan) RegexSize() int { return p.regexSize }
 
 // Scans lists the leaves' work for an evaluation.
 func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
@@ -151,7 +157,9 @@ func (p *Plan) call(e *parser.Call) node {
 		return nil
 	case "label_replace":
 		if in := p.compile(e.Args[0]); in != nil {
-			return &replaced{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
+			r := &replaced{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
+			p.regexSize += regex.Size(r.pattern, math.MaxInt) // The query was weighed before it was parsed.
+			return r
 		}
 		return nil
 	default:
@@ -292,9 +300,7 @@ func constant(expr parser.Expr) (v float64, ok bool) {
 			return 0, false
 		}
 		v, ok = constant(e.LHS)
-		row := []float64{v}
-		op.Apply(kernel.Grid{}, row)
-		return row[0], ok
+		return op.Of(v), ok
 	}
 	return 0, false
 }

@@ -29,6 +29,9 @@ func (q *quantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 	}
 	groups := map[string][][]float64{}
 	for _, r := range rows {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
 		key := string(q.by.Append(nil, r.Labels))
 		groups[key] = append(groups[key], r.Values)
 	}
@@ -43,7 +46,7 @@ func (q *quantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 		}
 		rows = append(rows, kernel.Row{Labels: model.Labels(key), Values: members[0]})
 	}
-	return kernel.Sorted(rows), nil
+	return kernel.Sorted(e.ctx, rows)
 }
 
 // bucketQuantile is histogram_quantile of classic buckets.
@@ -65,6 +68,9 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 	}
 	histograms := map[string][]bucket{}
 	for _, r := range rows {
+		if err := e.ctx.Err(); err != nil {
+			return nil, err
+		}
 		le := string(r.Labels.Get(labels.BucketLabel))
 		bound, err := strconv.ParseFloat(le, 64)
 		if err != nil || math.IsNaN(bound) {
@@ -76,20 +82,31 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 	}
 	rows = rows[:0]
 	for key, buckets := range histograms {
-		if err := e.ctx.Err(); err != nil {
+		values, err := q.of(e, buckets)
+		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, kernel.Row{Labels: nameless(model.Labels(key)), Values: q.of(e, buckets)})
+		rows = append(rows, kernel.Row{Labels: nameless(model.Labels(key)), Values: values})
 	}
-	return distinct(kernel.Sorted(rows))
+	rows, err = kernel.Sorted(e.ctx, rows)
+	if err != nil {
+		return nil, err
+	}
+	return e.distinct(rows)
 }
 
 // of overwrites the first bucket's counts with the result.
-func (q *bucketQuantile) of(e *evaluation, buckets []bucket) []float64 {
+func (q *bucketQuantile) of(e *evaluation, buckets []bucket) ([]float64, error) {
+	const bucketsPerCheck = 1024
 	slices.SortStableFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
 	row := buckets[0].counts
 	present := make(promql.Buckets, 0, len(buckets))
 	for i := range row {
+		if (i+1)*len(buckets)/bucketsPerCheck > i*len(buckets)/bucketsPerCheck {
+			if err := e.ctx.Err(); err != nil {
+				return nil, err
+			}
+		}
 		present = present[:0]
 		for _, b := range buckets {
 			if kernel.Present(b.counts[i]) {
@@ -105,5 +122,5 @@ func (q *bucketQuantile) of(e *evaluation, buckets []bucket) []float64 {
 			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.at, e.Grid.At(i), lowest, highest, drop))
 		}
 	}
-	return row
+	return row, nil
 }

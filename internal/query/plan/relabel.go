@@ -1,12 +1,13 @@
 package plan
 
 import (
-	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
@@ -17,25 +18,32 @@ type replaced struct {
 }
 
 func (r *replaced) evaluate(e *evaluation) ([]kernel.Row, error) {
-	re, err := regexp.Compile("^(?s:" + r.pattern + ")$")
-	if err != nil || !model.UTF8Validation.IsValidLabelName(r.label) {
-		return nil, kernel.ErrIrregular // for the engine's error
-	}
 	rows, err := r.in.evaluate(e)
 	if err != nil {
 		return nil, err
 	}
+	re, err := regex.Compile(r.pattern)
+	if err != nil || !model.UTF8Validation.IsValidLabelName(r.label) {
+		return nil, kernel.ErrIrregular // for the engine's error
+	}
+	template := []byte(r.replacement)
+	references := strings.Count(r.replacement, "$")
 	for i, row := range rows {
 		source := row.Labels.Get(r.source)
-		if found := re.FindSubmatchIndex(source); found != nil {
-			value := re.Expand(nil, []byte(r.replacement), source, found)
-			if err := e.grow(len(r.label) + len(value)); err != nil {
-				return nil, err
-			}
-			rows[i].Labels = with(row.Labels, r.label, value)
+		found, err := re.Find(e.ctx, source)
+		if err != nil {
+			return nil, err
 		}
+		if found == nil {
+			continue
+		}
+		// Each reference may stand for the whole source. The value is made, and then copied among the labels.
+		if err := e.grow(len(r.label) + 2*(len(template)+references*len(source))); err != nil {
+			return nil, err
+		}
+		rows[i].Labels = with(row.Labels, r.label, re.Expand(template, source, found))
 	}
-	return distinct(rows)
+	return e.distinct(rows)
 }
 
 // with returns a copy of l in which a label has the given value. An empty value removes it.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/budget"
@@ -35,6 +36,8 @@ type Config struct {
 	Nodes, Partitions int
 	// Memory is each engine's; 0 is its default.
 	Memory int64
+	// Clock, if set, is each engine's.
+	Clock clock.Clock
 }
 
 // Cluster is some nodes that hold three replicas of each partition, or as many as there are nodes.
@@ -78,7 +81,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	}
 	for _, n := range c.Nodes {
 		n.Engine = query.New(query.Config{
-			Machine: budget.Spare(3),
+			Clock: cfg.Clock, Machine: budget.Spare(3),
 			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory, Free: n.free,
 			Replica: func(p model.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]

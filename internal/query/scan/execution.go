@@ -37,6 +37,7 @@ type execution struct {
 	lease      *budget.Lease
 	stop       context.CancelCauseFunc
 
+	regexSize       int // of the matchers compiled so far, until it is over regex.Small
 	series          int64
 	points, results atomic.Int64
 }
@@ -55,8 +56,23 @@ func (x *execution) end() Work {
 	return Work{Series: x.series, Points: x.points.Load(), Queued: queued, Busy: busy}
 }
 
-// turn runs f on a core. A bug that it meets fails the query and not the node.
-func (x *execution) turn(ctx context.Context, f func(*budget.Turn) error) (err error) {
+// UninterruptedTurns is what to expect of work that cannot pause. It makes
+// the job count as large, and small jobs do not wait for large ones.
+const UninterruptedTurns = 8
+
+// OnCore runs the asking node's own work for a query, in turns with all other queries. It expects
+// so many turns, or a small job if that is 0. Calling Err of f's context gives up the core when that is due.
+func (s *Server) OnCore(ctx context.Context, q Request, turns int, f func(context.Context) error) error {
+	ctx, x := s.begin(ctx, &q, nil, nil)
+	defer x.end()
+	if turns > 0 {
+		x.job.Expect(turns)
+	}
+	return x.turn(ctx, f)
+}
+
+// turn runs f on a core, with a pausing context. A bug that it meets fails the query and not the node.
+func (x *execution) turn(ctx context.Context, f func(context.Context) error) (err error) {
 	turn, err := x.job.Begin(ctx)
 	if err != nil {
 		return err
@@ -64,14 +80,14 @@ func (x *execution) turn(ctx context.Context, f func(*budget.Turn) error) (err e
 	defer func() {
 		turn.End()
 		if r := recover(); r != nil {
-			err = fmt.Errorf("reading the shard: unexpected %v", r)
+			err = fmt.Errorf("unexpected error: %v", r)
 		}
 	}()
-	return f(turn)
+	return f(pausing{ctx, turn})
 }
 
-// pausing is a context for the store, which asks between the strides of a search,
-// with no lock held, whether it should go on. It is for one goroutine.
+// pausing is a context for the store and the kernels, which call Err every so often, with no
+// lock held, to ask whether they should go on. It is for one goroutine.
 type pausing struct {
 	context.Context
 	turn *budget.Turn
@@ -105,6 +121,7 @@ func TooLong(limit time.Duration) error {
 func (x *execution) selection(t *Task) shard.Selection {
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
+		Hold:   func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest: t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.LooksBack()),
 	}
 }
@@ -112,7 +129,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 // A visitor takes some of a task's series, on one goroutine.
 type visitor interface {
 	// visit returns the effort it took beyond reading.
-	visit(c *cursor) (effort int, err error)
+	visit(ctx context.Context, c *cursor) (effort int, err error)
 }
 
 // cursor is a worker's place in a set, and its buffers.
@@ -158,11 +175,11 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	}()
 	visitors := []V{newVisitor()}
 	first := worker{sweep: s, visitor: visitors[0], end: math.MaxInt}
-	err := x.turn(ctx, func(turn *budget.Turn) error {
-		if err := s.open(pausing{ctx, turn}, t); err != nil {
+	err := x.turn(ctx, func(ctx context.Context) error {
+		if err := s.open(ctx, t); err != nil {
 			return err
 		}
-		return first.work(turn, firstEffort)
+		return first.work(ctx, firstEffort)
 	})
 	if err != nil || first.finished {
 		return visitors, err
@@ -216,16 +233,16 @@ type worker struct {
 }
 
 func (w *worker) run(ctx context.Context) error {
-	return w.turn(ctx, func(turn *budget.Turn) (err error) {
+	return w.turn(ctx, func(ctx context.Context) (err error) {
 		for err == nil && !w.finished {
-			err = w.work(turn, turnEffort)
+			err = w.work(ctx, turnEffort)
 		}
 		return err
 	})
 }
 
 // work visits series until it has spent so much effort.
-func (w *worker) work(turn *budget.Turn, allowed int) error {
+func (w *worker) work(ctx context.Context, allowed int) error {
 	c := cursors.Get().(*cursor)
 	c.set, c.read = w.set, 0
 	defer func() {
@@ -246,8 +263,8 @@ func (w *worker) work(turn *budget.Turn, allowed int) error {
 			w.set.Warm(w.at)
 			w.warmed = w.at + shard.WarmAtOnce
 		}
-		more, err := w.visitor.visit(c)
-		err = cmp.Or(err, turn.Pause())
+		more, err := w.visitor.visit(ctx, c)
+		err = cmp.Or(err, ctx.Err())
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -8,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -71,26 +71,36 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 	if f.Fold.Op == "" {
 		return result, nil
 	}
-	err := f.turn(ctx, func(*budget.Turn) error {
-		own := fusers[0].own
-		var encoding []byte
+	err := f.turn(ctx, func(ctx context.Context) error {
+		tables := []kernel.Table{fusers[0].own}
 		for _, w := range fusers[1:] {
-			encoding = w.own.AppendTo(encoding[:0])
-			for r := codec.NewReader(encoding); r.Len() > 0; {
-				if err := own.Merge(r); err != nil {
-					return err
-				}
+			if err := mergeInto(ctx, tables[0], w.own); err != nil {
+				return err
 			}
 		}
-		result = append(result, own.AppendTo(encoding[:0]))
 		for i := range f.shared {
 			if t := f.shared[i].table; t != nil {
-				result = append(result, t.AppendTo(nil))
+				tables = append(tables, t)
 			}
 		}
-		return f.keep(result.size())
+		for _, t := range tables {
+			encoding, err := t.AppendTo(ctx, nil)
+			if err := cmp.Or(err, f.keep(len(encoding))); err != nil {
+				return err
+			}
+			result = append(result, encoding)
+		}
+		return nil
 	})
 	return result, err
+}
+
+func mergeInto(ctx context.Context, table, other kernel.Table) error {
+	encoding, err := other.AppendTo(ctx, nil)
+	for r := codec.NewReader(encoding); err == nil && r.Len() > 0; {
+		err = cmp.Or(table.Merge(r), ctx.Err())
+	}
+	return err
 }
 
 func (f *fusion) newFuser() *fuser {
@@ -101,15 +111,15 @@ func (f *fusion) newFuser() *fuser {
 	return w
 }
 
-func (w *fuser) visit(c *cursor) (effort int, err error) {
+func (w *fuser) visit(ctx context.Context, c *cursor) (effort int, err error) {
 	samples, err := c.points()
 	if err != nil {
 		return 0, err
 	}
-	return w.take(samples, c.labels)
+	return w.take(ctx, samples, c.labels)
 }
 
-func (w *fuser) take(samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
+func (w *fuser) take(ctx context.Context, samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
 	switch {
 	case len(samples.Histograms) > 0:
 		return 0, kernel.ErrIrregular
@@ -128,7 +138,9 @@ func (w *fuser) take(samples *shard.Samples, labels func() model.Labels) (effort
 		l = w.rest
 	}
 	for _, op := range w.Ops {
-		op.Apply(w.Grid, w.row)
+		if err := op.Apply(ctx, w.Grid, w.row); err != nil {
+			return effort, err
+		}
 		effort += len(w.row)
 	}
 	if kernel.Empty(w.row) {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -107,16 +108,15 @@ func (p pieces) size() (n int) {
 	return n
 }
 
-// DecodeLists returns the items of some results that are lists. They are parts of the results.
-func DecodeLists(results [][]byte) (items [][]byte, err error) {
+// DecodeLists calls each for the items of some results that are lists, until it fails. The items are parts of the results.
+func DecodeLists(results [][]byte, each func(item []byte) error) error {
 	for _, result := range results {
 		r := codec.NewReader(result)
 		for r.Len() > 0 {
-			items = append(items, r.Bytes())
-		}
-		if err := r.Err(); err != nil {
-			return nil, err
+			if err := cmp.Or(each(r.Bytes()), r.Err()); err != nil {
+				return err
+			}
 		}
 	}
-	return items, nil
+	return nil
 }

@@ -104,7 +104,7 @@ func (q *Request) Encode() []byte {
 	return b
 }
 
-// DecodeRequest reads what Encode wrote.
+// DecodeRequest reads what Encode wrote. It does not compile the matchers, which is work for the tenant's own turns.
 func DecodeRequest(body []byte) (*Request, error) {
 	r := codec.NewReader(body)
 	r.Version(wireVersion)
@@ -136,12 +136,10 @@ func readTask(r *codec.Reader) Task {
 		kind := labels.MatchType(r.Byte())
 		name := r.Text()
 		value := r.Text()
-		var err error
 		if kind > labels.MatchNotRegexp {
 			r.Fail("matcher of kind %d", kind)
-		} else if t.Matchers[i], err = labels.NewMatcher(kind, name, value); err != nil {
-			r.Fail("%v", err)
 		}
+		t.Matchers[i] = &labels.Matcher{Type: kind, Name: name, Value: value}
 	}
 	if t.Kind == Pipeline {
 		t.Pipeline, t.Seam = kernel.ReadPipeline(r), Seam{int(natural(r)), int(natural(r))}

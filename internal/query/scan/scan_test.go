@@ -96,7 +96,9 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 		for new(kernel.Metrics).Read(r); r.Len() > 0; {
 			require.NoError(t, table.Merge(r))
 		}
-		rows, total := table.Rows(), 0.0
+		rows, err := table.Rows(t.Context())
+		require.NoError(t, err)
+		total := 0.0
 		for _, row := range rows {
 			total += row.Values[steps-1]
 		}
@@ -139,8 +141,12 @@ func FuzzDecodeReply(f *testing.F) {
 	f.Add((&Reply{Refused: []model.Partition{3}, Err: TooManySeries(1)}).encode([]pieces{{{1, 'a'}, {1, 'b'}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if reply, err := DecodeReply(body); err == nil {
-			items, _ := DecodeLists(reply.Results)
-			require.LessOrEqual(t, len(items), len(body))
+			items := 0
+			_ = DecodeLists(reply.Results, func([]byte) error {
+				items++
+				return nil
+			})
+			require.LessOrEqual(t, items, len(body))
 		}
 	})
 }

@@ -66,13 +66,13 @@ func (s *Server) Stitch(ctx context.Context, q Request, lease *budget.Lease, t *
 	w := f.newFuser()
 	var it chunkenc.Iterator
 	var samples shard.Samples
-	err = x.turn(ctx, func(turn *budget.Turn) error {
+	err = x.turn(ctx, func(ctx context.Context) error {
 		for _, whole := range joined {
 			it = whole.Iterator(it)
-			if err := cmp.Or(turn.Pause(), readFloats(it, &samples)); err != nil {
+			if err := cmp.Or(ctx.Err(), readFloats(it, &samples)); err != nil {
 				return err
 			}
-			if _, err := w.take(&samples, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
+			if _, err := w.take(ctx, &samples, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,15 +9,17 @@ import (
 	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/raw"
 )
 
 func (x *execution) run(ctx context.Context) ([]pieces, error) {
 	results := make([]pieces, len(x.Tasks))
-	for i := range x.Tasks {
-		var err error
-		switch t := &x.Tasks[i]; t.Kind {
+	for i, task := range x.Tasks {
+		err := x.compile(ctx, &task)
+		if err != nil {
+			return nil, err
+		}
+		switch t := &task; t.Kind {
 		case Points:
 			results[i], err = x.readPoints(ctx, *t)
 		case Pipeline:
@@ -64,7 +67,7 @@ type collector struct {
 	append func(dst []byte, c *cursor) ([]byte, error)
 }
 
-func (v *collector) visit(c *cursor) (effort int, err error) {
+func (v *collector) visit(_ context.Context, c *cursor) (effort int, err error) {
 	piece, err := v.append(v.next(), c)
 	if err != nil {
 		return 0, err
@@ -131,8 +134,7 @@ func seriesLister(t *Task) func([]byte, *cursor) ([]byte, error) {
 func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 	const bytesPerMatched = 16
 	var result []byte
-	err := x.turn(ctx, func(turn *budget.Turn) (err error) {
-		ctx := pausing{ctx, turn}
+	err := x.turn(ctx, func(ctx context.Context) (err error) {
 		var list []string
 		selection := x.selection(t)
 		selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
@@ -146,18 +148,22 @@ func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 			if err == nil {
 				result, err = json.Marshal(cardinality)
 			}
+			return cmp.Or(err, x.keep(len(result)))
+		}
+		if err != nil {
 			return err
 		}
 		if t.Limit > 0 {
 			list = list[:min(len(list), t.Limit)]
 		}
 		for _, item := range list {
+			before := len(result)
 			result = codec.AppendString(result, item)
+			if err := cmp.Or(x.keep(len(result)-before), ctx.Err()); err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return pieces{result}, x.keep(len(result))
+	return pieces{result}, err
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/model/regex"
 )
 
 const (
@@ -196,9 +198,11 @@ func (g *Graph) Feeders(id uint64) []Dependency {
 
 func (g *Graph) findFeeders(reader uint64) (feeders []Dependency) {
 	named := map[uint64]bool{}
+	var allowance regex.Allowance
 	scan := func(writers map[string][]uint64, s selector, label string) {
+		matchers := regex.AppendMatchers(nil, s.matchers)
 		for name, ids := range writers {
-			if s.admits(label, name) {
+			if mayAdmit(&allowance, matchers, label, name) {
 				for _, id := range ids {
 					if _, known := named[id]; !known {
 						named[id] = false
@@ -223,6 +227,19 @@ func (g *Graph) findFeeders(reader uint64) (feeders []Dependency) {
 		feeders = append(feeders, Dependency{ID: id, Named: named[id]})
 	}
 	return feeders
+}
+
+// mayAdmit takes a matcher that is too slow to try to match. The reader then waits for a group that it may not need.
+func mayAdmit(allowance *regex.Allowance, matchers []regex.Matcher, label, value string) bool {
+	for i := range matchers {
+		if matchers[i].Name != label {
+			continue
+		}
+		if accepted, known := allowance.Accepts(&matchers[i], value); known && !accepted {
+			return false
+		}
+	}
+	return true
 }
 
 // inOneCircle reports whether the output of each of two groups reaches the other, directly or not.

@@ -61,6 +61,14 @@ func TestAGroupCannotOutgrowItsText(t *testing.T) {
 	}
 }
 
+func TestAPatternTooSlowToTryIsTakenToMatch(t *testing.T) {
+	flows := map[uint64]Flow{
+		1: mustParse(t, "{record: "+strings.Repeat("a", 1000)+", expr: up}").Flow(),
+		9: mustParse(t, `{alert: Reader, expr: '{__name__=~"`+strings.Repeat("(?:a?[ab]?){1000}", 30)+`[cd]"}'}`).Flow(),
+	}
+	require.Equal(t, []Dependency{{ID: 1}}, NewGraph(flows).Feeders(9))
+}
+
 func TestFeeders(t *testing.T) {
 	writers := map[uint64]Flow{
 		1: mustParse(t, "{record: job.total, expr: up}").Flow(),

@@ -82,6 +82,7 @@ func shapes() []shape {
 		expr("repetitions", `a{b=~"(a?b){900}"}`),
 		expr("classes", `a{b=~"\\pL\\pN\\pL"}`),
 		expr("wildcards", `a{b=~"`+times(".", 900)+`"}`),
+		expr("folded case", `a{b=~"(?i)`+times(`[B-\\x{1E942}]`, 20)+`"}`),
 		expr("replacements", `label_replace(a, "b", "$1", "c", "`+times("(a|b.)", 100)+`")`),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -67,11 +68,11 @@ func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
 	for range 1000 {
 		q := Query{Tenant: rng.Uint32N(3), During: seriestable.Life{First: rng.Int32N(600), Last: 500 + rng.Int32N(900)}}
 		for range rng.IntN(4) {
-			q.Matchers = append(q.Matchers, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))]))
+			q.Matchers = append(q.Matchers, regex.NewMatcher(labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))])))
 		}
 		var want, got []model.SeriesID
 		for _, s := range kept[q.Tenant] {
-			if s.Life.Overlaps(q.During) && !slices.ContainsFunc(q.Matchers, func(m *labels.Matcher) bool { return !m.Matches(string(s.Labels.Get(m.Name))) }) {
+			if s.Life.Overlaps(q.During) && !slices.ContainsFunc(q.Matchers, func(m regex.Matcher) bool { return !m.Matches(string(s.Labels.Get(m.Name))) }) {
 				want = append(want, s.ID)
 			}
 		}
@@ -87,7 +88,7 @@ func TestOneSeriesIsFoundWithoutReadingTheRest(t *testing.T) {
 	dir := &countingFS{FS: vfstest.NewMemory()}
 	file := archiveOf(t, dir, generate(0, 20_000))
 	dir.reads = 0
-	q := Query{Tenant: 1, During: seriestable.Between(math.MinInt64, math.MaxInt64), Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "id", "12345")}}
+	q := Query{Tenant: 1, During: seriestable.Between(math.MinInt64, math.MaxInt64), Matchers: []regex.Matcher{regex.NewMatcher(labels.MustNewMatcher(labels.MatchEqual, "id", "12345"))}}
 	found := 0
 	require.NoError(t, new(Search).Find(t.Context(), file, q, func(Series) error { found++; return nil }))
 	require.Equal(t, []int{1, 2}, []int{found, dir.reads})
@@ -121,7 +122,7 @@ func FuzzRows(f *testing.F) {
 			w.Add(append(table.AppendTenant(nil, 0), posting...), nil)
 		})
 		for how := range labels.MatchType(4) {
-			q := Query{During: seriestable.Life{Last: 5}, Matchers: []*labels.Matcher{labels.MustNewMatcher(how, "a", []string{"b", "", ".+", "c"}[how])}}
+			q := Query{During: seriestable.Life{Last: 5}, Matchers: []regex.Matcher{regex.NewMatcher(labels.MustNewMatcher(how, "a", []string{"b", "", ".+", "c"}[how]))}}
 			_ = new(Search).Find(t.Context(), file, q, func(Series) error { return nil })
 		}
 	})

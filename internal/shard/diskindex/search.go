@@ -2,6 +2,7 @@ package diskindex
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -21,7 +23,7 @@ import (
 type Query struct {
 	Tenant   uint32
 	During   seriestable.Life
-	Matchers []*labels.Matcher
+	Matchers []regex.Matcher
 }
 
 // A Search holds buffers. The zero Search is ready.
@@ -97,9 +99,10 @@ func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found fu
 	if !row.Life.Overlaps(q.During) {
 		return ctx.Err()
 	}
-	for _, m := range q.Matchers {
-		if !index.Matches(m, row.Labels.Get(m.Name)) {
-			return ctx.Err()
+	for i := range q.Matchers {
+		m := &q.Matchers[i]
+		if accepted, err := m.Accepts(ctx, row.Labels.Get(m.Name)); err != nil || !accepted {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
 	return found(row)
@@ -109,18 +112,23 @@ func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found fu
 func (s *Search) narrow(ctx context.Context, q Query) (narrowed bool, err error) {
 	s.lowest = 0
 	s.highest = math.MaxUint64
-	var metric, pattern *labels.Matcher
-	for _, m := range q.Matchers {
+	var metric, pattern *regex.Matcher
+	for i := range q.Matchers {
+		m := &q.Matchers[i]
 		if m.Type == labels.MatchEqual && m.Name == model.MetricName {
 			metric = m
 			s.lowest, s.highest = seriestable.KeysOf([]byte(m.Value))
 		}
 	}
-	for _, m := range q.Matchers {
+	for i := range q.Matchers {
+		if err := ctx.Err(); err != nil {
+			return false, err
+		}
+		m := &q.Matchers[i]
 		if m == metric || m.Matches("") || (narrowed && len(s.keys) <= fewSeries) {
 			continue
 		}
-		s.values = index.Literals(s.values[:0], m)
+		s.values = index.Literals(s.values[:0], m.Matcher)
 		if len(s.values) == 0 {
 			pattern = m
 			continue
@@ -160,7 +168,7 @@ func (s *Search) readPostings(tenant uint32, name, value string) {
 }
 
 // tryValues lists in s.keys the series that have a label that m accepts.
-func (s *Search) tryValues(ctx context.Context, tenant uint32, m *labels.Matcher) error {
+func (s *Search) tryValues(ctx context.Context, tenant uint32, m *regex.Matcher) error {
 	s.keys = s.keys[:0]
 	s.key = codec.AppendString(append(table.AppendTenant(s.key[:0], tenant), postingRow), m.Name)
 	c := &s.cursor
@@ -175,7 +183,12 @@ func (s *Search) tryValues(ctx context.Context, tenant uint32, m *labels.Matcher
 			break
 		}
 		if !bytes.Equal(value, last) {
-			last, accepted = append(last[:0], value...), index.Matches(m, value)
+			last = append(last[:0], value...)
+			var err error
+			accepted, err = m.Accepts(ctx, value)
+			if err != nil {
+				return err
+			}
 		}
 		if accepted {
 			s.keys = append(s.keys, seriestable.Key(binary.BigEndian.Uint64(key)))

@@ -68,7 +68,7 @@ func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 		for i, p := range partitions {
 			var want []int
 			for n := int(p) * each; n < int(p+1)*each; n++ {
-				fails := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !Matches(m, all[n].Get(m.Name)) })
+				fails := slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(string(all[n].Get(m.Name))) })
 				if !fails && (p != 2 || !removed(seriestable.Key(n))) {
 					want = append(want, n)
 				}

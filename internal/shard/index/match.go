@@ -6,17 +6,12 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
 )
-
-// Matches reports whether m accepts a value, without copying it.
-func Matches(m *labels.Matcher, value []byte) bool {
-	return m.Matches(unsafe.String(unsafe.SliceData(value), len(value)))
-}
 
 // Literals appends the values that m accepts, if they can be listed.
 func Literals(dst []string, m *labels.Matcher) []string {
@@ -46,7 +41,7 @@ type Search struct {
 
 // A term is a matcher, as far as the index has resolved it.
 type term struct {
-	matcher  *labels.Matcher
+	matcher  regex.Matcher
 	name     uint32
 	values   int  // how many values the name has
 	required bool // only series with the label match
@@ -99,7 +94,7 @@ func (s *Search) resolve(matchers []*labels.Matcher) bool {
 	s.terms = s.terms[:0]
 	s.pairs = s.pairs[:0]
 	for _, m := range matchers {
-		t := term{matcher: m, required: !m.Matches(""), cost: unlisted}
+		t := term{matcher: regex.NewMatcher(m), required: !m.Matches(""), cost: unlisted}
 		var ok bool
 		t.name, t.values, ok = s.lookUp(m.Name, "")
 		if !ok && t.required {
@@ -143,7 +138,8 @@ func (s *Search) narrow(ctx context.Context) error {
 		cheapest = min(cheapest, s.terms[i].cost)
 	}
 	for i := range s.terms {
-		if t := &s.terms[i]; t.required && t.cost == unlisted && t.values < cheapest {
+		// Listing ends once the lists are several times as long as the docs that they could rule out.
+		if t := &s.terms[i]; t.required && t.cost == unlisted && max(t.values, len(s.pairs)/4) < cheapest {
 			if err := s.listValues(ctx, t); err != nil {
 				return err
 			}
@@ -160,6 +156,9 @@ func (s *Search) narrow(ctx context.Context) error {
 	}
 	// Reading a list costs about a twentieth as much, for each doc, as reading labels.
 	for ; len(rest) > 0 && rest[0].cost < 20*len(s.docs); rest = rest[1:] {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		s.spare = s.union(s.spare[:0], rest[0].pairs)
 		s.docs = intersect(s.docs, s.spare)
 	}
@@ -204,7 +203,11 @@ func (s *Search) listValues(ctx context.Context, t *term) error {
 		s.batch.reset()
 		s.view.each(ids, func(id uint32) { s.batch.add(s.view.edition, id) })
 		for _, l := range s.batch.labels {
-			if Matches(t.matcher, s.batch.value(l)) {
+			accepted, err := t.matcher.Accepts(ctx, s.batch.value(l))
+			if err != nil {
+				return err
+			}
+			if accepted {
 				s.pairs = append(s.pairs, l.pair)
 				t.cost = t.cost + int(l.count)
 			}
@@ -328,7 +331,12 @@ func (s *Search) filter(ctx context.Context, t *term) error {
 		for i, l := range s.batch.labels {
 			v := &verdicts[l.pair%uint32(len(verdicts))]
 			if v.pair != l.pair+1 {
-				v.pair, v.matches = l.pair+1, Matches(t.matcher, s.batch.value(l))
+				accepted, err := t.matcher.Accepts(ctx, s.batch.value(l))
+				if err != nil {
+					return err
+				}
+				v.pair = l.pair + 1
+				v.matches = accepted
 			}
 			if v.matches {
 				s.docs = append(s.docs, docs[i])

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"cmp"
+	"context"
 	"runtime"
 	"slices"
 
@@ -34,6 +36,21 @@ func (v View) each(numbers []uint32, f func(uint32)) {
 		}
 		v.ix.mu.RUnlock()
 	}
+}
+
+// eachWhile is like each, but it stops at the first error of f or, between strides, of the context.
+func (v View) eachWhile(ctx context.Context, numbers []uint32, f func(uint32) error) (err error) {
+	for some := range slices.Chunk(numbers, stride) {
+		v.each(some, func(n uint32) {
+			if err == nil {
+				err = f(n)
+			}
+		})
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // scan appends the docs whose owner is wanted.
@@ -92,9 +109,9 @@ type Tally struct {
 func (v View) Tally() *Tally { return &Tally{view: v} }
 
 // Add counts one series for each doc.
-func (t *Tally) Add(docs []Doc) {
+func (t *Tally) Add(ctx context.Context, docs []Doc) error {
 	var ids []uint32
-	t.view.each(docs, func(d Doc) {
+	return t.view.eachWhile(ctx, docs, func(d Doc) error {
 		if missing := len(t.view.pairs) - len(t.counts); missing > 0 {
 			t.counts = append(t.counts, make([]uint32, missing)...)
 		}
@@ -102,24 +119,25 @@ func (t *Tally) Add(docs []Doc) {
 		for _, id := range ids {
 			t.counts[id]++
 		}
+		return nil
 	})
 }
 
 // Each calls f, which must not keep the bytes, for every label that was counted.
 // It also gives that label's count in other, a Tally of the same view, if there is one.
-func (t *Tally) Each(other *Tally, f func(name, value []byte, count, inOther int)) {
+func (t *Tally) Each(ctx context.Context, other *Tally, f func(name, value []byte, count, inOther int) error) error {
 	var ids []uint32
 	for id, count := range t.counts {
 		if count > 0 {
 			ids = append(ids, uint32(id))
 		}
 	}
-	t.view.each(ids, func(id uint32) {
+	return t.view.eachWhile(ctx, ids, func(id uint32) error {
 		name, value, _, _ := t.view.textOf(id).Next()
 		inOther := 0
 		if other != nil && int(id) < len(other.counts) {
 			inOther = int(other.counts[id])
 		}
-		f(name, value, int(t.counts[id]), inOther)
+		return f(name, value, int(t.counts[id]), inOther)
 	})
 }

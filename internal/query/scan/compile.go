@@ -1,0 +1,63 @@
+package scan
+
+import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/query/budget"
+)
+
+// MaxRegexSize bounds the regular expressions of a query together, in the steps of package regex.
+// They then compile in about half a second, which cannot be interrupted.
+const MaxRegexSize = 200_000
+
+// RegexTooLarge is the error of a query that is over MaxRegexSize.
+func RegexTooLarge() error {
+	return budget.Exceeded("regex_size", "its regular expressions have over %d steps; use smaller repetition counts, "+
+		"and fewer groups and negated classes", MaxRegexSize)
+}
+
+// compile makes a task's matchers usable. The task is a copy, so that they are garbage once it is done.
+func (x *execution) compile(ctx context.Context, t *Task) error {
+	compiled := make([]*labels.Matcher, len(t.Matchers))
+	for i, m := range t.Matchers {
+		build := func(context.Context) (err error) {
+			compiled[i], err = labels.NewMatcher(m.Type, m.Name, m.Value)
+			return err
+		}
+		if m.Type >= labels.MatchRegexp && x.regexSize <= regex.Small {
+			x.regexSize += regex.MatcherSize(m.Value, regex.Small)
+		}
+		var err error
+		if m.Type < labels.MatchRegexp || x.regexSize <= regex.Small {
+			err = build(ctx)
+		} else {
+			err = x.compileLarge(ctx, m.Value, build)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	t.Matchers = compiled
+	return nil
+}
+
+// compileLarge runs build once the node has the memory for the pattern, and a core that no small query needs.
+func (x *execution) compileLarge(ctx context.Context, pattern string, build func(context.Context) error) error {
+	x.job.Expect(UninterruptedTurns)
+	return x.turn(ctx, func(ctx context.Context) error {
+		size := regex.MatcherSize(pattern, MaxRegexSize)
+		if size > MaxRegexSize {
+			return RegexTooLarge()
+		}
+		if err := x.lease.Grow(int64(size) * regex.BytesPerStep); err != nil {
+			return err
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return build(ctx)
+	})
+}
