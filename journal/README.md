@@ -31,6 +31,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Which clock to believe?](clocks.md) | Monotonic time, from the intake on | A speed limit at each partition |
 | [What of requests that a node has not read?](unread-requests.md) | Ask the kernel before each heartbeat | A fixed sleep; estimates; a canary |
 | [Whose connection is closed?](connections.md) | Charge each to its client, and evict only what cannot hide a write | Ceasing to accept; a limit for each address; freezing at each eviction |
+| [How are late pages caught?](measuring-page-delay.md) | Time real pages, classed by what happened to their points | A rule that fires for every window; the server's own account |
 | [Why were watermarks early on crowded cores?](crowded-cores.md) | Starved senders had not sent a request, or had missed its answer | That the server had overlooked a request |
 | [How does a node stop unnoticed?](stopping.md) | Heartbeats end before the listener closes | The other order |
 | [How to page for a breach that is over?](paging-after-an-outage.md) | Leave it firing for as long as it really fired | Sending both notices in order |

@@ -214,3 +214,14 @@ A second reader agreed that the test followed the design, and not a failure.
 The log's simulation demands that its seeds reach every event, and it failed when `machine_halted` was added. It has gained a fault: when a running node's checkpoint is damaged, another of that node's
 machines fails its next entry. That machine must get no further entry and take no checkpoint, and the replica must heal within the usual 90 s. No fault, limit or check was removed.
 The simulation of alerts now reads an entry's error from the second result of `Apply`. A second reader has yet to judge these.
+
+## Judging by series
+
+**An answer's watermark now speaks only for the series that it selects.** `verify` used to hold the highest watermark of any answer against every host of the tenant. It now holds it against the hosts that the question covers,
+and of a host without a point in the question's range, only up to that range's end. So that the tenant's watermark is judged as before, every dashboard query is preceded by a call of `/api/v1/watermark`,
+which is held against all the tenant's hosts and against the answer that follows. That is 20 readings a second where there were about 50. The existing scenarios' hosts, rules, faults and seeds are unchanged. Each node now has its own path at the built-in Alertmanager.
+
+**The simulation's true alerts** are worked out by a table of rules, and kept from one notice to the next. For the existing tests the conditions, the agents and the random draws are the same.
+
+**The new scenarios of page delay first failed with `alerts stalled`** on the old system. They had inherited a model in which one query in three takes up to 500 ms, so that replaying 20 minutes of eight rules took longer than the 120 s allowed for catching up.
+Those scenarios now have queries of up to 30 ms. The limit is unchanged, and the mixed runs keep the slow queries.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,6 +40,7 @@ Say so too when a node has joined, and before you remove one that is drained:
 const examples = `  tidemark-lab verify
   tidemark-lab verify --seed 7 --faults kill,pause,wipe --duration 5m
   tidemark-lab verify --scenario lagging-partition --speed 1 --scale 1 --series 600000
+  tidemark-lab verify --scenario quick-restart --prometheus bin/prometheus
   tidemark-lab verify --scale 1 --speed 1 --nodes 6 --partitions 512 --duration 1h
   tidemark-lab verify --url http://a:9400,http://b:9400,http://c:9400 --listen :9093 --faults none`
 
@@ -55,12 +57,11 @@ func Command() *cobra.Command {
 			if !cmd.Flags().Changed("seed") {
 				cfg.Seed = rand.Uint64N(1e6)
 			}
-			cfg.Load = Small()
 			if scale > 0 {
 				cfg.Load = StandIn(scale)
 			}
 			if series > 0 {
-				cfg.Load = cfg.Load.Thinned(series)
+				cfg.Load = cmp.Or(cfg.Load, Small()).Thinned(series)
 			}
 			for _, kind := range kinds {
 				cfg.Faults = append(cfg.Faults, fault.Kind(kind))
@@ -76,7 +77,11 @@ func Command() *cobra.Command {
 	f.StringVar(&cfg.Scenario, "scenario", "", "play a fixed story instead of mixed faults; see \"verify list\"")
 	f.StringSliceVar(&kinds, "faults", nil, "the kinds of fault to mix, or \"none\" (default: all)")
 	f.DurationVar(&cfg.Duration, "duration", time.Minute, "for how long to mix faults")
-	f.IntVar(&cfg.Speed, "speed", 5, "divides scrape and rule intervals, lateness, retry horizon and backoff; 1 is real life")
+	f.IntVar(&cfg.Speed, "speed", 0, "divides scrape and rule intervals, lateness, retry horizon and backoff; 1 is real life (default: 5, or 1 for a scenario of page delay)")
+	f.BoolVar(&cfg.Varied, "varied", false, "replace pods, vary intervals and reorder backlogs, as the scenarios of page delay do")
+	f.StringVar(&cfg.Prometheus, "prometheus", "", "the path of a Prometheus, which then sends one tenant's points")
+	f.StringVar(&cfg.VMAgent, "vmagent", "", "the path of a vmagent, which then sends one tenant's points")
+	f.StringVar(&cfg.Binary, "binary", "", "the tidemark program to test, if it is not the one built with this")
 	f.Float64Var(&scale, "scale", 0, "load as a fraction of 5 million series and 15,000 rules (default: 2,000 series)")
 	f.IntVar(&series, "series", 0, "send about so many series instead, with the tenants and rules of --scale")
 	f.IntVar(&cfg.Nodes, "nodes", 0, "nodes to start (default: 3, or the scenario's)")
@@ -140,6 +145,10 @@ func listCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 			for _, s := range Scenarios() {
+				fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Story)
+			}
+			fmt.Fprintln(w, "\nScenarios of page delay, which need HAProxy:")
+			for _, s := range PageScenarios() {
 				fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Story)
 			}
 			fmt.Fprintln(w, "\nKinds of fault:", fault.Kinds(true, true))

@@ -29,26 +29,34 @@ const startWithin = 3 * time.Minute
 // shortDeadAfter stands in for the ten minutes after which a dead node is replaced.
 const shortDeadAfter = "20s"
 
-func startLocal(ctx context.Context, cfg Config, impatient bool, alertmanager string) (*local, error) {
+// startLocal starts the cluster. Each node has its own URL for Alertmanager, so that a fault can tell whose alerts are whose.
+func (r *run) startLocal(ctx context.Context, self string) (err error) {
+	cfg := localcluster.Config{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
+	cfg.Args = func(i int) []string {
+		args := []string{"--alertmanager", fmt.Sprintf("%s/from/%d", self, i)}
+		if r.Zones > 0 {
+			args = append(args, "--zone", fmt.Sprint("zone-", i%r.Zones))
+		}
+		if r.outstays() {
+			args = append(args, "--dead-after", shortDeadAfter)
+		}
+		return args
+	}
+	if r.scenario.timed {
+		r.balancer, err = newHAProxy(r.Dir)
+		if err != nil {
+			return err
+		}
+		cfg.Env = append(cfg.Env, "TIDEMARK_EXTERNAL_URL="+r.balancer.url())
+	}
 	starting, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()
-	cluster, err := localcluster.Start(starting, localcluster.Config{
-		Binary: cfg.Binary, Dir: cfg.Dir, Nodes: cfg.Nodes, Partitions: cfg.Partitions, Replicas: cfg.Replicas,
-		Alertmanagers: []string{alertmanager},
-		Args: func(i int) (args []string) {
-			if cfg.Zones > 0 {
-				args = append(args, "--zone", fmt.Sprint("zone-", i%cfg.Zones))
-			}
-			if impatient {
-				args = append(args, "--dead-after", shortDeadAfter)
-			}
-			return args
-		},
-	})
+	cluster, err := localcluster.Start(starting, cfg)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &local{ctx: ctx, cluster: cluster, binary: cluster.Nodes[0].Command[0], dir: cfg.Dir, nodes: slices.Clone(cluster.Nodes)}, nil
+	r.machines = &local{ctx: ctx, cluster: cluster, binary: cluster.Nodes[0].Command[0], dir: r.Dir, nodes: slices.Clone(cluster.Nodes)}
+	return nil
 }
 
 func (l *local) Node(i int) *localcluster.Node {

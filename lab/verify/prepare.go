@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/lab/verify/delay"
 	"github.com/harborlight/tidemark/lab/verify/fault"
 	"github.com/harborlight/tidemark/lab/verify/world"
 )
@@ -54,6 +55,10 @@ func (r *run) drawPlan(ctx context.Context) error {
 		r.plan = r.scenario.plan(r.Speed)
 		r.Duration = r.plan.Length() + 30*time.Second/time.Duration(r.Speed)
 		wanted = r.plan.Kinds()
+		if r.scenario.timed {
+			r.Duration = max(r.plan.Length(), time.Minute/time.Duration(r.Speed)) + delay.After/time.Duration(r.Speed)
+			possible = append(possible, fault.Around()...)
+		}
 	case wanted == nil:
 		r.plan = fault.Mixed(r.Seed, usual, r.Duration, r.Speed)
 		if !slices.Contains(possible, fault.Isolate) {
@@ -80,7 +85,11 @@ func (r *run) spec() world.Spec {
 	s.Hosts = r.Load.Hosts
 	s.SeriesPerHost = r.Load.SeriesPerHost
 	s.Groups = r.Load.Groups
-	s.Surges = r.plan.Surges(s.Hosts)
+	s.Surges, s.Mishap = r.plan.Surges(s.Hosts), r.plan.Mishap()
+	s.Varied = s.Varied || r.Varied
+	for _, relay := range r.relays() {
+		s.Relays = append(s.Relays, relay.name)
+	}
 	// Time to load the rules, and two windows more for the recording rules to get going.
 	s.Warmup = 4*time.Second + time.Duration(max(s.Groups, s.Tenants))*20*time.Millisecond + time.Minute/time.Duration(r.Speed)
 	if r.machines == nil { // it may hold the tenants of earlier runs

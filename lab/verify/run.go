@@ -42,6 +42,10 @@ type Config struct {
 	Duration time.Duration
 	Speed    int
 	Load     Load
+	// Varied gives any run the hosts and rules of PageScenarios.
+	Varied bool
+	// Prometheus and VMAgent are the paths of real senders. Each that is given carries the points of one tenant.
+	Prometheus, VMAgent string
 
 	// These describe a cluster to start on this machine.
 	Binary                             string
@@ -99,6 +103,8 @@ type run struct {
 	scenario Scenario
 	log      *slog.Logger
 	receiver client.Receiver
+	tap      client.Tap
+	balancer *haproxy // nil unless the scenario has a real one
 	outside  outside
 	nodes    *client.Nodes
 	machines *local // nil for a cluster elsewhere
@@ -118,6 +124,9 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	if err := r.validate(); err != nil {
 		return check.Report{}, err
 	}
+	if scenario.timed && len(r.URLs) > 0 {
+		return check.Report{}, errors.New("a scenario of page delay starts its own cluster; leave out --url")
+	}
 	if err := os.MkdirAll(r.Dir, 0o755); err != nil {
 		return check.Report{}, err
 	}
@@ -134,15 +143,21 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("POST /api/v2/alerts", &r.receiver)
+	routes.Handle("POST /from/{node}/api/v2/alerts", &r.receiver)
+	routes.Handle("POST /tap", &r.tap)
 	r.outside.register(routes)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends with Close
 	defer server.Close()
 
+	return r.runAt(ctx, "http://"+listener.Addr().String())
+}
+
+// runAt starts the cluster and the programs around it, which reach the test at the given URL, and carries the run out.
+func (r *run) runAt(ctx context.Context, self string) (check.Report, error) {
 	urls := r.URLs
 	if len(urls) == 0 {
-		r.machines, err = startLocal(ctx, r.Config, r.outstays(), "http://"+listener.Addr().String())
-		if err != nil {
+		if err := r.startLocal(ctx, self); err != nil {
 			return check.Report{}, err
 		}
 		defer r.machines.cluster.Kill()
@@ -150,6 +165,11 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	}
 	r.nodes = client.NewNodes(urls)
 	defer r.nodes.Close()
+	stop, err := r.startPrograms(ctx, self+"/tap")
+	defer stop()
+	if err != nil {
+		return check.Report{}, err
+	}
 	if err := r.prepare(ctx); err != nil {
 		return check.Report{}, err
 	}
@@ -171,6 +191,8 @@ func (c Config) validate() error {
 		return errors.New("there must be as many zones as replicas")
 	case c.Load.Tenants < 2 || c.Load.SeriesPerHost < 2 || c.Load.QueriesPerSecond < 1:
 		return errors.New("the load needs at least 2 tenants, 2 series a host and 1 query a second")
+	case c.Load.Tenants < 2+len(c.relays()):
+		return errors.New("the load needs one more tenant for each real sender")
 	}
 	return nil
 }
@@ -182,7 +204,7 @@ func (r *run) record(ctx context.Context) (check.Report, error) {
 		return check.Report{}, err
 	}
 	defer file.Close()
-	r.tape, err = newTape(file, record.Begin{Version: record.Version, World: r.world.Spec, Replicas: r.Replicas}, r.log)
+	r.tape, err = newTape(file, record.Begin{Version: record.Version, World: r.world.Spec, Replicas: r.Replicas, Scenario: r.Scenario}, r.log)
 	if err != nil {
 		return check.Report{}, err
 	}
@@ -211,7 +233,7 @@ func (r *run) perform(ctx context.Context) error {
 	background.Go(func() { r.supervise(ctx, abort) })
 
 	readers := client.NewReaders(r.world, r.nodes, r.tape)
-	senders := client.NewSenders(r.world, r.nodes, r.tape, readers.Acked)
+	senders := client.NewSenders(r.world, r.nodes, &r.tap, r.tape, readers.Acked)
 	var clients errgroup.Group
 	sending, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -278,6 +300,9 @@ func (r *run) injectFaults(ctx context.Context) error {
 	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.tape, Log: r.log, Replicas: r.Replicas}
 	if r.machines != nil {
 		cfg.Machines = r.machines
+	}
+	if r.balancer != nil {
+		cfg.Balancer = r.balancer
 	}
 	err := fault.NewInjector(cfg).Run(ctx, r.plan, startBy)
 	if err == nil {

@@ -19,6 +19,7 @@ type Scenario struct {
 	world                              world.Spec
 	nodes, partitions, replicas, zones int
 	wide                               bool // the largest tenant is on every partition
+	timed                              bool // it is one of PageScenarios
 	lanes                              [][]beat
 }
 
@@ -92,7 +93,7 @@ func findScenario(name string) (Scenario, error) {
 	if name == "" {
 		return Scenario{world: world.Spec{PinnedEvery: 4}}, nil
 	}
-	all := Scenarios()
+	all := slices.Concat(Scenarios(), PageScenarios())
 	i := slices.IndexFunc(all, func(s Scenario) bool { return s.Name == name })
 	if i < 0 {
 		return Scenario{}, fmt.Errorf("there is no scenario called %q; `tidemark-lab verify list` shows them", name)
@@ -104,6 +105,9 @@ func findScenario(name string) (Scenario, error) {
 func (s Scenario) shape(c Config) Config {
 	c.Nodes, c.Partitions = cmp.Or(c.Nodes, s.nodes), cmp.Or(c.Partitions, s.partitions)
 	c.Replicas, c.Zones = cmp.Or(c.Replicas, s.replicas), cmp.Or(c.Zones, s.zones)
+	if s.timed {
+		c.Speed, c.Load = cmp.Or(c.Speed, 1), cmp.Or(c.Load, pageLoad())
+	}
 	return c
 }
 

@@ -17,13 +17,15 @@ import (
 
 // Checker consumes the events of one record, in order.
 type Checker struct {
-	w      *world.World
-	report Report
-	phase  record.Phase
-	now    time.Duration
+	w        *world.World
+	scenario string
+	report   Report
+	phase    record.Phase
+	now      time.Duration
 
 	faults  faults
 	hosts   [][]state // by host and scrape
+	marks   []int64   // by host: the highest watermark of any answer that selected it
 	tenants []tenant
 	alerts  alerts
 
@@ -32,7 +34,7 @@ type Checker struct {
 }
 
 type tenant struct {
-	watermark int64   // the highest that any answer showed
+	watermark int64   // the highest that /api/v1/watermark showed
 	tardy     []int64 // timestamps of scrapes that the test itself took late
 	warned    bool    // it got TidemarkAlertsDelayed
 	longest   time.Duration
@@ -42,11 +44,13 @@ type tenant struct {
 func New(b record.Begin) *Checker {
 	w := world.New(b.World)
 	return &Checker{
-		w:       w,
-		report:  Report{Broken: map[Check]int{}, Faults: map[string]int{}},
-		faults:  faults{tolerated: (b.Replicas - 1) / 2, active: map[int]fault{}, touched: map[int]bool{}, tenantChanged: map[int]time.Duration{}},
-		hosts:   make([][]state, len(w.Hosts)),
-		tenants: make([]tenant, len(w.Tenants)),
+		w:        w,
+		scenario: b.Scenario,
+		marks:    make([]int64, len(w.Hosts)),
+		report:   Report{Broken: map[Check]int{}, Faults: map[string]int{}},
+		faults:   faults{tolerated: (b.Replicas - 1) / 2, active: map[int]fault{}, touched: map[int]bool{}, tenantChanged: map[int]time.Duration{}},
+		hosts:    make([][]state, len(w.Hosts)),
+		tenants:  make([]tenant, len(w.Tenants)),
 		alerts: alerts{
 			racks: make([]rack, len(w.Racks)), pages: map[world.Episode]*page{},
 			falsePages: map[falsePage]bool{}, open: map[world.Alert]world.Episode{}, cut: map[world.Alert]*page{},
@@ -98,6 +102,7 @@ func (c *Checker) enter(p record.Phase) {
 		c.alerts.calm = c.now
 	case record.Drain:
 		c.judgeAlerts()
+		c.judgeDelays()
 	case record.Audit:
 		c.judgeBacklog()
 		c.judgeRecovery()

@@ -36,6 +36,36 @@ func (s *story) scrapeOf(r *record.Read, i int) int {
 	return next - 1
 }
 
+// askOfAnotherHost adds a right answer about host 1, which is of host 0's tenant.
+func (s *story) askOfAnotherHost() *record.Read {
+	r := s.ask(midway, world.Sum)
+	r.Host, r.Series = 1, r.Series[1:2]
+	return r
+}
+
+// latePages are told at true speed, in a scenario that allows 25 s for a host whose points have arrived and 110 s for the rest.
+func latePages() []forgery {
+	late := func(rule world.Rule, by time.Duration) func(*story) {
+		return func(s *story) {
+			*s = *flawlessAt(1)
+			s.scenario = "link-cut"
+			for i, e := range s.events {
+				if e.Notice != nil && e.Notice.Rule == rule {
+					s.events[i].At += by
+				}
+				if e.Phase == record.Calm {
+					s.events[i].At -= time.Minute // Windows are further apart at this speed.
+				}
+			}
+		}
+	}
+	return []forgery{
+		{"a host's page is just in time", late(world.Breach, 9*time.Second), nil},
+		{"a host's page is late", late(world.Breach, 11*time.Second), breaks(check.LatePage)},
+		{"a page about a silent host may be as late", late(world.NoData, 11*time.Second), nil},
+	}
+}
+
 func wrongAnswers() []forgery {
 	raw := func(s *story) *record.Read { return s.ask(midway, world.Raw) }
 	return []forgery{
@@ -86,6 +116,21 @@ func wrongAnswers() []forgery {
 			without(r, 2)
 		}, breaks(check.EarlyWatermark)},
 		{"the watermark passes a point in its agent", func(s *story) { raw(s); s.delay(10, 2*time.Minute, 2*time.Minute) }, breaks(check.EarlyWatermark)},
+		{"an answer's watermark passes a point of a series that it does not select", func(s *story) {
+			s.askOfAnotherHost()
+			s.delay(10, 2*time.Minute, 2*time.Minute)
+		}, nil},
+		{"the tenant's watermark passes that point", func(s *story) {
+			r := s.askOfAnotherHost()
+			r.TenantWatermark = r.Watermark
+			s.delay(10, 2*time.Minute, 2*time.Minute)
+		}, breaks(check.EarlyWatermark)},
+		{"the tenant's watermark passes a point in flight", func(s *story) {
+			r := raw(s)
+			r.TenantWatermark, r.Watermark = r.Watermark, 0
+			s.delay(s.scrapeOf(r, 2), 0, time.Minute)
+			without(r, 2)
+		}, breaks(check.EarlyWatermark)},
 		{"the watermark passes the hosts' last scrapes", func(s *story) {
 			r := s.ask(auditAt, world.Raw)
 			r.Watermark = s.w.Clock(auditAt)
@@ -312,7 +357,7 @@ func (s *story) hold() {
 
 func TestEachForgeryBreaksItsCheck(t *testing.T) {
 	tripped := map[check.Check]bool{}
-	for _, f := range slices.Concat(wrongAnswers(), wrongService(), wrongRestarts(), wrongAlerts()) {
+	for _, f := range slices.Concat(wrongAnswers(), wrongService(), wrongRestarts(), wrongAlerts(), latePages()) {
 		t.Run(f.name, func(t *testing.T) {
 			s := flawless()
 			f.doctor(s)

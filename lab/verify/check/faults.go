@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,10 +30,10 @@ type fault struct {
 
 // faults knows what is in force, and so what the cluster owes its clients.
 type faults struct {
-	tolerated int // nodes that may fail while every partition keeps a majority
-	active    map[int]fault
-	changed   time.Duration
-	last      record.Fault
+	tolerated      int // nodes that may fail while every partition keeps a majority
+	active         map[int]fault
+	first, changed time.Duration // when the first began, and when the last began or ended
+	last           record.Fault
 
 	// A wait is counted from the last time that a fault of nodes, or one aimed at the tenant, began or ended.
 	nodesChanged  time.Duration
@@ -61,6 +62,7 @@ func (c *Checker) fault(f record.Fault) {
 	default:
 		fs.active[f.ID] = fault{f, c.now}
 		fs.gentle = f.Gentle && (fs.gentle || fs.changed == 0)
+		fs.first = cmp.Or(fs.first, c.now)
 		c.report.Faults[f.Kind]++
 		c.countPending()
 		fs.allTouched = fs.allTouched || len(f.Tenants) == 0 || len(f.Nodes) > 0
@@ -97,7 +99,8 @@ func (c *Checker) confirm() {
 func (fs *faults) owed(node, tenant int) bool {
 	var down []int
 	for _, f := range fs.active {
-		if slices.Contains(f.Nodes, node) || slices.Contains(f.Tenants, tenant) {
+		hit := slices.Contains(f.Nodes, node) || (node == record.UnknownNode && len(f.Nodes) > 0)
+		if hit || slices.Contains(f.Tenants, tenant) {
 			return false
 		}
 		if f.Spares {
@@ -107,6 +110,11 @@ func (fs *faults) owed(node, tenant int) bool {
 	}
 	slices.Sort(down)
 	return len(slices.Compact(down)) <= fs.tolerated && !slices.Contains(fs.retired, node)
+}
+
+// recent reports whether a fault is in force, or ended too lately for every node to know.
+func (fs *faults) recent(now time.Duration) bool {
+	return len(fs.active) > 0 || now-fs.changed < patience
 }
 
 // unnoticed reports whether clients must see nothing of what has happened so far. A faster run

@@ -13,7 +13,8 @@ import (
 
 // An answer is judged between two bounds. It may hold any point that was sent
 // before it arrived. If it calls itself complete, it must hold every point that
-// was acknowledged before it was asked for, and every point behind its watermark.
+// was acknowledged before it was asked for, and every point behind its own watermark,
+// which is that of the series it selects, or behind the one that its tenant had before.
 
 func (c *Checker) read(r *record.Read) {
 	c.report.Reads++
@@ -25,11 +26,12 @@ func (c *Checker) read(r *record.Read) {
 			c.suspect(NotVisible, r.Node, r.Tenant, "the answer took %s, with a live majority; %s", seconds(c.now-r.Start), c.asked(r))
 		}
 	}
+	t := &c.tenants[r.Tenant]
+	t.watermark = max(t.watermark, r.TenantWatermark)
 	if !r.OK() {
 		return
 	}
-	t := &c.tenants[r.Tenant]
-	t.watermark = max(t.watermark, r.Watermark)
+	c.raiseMarks(r)
 	got := c.index(r)
 	if r.Shape == world.Raw || r.Shape == world.List {
 		c.judgeRaw(r, got)
@@ -38,6 +40,22 @@ func (c *Checker) read(r *record.Read) {
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(got), seriesKey.compare) {
 		c.broke(PhantomPoint, "series %d/%d was not asked for; %s", key.key, key.slot, c.asked(r))
+	}
+}
+
+// raiseMarks notes an answer's watermark for the hosts that its question selects. Of a host
+// that has no point in the question's range, the answer says nothing beyond that range.
+func (c *Checker) raiseMarks(r *record.Read) {
+	for _, host := range c.w.Covered(r.Question) {
+		mark := min(r.Watermark, r.End)
+		from, to := c.w.Scrapes(host, r.Begin(), r.End)
+		for s := from; s < min(to, len(c.hosts[host])); s++ {
+			if c.state(host, s).ackedBefore(r.Start) {
+				mark = r.Watermark
+				break
+			}
+		}
+		c.marks[host] = max(c.marks[host], mark)
 	}
 }
 
@@ -111,7 +129,7 @@ func (c *Checker) due(r *record.Read, host, scrape int) (Check, bool) {
 	case state.ackedBefore(r.Start):
 		return c.lacking(), true
 	}
-	return EarlyWatermark, c.w.Timestamp(host, scrape) < r.Watermark && c.awaited(host, scrape)
+	return EarlyWatermark, c.w.Timestamp(host, scrape) < max(r.Watermark, r.TenantWatermark) && c.awaited(host, scrape)
 }
 
 // lacking is the check that breaks if an answer lacks an acknowledged point now.
@@ -147,7 +165,7 @@ func (c *Checker) judgeSeries(r *record.Read, host, slot int, points map[int64]f
 		if !found {
 			if check, due := c.due(r, host, s); due {
 				c.broke(check, "%s, %s, is missing from a complete answer with watermark %s; %s",
-					c.point(host, slot, s), state, c.stamp(r.Watermark), c.asked(r))
+					c.point(host, slot, s), state, c.stamp(max(r.Watermark, r.TenantWatermark)), c.asked(r))
 			}
 			continue
 		}
@@ -202,7 +220,7 @@ func (c *Checker) judgeTotals(r *record.Read, got map[seriesKey]map[int64]float6
 			case v < b.acked-rounding:
 				complain(c.lacking(), "acknowledged", b.acked)
 			case v < b.behindWatermark-rounding:
-				complain(EarlyWatermark, "acknowledged or behind the watermark "+c.stamp(r.Watermark), b.behindWatermark)
+				complain(EarlyWatermark, "acknowledged or behind the watermark "+c.stamp(max(r.Watermark, r.TenantWatermark)), b.behindWatermark)
 			case v > b.sent+rounding:
 				complain(Duplicate, "sent in all", b.sent)
 			}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/harborlight/tidemark/lab/verify/delay"
 )
 
 // Check names one way to break a promise.
@@ -37,6 +39,7 @@ const (
 	LostState       Check = "lost-state"
 	AlertsStalled   Check = "alerts-stalled"
 	SilentDelay     Check = "silent-delay"
+	LatePage        Check = "late-page"
 
 	WrongRefusal  Check = "wrong-refusal"
 	WritesStalled Check = "writes-stalled"
@@ -56,7 +59,7 @@ func Promises() []Promise {
 		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup}},
 		{"An answer is in order, and whole or marked", []Check{ShortAnswer, OutOfOrder, Unmarked, NotVisible}},
 		{"Late data never pages; a real page is never missed", []Check{EarlyWatermark, WrongWindow, FalsePage, FalseResolution,
-			DoublePage, MissedPage, StuckAlert, LostState, AlertsStalled, SilentDelay}},
+			DoublePage, MissedPage, StuckAlert, LostState, AlertsStalled, SilentDelay, LatePage}},
 		{"A refusal can be retried", []Check{WrongRefusal}},
 		{"A neighbour or a failed node stops no one", []Check{WritesStalled, Disturbed}},
 		{"A node comes back by itself", []Check{NoRecovery}},
@@ -87,6 +90,7 @@ type Report struct {
 	Broken     map[Check]int
 	Violations []Violation
 	Faults     map[string]int
+	Delays     map[delay.Class]delay.Summary // of the real pages around the faults
 
 	Points, PointsChecked       int64
 	Writes, Refused, Unanswered int
@@ -135,6 +139,11 @@ func (r Report) Print(out io.Writer) error {
 		r.Reads, r.PointsChecked, r.Incomplete, r.IncompleteWithMajority, short(r.SlowestRead))
 	fmt.Fprintf(w, "Alerts\t%d windows, %d real pages; delay %s at p99 in good health, %s where no fault was, %s at most; caught up in %s; %d tenants told of a long wait\n",
 		r.Windows, r.Pages, short(r.HealthyDelay), short(r.UntouchedDelay), short(r.LongestDelay), short(r.CatchUp), r.TenantsWarned)
+	for _, class := range delay.Classes() {
+		if delays, ok := r.Delays[class]; ok {
+			fmt.Fprintf(w, "Delay\t%s: p50/p99/max %s\n", class, delays)
+		}
+	}
 	fmt.Fprintf(w, "Control\ta fixed delay would have raised %d false pages, %d of them from complete answers\n",
 		r.ControlFalsePages, r.ControlFalsePagesComplete)
 	if r.Tardy > 0 {

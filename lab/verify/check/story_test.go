@@ -12,8 +12,9 @@ import (
 
 // A story is the record of a flawless cluster, for tests to doctor.
 type story struct {
-	w      *world.World
-	events []record.Event
+	w        *world.World
+	events   []record.Event
+	scenario string
 }
 
 const (
@@ -176,7 +177,7 @@ func drop(events ...*record.Event) {
 
 func (s *story) judge() check.Report {
 	slices.SortStableFunc(s.events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
-	c := check.New(record.Begin{World: s.w.Spec, Replicas: 3})
+	c := check.New(record.Begin{World: s.w.Spec, Replicas: 3, Scenario: s.scenario})
 	for _, e := range s.events {
 		c.Observe(e)
 	}

@@ -38,7 +38,7 @@ func (c *Checker) sent(b record.Batch) {
 	if grow := b.To - len(c.hosts[b.Host]); grow > 0 {
 		c.hosts[b.Host] = append(c.hosts[b.Host], make([]state, grow)...)
 	}
-	watermark := c.tenants[c.w.Hosts[b.Host].Tenant].watermark
+	watermark := max(c.marks[b.Host], c.tenants[c.w.Hosts[b.Host].Tenant].watermark)
 	for s := b.From; s < b.To; s++ {
 		c.hosts[b.Host][s] = sent
 		if c.w.Timestamp(b.Host, s) < watermark && c.awaited(b.Host, s) {
@@ -53,7 +53,7 @@ func (c *Checker) write(w *record.Write) {
 		c.refused(w)
 		return
 	}
-	if w.Rewrite {
+	if w.Rewrite || w.Stale {
 		return
 	}
 	if c.faults.noQuorumSince < w.Since && c.now < c.faults.noQuorumUntil {
@@ -88,7 +88,8 @@ func (c *Checker) refused(w *record.Write) {
 	case w.RetryAfter < 0 || w.RetryAfter > maxRetryAfter:
 		c.broke(WrongRefusal, "node %d answered 503 without a Retry-After of at most %d s: %s", w.Node, maxRetryAfter, w.Error)
 	}
-	if c.w.Tenants[tenant].Noisy || w.Rewrite || !c.faults.owed(w.Node, tenant) {
+	ownFault := w.Abandoned || (c.w.Hosts[w.Host].Faulty && c.w.Mishap.Kind == world.SeriesLimit && c.faults.recent(c.now))
+	if c.w.Tenants[tenant].Noisy || w.Rewrite || ownFault || !c.faults.owed(w.Node, tenant) {
 		return
 	}
 	if w.Status != 0 {

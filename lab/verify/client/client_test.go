@@ -56,7 +56,7 @@ func TestSendersRetryWhatRealOnesWouldDrop(t *testing.T) {
 	var left atomic.Int64
 	left.Store(int64(len(w.Hosts)))
 	stop := make(chan struct{})
-	client.NewSenders(w, nodes, notes, func(b record.Batch) {
+	client.NewSenders(w, nodes, new(client.Tap), notes, func(b record.Batch) {
 		if b.From == 0 && left.Add(-1) == 0 {
 			close(stop)
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	common "go.opentelemetry.io/proto/slim/otlp/common/v1"
 	metrics "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
@@ -58,6 +60,18 @@ func (e *encoder) remoteWrite1(b record.Batch, off float64) []byte {
 		for scrape := b.From; scrape < b.To; scrape++ {
 			e.v1.AddPoint(ls[:], e.w.Timestamp(b.Host, scrape), e.w.Value(b.Host, slot, scrape)+off)
 		}
+	}
+	return e.v1.Finish()
+}
+
+// staleMarkers ends the series of a host that has been replaced, in remote write 1.0.
+func (e *encoder) staleMarkers(host int) []byte {
+	var ls [5]labels.Label
+	for slot := range e.w.SeriesPerHost {
+		for i, l := range e.w.Labels(host, slot) {
+			ls[i] = labels.Label(l)
+		}
+		e.v1.AddPoint(ls[:], e.w.Timestamp(host, e.w.Hosts[host].Ends), math.Float64frombits(value.StaleNaN))
 	}
 	return e.v1.Finish()
 }

@@ -34,6 +34,7 @@ type Nodes struct {
 	http     *http.Client
 	founders int
 	list     atomic.Pointer[[]*node]
+	balancer *node // a real one, if there is one
 }
 
 type node struct {
@@ -67,12 +68,40 @@ func (n *Nodes) all() []*node { return *n.list.Load() }
 
 // Add puts one more node behind the balancer, once it is seen to be ready. Calls must not overlap.
 func (n *Nodes) Add(url string) {
+	list := append(slices.Clone(n.all()), n.newNode(url))
+	n.list.Store(&list)
+}
+
+func (n *Nodes) newNode(url string) *node {
 	added := &node{url: url}
 	for f := range added.writers {
-		added.writers[f] = agents.NewClient(agents.ClientConfig{URLs: []string{url + formats[f].path}, Transport: n.http.Transport})
+		added.writers[f] = n.newWriter(url + formats[f].path)
 	}
-	list := append(slices.Clone(n.all()), added)
-	n.list.Store(&list)
+	return added
+}
+
+func (n *Nodes) newWriter(url string) *agents.Client {
+	return agents.NewClient(agents.ClientConfig{URLs: []string{url}, Transport: writeTransport{n.http.Transport}})
+}
+
+// UseBalancer has the senders, which must not have started, write through a real load balancer. It must set NodeHeader.
+func (n *Nodes) UseBalancer(url string) { n.balancer = n.newNode(url) }
+
+// route returns where a host's next write goes, or nil if it has nowhere to go, and what the record calls that node.
+func (n *Nodes) route(host int, pinned bool) (*node, int) {
+	var i int
+	switch {
+	case pinned:
+		i = n.home(host)
+	case n.balancer != nil:
+		return n.balancer, record.UnknownNode
+	default:
+		i = n.Pick()
+	}
+	if i == record.NoNode {
+		return nil, i
+	}
+	return n.all()[i], i
 }
 
 // Retire points every client away from a node for good.

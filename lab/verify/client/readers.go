@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"time"
 
@@ -48,12 +50,13 @@ func (r *Readers) Acked(b record.Batch) {
 func (r *Readers) Run(ctx context.Context, perSecond int) {
 	var asking errgroup.Group
 	asking.SetLimit(maxReaders)
-	ask := func(q world.Question) {
+	start := func(how func(context.Context, int, world.Question), q world.Question) {
 		asking.TryGo(func() error {
-			r.Ask(ctx, r.nodes.any(), q)
+			how(ctx, r.nodes.any(), q)
 			return nil
 		})
 	}
+	ask := func(q world.Question) { start(r.Ask, q) }
 	gap := time.Second / time.Duration(perSecond)
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -72,7 +75,7 @@ func (r *Readers) Run(ctx context.Context, perSecond int) {
 	})
 	for rnd, beat := rand.New(rand.NewPCG(r.w.Seed, 2)), time.Tick(gap); tick(ctx, beat); {
 		q := r.dashboard(rnd)
-		ask(q)
+		start(r.askBehindWatermark, q)
 		if q.Shape == world.Raw {
 			continue
 		}
@@ -141,9 +144,22 @@ func (r *Readers) dashboard(rnd *rand.Rand) world.Question {
 }
 
 // Ask puts a question to one node until the answer is complete, or has been wanting for too long.
-func (r *Readers) Ask(ctx context.Context, node int, q world.Question) {
+func (r *Readers) Ask(ctx context.Context, node int, q world.Question) { r.ask(ctx, node, q, 0) }
+
+// askBehindWatermark first reads the tenant's watermark, which the answer must honour as well as its own.
+func (r *Readers) askBehindWatermark(ctx context.Context, node int, q world.Question) {
+	reading, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var tenant struct{ Watermark float64 }
+	if body, err := r.nodes.Call(reading, node, http.MethodGet, "/api/v1/watermark", r.w.Tenants[q.Tenant].Name, nil); err == nil {
+		_ = json.Unmarshal(body, &tenant) // Without it, the answer is judged by its own watermark only.
+	}
+	r.ask(ctx, node, q, millis(tenant.Watermark))
+}
+
+func (r *Readers) ask(ctx context.Context, node int, q world.Question, tenantWatermark int64) {
 	for since := r.rec.Now(); ; {
-		read := record.Read{Question: q, Strict: rand.IntN(4) == 0, Attempt: record.Attempt{Node: node, Since: since, Start: r.rec.Now()}}
+		read := record.Read{Question: q, TenantWatermark: tenantWatermark, Strict: rand.IntN(4) == 0, Attempt: record.Attempt{Node: node, Since: since, Start: r.rec.Now()}}
 		path, params := request(q, read.Strict)
 		reply, err := r.nodes.query(ctx, node, r.w.Tenants[q.Tenant].Name, path, params)
 		if ctx.Err() != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -23,6 +24,7 @@ const (
 // Receiver stands in for Alertmanager. Its zero value takes alerts and ignores them.
 type Receiver struct {
 	down    atomic.Bool
+	cutOff  atomic.Value // the node that can't reach it, as a string
 	serving atomic.Pointer[audience]
 }
 
@@ -49,8 +51,19 @@ func (r *Receiver) Record(w *world.World, rec Recorder) {
 // SetDown makes the receiver refuse everything, or stop doing so.
 func (r *Receiver) SetDown(down bool) { r.down.Store(down) }
 
+// CutOff leaves a node's requests unanswered until mend is called. It knows them by the path value "node".
+func (r *Receiver) CutOff(node int) (mend func()) {
+	r.cutOff.Store(strconv.Itoa(node))
+	return func() { r.cutOff.Store("") }
+}
+
 // ServeHTTP is Alertmanager's POST /api/v2/alerts.
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	if node := req.PathValue("node"); node != "" && node == r.cutOff.Load() {
+		_, _ = io.Copy(io.Discard, req.Body) // Only then does the server notice that the node has hung up.
+		<-req.Context().Done()
+		return
+	}
 	if r.down.Load() {
 		http.Error(w, "down on purpose", http.StatusServiceUnavailable)
 		return
@@ -108,7 +121,7 @@ func alertOf(w *world.World, rule, rack, host string) (a world.Alert, ok bool) {
 		return a, false
 	}
 	if !a.Rule.PerHost() {
-		return a, a.Rule == world.Metronome || slices.Contains(world.Rules(), a.Rule)
+		return a, a.Rule == world.Metronome || slices.Contains(w.Rules(), a.Rule)
 	}
 	a.Host, ok = number(host, w.Racks[a.Rack].To)
 	return a, ok && a.Host >= w.Racks[a.Rack].From

@@ -45,6 +45,8 @@ type Config struct {
 	// Machines is nil for a cluster elsewhere. Such a cluster has faults of
 	// its own as well, so a step that can't be carried out there is left out.
 	Machines Machines
+	// Balancer is nil unless the senders write through a real one.
+	Balancer Balancer
 }
 
 // Injector carries out a plan.
@@ -95,6 +97,9 @@ func (in *Injector) Run(ctx context.Context, plan Plan, until time.Duration) err
 }
 
 func (in *Injector) inflict(ctx context.Context, s Step) error {
+	if slices.Contains(Around(), s.Kind) {
+		return in.around(ctx, s)
+	}
 	switch s.Kind {
 	case Join:
 		return in.join(ctx, s)

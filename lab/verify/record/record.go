@@ -15,7 +15,7 @@ import (
 )
 
 // Version is that of the events' format.
-const Version = 1
+const Version = 2
 
 // An Event has a time and exactly one of the other fields.
 type Event struct {
@@ -40,6 +40,7 @@ type Begin struct {
 	Version  int
 	World    world.Spec
 	Replicas int
+	Scenario string `json:",omitempty"`
 }
 
 // Phase is a stage of the run. Faults are injected until Calm.
@@ -59,6 +60,9 @@ type Batch struct{ Host, From, To int }
 
 // NoNode stands for a load balancer that knew of no ready node.
 const NoNode = -1
+
+// UnknownNode stands for whichever node a real load balancer picked, when no answer came that would tell.
+const UnknownNode = -2
 
 // An Attempt is one HTTP request. It ended at its event's time.
 type Attempt struct {
@@ -84,6 +88,10 @@ type Write struct {
 
 	// Rewrite is an acknowledged batch sent again with other values, which must never show.
 	Rewrite bool `json:",omitempty"`
+	// Stale says that it carries stale markers, at the time of the first scrape that its host does not take.
+	Stale bool `json:",omitempty"`
+	// Abandoned says that the sender hung up on purpose, halfway through the body.
+	Abandoned bool `json:",omitempty"`
 }
 
 // Read is an attempt to answer a question.
@@ -91,14 +99,16 @@ type Read struct {
 	world.Question
 	Attempt
 	Strict bool `json:",omitempty"` // asked with partial_response=false
+	// TenantWatermark is what /api/v1/watermark said just before the question was asked, or 0.
+	TenantWatermark int64 `json:",omitempty"`
 	Answer
 }
 
 // Answer is the content of a 2xx reply to a query.
 type Answer struct {
 	Complete  bool
-	Warned    bool `json:",omitempty"` // a warning starts with "incomplete:"
-	Watermark int64
+	Warned    bool     `json:",omitempty"` // a warning starts with "incomplete:"
+	Watermark int64    // of the series that the question selects
 	Series    []Series `json:",omitempty"`
 }
 

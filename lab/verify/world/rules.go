@@ -23,16 +23,28 @@ const (
 	Breach    Rule = "Breach"    // a host's load is high
 	Sustained Rule = "Sustained" // the same, for two more windows
 	Chained   Rule = "Chained"   // a recording rule's output is missing or odd; never true
+
+	// Only varied hosts have these.
+	Gap    Rule = "Gap"    // a host has too few points, so that even one that is missing fires it
+	Absent Rule = "Absent" // the rack's second host is silent
 )
 
 // GapRules are those that missing points would trip at once.
 func GapRules() []Rule { return []Rule{NoData, FewHosts, LowSum, OddRatio} }
 
-// Rules are all but the Metronome.
-func Rules() []Rule { return append(GapRules(), Breach, Sustained, Chained) }
+// Rules are all of a rack's alert rules but the Metronome.
+func (w *World) Rules() []Rule {
+	rules := append(GapRules(), Breach, Sustained, Chained)
+	if w.Varied {
+		rules = append(rules, Gap, Absent)
+	}
+	return rules
+}
 
 // PerHost reports whether the rule's alerts have a host label.
-func (r Rule) PerHost() bool { return r == NoData || r == Breach || r == Sustained }
+func (r Rule) PerHost() bool {
+	return r == NoData || r == Breach || r == Sustained || r == Gap || r == Absent
+}
 
 // pending is how many windows the rule waits before it fires.
 func (r Rule) pending() int64 {
@@ -42,8 +54,9 @@ func (r Rule) pending() int64 {
 	return 0
 }
 
-// The ranges of the NoData rule, in scrapes. Every other rule reads one interval.
+// The ranges of the rules about silent hosts, in scrapes. Every other rule reads one interval.
 const (
+	gapScrapes    = 4
 	silentScrapes = 3
 	heardScrapes  = 20
 )
@@ -54,7 +67,7 @@ func (w *World) Reach() int64 { return heardScrapes * w.Scrape.Milliseconds() }
 // Condition is the PromQL that has a result while the rule holds for a rack.
 func (w *World) Condition(rule Rule, rack int) string {
 	scrape := w.Scrape.Milliseconds()
-	hosts := w.Racks[rack].To - w.Racks[rack].From
+	hosts := w.Racks[rack].Size
 	over := func(fn, metric string, scrapes int64) string {
 		return fmt.Sprintf(`%s_over_time(%s{rack="%d"}[%dms])`, fn, metric, rack, scrapes*scrape)
 	}
@@ -69,6 +82,10 @@ func (w *World) Condition(rule Rule, rack int) string {
 		return w.ratio(rack) + " != 1"
 	case Breach, Sustained:
 		return fmt.Sprintf("%s > %d", over("max", "verify_load", 1), breachLevel)
+	case Gap:
+		return fmt.Sprintf("%s < %d", over("count", "verify_load", gapScrapes), gapScrapes)
+	case Absent:
+		return fmt.Sprintf(`absent_over_time(verify_up{rack="%d",host="%d"}[%dms])`, rack, w.Racks[rack].From+1, silentScrapes*scrape)
 	case Chained:
 		return fmt.Sprintf(`(sum(sum_over_time(verify:ratio{rack="%d"}[%dms] offset 1ms)) or vector(0)) != 1`, rack, 2*scrape)
 	}
@@ -97,7 +114,7 @@ func (w *World) RuleGroups(rack int) [2]string {
 	// Half a millisecond early, so that rounding can't decide a window that ends exactly then.
 	armed := fmt.Sprintf("%.4f", (float64(w.Armed)-0.5)/1000)
 	add(Metronome, fmt.Sprintf(`count_values("window", vector(time()) > %s) * on () group_left () (%s)`, armed, w.Condition(Metronome, rack)))
-	for _, rule := range Rules() {
+	for _, rule := range w.Rules() {
 		add(rule, fmt.Sprintf("(%s) * 0 + time() > %s", w.Condition(rule, rack), armed))
 	}
 	return [2]string{recording, b.String()}
@@ -107,7 +124,7 @@ func (w *World) RuleGroups(rack int) [2]string {
 func (w *World) RuleCount() (n int) {
 	for _, r := range w.Racks {
 		if r.Ruled {
-			n += len(Rules()) + 2 // with the Metronome and the recording rule
+			n += len(w.Rules()) + 2 // with the Metronome and the recording rule
 		}
 	}
 	return n
@@ -122,7 +139,7 @@ type Alert struct {
 // Alerts lists what a rack's rules can raise, the Metronome aside.
 func (w *World) Alerts(rack int) []Alert {
 	var alerts []Alert
-	for _, rule := range Rules() {
+	for _, rule := range w.Rules() {
 		if !rule.PerHost() {
 			alerts = append(alerts, Alert{rule, rack, Any})
 			continue
@@ -160,17 +177,26 @@ func (w *World) Holds(a Alert, window int64) bool {
 	case window < w.Armed:
 	case a.Rule == NoData:
 		return w.points(a.Host, window, silentScrapes) == 0 && w.points(a.Host, window, heardScrapes) > 0
+	case a.Rule == Absent:
+		return a.Host == rack.From+1 && w.points(a.Host, window, silentScrapes) == 0
+	case a.Rule == Gap:
+		points := w.points(a.Host, window, gapScrapes)
+		return 0 < points && points < gapScrapes
 	case a.Rule == FewHosts:
+		heard := 0
 		for h := rack.From; h < rack.To; h++ {
-			if w.points(h, window, 2) == 0 {
+			heard += min(w.points(h, window, 2), 1)
+		}
+		return heard < rack.Size
+	case a.Rule == LowSum:
+		return w.WindowPoints(a.Rack, window) < 2*rack.Size
+	case a.Rule == Breach, a.Rule == Sustained:
+		from, to := w.Scrapes(a.Host, window-w.Scrape.Milliseconds(), window)
+		for s := from; s < to; s++ {
+			if w.Alive(a.Host, s) && covers(w.Hosts[a.Host].breaches, s) {
 				return true
 			}
 		}
-	case a.Rule == LowSum:
-		return w.WindowPoints(a.Rack, window) < 2*(rack.To-rack.From)
-	case a.Rule == Breach, a.Rule == Sustained:
-		_, next := w.Scrapes(a.Host, window, window)
-		return covers(w.Hosts[a.Host].breaches, next-1)
 	}
 	return false
 }

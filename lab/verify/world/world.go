@@ -41,6 +41,14 @@ type Spec struct {
 	SlowReplay  bool // a backlog drains at twice real time
 
 	Surges []Surge // all by the last tenant
+
+	// Varied hosts have other intervals and jitter, are replaced by new pods, and have two more rules. A Mishap needs them.
+	Varied bool   `json:",omitempty"`
+	Mishap Mishap `json:",omitzero"`
+	// Largest is the least number of hosts that the first tenant has.
+	Largest int `json:",omitempty"`
+	// Relays names the real senders that carry the points of the second tenant, the third and so on.
+	Relays []string `json:",omitempty"`
 }
 
 // A Surge is a tenant's bad day: extra hosts that send for a while and then
@@ -80,12 +88,14 @@ type Tenant struct {
 	Racks  []int
 	Series int // of its steady hosts
 	Pinned bool
-	Noisy  bool // it has surges, so it may be refused at any time
+	Relay  string // the real sender through which its hosts write, if any
+	Noisy  bool   // it has surges, so it may be refused at any time
 }
 
 // A Rack is the hosts [From, To), and the scope of one group of rules.
 type Rack struct {
 	Tenant, From, To int
+	Size             int // how many hosts it has at a time
 	Ruled            bool
 }
 
@@ -96,6 +106,13 @@ type Host struct {
 	First        int64 // timestamp of scrape 0
 	Skew         int64 // how far its clock is ahead
 	From, Until  int64 // when it runs; an Until of 0 is never
+
+	// Its timestamps are Every apart, and each is up to Jitter later than that.
+	Every, Jitter int64
+	// Ends is the first scrape that it does not take, because it has been replaced, or 0.
+	Ends int
+	// Faulty says that the Mishap keeps its points from arriving.
+	Faulty bool
 
 	deaths, breaches []span
 }
@@ -115,6 +132,9 @@ func New(s Spec) *World {
 	w.Interval = 2 * w.Scrape
 	rnd := rand.New(rand.NewPCG(s.Seed, 1))
 	for t, hosts := range tenantSizes(s.Tenants, s.Hosts) {
+		if t == 0 {
+			hosts = max(hosts, s.Largest)
+		}
 		w.Tenants = append(w.Tenants, Tenant{
 			Name:   fmt.Sprintf("%s-%d", s.Prefix, t),
 			Series: hosts * s.SeriesPerHost,
@@ -122,7 +142,13 @@ func New(s Spec) *World {
 		})
 		w.addHosts(rnd, hosts, Host{Tenant: t, Role: Steady, First: s.Start, From: s.Start})
 	}
+	for i, relay := range s.Relays {
+		w.Tenants[i+1].Relay = relay
+	}
 	w.giveRules(rnd)
+	if s.Mishap.Kind == HostsLost {
+		w.loseHosts()
+	}
 	if s.Skewed {
 		w.skewClocks(rnd)
 	}
@@ -149,6 +175,7 @@ func tenantSizes(tenants, hosts int) []int {
 
 // addHosts adds n hosts like the given one, each on its own phase, in new racks.
 func (w *World) addHosts(rnd *rand.Rand, n int, like Host) {
+	like.Every = w.Scrape.Milliseconds()
 	racks := (n + rackSize - 1) / rackSize
 	for r := range racks {
 		like.Rack = len(w.Racks)
@@ -158,7 +185,11 @@ func (w *World) addHosts(rnd *rand.Rand, n int, like Host) {
 			h.First += rnd.Int64N(w.Scrape.Milliseconds())
 			w.Hosts = append(w.Hosts, h)
 		}
-		w.Racks = append(w.Racks, Rack{Tenant: like.Tenant, From: from, To: len(w.Hosts)})
+		size := len(w.Hosts) - from
+		if w.Varied && like.Role == Steady {
+			w.vary(rnd, from)
+		}
+		w.Racks = append(w.Racks, Rack{Tenant: like.Tenant, From: from, To: len(w.Hosts), Size: size})
 		w.Tenants[like.Tenant].Racks = append(w.Tenants[like.Tenant].Racks, like.Rack)
 	}
 }
@@ -182,14 +213,16 @@ func (w *World) giveRules(rnd *rand.Rand) {
 func (w *World) planIncidents(rnd *rand.Rand, r Rack) {
 	last := int((w.Warmup + w.Duration) / w.Scrape)
 	for at := int(w.Warmup/w.Scrape) + rnd.IntN(8); at < last; {
-		h := &w.Hosts[r.From+1+rnd.IntN(r.To-r.From-1)]
-		s := span{at, at + 3 + rnd.IntN(9)}
-		if rnd.IntN(2) == 0 {
+		host := r.From + 1 + rnd.IntN(r.To-r.From-1)
+		h := &w.Hosts[host]
+		end := at + 3 + rnd.IntN(9)
+		s := w.scrapesBetween(host, w.Clock(time.Duration(at)*w.Scrape)-1, w.Clock(time.Duration(end)*w.Scrape)-1)
+		if rnd.IntN(2) == 0 && !h.Faulty {
 			h.deaths = append(h.deaths, s)
 		} else {
 			h.breaches = append(h.breaches, s)
 		}
-		at = s.to + 2 + rnd.IntN(12)
+		at = end + 2 + rnd.IntN(12)
 	}
 }
 
@@ -218,29 +251,45 @@ func (w *World) addSurge(rnd *rand.Rand, s Surge) {
 
 // Timestamp is the time that a host writes on a scrape.
 func (w *World) Timestamp(host, scrape int) int64 {
-	return w.Hosts[host].First + int64(scrape)*w.Scrape.Milliseconds()
+	h := &w.Hosts[host]
+	t := h.First + int64(scrape)*h.Every
+	if h.Jitter > 0 {
+		t += int64(mix(w.Seed^uint64(host)<<32^uint64(scrape)) % uint64(h.Jitter))
+	}
+	return t
 }
 
-// Due is when a host takes a scrape, by a true clock.
+// Due is when a host is to send a scrape, by a true clock.
 func (w *World) Due(host, scrape int) int64 {
 	h := &w.Hosts[host]
-	return max(w.Timestamp(host, scrape)-h.Skew, h.From)
+	taken := max(w.Timestamp(host, scrape)-h.Skew, h.From)
+	if h.Faulty && w.Mishap.Kind == Lag {
+		return w.lagged(taken)
+	}
+	return taken
 }
 
 // Scrapes returns the host's scrapes [from, to) whose timestamps are in (after, upTo].
 func (w *World) Scrapes(host int, after, upTo int64) (from, to int) {
+	h := &w.Hosts[host]
 	upToAndIncluding := func(t int64) int {
-		t -= w.Hosts[host].First
-		if t >= 0 {
-			return int(t/w.Scrape.Milliseconds()) + 1
+		if t < h.First {
+			return 0
 		}
-		return 0
+		last := int((t - h.First) / h.Every)
+		if w.Timestamp(host, last) > t {
+			return last
+		}
+		return last + 1
 	}
 	return upToAndIncluding(after), upToAndIncluding(upTo)
 }
 
 // Alive reports whether the host takes that scrape at all.
-func (w *World) Alive(host, scrape int) bool { return !covers(w.Hosts[host].deaths, scrape) }
+func (w *World) Alive(host, scrape int) bool {
+	h := &w.Hosts[host]
+	return (h.Ends == 0 || scrape < h.Ends) && !covers(h.deaths, scrape)
+}
 
 func covers(spans []span, scrape int) bool {
 	for _, s := range spans {

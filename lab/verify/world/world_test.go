@@ -38,9 +38,37 @@ func TestTheStandInHasItsShape(t *testing.T) {
 
 // The checker's idea of each rule must be Prometheus's own.
 func TestRulesMeanWhatTheCheckerThinks(t *testing.T) {
-	w := world.New(spec())
+	compareRules(t, world.New(spec()), 0)
+}
+
+func TestRulesMeanTheSameForVariedHosts(t *testing.T) {
+	s := spec()
+	s.Varied = true
+	s.Hosts = 300
+	s.Groups = 15
+	s.Duration = 20 * time.Minute
+	w := world.New(s)
+	rack := slices.IndexFunc(w.Racks, func(r world.Rack) bool {
+		return slices.ContainsFunc(w.Hosts[r.From:r.To], func(h world.Host) bool { return !h.Regular() })
+	})
+	require.Greater(t, w.Racks[rack].To-w.Racks[rack].From, w.Racks[rack].Size, "no pod was replaced")
+	compareRules(t, w, rack, 0, 1)
+}
+
+// compareRules also requires that every rule that can fire does so on one of the racks.
+func compareRules(t *testing.T, w *world.World, racks ...int) {
+	fired := map[world.Rule]bool{}
+	for _, rack := range racks {
+		compareRack(t, w, rack, fired)
+	}
+	for _, rule := range w.Rules() {
+		require.Equal(t, rule != world.OddRatio, fired[rule], rule)
+	}
+}
+
+func compareRack(t *testing.T, w *world.World, rack int, fired map[world.Rule]bool) {
 	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute})
-	data := measurements(w)
+	data := measurements(w, rack)
 	var group struct {
 		Rules []struct {
 			Alert world.Rule
@@ -48,9 +76,8 @@ func TestRulesMeanWhatTheCheckerThinks(t *testing.T) {
 			For   model.Duration
 		}
 	}
-	require.NoError(t, yaml.Unmarshal([]byte(w.RuleGroups(0)[1]), &group))
+	require.NoError(t, yaml.Unmarshal([]byte(w.RuleGroups(rack)[1]), &group))
 
-	fired := map[world.Rule]bool{}
 	activeSince := map[world.Alert]int64{}
 	for window := w.Armed - 4321; window < w.Armed+w.Duration.Milliseconds(); window += w.Interval.Milliseconds() {
 		firing, active := map[world.Alert]bool{}, map[world.Alert]int64{}
@@ -61,9 +88,9 @@ func TestRulesMeanWhatTheCheckerThinks(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, rule.Alert != world.Metronome || len(result) == 1 || window < w.Armed)
 			for _, sample := range result {
-				a := world.Alert{Rule: rule.Alert, Host: world.Any}
+				a := world.Alert{Rule: rule.Alert, Rack: rack, Host: world.Any}
 				if rule.Alert == world.Metronome {
-					require.EqualValues(t, w.WindowPoints(0, window), sample.F)
+					require.EqualValues(t, w.WindowPoints(rack, window), sample.F)
 					continue
 				}
 				require.Equal(t, float64(window)/1000, sample.F)
@@ -78,7 +105,7 @@ func TestRulesMeanWhatTheCheckerThinks(t *testing.T) {
 			}
 		}
 		activeSince = active
-		for _, a := range w.Alerts(0) {
+		for _, a := range w.Alerts(rack) {
 			_, expected := w.EpisodeAt(a, window)
 			if a.Rule == world.Chained { // nothing is recorded here, which it must notice
 				expected = window >= w.Armed
@@ -87,9 +114,6 @@ func TestRulesMeanWhatTheCheckerThinks(t *testing.T) {
 			fired[a.Rule] = fired[a.Rule] || expected
 		}
 	}
-	for _, rule := range world.Rules() {
-		require.Equal(t, rule != world.OddRatio, fired[rule], rule)
-	}
 }
 
 func TestAJoinedQuestionMeansItsSum(t *testing.T) {
@@ -97,7 +121,7 @@ func TestAJoinedQuestionMeansItsSum(t *testing.T) {
 	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute})
 	ask := func(shape world.Shape) promql.Vector {
 		question := world.Question{Shape: shape, Host: world.Any, Metric: world.Any, Window: 9000}
-		q, err := engine.NewInstantQuery(t.Context(), measurements(w), nil, "sort("+question.PromQL()+")", time.UnixMilli(w.Armed))
+		q, err := engine.NewInstantQuery(t.Context(), measurements(w, 0), nil, "sort("+question.PromQL()+")", time.UnixMilli(w.Armed))
 		require.NoError(t, err)
 		result, err := q.Exec(t.Context()).Vector()
 		require.NoError(t, err)
@@ -107,17 +131,17 @@ func TestAJoinedQuestionMeansItsSum(t *testing.T) {
 	require.Equal(t, ask(world.Sum).String(), ask(world.Joined).String())
 }
 
-// measurements is all that the first rack measured.
-func measurements(w *world.World) storage.Queryable {
+// measurements is all that a rack measured.
+func measurements(w *world.World, rack int) storage.Queryable {
 	var all []promql.Series
-	for host := range w.Racks[0].To {
+	for host := w.Racks[rack].From; host < w.Racks[rack].To; host++ {
 		for slot := range w.SeriesPerHost {
 			var pairs []string
 			for _, l := range w.Labels(host, slot) {
 				pairs = append(pairs, l.Name, l.Value)
 			}
 			s := promql.Series{Metric: labels.FromStrings(pairs...)}
-			for scrape := range 200 {
+			for scrape := range int(2 * (w.Warmup + w.Duration) / w.Scrape) {
 				if w.Alive(host, scrape) {
 					s.Floats = append(s.Floats, promql.FPoint{T: w.Timestamp(host, scrape), F: w.Value(host, slot, scrape)})
 				}

@@ -1,0 +1,65 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/lab/verify/delay"
+	"github.com/harborlight/tidemark/lab/verify/world"
+)
+
+// judgeDelays measures how late the real pages around the faults were, or all of them if there was no fault.
+// Only a run at true speed is held to its scenario's target, since Tidemark's own waits do not shrink with the rest.
+func (c *Checker) judgeDelays() {
+	speed := time.Duration(c.w.Speed)
+	delays := map[delay.Class][]time.Duration{}
+	for e, p := range c.alerts.pages {
+		window := c.w.Offset(e.Fires)
+		nearFaults := c.faults.first-delay.Before/speed <= window && window <= c.faults.changed+delay.After/speed
+		if e.Rule != world.Metronome && (nearFaults || c.faults.first == 0) {
+			class := c.class(e)
+			delays[class] = append(delays[class], p.since-window)
+		}
+	}
+	c.report.Delays = map[delay.Class]delay.Summary{}
+	for class, all := range delays {
+		c.report.Delays[class] = delay.Summarize(all)
+	}
+	if c.w.Speed != 1 {
+		return
+	}
+	for _, miss := range delay.TargetOf(c.scenario).Misses(c.report.Delays) {
+		c.broke(LatePage, "%s", miss)
+	}
+}
+
+// class says what a page had to wait for.
+func (c *Checker) class(e world.Episode) delay.Class {
+	rack := c.w.Racks[e.Rack]
+	if c.w.Mishap.Confined() && rack.Tenant != 0 {
+		return delay.Arrived
+	}
+	reads := c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})
+	if slices.ContainsFunc(reads, func(host int) bool { return c.w.Hosts[host].Faulty && !c.delivered(host, e.Fires) }) {
+		return delay.Blocked
+	}
+	if e.Rule != world.Breach && e.Rule != world.Sustained {
+		return delay.Doubtful
+	}
+	_, next := c.w.Scrapes(e.Host, e.Fires, e.Fires)
+	if c.w.Hosts[e.Host].Regular() && c.w.Alive(e.Host, next-1) && c.delivered(e.Host, e.Fires) {
+		return delay.Arrived
+	}
+	return delay.Doubtful
+}
+
+// delivered reports whether all that a host measured up to a window's end was acknowledged within the lateness.
+func (c *Checker) delivered(host int, window int64) bool {
+	_, scrapes := c.w.Scrapes(host, window, window)
+	for s := range scrapes {
+		if c.w.Alive(host, s) && !c.state(host, s).ackedBefore(c.w.Offset(window)+c.w.Lateness) {
+			return false
+		}
+	}
+	return true
+}
