@@ -51,5 +51,5 @@ func CheckSnapshot(dir vfs.FS, from multiraft.Snapshot) error {
 	if err != nil || shardState == nil {
 		return err
 	}
-	return shard.CheckCheckpoint(dir, shardState)
+	return shard.CheckSnapshot(dir, shardState)
 }

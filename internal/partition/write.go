@@ -58,20 +58,20 @@ func firstSeriesIDs(ids []model.SeriesID, batches [][]byte) []model.SeriesID {
 
 // Warm makes it quicker to ask the shard which series of these parcels it knows.
 func (r *Replica) Warm(batches [][]byte) {
-	r.shard.WarmUnknown(firstSeriesIDs(make([]model.SeriesID, 0, shard.WarmAtOnce), batches))
+	r.shard.PrefetchUnknown(firstSeriesIDs(make([]model.SeriesID, 0, shard.PrefetchBatch), batches))
 }
 
 func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
 	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
-	batches := make([][]byte, 0, shard.WarmAtOnce)
+	batches := make([][]byte, 0, shard.PrefetchBatch)
 	for in.Len() > 0 {
 		batches = append(batches, in.Bytes())
 	}
 	for i, data := range batches {
-		if i%shard.WarmAtOnce == 0 {
-			r.shard.WarmAppend(firstSeriesIDs(make([]model.SeriesID, 0, shard.WarmAtOnce), batches[i:]))
+		if i%shard.PrefetchBatch == 0 {
+			r.shard.PrefetchAppend(firstSeriesIDs(make([]model.SeriesID, 0, shard.PrefetchBatch), batches[i:]))
 		}
 		if err := p.Decode(data); err != nil {
 			return nil, fmt.Errorf("parcel %d: %w", i, err)

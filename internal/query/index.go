@@ -148,22 +148,22 @@ func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Opt
 }
 
 func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
-	var pairs []shard.Sample
-	values := map[string][]shard.Sample{}
-	newValues := map[string][]shard.Sample{}
+	var pairs []shard.Sketch
+	values := map[string][]shard.Sketch{}
+	newValues := map[string][]shard.Sketch{}
 	for _, part := range parts {
 		c.Series = c.Series + part.Series
 		c.Pairs = c.Pairs + part.Pairs
-		pairs = append(pairs, part.PairSample)
+		pairs = append(pairs, part.PairSketch)
 		c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)
 		c.SeriesByPair = append(c.SeriesByPair, part.SeriesByPair...)
 		c.NewSeriesByMetric = append(c.NewSeriesByMetric, part.NewSeriesByMetric...)
 		c.ValuesByLabel = append(c.ValuesByLabel, part.ValuesByLabel...)
 		c.BytesByLabel = append(c.BytesByLabel, part.BytesByLabel...)
 		c.NewValuesByLabel = append(c.NewValuesByLabel, part.NewValuesByLabel...)
-		for name, sample := range part.ValueSamples {
+		for name, sample := range part.ValueSketches {
 			values[name] = append(values[name], sample)
-			newValues[name] = append(newValues[name], part.NewValueSamples[name])
+			newValues[name] = append(newValues[name], part.NewValueSketches[name])
 		}
 	}
 	c.Pairs = distinct(c.Pairs, pairs)
@@ -174,12 +174,12 @@ func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
 	c.NewValuesByLabel = fold(c.NewValuesByLabel, newValues, rows)
 }
 
-func distinct(sum int, samples []shard.Sample) int {
+func distinct(sum int, samples []shard.Sketch) int {
 	return int(math.Round(float64(sum) * shard.Distinct(samples)))
 }
 
 // fold adds up the rows of one name, less what its samples show to be counted twice, and keeps the largest.
-func fold(table []shard.Count, samples map[string][]shard.Sample, rows int) []shard.Count {
+func fold(table []shard.Count, samples map[string][]shard.Sketch, rows int) []shard.Count {
 	counts := map[string]int{}
 	for _, row := range table {
 		counts[row.Name] += row.Count

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -16,7 +16,7 @@ import (
 func TestTheHotPathsDoNotAllocate(t *testing.T) {
 	store := New(Config{})
 	sh := openShard(t, store, 0, unsynced{vfs.OS(t.TempDir())}, nil)
-	var batch []series.Series
+	var batch []model.Series
 	for i := range 1000 {
 		batch = append(batch, point("a", start, 1, "__name__", "up", "id", fmt.Sprint(i), "rack", fmt.Sprint(i%50)))
 	}
@@ -29,12 +29,12 @@ func TestTheHotPathsDoNotAllocate(t *testing.T) {
 		sh.Append("a", Origin{At: start}, batch)
 	}
 	sh.Append("a", Origin{At: start}, batch)
-	checkpointNow(t, sh)
+	snapshotNow(t, sh)
 	require.Zero(t, testing.AllocsPerRun(50, scrape))
 
 	sel := everything("a", "__name__", "up", "rack", "7")
 	var samples Samples
-	var buf series.Labels
+	var buf model.Labels
 	require.LessOrEqual(t, testing.AllocsPerRun(50, func() {
 		set, err := store.Select(t.Context(), sel)
 		for i := 0; err == nil && i < set.Len(); i++ {

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/lab/fleet"
 )
@@ -29,9 +29,9 @@ var (
 )
 
 const (
-	scrapeInterval      = 15_000
-	roundsPerCheckpoint = 20
-	idleTime            = 20 * 60_000
+	scrapeInterval    = 15_000
+	roundsPerSnapshot = 20
+	idleTime          = 20 * 60_000
 )
 
 // A node holds the even half of a cluster's partitions, and takes a fleet's scrapes in simulated time.
@@ -41,12 +41,12 @@ type node struct {
 	store   *Store
 	fleet   *fleet.Fleet
 	shards  []*nodeShard // by partition
-	layouts [][]series.Partition
+	layouts [][]model.Partition
 	hosts   []nodeHost
 	round   int
 	now     atomic.Int64
 
-	checkpointing float64 // CPU nanoseconds
+	snapshoting float64 // CPU nanoseconds
 }
 
 type nodeShard struct {
@@ -58,7 +58,7 @@ type nodeShard struct {
 type nodeHost struct {
 	*fleet.Host
 	generation int64
-	ids        [fleet.SeriesPerHost]series.SeriesID
+	ids        [fleet.SeriesPerHost]model.SeriesID
 	slots      []uint8 // those of this node, by partition
 }
 
@@ -69,7 +69,7 @@ func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir vfs.
 	n.cfg, n.store = cfg, New(cfg)
 	for p := 0; p < partitions; p += 2 {
 		require.NoError(tb, dir.MkdirAll(fmt.Sprint(p)))
-		sh, err := n.store.Open(series.Partition(p), vfs.Sub(dir, fmt.Sprint(p)), nil)
+		sh, err := n.store.Open(model.Partition(p), vfs.Sub(dir, fmt.Sprint(p)), nil)
 		require.NoError(tb, err)
 		n.shards[p] = &nodeShard{Shard: sh}
 	}
@@ -80,9 +80,9 @@ func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir vfs.
 		for width*2*len(f.Tenants[0].Hosts) <= partitions*len(t.Hosts) {
 			width *= 2
 		}
-		var layout []series.Partition
+		var layout []model.Partition
 		for _, p := range rng.Perm(partitions)[:min(width, partitions)] {
-			layout = append(layout, series.Partition(p))
+			layout = append(layout, model.Partition(p))
 		}
 		n.layouts = append(n.layouts, layout)
 	}
@@ -113,7 +113,7 @@ func (n *node) eachShard(f func(p int, sh *nodeShard)) {
 	inParallel((len(n.shards)+1)/2, func(i int) { f(2*i, n.shards[2*i]) })
 }
 
-func (n *node) route(h *nodeHost, slot uint8) series.Partition {
+func (n *node) route(h *nodeHost, slot uint8) model.Partition {
 	layout := n.layouts[h.Tenant.Index]
 	return layout[h.ids[slot].Hi%uint64(len(layout))]
 }
@@ -122,22 +122,22 @@ func (n *node) route(h *nodeHost, slot uint8) series.Partition {
 type request struct {
 	to     *nodeShard
 	tenant string
-	batch  []series.Series
+	batch  []model.Series
 }
 
 // scrape gives send the requests of some hosts in the next round. They are reused afterwards.
 func (n *node) scrape(hosts []nodeHost, send func(request)) {
 	var values [fleet.SeriesPerHost]float64
-	var points [fleet.SeriesPerHost]series.Point
-	var batch []series.Series
+	var points [fleet.SeriesPerHost]model.Point
+	var batch []model.Series
 	for i := range hosts {
 		h := &hosts[i]
 		for s := range h.Scrapes(n.now.Load(), n.now.Load()+scrapeInterval) {
-			var all [fleet.SeriesPerHost]series.Labels
+			var all [fleet.SeriesPerHost]model.Labels
 			if s.Generation() != h.generation {
 				h.generation, h.slots = s.Generation(), h.slots[:0]
 				for slot := range uint8(fleet.SeriesPerHost) {
-					all[slot] = series.FromPrometheus(s.Series(fleet.Slot(slot)))
+					all[slot] = model.FromPrometheus(s.Series(fleet.Slot(slot)))
 					h.ids[slot] = idOf(h.Tenant.ID, all[slot])
 					if n.route(h, slot)%2 == 0 {
 						h.slots = append(h.slots, slot)
@@ -147,8 +147,8 @@ func (n *node) scrape(hosts []nodeHost, send func(request)) {
 			}
 			s.Values(&values)
 			for j, slot := range h.slots {
-				points[j] = series.Point{T: s.T, V: values[slot]}
-				batch = append(batch, series.Series{ID: h.ids[slot], Labels: all[slot], Points: points[j : j+1]})
+				points[j] = model.Point{T: s.T, V: values[slot]}
+				batch = append(batch, model.Series{ID: h.ids[slot], Labels: all[slot], Points: points[j : j+1]})
 				if p := n.route(h, slot); j+1 == len(h.slots) || n.route(h, h.slots[j+1]) != p {
 					send(request{n.shards[p], h.Tenant.ID, batch})
 					batch = batch[:0]
@@ -164,15 +164,15 @@ func (n *node) append(r request) {
 	}
 }
 
-// endRound checkpoints the partitions whose turn it is.
+// endRound snapshots the partitions whose turn it is.
 func (n *node) endRound() {
 	n.round++
 	now, began := n.now.Add(scrapeInterval), cpuTime()
-	defer func() { n.checkpointing += cpuTime() - began }()
+	defer func() { n.snapshoting += cpuTime() - began }()
 	n.eachShard(func(p int, sh *nodeShard) {
-		if (p/2+n.round)%roundsPerCheckpoint == 0 {
+		if (p/2+n.round)%roundsPerSnapshot == 0 {
 			sh.Forget(now - idleTime)
-			sh.state, _ = checkpointNow(n.tb, sh.Shard)
+			sh.state, _ = snapshotNow(n.tb, sh.Shard)
 		}
 	})
 }
@@ -195,7 +195,7 @@ func (n *node) selection(t *fleet.Tenant, span time.Duration, pairs ...string) S
 	sel := everything(t.ID, pairs...)
 	sel.MaxT = n.now.Load() - scrapeInterval
 	sel.MinT = sel.MaxT - span.Milliseconds()
-	sel.Partitions = slices.DeleteFunc(slices.Clone(n.layouts[t.Index]), func(p series.Partition) bool { return p%2 == 1 })
+	sel.Partitions = slices.DeleteFunc(slices.Clone(n.layouts[t.Index]), func(p model.Partition) bool { return p%2 == 1 })
 	return sel
 }
 
@@ -228,11 +228,11 @@ func BenchmarkNode(b *testing.B) {
 		b.ReportMetric(0, "ns/op")
 		b.ReportMetric(float64(st.Series), "series")
 		b.ReportMetric((residentBytes()-empty)/float64(st.Series), "resident-B/series")
-		for name, bytes := range map[string]int64{"head": st.HeadBytes, "index": st.IndexBytes, "roster": st.RosterBytes, "label-file": st.LabelBytes} {
+		for name, bytes := range map[string]int64{"head": st.HeadBytes, "index": st.IndexBytes, "series-table": st.SeriesTableBytes, "label-file": st.LabelBytes} {
 			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
 		}
-		b.ReportMetric(float64(st.BlockBytes+st.LabelBytes)/float64(st.BlockPoints), "disk-B/point")
-		b.ReportMetric(n.checkpointing/float64(st.BlockPoints), "checkpoint-cpu-ns/point")
+		b.ReportMetric(float64(st.PointBytes+st.LabelBytes)/float64(st.DiskPoints), "disk-B/point")
+		b.ReportMetric(n.snapshoting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
 	})
 	b.Run("append", n.benchmarkAppend)
 	b.Run("restart", n.benchmarkRestart)
@@ -273,7 +273,7 @@ func (n *node) benchmarkRestart(b *testing.B) {
 		began := cpuTime()
 		n.eachShard(func(p int, sh *nodeShard) {
 			var err error
-			sh.Shard, err = n.store.Open(series.Partition(p), sh.dir, sh.state)
+			sh.Shard, err = n.store.Open(model.Partition(p), sh.dir, sh.state)
 			require.NoError(b, err)
 		})
 		cpu += cpuTime() - began
@@ -322,13 +322,13 @@ func (n *node) benchmarkQueries(b *testing.B) {
 
 func (n *node) benchmarkQuery(b *testing.B, selections []Selection, read bool) {
 	var samples Samples
-	var buf series.Labels
+	var buf model.Labels
 	found, began := 0, cpuTime()
 	for i := 0; b.Loop(); i++ {
 		set, err := n.store.Select(b.Context(), selections[i%len(selections)])
 		for j := 0; read && err == nil && j < set.Len(); j++ {
-			if j%WarmAtOnce == 0 {
-				set.Warm(j)
+			if j%PrefetchBatch == 0 {
+				set.Prefetch(j)
 			}
 			buf, err = set.Labels(j, buf), set.Read(j, &samples)
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -40,7 +40,7 @@ func BenchmarkBurst(b *testing.B) {
 		var shards []*Shard
 		noisy, quiet := everything("noisy"), everything("quiet", "id", "7")
 		noisy.Matchers = append(noisy.Matchers, labels.MustNewMatcher(labels.MatchRegexp, "request", ".*77"))
-		for p := range series.Partition(partitions) {
+		for p := range model.Partition(partitions) {
 			shards = append(shards, openShard(b, store, p, unsynced{vfs.OS(b.TempDir())}, nil))
 			write(shards[p], "quiet", "up", 0, 10_000, start+2*hour)
 		}
@@ -60,7 +60,7 @@ func BenchmarkBurst(b *testing.B) {
 				}
 			}
 		})
-		checkpointAll := func() {
+		snapshotAll := func() {
 			for _, sh := range shards {
 				var write func() ([]byte, []string, error)
 				captures.time(func() { write = sh.Capture() })
@@ -69,19 +69,19 @@ func BenchmarkBurst(b *testing.B) {
 			}
 		}
 
-		batch := make([]series.Series, perEntry)
+		batch := make([]model.Series, perEntry)
 		for n := range total / perEntry {
 			for i := range batch {
 				batch[i] = point("noisy", start, 1, "__name__", "requests", "request", strconv.Itoa(n*perEntry+i), "host", fmt.Sprint("host-", i), "job", "api")
 			}
 			entries.time(func() { shards[n%partitions].Append("noisy", Origin{At: start}, batch) })
 		}
-		checkpointAll()
+		snapshotAll()
 		b.ReportMetric((residentBytes()-empty)/(1<<20), "full-MiB")
 		for _, sh := range shards {
 			captures.time(func() { sh.Forget(start + hour) })
 		}
-		checkpointAll()
+		snapshotAll()
 		stop.Store(true)
 		readers.Wait()
 		b.ReportMetric((residentBytes()-empty)/(1<<20), "idle-MiB")

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
@@ -30,8 +30,8 @@ type Cardinality struct {
 	NewValuesByLabel  []Count // values that only such series have
 
 	// Other nodes have some of the same pairs and values, and these tell how many. The maps are by label.
-	PairSample                    Sample
-	ValueSamples, NewValueSamples map[string]Sample
+	PairSketch                      Sketch
+	ValueSketches, NewValueSketches map[string]Sketch
 }
 
 const (
@@ -56,17 +56,17 @@ func (g *growth) advance(now int64, serial uint64) {
 }
 
 // Cardinality describes a tenant's known series in the given partitions.
-func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []series.Partition) (Cardinality, error) {
+func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition) (Cardinality, error) {
 	f, err := s.match(ctx, Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64})
 	if err != nil {
 		return Cardinality{}, err
 	}
 	defer s.release(f)
-	all := f.view.Tally()
-	recent := f.view.Tally()
+	all := f.view.NewLabelCounter()
+	recent := f.view.NewLabelCounter()
 	total := 0
 	var docs, newDocs []index.Doc
-	for i, p := range f.parts {
+	for i, p := range f.shards {
 		docs = docs[:0]
 		newDocs = newDocs[:0]
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, rec *seriestable.Record) bool {
@@ -81,7 +81,7 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 		if err != nil {
 			return Cardinality{}, err
 		}
-		if p.open.Err() != nil {
+		if p.lifetime.Err() != nil {
 			return Cardinality{}, notOpen(p.partition)
 		}
 		if err := cmp.Or(all.Add(ctx, docs), recent.Add(ctx, newDocs)); err != nil {
@@ -92,15 +92,15 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []ser
 	return summarize(ctx, total, all, recent)
 }
 
-func summarize(ctx context.Context, total int, all, recent *index.Tally) (Cardinality, error) {
+func summarize(ctx context.Context, total int, all, recent *index.LabelCounter) (Cardinality, error) {
 	type label struct {
 		values, bytes, newValues int
-		sample, newSample        Sample
+		sample, newSample        Sketch
 	}
 	byName := map[string]*label{}
 	var metrics, newMetrics, pairs, values, bytes, newValues ranking
 	var text []byte
-	c := Cardinality{Series: total, ValueSamples: map[string]Sample{}, NewValueSamples: map[string]Sample{}}
+	c := Cardinality{Series: total, ValueSketches: map[string]Sketch{}, NewValueSketches: map[string]Sketch{}}
 	err := all.Each(ctx, recent, func(name, value []byte, count, newCount int) error {
 		l := byName[string(name)]
 		if l == nil {
@@ -117,8 +117,8 @@ func summarize(ctx context.Context, total int, all, recent *index.Tally) (Cardin
 		}
 		text = append(append(append(text[:0], name...), '='), value...)
 		pairs.offer(text, count)
-		c.PairSample.add(text)
-		if string(name) == series.MetricName {
+		c.PairSketch.add(text)
+		if string(name) == model.MetricName {
 			metrics.offer(value, count)
 			newMetrics.offer(value, newCount)
 		}
@@ -132,11 +132,15 @@ func summarize(ctx context.Context, total int, all, recent *index.Tally) (Cardin
 		bytes.offer([]byte(name), l.bytes)
 		newValues.offer([]byte(name), l.newValues)
 	}
-	c.SeriesByMetric, c.SeriesByPair, c.NewSeriesByMetric = metrics.top(), pairs.top(), newMetrics.top()
-	c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel = values.top(), bytes.top(), newValues.top()
+	c.SeriesByMetric = metrics.top()
+	c.SeriesByPair = pairs.top()
+	c.NewSeriesByMetric = newMetrics.top()
+	c.ValuesByLabel = values.top()
+	c.BytesByLabel = bytes.top()
+	c.NewValuesByLabel = newValues.top()
 	for _, row := range slices.Concat(c.ValuesByLabel, c.BytesByLabel, c.NewValuesByLabel) {
-		c.ValueSamples[row.Name] = byName[row.Name].sample
-		c.NewValueSamples[row.Name] = byName[row.Name].newSample
+		c.ValueSketches[row.Name] = byName[row.Name].sample
+		c.NewValueSketches[row.Name] = byName[row.Name].newSample
 	}
 	return c, nil
 }

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
 const (
-	// maxFileBytes bounds how long one merge can delay a checkpoint.
+	// maxFileBytes bounds how long one merge can delay a snapshot.
 	maxFileBytes = 512 << 20
 	// A file is written over at most this part of the retention, so that files expire whole, and soon.
 	filesPerRetention = 5
@@ -23,22 +23,22 @@ const (
 
 // A compaction expires and merges the files of one kind.
 type compaction struct {
-	*checkpoint
+	*snapshot
 	kind     fileKind
 	merge    func(context.Context, *table.Writer, []*table.Table, func(tenant uint32) int64) error
 	horizons []int64 // by tenant's number
 }
 
-// compact is best effort: a checkpoint that fails would keep the log from being cut,
+// compact is best effort: a snapshot that fails would keep the log from being cut,
 // and so make a full disk worse.
-func (c *checkpoint) compact(idle bool) {
+func (c *snapshot) compact(idle bool) {
 	cfg := &c.sh.store.cfg
-	horizons := make([]int64, len(c.tenants))
+	cutoffs := make([]int64, len(c.tenants))
 	wall := cfg.Clock.Now().UnixMilli()
 	var maxSpan int64
 	for number, t := range c.tenants {
 		retention := cfg.Retention(t.name)
-		horizons[number] = horizon(retention, c.clock, wall)
+		cutoffs[number] = retentionCutoff(retention, c.clock, wall)
 		if retention <= 0 {
 			retention = math.MaxInt64
 		}
@@ -49,16 +49,16 @@ func (c *checkpoint) compact(idle bool) {
 	if idle {
 		gain = 1.25
 	}
-	for _, k := range []compaction{{c, blocks, block.Merge, horizons}, {c, archives, diskindex.Merge, horizons}} {
+	for _, k := range []compaction{{c, chunkFiles, chunkfile.Merge, cutoffs}, {c, indexFiles, diskindex.Merge, cutoffs}} {
 		err := k.expire()
 		if list := c.next[k.kind]; err == nil {
 			if from := mergeFrom(list, gain, maxSpan); from < len(list) {
 				err = k.rewrite(from, len(list))
 			}
 		}
-		err = c.sh.report(err)
-		if err != nil && !errors.Is(err, ErrDamaged) && c.sh.open.Err() == nil {
-			cfg.Logger.Warn("cannot merge a shard's files; the next checkpoint tries again",
+		err = c.sh.reportDamage(err)
+		if err != nil && !errors.Is(err, ErrDamaged) && c.sh.lifetime.Err() == nil {
+			cfg.Logger.Warn("cannot merge a shard's files; the next snapshot tries again",
 				"partition", c.sh.partition, "error", err)
 		}
 	}
@@ -72,7 +72,7 @@ func mergeFrom(list []file, gain float64, maxSpan int64) int {
 	var total, largest int64
 	for i, f := range slices.Backward(list) {
 		total, largest = total+f.Size(), max(largest, f.Size())
-		if f.stuck || total > maxFileBytes || list[len(list)-1].until-f.since > maxSpan {
+		if f.damaged || total > maxFileBytes || list[len(list)-1].until-f.since > maxSpan {
 			break
 		}
 		if float64(total) >= gain*float64(largest) {
@@ -97,7 +97,7 @@ func (k compaction) expire() error {
 		}
 		if !alive {
 			k.next[k.kind] = slices.Delete(k.next[k.kind], i, i+1)
-		} else if (overdue || expiredBytes > f.Size()/3) && !f.stuck {
+		} else if (overdue || expiredBytes > f.Size()/3) && !f.damaged {
 			if err := k.rewrite(i, i+1); err != nil {
 				return err
 			}
@@ -113,10 +113,10 @@ func (k compaction) rewrite(from, to int) error {
 	for _, f := range list[from:to] {
 		tables = append(tables, f.Table)
 	}
-	v := list[to-1].vintage
+	v := list[to-1].provenance
 	v.since = list[from].since
 	merged, err := k.create(k.kind, v, func(w *table.Writer) error {
-		return k.merge(k.sh.open, w, tables, func(tenant uint32) int64 {
+		return k.merge(k.sh.lifetime, w, tables, func(tenant uint32) int64 {
 			if int(tenant) >= len(k.horizons) {
 				return math.MinInt64
 			}
@@ -124,7 +124,7 @@ func (k compaction) rewrite(from, to int) error {
 		})
 	})
 	if err != nil {
-		list[from].stuck = errors.Is(err, ErrDamaged)
+		list[from].damaged = errors.Is(err, ErrDamaged)
 		return err
 	}
 	k.next[k.kind] = slices.Replace(list, from, to, merged...)

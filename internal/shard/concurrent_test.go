@@ -10,27 +10,27 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
-// Hosts take turns, so at any time some are being forgotten, archived and met again.
+// Hosts take turns, so at any time some are being forgotten, evicted and met again.
 // Their files are real, since only those fail when a merge closes them under a reader.
 func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 	const partitions, hosts, rounds = 2, 600, 120
 	writes := func(host, round int) bool { return (round/4+host)%3 == 0 }
-	store := New(Config{Damaged: func(_ series.Partition, err error) { t.Error(err) }})
+	store := New(Config{Damaged: func(_ model.Partition, err error) { t.Error(err) }})
 	var done [partitions]atomic.Int64
 	var writers, readers sync.WaitGroup
 	for p := range partitions {
-		sh := openShard(t, store, series.Partition(p), unsynced{vfs.OS(t.TempDir())}, nil)
+		sh := openShard(t, store, model.Partition(p), unsynced{vfs.OS(t.TempDir())}, nil)
 		writers.Go(func() {
-			var checkpoints sync.WaitGroup
-			defer checkpoints.Wait()
+			var snapshots sync.WaitGroup
+			defer snapshots.Wait()
 			for round := range rounds {
 				now := start + int64(round)*1000
-				var batch []series.Series
+				var batch []model.Series
 				for host := range hosts {
 					if writes(host, round) {
 						batch = append(batch, point("a", now, float64(round), "__name__", "up", "part", fmt.Sprint(p), "rack", fmt.Sprint(host%20), "host", fmt.Sprint(host)))
@@ -40,9 +40,9 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 				done[p].Add(1)
 				sh.Forget(now)
 				if round%2 == 1 {
-					checkpoints.Wait()
+					snapshots.Wait()
 					write := sh.Capture()
-					checkpoints.Go(func() {
+					snapshots.Go(func() {
 						_, names, err := write()
 						assert.NoError(t, err)
 						removeAllBut(t, sh.dir, names)
@@ -57,11 +57,11 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 			for !stop.Load() && !t.Failed() {
 				p, rack := rand.IntN(partitions), rand.IntN(20)
 				sel, appended := everything("a", "rack", fmt.Sprint(rack)), int(done[p].Load())
-				sel.Partitions[0] = series.Partition(p)
+				sel.Partitions[0] = model.Partition(p)
 				got, err := query(t, store, sel)
 				assert.NoError(t, err)
 				for host := rack; host < hosts; host += 20 {
-					points := got[series.FromStrings("__name__", "up", "part", fmt.Sprint(p), "rack", fmt.Sprint(rack), "host", fmt.Sprint(host)).String()]
+					points := got[model.FromStrings("__name__", "up", "part", fmt.Sprint(p), "rack", fmt.Sprint(rack), "host", fmt.Sprint(host)).String()]
 					for round := range appended {
 						if v, ok := points[start+int64(round)*1000]; ok != writes(host, round) || (ok && v != floatText(float64(round))) {
 							t.Errorf("host %d, round %d: got %q", host, round, v)
@@ -81,7 +81,7 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	store := New(Config{})
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
-	sh.Append("a", Origin{}, []series.Series{point("a", start, 1, "__name__", "up")})
+	sh.Append("a", Origin{}, []model.Series{point("a", start, 1, "__name__", "up")})
 	set, err := store.Select(t.Context(), everything("a"))
 	require.NoError(t, err)
 	defer set.Close()
@@ -93,7 +93,7 @@ func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	_, _, err = write()
 	require.ErrorIs(t, err, ErrNotOpen)
 
-	openShard(t, store, 0, vfstest.NewMemory(), nil).Append("a", Origin{}, []series.Series{point("a", start, 2, "__name__", "up", "other", "series")})
+	openShard(t, store, 0, vfstest.NewMemory(), nil).Append("a", Origin{}, []model.Series{point("a", start, 2, "__name__", "up", "other", "series")})
 	require.ErrorIs(t, set.Read(0, &Samples{}), ErrNotOpen)
 	require.Equal(t, `{__name__="up"}`, set.Labels(0, nil).String())
 }

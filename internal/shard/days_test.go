@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/lab/fleet"
 )
@@ -20,7 +20,7 @@ var (
 	churnKeep  = flag.Duration("retention", 6*time.Hour, "how long it keeps their points")
 )
 
-// Every host is a container that lives for half an hour, so all series are new 48 times a day.
+// Every host is a container that incarnations for half an hour, so all series are new 48 times a day.
 func TestMemoryAndDiskLevelOff(t *testing.T) {
 	world := fleet.New(fleet.Config{Seed: 1, Tenants: 3, Hosts: 10 * *churnHosts, Lifetime: 30 * time.Minute})
 	n := newNode(t, Config{Retention: func(string) time.Duration { return *churnKeep }}, world, 2, unsynced{vfs.OS(t.TempDir())})
@@ -33,9 +33,9 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 			n.run(30 * time.Minute)
 			st := n.store.Stats()
 			p.series, p.files = max(p.series, int64(st.Series)), max(p.files, int64(st.Files))
-			p.memory, p.disk = max(p.memory, st.RosterBytes+st.HeadBytes+st.IndexBytes), max(p.disk, st.BlockBytes+st.LabelBytes)
+			p.memory, p.disk = max(p.memory, st.SeriesTableBytes+st.HeadBytes+st.IndexBytes), max(p.disk, st.PointBytes+st.LabelBytes)
 		}
-		written := testutil.ToFloat64(n.store.metrics.writtenBytes.WithLabelValues(blocks.String()))
+		written := testutil.ToFloat64(n.store.metrics.writtenBytes.WithLabelValues(chunkFiles.String()))
 		t.Logf("day %2d: at most %+v; so far %d series and %.0f bytes of blocks written; resident %.0f MiB", day+1, *p, n.shards[0].serial, written, residentBytes()/(1<<20))
 		n.requireHistory(t, n.hosts[day%len(n.hosts)].Host)
 	}
@@ -45,13 +45,13 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 	require.Less(t, last.files, int64(50))
 }
 
-// requireHistory checks all that is left of a host's points, through its many lives.
+// requireHistory checks all that is left of a host's points, through its many incarnations.
 func (n *node) requireHistory(t *testing.T, h *fleet.Host) {
 	sel := n.selection(h.Tenant, *churnKeep-time.Minute, "__name__", "node_load1", "host", h.Name)
 	want := answer{}
 	for s := range h.Scrapes(max(sel.MinT, start), sel.MaxT+1) {
 		slot := fleet.Slots("node_load1")[0]
-		l := series.FromPrometheus(s.Series(slot))
+		l := model.FromPrometheus(s.Series(slot))
 		if layout := n.layouts[h.Tenant.Index]; layout[idOf(h.Tenant.ID, l).Hi%uint64(len(layout))]%2 == 1 {
 			continue
 		}

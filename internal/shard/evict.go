@@ -11,58 +11,58 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// A forgotten series stays in memory while last-hour queries still want it, because
-// finding it there is twenty times faster than in an archive. But only a few may: a
-// quarter as many as the shard knows, and some for shards that know hardly any.
+// A forgotten series lingers in memory for as long as last-hour queries select it, because
+// finding it there is twenty times faster than finding it on disk. Lingering series are
+// limited to a quarter of the shard's known series, plus a few for very small shards.
 const (
 	lingerTime   = 75 * time.Minute
 	lingerShare  = 4
 	lingerAnyway = 64
 )
 
-// chooseLeaving decides which forgotten series are archived now. When too many would
+// chooseEvictions decides which forgotten series are evicted now. When too many would
 // linger, the tenants with the most lose theirs, and the others notice nothing.
-func (c *checkpoint) chooseLeaving() {
+func (c *snapshot) chooseEvictions() {
 	before := seconds(c.clock - lingerTime.Milliseconds())
-	lingering := map[uint32][]*member{}
+	lingering := map[uint32][]*capturedSeries{}
 	room := lingerAnyway * lingerShare
-	for i := range c.members {
-		m := &c.members[i]
-		m.leaving = m.Forgotten && m.At < before
+	for i := range c.series {
+		m := &c.series[i]
+		m.evicting = m.Forgotten && m.At < before
 		if !m.Forgotten {
 			room++
-		} else if !m.leaving {
+		} else if !m.evicting {
 			lingering[m.Tenant] = append(lingering[m.Tenant], m)
 		}
 	}
 	room /= lingerShare
-	for _, members := range slices.SortedFunc(maps.Values(lingering), func(a, b []*member) int {
+	for _, captured := range slices.SortedFunc(maps.Values(lingering), func(a, b []*capturedSeries) int {
 		return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a[0].Tenant, b[0].Tenant))
 	}) {
-		room -= len(members)
-		for _, m := range members {
-			m.leaving = room < 0
+		room -= len(captured)
+		for _, m := range captured {
+			m.evicting = room < 0
 		}
 	}
 }
 
-// seriesPerArchive bounds the postings that are held in memory while a file is written.
-const seriesPerArchive = 64 << 10
+// seriesPerIndexFile bounds the postings that are held in memory while a file is written.
+const seriesPerIndexFile = 64 << 10
 
-func (c *checkpoint) writeArchives(members []*member) error {
-	var leaving []*member
-	for _, m := range members {
-		if m.leaving && m.Life != seriestable.Unborn() {
-			leaving = append(leaving, m)
+func (c *snapshot) writeIndexFiles(captured []*capturedSeries) error {
+	var evicting []*capturedSeries
+	for _, m := range captured {
+		if m.evicting && m.Lifetime != seriestable.EmptyLifetime() {
+			evicting = append(evicting, m)
 		}
 	}
-	source := labelSource{checkpoint: c}
+	source := labelSource{snapshot: c}
 	defer source.close()
-	for some := range slices.Chunk(leaving, seriesPerArchive) {
-		err := c.add(archives, func(t *table.Writer) error {
+	for some := range slices.Chunk(evicting, seriesPerIndexFile) {
+		err := c.add(indexFiles, func(t *table.Writer) error {
 			w := diskindex.NewWriter(t)
 			for _, m := range some {
-				w.Add(m.Tenant, diskindex.Series{Key: m.Key, ID: m.ID, Life: m.Life, Labels: source.labels(m)})
+				w.Add(m.Tenant, diskindex.Series{Key: m.Key, ID: m.ID, Lifetime: m.Lifetime, Labels: source.labels(m)})
 			}
 			w.Flush()
 			return nil
@@ -74,25 +74,25 @@ func (c *checkpoint) writeArchives(members []*member) error {
 	return nil
 }
 
-func (c *checkpoint) evict() {
+func (c *snapshot) evict() {
 	sh := c.sh
 	var slots []uint32
 	serials := map[uint32][]uint64{}
-	for i := range c.members {
-		if m := &c.members[i]; m.leaving {
+	for i := range c.series {
+		if m := &c.series[i]; m.evicting {
 			slots, serials[m.Tenant] = append(slots, m.slot), append(serials[m.Tenant], m.Key.Serial())
 		}
 	}
-	for some := range slices.Chunk(slots, stride) {
+	for some := range slices.Chunk(slots, seriesPerLock) {
 		sh.mu.Lock()
 		for _, slot := range some {
-			sh.roster.Remove(slot)
+			sh.table.Remove(slot)
 		}
 		sh.mu.Unlock()
 	}
 	if len(slots) > 0 {
 		sh.mu.Lock()
-		sh.roster.Shrink()
+		sh.table.Shrink()
 		sh.mu.Unlock()
 	}
 	for number, gone := range serials {

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"math"
 
-	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -12,20 +12,20 @@ import (
 type fileKind int
 
 const (
-	blocks     fileKind = iota // points
-	archives                   // the index of forgotten series
+	chunkFiles fileKind = iota // points
+	indexFiles                 // the index of forgotten series
 	labelFiles                 // the labels of the series in memory, read only by Open
 	fileKinds
 )
 
-func (k fileKind) String() string { return [...]string{"block", "archive", "labels"}[k] }
+func (k fileKind) String() string { return [...]string{"chunks", "index", "labels"}[k] }
 
 func (k fileKind) format() table.Format {
-	return [...]table.Format{block.Format(), diskindex.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
+	return [...]table.Format{chunkfile.Format(), diskindex.Format(), {PageBytes: 128 << 10, Compress: true}}[k]
 }
 
 // files lists a shard's files of each kind, oldest first. Once a shard has it, it
-// never changes. A checkpoint closes the files that it replaces without waiting for
+// never changes. A snapshot closes the files that it replaces without waiting for
 // readers, which then start again with the new list.
 type files [fileKinds][]file
 
@@ -43,21 +43,21 @@ func (fs *files) all() iter.Seq2[fileKind, file] {
 
 type file struct {
 	*table.Table
-	vintage
+	provenance
 	items      uint64
 	minT, maxT int64
-	// stuck keeps merges from reaching back to this file, after one met damage.
-	stuck bool
+	// damaged keeps merges from reaching back to this file, after one met damage.
+	damaged bool
 }
 
-// A vintage says which checkpoints a file's contents come from.
-type vintage struct {
+// A provenance says which snapshots a file's contents come from.
+type provenance struct {
 	since, until int64  // the shard's clock at the first and the last
 	serial       uint64 // the shard's newest series at the last
 }
 
-func newFile(t *table.Table, v vintage) file {
-	f := file{Table: t, vintage: v, minT: math.MaxInt64, maxT: math.MinInt64}
+func newFile(t *table.Table, v provenance) file {
+	f := file{Table: t, provenance: v, minT: math.MaxInt64, maxT: math.MinInt64}
 	for _, e := range t.Extents() {
 		f.items = f.items + e.Items
 		f.minT = min(f.minT, e.MinT)

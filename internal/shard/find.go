@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
@@ -18,10 +18,10 @@ import (
 // Selection names series and a span of time.
 type Selection struct {
 	Tenant     string
-	Partitions []series.Partition // distinct
-	Matchers   []*labels.Matcher  // none selects every series
-	MinT, MaxT int64              // inclusive
-	MaxSeries  int                // for Select; 0 is no limit
+	Partitions []model.Partition // distinct
+	Matchers   []*labels.Matcher // none selects every series
+	MinT, MaxT int64             // inclusive
+	MaxSeries  int               // for Select; 0 is no limit
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
 	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
@@ -37,33 +37,33 @@ func (sel *Selection) hold(bytes int) error {
 	return sel.Hold(bytes)
 }
 
-// A finder finds the series of one Selection, in memory and in archives. Its buffers
+// A finder finds the series of one Selection, in memory and in index files. Its buffers
 // are reused from query to query.
 type finder struct {
-	sel     Selection
-	parts   []part
-	viewed  bool
-	view    index.View
-	search  index.Search
-	archive diskindex.Search
-	refs    []index.Ref
-	// matchers are the Selection's, for the archives.
+	sel        Selection
+	shards     []selectedShard
+	viewed     bool
+	view       index.View
+	search     index.Search
+	diskSearch diskindex.Search
+	refs       []index.Ref
+	// matchers are the Selection's, for an index files.
 	matchers []regex.Matcher
-	found
+	selected
 }
 
-// A part is one partition of a Selection.
-type part struct {
+// A selectedShard is one partition of a Selection.
+type selectedShard struct {
 	*Shard
 	tenant uint32 // the tenant's number there, once a series has been found
-	minT   int64  // the Selection's, or the horizon
+	minT   int64  // the Selection's, or the retention cutoff
 }
 
 // match looks a Selection up in the index. The finder must be released.
 func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	f := s.finders.Get().(*finder)
 	f.sel = sel
-	f.parts = f.parts[:0]
+	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := s.cfg.Retention(sel.Tenant)
 	wall := s.cfg.Clock.Now().UnixMilli()
@@ -76,11 +76,11 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 			s.release(f)
 			return nil, notOpen(p)
 		}
-		f.parts = append(f.parts, part{Shard: sh, minT: max(sel.MinT, horizon(retention, sh.clock.Load(), wall))})
+		f.shards = append(f.shards, selectedShard{Shard: sh, minT: max(sel.MinT, retentionCutoff(retention, sh.clock.Load(), wall))})
 	}
 	s.mu.RUnlock()
 	if ix == nil {
-		f.parts = f.parts[:0]
+		f.shards = f.shards[:0]
 		return f, nil
 	}
 	f.view = ix.View()
@@ -88,7 +88,7 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
 	if err == nil && sel.Room != nil {
 		matched := 0
-		for i := range f.parts {
+		for i := range f.shards {
 			matched += len(f.search.Of(i))
 		}
 		err = sel.Room(matched)
@@ -104,7 +104,7 @@ func (s *Store) release(f *finder) {
 	if f.viewed {
 		f.view.Close()
 	}
-	clear(f.parts)
+	clear(f.shards)
 	clear(f.matchers)
 	f.sel = Selection{}
 	f.view = index.View{}
@@ -115,9 +115,9 @@ func (s *Store) release(f *finder) {
 // searchMemory calls visit, under the shard's lock, for each matching series of the
 // ith part that is in memory and has lived in the span, until it returns false.
 func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *seriestable.Record) bool) error {
-	p := &f.parts[i]
+	p := &f.shards[i]
 	during := seriestable.Between(p.minT, f.sel.MaxT)
-	for docs := range slices.Chunk(f.search.Of(i), stride) {
+	for docs := range slices.Chunk(f.search.Of(i), seriesPerLock) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -125,8 +125,8 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 		more := true
 		p.mu.RLock()
 		for j, ref := range f.refs {
-			if more && p.roster.Holds(ref.Slot, ref.Key) {
-				if rec := p.roster.Get(ref.Slot); rec.Life.Overlaps(during) {
+			if more && p.table.HasKey(ref.Slot, ref.Key) {
+				if rec := p.table.Get(ref.Slot); rec.Lifetime.Overlaps(during) {
 					p.tenant, more = rec.Tenant, visit(docs[j], ref.Slot, rec)
 				}
 			}
@@ -139,15 +139,15 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 	return nil
 }
 
-// searchArchives must follow searchMemory, so that it has whatever left memory in
+// searchDisk must follow searchMemory, so that it has whatever left memory in
 // the meantime. It may therefore visit a series again. It fails if the shard is closed.
-func (f *finder) searchArchives(ctx context.Context, i int, visit func(diskindex.Series) error) error {
-	p := &f.parts[i]
-	for p.archived.Load() >= p.minT {
+func (f *finder) searchDisk(ctx context.Context, i int, visit func(diskindex.Series) error) error {
+	p := &f.shards[i]
+	for p.evictedMaxT.Load() >= p.minT {
 		p.mu.RLock()
 		closed := p.closed
 		t := p.tenants[f.sel.Tenant]
-		list := p.files[archives]
+		list := p.files[indexFiles]
 		p.mu.RUnlock()
 		if closed {
 			return notOpen(p.partition)
@@ -160,11 +160,11 @@ func (f *finder) searchArchives(ctx context.Context, i int, visit func(diskindex
 		var err error
 		for j := 0; j < len(list) && err == nil; j++ {
 			if list[j].overlaps(t.number, p.minT, f.sel.MaxT) {
-				err = f.archive.Find(ctx, list[j].Table, q, visit)
+				err = f.diskSearch.Find(ctx, list[j].Table, q, visit)
 			}
 		}
 		if !errors.Is(err, fs.ErrClosed) {
-			return p.report(err)
+			return p.reportDamage(err)
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -21,7 +21,7 @@ type answer map[string]map[int64]string
 
 func floatText(v float64) string { return strconv.FormatUint(math.Float64bits(v), 16) }
 
-func idOf(tenant string, l series.Labels) series.SeriesID { return series.NewHasher(1, tenant).ID(l) }
+func idOf(tenant string, l model.Labels) model.SeriesID { return model.NewHasher(1, tenant).ID(l) }
 
 func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 	set, err := s.Select(t.Context(), sel)
@@ -29,7 +29,7 @@ func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 		return nil, err
 	}
 	defer set.Close()
-	got, seen := answer{}, map[series.SeriesID]bool{}
+	got, seen := answer{}, map[model.SeriesID]bool{}
 	var samples Samples
 	for i := range set.Len() {
 		l := set.Labels(i, nil)
@@ -65,15 +65,15 @@ func removeAllBut(t testing.TB, dir vfs.FS, keep []string) {
 	}
 }
 
-// checkpointNow does what the log's host does.
-func checkpointNow(t testing.TB, sh *Shard) (state []byte, names []string) {
+// snapshotNow does what the log's host does.
+func snapshotNow(t testing.TB, sh *Shard) (state []byte, names []string) {
 	state, names, err := sh.Capture()()
 	require.NoError(t, err)
 	removeAllBut(t, sh.dir, names)
 	return state, names
 }
 
-func openShard(t testing.TB, s *Store, p series.Partition, dir vfs.FS, state []byte) *Shard {
+func openShard(t testing.TB, s *Store, p model.Partition, dir vfs.FS, state []byte) *Shard {
 	sh, err := s.Open(p, dir, state)
 	require.NoError(t, err)
 	t.Cleanup(sh.Close)
@@ -81,14 +81,14 @@ func openShard(t testing.TB, s *Store, p series.Partition, dir vfs.FS, state []b
 }
 
 // point is one point of the series with the given labels.
-func point(tenant string, at int64, v float64, pairs ...string) series.Series {
-	l := series.FromStrings(pairs...)
-	return series.Series{ID: idOf(tenant, l), Labels: l, Points: []series.Point{{T: at, V: v}}}
+func point(tenant string, at int64, v float64, pairs ...string) model.Series {
+	l := model.FromStrings(pairs...)
+	return model.Series{ID: idOf(tenant, l), Labels: l, Points: []model.Point{{T: at, V: v}}}
 }
 
 // everything selects all of time in partition 0, with equality matchers.
 func everything(tenant string, pairs ...string) Selection {
-	sel := Selection{Tenant: tenant, Partitions: []series.Partition{0}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	sel := Selection{Tenant: tenant, Partitions: []model.Partition{0}, MinT: math.MinInt64, MaxT: math.MaxInt64}
 	for pair := range slices.Chunk(pairs, 2) {
 		sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchEqual, pair[0], pair[1]))
 	}

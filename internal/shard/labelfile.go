@@ -8,15 +8,17 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// Label files keep the IDs and labels of the series in memory, for Open. They divide the
-// serial numbers among them: each has the series that came after the file before it.
-// A checkpoint writes one for the series that are new, and takes in the latest files
-// when they are small or mostly archived. It writes from the index, and reads nothing.
+// Label files store the IDs and labels of the series that are in memory, and are read only
+// by Store.Open. Writing all labels in every snapshot would be simple, but labels are large
+// and seldom change. So each file covers a range of serial numbers, and a snapshot writes
+// only the series that are new since the last file. The new file also replaces the latest
+// files when they are small, or when most of their series have been evicted. It is written
+// from the in-memory index, so no old file has to be read.
 
 func appendLabelKey(dst []byte, tenant uint32, serial uint64) []byte {
 	return binary.BigEndian.AppendUint64(table.AppendTenant(dst, tenant), serial)
@@ -31,16 +33,16 @@ func fileOf(list []file, serial uint64) int {
 	return i
 }
 
-func (c *checkpoint) writeLabels() error {
+func (c *snapshot) writeLabels() error {
 	list := c.next[labelFiles]
 	kept := make([]uint64, len(list)+1) // by file, the series that stay in memory; last, the new ones
-	for i := range c.members {
-		if m := &c.members[i]; !m.leaving {
+	for i := range c.series {
+		if m := &c.series[i]; !m.evicting {
 			kept[fileOf(list, m.Key.Serial())]++
 		}
 	}
 	// The new file takes the place of list[from:]. It reaches back to any file that is over half
-	// archived, and on over each neighbour that is at most twice its own size.
+	// evicted, and on over each neighbour that is at most twice its own size.
 	from := len(list)
 	total := kept[len(list)]
 	for i, later := len(list)-1, total; i >= 0; i-- {
@@ -58,17 +60,17 @@ func (c *checkpoint) writeLabels() error {
 	if total == 0 {
 		return nil
 	}
-	source := labelSource{checkpoint: c}
+	source := labelSource{snapshot: c}
 	defer source.close()
 	return c.add(labelFiles, func(w *table.Writer) error {
 		var key, value []byte
-		for i := range c.members {
-			if m := &c.members[i]; !m.leaving && fileOf(list, m.Key.Serial()) >= from {
+		for i := range c.series {
+			if m := &c.series[i]; !m.evicting && fileOf(list, m.Key.Serial()) >= from {
 				key = appendLabelKey(key[:0], m.Tenant, m.Key.Serial())
-				value = series.AppendID(value[:0], m.ID)
+				value = model.AppendID(value[:0], m.ID)
 				value = append(value, source.labels(m)...)
 				w.Add(key, value)
-				w.Cover(1, 0, 0)
+				w.Extend(1, 0, 0)
 			}
 		}
 		return nil
@@ -76,35 +78,35 @@ func (c *checkpoint) writeLabels() error {
 }
 
 // readLabels returns a series' row. The labels are valid until the cursor moves.
-func readLabels(c *table.Cursor, key []byte) (series.SeriesID, series.Labels, error) {
+func readLabels(c *table.Cursor, key []byte) (model.SeriesID, model.Labels, error) {
 	if !c.Seek(key) || !bytes.Equal(c.Key(), key) {
 		if c.Err() == nil {
 			c.Fail(errors.New("a series is missing"))
 		}
-		return series.SeriesID{}, nil, c.Err()
+		return model.SeriesID{}, nil, c.Err()
 	}
 	r := codec.NewReader(c.Value())
-	id := series.ReadID(r)
-	labels := series.Labels(r.Rest())
+	id := model.ReadID(r)
+	labels := model.Labels(r.Rest())
 	if len(labels) == 0 || !labels.Valid() {
 		c.Fail(errors.New("malformed labels"))
 	}
 	return id, labels, c.Err()
 }
 
-// A labelSource looks up the labels of members, one tenant after another.
+// A labelSource looks up the labels of captured series, one tenant after another.
 type labelSource struct {
-	*checkpoint
+	*snapshot
 	viewed bool
 	tenant uint32
 	view   index.View
 	docs   []index.Doc
 	refs   []index.Ref
-	buf    series.Labels
+	buf    model.Labels
 }
 
 // labels are valid until the next call.
-func (s *labelSource) labels(m *member) series.Labels {
+func (s *labelSource) labels(m *capturedSeries) model.Labels {
 	if !s.viewed || s.tenant != m.Tenant {
 		s.close()
 		s.view = s.tenants[m.Tenant].index.View()
@@ -117,7 +119,7 @@ func (s *labelSource) labels(m *member) series.Labels {
 		return cmp.Compare(r.Key.Serial(), serial)
 	})
 	if !ok {
-		panic("shard: a series of the roster is not in the index")
+		panic("shard: a series of the series table is not in the index")
 	}
 	s.buf = s.view.Labels(s.buf[:0], s.docs[i])
 	return s.buf

@@ -47,9 +47,9 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 		seen[string(picked)] = struct{}{}
 		return sel.hold(bytesPerEntry + len(picked))
 	}
-	tally := f.view.Tally()
+	counter := f.view.NewLabelCounter()
 	var docs []index.Doc
-	for i := range f.parts {
+	for i := range f.shards {
 		docs = docs[:0]
 		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, _ *seriestable.Record) bool {
 			docs = append(docs, doc)
@@ -58,10 +58,10 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 		if err != nil {
 			return nil, err
 		}
-		if err := tally.Add(ctx, docs); err != nil {
+		if err := counter.Add(ctx, docs); err != nil {
 			return nil, err
 		}
-		err = f.searchArchives(ctx, i, func(s diskindex.Series) error {
+		err = f.searchDisk(ctx, i, func(s diskindex.Series) error {
 			for name, value := range s.Labels.All() {
 				if err := note(name, value); err != nil {
 					return err
@@ -73,7 +73,7 @@ func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, val
 			return nil, err
 		}
 	}
-	if err := tally.Each(ctx, nil, func(name, value []byte, _, _ int) error { return note(name, value) }); err != nil {
+	if err := counter.Each(ctx, nil, func(name, value []byte, _, _ int) error { return note(name, value) }); err != nil {
 		return nil, err
 	}
 	list := slices.Collect(maps.Keys(seen))

@@ -6,9 +6,9 @@ import (
 )
 
 type metrics struct {
-	checkpointSeconds prometheus.Histogram
-	writtenBytes      *prometheus.CounterVec
-	damage            prometheus.Counter
+	snapshotSeconds prometheus.Histogram
+	writtenBytes    *prometheus.CounterVec
+	damage          prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
@@ -25,8 +25,8 @@ func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
 	}
 	auto := promauto.With(reg)
 	return &metrics{
-		checkpointSeconds: auto.NewHistogram(prometheus.HistogramOpts{
-			Name: "tidemark_shard_checkpoint_seconds", Help: "Time to write one shard's checkpoint, merges included.",
+		snapshotSeconds: auto.NewHistogram(prometheus.HistogramOpts{
+			Name: "tidemark_shard_snapshot_seconds", Help: "Time to write one shard's snapshot, merges included.",
 			Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
 		}),
 		writtenBytes: auto.NewCounterVec(prometheus.CounterOpts{
@@ -52,11 +52,11 @@ func (c statsCollector) Collect(ch chan<- prometheus.Metric) {
 	}
 	st := c.store.Stats()
 	gauge(c.series, int64(st.Series))
-	gauge(c.memory, st.RosterBytes, "roster")
+	gauge(c.memory, st.SeriesTableBytes, "series_table")
 	gauge(c.memory, st.HeadBytes, "head")
 	gauge(c.memory, st.IndexBytes, "index")
 	gauge(c.files, int64(st.Files))
-	gauge(c.disk, st.BlockBytes, "points")
+	gauge(c.disk, st.PointBytes, "points")
 	gauge(c.disk, st.LabelBytes, "labels")
-	gauge(c.points, int64(st.BlockPoints))
+	gauge(c.points, int64(st.DiskPoints))
 }

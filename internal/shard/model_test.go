@@ -11,29 +11,29 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
-// A model is a shard as plainly as it can be written.
-type model map[string]*modelSeries // by tenant and labels
+// A reference is a shard as plainly as it can be written.
+type reference map[string]*referenceSeries // by tenant and labels
 
-type modelSeries struct {
+type referenceSeries struct {
 	tenant string
-	labels series.Labels
+	labels model.Labels
 	points map[int64]string
 	known  bool
 	origin Origin
 	trail  seriestable.Record
 }
 
-func (m model) append(tenant string, from Origin, batch []series.Series, all []series.Labels) (unknown []int) {
+func (m reference) append(tenant string, from Origin, batch []model.Series, all []model.Labels) (unknown []int) {
 	for i, s := range batch {
 		name := tenant + string(all[i])
 		if m[name] == nil {
-			m[name] = &modelSeries{tenant: tenant, labels: all[i], points: map[int64]string{}}
+			m[name] = &referenceSeries{tenant: tenant, labels: all[i], points: map[int64]string{}}
 		}
 		ms := m[name]
 		if !ms.known && s.Labels == nil {
@@ -60,13 +60,13 @@ func (m model) append(tenant string, from Origin, batch []series.Series, all []s
 	return unknown
 }
 
-func (m model) forget(before int64) {
+func (m reference) forget(before int64) {
 	for _, s := range m {
 		s.known = s.known && s.origin.At/1000 >= before/1000
 	}
 }
 
-func (m model) census(via uint32, since int64, roamers bool) map[string]int {
+func (m reference) census(via uint32, since int64, roamers bool) map[string]int {
 	census := map[string]int{}
 	for _, s := range m {
 		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 && (roamers || !s.trail.Roams()) {
@@ -76,7 +76,7 @@ func (m model) census(via uint32, since int64, roamers bool) map[string]int {
 	return census
 }
 
-func (m model) tenant(name string) (active int, newest int64) {
+func (m reference) tenant(name string) (active int, newest int64) {
 	newest = math.MinInt64
 	for _, s := range m {
 		if s.tenant != name {
@@ -92,13 +92,13 @@ func (m model) tenant(name string) (active int, newest int64) {
 	return active, newest
 }
 
-func (s *modelSeries) matches(sel Selection) bool {
+func (s *referenceSeries) matches(sel Selection) bool {
 	return s.tenant == sel.Tenant && !slices.ContainsFunc(sel.Matchers, func(m *labels.Matcher) bool {
 		return !m.Matches(string(s.labels.Get(m.Name)))
 	})
 }
 
-func (m model) query(sel Selection, into answer) {
+func (m reference) query(sel Selection, into answer) {
 	for _, s := range m {
 		if !s.matches(sel) {
 			continue
@@ -118,10 +118,10 @@ func (m model) query(sel Selection, into answer) {
 // A replica is a shard with the model of it, and the log that would replay it.
 type replica struct {
 	*Shard
-	model   model
-	state   []byte
-	log     []func(*Shard)
-	pending func() // a captured checkpoint's write
+	reference reference
+	state     []byte
+	log       []func(*Shard)
+	pending   func() // a captured snapshot's write
 }
 
 type simulation struct {
@@ -137,7 +137,7 @@ type simulation struct {
 var simulatedTenants = []string{"red", "green", "blue"}
 
 func (s *simulation) open() {
-	s.store = New(Config{Damaged: func(_ series.Partition, err error) { s.t.Error(err) }})
+	s.store = New(Config{Damaged: func(_ model.Partition, err error) { s.t.Error(err) }})
 	for p := range s.replicas {
 		s.reopen(p)
 	}
@@ -146,7 +146,7 @@ func (s *simulation) open() {
 func (s *simulation) reopen(p int) {
 	r := s.replicas[p]
 	require.NoError(s.t, s.disk.MkdirAll(fmt.Sprint(p)))
-	sh, err := s.store.Open(series.Partition(p), vfs.Sub(s.disk, fmt.Sprint(p)), r.state)
+	sh, err := s.store.Open(model.Partition(p), vfs.Sub(s.disk, fmt.Sprint(p)), r.state)
 	require.NoError(s.t, err)
 	r.Shard, r.pending = sh, nil
 	for _, entry := range r.log {
@@ -154,7 +154,7 @@ func (s *simulation) reopen(p int) {
 	}
 }
 
-func (s *simulation) randomLabels(p int) series.Labels {
+func (s *simulation) randomLabels(p int) model.Labels {
 	host := s.rng.IntN(s.width)
 	pairs := []string{"__name__", fmt.Sprint("m", s.rng.IntN(3)), "host", fmt.Sprint("h", host), "part", fmt.Sprint(p), "zone", fmt.Sprint("z", host%3)}
 	if host%4 == 0 {
@@ -163,7 +163,7 @@ func (s *simulation) randomLabels(p int) series.Labels {
 	if host%11 == 10 {
 		pairs = pairs[2:]
 	}
-	return series.FromStrings(pairs...)
+	return model.FromStrings(pairs...)
 }
 
 func (s *simulation) randomTime() int64 {
@@ -197,37 +197,37 @@ var awkwardFloats = []float64{
 
 func (s *simulation) append(p int) {
 	r, tenant := s.replicas[p], simulatedTenants[s.rng.IntN(3)]
-	var batch []series.Series
-	var all []series.Labels
+	var batch []model.Series
+	var all []model.Labels
 	for range 1 + s.rng.IntN(s.width) {
 		l := s.randomLabels(p)
-		one := series.Series{ID: idOf(tenant, l)}
+		one := model.Series{ID: idOf(tenant, l)}
 		if s.rng.IntN(4) > 0 {
 			one.Labels = l
 		}
 		for range s.rng.IntN(4) {
 			if s.rng.IntN(12) == 0 {
-				one.Histograms = append(one.Histograms, series.Histogram{T: s.randomTime(), Data: fmt.Append(nil, s.rng.IntN(1000))[s.rng.IntN(2):]})
+				one.Histograms = append(one.Histograms, model.Histogram{T: s.randomTime(), Data: fmt.Append(nil, s.rng.IntN(1000))[s.rng.IntN(2):]})
 			} else {
-				one.Points = append(one.Points, series.Point{T: s.randomTime(), V: s.randomValue()})
+				one.Points = append(one.Points, model.Point{T: s.randomTime(), V: s.randomValue()})
 			}
 		}
 		if s.rng.IntN(40*s.width) == 0 {
 			for i := range int64(1500) {
-				one.Points = append(one.Points, series.Point{T: s.now - 1000*i, V: float64(i)})
+				one.Points = append(one.Points, model.Point{T: s.now - 1000*i, V: float64(i)})
 			}
 		}
 		batch, all = append(batch, one), append(all, l)
 	}
 	var wantUnknown []int
 	for i, l := range all {
-		if ms := r.model[tenant+string(l)]; ms == nil || !ms.known {
+		if ms := r.reference[tenant+string(l)]; ms == nil || !ms.known {
 			wantUnknown = append(wantUnknown, i)
 		}
 	}
 	require.Equal(s.t, wantUnknown, r.Unknown(tenant, batch, nil))
 	from := Origin{Via: uint32(s.rng.IntN(3)) << 28, At: s.now}
-	skipped := r.model.append(tenant, from, batch, all)
+	skipped := r.reference.append(tenant, from, batch, all)
 	r.apply(func(sh *Shard) { require.Equal(s.t, skipped, sh.Append(tenant, from, batch)) })
 }
 
@@ -260,7 +260,7 @@ func (s *simulation) capture(r *replica) {
 func (s *simulation) randomSelection() Selection {
 	sel := Selection{Tenant: simulatedTenants[s.rng.IntN(3)], MinT: math.MinInt64, MaxT: math.MaxInt64, Latest: s.rng.IntN(5) == 0}
 	for _, p := range s.rng.Perm(len(s.replicas))[:1+s.rng.IntN(len(s.replicas))] {
-		sel.Partitions = append(sel.Partitions, series.Partition(p))
+		sel.Partitions = append(sel.Partitions, model.Partition(p))
 	}
 	if s.rng.IntN(3) > 0 {
 		a, b := s.randomTime(), s.randomTime()
@@ -284,7 +284,7 @@ func (s *simulation) randomSelection() Selection {
 func (s *simulation) check() {
 	sel, want := s.randomSelection(), answer{}
 	for _, p := range sel.Partitions {
-		s.replicas[p].model.query(sel, want)
+		s.replicas[p].reference.query(sel, want)
 	}
 	got, err := query(s.t, s.store, sel)
 	require.NoError(s.t, err)
@@ -293,9 +293,9 @@ func (s *simulation) check() {
 	}
 
 	r, since := s.replicas[sel.Partitions[0]], s.now-s.rng.Int64N(200_000)
-	require.Equal(s.t, r.model.census(1<<28, since, true), r.Census(1<<28, since))
-	require.Equal(s.t, r.model.census(1<<28, since, false), r.Residents(1<<28, since))
-	active, newest := r.model.tenant(sel.Tenant)
+	require.Equal(s.t, r.reference.census(1<<28, since, true), r.Census(1<<28, since))
+	require.Equal(s.t, r.reference.census(1<<28, since, false), r.Residents(1<<28, since))
+	active, newest := r.reference.tenant(sel.Tenant)
 	require.Equal(s.t, active, r.Active(sel.Tenant))
 	require.Equal(s.t, newest, r.Newest(sel.Tenant))
 	s.checkLabels(sel)
@@ -305,7 +305,7 @@ func (s *simulation) checkLabels(sel Selection) {
 	sel.MinT, sel.MaxT = math.MinInt64, math.MaxInt64
 	names, hosts := map[string]bool{}, map[string]bool{}
 	for _, p := range sel.Partitions {
-		for _, ms := range s.replicas[p].model {
+		for _, ms := range s.replicas[p].reference {
 			if ms.matches(sel) && len(ms.points) > 0 {
 				hosts[string(ms.labels.Get("host"))] = true
 				for name := range ms.labels.All() {
@@ -334,7 +334,7 @@ func (s *simulation) step() {
 		s.append(p)
 	case n < 55:
 		before := s.now - s.rng.Int64N(400_000)
-		r.model.forget(before)
+		r.reference.forget(before)
 		r.apply(func(sh *Shard) { sh.Forget(before) })
 	case n < 65:
 		s.capture(r)
@@ -364,7 +364,7 @@ func TestRandomOperationsAgreeWithAModel(t *testing.T) {
 			t.Parallel()
 			s := &simulation{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: vfstest.NewMemory(), now: start, width: []int{2, 6, 20, 90}[seed%4]}
 			for range 1 + seed%3 {
-				s.replicas = append(s.replicas, &replica{model: model{}})
+				s.replicas = append(s.replicas, &replica{reference: reference{}})
 			}
 			s.open()
 			for range 400 + 4000/s.width {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"io/fs"
 
-	series "github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -16,7 +16,7 @@ import (
 type Samples struct {
 	T          []int64
 	V          []float64
-	Histograms []series.Histogram
+	Histograms []model.Histogram
 }
 
 // A reader holds the buffers for one Read. A goroutine that reads series after series
@@ -26,7 +26,7 @@ type reader struct {
 	streams        []byte
 	ends           []int
 	cursors        []table.Cursor
-	key            block.Key
+	key            chunkfile.Key
 }
 
 // Read replaces the contents of into with the points that series i has in the span.
@@ -34,19 +34,19 @@ func (set *Set) Read(i int, into *Samples) error {
 	r := set.store.readers.Get().(*reader)
 	defer set.store.readers.Put(r)
 	f := set.f
-	l := set.life(i)
+	l := set.latest(i)
 	p := &r.points
 	p.T = into.T[:0]
 	p.V = into.V[:0]
 	p.H = nil
-	err := r.readLives(f, l)
+	err := r.readIncarnations(f, l)
 	if err != nil {
 		p.T = p.T[:0]
 		p.V = p.V[:0]
 		p.H = nil
 	}
-	p.Settle()
-	p.Clip(f.parts[l.part].minT, f.sel.MaxT)
+	p.Normalize()
+	p.Clip(f.shards[l.part].minT, f.sel.MaxT)
 	if f.sel.Latest && p.Len() > 1 {
 		p.Keep(p.Len()-1, p.Len())
 	}
@@ -65,7 +65,7 @@ func (s *Samples) take(p *chunk.Points) {
 	s.T, s.V = s.T[:0], s.V[:0]
 	for i, data := range p.H {
 		if data != nil {
-			s.Histograms = append(s.Histograms, series.Histogram{T: p.T[i], Data: data})
+			s.Histograms = append(s.Histograms, model.Histogram{T: p.T[i], Data: data})
 		} else {
 			s.T = append(s.T, p.T[i])
 			s.V = append(s.V, p.V[i])
@@ -73,14 +73,14 @@ func (s *Samples) take(p *chunk.Points) {
 	}
 }
 
-// readLives appends the points of a life and those before it, in the order of the log.
-func (r *reader) readLives(f *finder, l *life) error {
+// readIncarnations appends the points of an incarnation and those before it, in the order of the log.
+func (r *reader) readIncarnations(f *finder, l *incarnation) error {
 	if l.earlier >= 0 {
-		if err := r.readLives(f, &f.lives[l.earlier]); err != nil {
+		if err := r.readIncarnations(f, &f.incarnations[l.earlier]); err != nil {
 			return err
 		}
 	}
-	p := &f.parts[l.part]
+	p := &f.shards[l.part]
 	for start := r.points.Len(); ; r.points.Keep(0, start) {
 		list, err := r.readHeads(p.Shard, l)
 		if err != nil {
@@ -94,24 +94,24 @@ func (r *reader) readLives(f *finder, l *life) error {
 				}
 			}
 		}
-		err = r.readBlocks(list, p.tenant, l, minT, maxT)
+		err = r.readChunkFiles(list, p.tenant, l, minT, maxT)
 		if err == nil {
 			r.points.Add(&r.recent, 0, r.recent.Len())
 			return nil
 		} else if !errors.Is(err, fs.ErrClosed) {
-			return p.report(err)
+			return p.reportDamage(err)
 		}
 	}
 }
 
-// readHeads fills r.recent, and returns the blocks that had all else at that moment.
-func (r *reader) readHeads(sh *Shard, l *life) ([]file, error) {
+// readHeads fills r.recent, and returns the chunk files that had all else at that moment.
+func (r *reader) readHeads(sh *Shard, l *incarnation) ([]file, error) {
 	r.streams = r.streams[:0]
 	r.ends = r.ends[:0]
 	sh.mu.RLock()
 	closed := sh.closed
-	list := sh.files[blocks]
-	if sh.roster.Holds(l.slot, l.key) {
+	list := sh.files[chunkFiles]
+	if sh.table.HasKey(l.slot, l.key) {
 		for _, g := range sh.heads {
 			r.streams = g.Stream(r.streams, l.slot)
 			r.ends = append(r.ends, len(r.streams))
@@ -130,8 +130,8 @@ func (r *reader) readHeads(sh *Shard, l *life) ([]file, error) {
 	return list, nil
 }
 
-func (r *reader) readBlocks(list []file, tenant uint32, l *life, minT, maxT int64) error {
-	r.key = block.KeyOf(tenant, l.key)
+func (r *reader) readChunkFiles(list []file, tenant uint32, l *incarnation, minT, maxT int64) error {
+	r.key = chunkfile.KeyOf(tenant, l.key)
 	used := 0
 	for i := range list {
 		f := &list[i]
@@ -145,7 +145,7 @@ func (r *reader) readBlocks(list []file, tenant uint32, l *life, minT, maxT int6
 		if f.serial < l.key.Serial() {
 			continue
 		}
-		if err := block.Read(&r.points, &r.cursors[used-1], f.Table, r.key[:], minT, maxT); err != nil {
+		if err := chunkfile.Read(&r.points, &r.cursors[used-1], f.Table, r.key[:], minT, maxT); err != nil {
 			return err
 		}
 	}

@@ -2,7 +2,7 @@ package shard
 
 import "slices"
 
-// A scrubber reads a shard's files round and round, a little at each checkpoint, so
+// A scrubber verifies a shard's files in turn, a few pages at each snapshot, so
 // that damage is found while the other replicas can still repair it.
 type scrubber struct {
 	position int

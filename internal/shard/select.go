@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -21,24 +21,24 @@ type Set struct {
 	f     *finder
 }
 
-// found is the contents of a Set.
-type found struct {
-	lives  []life
-	series []int32 // the latest life of each
-	labels []byte  // of the archived lives
-	// While a part is searched: the latest life of each series that has been forgotten at some time.
-	returning map[series.SeriesID]int32
+// selected is the contents of a Set.
+type selected struct {
+	incarnations []incarnation
+	series       []int32 // the latest incarnation of each
+	labels       []byte  // of the evicted incarnations
+	// While a part is searched: the latest incarnation of each series that has been forgotten at some time.
+	latestByID map[model.SeriesID]int32
 }
 
-// A life is a series from its first point until it was forgotten. Most have one.
-type life struct {
-	id      series.SeriesID
+// A incarnation is a series from its first point until it was forgotten. Most have one.
+type incarnation struct {
+	id      model.SeriesID
 	key     seriestable.Key
 	at      int    // its Doc or, if it has a size, where its labels are
-	size    uint32 // of an archived life's labels
+	size    uint32 // of an evicted incarnation's labels
 	slot    uint32
 	part    int32
-	earlier int32 // the series' life before, or -1
+	earlier int32 // the series' incarnation before, or -1
 }
 
 // Select finds series. It fails, and never answers short, if a partition is not open
@@ -48,11 +48,11 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.lives = f.lives[:0]
+	f.incarnations = f.incarnations[:0]
 	f.series = f.series[:0]
 	f.labels = f.labels[:0]
-	for i, p := range f.parts {
-		if len(f.search.Of(i)) == 0 && p.archived.Load() < p.minT {
+	for i, p := range f.shards {
+		if len(f.search.Of(i)) == 0 && p.evictedMaxT.Load() < p.minT {
 			continue
 		}
 		if err := f.collect(ctx, i); err != nil {
@@ -68,16 +68,16 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 
 func (f *finder) collect(ctx context.Context, part int) error {
 	start := len(f.series)
-	if len(f.returning) > stride {
-		f.returning = nil
+	if len(f.latestByID) > seriesPerLock {
+		f.latestByID = nil
 	}
-	clear(f.returning)
+	clear(f.latestByID)
 	withinLimit := func() bool {
-		return f.sel.MaxSeries <= 0 || max(len(f.series), start+len(f.returning)) <= f.sel.MaxSeries
+		return f.sel.MaxSeries <= 0 || max(len(f.series), start+len(f.latestByID)) <= f.sel.MaxSeries
 	}
 	err := f.searchMemory(ctx, part, func(doc index.Doc, slot uint32, rec *seriestable.Record) bool {
-		i := int32(len(f.lives))
-		f.lives = append(f.lives, life{id: rec.ID, key: rec.Key, at: int(doc), slot: slot, part: int32(part), earlier: -1})
+		i := int32(len(f.incarnations))
+		f.incarnations = append(f.incarnations, incarnation{id: rec.ID, key: rec.Key, at: int(doc), slot: slot, part: int32(part), earlier: -1})
 		if rec.Forgotten {
 			f.link(i)
 		} else {
@@ -88,11 +88,11 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if err != nil {
 		return err
 	}
-	err = f.searchArchives(ctx, part, func(s diskindex.Series) error {
-		l := life{id: s.ID, key: s.Key, part: int32(part), earlier: -1}
-		if other, ok := f.returning[s.ID]; ok {
-			l.at = f.lives[other].at
-			l.size = f.lives[other].size
+	err = f.searchDisk(ctx, part, func(s diskindex.Series) error {
+		l := incarnation{id: s.ID, key: s.Key, part: int32(part), earlier: -1}
+		if other, ok := f.latestByID[s.ID]; ok {
+			l.at = f.incarnations[other].at
+			l.size = f.incarnations[other].size
 		} else {
 			if err := f.sel.hold(len(s.Labels)); err != nil {
 				return err
@@ -101,8 +101,8 @@ func (f *finder) collect(ctx context.Context, part int) error {
 			l.size = uint32(len(s.Labels))
 			f.labels = append(f.labels, s.Labels...)
 		}
-		f.lives = append(f.lives, l)
-		f.link(int32(len(f.lives) - 1))
+		f.incarnations = append(f.incarnations, l)
+		f.link(int32(len(f.incarnations) - 1))
 		if !withinLimit() {
 			return ErrTooManySeries
 		}
@@ -115,45 +115,45 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if !withinLimit() {
 		return ErrTooManySeries
 	}
-	slices.SortFunc(f.series[start:], func(a, b int32) int { return cmp.Compare(f.lives[a].key, f.lives[b].key) })
+	slices.SortFunc(f.series[start:], func(a, b int32) int { return cmp.Compare(f.incarnations[a].key, f.incarnations[b].key) })
 	return nil
 }
 
-// link puts a life among those of its series, by age, unless it is there already.
-func (f *found) link(i int32) {
-	l := &f.lives[i]
-	latest, ok := f.returning[l.id]
+// link puts an incarnation among those of its series, by age, unless it is there already.
+func (f *selected) link(i int32) {
+	l := &f.incarnations[i]
+	latest, ok := f.latestByID[l.id]
 	if !ok {
 		latest = -1
 	}
 	next := &latest
-	for *next >= 0 && f.lives[*next].key.Serial() > l.key.Serial() {
-		next = &f.lives[*next].earlier
+	for *next >= 0 && f.incarnations[*next].key.Serial() > l.key.Serial() {
+		next = &f.incarnations[*next].earlier
 	}
-	if *next < 0 || f.lives[*next].key != l.key {
+	if *next < 0 || f.incarnations[*next].key != l.key {
 		l.earlier, *next = *next, i
 	}
-	if f.returning == nil {
-		f.returning = map[series.SeriesID]int32{}
+	if f.latestByID == nil {
+		f.latestByID = map[model.SeriesID]int32{}
 	}
-	f.returning[l.id] = latest
+	f.latestByID[l.id] = latest
 }
 
-// join makes one series of the known ones from start on and their earlier lives.
-func (f *found) join(start int) {
-	if len(f.returning) == 0 {
+// join makes one series of the known ones from start on and their earlier incarnations.
+func (f *selected) join(start int) {
+	if len(f.latestByID) == 0 {
 		return
 	}
 	known := f.series[start:]
 	f.series = f.series[:start]
 	for _, i := range known {
-		if _, ok := f.returning[f.lives[i].id]; ok {
+		if _, ok := f.latestByID[f.incarnations[i].id]; ok {
 			f.link(i)
 		} else {
 			f.series = append(f.series, i)
 		}
 	}
-	for _, i := range f.returning {
+	for _, i := range f.latestByID {
 		f.series = append(f.series, i)
 	}
 }
@@ -161,14 +161,14 @@ func (f *found) join(start int) {
 // Len counts the series.
 func (set *Set) Len() int { return len(set.f.series) }
 
-func (set *Set) life(i int) *life { return &set.f.lives[set.f.series[i]] }
+func (set *Set) latest(i int) *incarnation { return &set.f.incarnations[set.f.series[i]] }
 
 // ID is the identity of series i.
-func (set *Set) ID(i int) series.SeriesID { return set.life(i).id }
+func (set *Set) ID(i int) model.SeriesID { return set.latest(i).id }
 
 // Labels appends the labels of series i to buf[:0].
-func (set *Set) Labels(i int, buf []byte) series.Labels {
-	l := set.life(i)
+func (set *Set) Labels(i int, buf []byte) model.Labels {
+	l := set.latest(i)
 	if l.size > 0 {
 		return append(buf[:0], set.f.labels[l.at:][:l.size]...)
 	}

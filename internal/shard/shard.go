@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -19,34 +19,34 @@ import (
 // Shard is one partition's series and points. Append, Forget, Capture and Close follow the
 // log, and must be called one at a time. Everything else may run beside them.
 type Shard struct {
-	// A query passes by most shards having read only these two.
-	clock    atomic.Int64 // the latest time that the log has told of
-	archived atomic.Int64 // no archived series lived after this; the end of time once closed
+	// These two are atomic so that a query can skip a shard without taking its lock.
+	clock       atomic.Int64 // the latest time that the log has told of
+	evictedMaxT atomic.Int64 // no evicted series lived after this; the end of time once closed
 
 	store     *Store
-	partition series.Partition
+	partition model.Partition
 	dir       vfs.FS
-	open      context.Context // done once Close has begun
-	shut      context.CancelFunc
+	lifetime  context.Context // done once Close has begun
+	cancel    context.CancelFunc
 	closing   sync.Once
 	warned    atomic.Bool
-	births    []index.Entry // Append's buffer of new series, for the index
+	newSeries []index.Entry // Append's buffer of new series, for the index
 	unsaved   int64
 	captures  int
 
-	writing   sync.Mutex // held by a checkpoint's write
-	attempted int        // the latest capture whose write has begun
-	scrub     scrubber
+	writing     sync.Mutex // held by a snapshot's write
+	lastWritten int        // the latest capture whose write has begun
+	scrub       scrubber
 
-	mu       sync.RWMutex
-	closed   bool
-	tenants  map[string]*tenant
-	numbered []*tenant
-	roster   *seriestable.Table
-	serial   uint64        // of the newest series
-	heads    []*generation // oldest first; only the last is written
-	files    *files
-	growth   growth
+	mu              sync.RWMutex
+	closed          bool
+	tenants         map[string]*tenant
+	tenantsByNumber []*tenant
+	table           *seriestable.Table
+	serial          uint64        // of the newest series
+	heads           []*generation // oldest first; only the last is written
+	files           *files
+	growth          growth
 }
 
 type tenant struct {
@@ -57,7 +57,7 @@ type tenant struct {
 	newest int64
 }
 
-// A generation is the points between two captures.
+// A generation is a head with the points that were appended between two captures.
 type generation struct {
 	*head.Head
 	points []uint64 // by tenant's number
@@ -73,22 +73,22 @@ func (g *generation) count(tenant uint32, points uint64) {
 	g.points[tenant] += points
 }
 
-func newShard(s *Store, p series.Partition, dir vfs.FS) *Shard {
-	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, roster: seriestable.New(&s.pool), files: &files{}}
-	sh.open, sh.shut = context.WithCancel(context.Background())
-	sh.archived.Store(math.MinInt64)
+func newShard(s *Store, p model.Partition, dir vfs.FS) *Shard {
+	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, table: seriestable.New(&s.pool), files: &files{}}
+	sh.lifetime, sh.cancel = context.WithCancel(context.Background())
+	sh.evictedMaxT.Store(math.MinInt64)
 	sh.newGeneration()
 	return sh
 }
 
 // setFiles needs the lock.
 func (sh *Shard) setFiles(fs *files) {
-	archived := int64(math.MinInt64)
-	for _, f := range fs[archives] {
-		archived = max(archived, f.maxT)
+	evictedMaxT := int64(math.MinInt64)
+	for _, f := range fs[indexFiles] {
+		evictedMaxT = max(evictedMaxT, f.maxT)
 	}
 	sh.files = fs
-	sh.archived.Store(archived)
+	sh.evictedMaxT.Store(evictedMaxT)
 }
 
 func (sh *Shard) newGeneration() {
@@ -97,9 +97,9 @@ func (sh *Shard) newGeneration() {
 
 func (sh *Shard) addTenant(name string, newest int64) *tenant {
 	name = strings.Clone(name)
-	t := &tenant{name: name, number: uint32(len(sh.numbered)), index: sh.store.indexOf(name), newest: newest}
+	t := &tenant{name: name, number: uint32(len(sh.tenantsByNumber)), index: sh.store.indexOf(name), newest: newest}
 	sh.tenants[name] = t
-	sh.numbered = append(sh.numbered, t)
+	sh.tenantsByNumber = append(sh.tenantsByNumber, t)
 	return t
 }
 
@@ -113,7 +113,7 @@ func seconds(t int64) uint32 { return uint32(min(max(t/1000, 0), math.MaxUint32)
 
 // Append stores a copy of a batch. It skips the series that it does not know and
 // that came without valid labels, and returns their positions.
-func (sh *Shard) Append(tenant string, from Origin, batch []series.Series) (unknown []int) {
+func (sh *Shard) Append(tenant string, from Origin, batch []model.Series) (unknown []int) {
 	for next := 0; next < len(batch); {
 		sh.mu.Lock()
 		if sh.closed {
@@ -127,17 +127,17 @@ func (sh *Shard) Append(tenant string, from Origin, batch []series.Series) (unkn
 		sh.advance(from.At)
 		next, unknown = sh.appendSome(t, from, batch, next, unknown)
 		sh.mu.Unlock()
-		if len(sh.births) > 0 {
-			t.index.Add(sh.partition, sh.births)
-			clear(sh.births)
-			sh.births = sh.births[:0]
+		if len(sh.newSeries) > 0 {
+			t.index.Add(sh.partition, sh.newSeries)
+			clear(sh.newSeries)
+			sh.newSeries = sh.newSeries[:0]
 		}
 	}
 	return unknown
 }
 
 // appendSome does about a tenth of a millisecond's work, and returns where to go on.
-func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next int, unknown []int) (int, []int) {
+func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next int, unknown []int) (int, []int) {
 	const budget, seriesCost = 8192, 32
 	if sh.heads[len(sh.heads)-1].PointBytes() > maxHeadBytes {
 		sh.newGeneration()
@@ -157,33 +157,33 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []series.Series, next 
 			}
 			slot = sh.addSeries(t, s)
 		}
-		rec := sh.roster.Get(slot)
+		rec := sh.table.Get(slot)
 		rec.Note(from.Via, at)
 		if points > 0 {
 			minT, maxT := bounds(s)
-			rec.Life = rec.Life.Join(seriestable.Between(minT, maxT))
+			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
 		}
 	}
-	sh.unsaved = max(0, g.PointBytes()-int64(sh.roster.Len())*firstPointsBytes)
+	sh.unsaved = max(0, g.PointBytes()-int64(sh.table.Len())*firstPointsBytes)
 	return next, unknown
 }
 
 // firstPointsBytes is what a series' first few points take in a head.
 const firstPointsBytes = 48
 
-func (sh *Shard) addSeries(t *tenant, s *series.Series) (slot uint32) {
+func (sh *Shard) addSeries(t *tenant, s *model.Series) (slot uint32) {
 	sh.serial++
 	t.known++
-	key := seriestable.NewKey(s.Labels.Get(series.MetricName), sh.serial)
-	slot = sh.roster.Add(seriestable.Record{ID: s.ID, Key: key, Life: seriestable.Unborn(), Tenant: t.number})
-	sh.births = append(sh.births, index.Entry{Ref: index.Ref{Key: key, Slot: slot}, Labels: s.Labels})
+	key := seriestable.NewKey(s.Labels.Get(model.MetricName), sh.serial)
+	slot = sh.table.Add(seriestable.Record{ID: s.ID, Key: key, Lifetime: seriestable.EmptyLifetime(), Tenant: t.number})
+	sh.newSeries = append(sh.newSeries, index.Entry{Ref: index.Ref{Key: key, Slot: slot}, Labels: s.Labels})
 	return slot
 }
 
-func bounds(s *series.Series) (minT, maxT int64) {
+func bounds(s *model.Series) (minT, maxT int64) {
 	minT = math.MaxInt64
 	maxT = math.MinInt64
 	for _, p := range s.Points {
@@ -205,7 +205,7 @@ func (sh *Shard) advance(now int64) {
 }
 
 // Unknown appends to dst the positions of the series in batch that are not known, with labels or without.
-func (sh *Shard) Unknown(tenant string, batch []series.Series, dst []int) []int {
+func (sh *Shard) Unknown(tenant string, batch []model.Series, dst []int) []int {
 	for i := 0; i < len(batch); {
 		sh.mu.RLock()
 		number := uint32(math.MaxUint32)
@@ -213,7 +213,7 @@ func (sh *Shard) Unknown(tenant string, batch []series.Series, dst []int) []int 
 			number = t.number
 		}
 		find := sh.newLookup(number, batch, nil)
-		for end := min(i+stride, len(batch)); i < end; i++ {
+		for end := min(i+seriesPerLock, len(batch)); i < end; i++ {
 			if _, ok := find.slot(i); !ok {
 				dst = append(dst, i)
 			}
@@ -223,21 +223,21 @@ func (sh *Shard) Unknown(tenant string, batch []series.Series, dst []int) []int 
 	return dst
 }
 
-// stride is how many series are handled in one hold of a shard's lock.
-const stride = 512
+// seriesPerLock is how many series are handled in one hold of a shard's lock.
+const seriesPerLock = 512
 
-// Forget stops knowing the series that were last written in a second before that of
-// the given time. They can still be read. Checkpoints free their memory: the next one if
-// they are many.
+// Forget marks as idle the series that were last written before the second of the given
+// time. They can still be read, but a write must bring their labels again. A later snapshot
+// evicts them from memory.
 func (sh *Shard) Forget(before int64) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	sh.advance(before)
 	limit := seconds(before)
-	for _, rec := range sh.roster.All() {
+	for _, rec := range sh.table.All() {
 		if rec.At < limit && !rec.Forgotten {
 			rec.Forgotten = true
-			sh.numbered[rec.Tenant].known--
+			sh.tenantsByNumber[rec.Tenant].known--
 		}
 	}
 }
@@ -253,9 +253,9 @@ func (sh *Shard) Residents(via uint32, since int64) map[string]int {
 func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	counts := make([]int, len(sh.numbered))
+	counts := make([]int, len(sh.tenantsByNumber))
 	limit := seconds(since)
-	for _, rec := range sh.roster.All() {
+	for _, rec := range sh.table.All() {
 		if rec.Via == via && rec.At >= limit && !rec.Forgotten && (roamers || !rec.Roams()) {
 			counts[rec.Tenant]++
 		}
@@ -263,7 +263,7 @@ func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 	census := map[string]int{}
 	for number, n := range counts {
 		if n > 0 {
-			census[sh.numbered[number].name] = n
+			census[sh.tenantsByNumber[number].name] = n
 		}
 	}
 	return census
@@ -289,7 +289,7 @@ func (sh *Shard) Newest(tenant string) int64 {
 	return math.MinInt64
 }
 
-// Unsaved is the memory that a checkpoint would free for long: the points since the last
+// Unsaved is the memory that a snapshot would free for long: the points since the last
 // Capture, less the first few of each series, whose room the next scrape takes again.
 // Like Append, it follows the log.
 func (sh *Shard) Unsaved() int64 { return sh.unsaved }
@@ -304,7 +304,7 @@ type Usage struct {
 // Usage reports on every tenant that holds anything.
 func (sh *Shard) Usage() map[string]Usage {
 	sh.mu.RLock()
-	tenants := sh.numbered
+	tenants := sh.tenantsByNumber
 	files := sh.files
 	byNumber := make([]Usage, len(tenants))
 	for number, t := range tenants {
@@ -319,7 +319,7 @@ func (sh *Shard) Usage() map[string]Usage {
 	for kind, f := range files.all() {
 		for _, e := range f.Extents() {
 			byNumber[e.Tenant].Bytes += int64(e.Bytes)
-			if kind == blocks {
+			if kind == chunkFiles {
 				byNumber[e.Tenant].Points += e.Items
 			}
 		}
@@ -333,24 +333,24 @@ func (sh *Shard) Usage() map[string]Usage {
 	return usage
 }
 
-// Close drops the shard's memory and closes its files. It stops a checkpoint that
+// Close drops the shard's memory and closes its files. It stops a snapshot that
 // is being written, and reads under way fail.
 func (sh *Shard) Close() {
 	sh.closing.Do(func() {
-		sh.shut()
+		sh.cancel()
 		sh.writing.Lock()
 		defer sh.writing.Unlock()
 		sh.mu.Lock()
-		sh.archived.Store(math.MaxInt64)
-		tenants := sh.numbered
+		sh.evictedMaxT.Store(math.MaxInt64)
+		tenants := sh.tenantsByNumber
 		open := sh.files
 		for _, g := range sh.heads {
 			g.Free()
 		}
-		sh.roster.Free()
+		sh.table.Free()
 		sh.closed = true
 		sh.tenants = nil
-		sh.numbered = nil
+		sh.tenantsByNumber = nil
 		sh.heads = nil
 		sh.files = &files{}
 		sh.mu.Unlock()
@@ -364,10 +364,10 @@ func (sh *Shard) Close() {
 	})
 }
 
-func notOpen(p series.Partition) error { return fmt.Errorf("partition %d: %w", p, ErrNotOpen) }
+func notOpen(p model.Partition) error { return fmt.Errorf("partition %d: %w", p, ErrNotOpen) }
 
-// report passes on an error, having told the Store's owner of it if it is damage.
-func (sh *Shard) report(err error) error {
+// reportDamage passes on an error, having told the Store's owner of it if it is damage.
+func (sh *Shard) reportDamage(err error) error {
 	if !errors.Is(err, ErrDamaged) {
 		return err
 	}
@@ -382,7 +382,7 @@ func (sh *Shard) report(err error) error {
 
 // Damage is an ErrDamaged that says whose file it is.
 type Damage struct {
-	Partition series.Partition
+	Partition model.Partition
 	err       error
 }
 

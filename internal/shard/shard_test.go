@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/table"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -32,7 +32,7 @@ func (c *fixedClock) Mono() time.Duration { return 0 }
 
 // write appends one point to each of a metric's series from one number up to another.
 func write(sh *Shard, tenant, metric string, from, to int, at int64) {
-	var batch []series.Series
+	var batch []model.Series
 	for i := from; i < to; i++ {
 		batch = append(batch, point(tenant, at, float64(i), "__name__", metric, "id", fmt.Sprint(i)))
 	}
@@ -58,39 +58,39 @@ func TestABurstGivesItsMemoryBackAndStaysReadable(t *testing.T) {
 	write(sh, "noisy", "steady", 0, 500, start)
 	write(sh, "quiet", "steady", 0, 500, start)
 	before := store.Stats()
-	write(sh, "noisy", "burst", 0, seriesPerArchive+100, start)
+	write(sh, "noisy", "burst", 0, seriesPerIndexFile+100, start)
 	write(sh, "noisy", "steady", 0, 500, start+20*minute)
 	write(sh, "quiet", "steady", 0, 490, start+20*minute)
 	sh.Forget(start + minute)
-	checkpointNow(t, sh)
+	snapshotNow(t, sh)
 
 	after := store.Stats()
 	require.Equal(t, 1000, after.Series, "the quiet tenant's few idle series may linger")
-	require.Less(t, after.IndexBytes+after.RosterBytes+after.HeadBytes, before.IndexBytes+before.RosterBytes+before.HeadBytes)
+	require.Less(t, after.IndexBytes+after.SeriesTableBytes+after.HeadBytes, before.IndexBytes+before.SeriesTableBytes+before.HeadBytes)
 	require.Equal(t, 1, countPoints(t, store, everything("noisy", "id", "65000")))
 
 	sh.Forget(start + 2*hour)
-	checkpointNow(t, sh)
+	snapshotNow(t, sh)
 	require.Zero(t, store.Stats().Series)
 	require.Zero(t, store.pool.Lent())
 	require.Equal(t, 990, countPoints(t, store, everything("quiet")))
 }
 
-func TestACheckpointWritesOnlyWhatIsNew(t *testing.T) {
+func TestASnapshotWritesOnlyWhatIsNew(t *testing.T) {
 	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
 	write(sh, "a", "up", 0, 2000, start)
-	_, first := checkpointNow(t, sh)
+	_, first := snapshotNow(t, sh)
 	write(sh, "a", "up", 1990, 2010, start+minute)
-	state, second := checkpointNow(t, sh)
+	state, second := snapshotNow(t, sh)
 	require.Subset(t, second, first)
 	require.Len(t, second, 4)
 	require.Less(t, len(state), 6*2010)
 
-	_, idle := checkpointNow(t, sh)
+	_, idle := snapshotNow(t, sh)
 	require.Equal(t, second, idle)
 }
 
-func TestOnlyPointsThatACheckpointWouldFreeForLongAreUnsaved(t *testing.T) {
+func TestOnlyPointsThatASnapshotWouldFreeForLongAreUnsaved(t *testing.T) {
 	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
 	write(sh, "a", "up", 0, 100, start)
 	require.Zero(t, sh.Unsaved())
@@ -102,7 +102,7 @@ func TestOnlyPointsThatACheckpointWouldFreeForLongAreUnsaved(t *testing.T) {
 	require.Zero(t, sh.Unsaved())
 }
 
-func TestCheckpointsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
+func TestSnapshotsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
 	dir, store := vfstest.NewMemory(), New(Config{})
 	sh := openShard(t, store, 0, dir, nil)
 	write(sh, "a", "up", 0, 1000, start)
@@ -118,7 +118,7 @@ func TestCheckpointsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
 	_, _, err := outdated()
 	require.Error(t, err)
 	require.Equal(t, uint64(1000+50*51/2), sh.Usage()["a"].Points)
-	state, _ := checkpointNow(t, sh)
+	state, _ := snapshotNow(t, sh)
 	openShard(t, store, 0, dir, state)
 	require.Equal(t, 1000+50*51/2, countPoints(t, store, everything("a")))
 }
@@ -132,7 +132,7 @@ func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 		write(sh, "short", "up", 0, 1, clock.now)
 		write(sh, "long", "up", 0, 20, clock.now)
 		write(sh, "unknown", "up", 0, 1, clock.now)
-		checkpointNow(t, sh)
+		snapshotNow(t, sh)
 	}
 	require.Equal(t, 25, countPoints(t, store, everything("short")))
 	require.Equal(t, 20*241, countPoints(t, store, everything("long")))
@@ -142,7 +142,7 @@ func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	require.Less(t, usage["long"].Points, uint64(20*24*14))
 
 	clock.now += 1000 * day
-	checkpointNow(t, sh)
+	snapshotNow(t, sh)
 	require.Equal(t, 20*241, countPoints(t, store, everything("long")), "a jump of the wall clock expired points")
 }
 
@@ -150,16 +150,16 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	for kind := range fileKinds {
 		t.Run(kind.String(), func(t *testing.T) {
 			reports := 0
-			dir, cfg := vfstest.NewMemory(), Config{Damaged: func(series.Partition, error) { reports++ }}
+			dir, cfg := vfstest.NewMemory(), Config{Damaged: func(model.Partition, error) { reports++ }}
 			store := New(cfg)
 			sh := openShard(t, store, 0, dir, nil)
 			write(sh, "a", "old", 0, 10, start)
 			write(sh, "a", "new", 0, 10, start+day)
 			sh.Forget(start + hour)
-			state, names := checkpointNow(t, sh)
+			state, names := snapshotNow(t, sh)
 			require.NoError(t, dir.Corrupt(ofKind(names, kind)[0], 20))
 
-			checkpointNow(t, sh)
+			snapshotNow(t, sh)
 			require.Equal(t, 1, reports, "the scrubber should have found it")
 			store = New(cfg)
 			sh, err := store.Open(0, dir, state)
@@ -174,15 +174,15 @@ func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	}
 }
 
-func TestMergesGoOnPastADamagedBlock(t *testing.T) {
+func TestMergesGoOnPastADamagedChunkFile(t *testing.T) {
 	dir, store := vfstest.NewMemory(), New(Config{})
 	sh := openShard(t, store, 0, dir, nil)
 	write(sh, "a", "up", 0, 100, start)
-	_, names := checkpointNow(t, sh)
-	require.NoError(t, dir.Corrupt(ofKind(names, blocks)[0], 20))
+	_, names := snapshotNow(t, sh)
+	require.NoError(t, dir.Corrupt(ofKind(names, chunkFiles)[0], 20))
 	for i := range int64(40) {
 		write(sh, "a", "up", 0, 100, start+hour+i)
-		_, names = checkpointNow(t, sh)
+		_, names = snapshotNow(t, sh)
 	}
 	require.Less(t, len(names), 12)
 	recent := everything("a")
@@ -197,7 +197,7 @@ func TestMaxSeriesCountsASeriesOnceHoweverOftenItReturned(t *testing.T) {
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	for i := range int64(5) {
 		sh.Forget(start + i*day)
-		checkpointNow(t, sh)
+		snapshotNow(t, sh)
 		write(sh, "a", "cron", int(i%2), 9+int(i%2), start+i*day)
 	}
 	sel := everything("a")
@@ -214,7 +214,7 @@ func TestSeriesWithMalformedLabelsAreSkipped(t *testing.T) {
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	bad := point("a", start, 1, "__name__", "bad")
 	bad.Labels = bad.Labels[:5]
-	require.Equal(t, []int{0}, sh.Append("a", Origin{}, []series.Series{bad, point("a", start, 1, "__name__", "good")}))
+	require.Equal(t, []int{0}, sh.Append("a", Origin{}, []model.Series{bad, point("a", start, 1, "__name__", "good")}))
 	require.Equal(t, 1, countPoints(t, store, everything("a")))
 }
 
@@ -222,8 +222,8 @@ func TestAnIDNeverReachesAnotherTenantsSeries(t *testing.T) {
 	store := New(Config{})
 	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
 	own := point("a", start, 1, "__name__", "up")
-	sh.Append("a", Origin{}, []series.Series{own})
-	forged := []series.Series{{ID: own.ID, Points: []series.Point{{T: start + 1}}}}
+	sh.Append("a", Origin{}, []model.Series{own})
+	forged := []model.Series{{ID: own.ID, Points: []model.Point{{T: start + 1}}}}
 	require.Equal(t, []int{0}, sh.Append("b", Origin{}, forged))
 	require.Equal(t, []int{0}, sh.Unknown("b", forged, nil))
 	require.Equal(t, 1, countPoints(t, store, everything("a")))
@@ -237,7 +237,7 @@ func TestCardinalityPointsAtWhatIsGrowing(t *testing.T) {
 	write(sh, "a", "large", 0, 3000, start)
 	sh.Forget(start)
 	write(sh, "a", "growing", 2990, 3100, start+hour)
-	c, err := store.Cardinality(t.Context(), "a", []series.Partition{0})
+	c, err := store.Cardinality(t.Context(), "a", []model.Partition{0})
 	require.NoError(t, err)
 	require.Equal(t, []int{3110, 3102}, []int{c.Series, c.Pairs})
 	require.Equal(t, []Count{{"large", 3000}, {"growing", 110}}, c.SeriesByMetric)
@@ -261,7 +261,7 @@ func FuzzOpen(f *testing.F) {
 	write(sh, "a", "old", 0, 3, start)
 	write(sh, "b", "new", 0, 3, start+day)
 	sh.Forget(start + hour)
-	state, _ := checkpointNow(f, sh)
+	state, _ := snapshotNow(f, sh)
 	f.Add(state[:len(state)-4])
 	f.Fuzz(func(t *testing.T, state []byte) {
 		store := New(Config{})
@@ -279,7 +279,7 @@ func FuzzOpen(f *testing.F) {
 }
 
 func FuzzLabelFile(f *testing.F) {
-	f.Add(append(series.AppendID(nil, series.SeriesID{Hi: 1, Lo: 2}), series.FromStrings("a", "b")...))
+	f.Add(append(model.AppendID(nil, model.SeriesID{Hi: 1, Lo: 2}), model.FromStrings("a", "b")...))
 	f.Fuzz(func(t *testing.T, row []byte) {
 		dir, key := vfstest.NewMemory(), appendLabelKey(nil, 0, 1)
 		w, err := table.Create(dir, "labels", labelFiles.format())

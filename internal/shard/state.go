@@ -9,22 +9,22 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A checkpoint's state names its files, and holds what changes about a series with
+// A snapshot's state names its files, and holds what changes about a series with
 // every write, in about five bytes. The layout is in docs/formats/shard.md.
 const (
 	stateVersion = 2
 	roamings     = seriestable.MaxRoaming + 1
 )
 
-// appendState needs the members in order of tenant and serial number.
-func (c *checkpoint) appendState(b []byte) []byte {
+// appendState needs the captured series in order of tenant and serial number.
+func (c *snapshot) appendState(b []byte) []byte {
 	b = binary.AppendUvarint(binary.AppendVarint(append(b, stateVersion), c.clock), c.serial)
 	for _, list := range c.next {
 		b = codec.AppendCount(b, len(list))
@@ -34,22 +34,22 @@ func (c *checkpoint) appendState(b []byte) []byte {
 		}
 	}
 	counts := make([]int, len(c.tenants))
-	for i := range c.members {
-		if m := &c.members[i]; !m.leaving {
+	for i := range c.series {
+		if m := &c.series[i]; !m.evicting {
 			counts[m.Tenant]++
 		}
 	}
 	b = codec.AppendCount(b, len(c.tenants))
-	members := c.members
+	captured := c.series
 	vias := map[uint32]int{}
 	var last seriestable.Record
 	for _, t := range c.tenants {
 		b = codec.AppendCount(binary.AppendVarint(codec.AppendString(b, t.name), t.newest), counts[t.number])
-		for last.Key = 0; len(members) > 0 && members[0].Tenant == t.number; members = members[1:] {
-			if members[0].leaving {
+		for last.Key = 0; len(captured) > 0 && captured[0].Tenant == t.number; captured = captured[1:] {
+			if captured[0].evicting {
 				continue
 			}
-			m := members[0].Record
+			m := captured[0].Record
 			step := (m.Key.Serial() - last.Key.Serial()) << 1
 			if m.Forgotten {
 				step |= 1
@@ -65,7 +65,7 @@ func (c *checkpoint) appendState(b []byte) []byte {
 				b = binary.LittleEndian.AppendUint32(b, m.Via)
 			}
 			b = binary.AppendVarint(b, int64(int32(m.At-last.At)))
-			b = codec.AppendVarints(b, int64(m.Life.First-last.Life.First), int64(m.Life.Last-last.Life.Last))
+			b = codec.AppendVarints(b, int64(m.Lifetime.First-last.Lifetime.First), int64(m.Lifetime.Last-last.Lifetime.Last))
 			last = m
 		}
 	}
@@ -82,9 +82,9 @@ type restorer struct {
 	labels  []byte
 }
 
-// CheckCheckpoint reports whether this build can read a checkpoint's state and the footers
+// CheckSnapshot reports whether this build can read a snapshot's state and the footers
 // of its files. It loads no series, so it is much quicker than Store.Open, and it only reads.
-func CheckCheckpoint(dir vfs.FS, state []byte) error {
+func CheckSnapshot(dir vfs.FS, state []byte) error {
 	sh := newShard(New(Config{}), 0, dir)
 	defer sh.Close()
 	_, err := sh.restoreFiles(state)
@@ -95,7 +95,7 @@ func CheckCheckpoint(dir vfs.FS, state []byte) error {
 func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
 	n := len(state) - 4
 	if n < 0 || crc32.ChecksumIEEE(state[:n]) != binary.LittleEndian.Uint32(state[n:]) {
-		return nil, fmt.Errorf("%w: the checkpoint's state fails its checksum", ErrDamaged)
+		return nil, fmt.Errorf("%w: the snapshot's state fails its checksum", ErrDamaged)
 	}
 	r := &restorer{Shard: sh, state: codec.NewReader(state[:n])}
 	r.state.Version(stateVersion)
@@ -120,7 +120,7 @@ func (sh *Shard) restore(state []byte) error {
 		}
 	}
 	for _, f := range sh.files.all() {
-		if slices.ContainsFunc(f.Extents(), func(e table.Extent) bool { return int(e.Tenant) >= len(sh.numbered) }) {
+		if slices.ContainsFunc(f.Extents(), func(e table.Extent) bool { return int(e.Tenant) >= len(sh.tenantsByNumber) }) {
 			return f.Damaged(errors.New("it has rows of an unknown tenant"))
 		}
 	}
@@ -132,7 +132,7 @@ func (r *restorer) openFiles() error {
 		for range r.state.Count(8) {
 			name := r.state.Text()
 			sum := r.state.Uint32()
-			v := vintage{r.state.Varint(), r.state.Varint(), r.state.Uvarint()}
+			v := provenance{r.state.Varint(), r.state.Varint(), r.state.Uvarint()}
 			if !fs.ValidPath(name) {
 				r.state.Fail("file name %q", name)
 			}
@@ -182,18 +182,20 @@ func (r *restorer) readTenant() error {
 		if err != nil {
 			return err
 		}
-		rec.ID, rec.Key, rec.Tenant = id, seriestable.NewKey(labels.Get(series.MetricName), serial), t.number
+		rec.ID = id
+		rec.Key = seriestable.NewKey(labels.Get(model.MetricName), serial)
+		rec.Tenant = t.number
 		rec.Forgotten = forgotten
 		if !forgotten {
 			t.known++
 		}
 		r.labels = append(r.labels, labels...)
-		ref := index.Ref{Key: rec.Key, Slot: r.roster.Add(rec)}
-		r.births = append(r.births, index.Entry{Ref: ref, Labels: r.labels[len(r.labels)-len(labels):]})
-		if len(r.births) == stride/2 || i == count-1 {
-			t.index.Add(r.partition, r.births)
-			clear(r.births)
-			r.births = r.births[:0]
+		ref := index.Ref{Key: rec.Key, Slot: r.table.Add(rec)}
+		r.newSeries = append(r.newSeries, index.Entry{Ref: ref, Labels: r.labels[len(r.labels)-len(labels):]})
+		if len(r.newSeries) == seriesPerLock/2 || i == count-1 {
+			t.index.Add(r.partition, r.newSeries)
+			clear(r.newSeries)
+			r.newSeries = r.newSeries[:0]
 			r.labels = r.labels[:0]
 		}
 	}
@@ -208,7 +210,7 @@ func (r *restorer) readRecord() seriestable.Record {
 	}
 	r.last.Via, r.last.Roaming = r.vias[via], uint8(both%roamings)
 	r.last.At += uint32(r.state.Varint())
-	r.last.Life.First += int32(r.state.Varint())
-	r.last.Life.Last += int32(r.state.Varint())
+	r.last.Lifetime.First += int32(r.state.Varint())
+	r.last.Lifetime.Last += int32(r.state.Varint())
 	return r.last
 }

@@ -1,27 +1,31 @@
 // Package shard stores the points of a node's partitions and finds them again.
 //
-// A [Shard] is one partition's share: a roster of its series, a head with the
-// points since the last checkpoint, and immutable files with all the rest. The
-// [Store] holds a node's shards, and one index for each tenant across them.
+// A [Shard] holds one partition. In memory it has a table of its series, and a head with
+// the points appended since the last snapshot. Everything else is in immutable files. The
+// [Store] holds a node's shards, and one label index for each tenant across all of them.
 //
-//	log ─▶ Append ─▶ roster, index ──checkpoint─▶ label files (known series), archive (forgotten ones)
-//	             └─▶ head ───────────checkpoint─▶ blocks ─▶ merged ─▶ expired
+//	log ─▶ Append ─▶ series table, index ──snapshot─▶ label files, index files
+//	             └─▶ head ─────────────────snapshot─▶ chunk files ─▶ merged ─▶ expired
 //
-// Writes are in shard.go. A read finds its series (find.go), joins those that were forgotten
-// and came back (select.go), and gathers each one's points from blocks and heads (read.go).
-// A checkpoint (checkpoint.go) writes a block, a label file (labelfile.go), an archive of the
-// series that leave memory (evict.go) and its state (state.go); it then merges and expires
-// files (compact.go), and checks a few for damage (scrub.go).
+// A series is known while it is being written. When it has been idle for a while the log
+// tells the shard to forget it, and a later snapshot evicts it from memory to an index file.
+// If it is written again it becomes a new incarnation, with a new key.
+//
+// Writes are in shard.go. A read finds the matching incarnations (find.go), groups them into
+// series (select.go), and gathers each series' points from files and heads (read.go).
+// A snapshot (snapshot.go) writes a chunk file, a label file (labelfile.go), an index file of
+// the series that it evicts (evict.go) and its state (state.go). It then merges and expires
+// files (compact.go), and checks a few pages for damage (scrub.go).
 //
 // What callers may rely on:
 //   - Which series a shard knows, and so Append's result, Census, Residents and Newest, depend
-//     only on the calls to Append and Forget, never on when checkpoints were taken.
+//     only on the calls to Append and Forget, never on when snapshots were taken.
 //   - Of two points of a series with one timestamp, reads give the one appended first.
-//     Append does not look for the other: heads and blocks keep the order of the log,
+//     Append does not look for the other: heads and chunk files keep the order of the log,
 //     and the later point is dropped when the two meet, in a read or a merge.
 //   - A read sees every point appended before it began, or fails. It never returns
 //     bytes that did not pass a checksum.
-//   - Append touches no file. Files are made only by a checkpoint's write.
+//   - Append touches no file. Files are made only by a snapshot's write.
 //
 // Locks are held for a few hundred series at most, and never across the disk.
 // A shard's lock and an index's are never held together.
@@ -41,7 +45,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -66,7 +70,7 @@ type Config struct {
 	// keeps them, whenever it is in doubt.
 	Retention func(tenant string) time.Duration
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
-	Damaged func(series.Partition, error)
+	Damaged func(model.Partition, error)
 }
 
 // Store holds the shards of one node. It is safe for concurrent use.
@@ -94,7 +98,7 @@ func New(cfg Config) *Store {
 		cfg.Retention = func(string) time.Duration { return 0 }
 	}
 	if cfg.Damaged == nil {
-		cfg.Damaged = func(series.Partition, error) {}
+		cfg.Damaged = func(model.Partition, error) {}
 	}
 	s := &Store{cfg: cfg, indexes: map[string]*index.Index{}}
 	s.finders.New = func() any { return new(finder) }
@@ -103,10 +107,10 @@ func New(cfg Config) *Store {
 	return s
 }
 
-// Open loads partition p from a checkpoint's state and the files in dir, or starts it
+// Open loads partition p from a snapshot's state and the files in dir, or starts it
 // empty if there is no state. It closes any shard that p had. Different partitions
 // may be opened in parallel.
-func (s *Store) Open(p series.Partition, dir vfs.FS, state []byte) (*Shard, error) {
+func (s *Store) Open(p model.Partition, dir vfs.FS, state []byte) (*Shard, error) {
 	s.mu.RLock()
 	old := s.shard(p)
 	s.mu.RUnlock()
@@ -130,7 +134,7 @@ func (s *Store) Open(p series.Partition, dir vfs.FS, state []byte) (*Shard, erro
 }
 
 // shard needs the lock.
-func (s *Store) shard(p series.Partition) *Shard {
+func (s *Store) shard(p model.Partition) *Shard {
 	if int(p) >= len(s.shards) {
 		return nil
 	}
@@ -156,9 +160,9 @@ func (s *Store) indexOf(tenant string) *index.Index {
 	return ix
 }
 
-// horizon is the time before which points have expired. Both the partition's clock
+// retentionCutoff is the time before which points have expired. Both the partition's clock
 // and the machine's must have got there, so neither can destroy data by jumping.
-func horizon(retention time.Duration, partitionClock, wall int64) int64 {
+func retentionCutoff(retention time.Duration, partitionClock, wall int64) int64 {
 	if retention <= 0 || partitionClock <= 0 {
 		return math.MinInt64
 	}
@@ -167,11 +171,11 @@ func horizon(retention time.Duration, partitionClock, wall int64) int64 {
 
 // Stats is what a Store holds.
 type Stats struct {
-	Series                             int // in memory, known or lately forgotten
-	RosterBytes, HeadBytes, IndexBytes int64
-	Files                              int
-	BlockBytes, LabelBytes             int64 // on disk; labels are those of known and archived series
-	BlockPoints                        uint64
+	Series                                  int // in memory, known or lately forgotten
+	SeriesTableBytes, HeadBytes, IndexBytes int64
+	Files                                   int
+	PointBytes, LabelBytes                  int64 // on disk; labels are those of known and evicted series
+	DiskPoints                              uint64
 }
 
 // Stats adds up all shards and indexes.
@@ -185,8 +189,8 @@ func (s *Store) Stats() (st Stats) {
 	}
 	for _, sh := range shards {
 		sh.mu.RLock()
-		st.Series += sh.roster.Len()
-		st.RosterBytes += sh.roster.Bytes()
+		st.Series += sh.table.Len()
+		st.SeriesTableBytes += sh.table.Bytes()
 		for _, g := range sh.heads {
 			st.HeadBytes += g.Bytes()
 		}
@@ -194,9 +198,9 @@ func (s *Store) Stats() (st Stats) {
 		sh.mu.RUnlock()
 		for kind, f := range files.all() {
 			st.Files++
-			if kind == blocks {
-				st.BlockBytes += f.Size()
-				st.BlockPoints += f.items
+			if kind == chunkFiles {
+				st.PointBytes += f.Size()
+				st.DiskPoints += f.items
 			} else {
 				st.LabelBytes += f.Size()
 			}

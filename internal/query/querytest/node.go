@@ -77,7 +77,7 @@ func (n *Node) Damage(p model.Partition) {
 	require.NoError(t, err)
 	r.shard.Close()
 	for _, name := range names {
-		if strings.HasSuffix(name, "block") {
+		if strings.HasSuffix(name, "chunks") {
 			require.NoError(t, r.dir.Corrupt(name, 20))
 		}
 	}

@@ -260,8 +260,8 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 		}
 		c.index = w.at
 		if w.at >= w.warmed {
-			w.set.Warm(w.at)
-			w.warmed = w.at + shard.WarmAtOnce
+			w.set.Prefetch(w.at)
+			w.warmed = w.at + shard.PrefetchBatch
 		}
 		more, err := w.visitor.visit(ctx, c)
 		err = cmp.Or(err, ctx.Err())

@@ -60,7 +60,7 @@ func (a *Arena) extend(pool *slab.Pool, r *Buffer) {
 	r.tail, r.room = at, uint16(payload(r.level))
 	end := len(a.bytes) + payload(r.level) + linkBytes
 	if end > math.MaxUint32 {
-		panic("rope: the arena is full")
+		panic("arena: the arena is full")
 	}
 	a.bytes = slab.Grow(pool, a.bytes, end)
 }
@@ -73,22 +73,22 @@ func (a *Arena) Touch(r Buffer) byte {
 	return a.bytes[r.tail]
 }
 
-// Warm follows some ropes side by side, so that their cache misses overlap. It uses them up.
-func (a *Arena) Warm(ropes []Buffer) {
+// Prefetch follows some buffers side by side, so that their cache misses overlap. It uses them up.
+func (a *Arena) Prefetch(buffers []Buffer) {
 	var read byte
-	for _, r := range ropes {
+	for _, r := range buffers {
 		read += a.Touch(r)
 	}
 	runtime.KeepAlive(read)
-	for level := uint8(1); level < topLevel && len(ropes) > 0; level++ {
-		longer := ropes[:0]
-		for _, r := range ropes {
+	for level := uint8(1); level < topLevel && len(buffers) > 0; level++ {
+		longer := buffers[:0]
+		for _, r := range buffers {
 			if r.level > level {
 				r.head = binary.LittleEndian.Uint32(a.bytes[r.head+uint32(payload(level)):])
 				longer = append(longer, r)
 			}
 		}
-		ropes = longer
+		buffers = longer
 	}
 }
 
@@ -110,7 +110,7 @@ func (a *Arena) Read(dst []byte, r Buffer) []byte {
 // Bytes is the arena's memory.
 func (a *Arena) Bytes() int64 { return slab.Bytes(a.bytes) }
 
-// Free ends every rope of the arena.
+// Free ends every buffer of the arena.
 func (a *Arena) Free(pool *slab.Pool) {
 	slab.Free(pool, a.bytes)
 	a.bytes = nil

@@ -15,14 +15,14 @@ func TestInterleavedRopesKeepTheirOwnBytes(t *testing.T) {
 	var pool slab.Pool
 	var arena Arena
 	defer arena.Free(&pool)
-	var ropes [40]Buffer
-	var want [len(ropes)][]byte
+	var buffers [40]Buffer
+	var want [len(buffers)][]byte
 	for range 3000 {
-		i := rng.IntN(len(ropes))
+		i := rng.IntN(len(buffers))
 		data := make([]byte, rng.IntN(2+i*i/8))
 		_, _ = source.Read(data)
-		arena.Append(&pool, &ropes[i], data)
+		arena.Append(&pool, &buffers[i], data)
 		want[i] = append(want[i], data...)
-		require.Equal(t, want[i], arena.Read(nil, ropes[i]))
+		require.Equal(t, want[i], arena.Read(nil, buffers[i]))
 	}
 }

@@ -43,7 +43,7 @@ type Encoder struct {
 	plain, packed     []byte
 }
 
-// Append encodes some of the settled points p[from:], at least one, and returns
+// Append encodes some of the normalized points p[from:], at least one, and returns
 // where the next chunk should begin. Times are stored relative to epoch.
 func (e *Encoder) Append(dst []byte, p *Points, from int, epoch int64) (out []byte, next int) {
 	to := cut(p, from)
@@ -237,8 +237,11 @@ func readHistograms(r *codec.Reader, p *Points, n int) {
 		plain = slices.Clone(stored)
 	} else if size, err := s2.DecodedLen(stored); err != nil || size > len(stored)*maxRatio {
 		r.Fail("bad length of histograms")
-	} else if plain, err = s2.Decode(nil, stored); err != nil {
-		r.Fail("histograms: %v", err)
+	} else {
+		plain, err = s2.Decode(nil, stored)
+		if err != nil {
+			r.Fail("histograms: %v", err)
+		}
 	}
 	inner := codec.NewReader(plain)
 	var previous []byte

@@ -97,7 +97,7 @@ func TestColumnsOfEveryWidthAndLength(t *testing.T) {
 				}
 				p.AddFloat(int64(bits)+int64(i), math.Float64frombits(bits))
 			}
-			p.Settle()
+			p.Normalize()
 			requireRoundTrip(t, &p)
 		}
 	}
@@ -123,7 +123,7 @@ func TestSettleKeepsTheFirstOfATimestamp(t *testing.T) {
 	p.AddFloat(3, 30)
 	p.AddHistogram(5, []byte("second"))
 	p.AddFloat(2, 20)
-	p.Settle()
+	p.Normalize()
 	require.Equal(t, Points{T: []int64{1, 2, 3, 5}, V: []float64{10, 20, 0, 50}, H: [][]byte{nil, nil, []byte("first"), nil}}, p)
 }
 
@@ -142,7 +142,7 @@ func TestSettleAgreesWithAMap(t *testing.T) {
 		for _, at := range slices.Sorted(maps.Keys(first)) {
 			want.AddFloat(at, first[at])
 		}
-		p.Settle()
+		p.Normalize()
 		require.Equal(t, want, p)
 	}
 }
@@ -185,7 +185,7 @@ func FuzzRoundTrip(f *testing.F) {
 			at += int64(data[0])
 			p.AddFloat(at, float64(int8(data[1]))/math.Pow10(int(scale%32)-8))
 		}
-		p.Settle()
+		p.Normalize()
 		requireRoundTrip(t, &p)
 	})
 }

@@ -193,7 +193,9 @@ func appendResiduals(dst []byte, rs []int64, p packing) []byte {
 	}
 	end := len(dst) + int(used+7)/8
 	dst = binary.LittleEndian.AppendUint64(dst, word)[:end]
-	for i, previous, left := 0, 0, p.patches; left > 0; i++ {
+	previous := 0
+	left := p.patches
+	for i := 0; left > 0; i++ {
 		if !p.fits(rs[i]) {
 			dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(i-previous)), rs[i]-p.base)
 			previous = i

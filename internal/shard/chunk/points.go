@@ -84,9 +84,9 @@ func (p *Points) Clip(minT, maxT int64) {
 	p.Keep(from, max(from, p.Until(maxT)))
 }
 
-// Settle puts the points in order of time. Of those with one timestamp it keeps
+// Normalize puts the points in order of time. Of those with one timestamp it keeps
 // the one that was added first.
-func (p *Points) Settle() {
+func (p *Points) Normalize() {
 	sorted := 1
 	for sorted < len(p.T) && p.T[sorted-1] < p.T[sorted] {
 		sorted++
@@ -117,7 +117,8 @@ const mostInserted = 2048
 // insertLate sorts floats of which the first so many are in order. It is stable.
 func (p *Points) insertLate(sorted int) {
 	for i := sorted; i < len(p.T); i++ {
-		if t, v := p.T[i], p.V[i]; t < p.T[i-1] {
+		if t := p.T[i]; t < p.T[i-1] {
+			v := p.V[i]
 			at, _ := slices.BinarySearch(p.T[:i], t+1)
 			copy(p.T[at+1:], p.T[at:i])
 			copy(p.V[at+1:], p.V[at:i])

@@ -1,7 +1,7 @@
 // Package diskindex is the index, on disk, of the series that a shard has forgotten.
 //
 // A series is written here once, when it leaves memory, so the series that live on
-// cost the archive nothing. A file is a table with two kinds of row for each
+// cost an index file nothing. A file is a table with two kinds of row for each
 // tenant: one for each series, and one for each label of each series. Keys put
 // the series of a metric together, both among the series and under each label.
 package diskindex
@@ -27,12 +27,12 @@ const (
 // Format is a compromise between the size of a file and the cost of one look-up.
 func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compress: true} }
 
-// A Series is one life of a series, now over.
+// A Series is one incarnation of a series, now over.
 type Series struct {
-	Key    seriestable.Key
-	ID     model.SeriesID
-	Life   seriestable.Life
-	Labels model.Labels
+	Key      seriestable.Key
+	ID       model.SeriesID
+	Lifetime seriestable.Lifetime
+	Labels   model.Labels
 }
 
 // A Writer fills a table. It holds a tenant's postings in memory until the next tenant begins.
@@ -56,11 +56,11 @@ func (w *Writer) Add(tenant uint32, s Series) {
 	}
 	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), seriesRow), s.Key)
 	v := model.AppendID(w.value[:0], s.ID)
-	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Life.First)), int64(s.Life.Last))
+	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Lifetime.First)), int64(s.Lifetime.Last))
 	w.value = append(v, s.Labels...)
 	w.table.Add(w.key, w.value)
-	minT, maxT := s.Life.Bounds()
-	w.table.Cover(1, minT, maxT)
+	minT, maxT := s.Lifetime.Bounds()
+	w.table.Extend(1, minT, maxT)
 	for l := s.Labels; len(l) > 0; {
 		_, _, rest, _ := l.Next()
 		pair := l[:len(l)-len(rest)]
@@ -91,12 +91,12 @@ func appendKey(dst []byte, key seriestable.Key) []byte {
 }
 
 // Merge writes the rows of some files to one. It leaves out a tenant's part of a
-// file if all of those series ended before the tenant's horizon.
-func Merge(ctx context.Context, to *table.Writer, files []*table.Table, horizon func(tenant uint32) int64) error {
+// file if all of those series ended before the tenant's retention cutoff.
+func Merge(ctx context.Context, to *table.Writer, files []*table.Table, cutoff func(tenant uint32) int64) error {
 	extents := map[uint32]map[int]table.Extent{}
 	for i, f := range files {
 		for _, e := range f.Extents() {
-			if e.MaxT >= horizon(e.Tenant) {
+			if e.MaxT >= cutoff(e.Tenant) {
 				if extents[e.Tenant] == nil {
 					extents[e.Tenant] = map[int]table.Extent{}
 				}
@@ -118,7 +118,7 @@ func Merge(ctx context.Context, to *table.Writer, files []*table.Table, horizon 
 		}
 		for _, e := range extents[tenant] {
 			if copied {
-				to.Cover(e.Items, e.MinT, e.MaxT)
+				to.Extend(e.Items, e.MinT, e.MaxT)
 			}
 		}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 func create(t testing.TB, dir vfs.FS, fill func(*table.Writer)) *table.Table {
-	w, err := table.Create(dir, "archive", Format())
+	w, err := table.Create(dir, "index", Format())
 	require.NoError(t, err)
 	fill(w)
 	file, err := w.Finish()
@@ -28,12 +28,12 @@ func create(t testing.TB, dir vfs.FS, fill func(*table.Writer)) *table.Table {
 	return file
 }
 
-// generate returns series from one serial number up to another, in order of key. The nth lives in tick n.
+// generate returns series from one serial number up to another, in order of key. The nth incarnations in tick n.
 func generate(from, to int) (all []Series) {
 	for n := from; n < to; n++ {
 		metric := fmt.Sprint("m", n%4)
 		all = append(all, Series{
-			Key: seriestable.NewKey([]byte(metric), uint64(n)), ID: model.SeriesID{Lo: uint64(n)}, Life: seriestable.Life{First: int32(n), Last: int32(n)},
+			Key: seriestable.NewKey([]byte(metric), uint64(n)), ID: model.SeriesID{Lo: uint64(n)}, Lifetime: seriestable.Lifetime{First: int32(n), Last: int32(n)},
 			Labels: model.FromStrings("__name__", metric, "id", fmt.Sprint(n), "seven", fmt.Sprint(n%7), "odd", []string{"", "1"}[n%2]),
 		})
 	}
@@ -41,7 +41,7 @@ func generate(from, to int) (all []Series) {
 	return all
 }
 
-func archiveOf(t testing.TB, dir vfs.FS, all []Series) *table.Table {
+func fileOf(t testing.TB, dir vfs.FS, all []Series) *table.Table {
 	return create(t, dir, func(to *table.Writer) {
 		w := NewWriter(to)
 		for tenant := range uint32(3) {
@@ -53,8 +53,8 @@ func archiveOf(t testing.TB, dir vfs.FS, all []Series) *table.Table {
 	})
 }
 
-func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
-	files := []*table.Table{archiveOf(t, vfstest.NewMemory(), generate(0, 500)), archiveOf(t, vfstest.NewMemory(), generate(500, 1200))}
+func TestAMergedFileFindsWhatHasNotExpired(t *testing.T) {
+	files := []*table.Table{fileOf(t, vfstest.NewMemory(), generate(0, 500)), fileOf(t, vfstest.NewMemory(), generate(500, 1200))}
 	horizons := []int64{math.MinInt64, 600 << 16, math.MaxInt64}
 	kept := [][]Series{generate(0, 1200), generate(500, 1200), nil}
 	merged := create(t, vfstest.NewMemory(), func(to *table.Writer) {
@@ -66,13 +66,13 @@ func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
 	values := []string{"", "1", "m1", "m2|m3", "1|5|777", "1|", ".+", "1.*", ".*99"}
 	var search Search
 	for range 1000 {
-		q := Query{Tenant: rng.Uint32N(3), During: seriestable.Life{First: rng.Int32N(600), Last: 500 + rng.Int32N(900)}}
+		q := Query{Tenant: rng.Uint32N(3), During: seriestable.Lifetime{First: rng.Int32N(600), Last: 500 + rng.Int32N(900)}}
 		for range rng.IntN(4) {
 			q.Matchers = append(q.Matchers, regex.NewMatcher(labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))])))
 		}
 		var want, got []model.SeriesID
 		for _, s := range kept[q.Tenant] {
-			if s.Life.Overlaps(q.During) && !slices.ContainsFunc(q.Matchers, func(m regex.Matcher) bool { return !m.Matches(string(s.Labels.Get(m.Name))) }) {
+			if s.Lifetime.Overlaps(q.During) && !slices.ContainsFunc(q.Matchers, func(m regex.Matcher) bool { return !m.Matches(string(s.Labels.Get(m.Name))) }) {
 				want = append(want, s.ID)
 			}
 		}
@@ -86,7 +86,7 @@ func TestAMergedArchiveFindsWhatHasNotExpired(t *testing.T) {
 
 func TestOneSeriesIsFoundWithoutReadingTheRest(t *testing.T) {
 	dir := &countingFS{FS: vfstest.NewMemory()}
-	file := archiveOf(t, dir, generate(0, 20_000))
+	file := fileOf(t, dir, generate(0, 20_000))
 	dir.reads = 0
 	q := Query{Tenant: 1, During: seriestable.Between(math.MinInt64, math.MaxInt64), Matchers: []regex.Matcher{regex.NewMatcher(labels.MustNewMatcher(labels.MatchEqual, "id", "12345"))}}
 	found := 0
@@ -122,7 +122,7 @@ func FuzzRows(f *testing.F) {
 			w.Add(append(table.AppendTenant(nil, 0), posting...), nil)
 		})
 		for how := range labels.MatchType(4) {
-			q := Query{During: seriestable.Life{Last: 5}, Matchers: []regex.Matcher{regex.NewMatcher(labels.MustNewMatcher(how, "a", []string{"b", "", ".+", "c"}[how]))}}
+			q := Query{During: seriestable.Lifetime{Last: 5}, Matchers: []regex.Matcher{regex.NewMatcher(labels.MustNewMatcher(how, "a", []string{"b", "", ".+", "c"}[how]))}}
 			_ = new(Search).Find(t.Context(), file, q, func(Series) error { return nil })
 		}
 	})

@@ -22,7 +22,7 @@ import (
 // A Query asks for the series of a tenant that lived at some time and satisfy every matcher.
 type Query struct {
 	Tenant   uint32
-	During   seriestable.Life
+	During   seriestable.Lifetime
 	Matchers []regex.Matcher
 }
 
@@ -87,16 +87,16 @@ func (s *Search) under(prefix []byte) (seriestable.Key, bool) {
 func (s *Search) try(ctx context.Context, q Query, key seriestable.Key, found func(Series) error) error {
 	r := codec.NewReader(s.cursor.Value())
 	row := Series{
-		Key:    key,
-		ID:     model.ReadID(r),
-		Life:   seriestable.Life{First: int32(r.Varint()), Last: int32(r.Varint())},
-		Labels: r.Rest(),
+		Key:      key,
+		ID:       model.ReadID(r),
+		Lifetime: seriestable.Lifetime{First: int32(r.Varint()), Last: int32(r.Varint())},
+		Labels:   r.Rest(),
 	}
 	if r.Err() != nil {
 		s.cursor.Fail(r.Err())
 		return nil
 	}
-	if !row.Life.Overlaps(q.During) {
+	if !row.Lifetime.Overlaps(q.During) {
 		return ctx.Err()
 	}
 	for i := range q.Matchers {
@@ -145,7 +145,8 @@ func (s *Search) narrow(ctx context.Context, q Query) (narrowed bool, err error)
 				return !ok
 			})
 		} else {
-			s.keys, s.others, narrowed = s.others, s.keys, true
+			s.keys, s.others = s.others, s.keys
+			narrowed = true
 		}
 	}
 	if !narrowed && metric == nil && pattern != nil {

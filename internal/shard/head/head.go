@@ -1,8 +1,8 @@
-// Package head holds the points that a shard took since its last checkpoint.
+// Package head holds the points that a shard took since its last snapshot.
 //
 // Each series has a stream: its points in the order of the log, as varint
 // differences, three or four bytes each. Late and repeated points are appended
-// like any other, and a reader settles them. Nothing is ever changed or freed
+// like any other, and a reader normalizes them. Nothing is ever changed or freed
 // but a whole Head, so there is no fragmentation and nothing to collect.
 package head
 
@@ -50,7 +50,7 @@ type stream struct {
 	bytes      arena.Buffer
 }
 
-// expectedStep is the step to remember: one too long for 24 bits is no habit.
+// expectedStep is the step to remember: one that does not fit in 24 bits is not expected to repeat.
 func expectedStep(step int64) int64 {
 	if uint64(step) >= 1<<23 {
 		return 0
@@ -122,7 +122,9 @@ func (s *stream) encode(dst []byte, points []model.Point) []byte {
 			integer = m
 		}
 	}
-	s.t, s.integer, s.stepScale = t, integer, int32(step)<<8|int32(scale)
+	s.t = t
+	s.integer = integer
+	s.stepScale = int32(step)<<8 | int32(scale)
 	return dst
 }
 
@@ -140,15 +142,15 @@ func (h *Head) Absorb(later *Head) {
 	h.buf = nil
 }
 
-// WarmStreams makes Stream quicker for a few slots.
-func (h *Head) WarmStreams(slots []uint32) {
-	ropes := make([]arena.Buffer, 0, 32)
+// PrefetchStreams makes Stream quicker for a few slots.
+func (h *Head) PrefetchStreams(slots []uint32) {
+	buffers := make([]arena.Buffer, 0, 32)
 	for _, slot := range slots {
 		if int(slot) < len(h.streams) {
-			ropes = append(ropes, h.streams[slot].bytes)
+			buffers = append(buffers, h.streams[slot].bytes)
 		}
 	}
-	h.arena.Warm(ropes)
+	h.arena.Prefetch(buffers)
 }
 
 // Stream appends a copy of a slot's stream to dst, for Decode.

@@ -50,8 +50,8 @@ func FuzzStream(f *testing.F) {
 			}
 		}
 		Decode(&got, h.Stream(nil, 0))
-		want.Settle()
-		got.Settle()
+		want.Normalize()
+		got.Normalize()
 		require.Equal(t, want.T, got.T)
 		require.Equal(t, want.H, got.H)
 		for i, v := range want.V {

@@ -23,8 +23,8 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
-// stride is how many series are handled in one hold of the lock.
-const stride = 256
+// seriesPerLock is how many series are handled in one hold of the lock.
+const seriesPerLock = 256
 
 // A Ref leads to a series in its partition's shard.
 type Ref struct {
@@ -47,11 +47,11 @@ type Index struct {
 	seed     uint64
 	removing sync.Mutex // one removal, with the copy that it may cause, at a time
 	mu       sync.RWMutex
-	current  *edition
+	current  *version
 }
 
-// An edition is an index's contents between two copies.
-type edition struct {
+// An version is an index's contents between two copies.
+type version struct {
 	users   atomic.Int32 // the Index while it is current, and each View
 	docs    []doc
 	owners  []uint32 // by Doc: its partition plus one, or zero once removed
@@ -80,18 +80,18 @@ type pair struct {
 
 // New returns an empty Index. The seed keeps senders from choosing labels that collide.
 func New(pool *slab.Pool, seed uint64) *Index {
-	return &Index{pool: pool, seed: seed, current: newEdition()}
+	return &Index{pool: pool, seed: seed, current: newVersion()}
 }
 
-func newEdition() *edition {
-	e := &edition{}
+func newVersion() *version {
+	e := &version{}
 	e.users.Store(1)
 	return e
 }
 
 // Add indexes series of one partition.
 func (ix *Index) Add(p model.Partition, entries []Entry) {
-	for some := range slices.Chunk(entries, stride) {
+	for some := range slices.Chunk(entries, seriesPerLock) {
 		ix.mu.Lock()
 		for _, entry := range some {
 			ix.add(ix.current, uint32(p)+1, entry)
@@ -100,7 +100,7 @@ func (ix *Index) Add(p model.Partition, entries []Entry) {
 	}
 }
 
-func (ix *Index) add(e *edition, owner uint32, entry Entry) {
+func (ix *Index) add(e *version, owner uint32, entry Entry) {
 	d := Doc(len(e.docs))
 	e.docs = slab.Append(ix.pool, e.docs, doc{entry.Key, entry.Slot, uint32(len(e.forward))})
 	e.owners = slab.Append(ix.pool, e.owners, owner)
@@ -124,11 +124,11 @@ func (ix *Index) add(e *edition, owner uint32, entry Entry) {
 
 func (ix *Index) hash(text []byte) uint32 { return uint32(xxh3.HashSeed(text, ix.seed)) }
 
-func (e *edition) find(hash uint32, text []byte) (uint32, bool) {
+func (e *version) find(hash uint32, text []byte) (uint32, bool) {
 	return e.byText.Find(hash, func(id uint32) bool { return string(e.textOf(id)) == string(text) })
 }
 
-func (ix *Index) intern(e *edition, text []byte) (id uint32, isNew bool) {
+func (ix *Index) intern(e *version, text []byte) (id uint32, isNew bool) {
 	hash := ix.hash(text)
 	if id, ok := e.find(hash, text); ok {
 		return id, false
@@ -141,7 +141,7 @@ func (ix *Index) intern(e *edition, text []byte) (id uint32, isNew bool) {
 }
 
 // list appends n to a pair's list.
-func (ix *Index) list(e *edition, id, n uint32) {
+func (ix *Index) list(e *version, id, n uint32) {
 	p := &e.pairs[id]
 	var buf [binary.MaxVarintLen32]byte
 	e.lists.Append(ix.pool, &p.list, binary.AppendUvarint(buf[:0], uint64(n-p.last)))
@@ -149,13 +149,13 @@ func (ix *Index) list(e *edition, id, n uint32) {
 	p.count++
 }
 
-func (e *edition) textOf(id uint32) model.Labels {
+func (e *version) textOf(id uint32) model.Labels {
 	p := &e.pairs[id]
 	return e.text[p.text:][:p.size]
 }
 
 // pairsOf appends the numbers of a doc's pairs to dst.
-func (e *edition) pairsOf(dst []uint32, d Doc) []uint32 {
+func (e *version) pairsOf(dst []uint32, d Doc) []uint32 {
 	end := len(e.forward)
 	if int(d)+1 < len(e.docs) {
 		end = int(e.docs[d+1].forward)
@@ -177,7 +177,7 @@ func appendVarints(dst []uint32, data []byte) []uint32 {
 	return dst
 }
 
-func (e *edition) labels(dst []byte, d Doc) model.Labels {
+func (e *version) labels(dst []byte, d Doc) model.Labels {
 	var buf [32]uint32
 	for _, id := range e.pairsOf(buf[:0], d) {
 		dst = append(dst, e.textOf(id)...)
@@ -191,9 +191,9 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	defer ix.removing.Unlock()
 	v := ix.View()
 	defer v.Close()
-	e := v.edition
+	e := v.version
 	docs := v.Owned(nil, p)
-	for some := range slices.Chunk(docs, stride) {
+	for some := range slices.Chunk(docs, seriesPerLock) {
 		ix.mu.Lock()
 		for _, d := range some {
 			if gone(e.docs[d].key) {
@@ -207,28 +207,29 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	wasteful := e.removed > len(e.docs)/4
 	ix.mu.RUnlock()
 	if wasteful {
-		ix.renew(e)
+		ix.rebuild(e)
 	}
 }
 
-// renew replaces an edition with a copy of its live series, while more are added to it.
-func (ix *Index) renew(old *edition) {
-	fresh := newEdition()
+// rebuild replaces a version with a copy of its live series, while more are added to it.
+func (ix *Index) rebuild(old *version) {
+	fresh := newVersion()
 	var next Doc
 	var buf model.Labels
 	copySome := func(n int) (left int) {
 		for ; n > 0 && int(next) < len(old.docs); n, next = n-1, next+1 {
-			if owner, d := old.owners[next], old.docs[next]; owner != 0 {
+			if owner := old.owners[next]; owner != 0 {
+				d := old.docs[next]
 				buf = old.labels(buf[:0], next)
 				ix.add(fresh, owner, Entry{Ref{d.key, d.slot}, buf})
 			}
 		}
 		return len(old.docs) - int(next)
 	}
-	// Writers get one turn for each of these, and add at most a stride in it.
+	// Writers get one turn for each of these, and add at most a batch in it.
 	for left := 1; left > 0; {
 		ix.mu.RLock()
-		left = copySome(2 * stride)
+		left = copySome(2 * seriesPerLock)
 		ix.mu.RUnlock()
 	}
 	ix.mu.Lock()
@@ -238,7 +239,7 @@ func (ix *Index) renew(old *edition) {
 	old.release(ix.pool)
 }
 
-func (e *edition) release(pool *slab.Pool) {
+func (e *version) release(pool *slab.Pool) {
 	if e.users.Add(-1) > 0 {
 		return
 	}

@@ -171,13 +171,13 @@ func (s *Search) narrow(ctx context.Context) error {
 	return nil
 }
 
-// keepOwned drops the docs of other partitions. It reads a stride of owners
+// keepOwned drops the docs of other partitions. It reads a batch of owners
 // before it looks at any, so that their cache misses overlap.
 func (s *Search) keepOwned() {
-	var owners [stride]uint32
+	var owners [seriesPerLock]uint32
 	v, all := s.view, s.docs
 	s.docs = s.docs[:0]
-	for docs := range slices.Chunk(all, stride) {
+	for docs := range slices.Chunk(all, seriesPerLock) {
 		v.ix.mu.RLock()
 		for i, d := range docs {
 			owners[i] = v.owners[d]
@@ -196,12 +196,12 @@ func (s *Search) listValues(ctx context.Context, t *term) error {
 	s.spare = s.readList(s.spare[:0], t.name)
 	start := len(s.pairs)
 	t.cost = 0
-	for ids := range slices.Chunk(s.spare, stride) {
+	for ids := range slices.Chunk(s.spare, seriesPerLock) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		s.batch.reset()
-		s.view.each(ids, func(id uint32) { s.batch.add(s.view.edition, id) })
+		s.view.each(ids, func(id uint32) { s.batch.add(s.view.version, id) })
 		for _, l := range s.batch.labels {
 			accepted, err := t.matcher.Accepts(ctx, s.batch.value(l))
 			if err != nil {
@@ -233,7 +233,7 @@ func (b *batch) reset() {
 	b.values = b.values[:0]
 }
 
-func (b *batch) add(e *edition, id uint32) {
+func (b *batch) add(e *version, id uint32) {
 	_, value, _, _ := e.textOf(id).Next()
 	b.labels = append(b.labels, label{id, e.pairs[id].count, len(b.values), len(b.values) + len(value)})
 	b.values = append(b.values, value...)
@@ -298,18 +298,18 @@ func intersect(a, b []Doc) []Doc {
 
 // filter keeps the docs whose labels satisfy a term.
 func (s *Search) filter(ctx context.Context, t *term) error {
-	e := s.view.edition
+	e := s.view.version
 	var verdicts [256]struct {
 		pair    uint32 // plus one
 		matches bool
 	}
 	all := s.docs
 	s.docs = s.docs[:0]
-	for docs := range slices.Chunk(all, stride) {
+	for docs := range slices.Chunk(all, seriesPerLock) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		s.view.Warm(docs)
+		s.view.Prefetch(docs)
 		if len(t.pairs) == 1 {
 			s.view.each(docs, func(d Doc) {
 				s.spare = e.pairsOf(s.spare[:0], d)
@@ -363,5 +363,6 @@ func (s *Search) group(partitions int) {
 		grouped[s.ends[ranks[i]]] = d
 		s.ends[ranks[i]]++
 	}
-	s.docs, s.spare, s.pairs = grouped, s.docs, ranks
+	s.docs, s.spare = grouped, s.docs
+	s.pairs = ranks
 }

@@ -12,7 +12,7 @@ import (
 // A View holds at least the series that were in the index when it was taken,
 // unless they are removed, and keeps their Docs valid. It is safe for concurrent use.
 type View struct {
-	*edition
+	*version
 	ix *Index
 }
 
@@ -27,9 +27,9 @@ func (ix *Index) View() View {
 // Close ends the view.
 func (v View) Close() { v.release(v.ix.pool) }
 
-// each calls f for every number in turn, holding the lock a stride at a time.
+// each calls f for every number in turn, holding the lock a batch at a time.
 func (v View) each(numbers []uint32, f func(uint32)) {
-	for some := range slices.Chunk(numbers, stride) {
+	for some := range slices.Chunk(numbers, seriesPerLock) {
 		v.ix.mu.RLock()
 		for _, n := range some {
 			f(n)
@@ -40,7 +40,7 @@ func (v View) each(numbers []uint32, f func(uint32)) {
 
 // eachWhile is like each, but it stops at the first error of f or, between strides, of the context.
 func (v View) eachWhile(ctx context.Context, numbers []uint32, f func(uint32) error) (err error) {
-	for some := range slices.Chunk(numbers, stride) {
+	for some := range slices.Chunk(numbers, seriesPerLock) {
 		v.each(some, func(n uint32) {
 			if err == nil {
 				err = f(n)
@@ -57,7 +57,7 @@ func (v View) eachWhile(ctx context.Context, numbers []uint32, f func(uint32) er
 func (v View) scan(dst []Doc, wanted func(owner uint32) bool) []Doc {
 	for d, more := 0, true; more; {
 		v.ix.mu.RLock()
-		for end := min(d+32*stride, len(v.owners)); d < end; d++ {
+		for end := min(d+32*seriesPerLock, len(v.owners)); d < end; d++ {
 			if wanted(v.owners[d]) {
 				dst = append(dst, Doc(d))
 			}
@@ -79,8 +79,8 @@ func (v View) Refs(dst []Ref, docs []Doc) []Ref {
 	return dst
 }
 
-// Warm reads where the labels of a few docs begin, so that the cache misses overlap.
-func (v View) Warm(docs []Doc) {
+// Prefetch reads where the labels of a few docs begin, so that the cache misses overlap.
+func (v View) Prefetch(docs []Doc) {
 	v.ix.mu.RLock()
 	defer v.ix.mu.RUnlock()
 	var read byte
@@ -99,17 +99,17 @@ func (v View) Labels(dst []byte, d Doc) model.Labels {
 	return v.labels(dst, d)
 }
 
-// A Tally counts the labels of many series without spelling each one out.
-type Tally struct {
+// A LabelCounter counts the labels of many series by their numbers, without copying their text.
+type LabelCounter struct {
 	view   View
 	counts []uint32 // by pair
 }
 
-// Tally returns an empty Tally, for use until the view is closed.
-func (v View) Tally() *Tally { return &Tally{view: v} }
+// LabelCounter returns an empty LabelCounter, for use until the view is closed.
+func (v View) NewLabelCounter() *LabelCounter { return &LabelCounter{view: v} }
 
 // Add counts one series for each doc.
-func (t *Tally) Add(ctx context.Context, docs []Doc) error {
+func (t *LabelCounter) Add(ctx context.Context, docs []Doc) error {
 	var ids []uint32
 	return t.view.eachWhile(ctx, docs, func(d Doc) error {
 		if missing := len(t.view.pairs) - len(t.counts); missing > 0 {
@@ -124,8 +124,8 @@ func (t *Tally) Add(ctx context.Context, docs []Doc) error {
 }
 
 // Each calls f, which must not keep the bytes, for every label that was counted.
-// It also gives that label's count in other, a Tally of the same view, if there is one.
-func (t *Tally) Each(ctx context.Context, other *Tally, f func(name, value []byte, count, inOther int) error) error {
+// It also gives that label's count in other, a LabelCounter of the same view, if there is one.
+func (t *LabelCounter) Each(ctx context.Context, other *LabelCounter, f func(name, value []byte, count, inOther int) error) error {
 	var ids []uint32
 	for id, count := range t.counts {
 		if count > 0 {

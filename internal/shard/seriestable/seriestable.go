@@ -2,7 +2,7 @@
 //
 // A series keeps one slot from Add to Remove, and other structures refer to it by
 // that number. Slots are reused, lowest first, so whoever keeps one while the
-// roster may change must keep the series' Key too, and check it with Holds.
+// series table may change must keep the series' Key too, and check it with Holds.
 package seriestable
 
 import (
@@ -17,13 +17,13 @@ import (
 
 // A Record is all that is kept about a series but its labels and points.
 type Record struct {
-	ID     model.SeriesID
-	Key    Key // zero in a free slot
-	Life   Life
-	Tenant uint32
-	Via    uint32 // the intake that last wrote it
-	At     uint32 // when, in Unix seconds
-	// A forgotten series can't be found by its ID. It can be read until it is archived.
+	ID       model.SeriesID
+	Key      Key // zero in a free slot
+	Lifetime Lifetime
+	Tenant   uint32
+	Via      uint32 // the intake that last wrote it
+	At       uint32 // when, in Unix seconds
+	// A forgotten series can't be found by its ID. Queries still find it in memory until it is evicted.
 	Forgotten bool
 	// Roaming rises by two with each write through another intake than the last, and falls by one with any other.
 	Roaming uint8
@@ -77,9 +77,9 @@ func (r *Table) Find(tenant uint32, id model.SeriesID, guess uint32) (slot uint3
 	return r.byID.Find(r.hash(id), is)
 }
 
-// Likely appends the slots that some series probably have. It reads the table for
+// ProbableSlots appends the slots that some series probably have. It reads the table for
 // all of them before it looks at any, so that their cache misses overlap.
-func (r *Table) Likely(slots []uint32, ids []model.SeriesID) []uint32 {
+func (r *Table) ProbableSlots(slots []uint32, ids []model.SeriesID) []uint32 {
 	var read uint32
 	for _, id := range ids {
 		read += r.byID.Touch(r.hash(id))
@@ -98,8 +98,8 @@ func (r *Table) Touch(slot uint32) uint32 {
 	return uint32(r.records[slot].ID.Hi) + r.records[slot].At
 }
 
-// Warm reads the records of some slots, which may be out of date, so that the cache misses overlap.
-func (r *Table) Warm(slots []uint32) {
+// Prefetch reads the records of some slots, which may be out of date, so that the cache misses overlap.
+func (r *Table) Prefetch(slots []uint32) {
 	var read uint32
 	for _, slot := range slots {
 		if int(slot) < len(r.records) {
@@ -126,8 +126,8 @@ func (r *Table) Add(rec Record) uint32 {
 // Get returns the record in a slot, which may be changed until the next Add.
 func (r *Table) Get(slot uint32) *Record { return &r.records[slot] }
 
-// Holds reports whether a slot still belongs to the series with this key.
-func (r *Table) Holds(slot uint32, key Key) bool {
+// HasKey reports whether a slot still belongs to the series with this key.
+func (r *Table) HasKey(slot uint32, key Key) bool {
 	return int(slot) < len(r.records) && r.records[slot].Key == key
 }
 
@@ -169,10 +169,10 @@ func (r *Table) Shrink() {
 	r.byID.Shrink(r.pool)
 }
 
-// Bytes is the roster's memory.
+// Bytes is the series table's memory.
 func (r *Table) Bytes() int64 { return slab.Bytes(r.records[:r.count]) + r.byID.Bytes() }
 
-// Free empties the roster.
+// Free empties the series table.
 func (r *Table) Free() {
 	slab.Free(r.pool, r.records)
 	r.byID.Free(r.pool)

@@ -13,7 +13,7 @@ import (
 type Cursor struct {
 	table   *Table
 	top     int  // the entry of the root that the cursor is under
-	middle  page // of a deep table's directory
+	middle  page // of a two-level table's directory
 	leaf    page
 	lastKey []byte // in leaf
 	valid   bool
@@ -43,9 +43,9 @@ func (c *Cursor) Tenant() uint32 { return binary.BigEndian.Uint32(c.leaf.key) }
 func (c *Cursor) Err() error { return c.err }
 
 // Fail stops the cursor at a row that its user cannot make sense of.
-func (c *Cursor) Fail(err error) { c.arrive(err) }
+func (c *Cursor) Fail(err error) { c.setResult(err) }
 
-func (c *Cursor) arrive(err error) bool {
+func (c *Cursor) setResult(err error) bool {
 	if err == nil && len(c.leaf.key) < 4 {
 		err = errors.New("a key without a tenant")
 	}
@@ -67,7 +67,7 @@ func (c *Cursor) Seek(key []byte) bool {
 			return true
 		}
 		if order < 0 && bytes.Compare(key, c.lastKey) <= 0 {
-			return c.arrive(c.leaf.seek(key))
+			return c.setResult(c.leaf.seek(key))
 		}
 	}
 	c.top = c.table.root.search(key)
@@ -75,13 +75,13 @@ func (c *Cursor) Seek(key []byte) bool {
 		c.valid = false
 		return false
 	}
-	return c.arrive(c.descend(key))
+	return c.setResult(c.descend(key))
 }
 
 // descend goes from the root's entry to the first row at or after key.
 func (c *Cursor) descend(key []byte) error {
 	lastKey, at := c.table.root.at(c.top)
-	if !c.table.deep {
+	if !c.table.twoLevel {
 		return c.enter(lastKey, at, key)
 	}
 	if err := c.middle.load(c.table, at); err != nil {
@@ -90,10 +90,10 @@ func (c *Cursor) descend(key []byte) error {
 	if err := c.middle.seek(key); err != nil {
 		return err
 	}
-	return c.enter(c.middle.key, readPlace(codec.NewReader(c.middle.value)), key)
+	return c.enter(c.middle.key, readHandle(codec.NewReader(c.middle.value)), key)
 }
 
-func (c *Cursor) enter(lastKey []byte, at place, key []byte) error {
+func (c *Cursor) enter(lastKey []byte, at pageHandle, key []byte) error {
 	c.lastKey = append(c.lastKey[:0], lastKey...)
 	if err := c.leaf.load(c.table, at); err != nil {
 		return err
@@ -107,22 +107,23 @@ func (c *Cursor) Next() bool {
 		return false
 	}
 	if len(c.leaf.rest) > 0 {
-		return c.arrive(c.leaf.next())
+		return c.setResult(c.leaf.next())
 	}
 	var err error
-	if c.table.deep && len(c.middle.rest) > 0 {
+	if c.table.twoLevel && len(c.middle.rest) > 0 {
 		err = c.middle.next()
 		if err == nil {
-			err = c.enter(c.middle.key, readPlace(codec.NewReader(c.middle.value)), nil)
+			err = c.enter(c.middle.key, readHandle(codec.NewReader(c.middle.value)), nil)
 		}
-	} else if c.top++; c.top < len(c.table.root.entries) {
+	} else if c.top+1 < len(c.table.root.entries) {
+		c.top++
 		err = c.descend(nil)
 	} else {
 		c.valid = false
 		return false
 	}
 	c.leaf.repeat = true // for all that is known, the last page ended on this key
-	return c.arrive(err)
+	return c.setResult(err)
 }
 
 // Verify reads about limit bytes of pages, from the key from on. It returns the key

@@ -13,7 +13,7 @@ var errBadRow = errors.New("malformed row")
 // A page is one page in memory, and a position among its rows.
 type page struct {
 	table         *Table // nil until a page has been read and checked
-	at            place
+	at            pageHandle
 	stored, plain []byte
 	rows, rest    []byte
 	key, value    []byte
@@ -21,7 +21,7 @@ type page struct {
 }
 
 // load goes to the start of a page, and reads it unless it is the one already held.
-func (p *page) load(t *Table, at place) error {
+func (p *page) load(t *Table, at pageHandle) error {
 	if p.table != t || p.at != at {
 		p.table = nil
 		var err error
@@ -109,7 +109,7 @@ func (p *page) next() error {
 
 // seek moves on to the first row at or after target. There must be one.
 //
-// It spells out no key on the way: a row that shares more with the row before it
+// It builds no key on the way: a row that shares more with the row before it
 // than that row did with target is as far behind target as that row was.
 func (p *page) seek(target []byte) error {
 	matched := commonPrefix(p.key, target)

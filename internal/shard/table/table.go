@@ -50,8 +50,8 @@ type Extent struct {
 	MinT, MaxT int64
 }
 
-// A place is where a page is in the file.
-type place struct {
+// A pageHandle is where a page is in the file.
+type pageHandle struct {
 	offset int64
 	size   uint32
 }
@@ -67,18 +67,18 @@ type directoryEntry struct {
 	size, keyEnd uint32
 }
 
-func (d *directory) add(lastKey []byte, at place) {
+func (d *directory) add(lastKey []byte, at pageHandle) {
 	d.keys = append(d.keys, lastKey...)
 	d.entries = append(d.entries, directoryEntry{at.offset, at.size, uint32(len(d.keys))})
 }
 
-func (d *directory) at(i int) (lastKey []byte, at place) {
+func (d *directory) at(i int) (lastKey []byte, at pageHandle) {
 	var start uint32
 	if i > 0 {
 		start = d.entries[i-1].keyEnd
 	}
 	e := d.entries[i]
-	return d.keys[start:e.keyEnd], place{e.offset, e.size}
+	return d.keys[start:e.keyEnd], pageHandle{e.offset, e.size}
 }
 
 // search returns the first page that can hold key.
@@ -92,14 +92,14 @@ func (d *directory) search(key []byte) int {
 // A Table is an open file. It is safe for concurrent use, also with Close, after
 // which reads may fail with fs.ErrClosed.
 type Table struct {
-	name    string
-	file    vfs.File
-	size    int64
-	sum     uint32
-	epoch   int64
-	extents []Extent
-	root    directory
-	deep    bool // the root lists pages of the directory, not of rows
+	name     string
+	file     vfs.File
+	size     int64
+	sum      uint32
+	epoch    int64
+	extents  []Extent
+	root     directory
+	twoLevel bool // the root lists pages of the directory, not of rows
 }
 
 // Open opens a file that must have the given Sum.
@@ -135,7 +135,7 @@ func (t *Table) Damaged(err error) error {
 	return fmt.Errorf("%w %s: %v", ErrDamaged, t.name, err)
 }
 
-func (t *Table) read(buf []byte, at place) ([]byte, error) {
+func (t *Table) read(buf []byte, at pageHandle) ([]byte, error) {
 	if at.offset < 0 || at.offset > t.size-int64(at.size) {
 		return buf, io.ErrUnexpectedEOF
 	}
@@ -147,16 +147,16 @@ func (t *Table) read(buf []byte, at place) ([]byte, error) {
 }
 
 func (t *Table) readFooter() error {
-	trailer, err := t.read(nil, place{t.size - trailerBytes, trailerBytes})
+	trailer, err := t.read(nil, pageHandle{t.size - trailerBytes, trailerBytes})
 	if err != nil {
 		return err
 	}
 	size := binary.LittleEndian.Uint32(trailer)
 	sum := binary.LittleEndian.Uint32(trailer[4:])
 	if string(trailer[8:]) != magic || sum != t.sum {
-		return errors.New("it is not the file that the checkpoint names")
+		return errors.New("it is not the file that the snapshot names")
 	}
-	at := place{t.size - trailerBytes - int64(size), size}
+	at := pageHandle{t.size - trailerBytes - int64(size), size}
 	footer, err := t.read(nil, at)
 	if err != nil {
 		return err
@@ -170,7 +170,7 @@ func (t *Table) readFooter() error {
 func (t *Table) decodeFooter(footer []byte) error {
 	r := codec.NewReader(footer)
 	r.Version(version)
-	t.epoch, t.deep = r.Varint(), r.Bool()
+	t.epoch, t.twoLevel = r.Varint(), r.Bool()
 	t.extents = make([]Extent, r.Count(5))
 	for i := range t.extents {
 		t.extents[i] = Extent{
@@ -181,17 +181,19 @@ func (t *Table) decodeFooter(footer []byte) error {
 	n := r.Count(3)
 	t.root.entries = make([]directoryEntry, 0, n)
 	for range n {
-		t.root.add(r.Bytes(), readPlace(r))
+		t.root.add(r.Bytes(), readHandle(r))
 	}
 	t.root.keys = slices.Clone(t.root.keys)
 	return r.Finish()
 }
 
-func appendPlace(dst []byte, at place) []byte {
+func appendHandle(dst []byte, at pageHandle) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(at.offset)), uint64(at.size))
 }
 
-func readPlace(r *codec.Reader) place { return place{int64(r.Uvarint()), uint32(r.Uvarint())} }
+func readHandle(r *codec.Reader) pageHandle {
+	return pageHandle{int64(r.Uvarint()), uint32(r.Uvarint())}
+}
 
 // Name is the file's name.
 func (t *Table) Name() string { return t.name }

@@ -39,7 +39,7 @@ func write(t testing.TB, dir vfs.FS, format Format, n int) (*Table, []row) {
 	require.NoError(t, err)
 	for _, r := range rows {
 		w.Add(r.key, r.value)
-		w.Cover(1, 10, 20)
+		w.Extend(1, 10, 20)
 	}
 	table, err := w.Finish()
 	require.NoError(t, err)
@@ -52,7 +52,7 @@ func TestCursorAgreesWithASortedList(t *testing.T) {
 		deep   bool
 	}{{Format{PageBytes: 4096}, false}, {Format{PageBytes: 100}, true}, {Format{400, true}, true}, {Format{8192, true}, false}} {
 		table, rows := write(t, vfstest.NewMemory(), c.format, 15_000)
-		require.Equal(t, c.deep, table.deep)
+		require.Equal(t, c.deep, table.twoLevel)
 		var cursor Cursor
 		cursor.Use(table)
 		rng := rand.New(rand.NewPCG(2, 2))

@@ -69,8 +69,8 @@ func (w *Writer) Add(key, value []byte) {
 	w.rowBytes[len(w.rowBytes)-1] += int64(w.add(key, value, w.format.PageBytes))
 }
 
-// Cover adds to the extent of the last row's tenant.
-func (w *Writer) Cover(items uint64, minT, maxT int64) {
+// Extend adds to the extent of the last row's tenant.
+func (w *Writer) Extend(items uint64, minT, maxT int64) {
 	e := &w.extents[len(w.extents)-1]
 	e.Items = e.Items + items
 	e.MinT = min(e.MinT, minT)
@@ -117,7 +117,7 @@ func (w *Writer) endPage() {
 	}
 	stored = codec.AppendBool(stored, compressed)
 	stored = binary.LittleEndian.AppendUint32(stored, checksum(stored, w.offset))
-	w.pages.add(w.lastKey, place{w.offset, uint32(len(stored))})
+	w.pages.add(w.lastKey, pageHandle{w.offset, uint32(len(stored))})
 	w.write(stored)
 	w.page = w.page[:0]
 	if w.offset-w.synced >= syncBytes {
@@ -150,19 +150,19 @@ func (w *Writer) Finish() (*Table, error) {
 		return nil, nil
 	}
 	w.endPage()
-	deep := len(w.pages.entries) > maxRootEntries
-	if deep {
+	twoLevel := len(w.pages.entries) > maxRootEntries
+	if twoLevel {
 		leaves := w.pages
 		w.pages = directory{}
 		var value []byte
 		for i := range leaves.entries {
 			key, at := leaves.at(i)
-			value = appendPlace(value[:0], at)
+			value = appendHandle(value[:0], at)
 			w.add(key, value, directoryPageBytes)
 		}
 		w.endPage()
 	}
-	footer := w.footer(deep)
+	footer := w.footer(twoLevel)
 	sum := checksum(footer, w.offset)
 	footer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), sum)
 	w.write(append(footer, magic...))
@@ -178,12 +178,12 @@ func (w *Writer) Finish() (*Table, error) {
 	return t, err
 }
 
-func (w *Writer) footer(deep bool) []byte {
+func (w *Writer) footer(twoLevel bool) []byte {
 	var total int64
 	for _, n := range w.rowBytes {
 		total += n
 	}
-	b := codec.AppendBool(binary.AppendVarint([]byte{version}, w.epoch), deep)
+	b := codec.AppendBool(binary.AppendVarint([]byte{version}, w.epoch), twoLevel)
 	b = codec.AppendCount(b, len(w.extents))
 	for i, e := range w.extents {
 		share := min(float64(w.rowBytes[i])/float64(total)*float64(w.offset), math.MaxUint32)
@@ -193,7 +193,7 @@ func (w *Writer) footer(deep bool) []byte {
 	b = codec.AppendCount(b, len(w.pages.entries))
 	for i := range w.pages.entries {
 		key, at := w.pages.at(i)
-		b = appendPlace(codec.AppendBytes(b, key), at)
+		b = appendHandle(codec.AppendBytes(b, key), at)
 	}
 	return b
 }

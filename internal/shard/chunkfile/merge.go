@@ -1,4 +1,4 @@
-package block
+package chunkfile
 
 import (
 	"bytes"
@@ -9,12 +9,12 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// Merge writes the points of some blocks, given in the order of the log, to one.
-// It leaves out a tenant's points before its horizon. However long a series is,
-// it holds only a chunk or two of each block at a time.
-func Merge(ctx context.Context, to *table.Writer, blocks []*table.Table, horizon func(tenant uint32) int64) error {
-	m := merger{out: NewWriter(to), sources: make([]source, len(blocks))}
-	for i, b := range blocks {
+// Merge writes the points of some chunk files, given in the order of the log, to one.
+// It leaves out a tenant's points before its retention cutoff. However long a series is,
+// it holds only a chunk or two of each chunk file at a time.
+func Merge(ctx context.Context, to *table.Writer, files []*table.Table, cutoff func(tenant uint32) int64) error {
+	m := merger{out: NewWriter(to), sources: make([]source, len(files))}
+	for i, b := range files {
 		s := &m.sources[i]
 		s.epoch = b.Epoch()
 		s.Use(b)
@@ -35,7 +35,7 @@ func Merge(ctx context.Context, to *table.Writer, blocks []*table.Table, horizon
 			break
 		}
 		m.key = append(m.key[:0], lowest.Key()...)
-		m.series(horizon(lowest.Tenant()))
+		m.series(cutoff(lowest.Tenant()))
 	}
 	return ctx.Err()
 }
@@ -62,16 +62,16 @@ func (s *source) peek(key []byte) (chunk.Summary, bool) {
 }
 
 // series merges the chunks under m.key.
-func (m *merger) series(horizon int64) {
+func (m *merger) series(cutoff int64) {
 	for more := true; more; {
-		more = m.copyChunk(horizon) || m.mergeSome(horizon)
+		more = m.copyChunk(cutoff) || m.mergeSome(cutoff)
 	}
 	m.out.Add(m.key, &m.pending)
 	m.pending.Reset()
 }
 
 // copyChunk passes on the earliest chunk as it is, if it is long and overlaps no other.
-func (m *merger) copyChunk(horizon int64) bool {
+func (m *merger) copyChunk(cutoff int64) bool {
 	var earliest *source
 	var own chunk.Summary
 	others := int64(math.MaxInt64) // the earliest time in any other source
@@ -82,13 +82,14 @@ func (m *merger) copyChunk(horizon int64) bool {
 		} else if next, ok := s.peek(m.key); ok && earliest == nil {
 			earliest, own = s, next
 		} else if ok && next.MinT < own.MinT {
-			earliest, own, others = s, next, min(others, own.MinT)
+			others = min(others, own.MinT)
+			earliest, own = s, next
 		} else if ok {
 			others = min(others, next.MinT)
 		}
 	}
 	const long = chunk.MaxPoints / 2
-	if own.Points < long || own.MinT < horizon || own.MaxT >= others || (m.pending.Len() > 0 && m.pending.Len() < long) {
+	if own.Points < long || own.MinT < cutoff || own.MaxT >= others || (m.pending.Len() > 0 && m.pending.Len() < long) {
 		return false
 	}
 	m.out.Add(m.key, &m.pending)
@@ -100,7 +101,7 @@ func (m *merger) copyChunk(horizon int64) bool {
 
 // mergeSome moves points to m.pending, and reports whether there were any. It takes them
 // up to the earliest end of any source's next chunk, since no source has more before that.
-func (m *merger) mergeSome(horizon int64) bool {
+func (m *merger) mergeSome(cutoff int64) bool {
 	until := int64(math.MaxInt64)
 	more := false
 	for i := range m.sources {
@@ -130,8 +131,8 @@ func (m *merger) mergeSome(horizon int64) bool {
 		m.step.Add(&s.points, 0, n)
 		s.points.Keep(n, s.points.Len())
 	}
-	m.step.Settle()
-	m.step.Clip(horizon, math.MaxInt64)
+	m.step.Normalize()
+	m.step.Clip(cutoff, math.MaxInt64)
 	m.pending.Add(&m.step, 0, m.step.Len())
 	if m.pending.Len() >= 2*chunk.MaxPoints {
 		m.step.Reset()

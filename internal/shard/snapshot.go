@@ -7,43 +7,43 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// A checkpoint is a shard as it was at one place in the log, on its way to disk.
+// A snapshot is a shard as it was at one place in the log, on its way to disk.
 // It changes the shard's files only at its very end, so one that fails leaves none
 // behind, and the next takes over its heads.
-type checkpoint struct {
+type snapshot struct {
 	sh      *Shard
 	number  int // of captures so far
 	clock   int64
 	serial  uint64
 	tenants []tenant
-	members []member
+	series  []capturedSeries
 	heads   []*generation
 
 	next    files
 	created []*table.Table
 }
 
-// A member is a series of the roster, as it was at the capture.
-type member struct {
+// A capturedSeries is a series of the series table, as it was at the capture.
+type capturedSeries struct {
 	seriestable.Record
-	slot    uint32
-	leaving bool // it goes to the archive in this checkpoint
+	slot     uint32
+	evicting bool // it goes to an index file in this snapshot
 }
 
-// Capture begins a checkpoint: it starts a new head and copies the roster. The
+// Capture begins a snapshot: it starts a new head and copies the series table. The
 // function that it returns does the rest, beside further appends, and gives the
 // state to Open with and the files that go with it. If it fails it may be called again,
 // until that of a later Capture has been.
 func (sh *Shard) Capture() (write func() (state []byte, files []string, err error)) {
 	sh.captures++
-	c := &checkpoint{sh: sh, number: sh.captures, clock: sh.clock.Load()}
+	c := &snapshot{sh: sh, number: sh.captures, clock: sh.clock.Load()}
 	sh.mu.Lock()
 	if !sh.closed {
 		c.heads = slices.Clone(sh.heads)
@@ -55,26 +55,26 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	c.serial = sh.serial
-	c.tenants = make([]tenant, len(sh.numbered))
-	for i, t := range sh.numbered {
+	c.tenants = make([]tenant, len(sh.tenantsByNumber))
+	for i, t := range sh.tenantsByNumber {
 		c.tenants[i] = *t
 	}
-	c.members = make([]member, 0, sh.roster.Len())
-	for slot, rec := range sh.roster.All() {
-		c.members = append(c.members, member{Record: *rec, slot: slot})
+	c.series = make([]capturedSeries, 0, sh.table.Len())
+	for slot, rec := range sh.table.All() {
+		c.series = append(c.series, capturedSeries{Record: *rec, slot: slot})
 	}
 	return c.write
 }
 
-func (c *checkpoint) write() (state []byte, names []string, err error) {
+func (c *snapshot) write() (state []byte, names []string, err error) {
 	sh := c.sh
 	sh.writing.Lock()
 	defer sh.writing.Unlock()
 	began := sh.store.cfg.Clock.Mono()
-	if c.number < sh.attempted {
-		return nil, nil, errors.New("a later checkpoint has been written")
+	if c.number < sh.lastWritten {
+		return nil, nil, errors.New("a later snapshot has been written")
 	}
-	sh.attempted = c.number
+	sh.lastWritten = c.number
 	if !c.begin() {
 		return nil, nil, notOpen(sh.partition)
 	}
@@ -84,26 +84,26 @@ func (c *checkpoint) write() (state []byte, names []string, err error) {
 	}
 	if err != nil {
 		c.discard(&files{})
-		c.foldHeads()
-		return nil, nil, fmt.Errorf("checkpoint of partition %d: %w", sh.partition, err)
+		c.mergeHeads()
+		return nil, nil, fmt.Errorf("snapshot of partition %d: %w", sh.partition, err)
 	}
 	state = c.appendState(nil)
 	for _, f := range c.next.all() {
 		names = append(names, f.Name())
 	}
-	c.publish()
-	_ = sh.report(sh.scrub.step(&c.next))
-	sh.store.metrics.checkpointSeconds.Observe((sh.store.cfg.Clock.Mono() - began).Seconds())
+	c.install()
+	_ = sh.reportDamage(sh.scrub.step(&c.next))
+	sh.store.metrics.snapshotSeconds.Observe((sh.store.cfg.Clock.Mono() - began).Seconds())
 	return state, names, nil
 }
 
 // begin leaves out whatever another write has dealt with since the capture.
-func (c *checkpoint) begin() bool {
+func (c *snapshot) begin() bool {
 	sh := c.sh
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	c.heads = slices.DeleteFunc(c.heads, func(g *generation) bool { return !slices.Contains(sh.heads, g) })
-	c.members = slices.DeleteFunc(c.members, func(m member) bool { return m.Forgotten && !sh.roster.Holds(m.slot, m.Key) })
+	c.series = slices.DeleteFunc(c.series, func(m capturedSeries) bool { return m.Forgotten && !sh.table.HasKey(m.slot, m.Key) })
 	for kind, list := range sh.files {
 		c.next[kind] = slices.Clone(list)
 	}
@@ -111,37 +111,37 @@ func (c *checkpoint) begin() bool {
 	return !sh.closed
 }
 
-func (c *checkpoint) writeFiles() error {
-	slices.SortFunc(c.members, func(a, b member) int {
+func (c *snapshot) writeFiles() error {
+	slices.SortFunc(c.series, func(a, b capturedSeries) int {
 		if a.Tenant != b.Tenant {
 			return cmp.Compare(a.Tenant, b.Tenant)
 		}
 		return cmp.Compare(a.Key.Serial(), b.Key.Serial())
 	})
-	c.chooseLeaving()
+	c.chooseEvictions()
 	if err := c.writeLabels(); err != nil {
 		return err
 	}
 	byKey := c.byKey()
-	if err := c.writeArchives(byKey); err != nil {
+	if err := c.writeIndexFiles(byKey); err != nil {
 		return err
 	}
-	before := len(c.next[blocks])
-	if err := c.writeBlock(byKey); err != nil {
+	before := len(c.next[chunkFiles])
+	if err := c.writeChunkFile(byKey); err != nil {
 		return err
 	}
-	c.compact(len(c.next[blocks]) == before)
-	return c.sh.open.Err()
+	c.compact(len(c.next[chunkFiles]) == before)
+	return c.sh.lifetime.Err()
 }
 
-// byKey returns the members in the order of blocks and archives.
-func (c *checkpoint) byKey() []*member {
+// byKey returns the captured series in the order of chunk files and index files.
+func (c *snapshot) byKey() []*capturedSeries {
 	// Sorting words is several times faster than sorting through pointers. A word is a
 	// member's key, with its position in place of its serial number, which has the same order.
 	const positionBits = 48
-	sorted := make([]*member, 0, len(c.members))
+	sorted := make([]*capturedSeries, 0, len(c.series))
 	var words []uint64
-	for rest := c.members; len(rest) > 0; rest = rest[len(words):] {
+	for rest := c.series; len(rest) > 0; rest = rest[len(words):] {
 		words = words[:0]
 		for i := 0; i < len(rest) && rest[i].Tenant == rest[0].Tenant; i++ {
 			words = append(words, uint64(rest[i].Key)-rest[i].Key.Serial()+uint64(i))
@@ -155,7 +155,7 @@ func (c *checkpoint) byKey() []*member {
 }
 
 // create writes one file. It returns none if fill adds no rows.
-func (c *checkpoint) create(kind fileKind, v vintage, fill func(*table.Writer) error) ([]file, error) {
+func (c *snapshot) create(kind fileKind, v provenance, fill func(*table.Writer) error) ([]file, error) {
 	// Files travel between replicas, so a name must never stand for two contents.
 	w, err := table.Create(c.sh.dir, fmt.Sprintf("%016x.%s", rand.Uint64(), kind), kind.format())
 	if err != nil {
@@ -174,37 +174,37 @@ func (c *checkpoint) create(kind fileKind, v vintage, fill func(*table.Writer) e
 	return []file{newFile(t, v)}, nil
 }
 
-// add writes a file of what is new in this checkpoint.
-func (c *checkpoint) add(kind fileKind, fill func(*table.Writer) error) error {
-	created, err := c.create(kind, vintage{c.clock, c.clock, c.serial}, fill)
+// add writes a file of what is new in this snapshot.
+func (c *snapshot) add(kind fileKind, fill func(*table.Writer) error) error {
+	created, err := c.create(kind, provenance{c.clock, c.clock, c.serial}, fill)
 	c.next[kind] = append(c.next[kind], created...)
 	return err
 }
 
-func (c *checkpoint) writeBlock(members []*member) error {
+func (c *snapshot) writeChunkFile(captured []*capturedSeries) error {
 	if !slices.ContainsFunc(c.heads, func(g *generation) bool { return g.PointBytes() > 0 }) {
 		return nil
 	}
-	return c.add(blocks, func(t *table.Writer) error {
-		w := block.NewWriter(t)
+	return c.add(chunkFiles, func(t *table.Writer) error {
+		w := chunkfile.NewWriter(t)
 		var points chunk.Points
 		var stream []byte
-		for _, m := range members {
+		for _, m := range captured {
 			points.Reset()
 			for _, g := range c.heads {
 				stream = g.Stream(stream[:0], m.slot)
 				head.Decode(&points, stream)
 			}
-			points.Settle()
-			key := block.KeyOf(m.Tenant, m.Key)
+			points.Normalize()
+			key := chunkfile.KeyOf(m.Tenant, m.Key)
 			w.Add(key[:], &points)
 		}
 		return nil
 	})
 }
 
-// discard removes the files that this checkpoint created and that are not kept.
-func (c *checkpoint) discard(kept *files) {
+// discard removes the files that this snapshot created and that are not kept.
+func (c *snapshot) discard(kept *files) {
 	for _, t := range c.created {
 		if !kept.holds(t) {
 			t.Close()
@@ -213,8 +213,8 @@ func (c *checkpoint) discard(kept *files) {
 	}
 }
 
-// foldHeads keeps checkpoints that fail again and again from leaving a head each.
-func (c *checkpoint) foldHeads() {
+// mergeHeads keeps snapshots that fail again and again from leaving a head each.
+func (c *snapshot) mergeHeads() {
 	n := len(c.heads)
 	if n < 2 || c.heads[n-2].PointBytes() > maxHeadBytes {
 		return
@@ -231,9 +231,9 @@ func (c *checkpoint) foldHeads() {
 	later.Free()
 }
 
-// publish swaps the captured heads for the new files, and then lets the archived
+// install swaps the captured heads for the new files, and then lets the evicted
 // series go. In that order, a reader that misses a series in memory finds it on disk.
-func (c *checkpoint) publish() {
+func (c *snapshot) install() {
 	sh, next := c.sh, c.next
 	sh.mu.Lock()
 	old := sh.files

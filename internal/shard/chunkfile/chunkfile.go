@@ -1,10 +1,10 @@
-// Package block keeps points on disk. A block is a table with a row for each
+// Package chunkfile keeps points on disk. A chunk file is a table with a row for each
 // chunk, under the key of its tenant and series.
 //
-// Within a block a series' chunks are in order of time and do not overlap.
-// Between blocks anything goes; a shard keeps its blocks in the order of the log,
-// so where two disagree about a timestamp the earlier block is right.
-package block
+// Within a chunk file a series' chunks are in order of time and do not overlap.
+// Between chunk files anything goes; a shard keeps its chunk files in the order of the log,
+// so where two disagree about a timestamp the earlier chunk file is right.
+package chunkfile
 
 import (
 	"bytes"
@@ -18,7 +18,7 @@ import (
 // Format has small pages, since a query may want one series from each.
 func Format() table.Format { return table.Format{PageBytes: 4 << 10} }
 
-// A Key is a series' place in any block of its shard.
+// A Key is a series' place in any chunk file of its shard.
 type Key [12]byte
 
 // KeyOf returns the place of a series.
@@ -39,24 +39,24 @@ type Writer struct {
 // NewWriter writes to an empty table.
 func NewWriter(t *table.Writer) *Writer { return &Writer{table: t} }
 
-// Add appends settled points. They follow, by key and then by time, all that were added before.
+// Add appends normalized points. They follow, by key and then by time, all that were added before.
 func (w *Writer) Add(key []byte, p *chunk.Points) {
 	for from, to := 0, 0; from < p.Len(); from = to {
 		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.epochFor(p.T[from]))
 		w.table.Add(key, w.buf)
-		w.table.Cover(uint64(to-from), p.T[from], p.T[to-1])
+		w.table.Extend(uint64(to-from), p.T[from], p.T[to-1])
 	}
 }
 
-// addChunk is Add for a chunk of another block.
+// addChunk is Add for a chunk of another chunk file.
 func (w *Writer) addChunk(key, data []byte, epoch int64) {
 	s := chunk.Summarize(data, epoch)
 	w.buf = chunk.Rebase(w.buf[:0], data, epoch, w.epochFor(s.MinT))
 	w.table.Add(key, w.buf)
-	w.table.Cover(uint64(s.Points), s.MinT, s.MaxT)
+	w.table.Extend(uint64(s.Points), s.MinT, s.MaxT)
 }
 
-// epochFor makes the block's first timestamp its epoch.
+// epochFor makes the chunk file's first timestamp its epoch.
 func (w *Writer) epochFor(t int64) int64 {
 	if !w.begun {
 		w.epoch, w.begun = t, true
@@ -66,13 +66,13 @@ func (w *Writer) epochFor(t int64) int64 {
 }
 
 // Read appends to p those chunks of a series that have points in [minT, maxT].
-// It turns c to the block, and is fastest when c last read the series before.
-func Read(p *chunk.Points, c *table.Cursor, block *table.Table, key []byte, minT, maxT int64) error {
-	c.Use(block)
+// It turns c to the chunk file, and is fastest when c last read the series before.
+func Read(p *chunk.Points, c *table.Cursor, file *table.Table, key []byte, minT, maxT int64) error {
+	c.Use(file)
 	for ok := c.Seek(key); ok && bytes.Equal(c.Key(), key); ok = c.Next() {
-		s := chunk.Summarize(c.Value(), block.Epoch())
+		s := chunk.Summarize(c.Value(), file.Epoch())
 		if s.MinT <= maxT && s.MaxT >= minT {
-			if err := chunk.Decode(p, c.Value(), block.Epoch()); err != nil {
+			if err := chunk.Decode(p, c.Value(), file.Epoch()); err != nil {
 				c.Fail(err)
 			}
 		}

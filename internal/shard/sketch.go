@@ -7,27 +7,27 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-const sampleSize = 256
+const sketchSize = 256
 
-// A Sample is the smallest hashes of a set, in order. Samples of several sets tell how much those overlap.
-type Sample []uint32
+// A Sketch is the smallest hashes of a set, in order. Sketches of several sets tell how much those overlap.
+type Sketch []uint32
 
-func (s *Sample) add(member []byte) {
+func (s *Sketch) add(member []byte) {
 	hash := uint32(xxh3.Hash(member))
-	if len(*s) == sampleSize && hash >= (*s)[sampleSize-1] {
+	if len(*s) == sketchSize && hash >= (*s)[sketchSize-1] {
 		return
 	}
 	if i, found := slices.BinarySearch(*s, hash); !found {
-		*s = slices.Insert((*s)[:min(len(*s), sampleSize-1)], i, hash)
+		*s = slices.Insert((*s)[:min(len(*s), sketchSize-1)], i, hash)
 	}
 }
 
 // Distinct estimates the size of the union of some sets, as a part of the sum of their sizes.
 // It is exact if they are small, or the same, or have nothing in common.
-func Distinct(samples []Sample) float64 {
-	known := uint32(math.MaxUint32) // no sample lacks a hash up to this
+func Distinct(samples []Sketch) float64 {
+	known := uint32(math.MaxUint32) // no sketch lacks a hash up to this
 	for _, s := range samples {
-		if len(s) >= sampleSize {
+		if len(s) >= sketchSize {
 			known = min(known, s[len(s)-1])
 		}
 	}

@@ -1,4 +1,4 @@
-package block
+package chunkfile
 
 import (
 	"fmt"
@@ -15,7 +15,7 @@ import (
 )
 
 func create(t *testing.T, fill func(*table.Writer)) *table.Table {
-	w, err := table.Create(vfstest.NewMemory(), "block", Format())
+	w, err := table.Create(vfstest.NewMemory(), "chunks", Format())
 	require.NoError(t, err)
 	fill(w)
 	b, err := w.Finish()
@@ -24,19 +24,19 @@ func create(t *testing.T, fill func(*table.Writer)) *table.Table {
 }
 
 func TestMergeKeepsTheFirstPointOfEachTimestampAfterTheHorizon(t *testing.T) {
-	const count, horizon = 300, 700
+	const count, cutoff = 300, 700
 	rng := rand.New(rand.NewPCG(1, 1))
 	want, ends := make([]chunk.Points, count), make([]int64, count)
 	keyOf := func(i int) []byte {
 		key := KeyOf(uint32(i*2/count), seriestable.Key(i))
 		return key[:]
 	}
-	var blocks []*table.Table
+	var files []*table.Table
 	for age := range 4 {
-		blocks = append(blocks, create(t, func(to *table.Writer) {
+		files = append(files, create(t, func(to *table.Writer) {
 			w := NewWriter(to)
 			for i := range count {
-				// A block goes on where the last ended, or repeats its last point, or overlaps it.
+				// A chunk file goes on where the last ended, or repeats its last point, or overlaps it.
 				at := ends[i] - []int64{-1, -1, 0, rng.Int64N(3000)}[rng.IntN(4)]
 				var p chunk.Points
 				for range []int{0, 1, 30, 300, 1100}[rng.IntN(5)] {
@@ -52,9 +52,9 @@ func TestMergeKeepsTheFirstPointOfEachTimestampAfterTheHorizon(t *testing.T) {
 			}
 		}))
 	}
-	horizons := []int64{math.MinInt64, horizon}
+	horizons := []int64{math.MinInt64, cutoff}
 	merged := create(t, func(to *table.Writer) {
-		require.NoError(t, Merge(t.Context(), to, blocks, func(tenant uint32) int64 { return horizons[tenant] }))
+		require.NoError(t, Merge(t.Context(), to, files, func(tenant uint32) int64 { return horizons[tenant] }))
 	})
 
 	var c table.Cursor
@@ -62,7 +62,7 @@ func TestMergeKeepsTheFirstPointOfEachTimestampAfterTheHorizon(t *testing.T) {
 	for i := range want {
 		var got chunk.Points
 		require.NoError(t, Read(&got, &c, merged, keyOf(i), math.MinInt64, math.MaxInt64))
-		want[i].Settle()
+		want[i].Normalize()
 		want[i].Clip(horizons[i*2/count], math.MaxInt64)
 		require.Equal(t, want[i].Len(), got.Len())
 		for j, at := range got.T {
@@ -72,5 +72,5 @@ func TestMergeKeepsTheFirstPointOfEachTimestampAfterTheHorizon(t *testing.T) {
 		total += uint64(got.Len())
 	}
 	require.Equal(t, total, merged.Extents()[0].Items+merged.Extents()[1].Items)
-	require.False(t, merged.Overlaps(1, math.MinInt64, horizon-1))
+	require.False(t, merged.Overlaps(1, math.MinInt64, cutoff-1))
 }
