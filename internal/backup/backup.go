@@ -37,7 +37,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	manifestName  = "manifest.json"
 	catalogPath   = "/admin/backup/catalog"
 	// copyConcurrency is how many partitions are copied at a time.

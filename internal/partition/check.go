@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -15,10 +16,10 @@ import (
 )
 
 // CheckEntry returns an error if Replica.Apply could not decode an entry. Of a write's
-// parcels it checks only the versions, because the caller of ProposeWrite has decoded them.
+// batches it checks only the versions, because the caller of ProposeWrite has decoded them.
 func CheckEntry(entry []byte) (err error) {
 	in := codec.NewReader(entry)
-	in.Version(entryVersion)
+	in.Version(formatVersion)
 	switch kind := in.Byte(); kind {
 	case kindWrite:
 		in.Uint32()
@@ -30,9 +31,9 @@ func CheckEntry(entry []byte) (err error) {
 	case kindRules:
 		err = rulestate.CheckEntry(in.Rest())
 	case kindFence:
-		readFenceEntry(in)
+		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.FenceEntry))
 	case kindForget:
-		in.Varint()
+		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.ForgetEntry))
 	case kindMetadata:
 		err = metadata.CheckEntry(in.Rest())
 	default:
@@ -45,7 +46,7 @@ func unknownKind(kind byte) error {
 	return fmt.Errorf("an entry of kind %d was %w", kind, codec.ErrVersion)
 }
 
-// CheckSnapshot returns an error if a checkpoint is not in this build's formats. It only reads.
+// CheckSnapshot returns an error if a snapshot is not in this build's formats. It changes nothing on disk.
 func CheckSnapshot(dir vfs.FS, from multiraft.Snapshot) error {
 	shardState, err := new(Replica).restoreAllButShard(from.State)
 	if err != nil || shardState == nil {

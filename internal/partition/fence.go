@@ -2,34 +2,43 @@ package partition
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Fence returns the fence by which a tenant grows beyond the width narrow. If there
-// is none yet, the leader sets one for width, at a time no earlier than notBefore that
-// is after every point the tenant has stored here. From then on whatever assumes
-// a smaller width and touches that time or a later one is Stale.
+// Fence is this partition's step in raising a tenant's shard size, which is the number of partitions that its
+// series are hashed over.
+//
+// Nodes learn of a new shard size at different times. If the size simply changed, a point could be stored under the
+// old size, and its retry under the new size in another partition. So each size applies to a range of timestamps,
+// and a fence makes this partition reject the old size from the start of the new range (see Stale).
+//
+// If the partition already has a fence for a size above oldShardSize, Fence returns that. Otherwise it proposes one
+// for shardSize, which starts at notBefore, or just after the tenant's newest point here if that is later.
 func (r *Replica) Fence(ctx context.Context, id string, oldShardSize, shardSize int, notBefore int64) (tenant.Span, error) {
 	if existing, ok := r.fences.largerThan(id, oldShardSize); ok {
 		return existing, nil
 	}
 	if shardSize <= oldShardSize {
-		return tenant.Span{}, fmt.Errorf("tenant %s is not being widened beyond %d partitions", id, oldShardSize)
+		return tenant.Span{}, fmt.Errorf("tenant %s is not being resharded beyond %d partitions", id, oldShardSize)
 	}
-	entry := codec.AppendString(newEntry(kindFence, len(id)+4*binary.MaxVarintLen64), id)
-	entry = binary.AppendVarint(codec.AppendCount(codec.AppendCount(entry, oldShardSize), shardSize), notBefore)
+	entry, err := encodeEntry(kindFence, &partitionpb.FenceEntry{
+		Tenant: id, OldShardSize: uint32(oldShardSize), ShardSize: uint32(shardSize), NotBefore: notBefore,
+	})
+	if err != nil {
+		return tenant.Span{}, err
+	}
 	return resultOf[tenant.Span](r.proposeAndWait(ctx, entry))
 }
 
-// Stale reports whether a read or write that reaches up to maxT must be turned
-// back, because the tenant may by then be wider than its sender assumed.
+// Stale reports whether a read or write with timestamps up to maxT must be rejected, because its sender assumed a
+// shard size that a fence has ended by then. The sender must learn the new size and try again.
 func (r *Replica) Stale(id string, assumedShardSize int, maxT int64) bool {
 	r.fences.mu.RLock()
 	defer r.fences.mu.RUnlock()
@@ -41,32 +50,26 @@ func (r *Replica) Stale(id string, assumedShardSize int, maxT int64) bool {
 	return false
 }
 
-// A fenceEntry holds the arguments of Fence.
-type fenceEntry struct {
-	tenant        string
-	narrow, width int
-	notBefore     int64
-}
-
-func readFenceEntry(in *codec.Reader) fenceEntry {
-	return fenceEntry{tenant: in.Text(), narrow: int(in.Uvarint()), width: int(in.Uvarint()), notBefore: in.Varint()}
-}
-
-func (r *Replica) applyFence(in *codec.Reader) tenant.Span {
-	e := readFenceEntry(in)
-	fence, ok := r.fences.largerThan(e.tenant, e.narrow)
-	if !ok && in.Finish() == nil {
-		fence = tenant.Span{ShardSize: e.width, From: max(e.notBefore, r.shard.Newest(e.tenant)+1)}
-		r.fences.add(e.tenant, fence)
+func (r *Replica) applyFence(body []byte) (tenant.Span, error) {
+	var e partitionpb.FenceEntry
+	if err := codec.UnmarshalStrict(body, &e); err != nil {
+		return tenant.Span{}, err
 	}
-	return fence
+	fence, exists := r.fences.largerThan(e.Tenant, int(e.OldShardSize))
+	if !exists {
+		fence = tenant.Span{ShardSize: int(e.ShardSize), From: max(e.NotBefore, r.shard.Newest(e.Tenant)+1)}
+		r.fences.add(e.Tenant, fence)
+	}
+	return fence, nil
 }
 
+// fences holds every fence that has been set in one partition. A fence is never changed or removed.
 type fences struct {
 	mu       sync.RWMutex
 	byTenant map[string][]tenant.Span // oldest first
 }
 
+// largerThan returns the tenant's first fence for a shard size above oldShardSize.
 func (fs *fences) largerThan(id string, oldShardSize int) (tenant.Span, bool) {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
@@ -87,24 +90,19 @@ func (fs *fences) add(id string, f tenant.Span) {
 	fs.byTenant[id] = append(fs.byTenant[id], f)
 }
 
-func (fs *fences) append(dst []byte) []byte {
+func (fs *fences) snapshot() (all []*partitionpb.Fence) {
 	fs.mu.RLock()
 	defer fs.mu.RUnlock()
-	dst = codec.AppendCount(dst, len(fs.byTenant))
 	for _, id := range slices.Sorted(maps.Keys(fs.byTenant)) {
-		dst = codec.AppendCount(codec.AppendString(dst, id), len(fs.byTenant[id]))
 		for _, f := range fs.byTenant[id] {
-			dst = binary.AppendVarint(codec.AppendCount(dst, f.ShardSize), f.From)
+			all = append(all, &partitionpb.Fence{Tenant: id, ShardSize: uint32(f.ShardSize), From: f.From})
 		}
 	}
-	return dst
+	return all
 }
 
-func (fs *fences) read(in *codec.Reader) {
-	for range in.Count(2) {
-		id := in.Text()
-		for range in.Count(2) {
-			fs.add(id, tenant.Span{ShardSize: int(in.Uvarint()), From: in.Varint()})
-		}
+func (fs *fences) restore(all []*partitionpb.Fence) {
+	for _, f := range all {
+		fs.add(f.Tenant, tenant.Span{ShardSize: int(f.ShardSize), From: f.From})
 	}
 }

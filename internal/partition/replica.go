@@ -3,12 +3,15 @@ package partition
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -16,10 +19,9 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-const (
-	entryVersion      = 1
-	checkpointVersion = 2
-)
+// formatVersion is the first byte of every entry and of the snapshot. The data folder has a version of its own, but
+// a snapshot also leaves that folder in a backup, and must then still be recognized as another release's.
+const formatVersion = 3
 
 // The kinds of entry.
 const (
@@ -42,25 +44,25 @@ type Replica struct {
 	metadata  metadata.Store
 }
 
-// The log finds Unsaved by a type assertion, which would fail in silence.
+// The host finds Unsaved by a type assertion, so without this line a changed signature would go unnoticed.
 var _ multiraft.UnsavedSizer = (*Replica)(nil)
 
 // ID names the partition.
 func (r *Replica) ID() model.Partition { return r.id }
 
-// Shard holds the partition's points. Only the log may change it.
+// Shard returns the partition's points. Callers must only read it, since every change must go through the log.
 func (r *Replica) Shard() *shard.Shard { return r.shard }
 
-// Watermark says how complete the points are. Only the log may change it.
+// Watermark returns the state that says how complete the points are. Callers must only read it.
 func (r *Replica) Watermark() *watermark.State { return r.watermark }
 
 // Mark returns a tenant's watermark in this replica.
 func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 
-// Rules is the state of the rule groups that live here. Only the log may change it.
+// Rules returns the state of the rule groups that this partition owns. Callers must only read it.
 func (r *Replica) Rules() *rulestate.State { return r.rules }
 
-// Metadata describes the metrics of the tenants whose first partition this is. Only the log may change it.
+// Metadata returns the metric metadata of the tenants whose first partition this is. Callers must only read it.
 func (r *Replica) Metadata() *metadata.Store { return &r.metadata }
 
 // Status reports on the partition's log. It is zero if the host does not run it.
@@ -85,20 +87,29 @@ func (r *Replica) ProposeRules(entry []byte, done func(result any, err error)) {
 
 // ProposeForget proposes to forget the series last written before a time on the partition's clock.
 func (r *Replica) ProposeForget(before int64, done func(result any, err error)) {
-	r.propose(binary.AppendVarint(newEntry(kindForget, binary.MaxVarintLen64), before), done)
+	entry, err := encodeEntry(kindForget, &partitionpb.ForgetEntry{Before: before})
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	r.propose(entry, done)
 }
 
-// ProposeMetadata proposes a page for metadata.Store.Apply, and waits until it is applied.
-func (r *Replica) ProposeMetadata(ctx context.Context, page []byte) error {
-	_, err := r.proposeAndWait(ctx, append(newEntry(kindMetadata, len(page)), page...))
+// ProposeMetadata proposes an entry for metadata.Store.Apply, and waits until it is applied.
+func (r *Replica) ProposeMetadata(ctx context.Context, entry []byte) error {
+	_, err := r.proposeAndWait(ctx, append(newEntry(kindMetadata, len(entry)), entry...))
 	return err
 }
 
 func newEntry(kind byte, capacity int) []byte {
-	return append(make([]byte, 0, 2+capacity), entryVersion, kind)
+	return append(make([]byte, 0, 2+capacity), formatVersion, kind)
 }
 
-// propose keeps out of the log any entry that would halt the replicas.
+func encodeEntry(kind byte, body proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(newEntry(kind, proto.Size(body)), body)
+}
+
+// propose checks that an entry decodes before it proposes it, because one that does not would halt every replica.
 func (r *Replica) propose(entry []byte, done func(result any, err error)) {
 	if err := CheckEntry(entry); err != nil {
 		r.set.logger.Error("refused to propose a log entry that could not be applied; please report this bug",
@@ -114,7 +125,7 @@ func (r *Replica) propose(entry []byte, done func(result any, err error)) {
 	(*host).Propose(multiraft.Group(r.id), entry, done)
 }
 
-// proposeAndWait proposes an entry, and waits for what Apply makes of it.
+// proposeAndWait proposes an entry, and returns the result of applying it.
 func (r *Replica) proposeAndWait(ctx context.Context, entry []byte) (any, error) {
 	type outcome struct {
 		result any
@@ -133,7 +144,7 @@ func (r *Replica) proposeAndWait(ctx context.Context, entry []byte) (any, error)
 // Apply implements multiraft.StateMachine.
 func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	in := codec.NewReader(entry)
-	in.Version(entryVersion)
+	in.Version(formatVersion)
 	switch kind := in.Byte(); kind {
 	case kindWrite:
 		result, err = r.applyWrite(in)
@@ -142,11 +153,9 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	case kindRules:
 		result = r.rules.Apply(in.Rest())
 	case kindFence:
-		result = r.applyFence(in)
+		result, err = r.applyFence(in.Rest())
 	case kindForget:
-		if before := in.Varint(); in.Finish() == nil {
-			r.shard.Forget(before)
-		}
+		err = r.applyForget(in.Rest())
 	case kindMetadata:
 		err = r.metadata.Apply(in.Rest())
 	default:
@@ -159,19 +168,32 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	return result, cmp.Or(in.Err(), err, in.Finish())
 }
 
+func (r *Replica) applyForget(body []byte) error {
+	var e partitionpb.ForgetEntry
+	if err := codec.UnmarshalStrict(body, &e); err != nil {
+		return err
+	}
+	r.shard.Forget(e.Before)
+	return nil
+}
+
 // Capture implements multiraft.StateMachine.
 func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
-	head := r.fences.append([]byte{checkpointVersion})
-	head = codec.AppendBytes(head, r.watermark.Snapshot())
-	head = codec.AppendBytes(head, r.rules.Snapshot())
-	head = codec.AppendBytes(head, r.metadata.Snapshot())
+	snapshot := &partitionpb.Snapshot{
+		Fences:    r.fences.snapshot(),
+		Watermark: r.watermark.Snapshot(),
+		Rules:     r.rules.Snapshot(),
+		Metadata:  r.metadata.Snapshot(),
+	}
 	writeShard := r.shard.Capture()
 	return func() (multiraft.Snapshot, error) {
 		shardState, files, err := writeShard()
 		if err != nil {
 			return multiraft.Snapshot{}, err
 		}
-		return multiraft.Snapshot{State: append(head, shardState...), Files: files}, nil
+		snapshot.Shard = shardState
+		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, snapshot)
+		return multiraft.Snapshot{State: state, Files: files}, err
 	}
 }
 
@@ -187,30 +209,34 @@ func (r *Replica) restore(dir vfs.FS, state []byte) error {
 	return err
 }
 
+// restoreAllButShard restores the parts that need no files, and returns the shard's state. That is nil for a new
+// partition.
 func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error) {
 	if len(state) == 0 {
-		r.watermark, r.rules = watermark.New(), rulestate.New()
+		r.watermark = watermark.New()
+		r.rules = rulestate.New()
 		return nil, nil
 	}
 	in := codec.NewReader(state)
-	in.Version(checkpointVersion)
-	r.fences.read(in)
-	marks, rules, descriptions, shardState := in.Bytes(), in.Bytes(), in.Bytes(), in.Rest()
-	if len(shardState) == 0 {
-		in.Fail("the shard's state is missing")
-	}
-	if err := in.Finish(); err != nil {
+	in.Version(formatVersion)
+	var snapshot partitionpb.Snapshot
+	err = codec.UnmarshalStrict(in.Rest(), &snapshot)
+	if err := cmp.Or(in.Err(), err); err != nil {
 		return nil, err
 	}
-	r.watermark, err = watermark.Restore(marks)
+	if len(snapshot.Shard) == 0 {
+		return nil, fmt.Errorf("%w: the shard's state is missing", codec.ErrMalformed)
+	}
+	r.fences.restore(snapshot.Fences)
+	r.watermark, err = watermark.Restore(snapshot.Watermark)
 	if err != nil {
 		return nil, err
 	}
-	r.rules, err = rulestate.Restore(rules)
+	r.rules, err = rulestate.Restore(snapshot.Rules)
 	if err != nil {
 		return nil, err
 	}
-	return shardState, r.metadata.Restore(descriptions)
+	return snapshot.Shard, r.metadata.Restore(snapshot.Metadata)
 }
 
 // Close implements multiraft.StateMachine.

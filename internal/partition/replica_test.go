@@ -94,7 +94,7 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	s := empty(t)
 	s.write(t, point(8, "a", true, 500))
 	_, err := s.Fence(t.Context(), "team", 8, 8, 100)
-	require.ErrorContains(t, err, "not being widened")
+	require.ErrorContains(t, err, "not being resharded")
 	for i, notBefore := range []int64{100, 900} {
 		fence, err := s.Fence(t.Context(), "team", 8, 16<<i, notBefore)
 		require.NoError(t, err)
@@ -108,8 +108,8 @@ func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	require.False(t, s.Stale("another", 8, 700))
 }
 
-// onePage says that team's metric a is a gauge.
-const onePage = "\x01\x04team\x01\x02\x01a\x00\x00"
+// oneDescription is a metadatapb.Entry which says that team's metric a is a gauge.
+const oneDescription = "\x0a\x04team\x12\x05\x08\x02\x12\x01a"
 
 func busy(t testing.TB) (*solo, multiraft.Snapshot) {
 	s := empty(t)
@@ -117,22 +117,22 @@ func busy(t testing.TB) (*solo, multiraft.Snapshot) {
 	s.write(t, point(8, "a", true, 500))
 	_, err := s.Fence(t.Context(), "team", 8, 16, 700)
 	require.NoError(t, err)
-	require.NoError(t, s.ProposeMetadata(t.Context(), []byte(onePage)))
+	require.NoError(t, s.ProposeMetadata(t.Context(), []byte(oneDescription)))
 	write := s.Capture()
 	s.tick(1_001_000)
 	s.write(t, point(8, "b", true, 600))
 	s.ProposeForget(5, func(any, error) {})
-	checkpoint, err := write()
+	snapshot, err := write()
 	require.NoError(t, err)
-	return s, checkpoint
+	return s, snapshot
 }
 
-func TestACheckpointHoldsEverythingAsOfItsCapture(t *testing.T) {
-	s, checkpoint := busy(t)
-	restored, err := open(t, s.dir, checkpoint)
+func TestASnapshotHoldsEverythingAsOfItsCapture(t *testing.T) {
+	s, snapshot := busy(t)
+	restored, err := open(t, s.dir, snapshot)
 	require.NoError(t, err)
 	require.EqualValues(t, 1_000_000, restored.Watermark().Clock())
-	require.Contains(t, string(restored.Metadata().Snapshot()), onePage)
+	require.Contains(t, string(restored.Metadata().Snapshot()), oneDescription)
 	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}, {Batch: 2, Stale: true}},
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
@@ -142,14 +142,15 @@ func TestAnEntryThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
 		entry []byte
 		want  error
 	}{
-		"another version":             {[]byte{99, kindForget, 0}, codec.ErrVersion},
-		"another kind":                {newEntry(99, 0), codec.ErrVersion},
-		"a parcel of another version": {append(newEntry(kindWrite, 0), 0, 0, 0, 0, 1, 99), codec.ErrVersion},
-		"a tick of another version":   {append(newEntry(kindWatermark, 0), 99), codec.ErrVersion},
-		"rules of another version":    {append(newEntry(kindRules, 0), 99), codec.ErrVersion},
-		"a page of another version":   {append(newEntry(kindMetadata, 0), 99), codec.ErrVersion},
-		"a short fence":               {newEntry(kindFence, 0), codec.ErrMalformed},
-		"a long forget":               {append(newEntry(kindForget, 0), 0, 0), codec.ErrMalformed},
+		"another version":            {[]byte{99, kindForget, 0}, codec.ErrVersion},
+		"another kind":               {newEntry(99, 0), codec.ErrVersion},
+		"a batch of another version": {append(newEntry(kindWrite, 0), 0, 0, 0, 0, 1, 99), codec.ErrVersion},
+		"a tick of another version":  {append(newEntry(kindWatermark, 0), 99), codec.ErrVersion},
+		"rules of another version":   {append(newEntry(kindRules, 0), 99), codec.ErrVersion},
+		"metadata with a new field":  {append(newEntry(kindMetadata, 0), 15<<3, 1), codec.ErrVersion},
+		"a short fence":              {append(newEntry(kindFence, 0), 1<<3|2, 4), codec.ErrMalformed},
+		"a fence with a new field":   {append(newEntry(kindFence, 0), 15<<3, 1), codec.ErrVersion},
+		"a long forget":              {append(newEntry(kindForget, 0), 0, 0), codec.ErrMalformed},
 	} {
 		s := empty(t)
 		_, err := s.Apply(1, c.entry)
@@ -177,7 +178,7 @@ func FuzzApply(f *testing.F) {
 }
 
 func FuzzRestore(f *testing.F) {
-	s, checkpoint := busy(f)
-	f.Add(checkpoint.State)
+	s, snapshot := busy(f)
+	f.Add(snapshot.State)
 	f.Fuzz(func(t *testing.T, state []byte) { _, _ = open(t, s.dir, multiraft.Snapshot{State: state}) })
 }

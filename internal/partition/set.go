@@ -1,12 +1,15 @@
-// Package partition says what the entries of a partition's log mean.
+// Package partition is the state machine of a partition's Raft group.
 //
-// A [Replica] is the state machine behind one log. It sends each entry to the
-// shard, the watermark, the rule ledger or the glossary, and its checkpoint holds
-// all four as of the same entry. Applying depends on nothing but the entries before it:
-// not on the node, its clock or the catalog. So every replica of a partition
-// reaches the same state and gives the same result for each entry. An entry that
-// cannot be decoded is never proposed, and halts a replica that finds it committed.
-// docs/formats/partition.md gives the bytes.
+// A [Replica] applies each committed entry to one of its parts: the shard, which stores the points; the watermark,
+// which says up to what time they are complete; the state of the rule groups that the partition owns; the metadata
+// store; and the fences that resharding sets. A snapshot holds all of these as of the same entry.
+//
+// Invariants:
+//   - Applying an entry depends only on the entries before it, never on the node, its clock or the catalog. Every
+//     replica therefore reaches the same state and returns the same result.
+//   - An entry that cannot be decoded is never proposed. A replica that finds one committed halts.
+//
+// docs/formats/partition.md describes the encoding.
 package partition
 
 import (
@@ -60,7 +63,8 @@ func NewSet(cfg Config) *Set {
 	}
 }
 
-// Attach gives the Set its host, which cannot be made before the Set is. Until then no replica leads.
+// Attach gives the Set its host. This is a separate step because the host needs Set.Open in order to start. Until
+// Attach is called, proposals fail with multiraft.NotLeader.
 func (s *Set) Attach(host Host) { s.host.Store(&host) }
 
 // Linger is multiraft.Host.Linger.
@@ -70,7 +74,8 @@ func (s *Set) Linger(spread time.Duration) {
 	}
 }
 
-// Open is multiraft.Config.Open for the groups that are partitions.
+// Open restores a partition's replica from a snapshot, which is empty for a new one. It implements
+// multiraft.Config.Open for the groups that are partitions.
 func (s *Set) Open(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 	r := &Replica{set: s, id: model.Partition(g)}
 	if err := r.restore(dir, from.State); err != nil {

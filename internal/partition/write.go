@@ -12,19 +12,21 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// A BatchError says that one parcel of a write was not stored in full.
+// A BatchError says that one batch of a write was not stored in full, and that the intake must send it again.
 type BatchError struct {
-	// Batch is its position in the write.
+	// Batch is the batch's position in the write.
 	Batch int
-	// Stale says that it assumed an old width, and that none of it was stored.
+	// Stale says that the batch assumed an old shard size, and that none of it was stored.
 	Stale bool
-	// Unknown lists its series that came without labels and are not known. The others were stored.
+	// Unknown lists the positions of the series that came without labels and that the shard does not know. The
+	// other series were stored.
 	Unknown []int
 }
 
-// ProposeWrite proposes one entry that holds the given parcels, which came through
-// the intake via. If done gets no error, each parcel without a BatchError is durable.
-// The caller must have decoded each parcel: one that is malformed halts every replica.
+// ProposeWrite proposes one entry that holds the given batches. via identifies the intake that they came through.
+// If done gets no error, each batch without a BatchError is durable.
+//
+// The caller must have decoded each batch successfully, because a malformed one halts every replica.
 func (r *Replica) ProposeWrite(via uint32, batches [][]byte, done func([]BatchError, error)) {
 	capacity := 4
 	for _, p := range batches {
@@ -37,7 +39,8 @@ func (r *Replica) ProposeWrite(via uint32, batches [][]byte, done func([]BatchEr
 	r.propose(entry, func(result any, err error) { done(resultOf[[]BatchError](result, err)) })
 }
 
-// resultOf takes what Apply returned for a proposal. Without that, nothing is known of it.
+// resultOf converts the result of a proposal to the type that Apply returns for it. If there is neither a result
+// nor an error, the entry may or may not have been applied.
 func resultOf[T any](result any, err error) (T, error) {
 	value, applied := result.(T)
 	if err != nil || applied {
@@ -46,7 +49,8 @@ func resultOf[T any](result any, err error) (T, error) {
 	return value, multiraft.ErrUnknownOutcome
 }
 
-// firstSeriesIDs fills ids with the first series of each parcel. The others mostly lie beside it.
+// firstSeriesIDs appends the ID of each batch's first series to ids, up to its capacity. Prefetching these is
+// enough, since a batch's other series are mostly next to the first in memory.
 func firstSeriesIDs(ids []model.SeriesID, batches [][]byte) []model.SeriesID {
 	for _, data := range batches[:min(len(batches), cap(ids))] {
 		if id, ok := batch.First(data); ok {
@@ -56,11 +60,13 @@ func firstSeriesIDs(ids []model.SeriesID, batches [][]byte) []model.SeriesID {
 	return ids
 }
 
-// Warm makes it quicker to ask the shard which series of these parcels it knows.
+// Warm prefetches the memory that the shard will read when it is asked which series of these batches it knows.
 func (r *Replica) Warm(batches [][]byte) {
 	r.shard.PrefetchUnknown(firstSeriesIDs(make([]model.SeriesID, 0, shard.PrefetchBatch), batches))
 }
 
+// applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is
+// encoded by hand: its batches are decoded in place, without allocating.
 func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
@@ -74,7 +80,7 @@ func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) 
 			r.shard.PrefetchAppend(firstSeriesIDs(make([]model.SeriesID, 0, shard.PrefetchBatch), batches[i:]))
 		}
 		if err := p.Decode(data); err != nil {
-			return nil, fmt.Errorf("parcel %d: %w", i, err)
+			return nil, fmt.Errorf("batch %d: %w", i, err)
 		}
 		if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
 			failed = append(failed, BatchError{Batch: i, Stale: true})

@@ -13,7 +13,7 @@ import (
 // A Span gives the number of partitions for points from a timestamp on.
 type Span struct {
 	From      int64 `json:"from"`
-	ShardSize int   `json:"width"`
+	ShardSize int   `json:"shard_size"`
 	// Settled is when the tenant was first seen to have caught up with the span, or zero. See Layout.Handovers.
 	Settled int64 `json:"settled,omitzero"`
 }

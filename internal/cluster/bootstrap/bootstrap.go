@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	methodDiscover rpc.Method = rpc.Open + "meet"
+	methodDiscover rpc.Method = rpc.Open + "discover"
 	methodJoin     rpc.Method = rpc.Open + "join"
 
 	discoverTimeout = 2 * time.Second
@@ -92,16 +92,16 @@ type clusterFlags struct{ Expect, Partitions, Replicas int }
 
 type discoverRequest struct {
 	From        catalog.Member `json:"from"`
-	Flags       clusterFlags   `json:"terms"`
-	Coordinator string         `json:"convener"`
-	WantPromise bool           `json:"pledge,omitempty"`
+	Flags       clusterFlags   `json:"flags"`
+	Coordinator string         `json:"coordinator"`
+	WantPromise bool           `json:"want_promise,omitempty"`
 }
 
 type discoverResponse struct {
 	Member      catalog.Member `json:"member"`
-	InCluster   bool           `json:"formed,omitempty"`
-	Coordinator string         `json:"convener,omitempty"`
-	Promised    bool           `json:"pledged,omitempty"`
+	InCluster   bool           `json:"in_cluster,omitempty"`
+	Coordinator string         `json:"coordinator,omitempty"`
+	Promised    bool           `json:"promised,omitempty"`
 }
 
 // New starts to answer other nodes.

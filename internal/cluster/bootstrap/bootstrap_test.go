@@ -228,7 +228,7 @@ func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
 }
 
 func FuzzGreeting(f *testing.F) {
-	f.Add([]byte(`{"from": {"id": "0000000000000002", "peer": "b"}, "convener": "a", "pledge": true}`))
+	f.Add([]byte(`{"from": {"id": "0000000000000002", "peer": "b"}, "coordinator": "a", "want_promise": true}`))
 	network := rpctest.New(f, 1)[0]
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var g discoverRequest

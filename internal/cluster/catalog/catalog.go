@@ -116,7 +116,7 @@ type RuleGroup struct {
 	// Bytes is the memory that the group takes once it is parsed, as the node that took it estimated.
 	Bytes int `json:"bytes"`
 	// Owner is the partition whose leader evaluates the group and whose log keeps its state.
-	Owner model.Partition `json:"home"`
+	Owner model.Partition `json:"owner"`
 	// Created and Revision are the catalog's versions at the group's first and last change.
 	Created   uint64 `json:"created"`
 	Revision  uint64 `json:"revision"`

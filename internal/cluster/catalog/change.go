@@ -75,7 +75,7 @@ type Change struct {
 	SetState     *SetState     `json:"set_state,omitempty"`
 	Moves        []Move        `json:"moves,omitempty"`
 	Configure    *Configure    `json:"configure,omitempty"`
-	Reshard      *Reshard      `json:"widen,omitempty"`
+	Reshard      *Reshard      `json:"reshard,omitempty"`
 	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
 	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
 	Grant        *Token        `json:"grant,omitempty"`

@@ -29,8 +29,8 @@ const (
 type Fence struct {
 	Partition    model.Partition `json:"partition"`
 	Tenant       string          `json:"tenant"`
-	OldShardSize int             `json:"narrow"`
-	ShardSize    int             `json:"width"`
+	OldShardSize int             `json:"old_shard_size"`
+	ShardSize    int             `json:"shard_size"`
 	NotBefore    int64           `json:"not_before"`
 }
 

@@ -21,7 +21,7 @@ const formatVersion = 1
 type Snapshot struct {
 	Format         int                           `json:"format"`
 	Version        uint64                        `json:"version"`
-	InitialCluster InitialCluster                `json:"charter"`
+	InitialCluster InitialCluster                `json:"initial_cluster"`
 	Members        map[rpc.NodeID]Member         `json:"members"`
 	Placements     map[multiraft.Group]Placement `json:"placements"`
 	Template       tenant.Overrides              `json:"template,omitempty"`
@@ -41,7 +41,7 @@ type TenantRecord struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 	Spans     []tenant.Span    `json:"spans"`
 	// ShardSize is the number of partitions that it should have. The last span catches up with it.
-	ShardSize int `json:"width"`
+	ShardSize int `json:"shard_size"`
 }
 
 // InitialSnapshot returns the catalog that a charter starts.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	method rpc.Method = "survey"
+	method rpc.Method = "status"
 	// timeout is how long a node has to answer.
 	timeout = time.Second
 )
@@ -35,7 +35,7 @@ type Report struct {
 	Ready   bool   `json:"ready"`
 	Release string `json:"release"`
 	// PlacementVersion is the version of the catalog whose placement the node follows.
-	PlacementVersion uint64    `json:"steered"`
+	PlacementVersion uint64    `json:"placement_version"`
 	DiskFreeBytes    int64     `json:"disk_free_bytes"`
 	Replicas         []Replica `json:"replicas"`
 }

@@ -1,9 +1,11 @@
 // Package batch encodes one tenant's points for one partition.
 //
-// A parcel is made once, by the intake that received the points, and the same
-// bytes cross the network and enter the log. It names series by their IDs and
-// carries labels only for those that the partition has asked for. Values come
-// back bit for bit. docs/formats/parcel.md gives the bytes.
+// The intake that received the points encodes a batch once, and the same bytes cross the network and enter the Raft
+// log. To keep it small, a batch names series by their IDs, and carries labels only for the series that the
+// partition has reported as unknown. Decoding returns every value bit for bit.
+//
+// The format is written by hand because every point passes through it, and it must decode without allocating.
+// docs/formats/batch.md describes it.
 package batch
 
 import (
@@ -25,7 +27,8 @@ const (
 	countShift    = 4
 )
 
-// Append encodes a batch. width is the number of partitions that its sender took the tenant to have.
+// Append encodes a batch and appends it to dst. shardSize is the number of partitions over which the sender hashed
+// the tenant's series. The partition rejects the batch if that is out of date.
 func Append(dst []byte, tenant string, shardSize int, batch []model.Series) []byte {
 	dst = codec.AppendString(append(dst, version), tenant)
 	dst = codec.AppendCount(codec.AppendCount(dst, shardSize), len(batch))
@@ -69,7 +72,7 @@ func Append(dst []byte, tenant string, shardSize int, batch []model.Series) []by
 	return dst
 }
 
-// First returns the ID of a parcel's first series, if it has one.
+// First returns the ID of a batch's first series, if it has one.
 func First(data []byte) (id model.SeriesID, ok bool) {
 	r := codec.NewReader(data)
 	r.Version(version)
@@ -79,15 +82,15 @@ func First(data []byte) (id model.SeriesID, ok bool) {
 	return id, count > 0 && r.Err() == nil
 }
 
-// CheckVersion returns an error unless a parcel is in this build's format.
+// CheckVersion returns an error unless a batch is in this build's format.
 func CheckVersion(data []byte) error {
 	r := codec.NewReader(data)
 	r.Version(version)
 	return r.Err()
 }
 
-// A Batch is a decoded parcel, and reuses its memory from one to the next.
-// Its labels and histograms point into the encoded bytes.
+// A Batch is the decoded form. It can be reused for many calls of Decode, and then keeps its memory. Its labels and
+// histograms point into the encoded bytes, and are valid only as long as those are.
 type Batch struct {
 	Tenant    string
 	ShardSize int
@@ -102,10 +105,10 @@ type Batch struct {
 	tenants    map[string]string
 }
 
-// Empty reports whether the parcel only names series, and has no point of any.
+// Empty reports whether the batch only names series, and has no point of any.
 func (p *Batch) Empty() bool { return p.MinT == math.MaxInt64 }
 
-// Decode decodes everything.
+// Decode replaces the contents of p by the batch in data.
 func (p *Batch) Decode(data []byte) error {
 	r := codec.NewReader(data)
 	p.readSeries(r)
@@ -156,7 +159,7 @@ func (p *Batch) readSeries(r *codec.Reader) {
 	p.MinT = r.Varint()
 }
 
-// intern spares an allocation for each parcel of a tenant seen before.
+// intern spares an allocation for each batch of a tenant seen before.
 func (p *Batch) intern(name []byte) string {
 	const mostTenants = 4096
 	if string(name) == p.Tenant {

@@ -144,7 +144,7 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func BenchmarkParcel(b *testing.B) {
+func BenchmarkBatch(b *testing.B) {
 	for _, points := range []int{1, 240} {
 		batch := evenBatch(8, points, func(i int) float64 { return float64(i*i%9973) / 100 })
 		data := Append(nil, "team-0001", 8, batch)

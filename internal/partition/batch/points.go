@@ -9,7 +9,8 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// The values of one series are differences of whole numbers at some scale, or else raw.
+// Most values have few decimals. A series' values are therefore scaled to whole numbers by a power of ten, and
+// written as differences. raw is the coding for values that no scale holds exactly: eight bytes each.
 const raw decimal.Scale = codingMask
 
 // appendPoints writes points in the first coding that holds them all.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/metadata/metadatapb"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -25,7 +26,7 @@ func gauges(from, to int, help string) (all []model.Metadata) {
 	return all
 }
 
-func TestAFullBookForgetsOnlyItsTenantsOldest(t *testing.T) {
+func TestAFullStoreForgetsOnlyItsTenantsOldest(t *testing.T) {
 	var b, restored Store
 	help := strings.Repeat("x", 1000)
 	require.NoError(t, b.Apply(encode("small", gauges(0, 1, "Kept."))))
@@ -42,6 +43,11 @@ func TestAFullBookForgetsOnlyItsTenantsOldest(t *testing.T) {
 	require.Equal(t, b.Snapshot(), restored.Snapshot())
 }
 
+func TestAnEntryWithTooManyDescriptionsIsRefused(t *testing.T) {
+	require.NoError(t, CheckEntry(encode("a", make([]model.Metadata, maxDescriptions))))
+	require.ErrorContains(t, CheckEntry(encode("a", make([]model.Metadata, maxDescriptions+1))), "descriptions")
+}
+
 func withoutUnits(all []model.Metadata) []model.Metadata {
 	for i := range all {
 		all[i].Unit = nil
@@ -51,7 +57,7 @@ func withoutUnits(all []model.Metadata) []model.Metadata {
 
 // A world is a catalog, a network and one partition, of whose replicas only the last answers.
 type world struct {
-	book     Store
+	store    Store
 	handlers map[rpc.Method]rpc.Handler
 
 	mu             sync.Mutex
@@ -65,7 +71,7 @@ func (w *world) Tenant(id string) (*tenant.Tenant, bool) {
 func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2} }
 func (w *world) Sync(context.Context) error            { return nil }
 func (w *world) Handle(m rpc.Method, h rpc.Handler)    { w.handlers[m] = h }
-func (w *world) Metadata() *Store                      { return &w.book }
+func (w *world) Metadata() *Store                      { return &w.store }
 
 func (w *world) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
 	w.mu.Lock()
@@ -79,7 +85,7 @@ func (w *world) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, m rpc.Meth
 
 func (w *world) ProposeMetadata(_ context.Context, entry []byte) error {
 	w.entries++
-	return w.book.Apply(entry)
+	return w.store.Apply(entry)
 }
 
 func (w *world) with(f func()) {
@@ -88,7 +94,7 @@ func (w *world) with(f func()) {
 	f()
 }
 
-func (w *world) clerk() *Service {
+func (w *world) service() *Service {
 	w.handlers = map[rpc.Method]rpc.Handler{}
 	return NewService(Config{
 		Catalog: w, Network: w,
@@ -97,10 +103,10 @@ func (w *world) clerk() *Service {
 	})
 }
 
-func TestOnlyNewsTravelsAndWhatIsLostIsNewsAgain(t *testing.T) {
+func TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := &world{}
-		c := w.clerk()
+		c := w.service()
 		go func() { _ = c.Run(t.Context()) }()
 		note := func(all []model.Metadata, calls, entries int) {
 			t.Helper()
@@ -126,7 +132,7 @@ func TestOnlyNewsTravelsAndWhatIsLostIsNewsAgain(t *testing.T) {
 }
 
 func TestAFloodLeavesRoomForOthers(t *testing.T) {
-	c := new(world).clerk()
+	c := new(world).service()
 	c.Note("flood", gauges(0, 20_000, strings.Repeat("x", 1000)))
 	c.Note("quiet", gauges(0, 1, "Kept."))
 	c.flush(t.Context())
@@ -135,19 +141,19 @@ func TestAFloodLeavesRoomForOthers(t *testing.T) {
 }
 
 func TestWhatIsKnownAllocatesNothing(t *testing.T) {
-	c, all := new(world).clerk(), gauges(0, 100, "Known.")
+	c, all := new(world).service(), gauges(0, 100, "Known.")
 	require.Zero(t, testing.AllocsPerRun(10, func() { c.Note("a", all) }))
 }
 
 func BenchmarkNoteKnown(b *testing.B) {
-	c, all := new(world).clerk(), gauges(0, 500, "Seconds that the processors have spent in each mode since the machine started.")
+	c, all := new(world).service(), gauges(0, 500, "Seconds that the processors have spent in each mode since the machine started.")
 	for b.Loop() {
 		c.Note("a", all)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/description")
 }
 
-func FuzzBook(f *testing.F) {
+func FuzzStore(f *testing.F) {
 	var seed Store
 	require.NoError(f, seed.Apply(encode("a", gauges(0, 2, "Help."))))
 	f.Add(seed.Snapshot())
@@ -161,10 +167,10 @@ func FuzzBook(f *testing.F) {
 }
 
 func FuzzCalls(f *testing.F) {
-	f.Add(append([]byte{0}, encode("a", gauges(0, 2, "Help."))...))
-	f.Add([]byte("\x00\x01a\x02m0"))
+	f.Add(marshal(&metadatapb.StoreRequest{Entry: encode("a", gauges(0, 2, "Help."))}))
+	f.Add(marshal(&metadatapb.LookupRequest{Tenant: []byte("a"), Metric: []byte("m0")}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		c := new(world).clerk()
+		c := new(world).service()
 		_, _ = c.serveStore(t.Context(), 0, body)
 		if entry, err := c.serveLookup(t.Context(), 0, body); err == nil {
 			_, _, err = decode(entry)

@@ -9,23 +9,24 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/metadata/metadatapb"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
-	methodStore  rpc.Method = "glossary.file"
-	methodLookup rpc.Method = "glossary.lookup"
+	methodStore  rpc.Method = "metadata.store"
+	methodLookup rpc.Method = "metadata.lookup"
 
-	// These bound the descriptions that wait to be filed. Others are passed over until they are sent again.
+	// These bound the descriptions that wait to be stored. Any more are dropped, until their senders repeat them.
 	maxWaitingBytes       = 8 << 20
 	maxTenantWaitingBytes = 1 << 20
-	// A clerk forgets what it has filed when it remembers this many, and every so often.
+	// The service forgets which descriptions it has seen when there are this many, and at this interval.
 	maxRemembered = 1 << 20
 	forgetEvery   = time.Hour
 
@@ -45,7 +46,7 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 }
 
-// Network is the part of rpc.Network that a clerk uses.
+// Network is the part of rpc.Network that a Service uses.
 type Network interface {
 	Handle(m rpc.Method, h rpc.Handler)
 	Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error)
@@ -54,7 +55,7 @@ type Network interface {
 // Replica is a partition on this node.
 type Replica interface {
 	Metadata() *Store
-	// ProposeMetadata proposes a page, and waits until it is applied.
+	// ProposeMetadata proposes an entry, and waits until it is applied.
 	ProposeMetadata(ctx context.Context, entry []byte) error
 }
 
@@ -67,14 +68,14 @@ type Config struct {
 	CatchUp func(context.Context, model.Partition) error
 }
 
-// A Service files and looks up descriptions, wherever their book is.
+// A Service stores and looks up descriptions on behalf of one node, by calling the replicas that hold them.
 type Service struct {
 	cfg  Config
 	seed maphash.Seed
 	wake chan struct{}
 
 	mu           sync.RWMutex
-	seen         map[uint64]struct{} // fingerprints of what is filed or on its way
+	seen         map[uint64]struct{} // fingerprints of the descriptions that are stored or waiting to be
 	waiting      map[string]*pendingMetadata
 	waitingBytes int
 }
@@ -84,65 +85,75 @@ type pendingMetadata struct {
 	bytes        int
 }
 
-// NewService returns a Service, which answers its peers from now on, and files while Run runs.
+// NewService returns a Service, which answers other nodes at once. It stores descriptions only while Run is
+// running.
 func NewService(cfg Config) *Service {
-	c := &Service{cfg: cfg, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), seen: map[uint64]struct{}{}, waiting: map[string]*pendingMetadata{}}
-	cfg.Network.Handle(methodStore, c.serveStore)
-	cfg.Network.Handle(methodLookup, c.serveLookup)
-	return c
+	s := &Service{
+		cfg:     cfg,
+		seed:    maphash.MakeSeed(),
+		wake:    make(chan struct{}, 1),
+		seen:    map[uint64]struct{}{},
+		waiting: map[string]*pendingMetadata{},
+	}
+	cfg.Network.Handle(methodStore, s.serveStore)
+	cfg.Network.Handle(methodLookup, s.serveLookup)
+	return s
 }
 
-func (c *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
+func (s *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
 	sum := tenant + uint64(d.Type)
 	for _, text := range [...][]byte{d.Metric, d.Help, d.Unit} {
-		sum = sum*0x9e3779b97f4a7c15 + maphash.Bytes(c.seed, text)
+		sum = sum*0x9e3779b97f4a7c15 + maphash.Bytes(s.seed, text)
 	}
 	return sum
 }
 
-// Note copies the descriptions that are news, to be filed soon, and counts them. It never waits, and allocates nothing if none is.
-func (c *Service) Note(tenant string, all []model.Metadata) (added int) {
-	owner := maphash.String(c.seed, tenant)
-	c.mu.RLock()
+// Note queues a copy of each description that this node has not seen before, and returns how many it queued. It is
+// on the write path, so it never waits for the network, and allocates nothing if all are known.
+func (s *Service) Note(tenant string, all []model.Metadata) (added int) {
+	owner := maphash.String(s.seed, tenant)
+	s.mu.RLock()
 	first := slices.IndexFunc(all, func(d model.Metadata) bool {
-		_, known := c.seen[c.fingerprint(owner, d)]
+		_, known := s.seen[s.fingerprint(owner, d)]
 		return !known
 	})
-	c.mu.RUnlock()
+	s.mu.RUnlock()
 	if first < 0 {
 		return 0
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, d := range all[first:] {
-		key := c.fingerprint(owner, d)
-		p := c.waiting[tenant]
-		if _, known := c.seen[key]; known {
+		key := s.fingerprint(owner, d)
+		p := s.waiting[tenant]
+		if _, known := s.seen[key]; known {
 			continue
 		}
-		if c.waitingBytes >= maxWaitingBytes || (p != nil && p.bytes >= maxTenantWaitingBytes) {
+		if s.waitingBytes >= maxWaitingBytes || (p != nil && p.bytes >= maxTenantWaitingBytes) {
 			break
 		}
 		if p == nil {
 			p = &pendingMetadata{}
-			c.waiting[tenant] = p
+			s.waiting[tenant] = p
 		}
-		if len(c.seen) >= maxRemembered {
-			clear(c.seen)
+		if len(s.seen) >= maxRemembered {
+			clear(s.seen)
 		}
-		c.seen[key] = struct{}{}
+		s.seen[key] = struct{}{}
 		added++
-		p.descriptions, p.bytes, c.waitingBytes = append(p.descriptions, clone(d)), p.bytes+size(d), c.waitingBytes+size(d)
+		p.descriptions = append(p.descriptions, clone(d))
+		p.bytes += size(d)
+		s.waitingBytes += size(d)
 	}
 	select {
-	case c.wake <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 	return added
 }
 
-// Run files what is noted until ctx ends.
-func (c *Service) Run(ctx context.Context) error {
+// Run stores the queued descriptions until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
 	forget := time.NewTicker(forgetEvery)
 	defer forget.Stop()
 	for {
@@ -150,71 +161,78 @@ func (c *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-forget.C:
-			c.mu.Lock()
-			c.seen = map[uint64]struct{}{}
-			c.mu.Unlock()
-		case <-c.wake:
-			c.flush(ctx)
+			s.mu.Lock()
+			s.seen = map[uint64]struct{}{}
+			s.mu.Unlock()
+		case <-s.wake:
+			s.flush(ctx)
 			clock.Sleep(ctx, flushInterval)
 		}
 	}
 }
 
-func (c *Service) flush(ctx context.Context) {
-	c.mu.Lock()
-	pending := c.waiting
-	c.waiting = map[string]*pendingMetadata{}
-	c.waitingBytes = 0
-	c.mu.Unlock()
+func (s *Service) flush(ctx context.Context) {
+	s.mu.Lock()
+	pending := s.waiting
+	s.waiting = map[string]*pendingMetadata{}
+	s.waitingBytes = 0
+	s.mu.Unlock()
 	var all errgroup.Group
 	all.SetLimit(maxConcurrentTenants)
 	for tenant, p := range pending {
 		all.Go(func() error {
-			c.store(ctx, tenant, p.descriptions)
+			s.store(ctx, tenant, p.descriptions)
 			return nil
 		})
 	}
 	_ = all.Wait() // None fails.
 }
 
-// store tries each replica, of which the leader accepts. If none does, the descriptions are news again.
-func (c *Service) store(ctx context.Context, tenant string, all []model.Metadata) {
+// store sends descriptions to the replicas of the tenant's owner partition. If none accepts them, it forgets that
+// it has seen them, so that they are queued again when their sender repeats them.
+func (s *Service) store(ctx context.Context, tenant string, all []model.Metadata) {
 	entry := encode(tenant, all)
 	for range maxAttempts {
-		if t, ok := c.cfg.Catalog.Tenant(tenant); ok {
-			if _, stored := c.ask(ctx, ownerPartition(t), methodStore, entry); stored {
+		if t, ok := s.cfg.Catalog.Tenant(tenant); ok {
+			owner := ownerPartition(t)
+			request := &metadatapb.StoreRequest{Partition: uint32(owner), Entry: entry}
+			if _, stored := s.ask(ctx, owner, methodStore, request); stored {
 				return
 			}
 		}
 		clock.Sleep(ctx, flushInterval)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, d := range all {
-		delete(c.seen, c.fingerprint(maphash.String(c.seed, tenant), d))
+		delete(s.seen, s.fingerprint(maphash.String(s.seed, tenant), d))
 	}
 }
 
-// ownerPartition stays the same when a tenant is widened.
+// ownerPartition returns the partition that keeps a tenant's descriptions. Resharding never changes it.
 func ownerPartition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
 
-func (c *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, body []byte) (answer []byte, ok bool) {
+func (s *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, request proto.Message) (answer []byte, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	body = append(codec.AppendCount(nil, int(p)), body...)
-	return scatter.First(ctx, c.cfg.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
-		return c.cfg.Network.Call(ctx, node, rpc.Read, m, body)
+	body := marshal(request)
+	return scatter.First(ctx, s.cfg.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
+		return s.cfg.Network.Call(ctx, node, rpc.Read, m, body)
 	})
 }
 
-// serveStore proposes only what the book lacks, so that nodes that start or forget cost the log nothing.
-func (c *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	in := codec.NewReader(body)
-	r, ok := c.cfg.Replica(model.Partition(in.Uvarint()))
+// serveStore proposes only the descriptions that the store lacks. A node that has restarted sends all of them
+// again, and that should not grow the log.
+func (s *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var request metadatapb.StoreRequest
+	if err := proto.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	r, ok := s.cfg.Replica(model.Partition(request.Partition))
 	if !ok {
 		return nil, errNoReplica
 	}
-	tenant, all, err := decode(in.Rest())
+	tenant, all, err := decode(request.Entry)
 	all = slices.DeleteFunc(all, func(d model.Metadata) bool { return r.Metadata().has(tenant, d) })
 	if err != nil || len(all) == 0 {
 		return nil, err
@@ -225,44 +243,45 @@ func (c *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]
 // An Answer holds descriptions, in no order.
 type Answer struct {
 	Descriptions []model.Metadata
-	// Complete is false if the book could not be read. Missing then names its partition, if that is known.
+	// Complete is false if the store could not be read. Missing then names its partition, if that is known.
 	Complete bool
 	Missing  []model.Partition
 }
 
 // Lookup returns a tenant's description of one metric or, if metric is empty, of all.
-func (c *Service) Lookup(ctx context.Context, tenant, metric string) Answer {
-	t, ok := c.cfg.Catalog.Tenant(tenant)
+func (s *Service) Lookup(ctx context.Context, tenant, metric string) Answer {
+	t, ok := s.cfg.Catalog.Tenant(tenant)
 	if !ok {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		err := c.cfg.Catalog.Sync(ctx)
-		t, ok = c.cfg.Catalog.Tenant(tenant)
+		err := s.cfg.Catalog.Sync(ctx)
+		t, ok = s.cfg.Catalog.Tenant(tenant)
 		if !ok {
 			return Answer{Complete: err == nil}
 		}
 	}
-	entry, ok := c.ask(ctx, ownerPartition(t), methodLookup, codec.AppendString(codec.AppendString(nil, tenant), metric))
+	owner := ownerPartition(t)
+	request := &metadatapb.LookupRequest{Partition: uint32(owner), Tenant: []byte(tenant), Metric: []byte(metric)}
+	entry, ok := s.ask(ctx, owner, methodLookup, request)
 	if _, all, malformed := decode(entry); ok && malformed == nil {
 		return Answer{Descriptions: all, Complete: true}
 	}
-	return Answer{Missing: []model.Partition{ownerPartition(t)}}
+	return Answer{Missing: []model.Partition{owner}}
 }
 
-func (c *Service) serveLookup(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	in := codec.NewReader(body)
-	p := model.Partition(in.Uvarint())
-	tenant := in.Text()
-	metric := in.Text()
-	if err := in.Finish(); err != nil {
+func (s *Service) serveLookup(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var request metadatapb.LookupRequest
+	if err := proto.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
-	if err := c.cfg.CatchUp(ctx, p); err != nil {
+	p := model.Partition(request.Partition)
+	tenant := string(request.Tenant)
+	if err := s.cfg.CatchUp(ctx, p); err != nil {
 		return nil, err
 	}
-	r, ok := c.cfg.Replica(p)
+	r, ok := s.cfg.Replica(p)
 	if !ok {
 		return nil, errNoReplica
 	}
-	return encode(tenant, r.Metadata().lookup(tenant, metric)), nil
+	return encode(tenant, r.Metadata().lookup(tenant, string(request.Metric))), nil
 }

@@ -1,14 +1,17 @@
-// Package metadata keeps what senders say about their metrics: type, help and unit.
+// Package metadata keeps what senders say about their metrics: the type, help text and unit. These three together
+// are called a metric's description.
 //
-// A tenant's descriptions live in the log of its first partition, in a [Store].
-// Each node has a [Service], which passes on those that are news to it and fetches
-// them for readers. Invariants:
-//   - No write waits for a description, and no acknowledgement covers one.
-//     Senders repeat them, so one that is lost comes again.
-//   - A Store depends on nothing but its entries. For each metric the last one wins.
+// A tenant's descriptions are kept in a [Store], which is part of the state machine of the tenant's first
+// partition. Each node runs a [Service], which sends new descriptions to that partition and looks them up for
+// queries.
+//
+// Invariants:
+//   - No write waits for a description, and no acknowledgement covers one. Senders repeat them, so a lost one
+//     arrives again.
+//   - A Store depends only on its entries. For each metric, the last description wins.
 //   - A tenant's descriptions take at most MaxTenantBytes.
 //
-// docs/formats/glossary.md gives the bytes.
+// docs/formats/metadata.md describes the encoding.
 package metadata
 
 import (
@@ -20,6 +23,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/metadata/metadatapb"
 )
 
 const (
@@ -27,48 +31,12 @@ const (
 	MaxTenantBytes = 2 << 20
 	// overhead is what a description is taken to cost besides its text.
 	overhead = 64
-
-	formatVersion = 1
 )
 
 func size(d model.Metadata) int { return overhead + len(d.Metric) + len(d.Help) + len(d.Unit) }
 
-func appendDescription(dst []byte, d model.Metadata) []byte {
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(append(dst, byte(d.Type)), d.Metric), d.Help), d.Unit)
-}
-
 func clone(d model.Metadata) model.Metadata {
 	return model.Metadata{Type: d.Type, Metric: bytes.Clone(d.Metric), Help: bytes.Clone(d.Help), Unit: bytes.Clone(d.Unit)}
-}
-
-// encode gives a page: some descriptions of one tenant.
-func encode(tenant string, all []model.Metadata) []byte {
-	entry := codec.AppendCount(codec.AppendString([]byte{formatVersion}, tenant), len(all))
-	for _, d := range all {
-		entry = appendDescription(entry, d)
-	}
-	return entry
-}
-
-// decode reads a page. The descriptions point into it.
-func decode(entry []byte) (tenant string, all []model.Metadata, err error) {
-	in := codec.NewReader(entry)
-	in.Version(formatVersion)
-	tenant = in.Text()
-	count := in.Count(4)
-	if count > MaxTenantBytes/overhead {
-		in.Fail("a page of %d descriptions", count)
-	}
-	for ; count > 0 && in.Err() == nil; count-- {
-		all = append(all, model.Metadata{Type: model.MetricType(in.Byte()), Metric: in.Bytes(), Help: in.Bytes(), Unit: in.Bytes()})
-	}
-	return tenant, all, in.Finish()
-}
-
-// CheckEntry returns the error that Store.Apply would return for a page.
-func CheckEntry(entry []byte) error {
-	_, _, err := decode(entry)
-	return err
 }
 
 // A Store is one partition's descriptions. It may be read while it is applied to. The zero value is empty.
@@ -83,28 +51,29 @@ type tenantMetadata struct {
 	bytes    int
 }
 
-// Apply adds a page from the log.
-func (b *Store) Apply(entry []byte) error {
+// Apply adds the descriptions of a log entry, and evicts the tenant's oldest if it is then over MaxTenantBytes.
+func (s *Store) Apply(entry []byte) error {
 	tenant, all, err := decode(entry)
 	if err != nil {
 		return err
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.tenants == nil {
-		b.tenants = map[string]*tenantMetadata{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tenants == nil {
+		s.tenants = map[string]*tenantMetadata{}
 	}
-	c := b.tenants[tenant]
+	c := s.tenants[tenant]
 	if c == nil {
 		c = &tenantMetadata{byMetric: map[string]*list.Element{}}
-		b.tenants[tenant] = c
+		s.tenants[tenant] = c
 	}
 	for _, d := range all {
 		if old := c.byMetric[string(d.Metric)]; old != nil {
 			c.remove(old)
 		}
-		c.byMetric[string(d.Metric)] = c.byAge.PushBack(clone(d))
-		for c.bytes += size(d); c.bytes > MaxTenantBytes; {
+		c.byMetric[string(d.Metric)] = c.byAge.PushBack(d)
+		c.bytes += size(d)
+		for c.bytes > MaxTenantBytes {
 			c.remove(c.byAge.Front())
 		}
 	}
@@ -131,31 +100,36 @@ func (c *tenantMetadata) lookup(metric string) (found []model.Metadata) {
 	return found
 }
 
-func (b *Store) lookup(tenant, metric string) []model.Metadata {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	return b.tenants[tenant].lookup(metric)
+func (s *Store) lookup(tenant, metric string) []model.Metadata {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.tenants[tenant].lookup(metric)
 }
 
-func (b *Store) has(tenant string, d model.Metadata) bool {
-	found := b.lookup(tenant, string(d.Metric))
+func (s *Store) has(tenant string, d model.Metadata) bool {
+	found := s.lookup(tenant, string(d.Metric))
 	return len(found) == 1 && found[0].Type == d.Type && bytes.Equal(found[0].Help, d.Help) && bytes.Equal(found[0].Unit, d.Unit)
 }
 
-// Snapshot returns the whole book.
-func (b *Store) Snapshot() (snapshot []byte) {
-	b.mu.RLock()
-	defer b.mu.RUnlock()
-	for _, tenant := range slices.Sorted(maps.Keys(b.tenants)) {
-		snapshot = codec.AppendBytes(snapshot, encode(tenant, b.tenants[tenant].lookup("")))
+// Snapshot encodes the whole store. Equal stores give equal bytes.
+func (s *Store) Snapshot() []byte {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var snapshot metadatapb.Snapshot
+	for _, tenant := range slices.Sorted(maps.Keys(s.tenants)) {
+		snapshot.Entries = append(snapshot.Entries, encode(tenant, s.tenants[tenant].lookup("")))
 	}
-	return snapshot
+	return marshal(&snapshot)
 }
 
-// Restore fills an empty book from a snapshot.
-func (b *Store) Restore(snapshot []byte) error {
-	for in := codec.NewReader(snapshot); in.Len() > 0; {
-		if err := b.Apply(in.Bytes()); err != nil {
+// Restore fills an empty store from a snapshot.
+func (s *Store) Restore(data []byte) error {
+	var snapshot metadatapb.Snapshot
+	if err := codec.UnmarshalStrict(data, &snapshot); err != nil {
+		return err
+	}
+	for _, entry := range snapshot.Entries {
+		if err := s.Apply(entry); err != nil {
 			return err
 		}
 	}

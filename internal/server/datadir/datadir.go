@@ -38,12 +38,12 @@ const (
 )
 
 // FormatVersion is the version of the whole data folder. Raise it with any change to what a node keeps
-// on disk: checkpoints, blocks, the write-ahead log, log entries or the catalog. A node refuses a
+// on disk: snapshots, blocks, the write-ahead log, log entries or the catalog. A node refuses a
 // folder of any other version before it touches it.
 //
 // It is the first byte of both the identity and the catalog, under their checksums, so damage to one
 // file neither hides the version nor passes for another.
-const FormatVersion = 5
+const FormatVersion = 6
 
 // ErrDamaged says that one of this package's files has failed its checksum, or is missing.
 var ErrDamaged = errors.New("damaged")
