@@ -18,8 +18,8 @@ import (
 	"github.com/harborlight/tidemark/internal/query/querytest"
 )
 
-// stockEngine is Prometheus's engine as a server without feature flags has it.
-func stockEngine() *promql.Engine {
+// defaultEngine is Prometheus's engine as a server without feature flags has it.
+func defaultEngine() *promql.Engine {
 	return promql.NewEngine(promql.EngineOpts{
 		MaxSamples: 50_000_000, Timeout: time.Hour, Parser: query.Parser(),
 		NoStepSubqueryIntervalFn: func(int64) int64 { return time.Minute.Milliseconds() },

@@ -37,7 +37,7 @@ func TestPrometheusCorpus(t *testing.T) {
 	t.Parallel()
 	c := &corpus{
 		cluster: querytest.New(t, querytest.Config{Nodes: 5, Partitions: 8}),
-		flagged: promqltest.NewTestEngine(t, false, 0, 50_000_000), stock: stockEngine(),
+		flagged: promqltest.NewTestEngine(t, false, 0, 50_000_000), standard: defaultEngine(),
 		exceptions: map[string]bool{}, paths: map[query.Path]int{},
 	}
 	// The cases are asked of each node in turn, so some go each way.
@@ -76,9 +76,9 @@ func (s sideBySide) Run(name string, f func(*testing.T)) bool {
 
 // corpus is the promql.QueryEngine that the corpus runs against.
 type corpus struct {
-	cluster        *querytest.Cluster
-	flagged, stock *promql.Engine
-	tenants, asked atomic.Int64
+	cluster           *querytest.Cluster
+	flagged, standard *promql.Engine
+	tenants, asked    atomic.Int64
 
 	mu         sync.Mutex
 	exceptions map[string]bool // whether each was found to be one
@@ -146,11 +146,11 @@ func (c *corpus) answer(ctx context.Context, s *corpusStorage, q question) (prom
 	if _, listed := c.exceptions[name]; !listed {
 		return answered{result: ours}, nil
 	}
-	stock, flagged := q.askPrometheus(ctx, c.stock, s), q.askPrometheus(ctx, c.flagged, s)
-	if d := difference(stock, ours); d != "" {
+	standard, flagged := q.askPrometheus(ctx, c.standard, s), q.askPrometheus(ctx, c.flagged, s)
+	if d := difference(standard, ours); d != "" {
 		return nil, fmt.Errorf("not as Prometheus answers without flags: %s", d)
 	}
-	c.exceptions[name] = c.exceptions[name] || difference(stock, flagged) != ""
+	c.exceptions[name] = c.exceptions[name] || difference(standard, flagged) != ""
 	return answered{result: flagged}, nil
 }
 

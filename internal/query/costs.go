@@ -15,10 +15,10 @@ import (
 // unknownCost is assumed of a dashboard's query of a new shape: enough to spread it.
 const unknownCost = 50 * time.Millisecond
 
-// costs remembers the processor time that queries of each shape took lately. It
+// costCache remembers the processor time that queries of each shape took lately. It
 // steers only which line a query stands in, how widely it is spread and how soon it is hedged,
 // so shapes may push each other out, and lose each other's updates.
-type costs struct {
+type costCache struct {
 	// Each slot has the top half of a shape, and microseconds.
 	slots [1 << 15]atomic.Uint64
 }
@@ -41,8 +41,8 @@ func shapeOf(tenant string, tasks []scan.Task) uint64 {
 	return shape
 }
 
-// recall gives 0 for a shape that it does not know.
-func (c *costs) recall(shape uint64) time.Duration {
+// get gives 0 for a shape that it does not know.
+func (c *costCache) get(shape uint64) time.Duration {
 	slot := c.slots[shape%uint64(len(c.slots))].Load()
 	if slot>>32 != shape>>32 {
 		return 0
@@ -50,15 +50,15 @@ func (c *costs) recall(shape uint64) time.Duration {
 	return time.Duration(uint32(slot)) * time.Microsecond
 }
 
-func (c *costs) expect(shape uint64, background bool) time.Duration {
-	if cost := c.recall(shape); cost > 0 || background {
+func (c *costCache) estimate(shape uint64, background bool) time.Duration {
+	if cost := c.get(shape); cost > 0 || background {
 		return cost
 	}
 	return unknownCost
 }
 
-func (c *costs) learn(shape uint64, cost time.Duration) {
-	if before := c.recall(shape); before > 0 {
+func (c *costCache) record(shape uint64, cost time.Duration) {
+	if before := c.get(shape); before > 0 {
 		cost = (before*3 + cost) / 4
 	}
 	c.slots[shape%uint64(len(c.slots))].Store(shape>>32<<32 | uint64(min(cost.Microseconds()+1, math.MaxUint32)))

@@ -17,8 +17,8 @@ import (
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
+	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/query/stock"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -27,7 +27,7 @@ import (
 const (
 	defaultMemory = 2 << 30
 	// Most of a query's time is spent waiting for other nodes, so a core serves several.
-	seatsPerCore, leastSeats = 4, 192
+	concurrencyPerCore, minConcurrency = 4, 192
 	// syncTimeout leaves time to answer within a second when the catalog has no majority.
 	syncTimeout = 700 * time.Millisecond
 )
@@ -45,7 +45,7 @@ type Catalog interface {
 // Log is this node's replicas of the partitions' logs.
 type Log interface {
 	Positions(groups []multiraft.Group) []quorum.Position
-	WaitApplied(ctx context.Context, g multiraft.Group, need quorum.ReadIndex) error
+	WaitApplied(ctx context.Context, g multiraft.Group, readIndex quorum.ReadIndex) error
 }
 
 // Replica is this node's copy of a partition.
@@ -73,18 +73,18 @@ type Config struct {
 // Engine answers queries for any tenant, and serves this node's part in those
 // of other nodes. It is safe for concurrent use.
 type Engine struct {
-	cfg       Config
-	prober    *probe.Prober
-	fanout    *fanout.Fanout
-	server    *scan.Server
-	stock     *stock.Engine
-	sandboxes *sandboxes
-	costs     costs
-	seats     *budget.Seats
-	admission *budget.Admission
-	memory    *budget.Memory
-	reserve   *budget.Reserve // not the server's, for which its holder waits
-	metrics   *metrics
+	cfg         Config
+	prober      *probe.Prober
+	fanout      *fanout.Fanout
+	server      *scan.Server
+	promEngine  *promengine.Engine
+	sandboxes   *sandboxes
+	costs       costCache
+	concurrency *budget.ConcurrencyLimit
+	admission   *budget.Admission
+	memory      *budget.Memory
+	reserve     *budget.Reserve // not the server's, for which its holder waits
+	metrics     *metrics
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -103,23 +103,23 @@ func New(cfg Config) *Engine {
 
 	e := &Engine{
 		cfg: cfg, admission: budget.NewAdmission(cfg.Clock, cfg.Machine),
-		seats:  budget.NewSeats(max(leastSeats, seatsPerCore*cores.Count())),
-		memory: budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory), cfg.Free),
+		concurrency: budget.NewConcurrencyLimit(max(minConcurrency, concurrencyPerCore*cores.Count())),
+		memory:      budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory), cfg.Free),
 	}
 	e.reserve = e.memory.NewReserve()
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
-	e.stock = stock.NewEngine(promQL)
+	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
-	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, Outrun: e.prober.Suspect})
+	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Store: cfg.Store, Cores: cores, Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
 		},
-		WaitApplied: func(ctx context.Context, p model.Partition, need quorum.ReadIndex) error {
-			return cfg.Log.WaitApplied(ctx, multiraft.Group(p), need)
+		WaitApplied: func(ctx context.Context, p model.Partition, readIndex quorum.ReadIndex) error {
+			return cfg.Log.WaitApplied(ctx, multiraft.Group(p), readIndex)
 		},
 	})
 	cfg.Network.Handle(scan.Method, e.server.Serve)
@@ -142,11 +142,11 @@ func (e *Engine) positions(partitions []uint32) []quorum.Position {
 }
 
 // lookUp finds a tenant. If it returns nil, sure says whether there is none.
-func (e *Engine) lookUp(ctx context.Context, id string, patience time.Duration) (t *tenant.Tenant, sure bool) {
+func (e *Engine) lookUp(ctx context.Context, id string, timeout time.Duration) (t *tenant.Tenant, sure bool) {
 	if t, ok := e.cfg.Catalog.Tenant(id); ok {
 		return t, true
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := e.cfg.Catalog.Sync(ctx)
 	t, _ = e.cfg.Catalog.Tenant(id)
@@ -155,17 +155,17 @@ func (e *Engine) lookUp(ctx context.Context, id string, patience time.Duration) 
 
 // run gives f a read of the tenant, and another for as long as a fresh start can cure what went wrong.
 func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.Context, *read) error) (Coverage, Stats, error) {
-	r := &read{Engine: e, id: id, options: o, began: e.cfg.Clock.Mono(), lease: e.memory.Lease(id), batch: math.MaxInt}
+	r := &read{Engine: e, id: id, options: o, began: e.cfg.Clock.Mono(), lease: e.memory.Lease(id), partitionsPerRead: math.MaxInt}
 	err := r.attempt(ctx, f)
 	for err != nil {
 		var next *read
-		next, err = r.again(ctx, err)
+		next, err = r.retry(ctx, err)
 		if err != nil {
 			break
 		}
 		r, err = next, next.attempt(ctx, f)
 	}
-	if err == nil && o.Linger {
+	if err == nil && o.HoldMemory {
 		context.AfterFunc(ctx, r.lease.Release)
 	} else {
 		r.lease.Release()
@@ -175,14 +175,14 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 	return r.coverage, stats, err
 }
 
-// again returns the read that follows one that has failed, or the final error. A rule
+// retry returns the read that follows one that has failed, or the final error. A rule
 // gets one whenever it lacked memory that it could have had on a better day.
-func (r *read) again(ctx context.Context, err error) (*read, error) {
+func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
-	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), batch: r.batch}
+	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), partitionsPerRead: r.partitionsPerRead}
 	next.stats.Calls = r.finish().Calls
 	switch {
-	case errors.Is(err, errWidened):
+	case errors.Is(err, errResharded):
 		next.options.View = nil
 	case !r.options.Background:
 		return nil, err
@@ -190,8 +190,8 @@ func (r *read) again(ctx context.Context, err error) (*read, error) {
 		next.reserved = true
 		next.lease, err = r.awaitReserve(ctx)
 		return next, err
-	case errors.Is(err, errTooMuchForANode) && min(r.batch, r.tenant.Layout.ShardSize()) > 1:
-		next.batch = max(1, min(r.batch, r.tenant.Layout.ShardSize())/8)
+	case errors.Is(err, errTooMuchForANode) && min(r.partitionsPerRead, r.tenant.Layout.ShardSize()) > 1:
+		next.partitionsPerRead = max(1, min(r.partitionsPerRead, r.tenant.Layout.ShardSize())/8)
 	default:
 		return nil, err
 	}
@@ -200,7 +200,7 @@ func (r *read) again(ctx context.Context, err error) (*read, error) {
 
 // awaitReserve lets only one of a tenant's rules wait for the reserve at a time, so that its others do not stand before another tenant's.
 func (r *read) awaitReserve(ctx context.Context) (*budget.Lease, error) {
-	leave, err := r.queue(func() (func(), error) { return r.admission.EnterReserveLine(ctx, r.id) })
+	leave, err := r.queue(func() (func(), error) { return r.admission.EnterReserveQueue(ctx, r.id) })
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func TestGraphsAndRulesAgreeToTheBit(t *testing.T) {
 		return result
 	}
 
-	engine := stockEngine()
+	engine := defaultEngine()
 	for _, function := range strings.Fields(`rate increase delta irate idelta changes resets deriv sum_over_time avg_over_time
 		min_over_time max_over_time stddev_over_time last_over_time quantile_over_time`) {
 		for _, outer := range []string{"%s", "sum(%s)", "sum by (Zone) (%s) >= 1", "max(%s)", "avg(%s)", "stddev(%s)"} {

@@ -271,7 +271,7 @@ func TestQueriesShareOnlyProbesNotYetSent(t *testing.T) {
 	})
 }
 
-func TestAViewReadsAheadForTheQueriesThatItCan(t *testing.T) {
+func TestAViewPrefetchesForTheQueriesThatItCan(t *testing.T) {
 	simulate(t, func(w world) {
 		native := model.AppendHistogram(nil, &histogram.FloatHistogram{})
 		w.Write("t", model.Series{Labels: model.FromStrings("__name__", "native"), Histograms: []model.Histogram{{T: epoch, Data: native}}})
@@ -329,7 +329,7 @@ func TestAnUnknownTenantIsEmptyOnlyOnTheCatalogsWord(t *testing.T) {
 	})
 }
 
-func TestAWideningThatThisNodeHasNotHeardOf(t *testing.T) {
+func TestAReshardingThatThisNodeHasNotHeardOf(t *testing.T) {
 	simulateWith(t, 0, func(s *tenant.Settings) { s.Partitions = 2 }, func(w world) {
 		span := tenant.Span{From: epoch + 500, ShardSize: partitions}
 		w.Fence("t", span)

@@ -20,7 +20,7 @@ import (
 // evaluatePlan answers a query without Prometheus's engine.
 func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.Value, _ annotations.Annotations, err error) {
 	g := s.grid()
-	results, ok := r.readAhead(p, s)
+	results, ok := r.prefetchedResults(p, s)
 	if !ok {
 		results, err = r.fetch(ctx, tasksOf(p.plan, g, s.lookback))
 		if err != nil {

@@ -152,8 +152,8 @@ func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
 	values := map[string][]shard.Sketch{}
 	newValues := map[string][]shard.Sketch{}
 	for _, part := range parts {
-		c.Series = c.Series + part.Series
-		c.Pairs = c.Pairs + part.Pairs
+		c.Series += part.Series
+		c.Pairs += part.Pairs
 		pairs = append(pairs, part.PairSketch)
 		c.SeriesByMetric = append(c.SeriesByMetric, part.SeriesByMetric...)
 		c.SeriesByPair = append(c.SeriesByPair, part.SeriesByPair...)
@@ -166,27 +166,27 @@ func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {
 			newValues[name] = append(newValues[name], part.NewValueSketches[name])
 		}
 	}
-	c.Pairs = distinct(c.Pairs, pairs)
+	c.Pairs = estimateDistinct(c.Pairs, pairs)
 	for _, table := range []*[]shard.Count{&c.SeriesByMetric, &c.SeriesByPair, &c.NewSeriesByMetric} {
-		*table = fold(*table, nil, rows)
+		*table = mergeCounts(*table, nil, rows)
 	}
-	c.ValuesByLabel, c.BytesByLabel = fold(c.ValuesByLabel, values, rows), fold(c.BytesByLabel, values, rows)
-	c.NewValuesByLabel = fold(c.NewValuesByLabel, newValues, rows)
+	c.ValuesByLabel, c.BytesByLabel = mergeCounts(c.ValuesByLabel, values, rows), mergeCounts(c.BytesByLabel, values, rows)
+	c.NewValuesByLabel = mergeCounts(c.NewValuesByLabel, newValues, rows)
 }
 
-func distinct(sum int, samples []shard.Sketch) int {
+func estimateDistinct(sum int, samples []shard.Sketch) int {
 	return int(math.Round(float64(sum) * shard.Distinct(samples)))
 }
 
-// fold adds up the rows of one name, less what its samples show to be counted twice, and keeps the largest.
-func fold(table []shard.Count, samples map[string][]shard.Sketch, rows int) []shard.Count {
+// mergeCounts adds up the rows of one name, less what its samples show to be counted twice, and keeps the largest.
+func mergeCounts(table []shard.Count, samples map[string][]shard.Sketch, rows int) []shard.Count {
 	counts := map[string]int{}
 	for _, row := range table {
 		counts[row.Name] += row.Count
 	}
 	table = table[:0]
 	for name, count := range counts {
-		table = append(table, shard.Count{Name: name, Count: distinct(count, samples[name])})
+		table = append(table, shard.Count{Name: name, Count: estimateDistinct(count, samples[name])})
 	}
 	slices.SortFunc(table, func(a, b shard.Count) int { return cmp.Or(b.Count-a.Count, strings.Compare(a.Name, b.Name)) })
 	return table[:min(rows, len(table))]

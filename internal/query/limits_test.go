@@ -83,7 +83,7 @@ func TestANodeThatOthersHaveFilledBlamesNoQuery(t *testing.T) {
 	})
 }
 
-func TestQueriesBeyondTheTenantsSeatsWaitAndThenAreRefused(t *testing.T) {
+func TestQueriesBeyondTheTenantsConcurrencyLimitWaitAndThenAreRefused(t *testing.T) {
 	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 2 }, func(w world) {
 		for _, n := range w.Nodes {
 			n.Set(querytest.SlowToRead)
@@ -101,7 +101,7 @@ func TestQueriesBeyondTheTenantsSeatsWaitAndThenAreRefused(t *testing.T) {
 	})
 }
 
-func TestQueriesThatStandInLineLeaveTheirSeatsToOthers(t *testing.T) {
+func TestQueriesThatAreQueuedLeaveTheirPermitsToOthers(t *testing.T) {
 	simulateWith(t, 0, func(s *tenant.Settings) { s.MaxConcurrentQueries = 9 }, func(w world) {
 		for _, n := range w.Nodes {
 			n.Set(querytest.SlowToRead)

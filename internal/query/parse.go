@@ -39,7 +39,7 @@ func Parser() parser.Parser { return promQL }
 
 // Parse parses PromQL in which names may have dots.
 func Parse(text string) (parser.Expr, error) {
-	if err := Weigh(text); err != nil {
+	if err := CheckSize(text); err != nil {
 		return nil, err
 	}
 	expr, err := promQL.ParseExpr(text)
@@ -51,7 +51,7 @@ func Parse(text string) (parser.Expr, error) {
 
 // ParseSelectors parses series selectors, such as the match[] parameter holds.
 func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
-	if err := Weigh(texts...); err != nil {
+	if err := CheckSize(texts...); err != nil {
 		return nil, err
 	}
 	selectors, err := promQL.ParseMetricSelectors(texts)
@@ -75,42 +75,42 @@ func (e *Engine) ParsingLarge(ctx context.Context, tenant string, o *Options, te
 // parsing calls parse on a core that no small query needs, once the read has the memory for the result.
 func (r *read) parsing(ctx context.Context, texts []string, parse func() error) error {
 	return r.onCore(ctx, scan.UninterruptedTurns, func(ctx context.Context) error {
-		size, err := weigh(scan.MaxRegexSize, texts...)
+		size, err := checkSize(scan.MaxRegexSize, texts...)
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(r.lease.Grow(int64(size*regex.BytesPerStep+length(texts)*bytesPerCharacter)), ctx.Err()); err != nil {
+		if err := cmp.Or(r.lease.Grow(int64(size*regex.BytesPerStep+totalLength(texts)*bytesPerCharacter)), ctx.Err()); err != nil {
 			return err
 		}
 		return parse()
 	})
 }
 
-// small reports whether some texts can be parsed in a few milliseconds.
-func small(texts ...string) bool {
-	if length(texts) > smallBytes {
+// isSmall reports whether some texts can be parsed in a few milliseconds.
+func isSmall(texts ...string) bool {
+	if totalLength(texts) > smallBytes {
 		return false
 	}
-	_, err := weigh(regex.Small, texts...)
+	_, err := checkSize(regex.Small, texts...)
 	return err == nil
 }
 
-func length(texts []string) (bytes int) {
+func totalLength(texts []string) (bytes int) {
 	for _, text := range texts {
 		bytes += len(text)
 	}
 	return bytes
 }
 
-// Weigh checks what must be checked before parsing, which compiles the matchers.
+// CheckSize checks what must be checked before parsing, which compiles the matchers.
 // Expressions that will be in memory together are weighed together.
-func Weigh(texts ...string) error {
-	_, err := weigh(scan.MaxRegexSize, texts...)
+func CheckSize(texts ...string) error {
+	_, err := checkSize(scan.MaxRegexSize, texts...)
 	return err
 }
 
-// weigh returns the size of the texts' regular expressions, and fails as soon as that is over a limit.
-func weigh(regexLimit int, texts ...string) (regexSize int, _ error) {
+// checkSize returns the size of the texts' regular expressions, and fails as soon as that is over a limit.
+func checkSize(regexLimit int, texts ...string) (regexSize int, _ error) {
 	bytes := 0
 	for _, text := range texts {
 		if len(text) > maxQueryBytes {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/query/kernel"
-	"github.com/harborlight/tidemark/internal/query/stock"
+	"github.com/harborlight/tidemark/internal/query/promengine"
 )
 
 const (
@@ -26,7 +26,7 @@ type span struct {
 }
 
 func (s span) grid() kernel.Grid {
-	return stock.Request{Start: s.start, End: s.end, Step: s.step}.Grid()
+	return promengine.Request{Start: s.start, End: s.end, Step: s.step}.Grid()
 }
 
 // Instant evaluates expr at one time.
@@ -84,12 +84,12 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 		if p.plan != nil {
 			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)
 		} else {
-			a.Value, a.Warnings, err = r.evaluateStock(ctx, p.text, s, true)
+			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, true)
 		}
-		if errors.Is(err, kernel.ErrIrregular) {
+		if errors.Is(err, kernel.ErrNeedsEngine) {
 			r.stats.Series = 0
 			r.stats.Points = 0
-			a.Value, a.Warnings, err = r.evaluateStock(ctx, p.text, s, false)
+			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, false)
 		}
 		return err
 	})

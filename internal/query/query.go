@@ -62,9 +62,9 @@ type Options struct {
 	Timeout time.Duration
 	// Lookback, if set, replaces the five minutes for which a point stays current.
 	Lookback time.Duration
-	// Linger counts the answer's memory against the tenant until the query's
+	// HoldMemory counts the answer's memory against the tenant until the query's
 	// context ends, for a caller that may be slow to pass the answer on.
-	Linger bool
+	HoldMemory bool
 
 	spent time.Duration // on parsing, which counts towards the timeout
 }

@@ -27,10 +27,10 @@ const (
 // storage, and of clusters of many shapes that got the points in any order.
 func TestRandomQueriesMatchPrometheus(t *testing.T) {
 	t.Parallel()
-	for seed, shape := range []struct{ nodes, partitions, widened int }{{1, 1, 0}, {3, 2, 0}, {6, 8, 0}, {7, 64, 0}, {5, 3, 16}} {
+	for seed, shape := range []struct{ nodes, partitions, resharded int }{{1, 1, 0}, {3, 2, 0}, {6, 8, 0}, {7, 64, 0}, {5, 3, 16}} {
 		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
 			t.Parallel()
-			answered := compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.widened, 600)
+			answered := compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.resharded, 600)
 			for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
 				require.Positive(t, answered[path], "no answer came by the %s path", path)
 			}
@@ -46,12 +46,12 @@ func FuzzQueriesMatchPrometheus(f *testing.F) {
 }
 
 // compareRandomly counts the answers that were not empty, by their path.
-func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, queries int) map[query.Path]int {
+func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, queries int) map[query.Path]int {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, widened)})
+	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, resharded)})
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
-	if widened > 0 {
-		cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: widened})
+	if resharded > 0 {
+		cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: resharded})
 	}
 	reference := teststorage.New(t)
 	appender := reference.Appender(t.Context())
@@ -72,7 +72,7 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, widened, quer
 	}
 	require.NoError(t, appender.Commit())
 
-	engine, answered := stockEngine(), map[query.Path]int{}
+	engine, answered := defaultEngine(), map[query.Path]int{}
 	for i := range queries {
 		q := d.question()
 		want := q.askPrometheus(t.Context(), engine, reference)

@@ -21,21 +21,21 @@ import (
 )
 
 const (
-	// A replica that is behind gets firstPatience to catch up while others are
-	// untried, and laterPatience once they have all been behind.
-	firstPatience = 20 * time.Millisecond
-	laterPatience = 200 * time.Millisecond
+	// A replica that is behind gets firstCatchUpTimeout to catch up while others are
+	// untried, and laterCatchUpTimeout once they have all been behind.
+	firstCatchUpTimeout = 20 * time.Millisecond
+	laterCatchUpTimeout = 200 * time.Millisecond
 	// recheckAfter is when a slow read begins to ask who is left, so as not to wait for that afterwards.
 	recheckAfter = 150 * time.Millisecond
 	// unservedLimit is how long a partition with a majority may go without a
 	// replica that can serve it before it is named missing.
 	unservedLimit = 10 * time.Second
-	// backgroundPatience is how long background work may wait, on top of the time that it may work.
-	backgroundPatience = 10 * time.Minute
+	// backgroundWaitLimit is how long background work may wait, on top of the time that it may work.
+	backgroundWaitLimit = 10 * time.Minute
 )
 
 var (
-	errWidened = errors.New("the tenant has been widened")
+	errResharded = errors.New("the tenant has been resharded")
 	// errTooMuchForANode marks a limit that a node might keep with fewer partitions to read at once.
 	errTooMuchForANode = errors.New("too much for one node")
 )
@@ -43,20 +43,20 @@ var (
 // read is one query's dealings with the cluster.
 type read struct {
 	*Engine
-	id       string // the tenant's
-	options  Options
-	began    time.Duration
-	lease    *budget.Lease
-	reserved bool // whether the lease is of the reserve
-	batch    int  // the most partitions to read at once
-	// passDoor makes room for another query to come in.
-	passDoor  func()
-	leaveSeat func() // nil without one
+	id                string // the tenant's
+	options           Options
+	began             time.Duration
+	lease             *budget.Lease
+	reserved          bool // whether the lease is of the reserve
+	partitionsPerRead int  // the most partitions to read at once
+	// leaveAdmission makes room for another query to come in.
+	leaveAdmission func()
+	returnPermit   func() // nil without one
 
-	tenant   *tenant.Tenant // nil if there is none, or the catalog can't say
-	survey   *probe.Survey
-	coverage Coverage
-	fetched  bool
+	tenant      *tenant.Tenant // nil if there is none, or the catalog can't say
+	readIndexes *probe.Result
+	coverage    Coverage
+	fetched     bool
 
 	maxSeries, maxPoints int64 // 0 is no limit
 	maxConcurrent        int
@@ -64,8 +64,8 @@ type read struct {
 
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
-	// ruined are the partitions whose only replica has met a damaged file.
-	ruined []model.Partition
+	// damaged are the partitions whose only replica has met a damaged file.
+	damaged []model.Partition
 }
 
 func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
@@ -80,7 +80,7 @@ func (r *read) timed(d *time.Duration) func() {
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
 	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
 		r.tenant = v.tenant
-		r.survey = v.survey
+		r.readIndexes = v.readIndexes
 	} else {
 		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
 	}
@@ -105,7 +105,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		}
 	}()
 
-	leave, err := r.enter(ctx)
+	leave, err := r.admit(ctx)
 	if err != nil {
 		return err
 	}
@@ -136,10 +136,10 @@ func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Contex
 	t := timeLimit{"max_query_seconds", s.QueryTimeout()}
 	if r.options.Background {
 		r.maxWork = t.limit
-		return context.WithTimeoutCause(ctx, t.limit+backgroundPatience, failure{ErrUnavailable, errors.New("the query waited too long for busy nodes")})
+		return context.WithTimeoutCause(ctx, t.limit+backgroundWaitLimit, failure{ErrUnavailable, errors.New("the query waited too long for busy nodes")})
 	}
-	if wish := r.options.Timeout; wish > 0 && (t.limit == 0 || wish < t.limit) {
-		t = timeLimit{"timeout", wish}
+	if requested := r.options.Timeout; requested > 0 && (t.limit == 0 || requested < t.limit) {
+		t = timeLimit{"timeout", requested}
 	}
 	if t.limit == 0 {
 		return context.WithCancel(ctx)
@@ -149,9 +149,9 @@ func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Contex
 
 // probe does nothing if the read has its survey.
 func (r *read) probe(ctx context.Context) (err error) {
-	if r.tenant != nil && r.survey == nil {
+	if r.tenant != nil && r.readIndexes == nil {
 		defer r.timed(&r.stats.Probe)()
-		r.survey, err = r.prober.Survey(ctx, r.tenant.Layout.Partitions())
+		r.readIndexes, err = r.prober.Probe(ctx, r.tenant.Layout.Partitions())
 	}
 	return err
 }
@@ -165,23 +165,23 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	}
 	// Copied, since calls that lost a race on an earlier attempt may still be reading them.
 	all := slices.Clone(tasks)
-	var seamed []int
+	var split []int
 	for i := range tasks {
-		if points, ok := all[i].CutSeam(r.tenant.Layout); ok {
+		if points, ok := all[i].SplitAtResharding(r.tenant.Layout); ok {
 			all = append(all, points)
-			seamed = append(seamed, i)
+			split = append(split, i)
 		}
 	}
 	results, err := r.scan(ctx, all)
 	if err != nil {
 		return nil, err
 	}
-	for n, i := range seamed {
-		stitched, err := r.server.Stitch(ctx, r.request(nil), r.lease, &all[i], results[len(tasks)+n])
+	for n, i := range split {
+		joined, err := r.server.EvaluateSplit(ctx, r.request(nil), r.lease, &all[i], results[len(tasks)+n])
 		if err != nil {
 			return nil, err
 		}
-		results[i] = append(results[i], stitched)
+		results[i] = append(results[i], joined)
 	}
 	return results[:len(tasks)], nil
 }
@@ -189,36 +189,36 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
 	results := make([][][]byte, len(tasks))
 	var replies []*scan.Reply
-	for partitions := range slices.Chunk(r.tenant.Layout.Partitions(), r.batch) {
+	for partitions := range slices.Chunk(r.tenant.Layout.Partitions(), r.partitionsPerRead) {
 		more, err := r.gather(ctx, tasks, partitions)
 		if err != nil {
 			return nil, err
 		}
 		replies = append(replies, more...)
 	}
-	widened := false
+	resharded := false
 	cost := time.Duration(0)
 	for _, reply := range replies {
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 		r.stats.Series += reply.Work.Series
 		r.stats.Points += reply.Work.Points
-		widened = widened || reply.Resharded
-		cost = cost + reply.Work.Busy
+		resharded = resharded || reply.Resharded
+		cost += reply.Work.Busy
 		for i, result := range reply.Results {
 			results[i] = append(results[i], result)
 		}
 	}
-	r.costs.learn(shapeOf(r.id, tasks), cost)
+	r.costs.record(shapeOf(r.id, tasks), cost)
 	switch {
 	case r.maxSeries > 0 && r.stats.Series > r.maxSeries:
 		return nil, scan.TooManySeries(r.maxSeries)
 	case r.maxPoints > 0 && r.stats.Points > r.maxPoints:
 		return nil, scan.TooManyPoints(r.maxPoints)
-	case widened:
+	case resharded:
 		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
 		if _, err := r.cfg.Catalog.Resharded(ctx, r.tenant); err == nil {
-			return nil, errWidened
+			return nil, errResharded
 		}
 		r.coverage.Complete = false
 	}
@@ -228,24 +228,24 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 // gather returns replies that cover each partition at most once, and names
 // missing every partition that they do not cover in full.
 func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model.Partition) (replies []*scan.Reply, err error) {
-	leaveLine, err := r.lineUp(ctx, tasks)
+	leaveQueue, err := r.admitLarge(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
-	defer leaveLine()
+	defer leaveQueue()
 	defer r.timed(&r.stats.Fetch)()
-	alive := r.survey
-	patience := firstPatience
+	alive := r.readIndexes
+	timeout := firstCatchUpTimeout
 	var giveUpAt time.Duration
 	for {
 		for _, p := range partitions {
-			_, known := r.survey.Need(p)
-			if _, majority := alive.Need(p); !known || !majority {
-				r.miss(p)
+			_, known := r.readIndexes.ReadIndex(p)
+			if _, majority := alive.ReadIndex(p); !known || !majority {
+				r.markMissing(p)
 			}
 		}
-		timer, whoIsLeft := r.recheck(ctx, partitions)
-		result := fanout.Run(ctx, r.fanout, r.job(tasks, alive, patience), partitions)
+		timer, awaitRecheck := r.recheck(ctx, partitions)
+		result := fanout.Run(ctx, r.fanout, r.job(tasks, alive, timeout), partitions)
 		unfired := timer.Stop()
 		replies = append(replies, result.Replies...)
 		partitions = result.Unserved
@@ -254,23 +254,23 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		}
 
 		if giveUpAt == 0 {
-			leaveLine() // What is left is mostly waiting.
+			leaveQueue() // What is left is mostly waiting.
 			giveUpAt = r.elapsed() + unservedLimit
-		} else if !clock.Sleep(ctx, firstPatience) {
+		} else if !clock.Sleep(ctx, firstCatchUpTimeout) {
 			return nil, context.Cause(ctx)
 		}
 		partitions = slices.DeleteFunc(partitions, func(p model.Partition) bool {
 			_, lost := slices.BinarySearch(r.coverage.Missing, p)
-			ruined := r.isRuined(p)
-			if !lost && (ruined || r.elapsed() > giveUpAt) {
-				r.miss(p)
+			damaged := r.isDamaged(p)
+			if !lost && (damaged || r.elapsed() > giveUpAt) {
+				r.markMissing(p)
 				r.coverage.Unreadable = append(r.coverage.Unreadable, p)
 				slices.Sort(r.coverage.Unreadable)
 			}
-			if lost || ruined {
+			if lost || damaged {
 				r.coverage.Watermark = 0
 			}
-			return lost || ruined
+			return lost || damaged
 		})
 		if len(partitions) == 0 {
 			return replies, nil
@@ -278,34 +278,34 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		if unfired {
 			timer.Reset(0)
 		}
-		alive, err = whoIsLeft()
+		alive, err = awaitRecheck()
 		if err != nil {
 			return nil, err
 		}
-		patience = laterPatience
+		timeout = laterCatchUpTimeout
 	}
 }
 
 // recheck starts a survey that only says who is left; the first survey's needs still hold.
 // It runs when the timer fires, and wait returns its result.
-func (r *read) recheck(ctx context.Context, partitions []model.Partition) (_ *time.Timer, wait func() (*probe.Survey, error)) {
-	var alive *probe.Survey
+func (r *read) recheck(ctx context.Context, partitions []model.Partition) (_ *time.Timer, wait func() (*probe.Result, error)) {
+	var alive *probe.Result
 	var err error
 	done := make(chan struct{})
 	timer := time.AfterFunc(recheckAfter, func() {
 		defer close(done)
-		alive, err = r.prober.Survey(ctx, partitions)
+		alive, err = r.prober.Probe(ctx, partitions)
 	})
-	return timer, func() (*probe.Survey, error) {
+	return timer, func() (*probe.Result, error) {
 		<-done
 		return alive, err
 	}
 }
 
-func (r *read) isRuined(p model.Partition) bool {
+func (r *read) isDamaged(p model.Partition) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Contains(r.ruined, p)
+	return slices.Contains(r.damaged, p)
 }
 
 // noteDamage remembers the partitions that have no other replica to wait for.
@@ -313,13 +313,13 @@ func (r *read) noteDamage(partitions []model.Partition) {
 	for _, p := range partitions {
 		if len(r.cfg.Catalog.Replicas(p)) == 1 {
 			r.mu.Lock()
-			r.ruined = append(r.ruined, p)
+			r.damaged = append(r.damaged, p)
 			r.mu.Unlock()
 		}
 	}
 }
 
-func (r *read) miss(p model.Partition) {
+func (r *read) markMissing(p model.Partition) {
 	r.coverage.Complete = false
 	if i, found := slices.BinarySearch(r.coverage.Missing, p); !found {
 		r.coverage.Missing = slices.Insert(r.coverage.Missing, i, p)
@@ -328,27 +328,27 @@ func (r *read) miss(p model.Partition) {
 
 func (r *read) request(tasks []scan.Task) scan.Request {
 	return scan.Request{
-		Tenant: r.id, Width: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
+		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork,
 	}
 }
 
 // job asks of missing partitions only what their replicas have.
-func (r *read) job(tasks []scan.Task, alive *probe.Survey, patience time.Duration) fanout.Job[*scan.Reply] {
+func (r *read) job(tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
 	t := r.tenant
-	needs := r.survey
+	readIndexes := r.readIndexes
 	missing := slices.Clone(r.coverage.Missing)
 	request := r.request(tasks)
-	request.Patience = patience
+	request.CatchUpTimeout = timeout
 	return fanout.Job[*scan.Reply]{
-		Survey: alive, Cost: r.costs.expect(shapeOf(t.ID, tasks), r.options.Background), Patient: r.options.Background,
+		Replicas: alive, Cost: r.costs.estimate(shapeOf(t.ID, tasks), r.options.Background), Background: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))
 			for i, p := range c.Partitions {
 				q.Sources[i].Partition = p
 				if _, lost := slices.BinarySearch(missing, p); !lost {
-					q.Sources[i].Need, _ = needs.Need(p)
+					q.Sources[i].ReadIndex, _ = readIndexes.ReadIndex(p)
 				}
 			}
 			return r.call(ctx, c, &q)

@@ -60,7 +60,7 @@ func TestRulesFindMemoryThoughDashboardsAndOtherRulesHoldIt(t *testing.T) {
 	simulateWith(t, 16<<20, func(*tenant.Settings) {}, func(w world) {
 		for _, n := range w.Nodes {
 			for err := error(nil); err == nil; {
-				_, err = n.Range(w.Context(), "t", "up", time.UnixMilli(epoch), time.UnixMilli(epoch+300), time.Millisecond, query.Options{Linger: true})
+				_, err = n.Range(w.Context(), "t", "up", time.UnixMilli(epoch), time.UnixMilli(epoch+300), time.Millisecond, query.Options{HoldMemory: true})
 			}
 		}
 		var rules sync.WaitGroup
@@ -133,7 +133,7 @@ func TestARuleWaitsForTheReserveBehindFewOfAnotherTenants(t *testing.T) {
 			rules.Go(func() {
 				ctx, cancel := context.WithCancel(w.Context())
 				defer cancel()
-				_, err := w.Nodes[0].Range(ctx, "crowd", "vector(time()) + vector(time())", time.UnixMilli(epoch), time.UnixMilli(epoch+10_000), time.Millisecond, query.Options{Background: true, Linger: true})
+				_, err := w.Nodes[0].Range(ctx, "crowd", "vector(time()) + vector(time())", time.UnixMilli(epoch), time.UnixMilli(epoch+10_000), time.Millisecond, query.Options{Background: true, HoldMemory: true})
 				assert.NoError(w, err)
 				time.Sleep(time.Second)
 			})

@@ -131,7 +131,7 @@ func (q *request) duration(name string) time.Duration {
 }
 
 func (q *request) options() query.Options {
-	return query.Options{Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), Linger: true}
+	return query.Options{Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true}
 }
 
 // search reads the parameters of the series and label endpoints.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A query keeps its place at the door for a glance, and for up to maxGlances while the processors are short.
-	glance, maxGlances = 5 * time.Millisecond, 8
+	// A query keeps its place at the door for a glance, and for up to maxAdmissionHolds while the processors are short.
+	admissionHold, maxAdmissionHolds = 5 * time.Millisecond, 8
 	// large is the processor time from which a query stands in a line for its size.
 	large = 8 * time.Millisecond
 )
@@ -27,10 +27,10 @@ const (
 type Admission struct {
 	clock   clock.Clock
 	machine Machine
-	door    line
+	all     admissionQueue
 
-	mu    sync.Mutex
-	lines map[size]*sizedLine
+	mu     sync.Mutex
+	queues map[size]*tenantQueue
 }
 
 type size struct {
@@ -46,28 +46,28 @@ const (
 	parsing          = -4
 )
 
-type sizedLine struct {
-	line
+type tenantQueue struct {
+	admissionQueue
 	users int // guarded by the Admission's lock
 }
 
 // NewAdmission returns an Admission with nobody inside.
 func NewAdmission(c clock.Clock, m Machine) *Admission {
 	room := func() int { return max(2, m.Cores()/8) }
-	return &Admission{clock: c, machine: m, door: line{clock: c, room: room}, lines: map[size]*sizedLine{}}
+	return &Admission{clock: c, machine: m, all: admissionQueue{clock: c, room: room}, queues: map[size]*tenantQueue{}}
 }
 
 // Enter waits at the door, and returns a function that makes room for the next query. That happens
 // by itself if this one turns out to be waiting for something other than a processor.
 func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err error) {
-	leave, err := a.door.enter(ctx, tenant, func() {})
+	leave, err := a.all.enter(ctx, tenant, func() {})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	timer := time.AfterFunc(glance, func() {
+	timer := time.AfterFunc(admissionHold, func() {
 		defer leave()
-		for i := 1; i < maxGlances && (a.machine.Crowded() || a.machine.GiveWay() > 0) && clock.Sleep(ctx, glance); i++ {
+		for i := 1; i < maxAdmissionHolds && (a.machine.Crowded() || a.machine.GiveWay() > 0) && clock.Sleep(ctx, admissionHold); i++ {
 		}
 	})
 	return func() {
@@ -77,8 +77,8 @@ func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err 
 	}, nil
 }
 
-// Swamped reports whether queries come faster than the door lets them in.
-func (a *Admission) Swamped() bool { return a.door.swamped() }
+// Overloaded reports whether queries come faster than the door lets them in.
+func (a *Admission) Overloaded() bool { return a.all.overloaded() }
 
 // Large reports whether a query of some expected cost, which is 0 if unknown, needs EnterLarge.
 func Large(cost time.Duration) bool { return cost == 0 || cost >= large }
@@ -87,7 +87,7 @@ func Large(cost time.Duration) bool { return cost == 0 || cost >= large }
 // It calls beforeWaiting if that is not at once.
 func (a *Admission) EnterLarge(ctx context.Context, tenant string, cost time.Duration, beforeWaiting func()) (leave func(), err error) {
 	key := size{tenant, (bits.Len64(uint64(cost/large)) + 2) / 3}
-	return a.enterLine(ctx, key, max(2, 8>>key.class), beforeWaiting)
+	return a.enterQueue(ctx, key, max(2, 8>>key.class), beforeWaiting)
 }
 
 // EnterSandbox waits until fewer than room of a tenant's queries, or of its rules, are in a
@@ -97,21 +97,21 @@ func (a *Admission) EnterSandbox(ctx context.Context, tenant string, background 
 	if background {
 		key.class = sandboxedRules
 	}
-	return a.enterLine(ctx, key, room, func() {})
+	return a.enterQueue(ctx, key, room, func() {})
 }
 
-// EnterReserveLine waits until none of a tenant's other rules is waiting for a Reserve.
-func (a *Admission) EnterReserveLine(ctx context.Context, tenant string) (leave func(), err error) {
-	return a.enterLine(ctx, size{tenant, crowdedRules}, 1, func() {})
+// EnterReserveQueue waits until none of a tenant's other rules is waiting for a Reserve.
+func (a *Admission) EnterReserveQueue(ctx context.Context, tenant string) (leave func(), err error) {
+	return a.enterQueue(ctx, size{tenant, crowdedRules}, 1, func() {})
 }
 
 // EnterParser waits until the tenant has few enough texts being parsed. Parsing comes before the door and can take
 // tens of milliseconds, so without this one tenant's connections could keep every other goroutine waiting for seconds.
 func (a *Admission) EnterParser(ctx context.Context, tenant string) (leave func(), err error) {
-	return a.enterLine(ctx, size{tenant, parsing}, max(2, a.machine.Cores()/4), func() {})
+	return a.enterQueue(ctx, size{tenant, parsing}, max(2, a.machine.Cores()/4), func() {})
 }
 
-func (a *Admission) enterLine(ctx context.Context, key size, room int, beforeWaiting func()) (leave func(), err error) {
+func (a *Admission) enterQueue(ctx context.Context, key size, room int, beforeWaiting func()) (leave func(), err error) {
 	l := a.use(key, room)
 	leaveLine, err := l.enter(ctx, key.tenant, beforeWaiting)
 	if err != nil {
@@ -124,13 +124,13 @@ func (a *Admission) enterLine(ctx context.Context, key size, room int, beforeWai
 	}), nil
 }
 
-func (a *Admission) use(key size, room int) *sizedLine {
+func (a *Admission) use(key size, room int) *tenantQueue {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	l := a.lines[key]
+	l := a.queues[key]
 	if l == nil {
-		l = &sizedLine{line: line{clock: a.clock, room: func() int { return room }}}
-		a.lines[key] = l
+		l = &tenantQueue{admissionQueue: admissionQueue{clock: a.clock, room: func() int { return room }}}
+		a.queues[key] = l
 	}
 	l.users++
 	return l
@@ -139,8 +139,8 @@ func (a *Admission) use(key size, room int) *sizedLine {
 func (a *Admission) drop(key size) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.lines[key].users--
-	if a.lines[key].users == 0 {
-		delete(a.lines, key)
+	a.queues[key].users--
+	if a.queues[key].users == 0 {
+		delete(a.queues, key)
 	}
 }

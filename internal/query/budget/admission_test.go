@@ -66,7 +66,7 @@ func TestClientsThatWaitForTheirAnswersAreServedInTurn(t *testing.T) {
 	})
 }
 
-func TestAShortLineRefusesOnlyTheHopeless(t *testing.T) {
+func TestAShortQueueRefusesOnlyTheHopeless(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		a := budget.NewAdmission(clock.System(), budget.Spare(8))
 		var refused atomic.Int64
@@ -113,7 +113,7 @@ func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
 }
 
 // There is room for 240 queries in a minute. The line never gets long, since its clients give up after 10 s.
-func TestClientsThatGiveUpDoNotWasteTheLinesTime(t *testing.T) {
+func TestClientsThatGiveUpDoNotWasteTheQueuesTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		a := budget.NewAdmission(clock.System(), budget.Spare(8))
 		var answered atomic.Int64
@@ -136,7 +136,7 @@ func TestClientsThatGiveUpDoNotWasteTheLinesTime(t *testing.T) {
 	})
 }
 
-func TestTheDoorIsFairAndNarrowOnlyWhileProcessorsAreShort(t *testing.T) {
+func TestAdmissionIsFairAndNarrowOnlyWhileProcessorsAreShort(t *testing.T) {
 	for crowded, want := range map[bool]time.Duration{false: 5 * time.Millisecond, true: 40 * time.Millisecond} {
 		bubble.Test(t, func(t *testing.T) {
 			m := &machine{}

@@ -37,32 +37,34 @@ var ErrFull = errors.New("this node has more queries than it can answer in time;
 // A tenant's queue is bounded in length, as a multiple of its seats, and in time. A
 // dashboard that opens asks for all its panels at once, and should see no error.
 const (
-	waitingPerSeat = 4
-	maxWait        = 5 * time.Second
+	waitingPerPermit = 4
+	maxWait          = 5 * time.Second
 )
 
-// Seats bounds how many queries run at once, for each tenant and in all. As with
+// ConcurrencyLimit bounds how many queries run at once, for each tenant and in all. As with
 // Memory, a tenant may take as many as it leaves free, so overload is shed from
 // those who have most.
-type Seats struct {
+type ConcurrencyLimit struct {
 	mu      sync.Mutex
 	free    int
-	tenants map[string]*row
+	tenants map[string]*tenantPermits
 }
 
-// NewSeats returns so many seats.
-func NewSeats(count int) *Seats { return &Seats{free: count, tenants: map[string]*row{}} }
+// NewConcurrencyLimit returns so many seats.
+func NewConcurrencyLimit(count int) *ConcurrencyLimit {
+	return &ConcurrencyLimit{free: count, tenants: map[string]*tenantPermits{}}
+}
 
-type row struct {
+type tenantPermits struct {
 	taken   int
 	waiting []chan struct{}
 }
 
 // Take waits for one of a tenant's seats, of which 0 means any number, and returns the function
 // that leaves it. It calls beforeWaiting if there is none at once.
-func (s *Seats) Take(ctx context.Context, tenant string, seats int, beforeWaiting func()) (leave func(), err error) {
+func (s *ConcurrencyLimit) Take(ctx context.Context, tenant string, permits int, beforeWaiting func()) (leave func(), err error) {
 	leave = func() { s.leave(tenant) }
-	turn, err := s.join(tenant, seats)
+	turn, err := s.join(tenant, permits)
 	if err != nil {
 		return nil, err
 	} else if turn == nil {
@@ -75,7 +77,7 @@ func (s *Seats) Take(ctx context.Context, tenant string, seats int, beforeWaitin
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-time.After(maxWait):
-		err = tooMany(seats)
+		err = tooMany(permits)
 	}
 	if !s.withdraw(tenant, turn) {
 		leave()
@@ -83,16 +85,16 @@ func (s *Seats) Take(ctx context.Context, tenant string, seats int, beforeWaitin
 	return nil, err
 }
 
-func tooMany(seats int) error {
-	return Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node, and more are waiting; try again, with fewer at once", seats)
+func tooMany(permits int) error {
+	return Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node, and more are waiting; try again, with fewer at once", permits)
 }
 
-func (s *Seats) join(tenant string, seats int) (turn chan struct{}, err error) {
+func (s *ConcurrencyLimit) join(tenant string, permits int) (turn chan struct{}, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	r := cmp.Or(s.tenants[tenant], &row{})
+	r := cmp.Or(s.tenants[tenant], &tenantPermits{})
 	switch {
-	case seats == 0 || r.taken < seats:
+	case permits == 0 || r.taken < permits:
 		if r.taken >= s.free {
 			return nil, ErrFull
 		}
@@ -100,8 +102,8 @@ func (s *Seats) join(tenant string, seats int) (turn chan struct{}, err error) {
 		s.free--
 		r.taken++
 		return nil, nil
-	case len(r.waiting)/waitingPerSeat >= seats:
-		return nil, tooMany(seats)
+	case len(r.waiting)/waitingPerPermit >= permits:
+		return nil, tooMany(permits)
 	}
 	turn = make(chan struct{})
 	r.waiting = append(r.waiting, turn)
@@ -109,7 +111,7 @@ func (s *Seats) join(tenant string, seats int) (turn chan struct{}, err error) {
 }
 
 // withdraw leaves the queue, unless the turn has come meanwhile.
-func (s *Seats) withdraw(tenant string, turn chan struct{}) bool {
+func (s *ConcurrencyLimit) withdraw(tenant string, turn chan struct{}) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.tenants[tenant]
@@ -121,7 +123,7 @@ func (s *Seats) withdraw(tenant string, turn chan struct{}) bool {
 }
 
 // leave passes a seat on to the tenant's longest-waiting query.
-func (s *Seats) leave(tenant string) {
+func (s *ConcurrencyLimit) leave(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.tenants[tenant]

@@ -40,7 +40,7 @@ func TestATenantMayHoldAsMuchMemoryAsItLeaves(t *testing.T) {
 }
 
 func TestOverloadIsShedFromTheTenantsThatHaveMost(t *testing.T) {
-	seats, leaves := budget.NewSeats(100), map[string]func(){}
+	seats, leaves := budget.NewConcurrencyLimit(100), map[string]func(){}
 	fill := func(tenant string) (n int) {
 		for ; ; n++ {
 			leave, err := seats.Take(t.Context(), tenant, 0, nothing)
@@ -56,8 +56,8 @@ func TestOverloadIsShedFromTheTenantsThatHaveMost(t *testing.T) {
 	require.NoError(t, errorOf(seats.Take(t.Context(), "d", 0, nothing)))
 }
 
-func TestSeatsAreNotLostToQueriesThatGiveUp(t *testing.T) {
-	seats := budget.NewSeats(6)
+func TestPermitsAreNotLostToQueriesThatGiveUp(t *testing.T) {
+	seats := budget.NewConcurrencyLimit(6)
 	var running atomic.Int64
 	var queries sync.WaitGroup
 	for i := range 2000 {

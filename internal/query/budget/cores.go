@@ -30,7 +30,7 @@ type Cores struct {
 	machine Machine
 
 	mu sync.Mutex
-	restraint
+	throttle
 	small, large           int // turns under way
 	jobs                   uint64
 	halved                 time.Duration
@@ -167,11 +167,11 @@ func (c *Cores) release(t *Turn, served, wanted time.Duration) {
 		return
 	}
 	c.large--
-	if d, greed := c.rest(j.account, served, wanted); d > 0 {
+	if d, usage := c.rest(j.account, served, wanted); d > 0 {
 		time.AfterFunc(d, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.resting[greed]--
+			c.resting[usage]--
 			c.dispatch()
 		})
 	}
@@ -214,7 +214,7 @@ func (c *Cores) hasRoom(t *Turn) bool {
 // do not all go to one tenant. release makes up the difference.
 func (c *Cores) grant(t *Turn) {
 	t.dequeue()
-	t.greed = c.greed(t.job.account)
+	t.usage = c.usage(t.job.account)
 	t.allowed = t.job.limit - t.job.served
 	t.job.charge(turnLength)
 	if t.level == 0 {
@@ -258,6 +258,8 @@ func (q *queue) Push(x any) {
 func (q *queue) Pop() any {
 	last := len(*q) - 1
 	w := (*q)[last]
-	(*q)[last], *q, w.index = nil, (*q)[:last], -1
+	(*q)[last] = nil
+	*q = (*q)[:last]
+	w.index = -1
 	return w
 }

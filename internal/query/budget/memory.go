@@ -39,9 +39,9 @@ func NewMemory(size int64, nodeFree func() int64) *Memory {
 // Most is the most that one query can ever hold.
 func (m *Memory) Most() int64 { return m.size / 2 }
 
-// pocketMoney is what each query may use without asking, so that small queries are
+// allowance is what each query may use without asking, so that small queries are
 // never refused because of large ones. A full house of them must fit a small node too.
-func (m *Memory) pocketMoney() int64 { return min(1<<20, m.size/256) }
+func (m *Memory) allowance() int64 { return min(1<<20, m.size/256) }
 
 // Used is how much is held now.
 func (m *Memory) Used() int64 {
@@ -68,7 +68,7 @@ func (m *Memory) Lease(tenant string) *Lease { return &Lease{pool: m, tenant: te
 // Grow accounts for n more bytes, or refuses them.
 func (l *Lease) Grow(n int64) error {
 	m := l.pool
-	if n == 0 || l.asked.Add(n) <= m.pocketMoney() {
+	if n == 0 || l.asked.Add(n) <= m.allowance() {
 		return nil
 	}
 	m.mu.Lock()

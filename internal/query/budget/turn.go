@@ -21,7 +21,7 @@ type Turn struct {
 
 	// Guarded by the Cores' lock while the turn is in a queue:
 	level   int // rises each time the job's size has quadrupled; 0 is small
-	greed   int
+	usage   int
 	allowed time.Duration // what is left of the job's limit
 	index   int           // in its account's queue; -1 once out of it
 
@@ -45,20 +45,20 @@ func (t *Turn) Pause() error {
 	switch now := c.clock.Mono(); {
 	case !t.holding || now-t.began-t.given >= turnLength:
 		return t.renew()
-	case t.givesWay() && now-t.paused >= slice && t.given < turnLength<<t.greed:
+	case t.givesWay() && now-t.paused >= slice && t.given < turnLength<<t.usage:
 		t.given += c.machine.GiveWay()
 		t.paused = c.clock.Mono()
 	}
 	return nil
 }
 
-func (t *Turn) givesWay() bool { return t.level >= longLevel || (t.level > 0 && t.greed > 0) }
+func (t *Turn) givesWay() bool { return t.level >= longLevel || (t.level > 0 && t.usage > 0) }
 
 // End gives the core back.
 func (t *Turn) End() { t.swap(false) }
 
-// tally says for how long the turn has worked, and for how long others wanted its core.
-func (t *Turn) tally() (served, wanted time.Duration) {
+// measure says for how long the turn has worked, and for how long others wanted its core.
+func (t *Turn) measure() (served, wanted time.Duration) {
 	c := t.job.cores
 	if t.alarm != nil {
 		t.alarm.Stop()
@@ -70,7 +70,7 @@ func (t *Turn) tally() (served, wanted time.Duration) {
 	t.offProcessor = nil
 	// Time that was taken counts for less than time that was given: some is taken even on an idle machine.
 	wanted = t.given + max(0, off-t.given-slice)/4
-	if t.greed > 0 && c.machine.Crowded() {
+	if t.usage > 0 && c.machine.Crowded() {
 		wanted += turnLength
 	}
 	return max(0, c.clock.Mono()-t.began-off), wanted
@@ -81,7 +81,7 @@ func (t *Turn) tally() (served, wanted time.Duration) {
 func (t *Turn) swap(again bool) (now time.Duration) {
 	var served, wanted time.Duration
 	if t.holding {
-		served, wanted = t.tally()
+		served, wanted = t.measure()
 	}
 	c := t.job.cores
 	now = c.clock.Mono()

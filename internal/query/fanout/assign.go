@@ -14,15 +14,15 @@ type choice struct {
 }
 
 // choose finds each partition's best nodes among those that have not been tried.
-func choose(s Survey, partitions []model.Partition, tried []rpc.NodeID) (choices []choice, unserved []model.Partition) {
+func choose(s Replicas, partitions []model.Partition, tried []rpc.NodeID) (choices []choice, unserved []model.Partition) {
 	choices = make([]choice, 0, len(partitions))
 	all := make([]rpc.NodeID, 0, 3*len(partitions))
 	for _, p := range partitions {
-		first, prime := len(all), 0
-		all, prime = s.Candidates(all, p)
+		first, preferred := len(all), 0
+		all, preferred = s.Candidates(all, p)
 		nodes := all[first:first]
 		for i, node := range all[first:] {
-			if (i < prime || len(nodes) == 0) && !slices.Contains(tried, node) {
+			if (i < preferred || len(nodes) == 0) && !slices.Contains(tried, node) {
 				nodes = append(nodes, node)
 			}
 		}
@@ -35,9 +35,9 @@ func choose(s Survey, partitions []model.Partition, tried []rpc.NodeID) (choices
 	return choices, unserved
 }
 
-// evenly gives each partition to the node that has fewest so far, beginning with
+// assignEvenly gives each partition to the node that has fewest so far, beginning with
 // the partitions that have least choice.
-func evenly(choices []choice) (calls []Call) {
+func assignEvenly(choices []choice) (calls []Call) {
 	slices.SortStableFunc(choices, func(a, b choice) int { return len(a.nodes) - len(b.nodes) })
 	number := map[rpc.NodeID]int{}
 	load := func(node rpc.NodeID) int {
@@ -59,9 +59,9 @@ func evenly(choices []choice) (calls []Call) {
 	return calls
 }
 
-// fewest covers the partitions greedily with few nodes. This node comes first,
+// assignToFewest covers the partitions greedily with few nodes. This node comes first,
 // since a call to it costs no round trip.
-func fewest(choices []choice, self rpc.NodeID) (calls []Call) {
+func assignToFewest(choices []choice, self rpc.NodeID) (calls []Call) {
 	type offer struct {
 		node    rpc.NodeID
 		choices []int
@@ -98,7 +98,7 @@ func fewest(choices []choice, self rpc.NodeID) (calls []Call) {
 				continue
 			}
 			taken[i] = true
-			left = left - 1
+			left--
 			call.Partitions = append(call.Partitions, choices[i].partition)
 			for _, node := range choices[i].nodes {
 				offers[number[node]].open--

@@ -17,8 +17,8 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// More nodes' cores gain more than their calls cost if a job costs over spreadAbove, and each call over worthACall.
-const spreadAbove, worthACall = 3 * time.Millisecond, 500 * time.Microsecond
+// More nodes' cores gain more than their calls cost if a job costs over spreadAbove, and each call over minCostPerCall.
+const spreadAbove, minCostPerCall = 3 * time.Millisecond, 500 * time.Microsecond
 
 // Config configures a Fanout.
 type Config struct {
@@ -26,24 +26,24 @@ type Config struct {
 	Clock clock.Clock
 	// Silence says for how long a node has given no sign of life, and asks for one.
 	Silence func(rpc.NodeID) time.Duration
-	// Outrun is told of a node whose call lost to a hedge.
-	Outrun func(rpc.NodeID)
+	// LostToHedge is told of a node whose call lost to a hedge.
+	LostToHedge func(rpc.NodeID)
 }
 
 // Fanout holds what all the reads of one node share.
 type Fanout struct {
 	cfg Config
 	// Apart, so that a tenant whose own flood makes it late can't use up the hedges for stalls.
-	stalls, delays allowance
+	stalls, delays hedgeBudget
 }
 
 // New returns a Fanout.
 func New(cfg Config) *Fanout { return &Fanout{cfg: cfg} }
 
-// Survey knows from whom a partition can be read.
-type Survey interface {
+// Replicas knows from whom a partition can be read.
+type Replicas interface {
 	// Candidates appends them best first. The first prime are equally good.
-	Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, prime int)
+	Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, preferred int)
 }
 
 // Call is one request to one node.
@@ -55,11 +55,11 @@ type Call struct {
 
 // Job is one read.
 type Job[R any] struct {
-	Survey Survey
+	Replicas Replicas
 	// Cost is the processor time that all of it is expected to take.
 	Cost time.Duration
-	// Patient says that nobody is watching, so that a hedge is seldom worth its cost.
-	Patient bool
+	// Background says that nobody is watching, so that a hedge is seldom worth its cost.
+	Background bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
 	// partitions except those refused; a node that fails has refused them all.
 	// An error is one that no other node would avoid, and ends the job.
@@ -81,13 +81,13 @@ func (r *Result[R]) add(other Result[R]) {
 	}
 }
 
-func (r *Result[R]) whole() bool { return r.Err == nil && len(r.Unserved) == 0 }
+func (r *Result[R]) complete() bool { return r.Err == nil && len(r.Unserved) == 0 }
 
 // Run reads the partitions, trying each of a partition's candidates at most once.
 func Run[R any](ctx context.Context, f *Fanout, job Job[R], partitions []model.Partition) Result[R] {
 	r := &run[R]{Fanout: f, job: job, partitions: len(partitions)}
 	calls, unserved := r.assign(partitions, nil, First)
-	r.crush = time.Duration(max(0, len(calls)-fewCalls)) * perCall
+	r.queueingTime = time.Duration(max(0, len(calls)-fewCalls)) * perCall
 	f.stalls.earn(len(calls))
 	f.delays.earn(len(calls) + weight(job.Cost))
 	return r.cover(ctx, calls, unserved, nil)
@@ -97,17 +97,17 @@ type run[R any] struct {
 	*Fanout
 	job        Job[R]
 	partitions int
-	// crush is how long a call may wait behind the job's others. That is no sign of a stall.
-	crush time.Duration
+	// queueingTime is how long a call may wait behind the job's others. That is no sign of a stall.
+	queueingTime time.Duration
 }
 
 func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Why) (calls []Call, unserved []model.Partition) {
-	choices, unserved := choose(r.job.Survey, partitions, tried)
+	choices, unserved := choose(r.job.Replicas, partitions, tried)
 	if r.job.Cost > spreadAbove {
-		calls = evenly(choices)
+		calls = assignEvenly(choices)
 	}
-	if calls == nil || r.job.Cost < time.Duration(len(calls))*worthACall {
-		calls = fewest(choices, r.cfg.Self)
+	if calls == nil || r.job.Cost < time.Duration(len(calls))*minCostPerCall {
+		calls = assignToFewest(choices, r.cfg.Self)
 	}
 	for i := range calls {
 		calls[i].Why = why
@@ -118,33 +118,33 @@ func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Wh
 // cover pursues some calls side by side.
 func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []model.Partition, tried []rpc.NodeID) Result[R] {
 	all := Result[R]{Unserved: unserved}
-	field := field{calls: len(calls)}
+	group := siblings{calls: len(calls)}
 	if len(calls) == 1 {
-		all.add(r.pursue(ctx, calls[0], tried, &field))
+		all.add(r.callWithFailover(ctx, calls[0], tried, &group))
 		return all
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan Result[R], len(calls))
 	for _, c := range calls {
-		go func() { results <- r.pursue(ctx, c, tried, &field) }()
+		go func() { results <- r.callWithFailover(ctx, c, tried, &group) }()
 	}
 	for range calls {
 		all.add(<-results)
 		if all.Err != nil {
 			break
 		}
-		field.ended.Add(1)
+		group.ended.Add(1)
 	}
 	return all
 }
 
-// pursue makes a call, hedges it if need be, and covers elsewhere what it leaves unserved.
-func (r *run[R]) pursue(ctx context.Context, c Call, tried []rpc.NodeID, f *field) Result[R] {
+// callWithFailover makes a call, hedges it if need be, and covers elsewhere what it leaves unserved.
+func (r *run[R]) callWithFailover(ctx context.Context, c Call, tried []rpc.NodeID, f *siblings) Result[R] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	tried = append(slices.Clip(tried), c.Node)
-	own, hedge := r.race(ctx, c, tried, f)
+	own, hedge := r.callWithHedge(ctx, c, tried, f)
 	switch {
 	case own.Err != nil || len(own.Unserved) == 0:
 		return own
@@ -157,38 +157,38 @@ func (r *run[R]) pursue(ctx context.Context, c Call, tried []rpc.NodeID, f *fiel
 	return rest
 }
 
-// race returns the call's result, or a whole one of its hedge if that comes first.
+// callWithHedge returns the call's result, or a whole one of its hedge if that comes first.
 // If there is a hedge that has not won, the function waits for its result.
-func (r *run[R]) race(ctx context.Context, c Call, tried []rpc.NodeID, f *field) (_ Result[R], hedge func() Result[R]) {
+func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, f *siblings) (_ Result[R], hedge func() Result[R]) {
 	began := r.cfg.Clock.Mono()
 	cost := r.job.Cost * time.Duration(len(c.Partitions)) / time.Duration(r.partitions)
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
-	var rival chan Result[R]
-	look := time.NewTimer(nextLook(0, r.job.Patient) + r.crush)
-	defer look.Stop()
+	var hedgeResult chan Result[R]
+	check := time.NewTimer(nextCheck(0, r.job.Background) + r.queueingTime)
+	defer check.Stop()
 	for {
 		select {
 		case result := <-own:
 			return result, hedge
-		case result := <-rival:
-			if result.whole() {
-				r.cfg.Outrun(c.Node)
+		case result := <-hedgeResult:
+			if result.complete() {
+				r.cfg.LostToHedge(c.Node)
 				return result, nil
 			}
 			hedge = func() Result[R] { return result }
-		case <-look.C:
+		case <-check.C:
 			elapsed := r.cfg.Clock.Mono() - began
 			silence := r.cfg.Silence(c.Node)
 			if silence > lostAfter {
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
-			look.Reset(nextLook(elapsed, r.job.Patient) + r.crush)
-			if why, payer, price := r.reasonToHedge(cost, f.lateness(elapsed-r.crush), silence-r.crush, r.job.Patient); payer != nil && hedge == nil {
-				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && payer.take(price) {
-					rival = make(chan Result[R], 1)
-					go func() { rival <- r.cover(ctx, calls, nil, tried) }()
-					hedge = func() Result[R] { return <-rival }
+			check.Reset(nextCheck(elapsed, r.job.Background) + r.queueingTime)
+			if why, budget, price := r.reasonToHedge(cost, f.lateness(elapsed-r.queueingTime), silence-r.queueingTime, r.job.Background); budget != nil && hedge == nil {
+				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && budget.take(price) {
+					hedgeResult = make(chan Result[R], 1)
+					go func() { hedgeResult <- r.cover(ctx, calls, nil, tried) }()
+					hedge = func() Result[R] { return <-hedgeResult }
 				}
 			}
 		}

@@ -36,7 +36,7 @@ func upTo(n int) (partitions []model.Partition) {
 }
 
 func newFanout(silence func(rpc.NodeID) time.Duration) *fanout.Fanout {
-	return fanout.New(fanout.Config{Self: 1, Clock: clock.System(), Silence: silence, Outrun: func(rpc.NodeID) {}})
+	return fanout.New(fanout.Config{Self: 1, Clock: clock.System(), Silence: silence, LostToHedge: func(rpc.NodeID) {}})
 }
 
 func alive(rpc.NodeID) time.Duration { return 0 }
@@ -66,7 +66,7 @@ func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
 				return time.Duration(roll(2)*roll(2)*roll(25)*roll(25)) * time.Millisecond
 			})
 			result := fanout.Run(t.Context(), f, job{
-				Survey: ring(6), Cost: time.Duration(roll(8)) * time.Millisecond,
+				Replicas: ring(6), Cost: time.Duration(roll(8)) * time.Millisecond,
 				Do: func(ctx context.Context, c fanout.Call) (served, refused []model.Partition, err error) {
 					made.Store(c.Why, true)
 					wait(ctx, time.Duration(roll(8)*roll(8))*time.Millisecond)
@@ -89,7 +89,7 @@ func TestEachPartitionIsCoveredOnceWhateverGoesWrong(t *testing.T) {
 func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
 	for cost, want := range map[time.Duration][]int{0: {30, 30}, time.Second: {10, 10, 10, 10, 10, 10}} {
 		result := fanout.Run(t.Context(), newFanout(alive), job{
-			Survey: ring(6), Cost: cost,
+			Replicas: ring(6), Cost: cost,
 			Do: func(_ context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 				return c.Partitions, nil, nil
 			},
@@ -105,7 +105,7 @@ func TestSmallJobsGoToFewNodesAndLargeOnesToAll(t *testing.T) {
 func TestAJobIsNotSpreadThinnerThanACallIsWorth(t *testing.T) {
 	for cost, calls := range map[time.Duration]int{50 * time.Millisecond: 200, time.Second: 600} {
 		result := fanout.Run(t.Context(), newFanout(alive), job{
-			Survey: ring(600), Cost: cost,
+			Replicas: ring(600), Cost: cost,
 			Do: func(_ context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 				return c.Partitions, nil, nil
 			},
@@ -125,7 +125,7 @@ func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
 				cost = 500 * time.Millisecond
 			}
 			fanout.Run(t.Context(), f, job{
-				Survey: ring(6), Cost: cost,
+				Replicas: ring(6), Cost: cost,
 				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 					if cost > 0 {
 						calls.Add(1)
@@ -144,7 +144,7 @@ func TestOnlyAStragglerIsHedgedSoon(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			var hedged atomic.Bool
 			fanout.Run(t.Context(), newFanout(alive), job{
-				Survey: ring(6), Cost: 30 * time.Millisecond,
+				Replicas: ring(6), Cost: 30 * time.Millisecond,
 				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 					if c.Why == fanout.Late {
 						hedged.Store(true)
@@ -166,7 +166,7 @@ func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 		var calls atomic.Int64
 		for range jobs {
 			fanout.Run(t.Context(), f, job{
-				Survey: ring(6),
+				Replicas: ring(6),
 				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
 					calls.Add(1)
 					wait(ctx, 100*time.Millisecond)

@@ -19,8 +19,8 @@ const maxColumns = 256
 // A reducer keeps a group's state in a few columns, each as long as a row. Those that
 // keep exact sums append columns when they need more, so add and merge return the state.
 type reducer interface {
-	// blank returns the value that each column starts with.
-	blank() []float64
+	// initialValues returns the value that each column starts with.
+	initialValues() []float64
 	add(state, row []float64) ([]float64, error)
 	merge(state, other []float64, steps int) []float64
 	// finish leaves the result in the first column.
@@ -30,20 +30,20 @@ type reducer interface {
 func reducerFor(op string) reducer {
 	switch op {
 	case "sum", "avg":
-		return summer{mean: op == "avg"}
+		return sumReducer{mean: op == "avg"}
 	case "count", "group":
-		return counter{one: op == "group"}
+		return countReducer{one: op == "group"}
 	case "max":
-		return extremer{sign: 1}
+		return minMaxReducer{sign: 1}
 	case "min":
-		return extremer{sign: -1}
+		return minMaxReducer{sign: -1}
 	case "stdvar", "stddev":
-		return spreader{root: op == "stddev"}
+		return varianceReducer{root: op == "stddev"}
 	}
 	return nil
 }
 
-// groups is the Table that gives one row for each group.
+// groups is the Aggregator that gives one row for each group.
 type groups struct {
 	Grouping
 	reducer
@@ -56,9 +56,9 @@ type groups struct {
 	other  []float64
 }
 
-func newGroups(f Fold, steps int) *groups {
+func newGroups(f Aggregation, steps int) *groups {
 	r := reducerFor(f.Op)
-	return &groups{Grouping: f.Grouping, reducer: r, steps: steps, initial: r.blank(), states: map[string][]float64{}}
+	return &groups{Grouping: f.Grouping, reducer: r, steps: steps, initial: r.initialValues(), states: map[string][]float64{}}
 }
 
 func (t *groups) state(key model.Labels) []float64 {
@@ -157,16 +157,16 @@ func mergeSums(state, other []float64, steps, sums int) []float64 {
 	return state
 }
 
-// summer keeps a count, and then the terms of the exact sum.
-type summer struct{ mean bool }
+// sumReducer keeps a count, and then the terms of the exact sum.
+type sumReducer struct{ mean bool }
 
-func (summer) blank() []float64 { return []float64{0, 0, 0} }
+func (sumReducer) initialValues() []float64 { return []float64{0, 0, 0} }
 
-func (summer) add(state, row []float64) ([]float64, error) {
+func (sumReducer) add(state, row []float64) ([]float64, error) {
 	steps := len(row)
 	for i := addToTwoTerms(state, row, 0); i < steps; i = addToTwoTerms(state, row, i+1) {
 		if isHuge(row[i]) {
-			return state, ErrIrregular
+			return state, ErrNeedsEngine
 		}
 		state[i]++
 		state = addExactly(state, steps+i, steps, row[i])
@@ -203,11 +203,11 @@ func addToTwoTerms(state, row []float64, i int) int {
 
 func isHuge(v float64) bool { return math.Abs(v) >= huge && !math.IsInf(v, 0) }
 
-func (summer) merge(state, other []float64, steps int) []float64 {
+func (sumReducer) merge(state, other []float64, steps int) []float64 {
 	return mergeSums(state, other, steps, 1)
 }
 
-func (s summer) finish(state []float64, steps int) {
+func (s sumReducer) finish(state []float64, steps int) {
 	var buffer [maxColumns]float64
 	for i, n := range state[:steps] {
 		sum, rest := round(appendTerms(buffer[:0], state, steps+i, steps))
@@ -223,11 +223,11 @@ func (s summer) finish(state []float64, steps int) {
 	}
 }
 
-type counter struct{ one bool }
+type countReducer struct{ one bool }
 
-func (counter) blank() []float64 { return []float64{0} }
+func (countReducer) initialValues() []float64 { return []float64{0} }
 
-func (counter) add(counts, row []float64) ([]float64, error) {
+func (countReducer) add(counts, row []float64) ([]float64, error) {
 	for i, v := range row {
 		if Present(v) {
 			counts[i]++
@@ -236,12 +236,12 @@ func (counter) add(counts, row []float64) ([]float64, error) {
 	return counts, nil
 }
 
-func (counter) merge(counts, other []float64, steps int) []float64 {
+func (countReducer) merge(counts, other []float64, steps int) []float64 {
 	addCounts(counts, other, steps)
 	return counts
 }
 
-func (c counter) finish(counts []float64, _ int) {
+func (c countReducer) finish(counts []float64, _ int) {
 	for i, n := range counts {
 		if n == 0 {
 			counts[i] = Absent()
@@ -251,17 +251,17 @@ func (c counter) finish(counts []float64, _ int) {
 	}
 }
 
-// extremer keeps the largest value, or with a negative sign the smallest. Any
+// minMaxReducer keeps the largest value, or with a negative sign the smallest. Any
 // value beats NaN, and zero counts as larger than negative zero.
-type extremer struct{ sign float64 }
+type minMaxReducer struct{ sign float64 }
 
-func (extremer) blank() []float64 { return []float64{Absent()} }
+func (minMaxReducer) initialValues() []float64 { return []float64{Absent()} }
 
-func (e extremer) add(best, row []float64) ([]float64, error) {
+func (e minMaxReducer) add(best, row []float64) ([]float64, error) {
 	return e.merge(best, row, len(row)), nil
 }
 
-func (e extremer) merge(best, row []float64, steps int) []float64 {
+func (e minMaxReducer) merge(best, row []float64, steps int) []float64 {
 	for i, v := range row[:steps] {
 		score := e.sign * v
 		rival := e.sign * best[i]
@@ -272,19 +272,19 @@ func (e extremer) merge(best, row []float64, steps int) []float64 {
 	return best
 }
 
-func (extremer) finish([]float64, int) {}
+func (minMaxReducer) finish([]float64, int) {}
 
-// spreader keeps a count, and then in alternate columns the terms of two exact sums: of the
+// varianceReducer keeps a count, and then in alternate columns the terms of two exact sums: of the
 // values and of their squares. Because they are exact, their difference loses no digits.
-type spreader struct{ root bool }
+type varianceReducer struct{ root bool }
 
-func (spreader) blank() []float64 { return []float64{0, 0, 0} }
+func (varianceReducer) initialValues() []float64 { return []float64{0, 0, 0} }
 
-func (spreader) add(state, row []float64) ([]float64, error) {
+func (varianceReducer) add(state, row []float64) ([]float64, error) {
 	steps := len(row)
 	for i, v := range row {
 		if isHuge(v) {
-			return state, ErrIrregular
+			return state, ErrNeedsEngine
 		}
 		if Present(v) {
 			square, lost := twoProduct(v, v)
@@ -297,11 +297,11 @@ func (spreader) add(state, row []float64) ([]float64, error) {
 	return state, nil
 }
 
-func (spreader) merge(state, other []float64, steps int) []float64 {
+func (varianceReducer) merge(state, other []float64, steps int) []float64 {
 	return mergeSums(state, other, steps, 2)
 }
 
-func (s spreader) finish(state []float64, steps int) {
+func (s varianceReducer) finish(state []float64, steps int) {
 	var values, squares [maxColumns]float64
 	for i, n := range state[:steps] {
 		if n == 0 {

@@ -1,14 +1,14 @@
 // Package kernel is PromQL's arithmetic on floats, as tight loops over rows.
 //
 // A row is one series' value at every step of a query. A Window turns points
-// into a row, Ops change it in place, and a Table folds rows into groups. A node
+// into a row, Ops change it in place, and a Aggregator folds rows into groups. A node
 // runs all three on one series before it reads the next, in buffers that stay in
 // the processor's cache, and sends only the table.
 //
 // A value at one step never depends on the other steps, so a graph and a rule agree to the bit.
 // Each series' values are those of Prometheus's engine, also to the bit. Sums over several series are
 // exact until they are rounded at the end, so they do not depend on where the series are stored.
-// Where all that would take more than a tight loop, a kernel returns ErrIrregular, and the engine
+// Where all that would take more than a tight loop, a kernel returns ErrNeedsEngine, and the engine
 // itself must answer.
 package kernel
 
@@ -21,8 +21,8 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// ErrIrregular says that the data is of a kind that only Prometheus's engine handles.
-var ErrIrregular = errors.New("the data needs the general engine")
+// ErrNeedsEngine says that the data is of a kind that only Prometheus's engine handles.
+var ErrNeedsEngine = errors.New("the data needs the general engine")
 
 // MaxSteps bounds the length of a row.
 const MaxSteps = 100_000

@@ -21,7 +21,7 @@ import (
 var (
 	hour      = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
 	functions = []string{"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time"}
-	folds     = []kernel.Fold{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
+	folds     = []kernel.Aggregation{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
 )
 
 // counter makes 65 minutes of a counter that is seldom reset, with up to jitter in its times.
@@ -38,14 +38,14 @@ func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
 }
 
 func pipeline(function, fold string) *kernel.Pipeline {
-	return &kernel.Pipeline{Grid: hour, Window: kernel.Window{Func: function, Range: 300_000}, Fold: kernel.Fold{Op: fold}}
+	return &kernel.Pipeline{Grid: hour, Window: kernel.Window{Func: function, Range: 300_000}, Aggregation: kernel.Aggregation{Op: fold}}
 }
 
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 	random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: 5 * time.Minute}}
 	for _, name := range functions {
-		slider := kernel.NewSlider(pipeline(name, "sum"))
+		slider := kernel.NewWindowEvaluator(pipeline(name, "sum"))
 		for round := range 40 {
 			times, values := counter(random, int64(round%2*5000))
 			for i := 0; round%3 == 0 && i < len(values); i++ {
@@ -54,7 +54,7 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 			if round%5 == 0 {
 				values[random.IntN(len(values))] = []float64{math.NaN(), math.Inf(1), 1e30, -3}[round/5%4]
 			}
-			_, err := slider.Slide(times, values, row)
+			_, err := slider.Evaluate(times, values, row)
 			require.NoError(t, err)
 			for step, got := range row {
 				var window promql.Series
@@ -73,8 +73,8 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 	}
 }
 
-func merged(t testing.TB, f kernel.Fold, steps int, encoding []byte) []kernel.Row {
-	table := kernel.NewTable(f, steps)
+func merged(t testing.TB, f kernel.Aggregation, steps int, encoding []byte) []kernel.Row {
+	table := kernel.NewAggregator(f, steps)
 	for r := codec.NewReader(encoding); r.Len() > 0; {
 		require.NoError(t, table.Merge(r))
 	}
@@ -83,7 +83,7 @@ func merged(t testing.TB, f kernel.Fold, steps int, encoding []byte) []kernel.Ro
 	return rows
 }
 
-func encode(t testing.TB, table kernel.Table, dst []byte) []byte {
+func encode(t testing.TB, table kernel.Aggregator, dst []byte) []byte {
 	dst, err := table.AppendTo(t.Context(), dst)
 	require.NoError(t, err)
 	return dst
@@ -92,21 +92,21 @@ func encode(t testing.TB, table kernel.Table, dst []byte) []byte {
 func TestASumLosesNothingBetweenNodes(t *testing.T) {
 	var encoding []byte
 	for _, values := range [][]float64{{1e100, 1}, {-1e100, 2}} {
-		table := kernel.NewTable(kernel.Fold{Op: "sum"}, 1)
+		table := kernel.NewAggregator(kernel.Aggregation{Op: "sum"}, 1)
 		for _, v := range values {
 			require.NoError(t, table.Add(nil, []float64{v}))
 		}
 		encoding = encode(t, table, encoding)
 	}
-	require.Equal(t, []float64{3}, merged(t, kernel.Fold{Op: "sum"}, 1, encoding)[0].Values)
+	require.Equal(t, []float64{3}, merged(t, kernel.Aggregation{Op: "sum"}, 1, encoding)[0].Values)
 }
 
 // spread folds values in a random order on a few nodes, and merges the nodes' tables.
 func spread(t *testing.T, random *rand.Rand, op string, values []float64) float64 {
-	fold := kernel.Fold{Op: op}
-	tables := make([]kernel.Table, 1+random.IntN(4))
+	fold := kernel.Aggregation{Op: op}
+	tables := make([]kernel.Aggregator, 1+random.IntN(4))
 	for i := range tables {
-		tables[i] = kernel.NewTable(fold, 1)
+		tables[i] = kernel.NewAggregator(fold, 1)
 	}
 	for _, i := range random.Perm(len(values)) {
 		require.NoError(t, tables[random.IntN(len(tables))].Add(nil, values[i:i+1]))
@@ -154,9 +154,9 @@ func TestEqualValuesDoNotDeviate(t *testing.T) {
 }
 
 func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
-	fold := kernel.Fold{Op: "topk", K: 2}
+	fold := kernel.Aggregation{Op: "topk", K: 2}
 	for range 20 {
-		tables := []kernel.Table{kernel.NewTable(fold, 1), kernel.NewTable(fold, 1)}
+		tables := []kernel.Aggregator{kernel.NewAggregator(fold, 1), kernel.NewAggregator(fold, 1)}
 		for i, host := range rand.Perm(9) {
 			require.NoError(t, tables[i%2].Add(model.FromStrings("host", fmt.Sprint(host)), []float64{1}))
 		}
@@ -168,11 +168,11 @@ func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
 func TestASeriesCostsNoAllocation(t *testing.T) {
 	times, values := counter(rand.New(rand.NewPCG(1, 1)), 100)
 	labels, row := model.FromStrings("host", "a", "region", "b"), make([]float64, hour.Count)
-	table := kernel.NewTable(kernel.Fold{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"region"}}}, hour.Count)
+	table := kernel.NewAggregator(kernel.Aggregation{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"region"}}}, hour.Count)
 	for _, name := range functions {
-		slider := kernel.NewSlider(pipeline(name, "sum"))
+		slider := kernel.NewWindowEvaluator(pipeline(name, "sum"))
 		require.Zero(t, testing.AllocsPerRun(10, func() {
-			_, _ = slider.Slide(times, values, row)
+			_, _ = slider.Evaluate(times, values, row)
 			_ = kernel.Op{Func: "*", Arg: 8}.Apply(t.Context(), hour, row)
 			_ = table.Add(labels, row)
 		}), name)
@@ -181,12 +181,12 @@ func TestASeriesCostsNoAllocation(t *testing.T) {
 
 func FuzzMerge(f *testing.F) {
 	for i, fold := range folds {
-		table := kernel.NewTable(fold, 6)
+		table := kernel.NewAggregator(fold, 6)
 		require.NoError(f, table.Add(model.FromStrings("a", "b"), []float64{1, 2, 2, 2, kernel.Absent(), 3}))
 		f.Add(uint8(i), encode(f, table, nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, encoding []byte) {
-		table := kernel.NewTable(folds[int(kind)%len(folds)], 6)
+		table := kernel.NewAggregator(folds[int(kind)%len(folds)], 6)
 		for r := codec.NewReader(encoding); r.Len() > 0; {
 			if table.Merge(r) != nil {
 				return
@@ -214,9 +214,9 @@ func BenchmarkSeries(b *testing.B) {
 						times[i][j] += int64(i) * 58
 					}
 				}
-				slider, table := kernel.NewSlider(pipeline(name, "sum")), kernel.NewTable(kernel.Fold{Op: "sum"}, hour.Count)
+				slider, table := kernel.NewWindowEvaluator(pipeline(name, "sum")), kernel.NewAggregator(kernel.Aggregation{Op: "sum"}, hour.Count)
 				for i := uint8(0); b.Loop(); i++ {
-					_, _ = slider.Slide(times[i], values[i], row)
+					_, _ = slider.Evaluate(times[i], values[i], row)
 					_ = table.Add(nil, row)
 				}
 			})
@@ -224,8 +224,8 @@ func BenchmarkSeries(b *testing.B) {
 	}
 }
 
-// BenchmarkFold adds one row of 241 steps to a group.
-func BenchmarkFold(b *testing.B) {
+// BenchmarkAggregation adds one row of 241 steps to a group.
+func BenchmarkAggregation(b *testing.B) {
 	for _, op := range []string{"sum", "max", "stddev"} {
 		b.Run("op="+op, func(b *testing.B) {
 			random := rand.New(rand.NewPCG(1, 1))
@@ -235,7 +235,7 @@ func BenchmarkFold(b *testing.B) {
 					rows[i] = append(rows[i], random.ExpFloat64())
 				}
 			}
-			table := kernel.NewTable(kernel.Fold{Op: op}, hour.Count)
+			table := kernel.NewAggregator(kernel.Aggregation{Op: op}, hour.Count)
 			for i := uint8(0); b.Loop(); i++ {
 				_ = table.Add(nil, rows[i])
 			}

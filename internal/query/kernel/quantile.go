@@ -9,12 +9,12 @@ import (
 
 // quantile is quantile_over_time. It keeps the window sorted as it slides. Prometheus's
 // function sorts a fresh copy at each step, and its garbage would slow the whole node.
-func (s *Slider) quantile(row []float64) error {
+func (s *WindowEvaluator) quantile(row []float64) error {
 	// Moving a value into its place costs little beside a search, until windows are long.
 	const effortPerPoint, movesPerEffort = 6, 128
 	q := s.window.Args[0]
 	if !(q >= 0 && q <= 1) {
-		return ErrIrregular // for the engine's warning
+		return ErrNeedsEngine // for the engine's warning
 	}
 	sorted := s.sorted[:0]
 	held := bounds{}
@@ -36,7 +36,7 @@ func (s *Slider) quantile(row []float64) error {
 		}
 		s.sorted, held = sorted, b
 		if s.effort > maxEffort {
-			return ErrIrregular
+			return ErrNeedsEngine
 		}
 		row[i] = Absent()
 		if len(sorted) > 0 {
@@ -67,13 +67,13 @@ func QuantileAt(q float64, rows [][]float64, step int, buffer []float64) (float6
 		return Absent(), values
 	}
 	below := int(q * float64(len(values)-1))
-	settle(values, below)
-	settle(values[below+1:], 0)
+	quickselect(values, below)
+	quickselect(values[below+1:], 0)
 	return interpolate(values, q), values
 }
 
-// settle puts at k the value that sorting would, with none greater before it and none less after.
-func settle(values []float64, k int) {
+// quickselect puts at k the value that sorting would, with none greater before it and none less after.
+func quickselect(values []float64, k int) {
 	for len(values) > 1 {
 		pivot := values[rand.IntN(len(values))]
 		i := 0

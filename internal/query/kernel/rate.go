@@ -7,7 +7,7 @@ import (
 
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
-func (s *Slider) extrapolate(row []float64) error {
+func (s *WindowEvaluator) extrapolate(row []float64) error {
 	t := s.t
 	v := s.v
 	width := s.window.Range
@@ -26,7 +26,7 @@ func (s *Slider) extrapolate(row []float64) error {
 	resets = append(resets, math.MaxInt32)
 	s.indexes = resets
 	if len(resets) > maxEffort/len(row) {
-		s.bound()
+		s.findBounds()
 		if err := s.spend(1); err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func (s *Slider) extrapolate(row []float64) error {
 	for i := 0; i < len(row); i++ {
 		end := s.grid.At(i) - s.window.Offset
 		was := hi
-		lo, hi = past(t, lo, end-width), past(t, hi, end)
+		lo, hi = indexAfter(t, lo, end-width), indexAfter(t, hi, end)
 		if hi-lo < 2 {
 			row[i] = Absent()
 			continue
@@ -45,10 +45,10 @@ func (s *Slider) extrapolate(row []float64) error {
 			resets = resets[1:]
 		}
 		if stride := hi - was; hi <= int(resets[0]) {
-			if n := s.steady(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
+			if n := s.extrapolateRegular(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
 				i = i + n - 1
-				lo = lo + (n-1)*stride
-				hi = hi + (n-1)*stride
+				lo += (n - 1) * stride
+				hi += (n - 1) * stride
 				continue
 			}
 		}
@@ -61,16 +61,16 @@ func (s *Slider) extrapolate(row []float64) error {
 		if counter && first >= 0 && first < 2*rise {
 			toZero = first / rise
 		}
-		row[i] = rise * (stretch(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], hi-lo-1, toZero) / per)
+		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], hi-lo-1, toZero) / per)
 	}
 	return nil
 }
 
-// stretch is the factor that carries a rise out to the window's ends, given the
+// extrapolationFactor is the factor that carries a rise out to the window's ends, given the
 // times before, between and after the points. A series that seems to start or
 // stop inside is carried half a gap. A counter is not carried back below zero,
 // which it would reach after toZero times the points' span.
-func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float64) float64 {
+func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float64) float64 {
 	before := seconds(beforeMillis)
 	span := seconds(spanMillis)
 	after := seconds(afterMillis)
@@ -87,12 +87,12 @@ func stretch(beforeMillis, spanMillis, afterMillis int64, gaps int, toZero float
 	return (span + before + after) / span
 }
 
-// steady fills the row for as long as the windows are of the usual kind, and counts
+// extrapolateRegular fills the row for as long as the windows are of the usual kind, and counts
 // those steps. The first has the points from lo to last, and each next one is stride
 // points on. They end before the next reset, are far from zero, and have points near both ends,
 // so none of the cases in stretch applies. The arithmetic that is left must stay as it is there:
 // dividing the width by the span gives the same number on paper, but not always the same last bit.
-func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
+func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
 	n := min(nextReset, len(s.t)-1) - last
 	if lo == 0 || n <= 0 {
 		return 0
@@ -108,7 +108,7 @@ func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset in
 	width := s.window.Range
 	step := s.grid.Step
 	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))
-	for i, j := 0, 0; ; i, j, end = i+1, j+stride, end+step {
+	for i, j := 0, 0; ; i, j = i+1, j+stride {
 		if i >= len(row) || uint(j) >= uint(n) {
 			return i
 		}
@@ -119,5 +119,6 @@ func (s *Slider) steady(row []float64, end int64, lo, last, stride, nextReset in
 		}
 		span := seconds(lastT[j] - firstT[j])
 		row[i] = rise * ((span + seconds(firstT[j]-start) + seconds(end-lastT[j])) / span / per)
+		end += step
 	}
 }

@@ -44,7 +44,7 @@ func (w Window) extrapolates() bool {
 	return w.Func == "rate" || w.Func == "increase" || w.Func == "delta"
 }
 
-// Valid reports whether a Slider can run the window.
+// Valid reports whether a WindowEvaluator can run the window.
 func (w Window) Valid() bool {
 	if w.Func == Latest {
 		return true
@@ -52,37 +52,37 @@ func (w Window) Valid() bool {
 	return w.loop() != nil && len(w.Args) == len(parser.Functions[w.Func].ArgTypes)-1
 }
 
-func (w Window) loop() func(*Slider, []float64) error {
+func (w Window) loop() func(*WindowEvaluator, []float64) error {
 	switch w.Func {
 	case Latest, "last_over_time":
-		return (*Slider).last
+		return (*WindowEvaluator).last
 	case Timestamp:
-		return (*Slider).timestamp
+		return (*WindowEvaluator).timestamp
 	case "rate", "increase", "delta":
-		return (*Slider).extrapolate
+		return (*WindowEvaluator).extrapolate
 	case "irate":
-		return (*Slider).irate
+		return (*WindowEvaluator).irate
 	case "count_over_time", "present_over_time":
-		return (*Slider).count
+		return (*WindowEvaluator).count
 	case "sum_over_time", "avg_over_time":
-		return (*Slider).sum
+		return (*WindowEvaluator).sum
 	case "min_over_time", "max_over_time":
-		return (*Slider).extreme
+		return (*WindowEvaluator).extreme
 	case "quantile_over_time":
-		return (*Slider).quantile
+		return (*WindowEvaluator).quantile
 	case "changes", "resets":
-		return (*Slider).changes
+		return (*WindowEvaluator).changes
 	case "deriv", "first_over_time", "idelta", "mad_over_time", "predict_linear", "stddev_over_time", "stdvar_over_time":
-		return (*Slider).borrow
+		return (*WindowEvaluator).callPrometheus
 	}
 	return nil
 }
 
-// Slider runs a Window over one series after another. It is not safe for concurrent use.
-type Slider struct {
+// WindowEvaluator runs a Window over one series after another. It is not safe for concurrent use.
+type WindowEvaluator struct {
 	window Window
 	grid   Grid
-	loop   func(*Slider, []float64) error
+	loop   func(*WindowEvaluator, []float64) error
 
 	t      []int64
 	v      []float64
@@ -90,23 +90,23 @@ type Slider struct {
 	bounds []bounds // for each step, unless the window extrapolates
 	effort int
 
-	indexes  []int32
-	prefixes [][2]float64
-	sorted   []float64
-	borrowed *borrowed
+	indexes    []int32
+	prefixes   [][2]float64
+	sorted     []float64
+	prometheus *prometheusCall
 }
 
 // bounds are the points of one step's window, as a slice's are.
 type bounds struct{ lo, hi int32 }
 
-// NewSlider returns a Slider for the window of a valid pipeline.
-func NewSlider(p *Pipeline) *Slider {
-	return &Slider{window: p.Window, grid: p.Grid, loop: p.Window.loop(), bounds: make([]bounds, p.Grid.Count)}
+// NewWindowEvaluator returns a WindowEvaluator for the window of a valid pipeline.
+func NewWindowEvaluator(p *Pipeline) *WindowEvaluator {
+	return &WindowEvaluator{window: p.Window, grid: p.Grid, loop: p.Window.loop(), bounds: make([]bounds, p.Grid.Count)}
 }
 
-// Slide fills row from a series' points, which it may change. It returns the
+// Evaluate fills row from a series' points, which it may change. It returns the
 // effort taken, in units of about one point read.
-func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err error) {
+func (s *WindowEvaluator) Evaluate(t []int64, v []float64, row []float64) (effort int, err error) {
 	s.rising = rising(v)
 	if !s.window.LooksBack() {
 		t, v = withoutMarkers(t, v, s.rising)
@@ -115,7 +115,7 @@ func (s *Slider) Slide(t []int64, v []float64, row []float64) (effort int, err e
 	s.v = v
 	s.effort = len(row)
 	if !s.window.extrapolates() {
-		s.bound()
+		s.findBounds()
 	}
 	err = s.loop(s, row)
 	return s.effort, err
@@ -148,8 +148,8 @@ func withoutMarkers(t []int64, v []float64, n int) ([]int64, []float64) {
 	return t[:n], v[:n]
 }
 
-// bound finds the points of every window.
-func (s *Slider) bound() {
+// findBounds finds the points of every window.
+func (s *WindowEvaluator) findBounds() {
 	t := s.t
 	lo := 0
 	hi := 0
@@ -158,14 +158,14 @@ func (s *Slider) bound() {
 	width := s.window.Range
 	step := s.grid.Step
 	for i := range all {
-		hi, lo = past(t, hi, end), past(t, lo, end-width)
+		hi, lo = indexAfter(t, hi, end), indexAfter(t, lo, end-width)
 		all[i] = bounds{int32(lo), int32(hi)}
 		end += step
 	}
 }
 
-// past moves i on to the first point after a time.
-func past(t []int64, i int, at int64) int {
+// indexAfter moves i on to the first point after a time.
+func indexAfter(t []int64, i int, at int64) int {
 	for uint(i) < uint(len(t)) && t[i] <= at {
 		i++
 	}
@@ -173,20 +173,20 @@ func past(t []int64, i int, at int64) int {
 }
 
 // spend accounts for a loop that goes through every window in full.
-func (s *Slider) spend(effortPerPoint float64) error {
+func (s *WindowEvaluator) spend(effortPerPoint float64) error {
 	points := 0
 	for _, b := range s.bounds {
 		points += int(b.hi - b.lo)
 	}
 	s.effort += int(float64(points) * effortPerPoint)
 	if s.effort > maxEffort {
-		return ErrIrregular
+		return ErrNeedsEngine
 	}
 	return nil
 }
 
 // last also serves Latest: where the newest point is a staleness marker, it copies Absent.
-func (s *Slider) last(row []float64) error {
+func (s *WindowEvaluator) last(row []float64) error {
 	for i, b := range s.bounds {
 		row[i] = Absent()
 		if b.lo < b.hi {
@@ -196,7 +196,7 @@ func (s *Slider) last(row []float64) error {
 	return nil
 }
 
-func (s *Slider) timestamp(row []float64) error {
+func (s *WindowEvaluator) timestamp(row []float64) error {
 	for i, b := range s.bounds {
 		row[i] = Absent()
 		if b.lo < b.hi && Present(s.v[b.hi-1]) {
@@ -206,7 +206,7 @@ func (s *Slider) timestamp(row []float64) error {
 	return nil
 }
 
-func (s *Slider) count(row []float64) error {
+func (s *WindowEvaluator) count(row []float64) error {
 	most := int32(math.MaxInt32)
 	if s.window.Func == "present_over_time" {
 		most = 1
@@ -221,11 +221,12 @@ func (s *Slider) count(row []float64) error {
 }
 
 // changes also serves resets. It counts them once for the whole series, and a window's is a difference.
-func (s *Slider) changes(row []float64) error {
+func (s *WindowEvaluator) changes(row []float64) error {
 	onlyFalls := s.window.Func == "resets"
 	upTo := append(s.indexes[:0], 0)
 	for i := 1; i < len(s.v); i++ {
-		v, before, n := s.v[i], s.v[i-1], upTo[i-1]
+		v, before := s.v[i], s.v[i-1]
+		n := upTo[i-1]
 		if v < before || (!onlyFalls && v != before && !(math.IsNaN(v) && math.IsNaN(before))) {
 			n++
 		}
@@ -241,7 +242,7 @@ func (s *Slider) changes(row []float64) error {
 	return nil
 }
 
-func (s *Slider) irate(row []float64) error {
+func (s *WindowEvaluator) irate(row []float64) error {
 	for i, b := range s.bounds {
 		row[i] = Absent()
 		if b.hi-b.lo >= 2 {
@@ -261,7 +262,7 @@ func seconds(millis int64) float64 { return float64(millis) / 1000 }
 // sum is sum_over_time and avg_over_time. Prometheus adds up each window from its first point, and
 // keeps the total apart from what its roundings lost. Where running sums are exact, they give the
 // same two parts with less work.
-func (s *Slider) sum(row []float64) error {
+func (s *WindowEvaluator) sum(row []float64) error {
 	mean := s.window.Func == "avg_over_time"
 	exact, whole, err := s.accumulate()
 	if err != nil {
@@ -328,7 +329,7 @@ func compensatedSum(values []float64) (total, lost float64) {
 
 // accumulate makes running sums in twice a float's precision, if there are many windows and the values
 // are so alike in size that the sums are exact. If whole is set, no sum of the values needs rounding at all.
-func (s *Slider) accumulate() (exact, whole bool, err error) {
+func (s *WindowEvaluator) accumulate() (exact, whole bool, err error) {
 	const maxSpread, maxPoints, fewSteps = 1 << 20, 1 << 15, 4
 	least := math.MaxFloat64
 	most := 0.0
@@ -338,7 +339,7 @@ func (s *Slider) accumulate() (exact, whole bool, err error) {
 		case !(size <= math.MaxFloat64):
 			finite = false
 		case size > huge:
-			return false, false, ErrIrregular
+			return false, false, ErrNeedsEngine
 		case size > 0:
 			if size < least {
 				least = size
@@ -364,7 +365,7 @@ func (s *Slider) accumulate() (exact, whole bool, err error) {
 
 // extreme is max_over_time and min_over_time. It keeps, in order, the points
 // that no later one beats; the first of those in a window is its answer.
-func (s *Slider) extreme(row []float64) error {
+func (s *WindowEvaluator) extreme(row []float64) error {
 	sign, v := 1.0, s.v
 	if s.window.Func == "min_over_time" {
 		sign = -1
@@ -398,8 +399,8 @@ func (s *Slider) extreme(row []float64) error {
 	return nil
 }
 
-// borrowed is what it takes to call one of Prometheus's functions.
-type borrowed struct {
+// prometheusCall is what it takes to call one of Prometheus's functions.
+type prometheusCall struct {
 	call    promql.FunctionCall
 	scalars []promql.Vector
 	args    parser.Expressions
@@ -408,8 +409,8 @@ type borrowed struct {
 	helper  promql.EvalNodeHelper
 }
 
-func borrow(w Window) *borrowed {
-	b := &borrowed{call: promql.FunctionCalls[w.Func], matrix: make(promql.Matrix, 1)}
+func newPrometheusCall(w Window) *prometheusCall {
+	b := &prometheusCall{call: promql.FunctionCalls[w.Func], matrix: make(promql.Matrix, 1)}
 	for _, kind := range parser.Functions[w.Func].ArgTypes {
 		if kind == parser.ValueTypeMatrix {
 			selector := &parser.VectorSelector{Offset: time.Duration(w.Offset) * time.Millisecond}
@@ -423,16 +424,16 @@ func borrow(w Window) *borrowed {
 	return b
 }
 
-// borrow has Prometheus's own function work out each step. The rarer functions
+// callPrometheus has Prometheus's own function work out each step. The rarer functions
 // thus gain from running where the data is, without being written twice.
-func (s *Slider) borrow(row []float64) error {
+func (s *WindowEvaluator) callPrometheus(row []float64) error {
 	if err := s.spend(2); err != nil {
 		return err
 	}
-	if s.borrowed == nil {
-		s.borrowed = borrow(s.window)
+	if s.prometheus == nil {
+		s.prometheus = newPrometheusCall(s.window)
 	}
-	f := s.borrowed
+	f := s.prometheus
 	f.points = f.points[:0]
 	for i, t := range s.t {
 		f.points = append(f.points, promql.FPoint{T: t, F: s.v[i]})
@@ -445,7 +446,7 @@ func (s *Slider) borrow(row []float64) error {
 		f.matrix[0].Floats, f.helper.Ts = f.points[b.lo:b.hi], s.grid.At(i)
 		out, annotations := f.call(f.scalars, f.matrix, f.args, &f.helper)
 		if len(annotations) > 0 {
-			return ErrIrregular
+			return ErrNeedsEngine
 		}
 		f.helper.Out = out[:0]
 		if len(out) > 0 {

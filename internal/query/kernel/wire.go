@@ -11,10 +11,10 @@ import (
 
 // Pipeline is all that a node does with the series that a selector matches.
 type Pipeline struct {
-	Grid   Grid
-	Window Window
-	Ops    []Op
-	Fold   Fold
+	Grid        Grid
+	Window      Window
+	Ops         []Op
+	Aggregation Aggregation
 }
 
 // KeepsName reports whether the rows still have their metric's name when they reach the fold.
@@ -31,8 +31,8 @@ func AppendPipeline(dst []byte, p *Pipeline) []byte {
 		dst = codec.AppendFloat(codec.AppendString(dst, o.Func), o.Arg)
 		dst = codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, o.Time), o.Swap), o.Bool)
 	}
-	dst = binary.AppendVarint(codec.AppendString(dst, p.Fold.Op), int64(p.Fold.K))
-	return codec.AppendList(codec.AppendBool(dst, p.Fold.Without), p.Fold.Labels, codec.AppendString)
+	dst = binary.AppendVarint(codec.AppendString(dst, p.Aggregation.Op), int64(p.Aggregation.K))
+	return codec.AppendList(codec.AppendBool(dst, p.Aggregation.Without), p.Aggregation.Labels, codec.AppendString)
 }
 
 // ReadPipeline reads a pipeline, and fails the reader unless it can be run.
@@ -50,11 +50,11 @@ func ReadPipeline(r *codec.Reader) *Pipeline {
 		p.Ops[i] = Op{Func: r.Text(), Arg: r.Float(), Time: r.Bool(), Swap: r.Bool(), Bool: r.Bool()}
 		valid = valid && p.Ops[i].Valid()
 	}
-	p.Fold = Fold{Op: r.Text(), K: int(r.Varint()), Grouping: Grouping{Without: r.Bool(), Labels: make([]string, r.Count(1))}}
-	for i := range p.Fold.Labels {
-		p.Fold.Labels[i] = r.Text()
+	p.Aggregation = Aggregation{Op: r.Text(), K: int(r.Varint()), Grouping: Grouping{Without: r.Bool(), Labels: make([]string, r.Count(1))}}
+	for i := range p.Aggregation.Labels {
+		p.Aggregation.Labels[i] = r.Text()
 	}
-	if !valid || !p.Fold.Valid() {
+	if !valid || !p.Aggregation.Valid() {
 		r.Fail("a pipeline that this build can't run")
 	}
 	return p

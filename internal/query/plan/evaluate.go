@@ -50,7 +50,7 @@ type node interface {
 }
 
 // take runs f, which adds to a table, and accounts for the growth.
-func (e *evaluation) take(t kernel.Table, f func() error) error {
+func (e *evaluation) take(t kernel.Aggregator, f func() error) error {
 	before := t.Size()
 	if err := f(); err != nil {
 		return err
@@ -68,26 +68,28 @@ func (e *evaluation) grow(bytes int) error {
 
 type leaf struct {
 	Scan
-	number int
-	named  bool // the selector names one metric
-	at     posrange.PositionRange
-	pin    *int64 // the time of its @
+	number    int
+	oneMetric bool // the selector names one metric
+	position  posrange.PositionRange
+	fixedTime *int64 // the time of its @
 }
 
 // grid is the steps that the nodes compute. With @ they are all alike, so one will do.
 func (l *leaf) grid(g kernel.Grid) kernel.Grid {
-	if l.pin != nil {
-		g.Start, g.Count = *l.pin, 1
+	if l.fixedTime != nil {
+		g.Start, g.Count = *l.fixedTime, 1
 	}
 	return g
 }
 
-// open reports whether the nodes can do more. Once series of several metrics have
+// canPushDown reports whether the nodes can do more. Once series of several metrics have
 // lost their names, they must meet here to see whether any two are now alike.
-func (l *leaf) open() bool { return l.Pipeline.Fold.Op == "" && (l.named || l.Pipeline.KeepsName()) }
+func (l *leaf) canPushDown() bool {
+	return l.Pipeline.Aggregation.Op == "" && (l.oneMetric || l.Pipeline.KeepsName())
+}
 
 func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
-	table := kernel.NewTable(l.Pipeline.Fold, l.grid(e.Grid).Count)
+	table := kernel.NewAggregator(l.Pipeline.Aggregation, l.grid(e.Grid).Count)
 	var metrics kernel.Metrics
 	for _, result := range e.Results[l.number] {
 		r := codec.NewReader(result)
@@ -103,20 +105,20 @@ func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
 	if f := l.Pipeline.Window.Func; f == "rate" || f == "increase" {
 		for _, metric := range metrics {
 			if name := string(metric.Get(model.MetricName)); !namedAsCounter(name) {
-				e.annotations.Add(annotations.NewPossibleNonCounterInfo(name, l.at))
+				e.annotations.Add(annotations.NewPossibleNonCounterInfo(name, l.position))
 			}
 		}
 	}
-	if l.named && len(metrics) > 1 {
+	if l.oneMetric && len(metrics) > 1 {
 		// One name, but with different types or units, which were dropped too.
-		return nil, kernel.ErrIrregular
+		return nil, kernel.ErrNeedsEngine
 	}
 	rows, err := table.Rows(e.ctx)
 	if err != nil {
 		return nil, err
 	}
 	rows, err = e.distinct(rows)
-	if err != nil || l.pin == nil {
+	if err != nil || l.fixedTime == nil {
 		return rows, err
 	}
 	return rows, e.repeat(rows)
@@ -173,12 +175,12 @@ func overlay(row, values []float64) (apart bool) {
 	return apart
 }
 
-type applied struct {
+type scalarOperation struct {
 	op kernel.Op
 	to node
 }
 
-func (a *applied) evaluate(e *evaluation) ([]kernel.Row, error) {
+func (a *scalarOperation) evaluate(e *evaluation) ([]kernel.Row, error) {
 	rows, err := a.to.evaluate(e)
 	if err != nil {
 		return nil, err
@@ -188,23 +190,23 @@ func (a *applied) evaluate(e *evaluation) ([]kernel.Row, error) {
 			return nil, err
 		}
 		if !a.op.KeepsName() {
-			rows[i].Labels = nameless(rows[i].Labels)
+			rows[i].Labels = dropName(rows[i].Labels)
 		}
 	}
 	return e.distinct(rows)
 }
 
-type folded struct {
-	fold kernel.Fold
+type aggregation struct {
+	spec kernel.Aggregation
 	of   node
 }
 
-func (f *folded) evaluate(e *evaluation) ([]kernel.Row, error) {
+func (f *aggregation) evaluate(e *evaluation) ([]kernel.Row, error) {
 	rows, err := f.of.evaluate(e)
 	if err != nil {
 		return nil, err
 	}
-	table := kernel.NewTable(f.fold, e.Grid.Count)
+	table := kernel.NewAggregator(f.spec, e.Grid.Count)
 	for _, r := range rows {
 		if err := e.take(table, func() error { return table.Add(r.Labels, r.Values) }); err != nil {
 			return nil, err

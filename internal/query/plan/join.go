@@ -25,45 +25,45 @@ func (o operands) evaluate(e *evaluation) (left, right []kernel.Row, err error) 
 	return left, right, err
 }
 
-// A census tells, for each key, the steps at which any of its rows has a value.
+// A presence tells, for each key, the steps at which any of its rows has a value.
 // It never changes the rows that it is given.
-type census map[string]attendance
+type presence map[string]presentSteps
 
-type attendance struct {
+type presentSteps struct {
 	values []float64
 	copied bool
 }
 
 // add reports whether the key had no value yet at any of the row's steps.
-func (c census) add(key model.Labels, values []float64) (alone bool) {
+func (c presence) add(key model.Labels, values []float64) (alone bool) {
 	a, known := c[string(key)]
 	if !known {
-		c[string(key)] = attendance{values: values}
+		c[string(key)] = presentSteps{values: values}
 		return true
 	}
 	if !a.copied {
-		a = attendance{slices.Clone(a.values), true}
+		a = presentSteps{slices.Clone(a.values), true}
 		c[string(key)] = a
 	}
 	return overlay(a.values, values)
 }
 
-// set is and, or and unless.
-type set struct {
+// setOperation is and, or and unless.
+type setOperation struct {
 	operands
 	op parser.ItemType
 }
 
-func (s *set) evaluate(e *evaluation) ([]kernel.Row, error) {
+func (s *setOperation) evaluate(e *evaluation) ([]kernel.Row, error) {
 	left, right, err := s.operands.evaluate(e)
 	if err != nil {
 		return nil, err
 	}
 	if s.op == parser.LOR {
-		err = s.sift(e, right, left, false)
+		err = s.filter(e, right, left, false)
 		left = append(left, right...)
 	} else {
-		err = s.sift(e, left, right, s.op == parser.LAND)
+		err = s.filter(e, left, right, s.op == parser.LAND)
 	}
 	if err != nil {
 		return nil, err
@@ -71,10 +71,10 @@ func (s *set) evaluate(e *evaluation) ([]kernel.Row, error) {
 	return e.distinct(left)
 }
 
-// sift leaves the values of rows that have a match among others, or else those that have none.
-func (s *set) sift(e *evaluation, rows, others []kernel.Row, keepMatched bool) error {
+// filter leaves the values of rows that have a match among others, or else those that have none.
+func (s *setOperation) filter(e *evaluation, rows, others []kernel.Row, keepMatched bool) error {
 	var key model.Labels
-	present := census{}
+	present := presence{}
 	for _, r := range others {
 		if err := e.ctx.Err(); err != nil {
 			return err
@@ -148,14 +148,14 @@ func (j *join) evaluate(e *evaluation) ([]kernel.Row, error) {
 // partners indexes the "one" side. A key has one row for each set of included labels that it had in turn.
 func (j *join) partners(e *evaluation, rows []kernel.Row) (map[string][]kernel.Row, error) {
 	partners := make(map[string][]kernel.Row, len(rows))
-	present := make(census, len(rows))
+	present := make(presence, len(rows))
 	for _, r := range rows {
 		if err := e.ctx.Err(); err != nil {
 			return nil, err
 		}
 		key := j.on.Append(nil, r.Labels)
 		if !present.add(key, r.Values) {
-			return nil, kernel.ErrIrregular
+			return nil, kernel.ErrNeedsEngine
 		}
 		r.Labels = j.include.Append(nil, r.Labels)
 		earlier := partners[string(key)]
@@ -171,7 +171,7 @@ func (j *join) partners(e *evaluation, rows []kernel.Row) (map[string][]kernel.R
 func (j *join) match(e *evaluation, many []kernel.Row, partners map[string][]kernel.Row) ([]match, error) {
 	var key model.Labels
 	matches := make([]match, 0, len(many))
-	present := make(census, len(many))
+	present := make(presence, len(many))
 	for _, r := range many {
 		if err := e.ctx.Err(); err != nil {
 			return nil, err
@@ -191,7 +191,7 @@ func (j *join) match(e *evaluation, many []kernel.Row, partners map[string][]ker
 				unique = key
 			}
 			if !present.add(unique, m.Values) {
-				return nil, kernel.ErrIrregular
+				return nil, kernel.ErrNeedsEngine
 			}
 			matches = append(matches, m)
 		}
@@ -201,7 +201,7 @@ func (j *join) match(e *evaluation, many []kernel.Row, partners map[string][]ker
 
 func (j *join) labels(own, included model.Labels) model.Labels {
 	if !j.op.KeepsName() {
-		own = nameless(own)
+		own = dropName(own)
 	}
 	switch {
 	case j.card != parser.CardOneToOne:

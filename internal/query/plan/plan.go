@@ -67,7 +67,7 @@ func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 }
 
 func (p *Plan) compile(expr parser.Expr) node {
-	switch e := bare(expr).(type) {
+	switch e := unwrapParens(expr).(type) {
 	case *parser.VectorSelector:
 		return p.selector(e, kernel.Window{Func: kernel.Latest}, e)
 	case *parser.UnaryExpr:
@@ -85,9 +85,9 @@ func (p *Plan) compile(expr parser.Expr) node {
 	return nil
 }
 
-func bare(expr parser.Expr) parser.Expr {
+func unwrapParens(expr parser.Expr) parser.Expr {
 	if paren, ok := expr.(*parser.ParenExpr); ok {
-		return bare(paren.Expr)
+		return unwrapParens(paren.Expr)
 	}
 	return expr
 }
@@ -103,9 +103,9 @@ func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Exp
 	if s.OriginalOffset%time.Millisecond != 0 {
 		return nil
 	}
-	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), at: at.PositionRange(), pin: s.Timestamp}
+	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), position: at.PositionRange(), fixedTime: s.Timestamp}
 	for _, m := range s.LabelMatchers {
-		l.named = l.named || (m.Name == model.MetricName && m.Type == labels.MatchEqual)
+		l.oneMetric = l.oneMetric || (m.Name == model.MetricName && m.Type == labels.MatchEqual)
 	}
 	p.leaves = append(p.leaves, l)
 	return l
@@ -115,7 +115,7 @@ func (p *Plan) window(name string, args parser.Expressions) node {
 	w := kernel.Window{Func: name}
 	var matrix *parser.MatrixSelector
 	for _, arg := range args {
-		if m, ok := bare(arg).(*parser.MatrixSelector); ok {
+		if m, ok := unwrapParens(arg).(*parser.MatrixSelector); ok {
 			matrix = m
 		} else if v, ok := constant(arg); ok {
 			w.Args = append(w.Args, v)
@@ -133,19 +133,19 @@ func (p *Plan) window(name string, args parser.Expressions) node {
 func (p *Plan) call(e *parser.Call) node {
 	switch name := e.Func.Name; name {
 	case "absent":
-		return absence(p.compile(e.Args[0]), bare(e.Args[0]))
+		return absence(p.compile(e.Args[0]), unwrapParens(e.Args[0]))
 	case "absent_over_time":
-		return absence(p.window("last_over_time", e.Args), bare(e.Args[0]))
+		return absence(p.window("last_over_time", e.Args), unwrapParens(e.Args[0]))
 	case "histogram_quantile":
 		if q, ok := constant(e.Args[0]); ok && q >= 0 && q <= 1 {
 			if buckets := p.compile(e.Args[1]); buckets != nil {
-				return &bucketQuantile{q: q, buckets: buckets, at: bare(e.Args[1]).PositionRange()}
+				return &bucketQuantile{q: q, buckets: buckets, position: unwrapParens(e.Args[1]).PositionRange()}
 			}
 		}
 		return nil
 	case kernel.Timestamp:
 		// With @, the engine ignores the selector's offset.
-		if s, ok := bare(e.Args[0]).(*parser.VectorSelector); ok && s.Timestamp == nil {
+		if s, ok := unwrapParens(e.Args[0]).(*parser.VectorSelector); ok && s.Timestamp == nil {
 			return p.selector(s, kernel.Window{Func: name}, s)
 		}
 		return nil
@@ -157,7 +157,7 @@ func (p *Plan) call(e *parser.Call) node {
 		return nil
 	case "label_replace":
 		if in := p.compile(e.Args[0]); in != nil {
-			r := &replaced{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
+			r := &labelReplace{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
 			p.regexSize += regex.Size(r.pattern, math.MaxInt) // The query was weighed before it was parsed.
 			return r
 		}
@@ -191,7 +191,7 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 	if scalar.Type() != parser.ValueTypeScalar {
 		return p.betweenVectors(e, op)
 	}
-	call, _ := bare(scalar).(*parser.Call)
+	call, _ := unwrapParens(scalar).(*parser.Call)
 	op.Time = call != nil && call.Func.Name == "time"
 	var ok bool
 	op.Arg, ok = constant(scalar)
@@ -208,13 +208,13 @@ func (p *Plan) betweenVectors(e *parser.BinaryExpr, op kernel.Op) node {
 	case sides.left == nil || sides.right == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil:
 		return nil
 	case e.Op.IsSetOperator():
-		return &set{sides, e.Op}
+		return &setOperation{sides, e.Op}
 	}
 	return &join{operands: sides, op: op, card: m.Card, include: kernel.Grouping{Labels: m.Include}}
 }
 
 func (p *Plan) aggregation(e *parser.AggregateExpr) node {
-	f := kernel.Fold{Op: e.Op.String(), Grouping: kernel.Grouping{Without: e.Without, Labels: e.Grouping}}
+	f := kernel.Aggregation{Op: e.Op.String(), Grouping: kernel.Grouping{Without: e.Without, Labels: e.Grouping}}
 	if e.Op == parser.QUANTILE {
 		if q, ok := constant(e.Param); ok && q >= 0 && q <= 1 {
 			if of := p.compile(e.Expr); of != nil {
@@ -231,30 +231,30 @@ func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 	if !f.Valid() {
 		return nil
 	}
-	return fold(p.compile(e.Expr), f)
+	return aggregate(p.compile(e.Expr), f)
 }
 
 // apply and fold give the work to the nodes if they can.
 func apply(n node, op kernel.Op) node {
-	if l, ok := n.(*leaf); ok && l.open() && !(op.Time && l.pin != nil) {
+	if l, ok := n.(*leaf); ok && l.canPushDown() && !(op.Time && l.fixedTime != nil) {
 		l.Pipeline.Ops = append(l.Pipeline.Ops, op)
 		return l
 	}
 	if n == nil {
 		return nil
 	}
-	return &applied{op, n}
+	return &scalarOperation{op, n}
 }
 
-func fold(n node, f kernel.Fold) node {
-	if l, ok := n.(*leaf); ok && l.open() {
-		l.Pipeline.Fold = f
+func aggregate(n node, f kernel.Aggregation) node {
+	if l, ok := n.(*leaf); ok && l.canPushDown() {
+		l.Pipeline.Aggregation = f
 		return l
 	}
 	if n == nil {
 		return nil
 	}
-	return &folded{f, n}
+	return &aggregation{f, n}
 }
 
 // absence labels its result with what the argument's matchers, if any, say for certain.
@@ -277,12 +277,12 @@ func absence(n node, arg parser.Expr) node {
 		}
 	}
 	_, rest := kernel.SplitMetric(model.FromPrometheus(certain.Labels()), nil, nil)
-	return &absent{rest, fold(n, kernel.Fold{Op: "group"})}
+	return &absent{rest, aggregate(n, kernel.Aggregation{Op: "group"})}
 }
 
 // constant works out an expression of numbers alone.
 func constant(expr parser.Expr) (v float64, ok bool) {
-	switch e := bare(expr).(type) {
+	switch e := unwrapParens(expr).(type) {
 	case *parser.NumberLiteral:
 		return e.Val, true
 	case *parser.StepInvariantExpr:
@@ -307,8 +307,8 @@ func constant(expr parser.Expr) (v float64, ok bool) {
 
 // text is the value of an expression of type string.
 func text(expr parser.Expr) string {
-	if invariant, ok := bare(expr).(*parser.StepInvariantExpr); ok {
+	if invariant, ok := unwrapParens(expr).(*parser.StepInvariantExpr); ok {
 		return text(invariant.Expr)
 	}
-	return bare(expr).(*parser.StringLiteral).Val
+	return unwrapParens(expr).(*parser.StringLiteral).Val
 }

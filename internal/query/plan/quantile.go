@@ -51,9 +51,9 @@ func (q *quantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 
 // bucketQuantile is histogram_quantile of classic buckets.
 type bucketQuantile struct {
-	q       float64
-	buckets node
-	at      posrange.PositionRange
+	q        float64
+	buckets  node
+	position posrange.PositionRange
 }
 
 type bucket struct {
@@ -74,7 +74,7 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 		le := string(r.Labels.Get(labels.BucketLabel))
 		bound, err := strconv.ParseFloat(le, 64)
 		if err != nil || math.IsNaN(bound) {
-			e.annotations.Add(annotations.NewBadBucketLabelWarning("", le, q.at))
+			e.annotations.Add(annotations.NewBadBucketLabelWarning("", le, q.position))
 			continue
 		}
 		key := string(without(r.Labels, labels.BucketLabel))
@@ -86,7 +86,7 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, kernel.Row{Labels: nameless(model.Labels(key)), Values: values})
+		rows = append(rows, kernel.Row{Labels: dropName(model.Labels(key)), Values: values})
 	}
 	rows, err = kernel.Sorted(e.ctx, rows)
 	if err != nil {
@@ -119,7 +119,7 @@ func (q *bucketQuantile) of(e *evaluation, buckets []bucket) ([]float64, error) 
 		v, forced, _, lowest, highest, drop := promql.BucketQuantile(q.q, present)
 		row[i] = v
 		if forced {
-			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.at, e.Grid.At(i), lowest, highest, drop))
+			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.position, e.Grid.At(i), lowest, highest, drop))
 		}
 	}
 	return row, nil

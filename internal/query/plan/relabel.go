@@ -11,20 +11,20 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
-// replaced is label_replace.
-type replaced struct {
+// labelReplace is label_replace.
+type labelReplace struct {
 	in                                  node
 	label, replacement, source, pattern string
 }
 
-func (r *replaced) evaluate(e *evaluation) ([]kernel.Row, error) {
+func (r *labelReplace) evaluate(e *evaluation) ([]kernel.Row, error) {
 	rows, err := r.in.evaluate(e)
 	if err != nil {
 		return nil, err
 	}
 	re, err := regex.Compile(r.pattern)
 	if err != nil || !model.UTF8Validation.IsValidLabelName(r.label) {
-		return nil, kernel.ErrIrregular // for the engine's error
+		return nil, kernel.ErrNeedsEngine // for the engine's error
 	}
 	template := []byte(r.replacement)
 	references := strings.Count(r.replacement, "$")
@@ -73,4 +73,4 @@ func without(l series.Labels, names ...string) (rest series.Labels) {
 	return rest
 }
 
-func nameless(l series.Labels) series.Labels { return kernel.Grouping{Without: true}.Append(nil, l) }
+func dropName(l series.Labels) series.Labels { return kernel.Grouping{Without: true}.Append(nil, l) }

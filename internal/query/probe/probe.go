@@ -32,8 +32,8 @@ const (
 
 	// A node that takes over sluggish to answer a probe is read from only when
 	// no other is as fit, until it has behaved for the time of its probation.
-	sluggish  = 25 * time.Millisecond
-	probation = 3 * time.Second
+	slowAnswer = 25 * time.Millisecond
+	suspectFor = 3 * time.Second
 )
 
 // Network carries probes.
@@ -58,27 +58,27 @@ type Prober struct {
 	cfg Config
 
 	mu       sync.Mutex
-	lines    map[rpc.NodeID]*line         // only those with a probe on its way, or unanswered
+	peers    map[rpc.NodeID]*peer         // only those with a probe on its way, or unanswered
 	suspects map[rpc.NodeID]time.Duration // and until when
 }
 
-// line is the traffic with one node.
-type line struct {
-	next    []ask
-	sending bool
-	unheard bool          // a probe has been sent since the last answer
-	since   time.Duration // when the first of those was
+// peer is the traffic with one node.
+type peer struct {
+	next       []question
+	sending    bool
+	unanswered bool          // a probe has been sent since the last answer
+	since      time.Duration // when the first of those was
 }
 
-// ask is one survey's interest in one node.
-type ask struct {
-	survey *Survey
+// question is one survey's interest in one node.
+type question struct {
+	result *Result
 	groups []uint32
 }
 
 // New returns a Prober that answers probes from now on.
 func New(cfg Config) *Prober {
-	p := &Prober{cfg: cfg, lines: map[rpc.NodeID]*line{}, suspects: map[rpc.NodeID]time.Duration{}}
+	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}}
 	cfg.Network.Handle(method, p.serve)
 	return p
 }
@@ -100,7 +100,7 @@ func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.line(node)
+	l := p.peer(node)
 	p.start(node, l)
 	return p.cfg.Clock.Mono() - l.since
 }
@@ -109,10 +109,10 @@ func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 func (p *Prober) Suspect(node rpc.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.suspects[node] = p.cfg.Clock.Mono() + probation
+	p.suspects[node] = p.cfg.Clock.Mono() + suspectFor
 }
 
-func (p *Prober) onProbation() map[rpc.NodeID]bool {
+func (p *Prober) currentSuspects() map[rpc.NodeID]bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	nodes := make(map[rpc.NodeID]bool, len(p.suspects))
@@ -127,35 +127,35 @@ func (p *Prober) onProbation() map[rpc.NodeID]bool {
 	return nodes
 }
 
-func (p *Prober) line(node rpc.NodeID) *line {
-	l := p.lines[node]
+func (p *Prober) peer(node rpc.NodeID) *peer {
+	l := p.peers[node]
 	if l == nil {
-		l = &line{}
-		p.lines[node] = l
+		l = &peer{}
+		p.peers[node] = l
 	}
 	return l
 }
 
 // enqueue joins the next probe of each node.
-func (p *Prober) enqueue(s *Survey, asks map[rpc.NodeID][]uint32) {
+func (p *Prober) enqueue(s *Result, questions map[rpc.NodeID][]uint32) {
 	self := p.cfg.Network.Self()
 	p.mu.Lock()
-	for node, groups := range asks {
+	for node, groups := range questions {
 		if node != self {
-			l := p.line(node)
-			l.next = append(l.next, ask{s, groups})
+			l := p.peer(node)
+			l.next = append(l.next, question{s, groups})
 			p.start(node, l)
 		}
 	}
 	p.mu.Unlock()
-	if groups, ok := asks[self]; ok {
-		s.hear(self, groups, sorted(p.cfg.Positions(groups)))
+	if groups, ok := questions[self]; ok {
+		s.recordAnswer(self, groups, sorted(p.cfg.Positions(groups)))
 	}
 }
 
-func (p *Prober) start(node rpc.NodeID, l *line) {
-	if !l.unheard {
-		l.unheard, l.since = true, p.cfg.Clock.Mono()
+func (p *Prober) start(node rpc.NodeID, l *peer) {
+	if !l.unanswered {
+		l.unanswered, l.since = true, p.cfg.Clock.Mono()
 	}
 	if !l.sending {
 		l.sending = true
@@ -164,43 +164,43 @@ func (p *Prober) start(node rpc.NodeID, l *line) {
 }
 
 // send probes a node until nobody is waiting for it.
-func (p *Prober) send(node rpc.NodeID, l *line) {
+func (p *Prober) send(node rpc.NodeID, l *peer) {
 	for more := true; more; {
 		p.mu.Lock()
-		asks := l.next
+		questions := l.next
 		l.next = nil
 		p.mu.Unlock()
 
-		positions, err := p.call(node, asks)
+		positions, err := p.call(node, questions)
 
 		p.mu.Lock()
 		more = len(l.next) > 0
 		l.sending = more
 		if err == nil {
 			now := p.cfg.Clock.Mono()
-			if now-l.since > sluggish {
-				p.suspects[node] = now + probation
+			if now-l.since > slowAnswer {
+				p.suspects[node] = now + suspectFor
 			}
 			l.since = now
 			if !more {
-				delete(p.lines, node)
+				delete(p.peers, node)
 			}
 		}
 		p.mu.Unlock()
 
-		for _, a := range asks {
+		for _, a := range questions {
 			if err == nil {
-				a.survey.hear(node, a.groups, positions)
+				a.result.recordAnswer(node, a.groups, positions)
 			} else {
-				a.survey.miss(node)
+				a.result.recordFailure(node)
 			}
 		}
 	}
 }
 
-func (p *Prober) call(node rpc.NodeID, asks []ask) ([]quorum.Position, error) {
+func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position, error) {
 	var groups []uint32
-	for _, a := range asks {
+	for _, a := range questions {
 		groups = append(groups, a.groups...)
 	}
 	slices.Sort(groups)

@@ -40,13 +40,13 @@ func start(t *testing.T, placed ...rpc.NodeID) (*Prober, map[rpc.NodeID]*replica
 	return New(Config{Clock: clock.System(), Network: networks[0], Replicas: func(model.Partition) []rpc.NodeID { return placed }}), replicas
 }
 
-func survey(t *testing.T, p *Prober) *Survey {
-	s, err := p.Survey(t.Context(), partition)
+func survey(t *testing.T, p *Prober) *Result {
+	s, err := p.Probe(t.Context(), partition)
 	require.NoError(t, err)
 	return s
 }
 
-func TestAnAnswerOnItsWayDoesNotCountForALaterSurvey(t *testing.T) {
+func TestAnAnswerOnItsWayDoesNotCountForALaterProbe(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p, replicas := start(t, 2, 3, 4)
 		for _, r := range replicas {
@@ -56,7 +56,7 @@ func TestAnAnswerOnItsWayDoesNotCountForALaterSurvey(t *testing.T) {
 		synctest.Wait()
 		replicas[2].commit.Store(7)
 		replicas[3].commit.Store(7)
-		need, ok := survey(t, p).Need(0)
+		need, ok := survey(t, p).ReadIndex(0)
 		require.True(t, ok)
 		require.EqualValues(t, 7, need.Index)
 	})
@@ -65,7 +65,7 @@ func TestAnAnswerOnItsWayDoesNotCountForALaterSurvey(t *testing.T) {
 func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p, _ := start(t, 2, 8, 9)
-		_, ok := survey(t, p).Need(0)
+		_, ok := survey(t, p).ReadIndex(0)
 		require.True(t, ok)
 	})
 }
@@ -73,7 +73,7 @@ func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
 func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p, replicas := start(t, 2, 3, 4)
-		prime := func() []rpc.NodeID {
+		preferred := func() []rpc.NodeID {
 			s := survey(t, p)
 			synctest.Wait()
 			nodes, n := s.Candidates(nil, 0)
@@ -81,16 +81,16 @@ func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
 			return nodes[:n]
 		}
 		replicas[2].delay.Store(int64(100 * time.Millisecond))
-		require.ElementsMatch(t, []rpc.NodeID{3, 4}, prime())
+		require.ElementsMatch(t, []rpc.NodeID{3, 4}, preferred())
 		time.Sleep(60 * time.Millisecond)
 		require.Equal(t, 60*time.Millisecond, p.Silence(2))
 		require.Zero(t, p.Silence(3))
 
 		replicas[2].delay.Store(0)
 		time.Sleep(time.Second)
-		require.ElementsMatch(t, []rpc.NodeID{3, 4}, prime())
-		time.Sleep(probation)
-		require.ElementsMatch(t, []rpc.NodeID{2, 3, 4}, prime())
+		require.ElementsMatch(t, []rpc.NodeID{3, 4}, preferred())
+		time.Sleep(suspectFor)
+		require.ElementsMatch(t, []rpc.NodeID{2, 3, 4}, preferred())
 	})
 }
 
@@ -118,7 +118,7 @@ func (c *crowd) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, _ rpc.Meth
 	return quorum.AppendPositions(nil, []quorum.Position{{Group: uint32(p), Voters: c.replicas(p)}}), nil
 }
 
-func TestAWideSurveyAsksMajoritiesFirst(t *testing.T) {
+func TestAWideProbeAsksMajoritiesFirst(t *testing.T) {
 	const width = 160
 	for _, test := range []struct {
 		stalled   int
@@ -136,11 +136,11 @@ func TestAWideSurveyAsksMajoritiesFirst(t *testing.T) {
 				partitions[p] = model.Partition(p)
 			}
 			began := time.Now()
-			s, err := New(Config{Clock: clock.System(), Network: c, Replicas: c.replicas}).Survey(t.Context(), partitions)
+			s, err := New(Config{Clock: clock.System(), Network: c, Replicas: c.replicas}).Probe(t.Context(), partitions)
 			require.NoError(t, err)
 			require.LessOrEqual(t, time.Since(began), test.within)
 			for _, p := range partitions {
-				_, ok := s.Need(p)
+				_, ok := s.ReadIndex(p)
 				require.True(t, ok)
 			}
 			time.Sleep(2 * callTimeout)

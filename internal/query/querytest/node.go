@@ -109,7 +109,7 @@ type replica struct {
 func (r *replica) Mark(*tenant.Tenant) int64 {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
-	return r.cluster.marks[r.partition]
+	return r.cluster.watermarks[r.partition]
 }
 
 func (r *replica) Stale(id string, assumedWidth int, maxT int64) bool {

@@ -51,7 +51,7 @@ type Cluster struct {
 	tenants     map[string]*tenant.Tenant
 	fences      map[string]tenant.Span
 	logs        map[model.Partition][]entry
-	marks       map[model.Partition]int64
+	watermarks  map[model.Partition]int64
 	catalogDown bool
 }
 
@@ -65,7 +65,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	c := &Cluster{
 		t: t, cfg: cfg, changed: make(chan struct{}),
 		tenants: map[string]*tenant.Tenant{}, fences: map[string]tenant.Span{},
-		logs: map[model.Partition][]entry{}, marks: map[model.Partition]int64{},
+		logs: map[model.Partition][]entry{}, watermarks: map[model.Partition]int64{},
 	}
 	for _, network := range rpctest.New(t, cfg.Nodes) {
 		c.Nodes = append(c.Nodes, &Node{cluster: c, network: network, store: shard.New(shard.Config{}), replicas: map[model.Partition]*replica{}})
@@ -154,7 +154,7 @@ func (c *Cluster) Reshard(id string, s tenant.Span) {
 
 // SetWatermark sets a partition's watermark for every tenant.
 func (c *Cluster) SetWatermark(p model.Partition, mark int64) {
-	c.change(func() { c.marks[p] = mark })
+	c.change(func() { c.watermarks[p] = mark })
 }
 
 // LoseCatalog makes every sync wait in vain.

@@ -83,7 +83,8 @@ func (it *iterator) findResets() {
 		case follows && sent != histogram.CounterReset && !h.DetectReset(before):
 			p.hint = histogram.NotCounterReset
 		}
-		follows, h, before = sent != histogram.GaugeType && !value.IsStaleNaN(h.Sum), before, h
+		follows = sent != histogram.GaugeType && !value.IsStaleNaN(h.Sum)
+		h, before = before, h
 	}
 }
 

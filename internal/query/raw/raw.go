@@ -1,7 +1,7 @@
 // Package raw carries series with all their points from the nodes that hold them
 // to Prometheus's engine.
 //
-// A tenant that was widened has series whose earlier points lie in one partition
+// A tenant that was resharded has series whose earlier points lie in one partition
 // and later points in another. Join makes one series of such parts, so that no
 // function ever sees half of one.
 package raw

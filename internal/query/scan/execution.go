@@ -83,20 +83,20 @@ func (x *execution) turn(ctx context.Context, f func(context.Context) error) (er
 			err = fmt.Errorf("unexpected error: %v", r)
 		}
 	}()
-	return f(pausing{ctx, turn})
+	return f(yieldingContext{ctx, turn})
 }
 
-// pausing is a context for the store and the kernels, which call Err every so often, with no
+// yieldingContext is a context for the store and the kernels, which call Err every so often, with no
 // lock held, to ask whether they should go on. It is for one goroutine.
-type pausing struct {
+type yieldingContext struct {
 	context.Context
 	turn *budget.Turn
 }
 
-func (p pausing) Err() error { return p.turn.Pause() }
+func (p yieldingContext) Err() error { return p.turn.Pause() }
 
-// keep accounts for n more bytes of results, which are held twice while the reply is put together.
-func (x *execution) keep(n int) error {
+// reserveResult accounts for n more bytes of results, which are held twice while the reply is put together.
+func (x *execution) reserveResult(n int) error {
 	if x.results.Add(int64(n)) > maxResults {
 		return budget.Exceeded(budget.QueryMemory, "one node would have to send over %d MiB; select fewer series, aggregate, or use a shorter range", maxResults>>20)
 	}
@@ -155,8 +155,8 @@ func (c *cursor) points() (*shard.Samples, error) {
 	return &c.samples, err
 }
 
-// sweep is the visiting of one set.
-type sweep struct {
+// setScan is the visiting of one set.
+type setScan struct {
 	*execution
 	set *shard.Set
 	// Workers claim a turn's worth of neighbouring series at a time, which lie together on disk.
@@ -164,17 +164,17 @@ type sweep struct {
 	next  atomic.Int64
 }
 
-// each shows every selected series to one of the visitors that it returns.
+// visitSeries shows every selected series to one of the visitors that it returns.
 // Work that outlasts its first turn is shared between several cores.
-func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func() V) ([]V, error) {
-	s := &sweep{execution: x}
+func visitSeries[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func() V) ([]V, error) {
+	s := &setScan{execution: x}
 	defer func() {
 		if s.set != nil {
 			s.set.Close()
 		}
 	}()
 	visitors := []V{newVisitor()}
-	first := worker{sweep: s, visitor: visitors[0], end: math.MaxInt}
+	first := worker{setScan: s, visitor: visitors[0], end: math.MaxInt}
 	err := x.turn(ctx, func(ctx context.Context) error {
 		if err := s.open(ctx, t); err != nil {
 			return err
@@ -194,13 +194,13 @@ func each[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func
 	for range min(x.cfg.Cores.Count(), int(math.Sqrt(float64(turns)))) - 1 {
 		v := newVisitor()
 		visitors = append(visitors, v)
-		group.Go(func() error { return (&worker{sweep: s, visitor: v}).run(ctx) })
+		group.Go(func() error { return (&worker{setScan: s, visitor: v}).run(ctx) })
 	}
 	group.Go(func() error { return first.run(ctx) })
 	return visitors, group.Wait()
 }
 
-func (s *sweep) open(ctx context.Context, t *Task) error {
+func (s *setScan) open(ctx context.Context, t *Task) error {
 	selection := s.selection(t)
 	selection.MaxSeries = int(s.MaxSeries)
 	const bytesPerSelected = 64
@@ -225,11 +225,11 @@ func (s *sweep) open(ctx context.Context, t *Task) error {
 }
 
 type worker struct {
-	*sweep
-	visitor  visitor
-	at, end  int // the series it has claimed and not yet visited
-	warmed   int
-	finished bool
+	*setScan
+	visitor    visitor
+	at, end    int // the series it has claimed and not yet visited
+	prefetched int
+	finished   bool
 }
 
 func (w *worker) run(ctx context.Context) error {
@@ -259,9 +259,9 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			break
 		}
 		c.index = w.at
-		if w.at >= w.warmed {
+		if w.at >= w.prefetched {
 			w.set.Prefetch(w.at)
-			w.warmed = w.at + shard.PrefetchBatch
+			w.prefetched = w.at + shard.PrefetchBatch
 		}
 		more, err := w.visitor.visit(ctx, c)
 		err = cmp.Or(err, ctx.Err())

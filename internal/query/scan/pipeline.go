@@ -21,59 +21,59 @@ const (
 	sharedTables = 32
 )
 
-// fusion is what the workers of one pipeline share.
-type fusion struct {
+// pipelineScan is what the workers of one pipeline share.
+type pipelineScan struct {
 	*execution
 	*kernel.Pipeline
-	seam      Seam
-	stitching bool
+	split     SplitSteps
+	onlySplit bool
 
 	shared [sharedTables]struct {
 		sync.Mutex
-		table kernel.Table
+		table kernel.Aggregator
 	}
 }
 
-// fuser is a visitor that takes each series through a pipeline.
-type fuser struct {
-	*fusion
+// pipelineVisitor is a visitor that takes each series through a pipeline.
+type pipelineVisitor struct {
+	*pipelineScan
 	keepsName bool
-	slider    *kernel.Slider
+	window    *kernel.WindowEvaluator
 	row       []float64
 
 	metric, rest model.Labels
 	metrics      kernel.Metrics
 
-	own   kernel.Table // if there is a fold,
+	own   kernel.Aggregator // if there is a fold,
 	group model.Labels
-	rows  sink // and if not
+	rows  resultBuffer // and if not
 }
 
-func (x *execution) fuse(ctx context.Context, t *Task) (pieces, error) {
-	f := &fusion{execution: x, Pipeline: t.Pipeline, seam: t.Seam}
-	fusers, err := each(ctx, x, t, f.newFuser)
+func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
+	f := &pipelineScan{execution: x, Pipeline: t.Pipeline, split: t.Split}
+	visitors, err := visitSeries(ctx, x, t, f.newVisitor)
 	if err != nil {
 		return nil, err
 	}
-	return f.result(ctx, fusers)
+	return f.result(ctx, visitors)
 }
 
-func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
+func (f *pipelineScan) result(ctx context.Context, visitors []*pipelineVisitor) (pieces, error) {
 	var metrics kernel.Metrics
 	result := pieces{nil}
-	for _, w := range fusers {
+	for _, w := range visitors {
 		for _, metric := range w.metrics {
 			metrics.Add(metric)
 		}
 		result = w.rows.appendTo(result)
 	}
 	result[0] = metrics.AppendTo(nil)
-	if f.Fold.Op == "" {
+	if f.Aggregation.Op == "" {
 		return result, nil
 	}
 	err := f.turn(ctx, func(ctx context.Context) error {
-		tables := []kernel.Table{fusers[0].own}
-		for _, w := range fusers[1:] {
+		tables := []kernel.Aggregator{visitors[0].own}
+		for _, w := range visitors[1:] {
 			if err := mergeInto(ctx, tables[0], w.own); err != nil {
 				return err
 			}
@@ -85,7 +85,7 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 		}
 		for _, t := range tables {
 			encoding, err := t.AppendTo(ctx, nil)
-			if err := cmp.Or(err, f.keep(len(encoding))); err != nil {
+			if err := cmp.Or(err, f.reserveResult(len(encoding))); err != nil {
 				return err
 			}
 			result = append(result, encoding)
@@ -95,7 +95,7 @@ func (f *fusion) result(ctx context.Context, fusers []*fuser) (pieces, error) {
 	return result, err
 }
 
-func mergeInto(ctx context.Context, table, other kernel.Table) error {
+func mergeInto(ctx context.Context, table, other kernel.Aggregator) error {
 	encoding, err := other.AppendTo(ctx, nil)
 	for r := codec.NewReader(encoding); err == nil && r.Len() > 0; {
 		err = cmp.Or(table.Merge(r), ctx.Err())
@@ -103,15 +103,15 @@ func mergeInto(ctx context.Context, table, other kernel.Table) error {
 	return err
 }
 
-func (f *fusion) newFuser() *fuser {
-	w := &fuser{fusion: f, keepsName: f.KeepsName(), slider: kernel.NewSlider(f.Pipeline), row: make([]float64, f.Grid.Count)}
-	if f.Fold.Op != "" {
-		w.own = kernel.NewTable(f.Fold, f.Grid.Count)
+func (f *pipelineScan) newVisitor() *pipelineVisitor {
+	w := &pipelineVisitor{pipelineScan: f, keepsName: f.KeepsName(), window: kernel.NewWindowEvaluator(f.Pipeline), row: make([]float64, f.Grid.Count)}
+	if f.Aggregation.Op != "" {
+		w.own = kernel.NewAggregator(f.Aggregation, f.Grid.Count)
 	}
 	return w
 }
 
-func (w *fuser) visit(ctx context.Context, c *cursor) (effort int, err error) {
+func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
 	samples, err := c.points()
 	if err != nil {
 		return 0, err
@@ -119,15 +119,15 @@ func (w *fuser) visit(ctx context.Context, c *cursor) (effort int, err error) {
 	return w.take(ctx, samples, c.labels)
 }
 
-func (w *fuser) take(ctx context.Context, samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
+func (w *pipelineVisitor) take(ctx context.Context, samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
 	switch {
 	case len(samples.Histograms) > 0:
-		return 0, kernel.ErrIrregular
+		return 0, kernel.ErrNeedsEngine
 	case len(samples.T) == 0:
 		return 0, nil
 	}
-	effort, err = w.slider.Slide(samples.T, samples.V, w.row)
-	w.seam.mask(w.row, w.stitching)
+	effort, err = w.window.Evaluate(samples.T, samples.V, w.row)
+	w.split.mask(w.row, w.onlySplit)
 	if err != nil || kernel.Empty(w.row) {
 		return effort, err
 	}
@@ -147,20 +147,20 @@ func (w *fuser) take(ctx context.Context, samples *shard.Samples, labels func() 
 		return effort, nil
 	}
 	if w.own == nil {
-		return effort, w.keep(w.rows.add(kernel.AppendRow(w.rows.next(), l, w.row)))
+		return effort, w.reserveResult(w.rows.add(kernel.AppendRow(w.rows.next(), l, w.row)))
 	}
-	return effort, w.fold(l)
+	return effort, w.aggregate(l)
 }
 
-func (w *fuser) fold(l model.Labels) error {
+func (w *pipelineVisitor) aggregate(l model.Labels) error {
 	table := w.own
 	if table.Size() > ownSize {
-		w.group = w.Fold.Append(w.group[:0], l)
+		w.group = w.Aggregation.Append(w.group[:0], l)
 		shared := &w.shared[xxh3.Hash(w.group)%sharedTables]
 		shared.Lock()
 		defer shared.Unlock()
 		if shared.table == nil {
-			shared.table = kernel.NewTable(w.Fold, w.Grid.Count)
+			shared.table = kernel.NewAggregator(w.Aggregation, w.Grid.Count)
 		}
 		table = shared.table
 	}

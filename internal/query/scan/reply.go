@@ -22,7 +22,7 @@ type Reply struct {
 	// Resharded says that the tenant may have more partitions than the request assumed.
 	Resharded bool
 	// Err is what ended the work, and would at any node: a *budget.Excess, or
-	// kernel.ErrIrregular. There are no results then.
+	// kernel.ErrNeedsEngine. There are no results then.
 	Err  error
 	Work Work
 	// Results has one for each task.
@@ -86,7 +86,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 	case overLimit:
 		p.Err = &budget.Excess{Limit: r.Text(), Detail: r.Text()}
 	case irregular:
-		p.Err = kernel.ErrIrregular
+		p.Err = kernel.ErrNeedsEngine
 	default:
 		r.Fail("outcome %d", outcome)
 	}

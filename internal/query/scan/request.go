@@ -32,23 +32,23 @@ const wireVersion = 3
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
 	Tenant string
-	// Width is the number of partitions that the asker takes the tenant to have.
-	Width      int
+	// ShardSize is the number of partitions that the asker takes the tenant to have.
+	ShardSize  int
 	Background bool
 	// MaxSeries and MaxPoints bound the reading of all tasks together; 0 is no limit.
 	MaxSeries, MaxPoints int64
 	// MaxWork bounds the time that the tasks would take if they had all of the node's cores; 0 is no limit.
 	MaxWork time.Duration
-	// Patience is how long to wait for replicas that are behind.
-	Patience time.Duration
-	Sources  []Source
-	Tasks    []Task
+	// CatchUpTimeout is how long to wait for replicas that are behind.
+	CatchUpTimeout time.Duration
+	Sources        []Source
+	Tasks          []Task
 }
 
 // Source is a partition to read. With a zero Need, whatever the replica has will do.
 type Source struct {
 	Partition model.Partition
-	Need      quorum.ReadIndex
+	ReadIndex quorum.ReadIndex
 }
 
 // Kind says what a task wants, and so what its result is.
@@ -61,7 +61,7 @@ const (
 	LabelNames              // a list of names
 	LabelValues             // a list of values
 	Cardinality             // a shard.Cardinality in JSON
-	Pipeline                // a kernel.Metrics and a kernel.Table
+	Pipeline                // a kernel.Metrics and a kernel.Aggregator
 	kinds
 )
 
@@ -75,19 +75,19 @@ type Task struct {
 
 	// For a Pipeline:
 	Pipeline *kernel.Pipeline
-	Seam     Seam
+	Split    SplitSteps
 }
 
 // Encode returns the body of a call.
 func (q *Request) Encode() []byte {
 	b := append(make([]byte, 0, 128+8*len(q.Sources)+128*len(q.Tasks)), wireVersion)
 	b = codec.AppendBool(codec.AppendString(b, q.Tenant), q.Background)
-	for _, n := range [...]int64{int64(q.Width), q.MaxSeries, q.MaxPoints, int64(q.MaxWork), int64(q.Patience)} {
+	for _, n := range [...]int64{int64(q.ShardSize), q.MaxSeries, q.MaxPoints, int64(q.MaxWork), int64(q.CatchUpTimeout)} {
 		b = binary.AppendUvarint(b, uint64(n))
 	}
 	b = codec.AppendCount(b, len(q.Sources))
 	for _, s := range q.Sources {
-		b = quorum.AppendReadIndex(binary.AppendUvarint(b, uint64(s.Partition)), s.Need)
+		b = quorum.AppendReadIndex(binary.AppendUvarint(b, uint64(s.Partition)), s.ReadIndex)
 	}
 	b = codec.AppendCount(b, len(q.Tasks))
 	for _, t := range q.Tasks {
@@ -98,7 +98,7 @@ func (q *Request) Encode() []byte {
 			b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
 		}
 		if t.Kind == Pipeline {
-			b = codec.AppendCount(codec.AppendCount(kernel.AppendPipeline(b, t.Pipeline), t.Seam.From), t.Seam.To)
+			b = codec.AppendCount(codec.AppendCount(kernel.AppendPipeline(b, t.Pipeline), t.Split.From), t.Split.To)
 		}
 	}
 	return b
@@ -110,12 +110,12 @@ func DecodeRequest(body []byte) (*Request, error) {
 	r.Version(wireVersion)
 	q := &Request{
 		Tenant: r.Text(), Background: r.Bool(),
-		Width: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r),
-		MaxWork: time.Duration(natural(r)), Patience: time.Duration(natural(r)),
+		ShardSize: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r),
+		MaxWork: time.Duration(natural(r)), CatchUpTimeout: time.Duration(natural(r)),
 		Sources: make([]Source, r.Count(2)),
 	}
 	for i := range q.Sources {
-		q.Sources[i] = Source{Partition: model.Partition(r.Uvarint()), Need: quorum.DecodeReadIndex(r)}
+		q.Sources[i] = Source{Partition: model.Partition(r.Uvarint()), ReadIndex: quorum.DecodeReadIndex(r)}
 	}
 	q.Tasks = make([]Task, r.Count(6))
 	for i := range q.Tasks {
@@ -142,8 +142,8 @@ func readTask(r *codec.Reader) Task {
 		t.Matchers[i] = &labels.Matcher{Type: kind, Name: name, Value: value}
 	}
 	if t.Kind == Pipeline {
-		t.Pipeline, t.Seam = kernel.ReadPipeline(r), Seam{int(natural(r)), int(natural(r))}
-		if t.Seam.From > t.Seam.To || t.Seam.To > t.Pipeline.Grid.Count {
+		t.Pipeline, t.Split = kernel.ReadPipeline(r), SplitSteps{int(natural(r)), int(natural(r))}
+		if t.Split.From > t.Split.To || t.Split.To > t.Pipeline.Grid.Count {
 			r.Fail("a seam outside its pipeline's steps")
 		}
 	}

@@ -61,12 +61,12 @@ func newNode(t testing.TB, count int) *node {
 	return n
 }
 
-func folding(f kernel.Fold) *Request {
+func aggregating(f kernel.Aggregation) *Request {
 	return &Request{Tenant: "t", Sources: []Source{{Partition: 0}, {Partition: 1}}, Tasks: []Task{{
 		Kind: Pipeline, MaxT: steps * 1000, Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "half", "0|1")},
 		Pipeline: &kernel.Pipeline{
 			Grid: kernel.Grid{Step: 1000, Count: steps}, Window: kernel.Window{Range: 1000},
-			Ops: []kernel.Op{{Func: "+", Arg: 1}}, Fold: f,
+			Ops: []kernel.Op{{Func: "+", Arg: 1}}, Aggregation: f,
 		},
 	}}}
 }
@@ -75,24 +75,24 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 	const count = 6000
 	n := newNode(t, count)
 	for _, c := range []struct {
-		fold  kernel.Fold
+		fold  kernel.Aggregation
 		rows  int
 		total float64
 	}{
-		{kernel.Fold{}, count, count * (count + 1) / 2},
-		{kernel.Fold{Op: "sum"}, 1, count * (count + 1) / 2},
-		{kernel.Fold{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * (count + 1) / 2},
-		{kernel.Fold{Op: "topk", K: 2}, 2, count + count - 1},
-		{kernel.Fold{Op: "bottomk", K: 1, Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * count / 4},
+		{kernel.Aggregation{}, count, count * (count + 1) / 2},
+		{kernel.Aggregation{Op: "sum"}, 1, count * (count + 1) / 2},
+		{kernel.Aggregation{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * (count + 1) / 2},
+		{kernel.Aggregation{Op: "topk", K: 2}, 2, count + count - 1},
+		{kernel.Aggregation{Op: "bottomk", K: 1, Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * count / 4},
 	} {
-		body, err := n.Serve(t.Context(), 0, folding(c.fold).Encode())
+		body, err := n.Serve(t.Context(), 0, aggregating(c.fold).Encode())
 		require.NoError(t, err)
 		reply, err := DecodeReply(body)
 		require.NoError(t, err)
 		require.Equal(t, []model.Partition{1}, reply.Refused)
 		require.EqualValues(t, count*steps, reply.Work.Points)
 
-		r, table := codec.NewReader(reply.Results[0]), kernel.NewTable(c.fold, steps)
+		r, table := codec.NewReader(reply.Results[0]), kernel.NewAggregator(c.fold, steps)
 		for new(kernel.Metrics).Read(r); r.Len() > 0; {
 			require.NoError(t, table.Merge(r))
 		}
@@ -111,16 +111,16 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 func TestAReplicaThatGoesDuringTheReadGivesNoAnswer(t *testing.T) {
 	n := newNode(t, 2)
 	n.replica.onMark = func() { n.replica = &replica{} }
-	_, err := n.Serve(t.Context(), 0, folding(kernel.Fold{}).Encode())
+	_, err := n.Serve(t.Context(), 0, aggregating(kernel.Aggregation{}).Encode())
 	require.ErrorIs(t, err, errReplaced)
 
 	n.replica.onMark = n.shard.Close
-	_, err = n.Serve(t.Context(), 0, folding(kernel.Fold{}).Encode())
+	_, err = n.Serve(t.Context(), 0, aggregating(kernel.Aggregation{}).Encode())
 	require.ErrorIs(t, err, shard.ErrNotOpen)
 }
 
 func FuzzServe(f *testing.F) {
-	f.Add(folding(kernel.Fold{Op: "topk", K: 1}).Encode())
+	f.Add(aggregating(kernel.Aggregation{Op: "topk", K: 1}).Encode())
 	for kind := range Pipeline {
 		f.Add((&Request{Tenant: "t", Sources: []Source{{}}, Tasks: []Task{{Kind: kind, MaxT: 9000, Label: "host", Limit: 1}}}).Encode())
 	}

@@ -35,7 +35,7 @@ type Config struct {
 	// Tenant looks a tenant up, and gives nil if it can't soon.
 	Tenant      func(ctx context.Context, id string) *tenant.Tenant
 	Replica     func(model.Partition) (Replica, bool)
-	WaitApplied func(ctx context.Context, p model.Partition, need quorum.ReadIndex) error
+	WaitApplied func(ctx context.Context, p model.Partition, readIndex quorum.ReadIndex) error
 }
 
 // Server answers Requests.
@@ -97,7 +97,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	}
 	reply.Work.Behind = behind
 	reply.Err = err
-	if err != nil && !errors.Is(err, budget.ErrExceeded) && !errors.Is(err, kernel.ErrIrregular) {
+	if err != nil && !errors.Is(err, budget.ErrExceeded) && !errors.Is(err, kernel.ErrNeedsEngine) {
 		return nil, err
 	}
 
@@ -109,7 +109,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 		if now, ok := s.cfg.Replica(partitions[i]); !ok || now != r {
 			return nil, errReplaced
 		}
-		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.Width, maxT)
+		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.ShardSize, maxT)
 	}
 	return reply.encode(results), nil
 }
@@ -122,13 +122,13 @@ func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Par
 
 // await returns the partitions whose replicas have caught up in time, and refuses the others.
 func (s *Server) await(ctx context.Context, q *Request, reply *Reply) ([]model.Partition, []Replica) {
-	ctx, cancel := context.WithTimeout(ctx, q.Patience)
+	ctx, cancel := context.WithTimeout(ctx, q.CatchUpTimeout)
 	defer cancel()
 	partitions := slices.Grow([]model.Partition(nil), len(q.Sources))
 	replicas := slices.Grow([]Replica(nil), len(q.Sources))
 	for _, source := range q.Sources {
 		r, ok := s.cfg.Replica(source.Partition)
-		if ok && (source.Need == quorum.ReadIndex{} || s.cfg.WaitApplied(ctx, source.Partition, source.Need) == nil) {
+		if ok && (source.ReadIndex == quorum.ReadIndex{} || s.cfg.WaitApplied(ctx, source.Partition, source.ReadIndex) == nil) {
 			partitions = append(partitions, source.Partition)
 			replicas = append(replicas, r)
 		} else {

@@ -23,7 +23,7 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 		case Points:
 			results[i], err = x.readPoints(ctx, *t)
 		case Pipeline:
-			results[i], err = x.fuse(ctx, t)
+			results[i], err = x.runPipeline(ctx, t)
 		case Series:
 			results[i], err = x.collect(ctx, t, seriesLister(t))
 		default:
@@ -36,14 +36,14 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 	return results, nil
 }
 
-// sink gathers a result in pieces, so that a large one is not copied as it grows.
-type sink struct {
+// resultBuffer gathers a result in pieces, so that a large one is not copied as it grows.
+type resultBuffer struct {
 	full  pieces
 	piece []byte
 }
 
 // next returns what to append to, and add takes it back and says by how much it grew.
-func (s *sink) next() []byte {
+func (s *resultBuffer) next() []byte {
 	const pieceSize = 128 << 10
 	if len(s.piece) > pieceSize {
 		s.full = append(s.full, s.piece)
@@ -52,17 +52,19 @@ func (s *sink) next() []byte {
 	return s.piece
 }
 
-func (s *sink) add(piece []byte) (n int) {
+func (s *resultBuffer) add(piece []byte) (n int) {
 	n = len(piece) - len(s.piece)
 	s.piece = piece
 	return n
 }
 
-func (s *sink) appendTo(result pieces) pieces { return append(append(result, s.full...), s.piece) }
+func (s *resultBuffer) appendTo(result pieces) pieces {
+	return append(append(result, s.full...), s.piece)
+}
 
 // collector is a visitor whose result is some bytes for each series.
 type collector struct {
-	sink
+	resultBuffer
 	x      *execution
 	append func(dst []byte, c *cursor) ([]byte, error)
 }
@@ -73,11 +75,11 @@ func (v *collector) visit(_ context.Context, c *cursor) (effort int, err error) 
 		return 0, err
 	}
 	n := v.add(piece)
-	return n / raw.BytesPerPoint, v.x.keep(n)
+	return n / raw.BytesPerPoint, v.x.reserveResult(n)
 }
 
 func (x *execution) collect(ctx context.Context, t *Task, f func([]byte, *cursor) ([]byte, error)) (result pieces, err error) {
-	collectors, err := each(ctx, x, t, func() *collector { return &collector{x: x, append: f} })
+	collectors, err := visitSeries(ctx, x, t, func() *collector { return &collector{x: x, append: f} })
 	for _, v := range collectors {
 		result = v.appendTo(result)
 	}
@@ -148,7 +150,7 @@ func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 			if err == nil {
 				result, err = json.Marshal(cardinality)
 			}
-			return cmp.Or(err, x.keep(len(result)))
+			return cmp.Or(err, x.reserveResult(len(result)))
 		}
 		if err != nil {
 			return err
@@ -159,7 +161,7 @@ func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 		for _, item := range list {
 			before := len(result)
 			result = codec.AppendString(result, item)
-			if err := cmp.Or(x.keep(len(result)-before), ctx.Err()); err != nil {
+			if err := cmp.Or(x.reserveResult(len(result)-before), ctx.Err()); err != nil {
 				return err
 			}
 		}

@@ -159,7 +159,7 @@ func weighTogether(g rulefmt.RuleGroup) error {
 	if bytes > maxFieldBytes {
 		return fmt.Errorf("written out for each rule, its labels and annotations have over %d bytes: split it", maxFieldBytes)
 	}
-	return query.Weigh(exprs...)
+	return query.CheckSize(exprs...)
 }
 
 func countTemplates(fields map[string]string) (n int) {

@@ -24,16 +24,16 @@ const (
 // are many. It asks the others once only one partition in stragglers is left.
 const manyNodes, stragglers = 64, 8
 
-// Survey is what the replicas of some partitions have said since it began. It
+// Result is what the replicas of some partitions have said since it began. It
 // goes on taking in late answers, and is safe for concurrent use.
-type Survey struct {
-	replicas func(model.Partition) []rpc.NodeID
-	suspects map[rpc.NodeID]bool
-	decided  chan struct{} // closed once every partition has a majority
-	nearly   chan struct{} // rung once stragglers are all that a sparing survey lacks
+type Result struct {
+	replicas      func(model.Partition) []rpc.NodeID
+	suspects      map[rpc.NodeID]bool
+	decided       chan struct{} // closed once every partition has a majority
+	nearlyDecided chan struct{} // rung once stragglers are all that a sparing survey lacks
 
 	mu      sync.Mutex
-	tally   *quorum.Tracker
+	tracker *quorum.Tracker
 	pending map[rpc.NodeID]bool
 	answers []answer
 	// askAgainAt is the number of partitions without a majority at which to ring nearly, or 0.
@@ -45,16 +45,16 @@ type answer struct {
 	positions []quorum.Position // sorted; shared with other surveys
 }
 
-// Survey returns as soon as a majority has answered for each partition, and
+// Result returns as soon as a majority has answered for each partition, and
 // well within a second if none does. It fails only if ctx ends.
-func (p *Prober) Survey(ctx context.Context, partitions []model.Partition) (*Survey, error) {
+func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Result, error) {
 	groups := make([]uint32, len(partitions))
 	for i, partition := range partitions {
 		groups[i] = uint32(partition)
 	}
-	s := &Survey{
-		replicas: p.cfg.Replicas, suspects: p.onProbation(), decided: make(chan struct{}), nearly: make(chan struct{}, 1),
-		tally: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
+	s := &Result{
+		replicas: p.cfg.Replicas, suspects: p.currentSuspects(), decided: make(chan struct{}), nearlyDecided: make(chan struct{}, 1),
+		tracker: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
 	}
 	if len(groups) == 0 {
 		return s, nil
@@ -64,7 +64,7 @@ func (p *Prober) Survey(ctx context.Context, partitions []model.Partition) (*Sur
 	for round := range rounds {
 		p.enqueue(s, s.questions(round == 0))
 		select {
-		case <-s.nearly:
+		case <-s.nearlyDecided:
 		case <-s.decided:
 			return s, nil
 		case <-ctx.Done():
@@ -77,45 +77,45 @@ func (p *Prober) Survey(ctx context.Context, partitions []model.Partition) (*Sur
 }
 
 // questions lists what to ask of whom, leaving out nodes that still owe an answer.
-func (s *Survey) questions(first bool) map[rpc.NodeID][]uint32 {
+func (s *Result) questions(first bool) map[rpc.NodeID][]uint32 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	asks := map[rpc.NodeID][]uint32{}
-	for _, g := range s.tally.Missing() {
+	questions := map[rpc.NodeID][]uint32{}
+	for _, g := range s.tracker.Missing() {
 		ask := func(node rpc.NodeID) {
-			if !s.pending[node] && !s.tally.Heard(node, g) {
-				asks[node] = append(asks[node], g)
+			if !s.pending[node] && !s.tracker.Heard(node, g) {
+				questions[node] = append(questions[node], g)
 			}
 		}
 		placed := s.replicas(model.Partition(g))
 		for _, node := range placed {
 			ask(node)
 		}
-		for _, node := range s.tally.Voters(g) {
+		for _, node := range s.tracker.Voters(g) {
 			if !slices.Contains(placed, node) {
 				ask(node)
 			}
 		}
 	}
 	s.askAgainAt = 0
-	if first && len(asks) > manyNodes {
-		s.spare(asks)
-		s.askAgainAt = s.tally.Open() / stragglers
+	if first && len(questions) > manyNodes {
+		s.keepBareMajorities(questions)
+		s.askAgainAt = s.tracker.Open() / stragglers
 	}
-	for node := range asks {
+	for node := range questions {
 		s.pending[node] = true
 	}
-	return asks
+	return questions
 }
 
-// spare leaves out the nodes that no majority needs: first the suspects, then those that hold least.
-func (s *Survey) spare(asks map[rpc.NodeID][]uint32) {
+// keepBareMajorities leaves out the nodes that no majority needs: first the suspects, then those that hold least.
+func (s *Result) keepBareMajorities(questions map[rpc.NodeID][]uint32) {
 	var ranks [4][]rpc.NodeID
-	surplus := make(map[uint32]int, s.tally.Open())
-	for _, g := range s.tally.Missing() {
+	surplus := make(map[uint32]int, s.tracker.Open())
+	for _, g := range s.tracker.Missing() {
 		surplus[g] = (len(s.replicas(model.Partition(g))) - 1) / 2
 	}
-	for node, groups := range asks {
+	for node, groups := range questions {
 		rank := min(len(groups), len(ranks)-1)
 		if s.suspects[node] {
 			rank = 0
@@ -123,35 +123,35 @@ func (s *Survey) spare(asks map[rpc.NodeID][]uint32) {
 		ranks[rank] = append(ranks[rank], node)
 	}
 	for _, node := range slices.Concat(ranks[:]...) {
-		if !slices.ContainsFunc(asks[node], func(g uint32) bool { return surplus[g] == 0 }) {
-			for _, g := range asks[node] {
+		if !slices.ContainsFunc(questions[node], func(g uint32) bool { return surplus[g] == 0 }) {
+			for _, g := range questions[node] {
 				surplus[g]--
 			}
-			delete(asks, node)
+			delete(questions, node)
 		}
 	}
 }
 
-func (s *Survey) hear(node rpc.NodeID, groups []uint32, positions []quorum.Position) {
+func (s *Result) recordAnswer(node rpc.NodeID, groups []uint32, positions []quorum.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.pending, node)
 	s.answers = append(s.answers, answer{node, positions})
-	before := s.tally.Done()
+	before := s.tracker.Done()
 	for _, g := range groups {
 		if i, ok := find(positions, g); ok {
-			s.tally.Add(node, positions[i])
+			s.tracker.Add(node, positions[i])
 		}
 	}
-	if !before && s.tally.Done() {
+	if !before && s.tracker.Done() {
 		close(s.decided)
-	} else if open := s.tally.Open(); open > 0 && open <= s.askAgainAt {
+	} else if open := s.tracker.Open(); open > 0 && open <= s.askAgainAt {
 		s.askAgainAt = 0
-		s.nearly <- struct{}{}
+		s.nearlyDecided <- struct{}{}
 	}
 }
 
-func (s *Survey) miss(node rpc.NodeID) {
+func (s *Result) recordFailure(node rpc.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.pending, node)
@@ -161,24 +161,24 @@ func find(positions []quorum.Position, group uint32) (int, bool) {
 	return slices.BinarySearchFunc(positions, group, func(p quorum.Position, g uint32) int { return cmp.Compare(p.Group, g) })
 }
 
-// Need returns what a replica must have applied to serve every write that was
+// ReadIndex returns what a replica must have applied to serve every write that was
 // acknowledged before the survey began. It is false if no majority answered.
-func (s *Survey) Need(p model.Partition) (quorum.ReadIndex, bool) {
+func (s *Result) ReadIndex(p model.Partition) (quorum.ReadIndex, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.tally.ReadIndex(uint32(p))
+	return s.tracker.ReadIndex(uint32(p))
 }
 
 // Candidates appends to dst the nodes from which to read p, best first. The
 // first prime of them are equally good; the others are for when those fail.
-func (s *Survey) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, prime int) {
+func (s *Result) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, preferred int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, ok := s.tally.ReadIndex(uint32(p)); !ok {
+	if _, ok := s.tracker.ReadIndex(uint32(p)); !ok {
 		return s.survivors(dst, p), 1
 	}
-	nodes, prime = s.tally.Servers(dst, uint32(p))
-	ready := nodes[len(dst):][:prime]
+	nodes, preferred = s.tracker.Servers(dst, uint32(p))
+	ready := nodes[len(dst):][:preferred]
 	trusted := 0
 	for i, node := range ready {
 		if !s.suspects[node] {
@@ -186,18 +186,18 @@ func (s *Survey) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.No
 			trusted++
 		}
 	}
-	for _, node := range s.tally.Voters(uint32(p)) {
+	for _, node := range s.tracker.Voters(uint32(p)) {
 		if !slices.Contains(nodes[len(dst):], node) {
 			nodes = append(nodes, node)
 		}
 	}
-	return nodes, cmp.Or(trusted, prime, 1)
+	return nodes, cmp.Or(trusted, preferred, 1)
 }
 
 // survivors are the nodes that answered and may hold something of a partition
 // without a majority. Those that gave no position, such as a replica that has
 // restarted and found no leader, come last.
-func (s *Survey) survivors(dst []rpc.NodeID, p model.Partition) []rpc.NodeID {
+func (s *Result) survivors(dst []rpc.NodeID, p model.Partition) []rpc.NodeID {
 	first := len(dst)
 	placed := s.replicas(p)
 	for _, wantPosition := range []bool{true, false} {

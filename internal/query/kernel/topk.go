@@ -11,31 +11,31 @@ import (
 	"github.com/harborlight/tidemark/internal/model/ctxsort"
 )
 
-// ranking is the Table of topk and bottomk. The best k of all are among the best
+// topK is the Aggregator of topk and bottomk. The best k of all are among the best
 // k of each node, so its encoding is just the rows of those, at the steps where
 // they are. Ties go to the lesser labels, wherever the series are stored.
-type ranking struct {
+type topK struct {
 	Grouping
 	k, steps int
 	sign     float64
 
-	heaps  map[string][][]place // by group and step; the worst comes first
-	labels []model.Labels       // of every series that ever had a place
+	heaps  map[string][][]candidate // by group and step; the worst comes first
+	labels []model.Labels           // of every series that ever had a place
 	size   int64
 	key    model.Labels
 	row    []float64
 }
 
-// bytesPerPlace allows for a place, for its stand at the end, and for the spare room of their slices.
-const bytesPerPlace = 64
+// bytesPerCandidate allows for a place, for its stand at the end, and for the spare room of their slices.
+const bytesPerCandidate = 64
 
-type place struct {
+type candidate struct {
 	score  float64 // the value times the sign
 	series int
 }
 
-func newRanking(f Fold, steps int) *ranking {
-	t := &ranking{Grouping: f.Grouping, k: f.K, steps: steps, sign: 1, heaps: map[string][][]place{}}
+func newTopK(f Aggregation, steps int) *topK {
+	t := &topK{Grouping: f.Grouping, k: f.K, steps: steps, sign: 1, heaps: map[string][][]candidate{}}
 	if f.Op == "bottomk" {
 		t.sign = -1
 	}
@@ -43,18 +43,18 @@ func newRanking(f Fold, steps int) *ranking {
 }
 
 // compare is negative if a is the worse. NaN is worst of all.
-func (t *ranking) compare(a, b place) int {
+func (t *topK) compare(a, b candidate) int {
 	if c := cmp.Compare(a.score, b.score); c != 0 {
 		return c
 	}
 	return t.labels[b.series].Compare(t.labels[a.series])
 }
 
-func (t *ranking) Add(l model.Labels, row []float64) error {
+func (t *topK) Add(l model.Labels, row []float64) error {
 	t.key = t.Append(t.key[:0], l)
 	heaps, ok := t.heaps[string(t.key)]
 	if !ok {
-		heaps = make([][]place, t.steps)
+		heaps = make([][]candidate, t.steps)
 		t.heaps[string(t.key)] = heaps
 		t.size += int64(entryOverhead + len(t.key) + 24*t.steps)
 	}
@@ -66,12 +66,12 @@ func (t *ranking) Add(l model.Labels, row []float64) error {
 		if !Present(v) {
 			continue
 		}
-		p := place{t.sign * v, number}
+		p := candidate{t.sign * v, number}
 		heap := heaps[i]
 		if len(heap) < t.k {
 			heaps[i] = t.push(heap, p)
 			placed = true
-			t.size += bytesPerPlace
+			t.size += bytesPerCandidate
 			continue
 		}
 		c := cmp.Compare(p.score, heap[0].score)
@@ -92,7 +92,7 @@ func (t *ranking) Add(l model.Labels, row []float64) error {
 	return nil
 }
 
-func (t *ranking) push(heap []place, p place) []place {
+func (t *topK) push(heap []candidate, p candidate) []candidate {
 	heap = append(heap, p)
 	for i := len(heap) - 1; i > 0 && t.compare(heap[i], heap[(i-1)/2]) < 0; i = (i - 1) / 2 {
 		heap[i], heap[(i-1)/2] = heap[(i-1)/2], heap[i]
@@ -100,7 +100,7 @@ func (t *ranking) push(heap []place, p place) []place {
 	return heap
 }
 
-func (t *ranking) replaceWorst(heap []place, p place) {
+func (t *topK) replaceWorst(heap []candidate, p candidate) {
 	i := 0
 	for child := 1; child < len(heap); child = 2*i + 1 {
 		if child+1 < len(heap) && t.compare(heap[child+1], heap[child]) < 0 {
@@ -114,15 +114,15 @@ func (t *ranking) replaceWorst(heap []place, p place) {
 	heap[i] = p
 }
 
-// stand is a series' value at a step at which it has a place.
-type stand struct {
+// rankedValue is a series' value at a step at which it has a place.
+type rankedValue struct {
 	step  int
 	value float64
 }
 
-// stands returns each series' places, and the series that have any in the order of Rows.
-func (t *ranking) stands(ctx context.Context) (stands [][]stand, order []int, _ error) {
-	stands = make([][]stand, len(t.labels))
+// rankedValues returns each series' places, and the series that have any in the order of Rows.
+func (t *topK) rankedValues(ctx context.Context) (ranked [][]rankedValue, order []int, _ error) {
+	ranked = make([][]rankedValue, len(t.labels))
 	keys := slices.Collect(maps.Keys(t.heaps))
 	if err := ctxsort.Func(ctx, keys, func(a, b string) int { return model.Labels(a).Compare(model.Labels(b)) }); err != nil {
 		return nil, nil, err
@@ -132,28 +132,28 @@ func (t *ranking) stands(ctx context.Context) (stands [][]stand, order []int, _ 
 			var err error
 			if t.steps == 1 {
 				heap = slices.Clone(heap)
-				err = ctxsort.Func(ctx, heap, func(a, b place) int { return t.compare(b, a) })
+				err = ctxsort.Func(ctx, heap, func(a, b candidate) int { return t.compare(b, a) })
 			}
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return nil, nil, err
 			}
 			for _, p := range heap {
-				if stands[p.series] == nil {
+				if ranked[p.series] == nil {
 					order = append(order, p.series)
 				}
-				stands[p.series] = append(stands[p.series], stand{step, t.sign * p.score})
+				ranked[p.series] = append(ranked[p.series], rankedValue{step, t.sign * p.score})
 			}
 		}
 	}
 	if t.steps == 1 {
-		return stands, order, nil
+		return ranked, order, nil
 	}
-	return stands, order, ctxsort.Func(ctx, order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
+	return ranked, order, ctxsort.Func(ctx, order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
 }
 
 // winners yields each series that has a place, in a row that it reuses.
-func (t *ranking) winners(ctx context.Context, yield func(model.Labels, []float64)) error {
-	stands, order, err := t.stands(ctx)
+func (t *topK) winners(ctx context.Context, yield func(model.Labels, []float64)) error {
+	ranked, order, err := t.rankedValues(ctx)
 	if err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (t *ranking) winners(ctx context.Context, yield func(model.Labels, []float6
 			return err
 		}
 		Fill(row, Absent())
-		for _, s := range stands[number] {
+		for _, s := range ranked[number] {
 			row[s.step] = s.value
 		}
 		yield(t.labels[number], row)
@@ -171,12 +171,12 @@ func (t *ranking) winners(ctx context.Context, yield func(model.Labels, []float6
 	return nil
 }
 
-func (t *ranking) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
+func (t *topK) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
 	err := t.winners(ctx, func(l model.Labels, row []float64) { dst = AppendRow(dst, l, row) })
 	return dst, err
 }
 
-func (t *ranking) Merge(r *codec.Reader) error {
+func (t *topK) Merge(r *codec.Reader) error {
 	if t.row == nil {
 		t.row = make([]float64, t.steps)
 	}
@@ -190,9 +190,9 @@ func (t *ranking) Merge(r *codec.Reader) error {
 	return t.Add(l, t.row)
 }
 
-func (t *ranking) Rows(ctx context.Context) (rows []Row, err error) {
+func (t *topK) Rows(ctx context.Context) (rows []Row, err error) {
 	err = t.winners(ctx, func(l model.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
 	return rows, err
 }
 
-func (t *ranking) Size() int64 { return t.size }
+func (t *topK) Size() int64 { return t.size }

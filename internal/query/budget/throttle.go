@@ -19,11 +19,11 @@ const (
 	maxRest, maxLastRest = 50 * time.Millisecond, 12 * turnLength
 )
 
-// restraint keeps floods out of the way of writes, the log and other programs, which
+// throttle keeps floods out of the way of writes, the log and other programs, which
 // take no turns. If any of those wanted a core during a greedy tenant's large turn, the core
 // then rests: for longer the more they wanted it, and the greedier the tenant. A flood thus
 // has all of an idle machine, and of a busy one what nobody else wants.
-type restraint struct {
+type throttle struct {
 	count      int               // of the cores
 	resting    [maxGreed + 1]int // cores, by the greed of the turn before
 	modestly   time.Duration     // what the large turns of modest tenants have had lately
@@ -31,25 +31,25 @@ type restraint struct {
 	sharedFor  time.Duration
 }
 
-func (r *restraint) meet(tenant string) {
+func (r *throttle) meet(tenant string) {
 	if r.lastTenant != "" && tenant != r.lastTenant {
 		r.sharedFor = company
 	}
 	r.lastTenant = tenant
 }
 
-func (r *restraint) age(halvings time.Duration) {
+func (r *throttle) age(halvings time.Duration) {
 	r.modestly >>= halvings
 	r.sharedFor = max(0, r.sharedFor-halvings*halfLife)
 }
 
-func (r *restraint) modest() time.Duration {
+func (r *throttle) modest() time.Duration {
 	return max(leastModest, time.Duration(r.count)*modestPerCore)
 }
 
-// greed includes work that is yet to come, so that a flood is one from its start.
+// usage includes work that is yet to come, so that a flood is one from its start.
 // An overload by many modest tenants counts against them all. Nobody is greedy who is alone.
-func (r *restraint) greed(a *account) int {
+func (r *throttle) usage(a *account) int {
 	if r.sharedFor == 0 {
 		return 0
 	}
@@ -58,25 +58,25 @@ func (r *restraint) greed(a *account) int {
 
 // rest follows a large turn. Unless the time that it returns is 0, the core is now
 // among the resting of the greed that it returns.
-func (r *restraint) rest(a *account, served, wanted time.Duration) (d time.Duration, greed int) {
+func (r *throttle) rest(a *account, served, wanted time.Duration) (d time.Duration, usage int) {
 	if a.lately+a.coming < r.modest() {
 		r.modestly += served
 	}
-	greed = r.greed(a)
-	if greed == 0 || wanted == 0 {
+	usage = r.usage(a)
+	if usage == 0 || wanted == 0 {
 		return 0, 0
 	}
-	d = wanted * restFactor << (greed - 1)
-	r.resting[greed]++
+	d = wanted * restFactor << (usage - 1)
+	r.resting[usage]++
 	if r.restingFor(a) >= r.count {
-		return min(d, maxLastRest), greed
+		return min(d, maxLastRest), usage
 	}
-	return min(d, maxRest), greed
+	return min(d, maxRest), usage
 }
 
 // restingFor counts the cores that a tenant can't have. It need not wait out the rests of greedier ones.
-func (r *restraint) restingFor(a *account) (n int) {
-	for _, cores := range r.resting[:r.greed(a)+1] {
+func (r *throttle) restingFor(a *account) (n int) {
+	for _, cores := range r.resting[:r.usage(a)+1] {
 		n += cores
 	}
 	return n

@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/query/sandbox"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/query/stock"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // ServeSandbox must be the first thing that a program with an Engine calls. It returns
 // at once, unless an Engine has started this process to evaluate queries in.
-func ServeSandbox() { sandbox.Main(stock.NewEngine(promQL).Serve) }
+func ServeSandbox() { sandbox.Main(promengine.NewEngine(promQL).Serve) }
 
 // sandboxes are the child processes in which Prometheus's engine does all work that is not known to be small.
 type sandboxes struct {
@@ -45,9 +45,9 @@ func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
 	return s
 }
 
-// evaluateStock answers a query with Prometheus's engine. With carve, the parts that have a plan reach it ready made.
-func (r *read) evaluateStock(ctx context.Context, text string, s span, carve bool) (parser.Value, annotations.Annotations, error) {
-	q, err := r.prepareStock(ctx, stock.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, Carve: carve})
+// evaluateWithEngine answers a query with Prometheus's engine. With carve, the parts that have a plan reach it ready made.
+func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, pushDown bool) (parser.Value, annotations.Annotations, error) {
+	q, err := r.prepareForEngine(ctx, promengine.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, PushDown: pushDown})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -56,7 +56,7 @@ func (r *read) evaluateStock(ctx context.Context, text string, s span, carve boo
 	if err != nil {
 		return nil, nil, err
 	}
-	var result stock.Result
+	var result promengine.Result
 	cost := q.Cost(data)
 	// The bound can be far above the need, so it is no reason to refuse a query.
 	if cost.Small && cost.Memory <= r.memory.Most()/4 && !r.sandboxes.always {
@@ -64,8 +64,11 @@ func (r *read) evaluateStock(ctx context.Context, text string, s span, carve boo
 			return nil, nil, err
 		}
 		result = q.Evaluate(ctx, data)
-	} else if result, err = r.evaluateInSandbox(ctx, q, data, cost.Memory); err != nil {
-		return nil, nil, r.blameSandbox(text, err)
+	} else {
+		result, err = r.evaluateInSandbox(ctx, q, data, cost.Memory)
+		if err != nil {
+			return nil, nil, r.classifySandboxError(text, err)
+		}
 	}
 	if result.Err != nil {
 		return nil, nil, failure{ErrExecution, result.Err}
@@ -73,16 +76,16 @@ func (r *read) evaluateStock(ctx context.Context, text string, s span, carve boo
 	return result.Value, result.Warnings.Merge(warnings), nil
 }
 
-// prepareStock has the engine parse the query again.
-func (r *read) prepareStock(ctx context.Context, request stock.Request) (q *stock.Query, err error) {
+// prepareForEngine has the engine parse the query again.
+func (r *read) prepareForEngine(ctx context.Context, request promengine.Request) (q *promengine.Query, err error) {
 	prepare := func() (err error) {
-		q, err = r.stock.Prepare(ctx, request)
+		q, err = r.promEngine.Prepare(ctx, request)
 		if err != nil {
 			return failure{ErrBadQuery, err}
 		}
 		return nil
 	}
-	if small(request.Text) {
+	if isSmall(request.Text) {
 		err = prepare()
 	} else {
 		err = r.parsing(ctx, []string{request.Text}, prepare)
@@ -91,7 +94,7 @@ func (r *read) prepareStock(ctx context.Context, request stock.Request) (q *stoc
 }
 
 // fetchSelections gets the data for all the selections with one call to each node.
-func (r *read) fetchSelections(ctx context.Context, selections []stock.Selection, lookback time.Duration) ([]stock.Data, annotations.Annotations, error) {
+func (r *read) fetchSelections(ctx context.Context, selections []promengine.Selection, lookback time.Duration) ([]promengine.Data, annotations.Annotations, error) {
 	if len(selections) == 0 {
 		return nil, nil, nil
 	}
@@ -108,7 +111,7 @@ func (r *read) fetchSelections(ctx context.Context, selections []stock.Selection
 	if err != nil {
 		return nil, nil, err
 	}
-	data := make([]stock.Data, len(selections))
+	data := make([]promengine.Data, len(selections))
 	var all annotations.Annotations
 	for i, s := range selections {
 		if s.Plan == nil {
@@ -129,20 +132,20 @@ func (r *read) fetchSelections(ctx context.Context, selections []stock.Selection
 
 // evaluateInSandbox borrows memory from the query's lease, and has the kernel hold a child to it. Nobody
 // knows how much a query needs, so one that runs out starts again with more, until there is no more to be had.
-func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []stock.Data, guess int64) (stock.Result, error) {
+func (r *read) evaluateInSandbox(ctx context.Context, q *promengine.Query, data []promengine.Data, guess int64) (promengine.Result, error) {
 	leave, err := r.awaitSandbox(ctx)
 	if err != nil {
-		return stock.Result{}, err
+		return promengine.Result{}, err
 	}
 	defer leave()
 
 	// Rows are copied on their way to the child.
 	for _, d := range data {
 		if err := r.lease.Grow(int64(raw.Measure(nil, d.Rows).Bytes)); err != nil {
-			return stock.Result{}, err
+			return promengine.Result{}, err
 		}
 	}
-	parent := stock.Parent{Grow: r.lease.Grow, Fetch: r.fetchOnce(ctx)}
+	parent := promengine.Parent{Grow: r.lease.Grow, Fetch: r.fetchOnce(ctx)}
 	limits := sandbox.Limits{CPUTime: r.maxWork}
 	least := r.sandboxes.reusedMemory
 	most := max(guess, r.sandboxes.reusedMemory)
@@ -150,9 +153,9 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []sto
 		var giveBack func()
 		limits.Memory, giveBack, err = r.lease.Borrow(least, most)
 		if err != nil {
-			return stock.Result{}, err
+			return promengine.Result{}, err
 		}
-		var reply stock.Reply
+		var reply promengine.Reply
 		used, err := r.sandboxes.Run(ctx, limits, func(conn *sandbox.Conn) (err error) {
 			reply, err = q.EvaluateIn(conn, data, parent)
 			return err
@@ -163,7 +166,7 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *stock.Query, data []sto
 			return reply.Decode(r.lease.Grow)
 		}
 		if !errors.Is(err, sandbox.ErrMemory) {
-			return stock.Result{}, err
+			return promengine.Result{}, err
 		}
 		least = limits.Memory + limits.Memory/4
 		most = limits.Memory * sandboxGrowth
@@ -178,8 +181,8 @@ func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 	if r.reserved {
 		return func() {}, nil
 	}
-	if r.passDoor != nil {
-		r.passDoor()
+	if r.leaveAdmission != nil {
+		r.leaveAdmission()
 	}
 	return r.queue(func() (func(), error) {
 		return r.admission.EnterSandbox(ctx, r.id, r.options.Background, r.sandboxes.perTenant)
@@ -187,14 +190,14 @@ func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 }
 
 // fetchOnce returns a function that fetches a selection, and remembers it in case the query starts again.
-func (r *read) fetchOnce(ctx context.Context) func(stock.Selection) (stock.Data, error) {
-	fetched := map[string][]stock.Data{}
-	return func(s stock.Selection) (stock.Data, error) {
+func (r *read) fetchOnce(ctx context.Context) func(promengine.Selection) (promengine.Data, error) {
+	fetched := map[string][]promengine.Data{}
+	return func(s promengine.Selection) (promengine.Data, error) {
 		key := fmt.Sprint(s.MinT, s.MaxT, s.Matchers)
 		if fetched[key] == nil {
-			data, _, err := r.fetchSelections(ctx, []stock.Selection{s}, 0)
+			data, _, err := r.fetchSelections(ctx, []promengine.Selection{s}, 0)
 			if err != nil {
-				return stock.Data{}, err
+				return promengine.Data{}, err
 			}
 			fetched[key] = data
 		}
@@ -216,8 +219,8 @@ func sandboxOutcome(err error) string {
 	return "stopped"
 }
 
-// blameSandbox gives the error of a sandboxed query its kind, and tells the operator whose query it was.
-func (r *read) blameSandbox(text string, err error) error {
+// classifySandboxError gives the error of a sandboxed query its kind, and tells the operator whose query it was.
+func (r *read) classifySandboxError(text string, err error) error {
 	switch {
 	case errors.Is(err, sandbox.ErrUnavailable):
 		r.cfg.Logger.Error("a query could not be given a process to run in", "tenant", r.id, "error", err)

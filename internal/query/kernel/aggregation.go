@@ -41,24 +41,24 @@ func (g Grouping) names(name []byte) bool {
 	return g.Without && schema.IsMetadataLabel(string(name))
 }
 
-// Fold is an aggregation. With no Op it keeps every row as it is.
-type Fold struct {
+// Aggregation is an aggregation. With no Op it keeps every row as it is.
+type Aggregation struct {
 	Op string // as PromQL writes it
 	Grouping
 	K int // of topk and bottomk
 }
 
-// Valid reports whether a Table can do the fold.
-func (f Fold) Valid() bool {
+// Valid reports whether a Aggregator can do the fold.
+func (f Aggregation) Valid() bool {
 	return f.Op == "" || (f.ranks() && f.K > 0) || reducerFor(f.Op) != nil
 }
 
-func (f Fold) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
+func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
 
-// A Table folds rows. Tables that took different rows can be merged, in any
+// A Aggregator folds rows. Tables that took different rows can be merged, in any
 // order, into one that might have taken them all. It is not safe for concurrent use.
 // The methods that go through a whole table call their context's Err on the way.
-type Table interface {
+type Aggregator interface {
 	// Add takes a row that is not empty. It keeps neither argument.
 	Add(l model.Labels, row []float64) error
 	// AppendTo appends the table's encoding. Encodings appended to each other are an encoding.
@@ -71,13 +71,13 @@ type Table interface {
 	Size() int64
 }
 
-// NewTable returns an empty table for a valid fold.
-func NewTable(f Fold, steps int) Table {
+// NewAggregator returns an empty table for a valid fold.
+func NewAggregator(f Aggregation, steps int) Aggregator {
 	switch {
 	case f.Op == "":
 		return &list{steps: steps}
 	case f.ranks():
-		return newRanking(f, steps)
+		return newTopK(f, steps)
 	}
 	return newGroups(f, steps)
 }
@@ -85,7 +85,7 @@ func NewTable(f Fold, steps int) Table {
 // entryOverhead is about what a row or group takes beside its labels and values.
 const entryOverhead = 96
 
-// list is the Table that folds nothing.
+// list is the Aggregator that folds nothing.
 type list struct {
 	steps int
 	rows  []Row

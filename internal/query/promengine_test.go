@@ -13,8 +13,8 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// BenchmarkStock times queries that need Prometheus's engine, where they would be evaluated and in a sandbox regardless.
-func BenchmarkStock(b *testing.B) {
+// BenchmarkEngine times queries that need Prometheus's engine, where they would be evaluated and in a sandbox regardless.
+func BenchmarkEngine(b *testing.B) {
 	c := querytest.New(b, querytest.Config{Nodes: 2, Partitions: 1})
 	c.AddTenant("t", func(*tenant.Settings) {})
 	c.Nodes[1].SandboxEverything()

@@ -26,51 +26,51 @@ func (e *Engine) parseSmall(ctx context.Context, tenant string, texts []string, 
 		return false, err
 	}
 	defer leave()
-	if !small(texts...) {
+	if !isSmall(texts...) {
 		return false, nil
 	}
 	return true, parse()
 }
 
-// enter probes, passes the door and takes a seat. The probe comes first, so that queries
+// admit probes, passes the door and takes a seat. The probe comes first, so that queries
 // share it, and hold nothing while they wait for a lost majority. But where many are
 // going to be refused, they are not to cost even that.
-func (r *read) enter(ctx context.Context) (leave func(), err error) {
+func (r *read) admit(ctx context.Context) (leave func(), err error) {
 	if r.options.Background {
 		return func() {}, r.probe(ctx)
 	}
-	if !r.admission.Swamped() {
+	if !r.admission.Overloaded() {
 		if err := r.probe(ctx); err != nil {
 			return nil, err
 		}
 	}
-	r.passDoor, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) })
+	r.leaveAdmission, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) })
 	if err != nil {
 		return nil, err
 	}
 	err = r.probe(ctx)
 	if err == nil {
-		err = r.sit(ctx)
+		err = r.acquirePermit(ctx)
 	}
 	if err != nil {
-		r.passDoor()
+		r.leaveAdmission()
 		return nil, err
 	}
-	return func() { r.stand(); r.passDoor() }, nil
+	return func() { r.releasePermit(); r.leaveAdmission() }, nil
 }
 
-// sit takes one of the tenant's seats, unless the read has one.
-func (r *read) sit(ctx context.Context) (err error) {
-	if r.leaveSeat == nil {
-		r.leaveSeat, err = r.queue(func() (func(), error) { return r.seats.Take(ctx, r.id, r.maxConcurrent, r.passDoor) })
+// acquirePermit takes one of the tenant's seats, unless the read has one.
+func (r *read) acquirePermit(ctx context.Context) (err error) {
+	if r.returnPermit == nil {
+		r.returnPermit, err = r.queue(func() (func(), error) { return r.concurrency.Take(ctx, r.id, r.maxConcurrent, r.leaveAdmission) })
 	}
 	return err
 }
 
-func (r *read) stand() {
-	if r.leaveSeat != nil {
-		r.leaveSeat()
-		r.leaveSeat = nil
+func (r *read) releasePermit() {
+	if r.returnPermit != nil {
+		r.returnPermit()
+		r.returnPermit = nil
 	}
 }
 
@@ -84,19 +84,19 @@ func (r *read) queue(enter func() (func(), error)) (func(), error) {
 	return leave, err
 }
 
-// lineUp waits, if the tasks are large, until the tenant's others of that size leave room.
+// admitLarge waits, if the tasks are large, until the tenant's others of that size leave room.
 // Meanwhile its seat is free for a small query.
-func (r *read) lineUp(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
-	cost := r.costs.recall(shapeOf(r.id, tasks))
+func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
+	cost := r.costs.get(shapeOf(r.id, tasks))
 	if r.options.Background || !budget.Large(cost) {
 		return func() {}, nil
 	}
-	r.passDoor()
-	leave, err = r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost, r.stand) })
+	r.leaveAdmission()
+	leave, err = r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost, r.releasePermit) })
 	if err != nil {
 		return nil, err
 	}
-	if err := r.sit(ctx); err != nil {
+	if err := r.acquirePermit(ctx); err != nil {
 		leave()
 		return nil, err
 	}

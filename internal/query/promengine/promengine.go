@@ -1,4 +1,4 @@
-// Package stock runs Prometheus's own engine, for the expressions that have no plan.
+// Package promengine runs Prometheus's own engine, for the expressions that have no plan.
 //
 // The engine bounds only the number of samples that it holds, and looks at its context only now
 // and then, so a short expression can make it take any amount of memory and time. A query is therefore
@@ -9,7 +9,7 @@
 // Invariants:
 //   - An expression that Cost does not know has no bound.
 //   - Both ways of evaluating run the same code on the same data, and give the same answer.
-package stock
+package promengine
 
 import (
 	"context"
@@ -29,8 +29,8 @@ type Request struct {
 	Text           string
 	Start, End     time.Time
 	Step, Lookback time.Duration
-	// Carve has the parts of the expression that have a plan reach the engine ready made.
-	Carve bool
+	// PushDown has the parts of the expression that have a plan reach the engine ready made.
+	PushDown bool
 }
 
 // Grid is the request's times.
@@ -103,8 +103,8 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 		return nil, err
 	}
 	plans := map[*parser.VectorSelector]Selection{}
-	if r.Carve {
-		plan.Carve(&q.statement().Expr, r.Grid(), func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
+	if r.PushDown {
+		plan.FindSubplans(&q.statement().Expr, r.Grid(), func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
 			// The matcher is of a kind from which absent makes no label.
 			matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "plan", "")}
 			selector := &parser.VectorSelector{LabelMatchers: matchers, PosRange: (*part).PositionRange()}

@@ -1,4 +1,4 @@
-package stock
+package promengine
 
 import (
 	"cmp"
@@ -188,7 +188,7 @@ func (e *estimate) call(n *parser.Call, t times) shape {
 	if n.Func.Name == "label_join" {
 		return e.labelJoin(n, t)
 	}
-	if !linear(n.Func.Name) {
+	if !isLinear(n.Func.Name) {
 		return e.unbounded()
 	}
 	s := shape{series: 1}
@@ -218,9 +218,9 @@ func (e *estimate) labelJoin(n *parser.Call, t times) shape {
 	return e.produce(s, t)
 }
 
-// linear lists the functions that make no more series and no longer labels than they are given, with about
+// isLinear lists the functions that make no more series and no longer labels than they are given, with about
 // as much work as they are given samples. Leaving a function out costs only speed.
-func linear(function string) bool {
+func isLinear(function string) bool {
 	switch function {
 	case "time", "vector", "scalar", "timestamp", "absent", "sort", "sort_desc", "histogram_quantile",
 		"abs", "ceil", "floor", "round", "sgn", "sqrt", "exp", "ln", "log2", "log10", "clamp", "clamp_min", "clamp_max",

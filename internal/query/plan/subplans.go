@@ -12,13 +12,13 @@ import (
 // SubqueryStep is the step of a subquery that gives none.
 const SubqueryStep = time.Minute
 
-// Carve offers to replace each of the largest parts of an expression that have a
+// FindSubplans offers to replace each of the largest parts of an expression that have a
 // plan, with the grid on which the engine will want it. The expression has been
 // through the engine's preprocessing.
 //
 // A lone selector is not offered: functions such as timestamp look behind one.
-func Carve(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *Plan, g kernel.Grid)) {
-	if _, lone := bare(*expr).(*parser.VectorSelector); lone || g.Count < 1 || g.Count > kernel.MaxSteps {
+func FindSubplans(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *Plan, g kernel.Grid)) {
+	if _, lone := unwrapParens(*expr).(*parser.VectorSelector); lone || g.Count < 1 || g.Count > kernel.MaxSteps {
 		return
 	}
 	if p := New(*expr); p != nil {
@@ -27,20 +27,20 @@ func Carve(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *
 	}
 	switch e := (*expr).(type) {
 	case *parser.ParenExpr:
-		Carve(&e.Expr, g, replace)
+		FindSubplans(&e.Expr, g, replace)
 	case *parser.StepInvariantExpr:
-		Carve(&e.Expr, kernel.Grid{Start: g.Start, Step: g.Step, Count: 1}, replace)
+		FindSubplans(&e.Expr, kernel.Grid{Start: g.Start, Step: g.Step, Count: 1}, replace)
 	case *parser.UnaryExpr:
-		Carve(&e.Expr, g, replace)
+		FindSubplans(&e.Expr, g, replace)
 	case *parser.AggregateExpr:
-		Carve(&e.Expr, g, replace)
+		FindSubplans(&e.Expr, g, replace)
 	case *parser.BinaryExpr:
-		Carve(&e.LHS, g, replace)
-		Carve(&e.RHS, g, replace)
+		FindSubplans(&e.LHS, g, replace)
+		FindSubplans(&e.RHS, g, replace)
 	case *parser.Call:
 		// info takes the times of its own selection from the selectors in its arguments.
 		for i := 0; i < len(e.Args) && e.Func.Name != "info"; i++ {
-			Carve(&e.Args[i], g, replace)
+			FindSubplans(&e.Args[i], g, replace)
 		}
 	case *parser.SubqueryExpr:
 		if step := cmp.Or(e.Step, SubqueryStep).Milliseconds(); e.Timestamp == nil && step > 0 {
@@ -48,7 +48,7 @@ func Carve(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *
 			before := g.Start - e.OriginalOffset.Milliseconds() - e.Range.Milliseconds()
 			first := before - (before%step+step)%step + step
 			if first <= last {
-				Carve(&e.Expr, kernel.Grid{Start: first, Step: step, Count: int((last-first)/step) + 1}, replace)
+				FindSubplans(&e.Expr, kernel.Grid{Start: first, Step: step, Count: int((last-first)/step) + 1}, replace)
 			}
 		}
 	}

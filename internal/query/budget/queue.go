@@ -20,10 +20,10 @@ const (
 	longestRow, longestLine = 512, 4096
 )
 
-// line is a few places, and the queries that wait for one. The next goes to the tenant that has
+// admissionQueue is a few places, and the queries that wait for one. The next goes to the tenant that has
 // fewest waiting. A burst is served in full, however long that takes: only more arrivals
 // get a query refused, and so slowly that a client gains nothing by asking again at once.
-type line struct {
+type admissionQueue struct {
 	clock clock.Clock
 	room  func() int
 
@@ -40,7 +40,7 @@ type waiter struct {
 }
 
 // enter waits for a place, and returns the function that leaves it, which may be called again.
-func (l *line) enter(ctx context.Context, tenant string, beforeWaiting func()) (leave func(), err error) {
+func (l *admissionQueue) enter(ctx context.Context, tenant string, beforeWaiting func()) (leave func(), err error) {
 	w, err := l.join(tenant)
 	if err != nil {
 		return nil, err
@@ -71,7 +71,7 @@ func (l *line) enter(ctx context.Context, tenant string, beforeWaiting func()) (
 }
 
 // abandonedAfter notes that a client has given up a query that had waited so long.
-func (l *line) abandonedAfter(waited time.Duration) {
+func (l *admissionQueue) abandonedAfter(waited time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if waited > overdue {
@@ -79,9 +79,11 @@ func (l *line) abandonedAfter(waited time.Duration) {
 	}
 }
 
-func (l *line) overrun() bool { return l.waiting >= longLine || l.clock.Mono() < l.impatientUntil }
+func (l *admissionQueue) overrun() bool {
+	return l.waiting >= longLine || l.clock.Mono() < l.impatientUntil
+}
 
-func (l *line) join(tenant string) (*waiter, error) {
+func (l *admissionQueue) join(tenant string) (*waiter, error) {
 	room := l.room()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -90,7 +92,7 @@ func (l *line) join(tenant string) (*waiter, error) {
 		return nil, nil
 	}
 	now := l.clock.Mono()
-	for row := l.rows[tenant]; len(row) == longestRow || (len(row) > 0 && now-row[0].since > l.patience()); row = l.rows[tenant] {
+	for row := l.rows[tenant]; len(row) == longestRow || (len(row) > 0 && now-row[0].since > l.timeout()); row = l.rows[tenant] {
 		l.remove(tenant, 0).called <- ErrFull
 	}
 	if l.waiting == longestLine {
@@ -108,20 +110,20 @@ func (l *line) join(tenant string) (*waiter, error) {
 	return w, nil
 }
 
-func (l *line) patience() time.Duration {
+func (l *admissionQueue) timeout() time.Duration {
 	if l.overrun() {
 		return overdue
 	}
 	return hopeless
 }
 
-func (l *line) swamped() bool {
+func (l *admissionQueue) overloaded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.waiting > 0 && l.clock.Mono()-l.busySince > stale
 }
 
-func (l *line) remove(tenant string, i int) *waiter {
+func (l *admissionQueue) remove(tenant string, i int) *waiter {
 	w := l.rows[tenant][i]
 	l.rows[tenant] = slices.Delete(l.rows[tenant], i, i+1)
 	if len(l.rows[tenant]) == 0 {
@@ -132,7 +134,7 @@ func (l *line) remove(tenant string, i int) *waiter {
 }
 
 // withdraw leaves the line, unless w has been called meanwhile.
-func (l *line) withdraw(tenant string, w *waiter) bool {
+func (l *admissionQueue) withdraw(tenant string, w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	i := slices.Index(l.rows[tenant], w)
@@ -142,7 +144,7 @@ func (l *line) withdraw(tenant string, w *waiter) bool {
 	return i >= 0
 }
 
-func (l *line) leave() {
+func (l *admissionQueue) leave() {
 	room := l.room()
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -151,7 +153,7 @@ func (l *line) leave() {
 	}
 }
 
-func (l *line) next() (tenant string, i int) {
+func (l *admissionQueue) next() (tenant string, i int) {
 	var best []*waiter
 	for name, row := range l.rows {
 		if best == nil || len(row) < len(best) || (len(row) == len(best) && row[0].since < best[0].since) {

@@ -15,15 +15,15 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// Seam is the steps of a pipeline, from From up to To, whose windows reach across
-// a moment at which the tenant was widened. A node may have only half of such a
+// SplitSteps is the steps of a pipeline, from From up to To, whose windows reach across
+// a moment at which the tenant was resharded. A node may have only half of such a
 // window, so it leaves these steps out. The asker fetches their points, and
 // stitches the halves together.
-type Seam struct{ From, To int }
+type SplitSteps struct{ From, To int }
 
-// CutSeam sets the seam of a pipeline's task. If it has one, it returns the task that fetches its points.
-func (t *Task) CutSeam(l tenant.Layout) (points Task, ok bool) {
-	t.Seam = (Seam{})
+// SplitAtResharding sets the seam of a pipeline's task. If it has one, it returns the task that fetches its points.
+func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
+	t.Split = SplitSteps{}
 	if t.Kind != Pipeline || !l.Straddles(t.MinT, t.MaxT) {
 		return Task{}, false
 	}
@@ -34,10 +34,10 @@ func (t *Task) CutSeam(l tenant.Layout) (points Task, ok bool) {
 		if minT, maxT := w.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(minT, maxT) {
 			if !ok {
 				ok = true
-				t.Seam.From = i
+				t.Split.From = i
 				points.MinT = minT
 			}
-			t.Seam.To = i + 1
+			t.Split.To = i + 1
 			points.MaxT = maxT
 		}
 	}
@@ -45,8 +45,8 @@ func (t *Task) CutSeam(l tenant.Layout) (points Task, ok bool) {
 }
 
 // mask leaves of a row either the seam or all else.
-func (s Seam) mask(row []float64, keepSeam bool) {
-	if keepSeam {
+func (s SplitSteps) mask(row []float64, keepSplit bool) {
+	if keepSplit {
 		kernel.Fill(row[:s.From], kernel.Absent())
 		kernel.Fill(row[s.To:], kernel.Absent())
 	} else {
@@ -54,16 +54,16 @@ func (s Seam) mask(row []float64, keepSeam bool) {
 	}
 }
 
-// Stitch runs a task's pipeline on the points of its seam. The result is like one more node's.
-func (s *Server) Stitch(ctx context.Context, q Request, lease *budget.Lease, t *Task, points [][]byte) ([]byte, error) {
+// EvaluateSplit runs a task's pipeline on the points of its seam. The result is like one more node's.
+func (s *Server) EvaluateSplit(ctx context.Context, q Request, lease *budget.Lease, t *Task, points [][]byte) ([]byte, error) {
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
 	joined, err := raw.Join(points)
 	if err != nil {
 		return nil, err
 	}
-	f := &fusion{execution: x, Pipeline: t.Pipeline, seam: t.Seam, stitching: true}
-	w := f.newFuser()
+	f := &pipelineScan{execution: x, Pipeline: t.Pipeline, split: t.Split, onlySplit: true}
+	w := f.newVisitor()
 	var it chunkenc.Iterator
 	var samples shard.Samples
 	err = x.turn(ctx, func(ctx context.Context) error {
@@ -81,7 +81,7 @@ func (s *Server) Stitch(ctx context.Context, q Request, lease *budget.Lease, t *
 	if err != nil {
 		return nil, err
 	}
-	result, err := f.result(ctx, []*fuser{w})
+	result, err := f.result(ctx, []*pipelineVisitor{w})
 	return bytes.Join(result, nil), err
 }
 
@@ -97,7 +97,7 @@ func readFloats(it chunkenc.Iterator, into *shard.Samples) error {
 			into.T = append(into.T, t)
 			into.V = append(into.V, v)
 		default:
-			return kernel.ErrIrregular
+			return kernel.ErrNeedsEngine
 		}
 	}
 }
