@@ -22,7 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
-// list is a machine that keeps its entries, each checkpoint's new ones in a file.
+// list is a machine that keeps its entries, each snapshot's new ones in a file.
 type list struct {
 	dir      vfs.FS
 	mu       sync.Mutex
@@ -112,31 +112,31 @@ type cluster struct {
 	outdated []rpc.NodeID
 }
 
-type scarce struct {
+type fileLimitFS struct {
 	vfs.FS
 	c *cluster
 }
 
-func (s scarce) fails(call, name string) bool {
+func (s fileLimitFS) fails(call, name string) bool {
 	lacks := s.c.lacks.Load()
 	return lacks != nil && strings.HasPrefix(call+" "+name, *lacks)
 }
 
-func (s scarce) Open(name string) (vfs.File, error) {
+func (s fileLimitFS) Open(name string) (vfs.File, error) {
 	if s.fails("open", name) {
 		return nil, syscall.EMFILE
 	}
 	return s.FS.Open(name)
 }
 
-func (s scarce) Create(name string) (vfs.File, error) {
+func (s fileLimitFS) Create(name string) (vfs.File, error) {
 	if s.fails("create", name) {
 		return nil, syscall.EMFILE
 	}
 	return s.FS.Create(name)
 }
 
-func (s scarce) SyncDir(name string) error {
+func (s fileLimitFS) SyncDir(name string) error {
 	if s.fails("sync", name) {
 		return syscall.EMFILE
 	}
@@ -166,8 +166,8 @@ func newCluster(t *testing.T) *cluster {
 	return c
 }
 
-// founded starts the voters on empty disks, and waits until they serve the groups.
-func (c *cluster) founded(groups int, voters ...rpc.NodeID) *cluster {
+// bootstrapped starts the voters on empty disks, and waits until they serve the groups.
+func (c *cluster) bootstrapped(groups int, voters ...rpc.NodeID) *cluster {
 	for _, id := range voters {
 		n := c.start(id, vfstest.NewMemory())
 		for g := range multiraft.Group(groups) {
@@ -186,7 +186,7 @@ func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 	n := &node{c: c, id: id, memory: memory, disk: vfs.NewFaulty(memory), done: make(chan struct{})}
 	outdated := slices.Contains(c.outdated, id)
 	var err error
-	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: scarce{n.disk, c}, Network: n, Limits: c.limits,
+	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: fileLimitFS{n.disk, c}, Network: n, Limits: c.limits,
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			l, err := openList(dir, from)
 			if err != nil {
@@ -221,7 +221,7 @@ func (c *cluster) crash(id rpc.NodeID) *vfstest.Memory {
 	return left
 }
 
-func (c *cluster) sever(from, to rpc.NodeID) {
+func (c *cluster) cutLink(from, to rpc.NodeID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.cut[[2]rpc.NodeID{from, to}] = true
@@ -303,20 +303,20 @@ func (c *cluster) write(g multiraft.Group, entries ...string) {
 func (c *cluster) read(g multiraft.Group, from rpc.NodeID) []string {
 	c.t.Helper()
 	c.eventually("the read is served", func() bool {
-		tally := quorum.NewTracker([]uint32{uint32(g)})
+		tracker := quorum.NewTracker([]uint32{uint32(g)})
 		for id, n := range c.nodes {
-			tally.Add(id, n.Positions([]multiraft.Group{g})...)
+			tracker.Add(id, n.Positions([]multiraft.Group{g})...)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		need, ok := tally.ReadIndex(uint32(g))
+		need, ok := tracker.ReadIndex(uint32(g))
 		return ok && c.nodes[from].WaitApplied(ctx, g, need) == nil
 	})
 	l, _ := c.nodes[from].lists.Load(g)
 	return l.(*list).all()
 }
 
-func (c *cluster) steer(g multiraft.Group, voters ...rpc.NodeID) {
+func (c *cluster) setTargetVoters(g multiraft.Group, voters ...rpc.NodeID) {
 	for _, n := range c.nodes {
 		n.SetTargetVoters(g, voters)
 	}

@@ -19,13 +19,13 @@ type Survivor struct {
 // Force revives the groups of a stopped node that have no majority without the
 // lost nodes, and returns them. It is to be run on every surviving node: the one
 // with the lowest ID becomes the only voter and commits all that it has logged,
-// and the others delete their replicas. A rehearsal changes nothing.
+// and the others delete their replicas. A dry run changes nothing.
 //
-// It is the last resort: whatever was acknowledged without the heir is gone, and
+// It is the last resort: whatever was acknowledged without the successor is gone, and
 // the lost nodes must never come back with their disks.
-func Force(self rpc.NodeID, fsys vfs.FS, lost []rpc.NodeID, rehearse bool) ([]Survivor, error) {
+func Force(self rpc.NodeID, fsys vfs.FS, lost []rpc.NodeID, dryRun bool) ([]Survivor, error) {
 	var forced []Survivor
-	err := operate(self, fsys, func(node *core.Node) {
+	err := withOfflineNode(self, fsys, func(node *core.Node) {
 		for _, g := range node.Views().Groups() {
 			status, _ := node.Views().Status(g)
 			left := slices.DeleteFunc(slices.Clone(status.Voters), func(id rpc.NodeID) bool { return slices.Contains(lost, id) })
@@ -35,7 +35,7 @@ func Force(self rpc.NodeID, fsys vfs.FS, lost []rpc.NodeID, rehearse bool) ([]Su
 			s := Survivor{Group: g, Successor: slices.Min(left)}
 			forced = append(forced, s)
 			switch {
-			case rehearse:
+			case dryRun:
 			case s.Successor == self:
 				node.Force(g)
 			default:
@@ -51,7 +51,7 @@ func Force(self rpc.NodeID, fsys vfs.FS, lost []rpc.NodeID, rehearse bool) ([]Su
 func Reset(self rpc.NodeID, fsys vfs.FS, groups []Group) error {
 	// Opening the node again is what deletes the discarded files.
 	for _, step := range []func(*core.Node, Group){(*core.Node).Discard, (*core.Node).Rebootstrap} {
-		err := operate(self, fsys, func(node *core.Node) {
+		err := withOfflineNode(self, fsys, func(node *core.Node) {
 			for _, g := range groups {
 				step(node, g)
 			}
@@ -63,8 +63,8 @@ func Reset(self rpc.NodeID, fsys vfs.FS, groups []Group) error {
 	return nil
 }
 
-// operate opens a stopped node, and makes durable what change does to it.
-func operate(self rpc.NodeID, fsys vfs.FS, change func(*core.Node)) error {
+// withOfflineNode opens a stopped node, and makes durable what change does to it.
+func withOfflineNode(self rpc.NodeID, fsys vfs.FS, change func(*core.Node)) error {
 	var env offline
 	node, err := core.Open(Config{Self: self, FS: fsys}.withDefaults().core(&env, func(core.Event) {}))
 	if err != nil {

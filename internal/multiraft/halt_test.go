@@ -19,7 +19,7 @@ func TestReplicasHaltAtAnEntryThatTheyCannotApplyAndKeepTheirLog(t *testing.T) {
 		all := []rpc.NodeID{1, 2, 3}
 		c.outdated = all
 		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
-		c.founded(2, all...).write(0, "a")
+		c.bootstrapped(2, all...).write(0, "a")
 		_, err := c.leader(0).propose(0, novelEntry)
 		require.ErrorIs(t, err, multiraft.ErrUnknownOutcome)
 
@@ -46,18 +46,18 @@ func TestReplicasHaltAtAnEntryThatTheyCannotApplyAndKeepTheirLog(t *testing.T) {
 	})
 }
 
-func TestAHaltedReplicaServesAgainFromTheCheckpointOfOneThatIsNot(t *testing.T) {
+func TestAHaltedReplicaServesAgainFromTheSnapshotOfOneThatIsNot(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.outdated = []rpc.NodeID{3}
-		c.founded(1, 1, 2, 3).write(0, "a", novelEntry, "b")
+		c.bootstrapped(1, 1, 2, 3).write(0, "a", novelEntry, "b")
 		require.Equal(t, []string{"a", novelEntry, "b"}, c.read(0, 3))
 		require.Zero(t, c.status(3, 0).HaltedAt)
 	})
 }
 
-func TestACheckpointOfAnotherReleaseIsNotTakenForADamagedOne(t *testing.T) {
+func TestASnapshotOfAnotherReleaseIsNotTakenForADamagedOne(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1).write(0, novelFile)
+		c.bootstrapped(1, 1).write(0, novelFile)
 		require.NoError(t, c.nodes[1].Export(t.Context(), 0, func(multiraft.Snapshot, vfs.FS) error { return nil }))
 		memory := c.crash(1)
 		n := c.start(1, memory)
@@ -71,7 +71,7 @@ func TestACheckpointOfAnotherReleaseIsNotTakenForADamagedOne(t *testing.T) {
 
 func TestALogThatIsOverwrittenFromItsStartIsNotTakenForANewOne(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1).write(0, "a")
+		c.bootstrapped(1, 1).write(0, "a")
 		memory := c.crash(1)
 		const segment = "wal/0000000000000000.wal"
 		require.NoError(t, vfs.WriteFile(memory, segment, []byte("rubbish")))

@@ -1,12 +1,12 @@
-// Package multiraft hosts a node's replicated logs: hundreds of Raft groups that
-// share one write-ahead log, one sync a round and one message to each peer.
+// Package multiraft runs a node's replicas of hundreds of Raft groups. They share one write-ahead log, one
+// sync for each group commit, and one message batch to each peer.
 //
-// A proposal succeeds once a majority of its group's voters have it on disk and
-// know that it is committed, so package quorum can find it with no leader's help.
+// A proposal succeeds once a majority of its group's voters have it on disk and also know that it is
+// committed. That lets a reader find every acknowledged write without asking a leader; see package quorum.
 //
-// All decisions are made by package core, which is deterministic. This package
-// gives it a goroutine, a clock, a network and workers. A Host is safe for
-// concurrent use, and no method waits for the disk unless it says so.
+// All decisions are made by package core, which is deterministic. This package gives it a goroutine, a
+// clock, a network and workers. A Host is safe for concurrent use, and no method waits for the disk unless
+// it says so.
 package multiraft
 
 import (
@@ -25,15 +25,15 @@ import (
 )
 
 const (
-	methodEnvelope rpc.Method = "log"
-	methodShipment rpc.Method = "log.ship"
+	methodRaft     rpc.Method = "raft"
+	methodSnapshot rpc.Method = "raft.snapshot"
 )
 
 // Host runs all of a node's replicas.
 type Host struct {
 	cfg     Config
-	node    *core.Node // belongs to Run
-	beat    beat       // likewise
+	node    *core.Node  // belongs to Run
+	flush   flushPolicy // likewise
 	views   *core.Views
 	inbox   *inbox
 	pools   [core.Queues]*pool
@@ -57,10 +57,10 @@ func Open(cfg Config) (*Host, error) {
 	if cfg.Metrics != nil {
 		cfg.Metrics.MustRegister(h.metrics)
 	}
-	cfg.Network.Receive(methodEnvelope, func(from rpc.NodeID, body []byte) {
+	cfg.Network.Receive(methodRaft, func(from rpc.NodeID, body []byte) {
 		h.inbox.offer(input{from: from, data: body})
 	})
-	cfg.Network.Receive(methodShipment, func(from rpc.NodeID, body []byte) {
+	cfg.Network.Receive(methodSnapshot, func(from rpc.NodeID, body []byte) {
 		h.inbox.offer(input{data: body, run: func() { h.node.ReceiveBulk(from, body) }})
 	})
 	return h, nil
@@ -74,10 +74,10 @@ func (c Config) core(env core.Env, observe func(core.Event)) core.Config {
 	}
 }
 
-// Bootstrap makes a founding member's replica, unless the group has ever been on
-// this disk. voters[0] stands for election at once.
+// Bootstrap creates the replica of one of a group's initial voters, unless the group has ever been on this
+// disk. voters[0] campaigns at once.
 func (h *Host) Bootstrap(g Group, voters []rpc.NodeID) error {
-	if err := h.checkFounders(g, voters); err != nil {
+	if err := h.checkInitialVoters(g, voters); err != nil {
 		return err
 	}
 	voters = slices.Clone(voters)
@@ -85,28 +85,27 @@ func (h *Host) Bootstrap(g Group, voters []rpc.NodeID) error {
 	return nil
 }
 
-func (h *Host) checkFounders(g Group, voters []rpc.NodeID) error {
+func (h *Host) checkInitialVoters(g Group, voters []rpc.NodeID) error {
 	distinct := slices.Compact(slices.Sorted(slices.Values(voters)))
 	if !slices.Contains(voters, h.cfg.Self) || slices.Contains(voters, 0) || len(distinct) < len(voters) {
-		return fmt.Errorf("the founders of group %d must be distinct nodes, this one among them, and %v are not", g, voters)
+		return fmt.Errorf("the initial voters of group %d must be distinct nodes, this one among them, and %v are not", g, voters)
 	}
 	return nil
 }
 
-// SetTargetVoters names the wanted voters, the preferred leader first. It is for every
-// node of the old or the new membership, at each change and each start. The
-// leader moves there safely; a node that is named fetches a replica, and one
-// that is retired deletes its own.
+// SetTargetVoters sets the voters that a group should have, the preferred leader first. Call it on every
+// node of the old and the new membership, at each change and each start. The leader then changes the
+// membership one step at a time. A new member downloads a snapshot, and a removed one deletes its replica.
 func (h *Host) SetTargetVoters(g Group, voters []rpc.NodeID) {
 	voters = slices.Clone(voters)
 	h.inbox.post(func() { h.node.SetTargetVoters(g, voters) })
 }
 
-// Drop says that the group has moved on without this node. A replica that takes
-// itself for a voter stays until another confirms it, so outdated news does no harm.
+// Drop says that this node is no longer a member of the group. A voter stays until another member confirms
+// that, so a call based on outdated information does no harm.
 func (h *Host) Drop(g Group) { h.inbox.post(func() { h.node.Drop(g) }) }
 
-// Repair stops serving from a group's machine, and fetches another replica's.
+// Repair stops serving from a group's state machine, and replaces it with another replica's snapshot.
 func (h *Host) Repair(g Group) { h.inbox.post(func() { h.node.Repair(g) }) }
 
 // Suspend makes a replica do nothing and answer nothing, or lets it go on.
@@ -124,14 +123,15 @@ func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) 
 	}
 }
 
-// Linger says over how long the proposals that should share a round arrive. Without it the host has to guess.
+// Linger tells the host over what time the proposals that should share a group commit arrive. Without it
+// the host guesses from its load.
 func (h *Host) Linger(spread time.Duration) {
 	h.inbox.post(func() {
 		switch now := h.cfg.Clock.Mono(); {
-		case spread >= strayLinger:
-			h.beat.gather(now)
+		case spread >= busyLinger:
+			h.flush.extendLinger(now)
 		case h.node.Queued() > 0:
-			h.beat.hurry(now, spread)
+			h.flush.flushWithin(now, spread)
 		}
 	})
 }
@@ -142,7 +142,8 @@ func (h *Host) Status(g Group) (Status, bool) { return h.views.Status(g) }
 // Groups lists the groups of which this node has a replica, in order.
 func (h *Host) Groups() []Group { return h.views.Groups() }
 
-// Positions answers a probe. It leaves out replicas whose position doesn't count yet.
+// Positions returns the commit and applied indexes of this node's replicas of the groups, for a reader's
+// quorum.Tracker. It leaves out the replicas that have not caught up since they started.
 func (h *Host) Positions(groups []Group) []quorum.Position { return h.views.Positions(groups) }
 
 // WaitApplied returns once this node's machine can serve the read.
@@ -160,8 +161,7 @@ func (h *Host) WaitApplied(ctx context.Context, g Group, need quorum.ReadIndex) 
 	}
 }
 
-// Barrier asks the leader how far the log is committed, and returns that index
-// once it is applied here.
+// Barrier gets a read index from the leader, and returns it once this node has applied that far.
 func (h *Host) Barrier(ctx context.Context, g Group) (uint64, error) {
 	for {
 		index, err := await(ctx, h, func(done func(uint64, error)) { h.node.Barrier(g, done) })
@@ -191,7 +191,7 @@ func await[T any](ctx context.Context, h *Host, start func(done func(T, error)))
 	}
 }
 
-// Export takes a checkpoint of all that is applied here, and keeps its files in
+// Export takes a snapshot of all that is applied here, and keeps its files in
 // dir until read returns. After a Barrier, that is all that was acknowledged before.
 func (h *Host) Export(ctx context.Context, g Group, read func(cp Snapshot, dir vfs.FS) error) error {
 	type export struct {
@@ -208,11 +208,11 @@ func (h *Host) Export(ctx context.Context, g Group, read func(cp Snapshot, dir v
 	return read(e.Snapshot, e.dir)
 }
 
-// Resign hands over every leadership that another voter can take, for good. It
-// gives up after a few seconds, as there may be none that can.
+// Resign transfers every leadership that another voter can take, before a shutdown. It gives up after a
+// few seconds, as there may be no such voter.
 func (h *Host) Resign(ctx context.Context) error {
-	const patience = 3 * time.Second
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const timeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	h.inbox.post(func() { h.node.Resign() })
 	for {
@@ -224,7 +224,7 @@ func (h *Host) Resign(ctx context.Context) error {
 			return nil
 		}
 		if !clock.Sleep(ctx, core.TickInterval/5) {
-			return fmt.Errorf("no other node took over %d logs: %w", len(left), ctx.Err())
+			return fmt.Errorf("no other node took over %d groups: %w", len(left), ctx.Err())
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (c *cluster) withShortMemory() *cluster {
 
 func TestProposalsAreAppliedEverywhereAndAnswered(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(2, 1, 2, 3)
+		c.bootstrapped(2, 1, 2, 3)
 		result, err := c.nodes[1].propose(0, "a")
 		require.NoError(t, err)
 		require.Equal(t, 1, result)
@@ -52,8 +52,8 @@ func TestAcknowledgedEntriesSurviveAPowerCutOfAllNodes(t *testing.T) {
 	for name, voters := range map[string][]rpc.NodeID{"one node": {1}, "three nodes": {1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
-				c.withShortMemory().founded(1, voters...)
-				c.write(0, words("checkpointed", 100)...)
+				c.withShortMemory().bootstrapped(1, voters...)
+				c.write(0, words("snapshoted", 100)...)
 				time.Sleep(20 * time.Second)
 				c.write(0, words("logged", 100)...)
 				disks := map[rpc.NodeID]*vfstest.Memory{}
@@ -63,7 +63,7 @@ func TestAcknowledgedEntriesSurviveAPowerCutOfAllNodes(t *testing.T) {
 				for id, memory := range disks {
 					require.NoError(t, c.start(id, memory).Bootstrap(0, voters))
 				}
-				require.Equal(t, append(words("checkpointed", 100), words("logged", 100)...), c.read(0, 1))
+				require.Equal(t, append(words("snapshoted", 100), words("logged", 100)...), c.read(0, 1))
 			})
 		})
 	}
@@ -72,8 +72,8 @@ func TestAcknowledgedEntriesSurviveAPowerCutOfAllNodes(t *testing.T) {
 func TestGroupsAreWritableSoonAfterTheirLeaderFails(t *testing.T) {
 	faults := map[string]func(c *cluster){
 		"crash":       func(c *cluster) { c.crash(1) },
-		"deaf":        func(c *cluster) { c.sever(2, 1); c.sever(3, 1) },
-		"mute":        func(c *cluster) { c.sever(1, 2); c.sever(1, 3) },
+		"deaf":        func(c *cluster) { c.cutLink(2, 1); c.cutLink(3, 1) },
+		"mute":        func(c *cluster) { c.cutLink(1, 2); c.cutLink(1, 3) },
 		"full disk":   func(c *cluster) { c.nodes[1].disk.Fill(time.Hour) },
 		"disk stalls": func(c *cluster) { c.nodes[1].disk.Stall(time.Hour); c.write(0, "a") },
 	}
@@ -81,7 +81,7 @@ func TestGroupsAreWritableSoonAfterTheirLeaderFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
 				const groups = 16
-				c.founded(groups, 1, 2, 3)
+				c.bootstrapped(groups, 1, 2, 3)
 				time.Sleep(time.Second)
 				fault(c)
 				var took time.Duration
@@ -97,10 +97,10 @@ func TestGroupsAreWritableSoonAfterTheirLeaderFails(t *testing.T) {
 }
 
 func TestAnAbsentReplicaCatchesUp(t *testing.T) {
-	for name, absence := range map[string]time.Duration{"from the log": 0, "from a checkpoint": 30 * time.Second} {
+	for name, absence := range map[string]time.Duration{"from the log": 0, "from a snapshot": 30 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
-				c.withShortMemory().founded(1, 1, 2, 3)
+				c.withShortMemory().bootstrapped(1, 1, 2, 3)
 				memory := c.crash(3)
 				time.Sleep(time.Second)
 				c.write(0, words("a", 1000)...)
@@ -117,7 +117,7 @@ func TestAnAbsentReplicaCatchesUp(t *testing.T) {
 
 func TestAStragglerCatchesUpWhenTheMajorityNeedsIt(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.withShortMemory().founded(1, 1, 2, 3)
+		c.withShortMemory().bootstrapped(1, 1, 2, 3)
 		memory := c.crash(3)
 		c.write(0, "a")
 		time.Sleep(30 * time.Second)
@@ -127,16 +127,16 @@ func TestAStragglerCatchesUpWhenTheMajorityNeedsIt(t *testing.T) {
 	})
 }
 
-// Each fetch keeps the files of the last, so it takes less time, until one ends before the log has moved on.
-func TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches(t *testing.T) {
+// Each transfer keeps the files of the last, so it takes less time, until one ends before the log has moved on.
+func TestAReplicaCatchesUpThoughTheLogTurnsOverDuringItsTransfer(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		// The log lasts five seconds, and the first fetch takes twenty.
+		// The log lasts five seconds, and the first transfer takes twenty.
 		const entry, perSecond = 2 << 10, 20
 		c.limits.WALBytes = 256 << 10
 		c.limits.SegmentBytes = 16 << 10
 		c.limits.MessageBytes = 4 << 10
 		c.limits.SnapshotBytesPerSecond = 2 * entry * perSecond
-		memory := c.founded(1, 1, 2, 3).crash(3)
+		memory := c.bootstrapped(1, 1, 2, 3).crash(3)
 		write := func() {
 			c.leader(0).Propose(0, []byte(strings.Repeat("x", entry)), func(any, error) {})
 			time.Sleep(time.Second / perSecond)
@@ -154,7 +154,7 @@ func TestAReplicaCatchesUpThoughTheLogTurnsOverWhileItFetches(t *testing.T) {
 func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
-		c.founded(2, 1, 2, 3).crash(3)
+		c.bootstrapped(2, 1, 2, 3).crash(3)
 		for i := range 400 {
 			c.write(multiraft.Group(i%2), strings.Repeat("x", 4<<10))
 			time.Sleep(50 * time.Millisecond)
@@ -165,10 +165,10 @@ func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	})
 }
 
-func TestTheLargestHoarderTakesItsCheckpointEarly(t *testing.T) {
+func TestTheLargestMachineTakesItsSnapshotEarly(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.limits.SnapshotInterval, c.limits.UnsavedBytes = 1000*time.Hour, 1000
-		c.founded(2, 1)
+		c.bootstrapped(2, 1)
 		savedSoon := func() []bool {
 			time.Sleep(time.Second)
 			return []bool{c.status(1, 0).Bytes > 100, c.status(1, 1).Bytes > 100}
@@ -183,13 +183,13 @@ func TestTheLargestHoarderTakesItsCheckpointEarly(t *testing.T) {
 
 func TestAGroupGrowsMovesAndShrinks(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1)
+		c.bootstrapped(1, 1)
 		for id := rpc.NodeID(2); id <= 5; id++ {
 			c.start(id, vfstest.NewMemory())
 		}
 		var written []string
 		for _, voters := range [][]rpc.NodeID{{1, 2, 3}, {4, 3, 5}, {2}, {1, 2, 5}} {
-			c.steer(0, voters...)
+			c.setTargetVoters(0, voters...)
 			c.eventually("the group has moved", func() bool {
 				written = append(written, "a")
 				for _, err := c.leader(0).propose(0, "a"); err != nil; _, err = c.leader(0).propose(0, "a") {
@@ -214,10 +214,10 @@ func TestAGroupGrowsMovesAndShrinks(t *testing.T) {
 
 func TestADeadVoterIsReplacedAndDeletesItsReplicaWhenItReturns(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1, 2, 3).write(0, "a")
+		c.bootstrapped(1, 1, 2, 3).write(0, "a")
 		memory := c.crash(1)
 		c.start(4, vfstest.NewMemory())
-		c.steer(0, 2, 3, 4)
+		c.setTargetVoters(0, 2, 3, 4)
 		c.eventually("node 4 has taken its place", func() bool { return slices.Equal(c.status(4, 0).Voters, []rpc.NodeID{2, 3, 4}) })
 		require.Equal(t, []string{"a"}, c.read(0, 4))
 
@@ -228,13 +228,13 @@ func TestADeadVoterIsReplacedAndDeletesItsReplicaWhenItReturns(t *testing.T) {
 		old = c.start(1, c.crash(1))
 		require.NoError(t, old.Bootstrap(0, []rpc.NodeID{1, 2, 3}))
 		time.Sleep(time.Second)
-		require.Empty(t, old.Groups(), "a group must not be founded twice")
+		require.Empty(t, old.Groups(), "a group must not be bootstrapped twice")
 	})
 }
 
 func TestOutdatedNewsDropsNoVoter(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1, 2, 3).write(0, "a")
+		c.bootstrapped(1, 1, 2, 3).write(0, "a")
 		for _, n := range c.nodes {
 			n.Drop(0)
 		}
@@ -247,7 +247,7 @@ func TestAnOldOrEmptyDiskIsTurnedAway(t *testing.T) {
 	for _, empty := range []bool{false, true} {
 		t.Run(map[bool]string{false: "old", true: "empty"}[empty], func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
-				c.founded(1, 1, 2, 3)
+				c.bootstrapped(1, 1, 2, 3)
 				old := c.nodes[2].memory.Crash(nil)
 				if empty {
 					old = vfstest.NewMemory()
@@ -268,11 +268,11 @@ func TestAnOldOrEmptyDiskIsTurnedAway(t *testing.T) {
 
 func TestADiskFromWhenItWasTheOnlyVoterWaitsForThoseThatAreWantedNow(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1).write(0, "a")
+		c.bootstrapped(1, 1).write(0, "a")
 		old := c.nodes[1].memory.Crash(nil)
 		c.start(2, vfstest.NewMemory())
 		c.start(3, vfstest.NewMemory())
-		c.steer(0, 1, 2, 3)
+		c.setTargetVoters(0, 1, 2, 3)
 		c.eventually("the group has grown", func() bool { return len(c.status(2, 0).Voters) == 3 })
 		c.write(0, "b")
 		time.Sleep(2 * time.Second)
@@ -280,7 +280,7 @@ func TestADiskFromWhenItWasTheOnlyVoterWaitsForThoseThatAreWantedNow(t *testing.
 		second, _ := c.crash(2), c.crash(3)
 
 		n := c.start(1, old)
-		c.steer(0, 1, 2, 3)
+		c.setTargetVoters(0, 1, 2, 3)
 		time.Sleep(time.Minute)
 		require.False(t, c.status(1, 0).Serving || c.status(1, 0).Leading)
 		c.start(2, second)
@@ -291,7 +291,7 @@ func TestADiskFromWhenItWasTheOnlyVoterWaitsForThoseThatAreWantedNow(t *testing.
 
 func TestAFullDiskRefusesAndRecovers(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		n := c.founded(1, 1).nodes[1]
+		n := c.bootstrapped(1, 1).nodes[1]
 		n.memory.SetFree(1 << 20)
 		time.Sleep(2 * time.Second)
 		_, err := n.propose(0, "refused")
@@ -310,7 +310,7 @@ func TestAnOnlyCopyOutlastsAShortageOfDescriptors(t *testing.T) {
 	for _, lacks := range []string{"create wal", "sync wal", "open groups"} {
 		t.Run(lacks, func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
-				c.withShortMemory().founded(1, 1).write(0, "a")
+				c.withShortMemory().bootstrapped(1, 1).write(0, "a")
 				time.Sleep(30 * time.Second)
 				short := func() {
 					c.lacks.Store(&lacks)
@@ -340,7 +340,7 @@ func TestAnOnlyCopyOutlastsAShortageOfDescriptors(t *testing.T) {
 
 func TestAFailedSyncStopsTheNode(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		n := c.founded(1, 1).nodes[1]
+		n := c.bootstrapped(1, 1).nodes[1]
 		n.disk.FailSync(time.Hour)
 		_, err := n.propose(0, "a")
 		require.ErrorIs(t, err, multiraft.ErrUnknownOutcome)
@@ -350,11 +350,11 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	})
 }
 
-func TestADamagedCheckpointIsFetchedAgain(t *testing.T) {
+func TestADamagedSnapshotIsCopiedAgain(t *testing.T) {
 	for _, file := range []string{"groups/0/manifest", "groups/0/0/0-1"} {
 		t.Run(file, func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
-				c.withShortMemory().founded(1, 1, 2, 3).write(0, "a")
+				c.withShortMemory().bootstrapped(1, 1, 2, 3).write(0, "a")
 				time.Sleep(30 * time.Second)
 				memory := c.crash(1)
 				require.NoError(t, memory.Corrupt(file, 0))
@@ -367,7 +367,7 @@ func TestADamagedCheckpointIsFetchedAgain(t *testing.T) {
 
 func TestADamagedOnlyCopyIsReset(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.withShortMemory().founded(2, 1).write(0, "a")
+		c.withShortMemory().bootstrapped(2, 1).write(0, "a")
 		c.write(1, "kept")
 		time.Sleep(30 * time.Second)
 		memory := c.crash(1)
@@ -385,9 +385,9 @@ func TestADamagedOnlyCopyIsReset(t *testing.T) {
 	})
 }
 
-func TestALeaderUnderRepairHandsOver(t *testing.T) {
+func TestALeaderUnderRepairTransfersLeadership(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1, 2, 3).write(0, "a")
+		c.bootstrapped(1, 1, 2, 3).write(0, "a")
 		before, _ := c.nodes[1].lists.Load(multiraft.Group(0))
 		c.nodes[1].Repair(0)
 		c.eventually("the machine is replaced", func() bool { now, _ := c.nodes[1].lists.Load(multiraft.Group(0)); return now != before })
@@ -397,7 +397,7 @@ func TestALeaderUnderRepairHandsOver(t *testing.T) {
 
 func TestASuspendedGroupAnswersNothingAndResumes(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(2, 1, 2, 3)
+		c.bootstrapped(2, 1, 2, 3)
 		for _, n := range c.nodes {
 			n.Suspend(0, true)
 		}
@@ -415,7 +415,7 @@ func TestASuspendedGroupAnswersNothingAndResumes(t *testing.T) {
 
 func TestResignLeavesNoGroupWithoutALeader(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(8, 1, 2, 3)
+		c.bootstrapped(8, 1, 2, 3)
 		require.NoError(t, c.nodes[1].Resign(t.Context()))
 		synctest.Wait()
 		for g := range multiraft.Group(8) {
@@ -426,7 +426,7 @@ func TestResignLeavesNoGroupWithoutALeader(t *testing.T) {
 
 func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.founded(1, 1, 2, 3).write(0, "a")
+		c.bootstrapped(1, 1, 2, 3).write(0, "a")
 		synctest.Wait()
 		c.crash(1)
 		c.crash(2)
@@ -440,7 +440,7 @@ func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 
 		c.start(3, memory.Crash(nil))
 		c.start(4, vfstest.NewMemory())
-		c.steer(0, 3, 4)
+		c.setTargetVoters(0, 3, 4)
 		c.write(0, "b")
 		require.Equal(t, []string{"a", "b"}, c.read(0, 4))
 	})

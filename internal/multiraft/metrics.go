@@ -55,12 +55,12 @@ func newMetrics() *metrics {
 	gauge("unapplied_entries", "Entries committed but not yet applied here.", func(s *core.Stats) float64 {
 		return float64(s.Unapplied)
 	})
-	gauge("disk_full", "1 while proposals are refused for lack of space.", func(s *core.Stats) float64 { return one(s.DiskFull) })
-	gauge("disk_stalled", "1 while a write to the log hangs.", func(s *core.Stats) float64 { return one(s.DiskStalled) })
+	gauge("disk_full", "1 while proposals are refused for lack of space.", func(s *core.Stats) float64 { return boolToFloat(s.DiskFull) })
+	gauge("disk_stalled", "1 while a write to the log hangs.", func(s *core.Stats) float64 { return boolToFloat(s.DiskStalled) })
 	return m
 }
 
-func one(b bool) float64 {
+func boolToFloat(b bool) float64 {
 	if b {
 		return 1
 	}

@@ -82,11 +82,11 @@ func (p *pool) work() {
 			j.work()
 			p.inbox.postQuietly(j.then)
 			if time.Since(reported) >= reportEvery {
-				p.inbox.ring()
+				p.inbox.notify()
 				reported = time.Now()
 			}
 		}
-		p.inbox.ring()
+		p.inbox.notify()
 	}
 }
 
@@ -110,6 +110,7 @@ func (p *pool) next() (job, bool) {
 		return job{}, false
 	}
 	j := p.queue[0]
-	p.queue[0], p.queue = job{}, p.queue[1:]
+	p.queue[0] = job{}
+	p.queue = p.queue[1:]
 	return j, true
 }

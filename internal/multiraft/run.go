@@ -31,17 +31,18 @@ func (h *Host) Run(ctx context.Context) error {
 
 func (h *Host) loop(ctx context.Context) {
 	var (
-		ticker, alarm = time.NewTicker(core.TickInterval), time.NewTimer(0)
-		stop          = ctx.Done()
-		inputs        []input
+		ticker     = time.NewTicker(core.TickInterval)
+		flushTimer = time.NewTimer(0)
+		stop       = ctx.Done()
+		inputs     []input
 	)
 	defer ticker.Stop()
-	defer alarm.Stop()
+	defer flushTimer.Stop()
 	for !h.node.Done() {
 		var tick time.Time
 		select {
 		case <-h.inbox.wake:
-		case <-alarm.C:
+		case <-flushTimer.C:
 		case tick = <-ticker.C:
 		case <-stop:
 			stop = nil
@@ -51,8 +52,8 @@ func (h *Host) loop(ctx context.Context) {
 		inputs = h.inbox.swap(inputs)
 		h.feed(inputs)
 		if queued := h.node.Queued(); queued > 0 {
-			if wait := h.beat.wait(h.cfg.Clock.Mono(), queued, h.node.Overlaps()); wait > 0 {
-				alarm.Reset(wait)
+			if wait := h.flush.wait(h.cfg.Clock.Mono(), queued, h.node.Overlaps()); wait > 0 {
+				flushTimer.Reset(wait)
 			} else {
 				h.metrics.flushed.Observe(float64(queued))
 				h.node.Flush()
@@ -87,9 +88,9 @@ func (h *Host) feed(inputs []input) {
 type environment struct{ h *Host }
 
 func (e environment) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
-	method := methodEnvelope
+	method := methodRaft
 	if connClass == rpc.Bulk {
-		method = methodShipment
+		method = methodSnapshot
 	}
 	e.h.cfg.Network.Send(to, connClass, method, body)
 }
@@ -105,7 +106,7 @@ func (e environment) Go(q core.Queue, work, then func()) {
 	e.h.pools[q].add(job{work, then})
 }
 
-// input is a function to run, or else a proposal, or else an envelope.
+// input is a function to run, or else a proposal, or else a message batch.
 type input struct {
 	run   func()
 	done  func(any, error)
@@ -139,13 +140,13 @@ func (b *inbox) offer(in input) error {
 	}
 	b.bytes += int64(len(in.data)) + overhead
 	b.inputs = append(b.inputs, in)
-	b.ring()
+	b.notify()
 	return nil
 }
 
 // post adds a function to run, and reports whether it will be.
 func (b *inbox) post(run func()) bool {
-	defer b.ring()
+	defer b.notify()
 	return b.postQuietly(run)
 }
 
@@ -159,7 +160,7 @@ func (b *inbox) postQuietly(run func()) bool {
 	return !b.closed
 }
 
-func (b *inbox) ring() {
+func (b *inbox) notify() {
 	select {
 	case b.wake <- struct{}{}:
 	default:
@@ -170,7 +171,8 @@ func (b *inbox) swap(spare []input) []input {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	inputs := b.inputs
-	b.inputs, b.bytes = spare[:0], 0
+	b.inputs = spare[:0]
+	b.bytes = 0
 	return inputs
 }
 

@@ -11,7 +11,7 @@
 //   - Send never blocks, and Call blocks no longer than its context.
 //   - A body is never changed once it has been handed over, by either side.
 //
-// docs/formats/peer.md describes the bytes.
+// docs/formats/rpc.md describes the bytes.
 package rpc
 
 import (

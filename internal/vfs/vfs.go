@@ -1,6 +1,6 @@
 // Package vfs is the narrow view of a file system that Tidemark's storage is
 // written against, so that the same code runs on a real disk ([OS]), on one
-// that loses unsynced writes at a crash (package disktest), and on one that can be
+// that loses unsynced writes at a crash (package vfstest), and on one that can be
 // made slow or full ([Faulty]).
 //
 // Names are slash-separated and relative to the root, which is ".". A file's

@@ -101,8 +101,8 @@ func newLockstep(tb testing.TB) *lockstep {
 	return c
 }
 
-// round has every group take some entries, and returns how many were acknowledged.
-func (c *lockstep) round(entries int, entry []byte) (acknowledged int) {
+// commitRound has every group take some entries, and returns how many were acknowledged.
+func (c *lockstep) commitRound(entries int, entry []byte) (acknowledged int) {
 	done := func(_ any, err error) {
 		if err == nil {
 			acknowledged++
@@ -120,14 +120,14 @@ func (c *lockstep) round(entries int, entry []byte) (acknowledged int) {
 	return acknowledged
 }
 
-// BenchmarkRound measures all six nodes' work for one beat of 512 groups, without disk or network.
-func BenchmarkRound(b *testing.B) {
+// BenchmarkGroupCommit measures all six nodes' work for one group commit of 512 groups, without disk or network.
+func BenchmarkGroupCommit(b *testing.B) {
 	for _, entries := range []int{1, 4} {
 		b.Run(fmt.Sprint(entries, " entries"), func(b *testing.B) {
 			c, entry := newLockstep(b), make([]byte, 600/entries)
 			b.ReportAllocs()
 			for b.Loop() {
-				require.Equal(b, entries*benchGroups, c.round(entries, entry))
+				require.Equal(b, entries*benchGroups, c.commitRound(entries, entry))
 			}
 		})
 	}

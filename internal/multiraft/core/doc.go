@@ -1,60 +1,55 @@
-// Package core is a node's half of every replicated log that it takes part in,
-// as one deterministic, single-threaded state machine.
+// Package core runs all of one node's Raft replicas as a single deterministic state machine.
 //
-// A [Node] owns no goroutine, clock or socket. It is fed ticks, messages and
-// requests; [Node.Settle] then turns all that has changed into one batch for
-// the write-ahead log and one envelope for each peer. Whatever touches a disk or
-// a machine is handed to the [Env] as a job. Package replog runs a Node on
-// goroutines. Most of its tests are in test/sim/logs, which runs the same Node from a seed.
+// The simple design gives each Raft group a goroutine, a log file and messages of its own. With hundreds of
+// groups on a node, that costs hundreds of syncs and packets for each write. Here all groups share one
+// write-ahead log (WAL), and whatever they have to write or send at one time is combined: into one group
+// commit for the disk, and one message batch for each peer.
 //
-// Consensus is go.etcd.io/raft's. Timers are ours: the library is never ticked,
-// so that its one source of randomness is never used. A leader that is short of
-// disk, CPU or network makes way for another (handover.go, distance.go).
+// A [Node] is used like raft's RawNode, and owns no goroutine, clock or socket. The caller feeds it ticks,
+// messages and proposals, and then calls [Node.Process]. Work that touches a disk or a state machine is handed
+// to the [Env] as a job. Package multiraft runs a Node on goroutines. Most of the tests are in test/sim/logs,
+// which runs the same Node from a seed.
 //
-// # A write, file by file
+// Consensus is go.etcd.io/raft's, but the timers are ours. The library is never ticked, because its election
+// timeout is random in a way that a simulation cannot seed.
 //
-//  1. [Node.Propose] queues an entry at its group's leader, and [Node.Flush] gives all
-//     that are queued to raft (proposal.go).
-//  2. Raft's output is taken (advance.go). Entries go into the group's log (entrylog.go)
-//     and, as records (record.go), into the next round of the write-ahead log (journal.go).
-//     Messages go into one envelope for each peer (envelope.go, neighbour.go).
-//  3. A follower admits them (replica.go), and answers once its own round is durable.
-//  4. Committed entries are applied by a job (machine.go). Each replica publishes how far it
-//     knows the log to be committed (view.go), and then tells the leader.
-//  5. The proposal succeeds when a majority have done so (leader.go).
+// # The path of a write
 //
-// The other files are for when something changes: election.go and handover.go choose leaders,
-// by what condition.go and distance.go measure; steer.go moves replicas; compact.go takes
-// checkpoints and trims the log; fetch.go, lend.go and shipment.go copy a checkpoint to
-// another node; recover.go starts from the disk, once inspect.go has found its formats
-// readable; force.go does without a lost majority.
+//  1. [Node.Propose] queues an entry at its group's leader, and [Node.Flush] gives all queued entries to raft
+//     (proposal.go).
+//  2. The replica handles raft's Ready (ready.go). Entries go into the group's log (entrylog.go) and, as
+//     records (record.go), into the next group commit (wal.go). Messages go into the peer's next batch
+//     (batch.go, peer.go).
+//  3. A follower steps them (replica.go), and responds once its own group commit is durable.
+//  4. A job applies the committed entries (machine.go). Each replica publishes its commit index to readers
+//     (view.go), and then acknowledges that index to the leader.
+//  5. The proposal succeeds when a majority have done so (leader.go). That is one round trip later than in
+//     plain Raft, and it lets readers find every acknowledged write without a leader (package quorum).
 //
-// # Words
+// # The other files
 //
-// A replica is hollow while it has no log. A life is one start of a node. A round is one write
-// and sync of the write-ahead log, and a promise is a record that a peer will rely on: a vote
-// or an entry. A neighbour vouches for a node whose disk is no older than it remembers.
-// To touch a replica is to have the next Settle look at it.
+//   - election.go and leader_transfer.go choose leaders, by what health.go and latency.go measure.
+//   - membership.go adds and removes replicas.
+//   - compaction.go takes snapshots and trims the WAL.
+//   - snapshot_send.go, snapshot_receive.go and snapshot_message.go copy a snapshot to another node.
+//   - recover.go starts a node from its disk, once inspect.go has found the formats readable.
+//   - force.go revives a group whose majority is lost.
 //
 // # Invariants, and the files that keep them
 //
-//   - No vote or acknowledgement of an entry leaves before the record behind it
-//     is durable (journal.go).
-//   - A proposal succeeds only once it is applied here, and a majority of the
-//     voters have published a position at or past it (leader.go).
-//   - A replica publishes no position until it has reached a read index that it
-//     asked for in this life, from a leader that has committed in its own term
-//     (reads.go).
-//   - Membership changes one node at a time, and only once a majority knows of
-//     the last change (steer.go).
-//   - A node takes no part in a group until its peers have said that its disk is
-//     no older than they remember it (neighbour.go).
-//   - A replica without a log does not vote. It gets one by fetching a checkpoint
-//     that covers an entry proposed after it asked, and so all that it may ever
-//     have acknowledged (fetch.go, lend.go).
-//   - Within one process a machine never goes back to an earlier state (machine.go).
-//   - No committed entry is skipped. A machine that cannot apply one stops serving,
-//     and takes no further checkpoint (machine.go).
-//   - The write-ahead log is trimmed only behind every local checkpoint, and
-//     waits for no absent node (compact.go).
+//   - No vote or acknowledgement of an entry is sent before its record is durable (wal.go).
+//   - A proposal succeeds only once it is applied here, and a majority of the voters have published a commit
+//     index at or past it (leader.go).
+//   - After a start, a replica publishes no commit index until it has reached a read index that it has
+//     requested since, from a leader that has committed an entry of its own term (read_index.go).
+//   - Membership changes one node at a time, and only once a majority knows of the last change
+//     (membership.go).
+//   - A node takes no part in a group until its peers have confirmed that its disk is no older than they
+//     remember it (peer.go).
+//   - A replica without a log does not vote. It gets one from a snapshot that covers an entry proposed after
+//     it asked, and therefore all that it may ever have acknowledged (snapshot_send.go).
+//   - Within one process a state machine never goes back to an earlier state (machine.go).
+//   - No committed entry is skipped. A state machine that cannot apply one stops serving, and takes no
+//     further snapshot (machine.go).
+//   - The WAL is trimmed only behind every local snapshot, and waits for no absent node (compaction.go).
 package core

@@ -9,87 +9,95 @@ import (
 )
 
 const (
-	// heartbeatTicks is how long a leader waits to hear from a follower before it asks.
+	// heartbeatTicks is the interval of heartbeats. A leader sends none while all its followers are responding
+	// to entries.
 	heartbeatTicks ticks = 3
-	// leaseTicks is how long after hearing its leader a follower backs no other.
+	// leaseTicks is how long after hearing from its leader a follower ignores pre-votes.
 	leaseTicks ticks = 8
-	// electionTicks is how long the first in line waits for its leader.
+	// electionTicks is the election timeout of the voter that campaigns first.
 	electionTicks ticks = 12
-	// turnTicks separates the voters' turns to stand.
-	turnTicks ticks = 3
-	// reluctanceTicks is added for a replica that would make a poor leader. It
-	// must stand in the end, as it may have the longest log.
-	reluctanceTicks ticks = 10
-	// Each term that brings no leader adds to the wait, so slow disks get one too.
+	// staggerTicks is how much longer each further voter waits.
+	staggerTicks ticks = 3
+	// poorLeaderTicks is added for a replica that would make a poor leader. It must still campaign in the end,
+	// since it may have the longest log.
+	poorLeaderTicks ticks = 10
+	// backoffTicks is added for each term that elects no leader, so that even very slow disks finish an
+	// election.
 	backoffTicks ticks = 4
 )
 
 const maxBackoffs = 10
 
-// election decides when a replica stands. Voters take turns, the preferred
-// first, so that hundreds of groups fail over at once without splitting votes.
+// election decides when a replica campaigns.
+//
+// Plain Raft avoids split votes with random timeouts. When a node fails and hundreds of groups hold
+// elections at once, some of them would still split. So the voters of a group campaign in a fixed order
+// instead, the preferred leader first.
 type election struct {
-	quiet    ticks // since the leader was heard, or a vote was cast
-	failures ticks // terms since then
-	seasoned bool  // has known a leader or an election since it started
-	retry    ticks // until a pre-vote may be tried again
+	electionElapsed ticks // since the leader was heard, or a vote was cast
+	failedTerms     ticks // terms since then
+	sawElection     bool  // has known a leader or an election since it started
+	retryIn         ticks // until a pre-vote may be tried again
 }
 
 func (r *replica) hasLiveLeader() bool {
-	return r.lead != nil || (r.leader != 0 && r.quiet < leaseTicks)
+	return r.leading != nil || (r.leader != 0 && r.electionElapsed < leaseTicks)
 }
 
 func (r *replica) electionBegan() {
-	r.quiet = 0
-	r.failures = min(r.failures+1, maxBackoffs)
-	r.seasoned = true
+	r.electionElapsed = 0
+	r.failedTerms = min(r.failedTerms+1, maxBackoffs)
+	r.sawElection = true
 }
 
 func (r *replica) tickElection() {
-	r.retry--
-	r.seasoned = r.seasoned || r.leader != 0
-	if !r.vouchedFor() || (r.role == raft.StateCandidate && !r.kept()) {
-		r.quiet = 0
+	r.retryIn--
+	r.sawElection = r.sawElection || r.leader != 0
+	if !r.checkDiskVerified() || (r.role == raft.StateCandidate && !r.isSynced()) {
+		r.electionElapsed = 0
 		return
 	}
-	if r.quiet <= heartbeatTicks && r.seasoned && len(r.members.Voters) > 1 {
+	if r.electionElapsed <= heartbeatTicks && r.sawElection && len(r.members.Voters) > 1 {
 		return
 	}
 	if !r.members.Votes(r.n.cfg.Self) {
-		if r.quiet >= electionTicks && r.leader != 0 {
+		if r.electionElapsed >= electionTicks && r.leader != 0 {
 			_ = r.raft.ForgetLeader()
-			r.touch()
+			r.markDirty()
 		}
 		return
 	}
-	if r.quiet >= r.patience() && r.retry <= 0 {
-		r.retry = turnTicks + ticks(r.n.cfg.Rand.IntN(int(turnTicks)))
+	if r.electionElapsed >= r.electionTimeout() && r.retryIn <= 0 {
+		r.retryIn = staggerTicks + ticks(r.n.cfg.Rand.IntN(int(staggerTicks)))
 		if r.role != raft.StatePreCandidate {
-			r.n.note(Campaigned)
+			r.n.observe(Campaigned)
 		}
 		_ = r.raft.Campaign()
-		r.touch()
+		r.markDirty()
 	}
 }
 
-func (r *replica) patience() ticks {
+// electionTimeout returns how long the replica goes without a leader before it campaigns.
+func (r *replica) electionTimeout() ticks {
 	if len(r.members.Voters) == 1 && r.role != raft.StateCandidate {
 		return 0
 	}
-	turn := r.turn()
-	patience := turn*turnTicks + r.failures*backoffTicks
-	// A replica that has just started does no harm by asking: those with a leader say no.
-	if r.seasoned || turn > 0 {
-		patience += electionTicks
+	rank := r.campaignRank()
+	timeout := rank*staggerTicks + r.failedTerms*backoffTicks
+	// The first voter campaigns at once after a start. That does no harm, as voters with a leader ignore its
+	// pre-vote.
+	if r.sawElection || rank > 0 {
+		timeout += electionTicks
 	}
-	if m := &r.machine; r.n.condition&unfit != 0 || m.state != machineOpen || (r.seasoned && !m.current) || r.remote() {
-		patience += reluctanceTicks
+	if m := &r.machine; r.n.health&cannotLead != 0 || m.state != machineOpen || (r.sawElection && !m.current) || r.hasHighLatency() {
+		timeout += poorLeaderTicks
 	}
-	return patience
+	return timeout
 }
 
-// turn counts the voters that stand before this one, leaving out those that are silent.
-func (r *replica) turn() (turn ticks) {
+// campaignRank counts the voters that campaign before this one, leaving out the last leader and inactive
+// peers.
+func (r *replica) campaignRank() (rank ticks) {
 	n := r.n
 	voters := r.members.Voters
 	// The order varies by group, so that a lost leader's groups are shared out.
@@ -99,24 +107,24 @@ func (r *replica) turn() (turn ticks) {
 	if shuffle&1 == 1 {
 		step = len(voters) - 1
 	}
-	if len(r.wanted) > 0 && r.members.Votes(r.wanted[0]) {
-		first = slices.Index(voters, r.wanted[0])
+	if len(r.targetVoters) > 0 && r.members.Votes(r.targetVoters[0]) {
+		first = slices.Index(voters, r.targetVoters[0])
 	}
 	for i := first; voters[i] != n.cfg.Self; i = (i + step) % len(voters) {
-		if voters[i] != r.leader && n.hears(n.neighbour(voters[i])) {
-			turn++
+		if voters[i] != r.leader && n.isActive(n.peer(voters[i])) {
+			rank++
 		}
 	}
-	return turn
+	return rank
 }
 
 // stepDown ends this node's leadership, unless it is the only voter.
 func (r *replica) stepDown() {
-	r.advance()
-	if r.lead != nil {
+	r.drainReady()
+	if r.leading != nil {
 		// The first check forgets who has been active, and the second finds nobody.
 		r.stepLocal(pb.MsgCheckQuorum)
 		r.stepLocal(pb.MsgCheckQuorum)
-		r.advance()
+		r.drainReady()
 	}
 }

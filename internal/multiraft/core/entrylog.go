@@ -7,20 +7,22 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/multiraft/wal"
 )
 
 // A span of records between two marks is read all at once, so it is kept small.
 const (
+	// A span is the records between two marks. It is read back all at once, so these limits keep it small.
 	spanRecords = 32
 	spanBytes   = 256 << 10
 )
 
-// entryLog is one group's log, from base+1 to last. Only its tail is in memory.
+// entryLog is one group's Raft log, from index base+1 to last.
 //
-// The rest is found in the write-ahead log, where each of the group's records
-// points to the one before. Memory holds just a mark every so many records, from
-// which a reader walks back.
+// Only its tail is in memory. Older entries are in the WAL, mixed with those of all other groups. An index
+// of every record would take too much memory, so each of a group's records points to its previous one, and
+// memory holds only a mark every few dozen records. A reader starts at a mark and walks back.
 type entryLog struct {
 	base, last uint64
 	terms      []termRun // the first covers base
@@ -28,26 +30,33 @@ type entryLog struct {
 	tail      []*pb.Entry // ends at last; holds at least all that is uncommitted
 	tailBytes int64
 
-	newest               wal.Ref
-	marks                []mark
-	durable              mark // of committed entries only, so it stays true
+	// newest is the group's last record.
+	newest wal.Ref
+	marks  []walMark
+	// durable is the newest mark whose record is synced. It covers only committed entries, so no truncation
+	// invalidates it.
+	durable walMark
+	// unmarked and bytesSince measure the records since the last mark.
 	unmarked, bytesSince int
 
-	reread [][]*pb.Entry // runs brought back for followers that are catching up
-	missed uint64        // where raft last asked for entries that are not in memory
+	// reread holds entries that were read back from the WAL for followers that are catching up.
+	reread [][]*pb.Entry
+	// missed is the index at which raft last asked for entries that are not in memory, or 0.
+	missed uint64
 }
 
 type termRun struct{ from, term uint64 }
 
-// A mark says that the entries before an index are in a record or its forerunners.
-type mark struct {
+// A walMark says that the entries below an index can be found in a record or in those that it points back
+// to.
+type walMark struct {
 	before uint64
 	record wal.Ref
 }
 
 // reset empties the log, which goes on after the given entry.
 func (l *entryLog) reset(index, term uint64) {
-	*l = entryLog{base: index, last: index, terms: []termRun{{index, term}}, durable: mark{before: index + 1}}
+	*l = entryLog{base: index, last: index, terms: []termRun{{index, term}}, durable: walMark{before: index + 1}}
 }
 
 func (l *entryLog) termAt(index uint64) uint64 {
@@ -67,8 +76,8 @@ func (l *entryLog) tailStart() uint64 { return l.last + 1 - uint64(len(l.tail)) 
 // from returns the entries from an index in the tail on.
 func (l *entryLog) from(index uint64) []*pb.Entry { return slices.Clip(l.tail[index-l.tailStart():]) }
 
-// cut removes the entries after index.
-func (l *entryLog) cut(index uint64) {
+// truncateAfter removes the entries after index.
+func (l *entryLog) truncateAfter(index uint64) {
 	keep := len(l.tail) - min(len(l.tail), int(l.last-index))
 	l.tailBytes -= sizeOf(l.tail[keep:])
 	// Raft and running jobs may still hold parts of the array.
@@ -95,14 +104,15 @@ func (l *entryLog) append(entries []*pb.Entry) {
 	l.tailBytes += sizeOf(entries)
 }
 
-// filed notes the record that holds the entries from first on.
-func (l *entryLog) filed(first uint64, record wal.Ref, segment wal.Offset) {
+// addRecord notes the WAL record that holds the entries from first on, and adds a mark if one is due.
+func (l *entryLog) addRecord(first uint64, record wal.Ref, segment wal.Offset) {
 	for i := len(l.marks) - 1; i >= 0 && l.marks[i].before > first; i-- {
 		l.marks[i].before = first
 	}
 	if l.newest.Size > 0 && (l.newest.At < segment || l.unmarked >= spanRecords || l.bytesSince >= spanBytes) {
-		l.marks = append(l.marks, mark{first, l.newest})
-		l.unmarked, l.bytesSince = 0, 0
+		l.marks = append(l.marks, walMark{first, l.newest})
+		l.unmarked = 0
+		l.bytesSince = 0
 	}
 	l.newest = record
 	l.unmarked++
@@ -114,19 +124,20 @@ func (l *entryLog) lastBefore(segment wal.Offset) uint64 {
 	if l.newest.At < segment {
 		return l.last
 	}
-	i, _ := slices.BinarySearchFunc(l.marks, segment, func(m mark, at wal.Offset) int { return cmp.Compare(m.record.At, at) })
+	i, _ := slices.BinarySearchFunc(l.marks, segment, func(m walMark, at wal.Offset) int { return cmp.Compare(m.record.At, at) })
 	if i == 0 {
 		return l.base
 	}
 	return max(l.base, l.marks[i-1].before-1)
 }
 
-// forget drops the entries up to a committed index for good.
-func (l *entryLog) forget(index uint64) {
-	l.base, l.reread = index, nil
+// compact drops the entries up to a committed index for good.
+func (l *entryLog) compact(index uint64) {
+	l.base = index
+	l.reread = nil
 	l.durable.before = max(l.durable.before, index+1)
 	l.evict(index)
-	l.marks = slices.DeleteFunc(l.marks, func(m mark) bool { return m.before <= index+1 })
+	l.marks = slices.DeleteFunc(l.marks, func(m walMark) bool { return m.before <= index+1 })
 	for len(l.terms) > 1 && l.terms[1].from <= index {
 		l.terms = l.terms[1:]
 	}
@@ -142,18 +153,18 @@ func (l *entryLog) evict(index uint64) {
 	}
 }
 
-// route returns marks that lead to the evicted entries from an index on.
-func (l *entryLog) route(from uint64) []mark {
+// marksFrom returns the marks from which the evicted entries from an index on can be read back.
+func (l *entryLog) marksFrom(from uint64) []walMark {
 	const most = 64
-	i, _ := slices.BinarySearchFunc(l.marks, from+1, func(m mark, index uint64) int { return cmp.Compare(m.before, index) })
-	var route []mark
+	i, _ := slices.BinarySearchFunc(l.marks, from+1, func(m walMark, index uint64) int { return cmp.Compare(m.before, index) })
+	var marks []walMark
 	for ; i < len(l.marks) && l.marks[i].before < l.durable.before; i++ {
-		route = append(route, l.marks[i])
-		if len(route) == most {
-			return route
+		marks = append(marks, l.marks[i])
+		if len(marks) == most {
+			return marks
 		}
 	}
-	return append(route, l.durable)
+	return append(marks, l.durable)
 }
 
 // entrySize counts an entry's overhead too, so that small ones are bounded as well.
@@ -166,8 +177,8 @@ func sizeOf(entries []*pb.Entry) (bytes int64) {
 	return bytes
 }
 
-// limit returns as many of the entries as fit, and at least one.
-func limit(entries []*pb.Entry, bytes uint64) []*pb.Entry {
+// limitSize returns as many of the entries as fit in a size, and at least one.
+func limitSize(entries []*pb.Entry, bytes uint64) []*pb.Entry {
 	var total uint64
 	for i, e := range entries {
 		total += uint64(entrySize(e))
@@ -178,32 +189,34 @@ func limit(entries []*pb.Entry, bytes uint64) []*pb.Entry {
 	return slices.Clip(entries)
 }
 
-// storage shows a replica's log to raft. It never reads the disk.
+// storage implements raft.Storage over a replica's log. It never reads the disk, as that would stall every
+// group.
 type storage struct{ r *replica }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	r := s.r
 	hard := &pb.HardState{Term: new(r.term), Vote: new(uint64(r.vote)), Commit: new(r.commit)}
 	conf := &pb.ConfState{
-		Voters: convert[uint64](r.members.Voters), Learners: convert[uint64](r.members.Learners),
+		Voters:    quorum.ConvertIDs[uint64](r.members.Voters),
+		Learners:  quorum.ConvertIDs[uint64](r.members.Learners),
 		AutoLeave: new(false),
 	}
 	return hard, conf, nil
 }
 
-// Entries returns none if they are not in memory, at which raft sends an empty
-// append. The replica then reads them back, and prods raft to ask again.
+// Entries returns no entries if they are not in memory, and raft then sends an empty append. The leader
+// reads them back in a job and has raft ask again; see leaderState.reread.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	l := &s.r.log
 	if lo <= l.base {
 		return nil, raft.ErrCompacted
 	}
 	if lo >= l.tailStart() {
-		return limit(l.from(lo)[:hi-lo], maxSize), nil
+		return limitSize(l.from(lo)[:hi-lo], maxSize), nil
 	}
 	for i, run := range l.reread {
 		if skip := lo - run[0].GetIndex(); skip < uint64(len(run)) {
-			entries := limit(run[skip:], maxSize)
+			entries := limitSize(run[skip:], maxSize)
 			if int(skip)+len(entries) == len(run) {
 				l.reread = slices.Delete(l.reread, i, i+1)
 			}
@@ -228,13 +241,6 @@ func (s storage) Term(index uint64) (uint64, error) {
 func (s storage) FirstIndex() (uint64, error) { return s.r.log.base + 1, nil }
 func (s storage) LastIndex() (uint64, error)  { return s.r.log.last, nil }
 
-// Snapshot gives raft none: a follower that is too far behind is told so, and
-// fetches a checkpoint at its own pace.
+// Snapshot never gives raft a snapshot. A follower that is too far behind is told so by notifyCompacted,
+// and requests one at its own pace.
 func (storage) Snapshot() (*pb.Snapshot, error) { return nil, raft.ErrSnapshotTemporarilyUnavailable }
-
-func convert[To, From ~uint64](ids []From) (converted []To) {
-	for _, id := range ids {
-		converted = append(converted, To(id))
-	}
-	return converted
-}

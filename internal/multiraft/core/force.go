@@ -24,7 +24,7 @@ func (n *Node) Force(g Group) {
 	r.log.append([]*pb.Entry{{Term: new(r.term), Index: new(r.commit)}})
 	r.saveEntries(r.commit)
 	r.saveState()
-	r.start()
+	r.startRaft()
 }
 
 // Discard deletes this node's replica of a group that is forced on another node,
@@ -39,6 +39,6 @@ func (n *Node) Discard(g Group) {
 // must have been discarded before the node was opened. Like Force, it must come first.
 func (n *Node) Rebootstrap(g Group) {
 	if r := n.replica(g); r.raft == nil {
-		r.found([]rpc.NodeID{n.cfg.Self})
+		r.bootstrap([]rpc.NodeID{n.cfg.Self})
 	}
 }

@@ -10,20 +10,20 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// An Inspector says whether the machines could read their entries and checkpoints. It must not write.
+// An Inspector says whether the machines could read their entries and snapshots. It must not write.
 type Inspector struct {
 	Entry    func(g Group, entry []byte) error
 	Snapshot func(g Group, dir vfs.FS, from Snapshot) error
 }
 
-// Inspect reads a node's checkpoints and write-ahead log without changing them, and returns the first
+// Inspect reads a node's snapshots and write-ahead log without changing them, and returns the first
 // error that matches codec.ErrVersion. It passes over all other errors, such as damage, because Open
 // and the machines meet those again and know what to do about them.
 func Inspect(fsys vfs.FS, inspector Inspector) error {
 	folders, _ := fsys.List(groupsDir)
 	for _, name := range folders {
 		if err := inspector.inspectFolder(fsys, name); errors.Is(err, codec.ErrVersion) {
-			return fmt.Errorf("the checkpoint of group %s: %w", name, err)
+			return fmt.Errorf("the snapshot of group %s: %w", name, err)
 		}
 	}
 	if err := wal.Scan(vfs.Sub(fsys, walDir), inspector.inspectRecord); errors.Is(err, codec.ErrVersion) {
@@ -48,7 +48,7 @@ func (in Inspector) inspectFolder(fsys vfs.FS, name string) error {
 func (in Inspector) inspectRecord(_ wal.Offset, _ wal.Ref, record []byte) error {
 	r := codec.NewReader(record)
 	switch kind := r.Byte(); kind {
-	case recordState, recordProgress:
+	case recordState, recordSyncSeq:
 		return nil
 	case recordEntries:
 	default:

@@ -13,64 +13,71 @@ import (
 )
 
 const (
-	// quorumTicks is how long a leader goes on without hearing from a majority.
+	// quorumTicks is how long a leader goes without hearing from a majority before it steps down.
 	quorumTicks ticks = 15
-	// maxRereads bounds the node's reads of old entries for followers that are catching up.
-	maxRereads = 8
+	// maxCatchUpReads bounds the node's reads of old entries for followers that are catching up.
+	maxCatchUpReads = 8
 )
 
-// leadership is what a replica keeps for one term as leader.
-type leadership struct {
-	r         *replica
-	from      uint64 // the index of its first entry
-	vital     bool
-	followers []*follower
-	beat      ticks // when it last sent heartbeats
+// leaderState is what a replica keeps while it is the leader of one term, beside raft's own progress
+// tracking.
+type leaderState struct {
+	r *replica
+	// termStart is the index of the first entry of this term.
+	termStart uint64
+	// critical says that the group takes proposals even when the disk is nearly full.
+	critical      bool
+	followers     []*follower
+	lastHeartbeat ticks
 
-	queue, waiting []proposal // before and after Flush
-	pendingBytes   int64
+	// Proposals wait in queue until Flush gives them to raft, and then in inflight until they are
+	// acknowledged.
+	queue, inflight []proposal
+	pendingBytes    int64
 
-	changing  uint64 // the index of its last change of members
-	handover  *handover
-	stayUntil ticks
-	rereading bool
+	// pendingConfIndex is the index of the last membership change that this leader has proposed.
+	pendingConfIndex uint64
+	transfer         *leaderTransfer
+	noTransferUntil  ticks
+	rereading        bool
 }
 
+// follower is what a leader knows of another member from its kindCommitAck messages.
 type follower struct {
-	node  *neighbour
-	votes bool
-	knows uint64 // the commit index that it has published
-	ready bool
-	heard ticks
+	peer      *peerState
+	votes     bool
+	commit    uint64 // the commit index that it has published
+	ready     bool
+	lastHeard ticks
 }
 
 func (r *replica) beginLeadership() {
-	r.n.note(Elected)
-	r.lead = &leadership{r: r, from: r.log.last, vital: r.n.cfg.Critical(r.group), beat: r.n.now}
-	r.lead.enrol()
+	r.n.observe(Elected)
+	r.leading = &leaderState{r: r, termStart: r.log.last, critical: r.n.cfg.Critical(r.group), lastHeartbeat: r.n.now}
+	r.leading.updateFollowers()
 }
 
 func (r *replica) endLeadership() {
-	l := r.lead
+	l := r.leading
 	if l == nil {
 		return
 	}
-	r.lead = nil
-	r.quiet = 0
-	r.failures = 0
+	r.leading = nil
+	r.electionElapsed = 0
+	r.failedTerms = 0
 	r.log.reread = nil
-	l.finish(l.waiting, ErrUnknownOutcome)
+	l.finish(l.inflight, ErrUnknownOutcome)
 	next := &NotLeader{Leader: r.leader}
-	if next.Leader == 0 && l.handover != nil {
-		next.Leader = l.handover.to
+	if next.Leader == 0 && l.transfer != nil {
+		next.Leader = l.transfer.to
 	} else if next.Leader == r.n.cfg.Self {
 		next.Leader = 0
 	}
 	l.finish(l.queue, next)
 }
 
-// enrol brings the followers in line with the membership.
-func (l *leadership) enrol() {
+// updateFollowers makes the list of followers match the membership.
+func (l *leaderState) updateFollowers() {
 	n, members := l.r.n, l.r.members
 	var followers []*follower
 	for _, id := range slices.Concat(members.Voters, members.Learners) {
@@ -79,7 +86,7 @@ func (l *leadership) enrol() {
 		}
 		f := l.follower(id)
 		if f == nil {
-			f = &follower{node: n.neighbour(id), heard: n.now}
+			f = &follower{peer: n.peer(id), lastHeard: n.now}
 		}
 		f.votes = members.Votes(id)
 		followers = append(followers, f)
@@ -87,145 +94,154 @@ func (l *leadership) enrol() {
 	l.followers = followers
 }
 
-func (l *leadership) follower(id rpc.NodeID) *follower {
+func (l *leaderState) follower(id rpc.NodeID) *follower {
 	for _, f := range l.followers {
-		if f.node.id == id {
+		if f.peer.id == id {
 			return f
 		}
 	}
 	return nil
 }
 
-func (l *leadership) hear(from *neighbour, knows uint64, ready bool) {
+func (l *leaderState) handleCommitAck(from *peerState, commit uint64, ready bool) {
 	if f := l.follower(from.id); f != nil {
-		f.knows, f.ready, f.heard = max(f.knows, knows), ready && knows >= f.knows, l.r.n.now
-		l.r.touch()
+		f.commit = max(f.commit, commit)
+		f.ready = ready && commit >= f.commit
+		f.lastHeard = l.r.n.now
+		l.r.markDirty()
 	}
 }
 
-func (l *leadership) hears(f *follower) bool { return l.r.n.now-f.heard < quorumTicks }
+func (l *leaderState) isActive(f *follower) bool { return l.r.n.now-f.lastHeard < quorumTicks }
 
-// known returns the highest commit index that a majority of the voters have published.
-func (l *leadership) known() uint64 {
+// quorumCommit returns the highest commit index that a majority of the voters have published. Proposals up
+// to it may be acknowledged, because a reader that asks any majority will learn of them.
+func (l *leaderState) quorumCommit() uint64 {
 	indexes := append(make([]uint64, 0, 8), l.r.commit)
 	for _, f := range l.followers {
 		if f.votes {
-			indexes = append(indexes, f.knows)
+			indexes = append(indexes, f.commit)
 		}
 	}
 	slices.Sort(indexes)
 	return min(l.r.commit, indexes[len(indexes)-l.r.members.Majority()])
 }
 
-// slowest returns how far every follower that is keeping up has got.
-func (l *leadership) slowest() uint64 {
+// slowestCommit returns the lowest commit index among the followers that are being served from memory.
+func (l *leaderState) slowestCommit() uint64 {
 	index := l.r.commit
 	for _, f := range l.followers {
-		if l.r.n.now-f.heard <= heartbeatTicks && f.knows+1 >= l.r.log.tailStart() {
-			index = min(index, f.knows)
+		if l.r.n.now-f.lastHeard <= heartbeatTicks && f.commit+1 >= l.r.log.tailStart() {
+			index = min(index, f.commit)
 		}
 	}
 	return index
 }
 
-func (l *leadership) settle() {
+func (l *leaderState) process() {
 	l.acknowledge()
-	l.continueHandover()
+	l.continueTransfer()
 	if l.r.log.missed != 0 {
 		l.reread()
 	}
 }
 
-func (l *leadership) tick() {
+func (l *leaderState) tick() {
 	r, now := l.r, l.r.n.now
 	heard, quiet := 1, false
 	for _, f := range l.followers {
-		if f.votes && l.hears(f) {
+		if f.votes && l.isActive(f) {
 			heard++
 		}
-		quiet = quiet || now-f.heard >= heartbeatTicks-1
+		quiet = quiet || now-f.lastHeard >= heartbeatTicks-1
 	}
 	if heard < r.members.Majority() {
-		r.n.note(LostQuorum)
+		r.n.observe(LostQuorum)
 		r.stepDown()
 		return
 	}
-	if quiet && now-l.beat >= heartbeatTicks {
-		l.beat = now
+	if quiet && now-l.lastHeartbeat >= heartbeatTicks {
+		l.lastHeartbeat = now
 		r.stepLocal(pb.MsgBeat)
-		l.tellStragglers()
+		l.notifyCompacted()
 	}
 	l.finishWhile(ErrUnknownOutcome, func(p *proposal) bool { return now-p.since > proposalTicks })
-	if now%pulseTicks == 0 {
+	if now%keepaliveTicks == 0 {
 		r.log.reread = nil
 	}
-	l.tickHandover()
-	if l.handover == nil {
-		l.steer()
+	l.tickTransfer()
+	if l.transfer == nil {
+		l.reconcileMembers()
 	}
 }
 
-// eachAwaiting visits the followers that could take entries, with the index they need next.
-func (l *leadership) eachAwaiting(visit func(f *follower, next uint64)) {
+// eachReachable visits the followers that are active and can take entries, with the index that each needs
+// next.
+func (l *leaderState) eachReachable(visit func(f *follower, next uint64)) {
 	l.r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if f := l.follower(rpc.NodeID(id)); f != nil && l.hears(f) && !l.spares(f.node.id) {
+		if f := l.follower(rpc.NodeID(id)); f != nil && l.isActive(f) && !l.withholdsFrom(f.peer.id) {
 			visit(f, p.Next)
 		}
 	})
 }
 
-// tellStragglers names the start of the log to the followers that need something earlier.
-func (l *leadership) tellStragglers() {
+// notifyCompacted tells the followers that need compacted entries where the log now starts, so that they
+// request a snapshot. The message is a MsgSnap with no snapshot in it.
+func (l *leaderState) notifyCompacted() {
 	r := l.r
-	l.eachAwaiting(func(f *follower, next uint64) {
+	l.eachReachable(func(f *follower, next uint64) {
 		if base := r.log.base; next <= base {
 			r.deliver(&pb.Message{
-				Type: pb.MsgSnap.Enum(), To: &f.node.raftID, Term: &r.term, Index: &base,
+				Type: pb.MsgSnap.Enum(), To: &f.peer.raftID, Term: &r.term, Index: &base,
 				LogTerm: new(r.log.termAt(base)), Commit: &base,
 			})
 		}
 	})
 }
 
-// reread brings back from disk the entries that raft has missed.
-func (l *leadership) reread() {
-	r, n, from := l.r, l.r.n, l.r.log.missed
+// reread starts a job that reads from the WAL the entries that raft asked for and did not find in memory.
+func (l *leaderState) reread() {
+	r := l.r
+	n := l.r.n
+	from := l.r.log.missed
 	if l.rereading {
 		return
 	}
-	if n.rereads >= maxRereads {
+	if n.rereads >= maxCatchUpReads {
 		n.awaitReread(l)
 		return
 	}
 	r.log.missed = 0
-	if from <= r.log.base || len(l.awaiting(from)) == 0 {
+	if from <= r.log.base || len(l.followersNeeding(from)) == 0 {
 		return
 	}
 	var (
-		log, route, bytes = n.journal.log, r.log.route(from), n.cfg.Limits.MessageBytes
-		entries           []*pb.Entry
-		err               error
+		log     = n.wal.log
+		marks   = r.log.marksFrom(from)
+		bytes   = n.cfg.Limits.MessageBytes
+		entries []*pb.Entry
+		err     error
 	)
-	n.note(EntriesReread)
+	n.observe(EntriesReread)
 	r.keepLog()
 	n.rereads++
 	l.rereading = true
-	n.do(QueueReplay, func() { entries, err = readBack(log, route, from, bytes) }, func() {
+	n.startJob(QueueReplay, func() { entries, err = readBack(log, marks, from, bytes) }, func() {
 		n.rereads--
 		l.rereading = false
 		n.resumeRereads()
 		if err != nil && !errors.Is(err, wal.ErrTrimmed) {
 			n.fail(err)
 		}
-		r.advance()
-		if r.lead == l && len(entries) > 0 {
-			l.offer(entries)
+		r.drainReady()
+		if r.leading == l && len(entries) > 0 {
+			l.sendReread(entries)
 		}
 	})
 }
 
-func (l *leadership) awaiting(index uint64) (followers []*follower) {
-	l.eachAwaiting(func(f *follower, next uint64) {
+func (l *leaderState) followersNeeding(index uint64) (followers []*follower) {
+	l.eachReachable(func(f *follower, next uint64) {
 		if next == index {
 			followers = append(followers, f)
 		}
@@ -233,31 +249,31 @@ func (l *leadership) awaiting(index uint64) (followers []*follower) {
 	return followers
 }
 
-// offer has raft send entries that were read back, by a response that it takes
-// as a follower's wish for more.
-func (l *leadership) offer(entries []*pb.Entry) {
+// sendReread has raft send entries that were read back. Raft has no call for that, but a heartbeat
+// response makes it send a follower whatever that follower lacks.
+func (l *leaderState) sendReread(entries []*pb.Entry) {
 	r := l.r
-	for _, f := range l.awaiting(entries[0].GetIndex()) {
+	for _, f := range l.followersNeeding(entries[0].GetIndex()) {
 		r.log.reread = append(r.log.reread, entries)
-		r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &f.node.raftID, Term: new(r.term)})
+		r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: &f.peer.raftID, Term: new(r.term)})
 	}
 	if excess := len(r.log.reread) - len(l.followers); excess > 0 {
 		r.log.reread = slices.Delete(r.log.reread, 0, excess)
 	}
 }
 
-func (n *Node) awaitReread(l *leadership) {
+func (n *Node) awaitReread(l *leaderState) {
 	if !slices.Contains(n.rereadQueue, l.r) {
 		n.rereadQueue = append(n.rereadQueue, l.r)
 	}
 }
 
 func (n *Node) resumeRereads() {
-	for len(n.rereadQueue) > 0 && n.rereads < maxRereads {
+	for len(n.rereadQueue) > 0 && n.rereads < maxCatchUpReads {
 		r := n.rereadQueue[0]
 		n.rereadQueue = n.rereadQueue[1:]
-		if r.lead != nil && r.log.missed != 0 && !n.stopped {
-			r.lead.reread()
+		if r.leading != nil && r.log.missed != 0 && !n.stopped {
+			r.leading.reread()
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// emptyIndex is where a new group's log begins, with an empty machine.
 	emptyIndex = 1
-	// applyMessages sizes one job of applying, in units of Limits.MessageBytes.
+	// applyMessages is how much one job applies, in units of Limits.MessageBytes.
 	applyMessages = 4
 )
 
@@ -26,18 +26,21 @@ const (
 	machineAbsent   machineState = iota
 	machineUnopened              // is on disk
 	machineOpen
-	machineDamaged // must be fetched; the replica still logs and votes
+	// A damaged machine must be replaced by another replica's snapshot. Its replica still logs and votes.
+	machineDamaged
 )
 
-// machine runs a replica's StateMachine, one job at a time. Only the write of a
-// checkpoint overlaps with the others.
+// machine tracks a replica's StateMachine and its snapshot. All work on the StateMachine runs as jobs,
+// away from the Node's goroutine and one at a time. Only the writing of a snapshot overlaps with other
+// jobs.
 type machine struct {
-	state   machineState
-	open    StateMachine // lingers in other states until it has been closed
+	state machineState
+	// open is the StateMachine. In states other than machineOpen it is set only until it has been closed.
+	open    StateMachine
 	busy    bool
 	applied uint64
 	// haltedAt is the committed entry that could not be applied, or 0. A halted machine is
-	// in the state machineDamaged, but its checkpoint and its log are sound and must be kept.
+	// in the state machineDamaged, but its snapshot and its log are sound and must be kept.
 	haltedAt uint64
 
 	replayed bool // has caught up since it was opened
@@ -45,35 +48,41 @@ type machine struct {
 	// The commit index at the last tick, and at the one before.
 	tickCommit, earlierCommit uint64
 
-	checkpointed, generation uint64
-	files                    []snapshot.File
-	bytes, unsaved           int64
-	early                    bool // the checkpoint under way is to free memory
-	due                      schedule
-	capture, writing         bool
-	awaitingCheckpoint       []func(snapshot.Manifest, error)
-	loans                    int  // while there are any, no file is deleted
-	erase                    bool // the folder is to be deleted
+	// The index, generation and files of the latest snapshot.
+	snapshotIndex, generation uint64
+	files                     []snapshot.File
+	// bytes is the size of that snapshot, and unsaved the memory that the next would free.
+	bytes, unsaved int64
+	// forMemory says that the snapshot under way was taken ahead of its schedule, to free memory.
+	forMemory                    bool
+	schedule                     snapshotSchedule
+	snapshotDue, writingSnapshot bool
+	snapshotWaiters              []func(snapshot.Manifest, error)
+	// pins counts the transfers and exports that are reading snapshot files. While there are any, no file is
+	// deleted.
+	pins int
+	// erase says that the replica's folder is to be deleted.
+	erase bool
 }
 
 func (m *machine) usable() bool { return m.state == machineUnopened || m.state == machineOpen }
 
-// work runs a job that has the machine to itself.
-func (r *replica) work(q Queue, work, then func()) {
+// startMachineJob runs a job that has the state machine to itself.
+func (r *replica) startMachineJob(q Queue, work, then func()) {
 	r.machine.busy = true
-	r.n.do(q, work, func() {
+	r.n.startJob(q, work, func() {
 		r.machine.busy = false
 		then()
-		r.touch()
+		r.markDirty()
 	})
 }
 
-// drive starts the machine's next job.
-func (r *replica) drive() {
+// startNextJob starts the most urgent job that the state machine needs, unless one is running.
+func (r *replica) startNextJob() {
 	m := &r.machine
-	if len(m.awaitingCheckpoint) > 0 && (!m.usable() || r.n.stopped) {
-		waiting := m.awaitingCheckpoint
-		m.awaitingCheckpoint = nil
+	if len(m.snapshotWaiters) > 0 && (!m.usable() || r.n.stopped) {
+		waiting := m.snapshotWaiters
+		m.snapshotWaiters = nil
 		for _, done := range waiting {
 			done(snapshot.Manifest{}, ErrNoReplica)
 		}
@@ -81,52 +90,53 @@ func (r *replica) drive() {
 	switch {
 	case m.busy:
 	case m.open != nil && (m.state != machineOpen || r.n.stopped):
-		if open := m.open; !m.writing {
-			m.open, m.capture = nil, false
-			r.work(QueueReplay, open.Close, func() {})
+		if open := m.open; !m.writingSnapshot {
+			m.open = nil
+			m.snapshotDue = false
+			r.startMachineJob(QueueReplay, open.Close, func() {})
 		}
 	case r.n.stopped:
 	case m.erase:
-		if folder := r.folder; r.fetch == nil {
-			r.work(QueueSnapshot, func() { _ = folder.Erase() }, func() { r.machine = machine{loans: m.loans} })
+		if folder := r.folder; r.receiver == nil {
+			r.startMachineJob(QueueSnapshot, func() { _ = folder.Erase() }, func() { r.machine = machine{pins: m.pins} })
 		}
-	case r.fetch != nil && r.fetch.complete:
-		if !m.writing {
-			r.install()
+	case r.receiver != nil && r.receiver.complete:
+		if !m.writingSnapshot {
+			r.installSnapshot()
 		}
-	case m.state == machineUnopened && r.n.now >= m.due.notBefore && r.n.journal.begun():
+	case m.state == machineUnopened && r.n.now >= m.schedule.notBefore && r.n.wal.initialized():
 		r.openMachine()
 	case m.state != machineOpen:
-	case r.checkpointIsNext():
-		r.takeCheckpoint()
+	case r.snapshotIsNext():
+		r.takeSnapshot()
 	case m.applied < r.commit && !r.suspended:
 		r.apply()
 	}
 }
 
-// checkpointIsNext waits for the last change of members to be applied, as the
-// membership at earlier entries is no longer known.
-func (r *replica) checkpointIsNext() bool {
+// snapshotIsNext reports whether a snapshot should be taken now. It waits until the last membership change
+// is applied, because a manifest records the members, and earlier memberships are no longer known.
+func (r *replica) snapshotIsNext() bool {
 	m := &r.machine
-	return (m.capture || len(m.awaitingCheckpoint) > 0) && !m.writing && m.applied >= r.members.Index
+	return (m.snapshotDue || len(m.snapshotWaiters) > 0) && !m.writingSnapshot && m.applied >= r.members.Index
 }
 
 // apply feeds the machine the next committed entries, from memory if it can.
 func (r *replica) apply() {
 	var (
 		m       = &r.machine
-		job     = applyJob{machine: m.open, view: r.view, from: m.applied + 1, collect: r.lead != nil}
+		job     = applyJob{machine: m.open, view: r.view, from: m.applied + 1, collect: r.leading != nil}
 		bytes   = applyMessages * r.n.cfg.Limits.MessageBytes
 		applied = func() { r.applied(&job) }
 	)
 	if job.from >= r.log.tailStart() {
-		job.entries = limit(r.log.from(job.from)[:r.commit-m.applied], uint64(bytes))
-		r.work(QueueApply, job.run, applied)
+		job.entries = limitSize(r.log.from(job.from)[:r.commit-m.applied], uint64(bytes))
+		r.startMachineJob(QueueApply, job.run, applied)
 		return
 	}
-	log, route := r.n.journal.log, r.log.route(job.from)
-	r.work(QueueReplay, func() {
-		job.entries, job.err = readBack(log, route, job.from, bytes)
+	log, marks := r.n.wal.log, r.log.marksFrom(job.from)
+	r.startMachineJob(QueueReplay, func() {
+		job.entries, job.err = readBack(log, marks, job.from, bytes)
 		if job.err == nil {
 			job.run()
 		}
@@ -177,22 +187,22 @@ func (r *replica) applied(job *applyJob) {
 	}
 	m.applied = m.applied + uint64(len(job.entries))
 	m.unsaved = job.unsaved
-	if r.lead != nil {
-		r.lead.record(job.from, job.results)
+	if r.leading != nil {
+		r.leading.storeResults(job.from, job.results)
 	}
 	if job.applyErr != nil {
 		r.halt(m.applied+1, job.applyErr)
 	}
 }
 
-// halt stops serving from a machine that cannot apply a committed entry. The replica still logs and
-// votes. It serves again if another replica has applied the entry and lends it a checkpoint.
+// halt stops serving from a state machine that cannot apply a committed entry. The replica still logs and
+// votes. It serves again if another replica has applied the entry and sends it a snapshot.
 func (r *replica) halt(index uint64, cause error) {
 	m := &r.machine
 	if r.raft == nil {
 		return
 	}
-	r.n.note(MachineHalted)
+	r.n.observe(MachineHalted)
 	r.n.cfg.Logger.Error("a replica cannot apply a committed log entry, and has stopped serving; "+
 		"see TidemarkReplicaHalted in the runbook", "group", r.group, "index", index, "error", cause)
 	m.state = machineDamaged
@@ -200,21 +210,23 @@ func (r *replica) halt(index uint64, cause error) {
 	m.haltedAt = index
 }
 
-// openMachine opens the checkpoint on disk. Failing that, a log that still
-// starts at the beginning can rebuild the machine from nothing. A checkpoint in
+// openMachine opens the snapshot on disk. Failing that, a log that still
+// starts at the beginning can rebuild the machine from nothing. A snapshot in
 // another release's format is not damaged: it is kept, and the node stops.
 func (r *replica) openMachine() {
 	var (
-		open, group, folder = r.n.cfg.Open, r.group, r.folder
-		base                = r.log.base
-		manifest            snapshot.Manifest
-		opened              StateMachine
-		cause, err          error
+		open       = r.n.cfg.Open
+		group      = r.group
+		folder     = r.folder
+		base       = r.log.base
+		manifest   snapshot.Manifest
+		opened     StateMachine
+		cause, err error
 	)
-	r.work(QueueReplay, func() {
+	r.startMachineJob(QueueReplay, func() {
 		manifest, err = folder.Read()
 		if err == nil && manifest.Index < base {
-			err = errors.New("the checkpoint is older than the start of the log")
+			err = errors.New("the snapshot is older than the start of the log")
 		} else if err == nil {
 			opened, err = openFrom(open, group, folder, manifest)
 		}
@@ -227,25 +239,25 @@ func (r *replica) openMachine() {
 		}
 	}, func() {
 		if cause != nil {
-			r.n.note(MachineRebuilt)
-			r.n.cfg.Logger.Warn("a checkpoint is damaged; replaying the whole log instead", "group", group, "error", cause)
+			r.n.observe(MachineRebuilt)
+			r.n.cfg.Logger.Warn("a snapshot is damaged; replaying the whole log instead", "group", group, "error", cause)
 		}
 		switch m := &r.machine; {
 		case m.state != machineUnopened:
 			m.open = opened
 			m.generation = manifest.Generation
 		case errors.Is(err, codec.ErrVersion):
-			r.n.fail(fmt.Errorf("the checkpoint of group %d: %w", group, err))
+			r.n.fail(fmt.Errorf("the snapshot of group %d: %w", group, err))
 		case vfs.IsOutOfFiles(err):
-			if m.due.notBefore == 0 {
+			if m.schedule.notBefore == 0 {
 				r.n.cfg.Logger.Error("cannot open a replica, and will keep trying; raise the limit on open files",
 					"group", group, "error", err)
 			}
 			fallthrough
 		case vfs.IsFull(err):
-			m.due.notBefore = r.n.now + checkpointRetryTicks
+			m.schedule.notBefore = r.n.now + snapshotRetryTicks
 		default:
-			r.adopt(opened, manifest, err)
+			r.useMachine(opened, manifest, err)
 		}
 	})
 }
@@ -263,34 +275,37 @@ func openFrom(open opener, g Group, folder snapshot.Folder, manifest snapshot.Ma
 
 type opener = func(Group, vfs.FS, Snapshot) (StateMachine, error)
 
-// adopt takes a newly opened machine into use, and brings the log up to it.
-func (r *replica) adopt(opened StateMachine, manifest snapshot.Manifest, err error) {
+// useMachine takes a newly opened state machine into use. If its snapshot is ahead of the commit index,
+// the log and raft restart from the snapshot.
+func (r *replica) useMachine(opened StateMachine, manifest snapshot.Manifest, err error) {
 	n, m := r.n, &r.machine
 	m.open = opened
 	m.generation = manifest.Generation
 	if err != nil {
-		n.failIfBroken(err)
-		r.damaged(err)
+		n.failOnIOError(err)
+		r.markDamaged(err)
 		return
 	}
 	m.state = machineOpen
 	m.applied = manifest.Index
 	m.replayed = false
-	m.capture = false
+	m.snapshotDue = false
 	m.haltedAt = 0
-	m.checkpointed, m.files, m.bytes = manifest.Index, manifest.Files, manifest.Bytes()
-	m.due = n.scheduleIn(n.cfg.Rand.Float64())
+	m.snapshotIndex = manifest.Index
+	m.files = manifest.Files
+	m.bytes = manifest.Bytes()
+	m.schedule = n.scheduleIn(n.cfg.Rand.Float64())
 	r.view.setApplied(manifest.Index)
-	if r.lead != nil {
-		// The checkpoint may hold their entries, but not what Apply made of them.
-		r.lead.finishWhile(ErrUnknownOutcome, func(*proposal) bool { return true })
+	if r.leading != nil {
+		// The snapshot may hold their entries, but not what Apply made of them.
+		r.leading.finishWhile(ErrUnknownOutcome, func(*proposal) bool { return true })
 	}
-	r.advance()
+	r.drainReady()
 	if manifest.Index <= r.commit {
 		return
 	}
 	if !r.log.has(manifest.Index, manifest.Term) {
-		n.note(SnapshotAhead)
+		n.observe(SnapshotAhead)
 		r.log.reset(manifest.Index, manifest.Term)
 	}
 	if manifest.Term > r.term {
@@ -300,20 +315,20 @@ func (r *replica) adopt(opened StateMachine, manifest snapshot.Manifest, err err
 	r.commit = manifest.Index
 	r.members = manifest.Members
 	r.saveState()
-	r.promise()
-	r.rooted = r.promised
-	r.start()
+	r.requireSync()
+	r.membersLoggedAt = r.syncTarget
+	r.startRaft()
 }
 
-// damaged stops serving from the machine until another has been fetched.
-func (r *replica) damaged(cause error) {
+// markDamaged stops serving from the state machine until another replica's snapshot has been installed.
+func (r *replica) markDamaged(cause error) {
 	if m := &r.machine; r.raft != nil && m.state != machineDamaged {
-		r.n.note(MachineDamaged)
-		r.n.cfg.Logger.Error("a replica is damaged, and will be fetched again from another node; "+
+		r.n.observe(MachineDamaged)
+		r.n.cfg.Logger.Error("a replica is damaged, and will be copied again from another node; "+
 			"if there is none, see tidemark recover --reset", "group", r.group, "error", cause)
 		m.state = machineDamaged
 		m.current = false
-		r.touch()
+		r.markDirty()
 	}
 }
 
@@ -323,6 +338,6 @@ func (r *replica) tickMachine() {
 	m.earlierCommit = m.tickCommit
 	m.tickCommit = r.commit
 	if m.state == machineUnopened {
-		r.touch()
+		r.markDirty()
 	}
 }

@@ -9,42 +9,49 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Node is all of one node's replicas. Only one goroutine at a time may use it,
-// and must call Settle after every input or run of inputs. Callbacks run on
-// that goroutine, and must not call the Node.
+// Node holds all of one node's replicas. Only one goroutine at a time may use it, and that must call
+// Process after every input or series of inputs. Callbacks run on that goroutine, and must not call the
+// Node.
 type Node struct {
-	cfg      Config
-	raftID   uint64
-	views    *Views
-	now      ticks
-	lateness time.Duration
-	began    time.Duration
-	distance distance
+	cfg       Config
+	raftID    uint64
+	views     *Views
+	now       ticks
+	tickDelay time.Duration
+	began     time.Duration
+	latency   latency
 
 	replicas map[Group]*replica
-	order    []*replica // maps would make the order of events random
-	touched  []*replica
+	// replicaList is for iteration, since the order of a map would make the Node nondeterministic.
+	replicaList []*replica
+	// dirty lists the replicas that the next Process must look at.
+	dirty []*replica
 
-	byID       map[rpc.NodeID]*neighbour
-	neighbours []*neighbour
+	peersByID map[rpc.NodeID]*peerState
+	peers     []*peerState
 
-	life                                    uint64
-	startProgress, progress, syncedProgress uint64
-	condition                               condition
-	journal                                 journal
+	// incarnation is a random number for this start of the node.
+	incarnation uint64
+	// The sync sequence number (see peerState) at the start, in the latest group commit, and in the last
+	// durable one.
+	startSyncSeq, syncSeq, durableSyncSeq uint64
+	health                                health
+	wal                                   walWriter
 
+	// proposing lists the replicas that have proposals queued for the next Flush.
 	proposing    []*replica
 	queued       int
 	overlaps     int
 	pendingBytes int64
-	handBacks    int // that may still begin in this tick
-	rereads      int
-	rereadQueue  []*replica
-	readRequests uint64
+	// preferredTransfers is how many transfers to preferred leaders may still begin in this tick.
+	preferredTransfers int
+	rereads            int
+	rereadQueue        []*replica
+	readRequests       uint64
 
-	fetches     int
-	fetchBudget int64
-	loans       []*loan
+	receivers     int
+	receiveBudget int64
+	senders       []*snapshotSender
 
 	jobs    int
 	stopped bool
@@ -53,17 +60,18 @@ type Node struct {
 
 func newNode(cfg Config) *Node {
 	return &Node{
-		cfg: cfg, raftID: uint64(cfg.Self), life: cfg.Rand.Uint64() | 1,
-		views: &Views{byGroup: map[Group]*view{}}, replicas: map[Group]*replica{}, byID: map[rpc.NodeID]*neighbour{},
+		cfg: cfg, raftID: uint64(cfg.Self), incarnation: cfg.Rand.Uint64() | 1,
+		views: &Views{byGroup: map[Group]*view{}}, replicas: map[Group]*replica{}, peersByID: map[rpc.NodeID]*peerState{},
 	}
 }
 
 // Views returns the part of the node that other goroutines may use.
 func (n *Node) Views() *Views { return n.views }
 
-func (n *Node) note(e Event) { n.cfg.Observe(e) }
+func (n *Node) observe(e Event) { n.cfg.Observe(e) }
 
-func (n *Node) do(q Queue, work, then func()) {
+// startJob runs work on another goroutine, and afterwards runs then on the Node's.
+func (n *Node) startJob(q Queue, work, then func()) {
 	n.jobs++
 	n.cfg.Env.Go(q, work, func() {
 		n.jobs--
@@ -71,32 +79,33 @@ func (n *Node) do(q Queue, work, then func()) {
 	})
 }
 
-// replica returns a group's replica, which is hollow if it is new.
+// replica returns a group's replica, and adds an uninitialized one if there is none.
 func (n *Node) replica(g Group) *replica {
 	r := n.replicas[g]
 	if r == nil {
 		r = &replica{n: n, group: g, view: n.views.add(g), folder: folderOf(n.cfg.FS, g)}
 		r.log.reset(0, 0)
 		n.replicas[g] = r
-		n.order = append(n.order, r)
+		n.replicaList = append(n.replicaList, r)
 	}
 	return r
 }
 
-// Process acts on the inputs so far.
+// Process acts on the inputs so far: it handles raft's output, sends the message batches and starts a
+// group commit.
 func (n *Node) Process() {
-	n.settleReplicas()
-	n.sendEnvelopes()
-	n.writeRound()
+	n.processDirty()
+	n.sendBatches()
+	n.startGroupCommit()
 }
 
-func (n *Node) settleReplicas() {
-	for i := 0; i < len(n.touched); i++ {
-		r := n.touched[i]
-		r.touched = false
-		r.settle()
+func (n *Node) processDirty() {
+	for i := 0; i < len(n.dirty); i++ {
+		r := n.dirty[i]
+		r.dirty = false
+		r.process()
 	}
-	n.touched = n.touched[:0]
+	n.dirty = n.dirty[:0]
 }
 
 // Tick lets one TickInterval pass. late is how long ago it was due.
@@ -104,51 +113,56 @@ func (n *Node) Tick(late time.Duration) {
 	if n.stopped {
 		return
 	}
-	n.settleReplicas()
+	n.processDirty()
 	n.now++
-	n.lateness += (min(late, TickInterval) - n.lateness) / latenessTicks
-	n.handBacks = handBacksPerTick
-	n.assess()
-	n.tickJournal()
-	n.tickNeighbours()
-	n.tickDistance()
+	n.tickDelay += (min(late, TickInterval) - n.tickDelay) / tickDelayWindow
+	n.preferredTransfers = preferredTransfersPerTick
+	n.updateHealth()
+	n.tickWAL()
+	n.tickPeers()
+	n.tickLatency()
 	n.trim()
-	for _, r := range n.order {
+	for _, r := range n.replicaList {
 		r.tick()
 	}
-	n.planCheckpoints()
-	n.tickFetches()
-	n.tickLoans()
+	n.planSnapshots()
+	n.tickReceivers()
+	n.tickSenders()
 }
 
-func founders(voters []rpc.NodeID) quorum.Members {
+func initialMembers(voters []rpc.NodeID) quorum.Members {
 	return quorum.Members{Index: emptyIndex, Voters: slices.Sorted(slices.Values(voters))}
 }
 
-// Bootstrap makes a founding member's replica, unless the group has ever been here.
+// Bootstrap creates the replica of one of a group's initial voters, unless the group has ever been on this
+// disk.
 func (n *Node) Bootstrap(g Group, voters []rpc.NodeID) {
 	r := n.replica(g)
-	if r.existed || r.fetch != nil || n.stopped {
+	if r.existed || r.receiver != nil || n.stopped {
 		return
 	}
-	if r.wanted == nil {
-		r.wanted = voters
+	if r.targetVoters == nil {
+		r.targetVoters = voters
 	}
-	r.found(voters)
+	r.bootstrap(voters)
 }
 
-func (r *replica) found(voters []rpc.NodeID) {
-	r.term, r.vote, r.commit, r.members, r.machine.state = max(r.term, 1), 0, emptyIndex, founders(voters), machineUnopened
+func (r *replica) bootstrap(voters []rpc.NodeID) {
+	r.term = max(r.term, 1)
+	r.vote = 0
+	r.commit = emptyIndex
+	r.members = initialMembers(voters)
+	r.machine.state = machineUnopened
 	r.log.reset(emptyIndex, 1)
 	r.saveState()
-	r.promise()
-	r.start()
+	r.requireSync()
+	r.startRaft()
 }
 
-// Repair stops serving from a group's machine, and fetches another.
+// Repair stops serving from a group's state machine, and replaces it with another replica's snapshot.
 func (n *Node) Repair(g Group) {
 	if r := n.replicas[g]; r != nil {
-		r.damaged(errors.New("its machine found damage"))
+		r.markDamaged(errors.New("its machine found damage"))
 	}
 }
 
@@ -158,13 +172,13 @@ func (n *Node) Suspend(g Group, suspended bool) {
 		r.stepDown()
 		r.failReads(ErrNoReplica)
 		r.suspended = suspended
-		r.quiet = 0
-		r.touch()
+		r.electionElapsed = 0
+		r.markDirty()
 	}
 }
 
-// Resign makes the node hand over its leaderships and seek no more.
-func (n *Node) Resign() { n.condition |= resigned }
+// Resign makes the node transfer its leaderships away and avoid new ones.
+func (n *Node) Resign() { n.health |= shuttingDown }
 
 // Stop fails what is in progress and closes the machines. The caller goes on
 // completing jobs until the node is Done.
@@ -173,10 +187,11 @@ func (n *Node) Stop() {
 		return
 	}
 	n.stopped = true
-	// A batch behind the last real one shows that damage to that is no torn write.
-	n.journal.filling.urgent = true
-	for _, r := range n.order {
-		r.touch()
+	// Damage to the WAL's last batch looks like a torn write, so make sure that the last holds nothing of
+	// value.
+	n.wal.filling.writeIfEmpty = true
+	for _, r := range n.replicaList {
+		r.markDirty()
 	}
 }
 
@@ -188,13 +203,13 @@ func (n *Node) fail(err error) {
 }
 
 // Done reports whether the node has stopped, by request or by failure, and has no job left.
-func (n *Node) Done() bool { return n.stopped && n.jobs == 0 && len(n.touched) == 0 }
+func (n *Node) Done() bool { return n.stopped && n.jobs == 0 && len(n.dirty) == 0 }
 
 // Err returns why the node stopped by itself.
 func (n *Node) Err() error { return n.err }
 
 // Close releases the files of a node that is Done.
-func (n *Node) Close() error { return n.journal.log.Close() }
+func (n *Node) Close() error { return n.wal.log.Close() }
 
 // Stats are a node's gauges.
 type Stats struct {
@@ -209,16 +224,16 @@ type Stats struct {
 // Stats measures the node.
 func (n *Node) Stats() Stats {
 	s := Stats{
-		ReceivingSnapshots: n.fetches, WALBytes: n.journal.bytes(), PendingBytes: n.pendingBytes,
-		DiskFull: n.condition&full != 0, DiskStalled: n.condition&stalled != 0, Unwritten: n.journal.outOfRoom,
+		ReceivingSnapshots: n.receivers, WALBytes: n.wal.bytes(), PendingBytes: n.pendingBytes,
+		DiskFull: n.health&diskFull != 0, DiskStalled: n.health&diskStalled != 0, Unwritten: n.wal.outOfSpace,
 	}
-	for _, r := range n.order {
+	for _, r := range n.replicaList {
 		if r.raft == nil {
 			continue
 		}
 		s.Replicas++
 		s.MemoryBytes += r.log.tailBytes
-		if r.lead != nil {
+		if r.leading != nil {
 			s.Leading++
 		} else if r.leader == 0 {
 			s.Leaderless++

@@ -31,12 +31,12 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 		done(nil, ErrEntrySize)
 	case r == nil || !r.active():
 		done(nil, &NotLeader{})
-	case r.lead == nil:
+	case r.leading == nil:
 		done(nil, &NotLeader{Leader: r.leader})
-	case r.lead.pendingBytes > limit/8 || (n.pendingBytes > limit && r.lead.pendingBytes > 0):
+	case r.leading.pendingBytes > limit/8 || (n.pendingBytes > limit && r.leading.pendingBytes > 0):
 		done(nil, ErrBusy)
 	default:
-		l := r.lead
+		l := r.leading
 		if len(l.queue) == 0 {
 			n.proposing = append(n.proposing, r)
 		}
@@ -53,16 +53,16 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 // Queued returns how many proposals have come since the last Flush.
 func (n *Node) Queued() int { return n.queued }
 
-// Overlaps returns how many of those came while their group had another under way.
+// Overlaps returns how many of the queued proposals arrived while their group had another in progress.
 func (n *Node) Overlaps() int { return n.overlaps }
 
 // Flush appends the queued proposals of all groups, so that they share one
-// write, one sync and one envelope to each peer.
+// write, one sync and one message batch to each peer.
 func (n *Node) Flush() {
 	for _, r := range n.proposing {
-		r.advance()
-		if r.lead != nil {
-			r.lead.flush()
+		r.drainReady()
+		if r.leading != nil {
+			r.leading.flush()
 		}
 	}
 	n.proposing = n.proposing[:0]
@@ -70,11 +70,11 @@ func (n *Node) Flush() {
 	n.overlaps = 0
 }
 
-func (l *leadership) flush() {
-	if len(l.queue) == 0 || l.handover != nil {
+func (l *leaderState) flush() {
+	if len(l.queue) == 0 || l.transfer != nil {
 		return
 	}
-	if err := l.refusal(); err != nil {
+	if err := l.checkCapacity(); err != nil {
 		l.finish(l.queue, err)
 	} else {
 		l.append(l.queue)
@@ -83,57 +83,60 @@ func (l *leadership) flush() {
 	l.queue = l.queue[:0]
 }
 
-// refusal says why no entry should be added now: this node, or too many of the
-// others, couldn't store it.
-func (l *leadership) refusal() error {
+// checkCapacity returns an error if this node, or too many of the other voters, could not store more
+// entries.
+func (l *leaderState) checkCapacity() error {
 	r, n := l.r, l.r.n
-	trouble := n.condition & l.burdens()
-	if trouble == 0 && l.unburdened(0) < r.members.Majority() {
+	problems := n.health & l.blockingHealth()
+	if problems == 0 && l.writableVoters(0) < r.members.Majority() {
 		for _, f := range l.followers {
-			trouble |= f.node.condition & l.burdens()
+			problems |= f.peer.health & l.blockingHealth()
 		}
 	}
 	switch {
-	case trouble&full != 0 || n.journal.outOfRoom:
+	case problems&diskFull != 0 || n.wal.outOfSpace:
 		return ErrDiskFull
-	case trouble != 0 || r.machine.state == machineDamaged:
+	case problems != 0 || r.machine.state == machineDamaged:
 		return ErrBusy
 	}
 	return nil
 }
 
-func (l *leadership) burdens() condition {
-	if l.vital {
-		return flooded
+// blockingHealth returns the problems that keep a node from taking this group's entries.
+func (l *leaderState) blockingHealth() health {
+	if l.critical {
+		return walBacklogged
 	}
-	return burdened
+	return cannotAppend
 }
 
-// unburdened counts the voters, other than one, that are heard from and can take entries.
-func (l *leadership) unburdened(except rpc.NodeID) int {
+// writableVoters counts the leader and the other voters that are active and can take entries, except for
+// one.
+func (l *leaderState) writableVoters(except rpc.NodeID) int {
 	count := 1
 	for _, f := range l.followers {
-		if f.votes && f.node.id != except && l.hears(f) && f.node.condition&l.burdens() == 0 {
+		if f.votes && f.peer.id != except && l.isActive(f) && f.peer.health&l.blockingHealth() == 0 {
 			count++
 		}
 	}
 	return count
 }
 
-// spares reports whether a follower is left without entries, because it has no
-// room for them and a majority can do without it.
-func (l *leadership) spares(id rpc.NodeID) bool {
+// withholdsFrom reports whether a follower is sent no entries, because it has no room for them and a
+// majority can do without it.
+func (l *leaderState) withholdsFrom(id rpc.NodeID) bool {
 	f := l.follower(id)
-	return f != nil && f.node.condition&l.burdens() != 0 && l.unburdened(id) >= l.r.members.Majority()
+	return f != nil && f.peer.health&l.blockingHealth() != 0 && l.writableVoters(id) >= l.r.members.Majority()
 }
 
-// append gives proposals to raft, whose output so far must have been taken.
-func (l *leadership) append(proposals []proposal) {
+// append gives proposals to raft. It predicts their indexes, so drainReady must have been called before.
+func (l *leaderState) append(proposals []proposal) {
 	r := l.r
 	slab, entries := make([]pb.Entry, len(proposals)), make([]*pb.Entry, len(proposals))
 	for i := range proposals {
 		p := &proposals[i]
-		slab[i].Data, entries[i] = p.entry, &slab[i]
+		slab[i].Data = p.entry
+		entries[i] = &slab[i]
 		p.entry = nil
 		p.index = r.log.last + 1 + uint64(i)
 	}
@@ -141,14 +144,15 @@ func (l *leadership) append(proposals []proposal) {
 		l.finish(proposals, &NotLeader{})
 		return
 	}
-	l.waiting = append(l.waiting, proposals...)
-	r.touch()
+	l.inflight = append(l.inflight, proposals...)
+	r.markDirty()
 }
 
-// record keeps the results of the entries from an index on for their proposers.
-func (l *leadership) record(from uint64, results []any) {
-	for i := range l.waiting {
-		p := &l.waiting[i]
+// storeResults keeps the results of applying the entries from an index on, until their proposals are
+// acknowledged.
+func (l *leaderState) storeResults(from uint64, results []any) {
+	for i := range l.inflight {
+		p := &l.inflight[i]
 		if p.index >= from+uint64(len(results)) {
 			return
 		} else if p.index >= from {
@@ -158,26 +162,26 @@ func (l *leadership) record(from uint64, results []any) {
 }
 
 // acknowledge completes the proposals that every later read will see.
-func (l *leadership) acknowledge() {
-	if len(l.waiting) == 0 {
+func (l *leaderState) acknowledge() {
+	if len(l.inflight) == 0 {
 		return
 	}
-	through := min(l.known(), l.r.machine.applied)
+	through := min(l.quorumCommit(), l.r.machine.applied)
 	l.finishWhile(nil, func(p *proposal) bool { return p.index <= through })
 }
 
-func (l *leadership) finishWhile(err error, over func(*proposal) bool) {
+func (l *leaderState) finishWhile(err error, over func(*proposal) bool) {
 	count := 0
-	for count < len(l.waiting) && over(&l.waiting[count]) {
+	for count < len(l.inflight) && over(&l.inflight[count]) {
 		count++
 	}
 	if count > 0 {
-		l.finish(l.waiting[:count], err)
-		l.waiting = slices.Delete(l.waiting, 0, count)
+		l.finish(l.inflight[:count], err)
+		l.inflight = slices.Delete(l.inflight, 0, count)
 	}
 }
 
-func (l *leadership) finish(proposals []proposal, err error) {
+func (l *leaderState) finish(proposals []proposal, err error) {
 	for _, p := range proposals {
 		l.pendingBytes -= p.bytes
 		l.r.n.pendingBytes -= p.bytes

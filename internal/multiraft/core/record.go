@@ -13,11 +13,12 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// The kinds of record in the write-ahead log; see docs/formats/wal.md.
+// The kinds of record in the WAL; see docs/formats/wal.md. Records are encoded by hand because every point
+// passes through them: they are appended in place to the group commit's buffer, and read without copying.
 const (
 	recordEntries byte = 1 + iota
 	recordState
-	recordProgress
+	recordSyncSeq
 )
 
 // entriesRecord replaces a group's log from an index on. Its entries follow it.
@@ -74,18 +75,18 @@ func readStateRecord(r *codec.Reader) stateRecord {
 	return s
 }
 
-// progressRecord says how far a node's disk has got: this node's, or a peer's.
-type progressRecord struct {
-	node           rpc.NodeID
-	life, progress uint64
+// syncSeqRecord stores this node's sync sequence number, or a peer's. See peerState.
+type syncSeqRecord struct {
+	node                 rpc.NodeID
+	incarnation, syncSeq uint64
 }
 
-func (p progressRecord) append(b []byte) []byte {
-	return codec.AppendUvarints(append(b, recordProgress), uint64(p.node), p.life, p.progress)
+func (p syncSeqRecord) append(b []byte) []byte {
+	return codec.AppendUvarints(append(b, recordSyncSeq), uint64(p.node), p.incarnation, p.syncSeq)
 }
 
-func readProgressRecord(r *codec.Reader) progressRecord {
-	return progressRecord{node: rpc.NodeID(r.Uvarint()), life: r.Uvarint(), progress: r.Uvarint()}
+func readSyncSeqRecord(r *codec.Reader) syncSeqRecord {
+	return syncSeqRecord{node: rpc.NodeID(r.Uvarint()), incarnation: r.Uvarint(), syncSeq: r.Uvarint()}
 }
 
 func appendEntries(b []byte, entries []*pb.Entry) []byte {
@@ -130,11 +131,11 @@ func readEntries(r *codec.Reader, first uint64) []*pb.Entry {
 	return entries
 }
 
-// readBack follows a route to the entries from an index on, until it has about
-// the given size. It is safe on any goroutine.
-func readBack(log *wal.Log, route []mark, from uint64, bytes int64) ([]*pb.Entry, error) {
+// readBack reads the entries from an index on from the WAL, span by span, until it has about the given
+// size. It is safe on any goroutine.
+func readBack(log *wal.Log, marks []walMark, from uint64, bytes int64) ([]*pb.Entry, error) {
 	var entries []*pb.Entry
-	for _, m := range route {
+	for _, m := range marks {
 		span, err := readSpan(log, m, from+uint64(len(entries)))
 		if err != nil {
 			return nil, err
@@ -149,7 +150,7 @@ func readBack(log *wal.Log, route []mark, from uint64, bytes int64) ([]*pb.Entry
 }
 
 // readSpan walks back from a mark to an index. Where records overlap, the later wins.
-func readSpan(log *wal.Log, m mark, from uint64) ([]*pb.Entry, error) {
+func readSpan(log *wal.Log, m walMark, from uint64) ([]*pb.Entry, error) {
 	var reversed []*pb.Entry
 	for m.before > from {
 		data, err := log.Read(m.record)

@@ -22,7 +22,7 @@ func folderOf(fsys vfs.FS, g Group) snapshot.Folder {
 
 // Open reads the write-ahead log, and returns a node that can take part in its
 // groups at once. Its machines are opened and replayed by jobs, from the first
-// Settle on.
+// Process on.
 func Open(cfg Config) (*Node, error) {
 	n := newNode(cfg)
 	n.began = cfg.Now()
@@ -42,18 +42,18 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	if found.Torn > 0 {
-		n.note(TailTorn)
+		n.observe(TailTorn)
 		cfg.Logger.Info("cut an unfinished write off the write-ahead log", "bytes", found.Torn)
 	}
-	if err := errors.Join(n.resume(log), n.eraseStrays(folders)); err != nil {
+	if err := errors.Join(n.resume(log), n.eraseOrphanFolders(folders)); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	n.openJournal(log, found.End)
+	n.openWAL(log, found.End)
 	return n, nil
 }
 
 // holdsNoRecord reports whether a write-ahead log would open as an empty one. That is damage if any
-// replica has a folder, because none is made before the first records are durable (see journal.begun).
+// replica has a folder, because none is made before the first records are durable (see walWriter.initialized).
 func holdsNoRecord(fsys vfs.FS) bool {
 	found := errors.New("found a record")
 	return wal.Scan(fsys, func(wal.Offset, wal.Ref, []byte) error { return found }) == nil
@@ -69,18 +69,20 @@ func (n *Node) replay(segment wal.Offset, ref wal.Ref, record []byte) error {
 	case recordState:
 		s := readStateRecord(r)
 		n.replica(s.group).replayState(s)
-	case recordProgress:
-		if p := readProgressRecord(r); p.node == n.cfg.Self {
-			n.progress = p.progress
+	case recordSyncSeq:
+		if p := readSyncSeqRecord(r); p.node == n.cfg.Self {
+			n.syncSeq = p.syncSeq
 		} else {
-			nb := n.neighbour(p.node)
-			nb.life, nb.progress, nb.savedProgress = p.life, p.progress, p.progress
+			peer := n.peer(p.node)
+			peer.incarnation = p.incarnation
+			peer.syncSeq = p.syncSeq
+			peer.savedSyncSeq = p.syncSeq
 		}
 	default:
 		r.Fail("a record of kind %d", kind)
 	}
 	if err := r.Finish(); err != nil {
-		return fmt.Errorf("can't make sense of the write-ahead log at %d: %w", ref.At, err)
+		return fmt.Errorf("cannot decode the write-ahead log at %d: %w", ref.At, err)
 	}
 	return nil
 }
@@ -94,13 +96,13 @@ func (r *replica) replayEntries(e entriesRecord, entries *codec.Reader, ref wal.
 		// What this replaces was in a segment that has been trimmed.
 		r.log.reset(before, e.prevTerm)
 	default:
-		r.log.cut(before)
+		r.log.truncateAfter(before)
 	}
 	for range entries.Count(minEntryBytes) {
 		term, _, _ := readEntry(entries)
 		r.log.extend(term)
 	}
-	r.log.filed(e.first, ref, segment)
+	r.log.addRecord(e.first, ref, segment)
 	r.commit = e.commit
 	if r.commit > r.log.last {
 		entries.Fail("committed to %d, but ends at %d", r.commit, r.log.last)
@@ -120,27 +122,30 @@ func (r *replica) replayState(s stateRecord) {
 
 // resume starts the replicas that replay has found.
 func (n *Node) resume(log *wal.Log) error {
-	for _, r := range n.order {
+	for _, r := range n.replicaList {
 		l := &r.log
 		if l.last == 0 {
 			continue
 		}
 		// Only committed entries are ever trimmed.
 		r.commit = max(r.commit, l.base)
-		uncommitted, err := readSpan(log, mark{l.last + 1, l.newest}, r.commit+1)
+		uncommitted, err := readSpan(log, walMark{l.last + 1, l.newest}, r.commit+1)
 		if err != nil {
 			return err
 		}
-		l.tail, l.tailBytes, l.durable = uncommitted, sizeOf(uncommitted), mark{r.commit + 1, l.newest}
-		r.start()
+		l.tail = uncommitted
+		l.tailBytes = sizeOf(uncommitted)
+		l.durable = walMark{r.commit + 1, l.newest}
+		r.startRaft()
 		r.machine.state = machineUnopened
 		r.publish()
 	}
 	return nil
 }
 
-// eraseStrays deletes the folders that a crash left without a log.
-func (n *Node) eraseStrays(folders []string) error {
+// eraseOrphanFolders deletes the snapshot folders of groups that have no log here, which a crash can leave
+// behind.
+func (n *Node) eraseOrphanFolders(folders []string) error {
 	for _, name := range folders {
 		g, err := strconv.ParseUint(name, 10, 32)
 		if r := n.replicas[Group(g)]; err != nil || (r != nil && r.raft != nil) {

@@ -19,66 +19,74 @@ import (
 // saveCommitTicks is how often a commit index that no entry has carried to disk is saved.
 const saveCommitTicks ticks = 10
 
-// replica is this node's part in one group. A hollow replica has no raft and no
-// log: it is yet to be fetched, or has been deleted.
+// replica is this node's member of one Raft group. It is uninitialized while raft is nil: it then has no
+// log, because it is still waiting for its first snapshot or has been deleted.
 type replica struct {
-	n       *Node
-	group   Group
-	view    *view
-	folder  snapshot.Folder
-	touched bool // is in line to be settled
+	n      *Node
+	group  Group
+	view   *view
+	folder snapshot.Folder
+	// dirty says that the replica is in Node.dirty.
+	dirty bool
 
-	existed bool // the write-ahead log knows of it
+	// existed says that the WAL has a record of the replica, even if it has been deleted since.
+	existed bool
 	term    uint64
 	vote    rpc.NodeID
 	commit  uint64
 	members quorum.Members // as of commit
 	log     entryLog
-	// handed is how far raft has handed over committed entries. It may trail commit: see takeCommit.
-	handed uint64
-	// confirmed is the last entry acknowledged to the leader since its last heartbeat.
-	confirmed uint64
+	// raftCommit is the last committed entry that raft has returned. It may trail commit; see
+	// handleCommitOnly.
+	raftCommit uint64
+	// lastAcked is the last entry acknowledged to the leader since its last heartbeat.
+	lastAcked uint64
 
-	savedCommit uint64     // the commit index in its last record
-	promised    wal.Offset // its answers wait until the write-ahead log is durable this far
-	rooted      wal.Offset // where it last logged who its members are
+	// savedCommit is the commit index in the replica's last record.
+	savedCommit uint64
+	// syncTarget is how far the WAL must be durable before the replica's responses are sent.
+	syncTarget wal.Offset
+	// membersLoggedAt is the end of the record that last changed the members.
+	membersLoggedAt wal.Offset
 
-	raft      *raft.RawNode
-	role      raft.StateType
-	leader    rpc.NodeID
-	lead      *leadership // if this node is the leader
-	vouched   bool        // enough peers have found this disk no older than they remember
-	suspended bool
-	report    bool // the leader is owed a kindKnows
+	raft         *raft.RawNode
+	role         raft.StateType
+	leader       rpc.NodeID
+	leading      *leaderState // if this node is the leader
+	diskVerified bool         // enough peers have found this disk no older than they remember
+	suspended    bool
+	// commitAckDue says that the leader should be sent a kindCommitAck.
+	commitAckDue bool
 	election
-	reads
-	steering
+	readIndexState
+	targetMembership
 
-	machine    machine
-	fetch      *fetch
-	behind     bool // the leader no longer has the entries that come next
-	fetchAfter ticks
-	keepUntil  ticks // another replica is catching up from this one
+	machine      machine
+	receiver     *snapshotReceiver
+	behind       bool // the leader no longer has the entries that come next
+	receiveAfter ticks
+	keepUntil    ticks // another replica is catching up from this one
 
 	responses []*pb.Message
 }
 
 func (r *replica) active() bool { return r.raft != nil && !r.suspended && !r.n.stopped }
 
-// touch has the replica settled.
-func (r *replica) touch() {
-	if !r.touched {
-		r.touched, r.n.touched = true, append(r.n.touched, r)
+// markDirty makes the next Node.Process look at the replica.
+func (r *replica) markDirty() {
+	if !r.dirty {
+		r.dirty = true
+		r.n.dirty = append(r.n.dirty, r)
 	}
 }
 
-// quietLogger drops raft's narration, and keeps its panics.
+// quietLogger drops raft's log messages, but keeps its panics.
 type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-// start makes the replica a follower with its present state.
-func (r *replica) start() {
+// startRaft creates a new raft instance from the replica's present state, as a follower.
+func (r *replica) startRaft() {
 	r.endLeadership()
 	message := uint64(r.n.cfg.Limits.MessageBytes)
 	node, err := raft.NewRawNode(&raft.Config{
@@ -94,22 +102,23 @@ func (r *replica) start() {
 		return
 	}
 	if r.raft == nil {
-		r.reads = reads{born: r.n.readRequests + 1}
+		r.readIndexState = readIndexState{firstRequest: r.n.readRequests + 1}
 	}
 	r.raft = node
 	r.role = raft.StateFollower
 	r.leader = 0
 	r.election = election{}
-	r.handed = r.commit
-	r.confirmed = 0
-	r.n.relate(r)
-	r.touch()
+	r.raftCommit = r.commit
+	r.lastAcked = 0
+	r.n.trackPeers(r)
+	r.markDirty()
 }
 
-// step gives raft a message. Its errors are about messages that don't matter.
+// step gives raft a message. Raft's errors only say that it has ignored one, which is as harmless as
+// losing it.
 func (r *replica) step(m *pb.Message) {
 	_ = r.raft.Step(m)
-	r.touch()
+	r.markDirty()
 }
 
 // stepLocal gives raft one of the messages that its own timers would.
@@ -117,12 +126,12 @@ func (r *replica) stepLocal(t pb.MessageType) {
 	r.step(&pb.Message{Type: t.Enum(), From: new(raft.LocalAppendThread)})
 }
 
-func (r *replica) receive(from *neighbour, n note, m *pb.Message) {
+func (r *replica) receive(from *peerState, n messageHeader, m *pb.Message) {
 	switch {
 	case r.suspended:
-	case n.kind == kindKnows:
-		if r.lead != nil {
-			r.lead.hear(from, n.index, n.flag)
+	case n.kind == kindCommitAck:
+		if r.leading != nil {
+			r.leading.handleCommitAck(from, n.index, n.flag)
 		}
 	case n.kind == kindRemoved:
 		r.removedAt = max(r.removedAt, n.index)
@@ -130,62 +139,65 @@ func (r *replica) receive(from *neighbour, n note, m *pb.Message) {
 		r.learnCommit(from, n.index, n.term)
 	default:
 		if m.GetType() == pb.MsgPreVote {
-			r.tellMembership(from)
+			r.sendMembership(from)
 		}
-		if r.admit(from, m) {
+		if r.shouldStep(from, m) {
 			r.step(m)
 		}
 	}
 }
 
-// admit says whether raft should see a message, and notes what it tells of the leader.
-func (r *replica) admit(from *neighbour, m *pb.Message) bool {
+// shouldStep reports whether raft should see a message. It also resets the election timer on a leader's
+// messages.
+func (r *replica) shouldStep(from *peerState, m *pb.Message) bool {
 	t := m.GetType()
 	if (t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap) && (m.GetTerm() >= r.term || r.raft == nil) {
 		if r.raft == nil {
 			r.leader = from.id
 		}
-		r.failures = 0
-		if r.raft != nil && r.wouldDepose(from) {
-			r.quiet = max(r.quiet, leaseTicks)
+		r.failedTerms = 0
+		if r.raft != nil && r.shouldReplaceLeader(from) {
+			r.electionElapsed = max(r.electionElapsed, leaseTicks)
 		} else {
-			r.quiet = 0
+			r.electionElapsed = 0
 		}
-		// A leader speaks for its majority, which an outdated membership may not name.
-		r.vouched = r.vouched || (from.vouches && r.n.now >= vouchTicks)
+		// The leader's verdict stands for that of its majority, whose nodes an outdated membership may not name.
+		r.diskVerified = r.diskVerified || (from.verifiedUs && r.n.now >= diskCheckTicks)
 	}
-	if r.raft == nil || !r.vouchedFor() {
+	if r.raft == nil || !r.checkDiskVerified() {
 		return false
 	}
 	switch t {
 	case pb.MsgApp:
 		if len(m.Entries) == 0 {
-			return !r.takeCommit(m)
+			return !r.handleCommitOnly(m)
 		}
-		return r.n.journal.unsynced() < r.n.cfg.Limits.PendingBytes
+		return r.n.wal.unsynced() < r.n.cfg.Limits.PendingBytes
 	case pb.MsgHeartbeat:
-		r.report, r.confirmed = true, 0
+		r.commitAckDue = true
+		r.lastAcked = 0
 		return r.canCommit(m)
 	case pb.MsgSnap:
-		// It names the entry before the leader's first, and carries nothing.
+		// This MsgSnap only names the entry before the leader's first (see notifyCompacted). A replica that has
+		// that entry treats it as an empty append, and any other needs a snapshot.
 		m.Type = pb.MsgApp.Enum()
 		r.behind = m.GetIndex() > r.commit && !r.log.has(m.GetIndex(), m.GetLogTerm())
 		return !r.behind
 	case pb.MsgPreVote:
 		return !r.hasLiveLeader()
 	case pb.MsgTimeoutNow:
-		return r.n.condition&unfit == 0
+		return r.n.health&cannotLead == 0
 	case pb.MsgReadIndex:
 		return r.answersReads()
 	}
 	return true
 }
 
-// takeCommit handles an append that only moves the commit index, which is half
-// of all appends. Raft would answer it with what the leader has been told
-// already, and will learn the index from the next.
-func (r *replica) takeCommit(m *pb.Message) bool {
-	if m.GetTerm() != r.term || m.GetIndex() > r.confirmed || !r.log.has(m.GetIndex(), m.GetLogTerm()) {
+// handleCommitOnly handles an append that only advances the commit index, and reports whether it did. Half
+// of all appends are such, and raft would answer each with a response that tells the leader nothing new.
+// Raft learns the commit index from the next append that it sees.
+func (r *replica) handleCommitOnly(m *pb.Message) bool {
+	if m.GetTerm() != r.term || m.GetIndex() > r.lastAcked || !r.log.has(m.GetIndex(), m.GetLogTerm()) {
 		return false
 	}
 	commit := min(m.GetCommit(), m.GetIndex())
@@ -197,12 +209,13 @@ func (r *replica) takeCommit(m *pb.Message) bool {
 		return false
 	}
 	r.commit = commit
-	r.report = true
-	r.touch()
+	r.commitAckDue = true
+	r.markDirty()
 	return true
 }
 
-// canCommit catches a replica that has lost entries which its leader knows it had.
+// canCommit stops the node if a heartbeat shows that the replica has lost entries that it had
+// acknowledged.
 func (r *replica) canCommit(heartbeat *pb.Message) bool {
 	if heartbeat.GetCommit() <= r.log.last || heartbeat.GetTerm() < r.term {
 		return true
@@ -212,73 +225,73 @@ func (r *replica) canCommit(heartbeat *pb.Message) bool {
 	return false
 }
 
-// settle acts on all that has happened to the replica.
-func (r *replica) settle() {
+// process acts on all that has happened to the replica since it was marked dirty.
+func (r *replica) process() {
 	if r.n.stopped {
-		r.wrapUp()
+		r.shutDown()
 	} else {
 		r.requestRead()
-		r.advance()
+		r.drainReady()
 	}
 	m := &r.machine
-	m.replayed = m.replayed || (m.state == machineOpen && m.applied >= r.commit && r.counts())
+	m.replayed = m.replayed || (m.state == machineOpen && m.applied >= r.commit && r.positionValid())
 	r.publish()
-	if r.lead != nil {
-		r.lead.settle()
-	} else if r.report && r.leader != 0 && r.active() {
-		nb := r.n.neighbour(r.leader)
-		nb.out = appendNote(nb.out, r.group, kindKnows, r.commit, r.ready())
+	if r.leading != nil {
+		r.leading.process()
+	} else if r.commitAckDue && r.leader != 0 && r.active() {
+		peer := r.n.peer(r.leader)
+		peer.out = appendMessageHeader(peer.out, r.group, kindCommitAck, r.commit, r.readyToLead())
 	}
-	r.report = false
+	r.commitAckDue = false
 	r.evict()
-	r.drive()
+	r.startNextJob()
 }
 
-// ready says that the replica could lead without a pause, and would outlive a crash.
-func (r *replica) ready() bool {
-	return r.machine.current && r.machine.replayed && r.rooted <= r.n.journal.synced
+// readyToLead reports whether the state machine is up to date and the membership is durable.
+func (r *replica) readyToLead() bool {
+	return r.machine.current && r.machine.replayed && r.membersLoggedAt <= r.n.wal.synced
 }
 
-// wrapUp ends what is under way, because the node is stopping.
-func (r *replica) wrapUp() {
+// shutDown ends what is under way, because the node is stopping.
+func (r *replica) shutDown() {
 	r.endLeadership()
 	r.failReads(ErrNoReplica)
-	r.abandonFetch()
+	r.abortReceive()
 	if r.raft != nil && r.savedCommit != r.commit {
 		r.saveState()
 	}
 }
 
-// evict frees the entries that nobody is about to need, and all that it can if
-// they are many.
+// evict frees the entries that have been applied and that no follower is about to need. If too many
+// remain, it frees all the committed ones, which can be read back from the WAL.
 func (r *replica) evict() {
 	l := &r.log
 	if len(l.tail) == 0 {
 		return
 	}
-	if r.kept() && l.newest.At < r.n.journal.synced {
-		l.durable = mark{r.commit + 1, l.newest}
+	if r.isSynced() && l.newest.At < r.n.wal.synced {
+		l.durable = walMark{r.commit + 1, l.newest}
 	}
-	through := min(r.machine.applied, r.handed)
-	if r.lead != nil {
-		through = min(through, r.lead.slowest())
+	through := min(r.machine.applied, r.raftCommit)
+	if r.leading != nil {
+		through = min(through, r.leading.slowestCommit())
 	}
 	l.evict(through)
 	if l.tailBytes > 4*applyMessages*r.n.cfg.Limits.MessageBytes {
-		l.evict(r.handed)
+		l.evict(r.raftCommit)
 	}
 }
 
 func (r *replica) tick() {
-	r.quiet++
-	r.retire()
+	r.electionElapsed++
+	r.deleteIfRemoved()
 	if !r.active() {
 		return
 	}
 	r.tickMachine()
 	r.tickReads()
-	if r.lead != nil {
-		r.lead.tick()
+	if r.leading != nil {
+		r.leading.tick()
 	} else {
 		r.tickElection()
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// Group names one replicated log.
+// Group identifies one Raft group.
 type Group uint32
 
 // Snapshot is a machine's state as of some entry.
@@ -22,7 +22,7 @@ type Snapshot struct {
 	Files []string
 }
 
-// StateMachine is what a group's log feeds.
+// StateMachine is what a group's committed entries are applied to.
 type StateMachine interface {
 	// Apply takes the entries in order, on one goroutine at a time. It must
 	// neither keep nor change entry. Its result goes to the proposer.
@@ -35,21 +35,21 @@ type StateMachine interface {
 	// Capture runs between Applies and must be quick. The write that it returns
 	// runs in the background, one at a time, and is the only place where the
 	// machine may create files. If it fails, a later Capture tries again. Files
-	// that the latest checkpoint does not name are deleted.
+	// that the latest snapshot does not name are deleted.
 	Capture() (write func() (Snapshot, error))
 	// Close is the last call, and comes when no write is running: the replica is
 	// going, or is about to be opened afresh.
 	Close()
 }
 
-// A UnsavedSizer is a StateMachine whose memory grows with its entries until a checkpoint.
+// An UnsavedSizer is a StateMachine whose memory grows with its entries until a snapshot.
 type UnsavedSizer interface {
 	// Unsaved is how many bytes a Capture would now let it free. It is called
 	// between Applies, often.
 	Unsaved() int64
 }
 
-// Env is the world around a Node.
+// Env is a Node's access to the network and to other goroutines.
 type Env interface {
 	// Send may lose, delay or reorder body, and takes it over.
 	Send(to rpc.NodeID, connClass rpc.Class, body []byte)
@@ -65,8 +65,8 @@ const (
 	QueueWAL      Queue = iota // writes the write-ahead log; one at a time
 	QueueApply                 // applies fresh entries; short
 	QueueReplay                // opens machines and reads old entries
-	QueueSnapshot              // writes checkpoints
-	QueueTransfer              // moves checkpoints in transit, and deletes segments
+	QueueSnapshot              // writes snapshots
+	QueueTransfer              // moves snapshots in transit, and deletes segments
 	Queues
 )
 
@@ -98,25 +98,25 @@ func ticksIn(d time.Duration) ticks { return ticks(d / TickInterval) }
 
 // Limits bound a node's disk and memory.
 type Limits struct {
-	// SnapshotInterval is how often a replica that changes takes a checkpoint.
+	// SnapshotInterval is how often a replica that changes takes a snapshot.
 	SnapshotInterval time.Duration
 	// Retention is the least time that entries are kept for absent replicas,
 	// unless the space is needed.
 	Retention time.Duration
 	// WALBytes is the size of the write-ahead log at which proposals are refused.
-	// Checkpoints are paced to keep it at half of that.
+	// Snapshots are paced to keep it at half of that.
 	WALBytes     int64
 	SegmentBytes int64
-	// UnsavedBytes is what Hoarders may hold between them before the largest take
-	// their checkpoints early. With 0 they never do.
+	// UnsavedBytes is what UnsavedSizers may hold between them before the largest take
+	// their snapshots early. With 0 they never do.
 	UnsavedBytes int64
-	// Headroom is the least free space that proposals leave for checkpoints.
+	// Headroom is the least free space that proposals leave for snapshots.
 	Headroom int64
 	// PendingBytes bounds the proposals in progress, and the records not yet durable.
 	PendingBytes int64
 	// MessageBytes is the size to which catching up is cut, by entries or by files.
 	MessageBytes int64
-	// SnapshotBytesPerSecond throttles the checkpoints that a node fetches.
+	// SnapshotBytesPerSecond limits how fast a node downloads snapshots.
 	SnapshotBytesPerSecond int64
 }
 

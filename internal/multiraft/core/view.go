@@ -20,7 +20,7 @@ type Status struct {
 	Term, Commit, Applied uint64
 	Voters, Learners      []rpc.NodeID // shared; not to be modified
 	ConfigIndex           uint64       // where the membership last changed
-	Bytes                 int64        // of the latest checkpoint
+	Bytes                 int64        // of the latest snapshot
 	// HaltedAt is the committed entry that the machine could not apply, or 0.
 	HaltedAt uint64
 }
@@ -33,13 +33,13 @@ type Views struct {
 }
 
 type view struct {
-	mu       sync.Mutex
-	status   Status
-	present  bool   // has a log
-	counts   bool   // its position may be given out
-	readable bool   // its machine is open, or being opened
-	leadFrom uint64 // the first index of this node's term as leader
-	changed  chan struct{}
+	mu            sync.Mutex
+	status        Status
+	present       bool   // has a log
+	positionValid bool   // its position may be given out
+	readable      bool   // its machine is open, or being opened
+	termStart     uint64 // the first index of this node's term as leader
+	changed       chan struct{}
 }
 
 func (vs *Views) get(g Group) *view {
@@ -68,7 +68,7 @@ func (vs *Views) Status(g Group) (Status, bool) {
 		return Status{}, false
 	}
 	s := v.status
-	s.Leading = v.readable && v.leadFrom != 0 && s.Applied >= v.leadFrom
+	s.Leading = v.readable && v.termStart != 0 && s.Applied >= v.termStart
 	return s, true
 }
 
@@ -88,7 +88,8 @@ func (vs *Views) Groups() []Group {
 	return groups
 }
 
-// Positions answers a probe. It leaves out replicas whose position doesn't count.
+// Positions returns the commit and applied indexes of this node's replicas of the groups, for a reader's
+// quorum.Tracker. It leaves out the replicas that have not caught up since they started.
 func (vs *Views) Positions(groups []Group) []quorum.Position {
 	vs.mu.RLock()
 	defer vs.mu.RUnlock()
@@ -99,7 +100,7 @@ func (vs *Views) Positions(groups []Group) []quorum.Position {
 			continue
 		}
 		v.mu.Lock()
-		if s := &v.status; v.counts {
+		if s := &v.status; v.positionValid {
 			p := quorum.Position{Group: uint32(g), Commit: s.Commit, Config: s.ConfigIndex, Voters: s.Voters}
 			if v.readable {
 				p.Applied = s.Applied
@@ -146,26 +147,27 @@ func (v *view) wake() {
 	}
 }
 
-// publish must come before anyone is told of the replica's commit index.
+// publish copies the replica's state to its view. It must be called before the commit index is
+// acknowledged to the leader, who then relies on readers seeing it.
 func (r *replica) publish() {
 	v, active := r.view, r.active()
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.present = r.raft != nil
-	v.counts = active && r.counts()
+	v.positionValid = active && r.positionValid()
 	v.readable = active && r.machine.usable()
 	v.status = Status{
-		Serving: v.counts && v.readable && r.machine.replayed,
+		Serving: v.positionValid && v.readable && r.machine.replayed,
 		Term:    r.term, Commit: r.commit, Applied: v.status.Applied,
 		Voters: r.members.Voters, Learners: r.members.Learners, ConfigIndex: r.members.Index,
 		Bytes: r.machine.bytes, HaltedAt: r.machine.haltedAt,
 	}
-	v.leadFrom = 0
+	v.termStart = 0
 	if active {
 		v.status.Leader = r.leader
 	}
-	if r.lead != nil {
-		v.leadFrom = r.lead.from
+	if r.leading != nil {
+		v.termStart = r.leading.termStart
 	}
 	if !v.readable {
 		v.wake()

@@ -24,6 +24,14 @@ func (m Members) Votes(id rpc.NodeID) bool { return slices.Contains(m.Voters, id
 // Has reports whether a node is a voter or a learner.
 func (m Members) Has(id rpc.NodeID) bool { return m.Votes(id) || slices.Contains(m.Learners, id) }
 
+// ConvertIDs converts between node IDs and the plain numbers that raft and protobuf use for them.
+func ConvertIDs[To, From ~uint64](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
+}
+
 // AppendMembers appends a membership to a larger message.
 func AppendMembers(dst []byte, m Members) []byte {
 	return appendIDs(appendIDs(binary.AppendUvarint(dst, m.Index), m.Voters), m.Learners)

@@ -5,10 +5,10 @@
 // is committed. Any other majority overlaps that one, so the highest commit
 // index that it reports is at or past the write. A reader therefore asks the
 // nodes for their positions, adds the answers to a [Tracker], and reads from a
-// replica that has applied as far as the tally's [ReadIndex].
+// replica that has applied as far as its [ReadIndex].
 //
 // Membership may change meanwhile. Each position names the voters as of its
-// commit index, and a tally counts against the newest membership that it has
+// commit index, and a Tracker counts against the newest membership that it has
 // heard of. That is enough because voters change one at a time, so majorities
 // of neighbouring memberships overlap, and because the log begins no change
 // before a majority knows of the last. A majority of an outdated membership
@@ -42,17 +42,18 @@ type ReadIndex struct {
 // Tracker gathers the positions for one read, or for several that all began
 // before it asked. It is not safe for concurrent use.
 type Tracker struct {
-	groups  []uint32
-	ballots map[uint32]*ballot
-	open    int
+	groups []uint32
+	states map[uint32]*groupState
+	open   int
 }
 
-type ballot struct {
-	answers []answer
-	config  uint64
-	voters  []rpc.NodeID
-	need    ReadIndex
-	decided bool
+// groupState is what a Tracker has heard about one group.
+type groupState struct {
+	answers   []answer
+	config    uint64
+	voters    []rpc.NodeID
+	readIndex ReadIndex
+	decided   bool
 }
 
 type answer struct {
@@ -60,17 +61,17 @@ type answer struct {
 	commit, applied uint64
 }
 
-// NewTracker starts a tally for the given groups.
+// NewTracker starts a Tracker for the given groups.
 func NewTracker(groups []uint32) *Tracker {
 	const usualReplicas = 3
-	t := &Tracker{groups: groups, ballots: make(map[uint32]*ballot, len(groups))}
-	ballots := make([]ballot, len(groups))
+	t := &Tracker{groups: groups, states: make(map[uint32]*groupState, len(groups))}
+	states := make([]groupState, len(groups))
 	answers := make([]answer, usualReplicas*len(groups))
 	for i, g := range groups {
-		ballots[i].answers = answers[i*usualReplicas:][:0:usualReplicas]
-		t.ballots[g] = &ballots[i]
+		states[i].answers = answers[i*usualReplicas:][:0:usualReplicas]
+		t.states[g] = &states[i]
 	}
-	t.open = len(t.ballots)
+	t.open = len(t.states)
 	return t
 }
 
@@ -78,7 +79,7 @@ func NewTracker(groups []uint32) *Tracker {
 // node's second position for a group.
 func (t *Tracker) Add(node rpc.NodeID, positions ...Position) {
 	for _, p := range positions {
-		b := t.ballots[p.Group]
+		b := t.states[p.Group]
 		if b == nil || b.answerOf(node) != nil {
 			continue
 		}
@@ -87,19 +88,20 @@ func (t *Tracker) Add(node rpc.NodeID, positions ...Position) {
 			b.config = p.Config
 			b.voters = p.Voters
 		}
-		need, ok := b.count()
+		index, ok := b.count()
 		switch {
 		case ok && !b.decided:
-			b.need, b.decided = need, true
+			b.readIndex = index
+			b.decided = true
 			t.open--
 		case ok:
-			b.need.Index = min(b.need.Index, need.Index)
+			b.readIndex.Index = min(b.readIndex.Index, index.Index)
 		}
 	}
 }
 
 // count finds the least index that covers some majority of the voters.
-func (b *ballot) count() (ReadIndex, bool) {
+func (b *groupState) count() (ReadIndex, bool) {
 	commits := make([]uint64, 0, 8)
 	for _, a := range b.answers {
 		if slices.Contains(b.voters, a.node) {
@@ -114,7 +116,7 @@ func (b *ballot) count() (ReadIndex, bool) {
 	return ReadIndex{Index: max(commits[majority-1], b.config)}, true
 }
 
-func (b *ballot) answerOf(node rpc.NodeID) *answer {
+func (b *groupState) answerOf(node rpc.NodeID) *answer {
 	for i := range b.answers {
 		if b.answers[i].node == node {
 			return &b.answers[i]
@@ -131,15 +133,15 @@ func (t *Tracker) Open() int { return t.open }
 
 // Heard reports whether a node's position for a group has been counted.
 func (t *Tracker) Heard(node rpc.NodeID, group uint32) bool {
-	return t.ballots[group].answerOf(node) != nil
+	return t.states[group].answerOf(node) != nil
 }
 
 // ReadIndex returns what a read of the group needs, once a majority has answered.
 // Later answers can only lower it. It holds at any replica, even one that has
 // not answered.
 func (t *Tracker) ReadIndex(group uint32) (ReadIndex, bool) {
-	if b := t.ballots[group]; b != nil && b.decided {
-		return b.need, true
+	if b := t.states[group]; b != nil && b.decided {
+		return b.readIndex, true
 	}
 	return ReadIndex{}, false
 }
@@ -148,7 +150,7 @@ func (t *Tracker) ReadIndex(group uint32) (ReadIndex, bool) {
 func (t *Tracker) Missing() []uint32 {
 	var missing []uint32
 	for _, g := range t.groups {
-		if !t.ballots[g].decided {
+		if !t.states[g].decided {
 			missing = append(missing, g)
 		}
 	}
@@ -158,7 +160,7 @@ func (t *Tracker) Missing() []uint32 {
 // Voters returns the newest membership heard of. A caller whose placement is
 // out of date finds here the nodes that it has yet to ask.
 func (t *Tracker) Voters(group uint32) []rpc.NodeID {
-	if b := t.ballots[group]; b != nil {
+	if b := t.states[group]; b != nil {
 		return b.voters
 	}
 	return nil
@@ -167,14 +169,14 @@ func (t *Tracker) Voters(group uint32) []rpc.NodeID {
 // Servers appends to dst the nodes that answered for a group with a ReadIndex, the
 // furthest applied first. The first ready of those could serve it at once.
 func (t *Tracker) Servers(dst []rpc.NodeID, group uint32) (nodes []rpc.NodeID, ready int) {
-	b := t.ballots[group]
+	b := t.states[group]
 	if b == nil || !b.decided {
 		return dst, 0
 	}
 	slices.SortStableFunc(b.answers, func(x, y answer) int { return cmp.Compare(y.applied, x.applied) })
 	for _, a := range b.answers {
 		dst = append(dst, a.node)
-		if a.applied >= b.need.Index {
+		if a.applied >= b.readIndex.Index {
 			ready++
 		}
 	}

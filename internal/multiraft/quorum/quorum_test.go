@@ -13,7 +13,7 @@ func at(commit, config uint64, voters ...rpc.NodeID) quorum.Position {
 	return quorum.Position{Group: 7, Commit: commit, Applied: commit - 1, Config: config, Voters: voters}
 }
 
-func TestTally(t *testing.T) {
+func TestTracker(t *testing.T) {
 	type step struct {
 		node     rpc.NodeID
 		position quorum.Position
@@ -31,28 +31,28 @@ func TestTally(t *testing.T) {
 		"the need is never before the membership": {{1, at(20, 15, 2, 3), 0}, {2, at(10, 1, 1, 2, 3), 0}, {3, at(9, 1, 1, 2, 3), 15}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tally := quorum.NewTracker([]uint32{7})
+			tracker := quorum.NewTracker([]uint32{7})
 			for _, s := range steps {
-				tally.Add(s.node, s.position, quorum.Position{Group: 8})
-				need, decided := tally.ReadIndex(7)
+				tracker.Add(s.node, s.position, quorum.Position{Group: 8})
+				need, decided := tracker.ReadIndex(7)
 				require.Equal(t, s.need, need.Index)
 				require.Equal(t, s.need != 0, decided)
-				require.Equal(t, decided, tally.Done())
+				require.Equal(t, decided, tracker.Done())
 			}
 		})
 	}
 }
 
 func TestServersComeFurthestFirst(t *testing.T) {
-	tally := quorum.NewTracker([]uint32{7, 9})
-	tally.Add(1, at(10, 1, 1, 2, 3))
-	tally.Add(2, at(12, 1, 1, 2, 3))
-	tally.Add(3, at(14, 1, 1, 2, 3))
-	servers, ready := tally.Servers(nil, 7)
+	tracker := quorum.NewTracker([]uint32{7, 9})
+	tracker.Add(1, at(10, 1, 1, 2, 3))
+	tracker.Add(2, at(12, 1, 1, 2, 3))
+	tracker.Add(3, at(14, 1, 1, 2, 3))
+	servers, ready := tracker.Servers(nil, 7)
 	require.Equal(t, []rpc.NodeID{3, 2, 1}, servers)
 	require.Equal(t, 1, ready)
-	require.Equal(t, []uint32{9}, tally.Missing())
-	require.Equal(t, []rpc.NodeID{1, 2, 3}, tally.Voters(7))
+	require.Equal(t, []uint32{9}, tracker.Missing())
+	require.Equal(t, []rpc.NodeID{1, 2, 3}, tracker.Voters(7))
 }
 
 func FuzzDecodePositions(f *testing.F) {

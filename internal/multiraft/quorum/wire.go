@@ -9,7 +9,9 @@ import (
 
 const wireVersion = 1
 
-// AppendPositions appends the encoding that docs/formats/positions.md describes.
+// AppendPositions appends the encoding that docs/formats/positions.md describes. It is written by hand
+// because every query carries a position for each replica that it may read, and this way a reply takes two
+// allocations.
 func AppendPositions(dst []byte, positions []Position) []byte {
 	dst = codec.AppendCount(append(dst, wireVersion), len(positions))
 	for _, p := range positions {

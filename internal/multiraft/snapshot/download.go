@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// Download puts another replica's checkpoint together, piece by piece, beside
+// Download puts another replica's snapshot together, piece by piece, beside
 // the one in use. [Folder.Commit] of its Manifest then switches to it.
 type Download struct {
 	Manifest Manifest

@@ -70,7 +70,7 @@ func (f Folder) Describe(generation uint64, names []string, known []File) ([]Fil
 	var files []File
 	for _, name := range names {
 		if !validName(name) {
-			return nil, fmt.Errorf("a checkpoint's files must lie directly in its folder, and %q does not", name)
+			return nil, fmt.Errorf("a snapshot's files must lie directly in its folder, and %q does not", name)
 		}
 		if i := slices.IndexFunc(known, func(k File) bool { return k.Name == name }); i >= 0 {
 			files = append(files, known[i])
@@ -104,7 +104,7 @@ func copyFile(dst io.Writer, dir vfs.FS, name string) (int64, error) {
 	return io.CopyBuffer(dst, io.NewSectionReader(src, 0, size), make([]byte, min(size+1, 256<<10)))
 }
 
-// Commit makes m the checkpoint. Its files must have been synced.
+// Commit makes m the snapshot. Its files must have been synced.
 func (f Folder) Commit(m Manifest) error {
 	if err := f.FS.SyncDir(f.dir(m.Generation)); err != nil {
 		return err

@@ -1,12 +1,15 @@
 package snapshot_test
 
 import (
+	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -14,7 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
-// folderWith commits a checkpoint of files given as name, contents, name, ...
+// folderWith commits a snapshot of files given as name, contents, name, ...
 func folderWith(t testing.TB, files ...string) (*vfstest.Memory, snapshot.Folder, snapshot.Manifest) {
 	memory := vfstest.NewMemory()
 	folder := snapshot.Folder{FS: memory, Path: "g"}
@@ -77,7 +80,7 @@ func TestADownloadFetchesOnlyWhatIsNotHereIntact(t *testing.T) {
 	require.Equal(t, []string{"1", "manifest"}, names)
 }
 
-func TestACheckpointThatHasBeenOpenedSurvivesAPowerCut(t *testing.T) {
+func TestASnapshotThatHasBeenOpenedSurvivesAPowerCut(t *testing.T) {
 	memory, folder, m := folderWith(t)
 	m.Index++
 	require.NoError(t, vfs.WriteFile(memory, "g/manifest.tmp", m.Encode()))
@@ -112,6 +115,25 @@ func TestAManifestCannotNameAFileOutsideItsFolder(t *testing.T) {
 		_, err := snapshot.Decode(snapshot.Manifest{Files: []snapshot.File{{Name: name}}}.Encode())
 		require.Error(t, err, name)
 	}
+}
+
+func TestAManifestOfVersion1IsRefusedButNotTakenForDamage(t *testing.T) {
+	old, err := hex.DecodeString("5443500109020000000000057374617465afa5b2b618ccfd90")
+	require.NoError(t, err)
+	_, err = snapshot.Decode(old)
+	require.ErrorIs(t, err, codec.ErrVersion)
+	require.NotErrorIs(t, err, snapshot.ErrDamaged)
+}
+
+func TestAManifestWithMoreFilesThanItCouldDescribeIsRefusedBeforeTheyAreDecoded(t *testing.T) {
+	empty := snapshot.Manifest{}.Encode()
+	hostile := append(empty[:len(empty)-8], bytes.Repeat([]byte{7<<3 | 2, 0}, 10_000)...)
+	hostile = binary.LittleEndian.AppendUint64(hostile, xxh3.Hash(hostile))
+	allocations := testing.AllocsPerRun(1, func() {
+		_, err := snapshot.Decode(hostile)
+		require.ErrorIs(t, err, codec.ErrMalformed)
+	})
+	require.Less(t, allocations, 1000.0)
 }
 
 func FuzzDecode(f *testing.F) {

@@ -71,7 +71,7 @@ func (l *Log) recover(visit Visitor) (Recovery, error) {
 		return found, err
 	}
 	if len(l.segments) > 0 {
-		if err := l.settleLast(found.End); err != nil {
+		if err := l.syncLastSegment(found.End); err != nil {
 			return found, err
 		}
 	}
@@ -83,9 +83,9 @@ func (l *Log) recover(visit Visitor) (Recovery, error) {
 	return found, l.fs.SyncDir(".")
 }
 
-// settleLast syncs the good part of the last segment, which a process may have
+// syncLastSegment syncs the good part of the last segment, which a process may have
 // died before syncing. It forgets an empty one, so that it is made anew.
-func (l *Log) settleLast(end Offset) error {
+func (l *Log) syncLastSegment(end Offset) error {
 	last := l.segments[len(l.segments)-1]
 	if err := l.fs.Truncate(segmentName(last.start), int64(end-last.start)); err != nil || end > last.start {
 		return err

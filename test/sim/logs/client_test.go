@@ -21,8 +21,8 @@ const (
 
 // group is all that the checks know of one log.
 type group struct {
-	id                        core.Group
-	founders, wanted, holders []rpc.NodeID
+	id                             core.Group
+	initialVoters, wanted, holders []rpc.NodeID
 
 	history      map[uint64]state  // after each entry
 	indexOf      map[uint64]uint64 // of each applied proposal
@@ -38,7 +38,7 @@ type group struct {
 
 func newGroup(id core.Group, voters []rpc.NodeID) *group {
 	return &group{
-		id: id, founders: voters, wanted: voters, holders: voters,
+		id: id, initialVoters: voters, wanted: voters, holders: voters,
 		history: map[uint64]state{}, indexOf: map[uint64]uint64{}, refused: map[uint64]bool{},
 		windows: map[int64]uint64{}, leaders: map[uint64]rpc.NodeID{},
 	}
@@ -52,7 +52,7 @@ func agrees[K, V comparable](record map[K]V, key K, value V) bool {
 }
 
 func (g *group) applied(w *world, m *machine, proposal uint64) {
-	w.Require(agrees(g.history, m.index, m.state()), "divergence: node %d has another history of group %d at %d", m.life.id, g.id, m.index)
+	w.Require(agrees(g.history, m.index, m.state()), "divergence: node %d has another history of group %d at %d", m.process.id, g.id, m.index)
 	w.Require(agrees(g.indexOf, proposal, m.index), "duplicate: a proposal to group %d is applied at %d and %d", g.id, g.indexOf[proposal], m.index)
 	w.Require(!g.refused[proposal], "refusal: a refused proposal to group %d is applied at %d", g.id, m.index)
 }
@@ -116,21 +116,21 @@ func (w *world) capacity(g *group) float64 {
 		}
 	}
 	resent := max(max(message, pointBytes)/(3*sync+sync+trip).Seconds()-owed/healingTime.Seconds(), 1) / max(behind, 1)
-	// The log must not turn over while a checkpoint is fetched, two messages' worth at a time.
+	// The log must not turn over while a snapshot is fetched, two messages' worth at a time.
 	fetch := (4 + float64(8*points)/(2*message)) * (3*sync + 3*sync + trip).Seconds()
 	kept := float64(w.limits.WALBytes*3/4-w.limits.SegmentBytes) / fetch / float64(len(w.groups))
 	return (1/(1/resent+1/kept) - otherBytes) / pointBytes
 }
 
 // someLeader returns a node that thinks it leads, or else any that is up.
-func (w *world) someLeader(g *group) *life {
-	var leaders, others []*life
+func (w *world) someLeader(g *group) *process {
+	var leaders, others []*process
 	for _, n := range w.nodes {
 		if s, _ := n.status(g); s.Leader == n.id {
 			w.Require(agrees(g.leaders, s.Term, n.id), "two leaders: nodes %d and %d in term %d of group %d", n.id, g.leaders[s.Term], s.Term, g.id)
-			leaders = append(leaders, n.life)
-		} else if n.life != nil {
-			others = append(others, n.life)
+			leaders = append(leaders, n.process)
+		} else if n.process != nil {
+			others = append(others, n.process)
 		}
 	}
 	if len(leaders) > 1 {
@@ -145,7 +145,7 @@ func (w *world) someLeader(g *group) *life {
 	return sim.Pick(w, leaders...)
 }
 
-func (w *world) propose(l *life, g *group, kind byte, body []byte, acknowledged func()) {
+func (w *world) propose(l *process, g *group, kind byte, body []byte, acknowledged func()) {
 	if l == nil {
 		return
 	}
@@ -163,7 +163,7 @@ func (w *world) propose(l *life, g *group, kind byte, body []byte, acknowledged 
 				g.acknowledged = max(g.acknowledged, index)
 				acknowledged()
 				w.checkEveryQuorum(g)
-				w.moment("acknowledged")
+				w.reached("acknowledged")
 			case errors.Is(err, core.ErrUnknownOutcome):
 				w.Reached["outcome_unknown"]++
 			default:
@@ -223,10 +223,10 @@ func (w *world) evaluate(g *group) {
 }
 
 func (n *node) positions(g *group) []quorum.Position {
-	if n.life == nil {
+	if n.process == nil {
 		return nil
 	}
-	return n.life.core.Views().Positions([]core.Group{g.id})
+	return n.process.core.Views().Positions([]core.Group{g.id})
 }
 
 // checkEveryQuorum is the luckless reader: whichever nodes it hears from, it
@@ -245,19 +245,19 @@ func (w *world) checkEveryQuorum(g *group) {
 		return
 	}
 	// Only the answers of those that are behind can mislead.
-	tally := quorum.NewTracker([]uint32{uint32(g.id)})
+	tracker := quorum.NewTracker([]uint32{uint32(g.id)})
 	for _, i := range w.Rand.Perm(len(answers)) {
 		if answers[i].Commit < g.acknowledged {
-			tally.Add(ids[i], answers[i])
+			tracker.Add(ids[i], answers[i])
 		}
 	}
-	need, decided := tally.ReadIndex(uint32(g.id))
+	need, decided := tracker.ReadIndex(uint32(g.id))
 	w.Require(!decided, "short quorum: a read of group %d could stop at %d, but %d is acknowledged", g.id, need.Index, g.acknowledged)
 }
 
 // read probes the nodes, some of which answer late, and reads from one.
 func (w *world) read(g *group) {
-	tally := quorum.NewTracker([]uint32{uint32(g.id)})
+	tracker := quorum.NewTracker([]uint32{uint32(g.id)})
 	owed := g.acknowledged
 	served := false
 	configs := map[uint64]bool{}
@@ -268,24 +268,24 @@ func (w *world) read(g *group) {
 			for _, p := range positions {
 				configs[p.Config] = true
 			}
-			tally.Add(n.id, positions...)
-			if !tally.Done() || served {
+			tracker.Add(n.id, positions...)
+			if !tracker.Done() || served {
 				return
 			}
 			served = true
 			if len(configs) > 1 {
 				w.Reached["read_across_memberships"]++
 			}
-			need, _ := tally.ReadIndex(uint32(g.id))
-			servers, _ := tally.Servers(nil, uint32(g.id))
-			if server := w.node(sim.Pick(w, servers...)); server != nil && server.life != nil {
-				w.readFrom(server.life, g, need.Index, owed, w.Now+2*time.Second)
+			need, _ := tracker.ReadIndex(uint32(g.id))
+			servers, _ := tracker.Servers(nil, uint32(g.id))
+			if server := w.node(sim.Pick(w, servers...)); server != nil && server.process != nil {
+				w.readFrom(server.process, g, need.Index, owed, w.Now+2*time.Second)
 			}
 		})
 	}
 }
 
-func (w *world) readFrom(l *life, g *group, need, owed uint64, deadline time.Duration) {
+func (w *world) readFrom(l *process, g *group, need, owed uint64, deadline time.Duration) {
 	pending, err := l.core.Views().Applied(g.id, need)
 	switch {
 	case err != nil || !l.alive() || w.Now > deadline:
@@ -303,7 +303,7 @@ func (w *world) readFrom(l *life, g *group, need, owed uint64, deadline time.Dur
 }
 
 func (w *world) barrier(g *group) {
-	if l, owed := sim.Pick(w, w.nodes...).life, g.acknowledged; l != nil {
+	if l, owed := sim.Pick(w, w.nodes...).process, g.acknowledged; l != nil {
 		l.input(func() {
 			l.core.Barrier(g.id, func(index uint64, err error) {
 				w.Require(err != nil || index >= owed, "short barrier: node %d gets %d for group %d, but %d was acknowledged", l.id, index, g.id, owed)

@@ -27,9 +27,9 @@ var terms = watermark.Terms{Tenant: "t", Horizon: 2000}
 // machine is a partition in miniature: points, which it keeps in files, and the
 // real watermark and rule state.
 type machine struct {
-	life *life
-	g    *group
-	dir  vfs.FS
+	process *process
+	g       *group
+	dir     vfs.FS
 
 	index, chain uint64 // of the last entry, and a hash of all entries and states so far
 	points       []uint64
@@ -43,17 +43,17 @@ type machine struct {
 	failing, failed bool // its next entry is to fail; one has
 }
 
-func (l *life) open(id core.Group, dir vfs.FS, from core.Snapshot) (core.StateMachine, error) {
+func (l *process) open(id core.Group, dir vfs.FS, from core.Snapshot) (core.StateMachine, error) {
 	w := l.w
 	w.Require(l.machines[id] == nil, "machine contract: node %d opens group %d twice", l.id, id)
-	m := &machine{life: l, g: w.groups[id], dir: dir, marks: watermark.New(), rules: rulestate.New(), files: from.Files}
+	m := &machine{process: l, g: w.groups[id], dir: dir, marks: watermark.New(), rules: rulestate.New(), files: from.Files}
 	for _, name := range from.Files {
 		data, err := vfs.ReadFile(dir, name)
 		if err != nil {
 			return nil, err
 		}
 		if len(data) < 8 || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {
-			w.Require(w.frail, "checkpoint: node %d has a bad file %s, though none was damaged", l.id, name)
+			w.Require(w.underReplicated, "snapshot: node %d has a bad file %s, though none was damaged", l.id, name)
 			return nil, errors.New("bad checksum")
 		}
 		for r := codec.NewReader(data[8:]); r.Len() > 0; {
@@ -67,8 +67,8 @@ func (l *life) open(id core.Group, dir vfs.FS, from core.Snapshot) (core.StateMa
 		m.index, m.chain = r.Uint64(), r.Uint64()
 		m.marks, marksErr = watermark.Restore(r.Bytes())
 		m.rules, rulesErr = rulestate.Restore(r.Bytes())
-		w.Require(errors.Join(marksErr, rulesErr, r.Finish()) == nil, "checkpoint: node %d can't restore group %d", l.id, id)
-		w.Require(m.g.history[m.index] == m.state(), "checkpoint: node %d restores group %d at %d to a state it never had", l.id, id, m.index)
+		w.Require(errors.Join(marksErr, rulesErr, r.Finish()) == nil, "snapshot: node %d can't restore group %d", l.id, id)
+		w.Require(m.g.history[m.index] == m.state(), "snapshot: node %d restores group %d at %d to a state it never had", l.id, id, m.index)
 	}
 	w.Require(m.index >= l.closedAt[id], "machine goes back: node %d had group %d at %d, and opens it at %d", l.id, id, l.closedAt[id], m.index)
 	l.machines[id] = m
@@ -83,9 +83,9 @@ type state struct {
 func (m *machine) state() state { return state{m.chain, len(m.points)} }
 
 func (m *machine) Apply(index uint64, entry []byte) (any, error) {
-	w, g := m.life.w, m.g
-	w.Require(m.life.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.life.id, index)
-	w.Require(!m.failed, "machine contract: node %d applies %d after an entry has failed", m.life.id, index)
+	w, g := m.process.w, m.g
+	w.Require(m.process.machines[g.id] == m && index > m.index, "machine contract: node %d applies %d to a closed machine, or out of order", m.process.id, index)
+	w.Require(!m.failed, "machine contract: node %d applies %d after an entry has failed", m.process.id, index)
 	if m.failing {
 		m.failed = true
 		return nil, errors.New("an entry of an unknown kind")
@@ -116,9 +116,9 @@ func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 
 // Capture writes new points to a file of their own, or merges all into one.
 func (m *machine) Capture() func() (core.Snapshot, error) {
-	w := m.life.w
-	w.Require(!m.writing, "machine contract: node %d captures during a write", m.life.id)
-	w.Require(!m.failed, "machine contract: node %d captures after an entry has failed", m.life.id)
+	w := m.process.w
+	w.Require(!m.writing, "machine contract: node %d captures during a write", m.process.id)
+	w.Require(!m.failed, "machine contract: node %d captures after an entry has failed", m.process.id)
 	m.writing = true
 	points := slices.Clip(m.points)
 	state := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.index), m.chain)
@@ -152,7 +152,7 @@ func (m *machine) Capture() func() (core.Snapshot, error) {
 func (m *machine) Unsaved() int64 { return 8 * int64(len(m.points)-m.filed) }
 
 func (m *machine) Close() {
-	l := m.life
+	l := m.process
 	l.w.Require(l.machines[m.g.id] == m && !m.writing, "machine contract: node %d closes twice, or during a write", l.id)
 	delete(l.machines, m.g.id)
 	l.closedAt[m.g.id] = m.index

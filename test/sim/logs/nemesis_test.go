@@ -20,8 +20,8 @@ const (
 	orphanTime = 10 * time.Minute
 )
 
-// moment counts something that has just happened, and cuts the power if the nemesis was waiting for it.
-func (w *world) moment(name string) {
+// reached counts something that has just happened, and cuts the power if the nemesis was waiting for it.
+func (w *world) reached(name string) {
 	w.Reached[name]++
 	if w.cutPowerAt != name {
 		return
@@ -30,7 +30,7 @@ func (w *world) moment(name string) {
 	w.After(w.UpTo(sim.Pick(w, 0, 2*ms, 30*ms)), func() {
 		all := w.OneIn(2)
 		for _, n := range w.nodes {
-			if n.life != nil && (all || w.OneIn(2)) {
+			if n.process != nil && (all || w.OneIn(2)) {
 				n.kill(true)
 			}
 		}
@@ -43,8 +43,8 @@ func (w *world) storm(length time.Duration) {
 	w.stormy = true
 	var faults []func(*world)
 	for range 2 + w.Rand.IntN(5) {
-		faults = append(faults, sim.Pick(w, crash, crash, dieInMidJob, ambush, ambush, stopCleanly, pause, stutter, stallDisk, fillDisk,
-			failSync, partition, partition, cutOneWay, garble, lag, move, move, move, suspend, rumour))
+		faults = append(faults, sim.Pick(w, crash, crash, dieInMidJob, crashAtEvent, crashAtEvent, stopCleanly, pause, stutter, stallDisk, fillDisk,
+			failSync, partition, partition, cutOneWay, garble, lag, move, move, move, suspend, staleDropNotice))
 	}
 	gap := sim.Pick(w, 400*ms, 1500*ms, 4*time.Second)
 	for end := w.Now + length; w.Now < end; w.Pass(w.UpTo(2 * gap)) {
@@ -58,43 +58,45 @@ func (w *world) aWhile() time.Duration {
 }
 
 // victim calls strike with a running node, often a leader.
-func (w *world) victim(fault string, strike func(*life)) {
-	if l := sim.Pick(w, sim.Pick(w, w.nodes...).life, w.someLeader(sim.Pick(w, w.groups...))); l != nil {
+func (w *world) victim(fault string, strike func(*process)) {
+	if l := sim.Pick(w, sim.Pick(w, w.nodes...).process, w.someLeader(sim.Pick(w, w.groups...))); l != nil {
 		w.Tell("node %d: fault: %s", l.id, fault)
 		strike(l)
 	}
 }
 
-func crash(w *world)       { w.victim("crash", func(l *life) { l.kill(!w.OneIn(3)) }) }
-func dieInMidJob(w *world) { w.victim("fuse", func(l *life) { l.fuse.left = 1 + w.Rand.IntN(30) }) }
-func failSync(w *world)    { w.victim("failed sync", func(l *life) { l.fuse.failsSync = true }) }
-func pause(w *world) {
-	w.victim("pause", func(l *life) { l.pausedUntil = max(l.pausedUntil, w.Now+w.aWhile()) })
+func crash(w *world) { w.victim("crash", func(l *process) { l.kill(!w.OneIn(3)) }) }
+func dieInMidJob(w *world) {
+	w.victim("fuse", func(l *process) { l.crashFS.left = 1 + w.Rand.IntN(30) })
 }
-func stallDisk(w *world) { w.victim("stall", func(l *life) { l.stalledUntil = w.Now + w.aWhile() }) }
+func failSync(w *world) { w.victim("failed sync", func(l *process) { l.crashFS.failsSync = true }) }
+func pause(w *world) {
+	w.victim("pause", func(l *process) { l.pausedUntil = max(l.pausedUntil, w.Now+w.aWhile()) })
+}
+func stallDisk(w *world) { w.victim("stall", func(l *process) { l.stalledUntil = w.Now + w.aWhile() }) }
 
 func stutter(w *world) {
-	w.victim("stutter", func(l *life) {
+	w.victim("stutter", func(l *process) {
 		for at := w.aWhile(); at > 0; at -= 70 * ms {
 			w.After(at, func() { l.pausedUntil = max(l.pausedUntil, w.Now+65*ms) })
 		}
 	})
 }
 
-func ambush(w *world) {
+func crashAtEvent(w *world) {
 	w.cutPowerAt = string(sim.Pick(w, "acknowledged", "acknowledged", core.Elected, core.LearnerPromoted, core.VoterDemoted, core.LearnerRemoved,
 		core.SnapshotInstalled, core.SnapshotTaken, core.WALTrimmed, core.ReplicaDeleted, core.TailRewritten))
 }
 
 func stopCleanly(w *world) {
-	w.victim("clean stop", func(l *life) {
+	w.victim("clean stop", func(l *process) {
 		l.input(l.core.Resign)
 		w.After(w.UpTo(time.Second), func() { l.input(l.core.Stop) })
 	})
 }
 
 func fillDisk(w *world) {
-	w.victim("full disk", func(l *life) {
+	w.victim("full disk", func(l *process) {
 		l.disk.SetFree(sim.Pick[int64](w, 0, 500, 8<<10, 32<<10))
 		w.After(w.aWhile(), func() { l.disk.SetFree(1 << 40) })
 	})
@@ -102,14 +104,14 @@ func fillDisk(w *world) {
 
 func suspend(w *world) {
 	g := sim.Pick(w, w.groups...)
-	w.victim("suspend", func(l *life) {
+	w.victim("suspend", func(l *process) {
 		l.input(func() { l.core.Suspend(g.id, true) })
 		w.After(w.aWhile(), func() { l.input(func() { l.core.Suspend(g.id, false) }) })
 	})
 }
 
-// rumour tells a group's learners, wrongly, that they are no longer wanted.
-func rumour(w *world) {
+// staleDropNotice tells a group's learners, wrongly, that they are no longer wanted.
+func staleDropNotice(w *world) {
 	g := sim.Pick(w, w.groups...)
 	for i := range time.Duration(20) {
 		w.After(i*50*ms, func() {
@@ -117,9 +119,9 @@ func rumour(w *world) {
 			if leader == nil {
 				return
 			}
-			if s, _ := leader.status(g); len(s.Voters) >= 3 && len(s.Learners) > 0 && !w.frail {
-				if n := w.node(s.Learners[0]); n.life != nil && w.OneIn(4) {
-					l := n.life
+			if s, _ := leader.status(g); len(s.Voters) >= 3 && len(s.Learners) > 0 && !w.underReplicated {
+				if n := w.node(s.Learners[0]); n.process != nil && w.OneIn(4) {
+					l := n.process
 					l.input(func() { l.core.Drop(g.id) })
 					l.place(g)
 				}
@@ -130,7 +132,7 @@ func rumour(w *world) {
 }
 
 func partition(w *world) {
-	w.victim("partition", func(l *life) {
+	w.victim("partition", func(l *process) {
 		side, until := []*node{l.node, sim.Pick(w, w.nodes...)}, w.Now+w.aWhile()
 		for _, a := range side {
 			for _, b := range w.nodes {
@@ -143,7 +145,7 @@ func partition(w *world) {
 }
 
 func cutOneWay(w *world) {
-	w.victim("one-way cut", func(l *life) {
+	w.victim("one-way cut", func(l *process) {
 		deaf, until := w.OneIn(2), w.Now+w.aWhile()
 		for _, n := range w.nodes {
 			if cut := (link{l.id, n.id}); !w.OneIn(4) {
@@ -162,12 +164,12 @@ func garble(w *world) {
 }
 
 func lag(w *world) {
-	w.victim("lag", func(l *life) { w.net.lagUntil[l.id] = w.Now + w.aWhile() })
+	w.victim("lag", func(l *process) { w.net.lagUntil[l.id] = w.Now + w.aWhile() })
 }
 
 func move(w *world) {
-	// Until a spoilt disk is found out, the nodes that remember it must stay around it.
-	if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.spoilt }) {
+	// Until an untrusted disk is found out, the nodes that remember it must stay around it.
+	if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.untrustedDisk }) {
 		w.want(sim.Pick(w, w.groups...), w.someVoters())
 	}
 }
@@ -181,8 +183,8 @@ func (w *world) want(g *group, voters []rpc.NodeID) {
 
 func (w *world) announce(g *group) {
 	for _, n := range w.nodes {
-		if n.life != nil {
-			n.life.place(g)
+		if n.process != nil {
+			n.process.place(g)
 		}
 	}
 }
@@ -191,7 +193,7 @@ func (w *world) announce(g *group) {
 func (w *world) replace(old *node) {
 	n := w.newNode()
 	w.Tell("node %d is replaced by node %d", old.id, n.id)
-	old.life, w.nodes[slices.Index(w.nodes, old)] = nil, n
+	old.process, w.nodes[slices.Index(w.nodes, old)] = nil, n
 	for _, g := range w.groups {
 		if i := slices.Index(g.wanted, old.id); i >= 0 {
 			w.want(g, slices.Replace(slices.Clone(g.wanted), i, i+1, n.id))
@@ -205,8 +207,8 @@ func (w *world) calm() {
 	w.Tell("a calm begins")
 	w.held = false
 	for _, n := range w.nodes {
-		if l := n.life; l != nil {
-			l.fuse.left, l.fuse.failsSync = 0, false
+		if l := n.process; l != nil {
+			l.crashFS.left, l.crashFS.failsSync = 0, false
 		}
 	}
 	w.Pass(12 * time.Second)
@@ -219,7 +221,7 @@ func (w *world) calm() {
 		w.heal()
 	}
 	for _, n := range w.nodes {
-		n.spoilt = false
+		n.untrustedDisk = false
 	}
 }
 
@@ -229,7 +231,7 @@ func (w *world) heal() {
 		var amiss string
 		for _, g := range w.groups {
 			if amiss == "" {
-				amiss = w.amiss(g)
+				amiss = w.whyUnhealthy(g)
 			}
 		}
 		if amiss == "" {
@@ -246,7 +248,7 @@ func (w *world) hasOrphan(g *group) bool {
 	})
 }
 
-func (w *world) amiss(g *group) string {
+func (w *world) whyUnhealthy(g *group) string {
 	leader, _ := w.node(g.wanted[0]).status(g)
 	if !leader.Leading || len(leader.Learners) > 0 || !slices.Equal(leader.Voters, slices.Sorted(slices.Values(g.wanted))) {
 		return fmt.Sprintf("group %d is not where it is wanted", g.id)
@@ -258,9 +260,9 @@ func (w *world) amiss(g *group) string {
 	}
 	for _, n := range w.nodes {
 		switch s, has := n.status(g); {
-		case n.life == nil:
+		case n.process == nil:
 			return fmt.Sprintf("node %d is down", n.id)
-		case n.life.core.Stats().WALBytes > w.limits.WALBytes:
+		case n.process.core.Stats().WALBytes > w.limits.WALBytes:
 			return fmt.Sprintf("node %d has too much log", n.id)
 		case !slices.Contains(g.wanted, n.id) && has:
 			if s.ConfigIndex < leader.ConfigIndex && !slices.ContainsFunc(s.Voters, func(id rpc.NodeID) bool { return slices.Contains(g.wanted, id) }) {
@@ -284,25 +286,25 @@ func (w *world) loseData() {
 	if len(groups) == 0 || slices.ContainsFunc(groups, func(g *group) bool { return len(g.wanted) < 3 }) {
 		return
 	}
-	w.frail = true
+	w.underReplicated = true
 	switch w.Rand.IntN(5) {
 	case 0:
 		w.replace(n)
 	case 1:
 		// A node that founded a group alone would have nobody to ask.
-		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.founders, []rpc.NodeID{n.id}) }) {
-			w.spoil(n, sim.Pick(w, groups...), vfstest.NewMemory())
+		if !slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Equal(g.initialVoters, []rpc.NodeID{n.id}) }) {
+			w.restoreOldDisk(n, sim.Pick(w, groups...), vfstest.NewMemory())
 		}
 	case 2:
-		w.spoil(n, sim.Pick(w, groups...), n.disk.Crash(nil))
+		w.restoreOldDisk(n, sim.Pick(w, groups...), n.disk.Crash(nil))
 	case 3:
 		// Even the last batch is covered, once the peers have saved how far the node had got.
 		n.kill(true)
-		n.spoilt = true
+		n.untrustedDisk = true
 		w.corrupt(n, "wal")
 	case 4:
 		damaged := sim.Pick(w, groups...)
-		w.damageCheckpoint(n, damaged)
+		w.damageSnapshot(n, damaged)
 		if last := groups[len(groups)-1]; last != damaged {
 			w.failNextEntry(n, last)
 		}
@@ -311,15 +313,15 @@ func (w *world) loseData() {
 
 // failNextEntry makes a machine unable to apply its next entry.
 func (w *world) failNextEntry(n *node, g *group) {
-	if n.life != nil && n.life.machines[g.id] != nil {
+	if n.process != nil && n.process.machines[g.id] != nil {
 		w.Tell("node %d cannot apply the next entry of group %d", n.id, g.id)
-		n.life.machines[g.id].failing = true
+		n.process.machines[g.id].failing = true
 	}
 }
 
-// spoil restarts a node from an old disk, at the worst time: it has just helped
+// restoreOldDisk restarts a node from an old disk, at the worst time: it has just helped
 // to commit entries that only the leader shares, and the leader is cut off.
-func (w *world) spoil(n *node, g *group, old *vfstest.Memory) {
+func (w *world) restoreOldDisk(n *node, g *group, old *vfstest.Memory) {
 	for _, g := range w.groups {
 		for deadline, before := w.Now+10*time.Second, g.acknowledged; g.acknowledged < before+2; w.Pass(100 * ms) {
 			w.Require(w.Now < deadline, "no healing: group %d takes no writes", g.id)
@@ -334,9 +336,9 @@ func (w *world) spoil(n *node, g *group, old *vfstest.Memory) {
 	}
 	w.Pass(700 * ms)
 	w.Tell("node %d gets an old disk", n.id)
-	n.life = nil
+	n.process = nil
 	n.disk = old
-	n.spoilt = true
+	n.untrustedDisk = true
 	for _, other := range w.nodes {
 		w.net.cut[link{leader.id, other.id}] = w.Now + 5*time.Second
 	}
@@ -358,9 +360,9 @@ func (w *world) corrupt(n *node, dir string) {
 	}
 }
 
-// damageCheckpoint flips a byte, which is found by a restart or a borrower, or
+// damageSnapshot flips a byte, which is found by a restart or a borrower, or
 // else by the machine before the next calm is over.
-func (w *world) damageCheckpoint(n *node, g *group) {
+func (w *world) damageSnapshot(n *node, g *group) {
 	w.corrupt(n, fmt.Sprint("groups/", g.id))
 	// One of those who could lend a good copy falls behind.
 	w.net.cut[link{g.wanted[0], g.wanted[len(g.wanted)-1]}] = w.Now + 8*time.Second
@@ -368,6 +370,6 @@ func (w *world) damageCheckpoint(n *node, g *group) {
 		n.kill(false)
 		return
 	}
-	l := n.life
+	l := n.process
 	w.After(w.UpTo(15*time.Second), func() { l.input(func() { l.core.Repair(g.id) }) })
 }

@@ -18,27 +18,27 @@ import (
 
 // node is a machine with its disk.
 type node struct {
-	w    *world
-	id   rpc.NodeID
-	disk *vfstest.Memory
-	life *life // nil while it is down
+	w       *world
+	id      rpc.NodeID
+	disk    *vfstest.Memory
+	process *process // nil while it is down
 
 	syncTime                  time.Duration
 	pausedUntil, stalledUntil time.Duration
-	// spoilt says that the nemesis has given it a disk that must not be trusted.
-	spoilt bool
+	// untrustedDisk says that the nemesis has given it a disk that must not be trusted.
+	untrustedDisk bool
 }
 
-// life is one process, and the Env of its core.
-type life struct {
+// process is one process, and the Env of its core.
+type process struct {
 	*node
-	core     *core.Node
-	fuse     *fuse
-	machines map[core.Group]*machine
-	closedAt map[core.Group]uint64
-	backlog  []func() // while it is paused
-	settling bool
-	flushing bool
+	core          *core.Node
+	crashFS       *crashFS
+	machines      map[core.Group]*machine
+	closedAt      map[core.Group]uint64
+	backlog       []func() // while it is paused
+	stepScheduled bool
+	flushing      bool
 }
 
 func (w *world) newNode() *node {
@@ -48,29 +48,29 @@ func (w *world) newNode() *node {
 
 func (n *node) start() {
 	w := n.w
-	if n.life != nil || w.node(n.id) != n {
+	if n.process != nil || w.node(n.id) != n {
 		return
 	}
 	w.Tell("node %d starts", n.id)
-	l := &life{node: n, fuse: &fuse{FS: n.disk}, machines: map[core.Group]*machine{}, closedAt: map[core.Group]uint64{}}
+	l := &process{node: n, crashFS: &crashFS{FS: n.disk}, machines: map[core.Group]*machine{}, closedAt: map[core.Group]uint64{}}
 	var err error
 	l.core, err = core.Open(core.Config{
-		Self: n.id, FS: l.fuse, Env: l, Now: func() time.Duration { return w.Now }, Limits: w.limits, Open: l.open,
+		Self: n.id, FS: l.crashFS, Env: l, Now: func() time.Duration { return w.Now }, Limits: w.limits, Open: l.open,
 		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		Critical: func(g core.Group) bool { return g == 3 },
 		Observe: func(e core.Event) {
 			w.Tell("node %d: %s", n.id, e)
-			w.moment(string(e))
+			w.reached(string(e))
 		},
 	})
 	if err != nil {
 		n.failed(err)
 		return
 	}
-	n.life = l
+	n.process = l
 	for _, g := range w.groups {
-		if slices.Contains(g.founders, n.id) {
-			l.core.Bootstrap(g.id, g.founders)
+		if slices.Contains(g.initialVoters, n.id) {
+			l.core.Bootstrap(g.id, g.initialVoters)
 		}
 		l.place(g)
 	}
@@ -79,7 +79,7 @@ func (n *node) start() {
 }
 
 // place tells the node where a group should be, a little later.
-func (l *life) place(g *group) {
+func (l *process) place(g *group) {
 	l.w.After(l.w.UpTo(time.Second), func() {
 		l.input(func() {
 			if slices.Contains(g.holders, l.id) {
@@ -91,7 +91,7 @@ func (l *life) place(g *group) {
 	})
 }
 
-func (l *life) tick(interval time.Duration) {
+func (l *process) tick(interval time.Duration) {
 	due := l.w.Now + interval
 	l.w.After(interval, func() {
 		l.input(func() {
@@ -101,10 +101,10 @@ func (l *life) tick(interval time.Duration) {
 	})
 }
 
-func (l *life) alive() bool { return l.node.life == l }
+func (l *process) alive() bool { return l.node.process == l }
 
 // run does something in the process, once it is not paused.
-func (l *life) run(f func()) {
+func (l *process) run(f func()) {
 	switch w := l.w; {
 	case !l.alive():
 	case w.Now < l.pausedUntil || len(l.backlog) > 0:
@@ -117,7 +117,7 @@ func (l *life) run(f func()) {
 	}
 }
 
-func (l *life) resume() {
+func (l *process) resume() {
 	if wait := l.pausedUntil - l.w.Now; wait > 0 && l.alive() {
 		l.w.After(wait, l.resume)
 		return
@@ -129,23 +129,23 @@ func (l *life) resume() {
 	}
 }
 
-// input feeds the core. Inputs that come close together share a Settle.
-func (l *life) input(feed func()) {
+// input feeds the core. Inputs that come close together share a Process.
+func (l *process) input(feed func()) {
 	l.run(func() {
 		feed()
-		if !l.settling {
-			l.settling = true
-			l.w.After(l.w.UpTo(sim.Pick(l.w, 0, ms)), func() { l.run(l.settle) })
+		if !l.stepScheduled {
+			l.stepScheduled = true
+			l.w.After(l.w.UpTo(sim.Pick(l.w, 0, ms)), func() { l.run(l.step) })
 		}
 	})
 }
 
-func (l *life) settle() {
-	l.settling = false
+func (l *process) step() {
+	l.stepScheduled = false
 	l.core.Process()
 	if l.core.Done() {
 		l.w.Require(len(l.machines) == 0, "machine contract: node %d stopped without closing its machines", l.id)
-		l.node.life = nil
+		l.node.process = nil
 		l.failed(l.core.Err())
 		return
 	}
@@ -166,12 +166,12 @@ func (n *node) failed(err error) {
 	w.Tell("node %d ends: %v", n.id, err)
 	switch {
 	case errors.Is(err, core.ErrStaleDisk) || errors.Is(err, core.ErrDamaged):
-		w.Require(n.spoilt, "false alarm: node %d has a good disk, yet: %v", n.id, err)
-		w.moment(map[bool]string{true: "stale_disk_refused", false: "damaged_log_refused"}[errors.Is(err, core.ErrStaleDisk)])
+		w.Require(n.untrustedDisk, "false alarm: node %d has a good disk, yet: %v", n.id, err)
+		w.reached(map[bool]string{true: "stale_disk_refused", false: "damaged_log_refused"}[errors.Is(err, core.ErrStaleDisk)])
 		w.replace(n)
 		return
 	case errors.Is(err, syscall.EIO):
-		w.moment("stopped_by_failed_sync")
+		w.reached("stopped_by_failed_sync")
 		n.disk = n.disk.Crash(w.Rand)
 	default:
 		w.Require(err == nil, "node failure: node %d: %v", n.id, err)
@@ -182,28 +182,28 @@ func (n *node) failed(err error) {
 // kill ends the process, and with the power what it had not synced.
 func (n *node) kill(power bool) {
 	n.w.Tell("node %d is killed (power cut: %v)", n.id, power)
-	n.life, n.pausedUntil = nil, 0
+	n.process, n.pausedUntil = nil, 0
 	if power {
 		n.disk = n.disk.Crash(sim.Pick(n.w, nil, n.w.Rand))
 	}
 	n.w.After(n.w.UpTo(sim.Pick(n.w, 100*ms, 2*time.Second, 10*time.Second)), n.start)
 }
 
-func (l *life) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
+func (l *process) Send(to rpc.NodeID, connClass rpc.Class, body []byte) {
 	w, from := l.w, l.id
 	w.Trace(body)
 	w.send(link{from, to}, func() {
-		if n := w.node(to); n != nil && n.life != nil {
-			receive := n.life.core.Receive
+		if n := w.node(to); n != nil && n.process != nil {
+			receive := n.process.core.Receive
 			if connClass == rpc.Bulk {
-				receive = n.life.core.ReceiveBulk
+				receive = n.process.core.ReceiveBulk
 			}
-			n.life.input(func() { receive(from, bytes.Clone(body)) })
+			n.process.input(func() { receive(from, bytes.Clone(body)) })
 		}
 	})
 }
 
-func (l *life) Go(q core.Queue, work, then func()) {
+func (l *process) Go(q core.Queue, work, then func()) {
 	w := l.w
 	wait := w.UpTo(2 * l.syncTime)
 	switch {
@@ -220,8 +220,8 @@ func (l *life) Go(q core.Queue, work, then func()) {
 	w.After(wait, func() {
 		l.run(func() {
 			work()
-			if l.fuse.blown {
-				w.moment("killed_in_mid_job")
+			if l.crashFS.blown {
+				w.reached("killed_in_mid_job")
 				l.kill(!w.OneIn(4))
 				return
 			}
@@ -231,14 +231,14 @@ func (l *life) Go(q core.Queue, work, then func()) {
 }
 
 func (n *node) status(g *group) (core.Status, bool) {
-	if n == nil || n.life == nil {
+	if n == nil || n.process == nil {
 		return core.Status{}, false
 	}
-	return n.life.core.Views().Status(g.id)
+	return n.process.core.Views().Status(g.id)
 }
 
-// fuse is a disk that lets a process die between any two of its changes, or fails a sync.
-type fuse struct {
+// crashFS is a disk that lets a process die between any two of its changes, or fails a sync.
+type crashFS struct {
 	vfs.FS
 	left      int // changes until it blows; 0 if it isn't lit
 	blown     bool
@@ -247,7 +247,7 @@ type fuse struct {
 
 var errBlown = errors.New("the process is dead")
 
-func (f *fuse) change(do func() error) error {
+func (f *crashFS) change(do func() error) error {
 	f.left--
 	if f.left == 0 || f.blown {
 		f.blown = true
@@ -256,31 +256,35 @@ func (f *fuse) change(do func() error) error {
 	return do()
 }
 
-func (f *fuse) Create(name string) (file vfs.File, err error) {
+func (f *crashFS) Create(name string) (file vfs.File, err error) {
 	err = f.change(func() error { file, err = f.FS.Create(name); return err })
-	return fusedFile{file, f}, err
+	return crashFile{file, f}, err
 }
 
-func (f *fuse) Rename(a, b string) error { return f.change(func() error { return f.FS.Rename(a, b) }) }
-func (f *fuse) Link(a, b string) error   { return f.change(func() error { return f.FS.Link(a, b) }) }
-func (f *fuse) Remove(a string) error    { return f.change(func() error { return f.FS.Remove(a) }) }
-func (f *fuse) RemoveAll(a string) error { return f.change(func() error { return f.FS.RemoveAll(a) }) }
-func (f *fuse) MkdirAll(a string) error  { return f.change(func() error { return f.FS.MkdirAll(a) }) }
-func (f *fuse) SyncDir(a string) error   { return f.change(func() error { return f.FS.SyncDir(a) }) }
+func (f *crashFS) Rename(a, b string) error {
+	return f.change(func() error { return f.FS.Rename(a, b) })
+}
+func (f *crashFS) Link(a, b string) error { return f.change(func() error { return f.FS.Link(a, b) }) }
+func (f *crashFS) Remove(a string) error  { return f.change(func() error { return f.FS.Remove(a) }) }
+func (f *crashFS) RemoveAll(a string) error {
+	return f.change(func() error { return f.FS.RemoveAll(a) })
+}
+func (f *crashFS) MkdirAll(a string) error { return f.change(func() error { return f.FS.MkdirAll(a) }) }
+func (f *crashFS) SyncDir(a string) error  { return f.change(func() error { return f.FS.SyncDir(a) }) }
 
-type fusedFile struct {
+type crashFile struct {
 	vfs.File
-	fuse *fuse
+	crashFS *crashFS
 }
 
-func (f fusedFile) Write(p []byte) (n int, err error) {
-	err = f.fuse.change(func() error { n, err = f.File.Write(p); return err })
+func (f crashFile) Write(p []byte) (n int, err error) {
+	err = f.crashFS.change(func() error { n, err = f.File.Write(p); return err })
 	return n, err
 }
 
-func (f fusedFile) Sync() error {
-	if f.fuse.failsSync {
+func (f crashFile) Sync() error {
+	if f.crashFS.failsSync {
 		return syscall.EIO
 	}
-	return f.fuse.change(f.File.Sync)
+	return f.crashFS.change(f.File.Sync)
 }

@@ -26,8 +26,8 @@ type world struct {
 	pace time.Duration
 	// held says that the limits have kept the clients below it in this calm.
 	held bool
-	// frail says that some data has fewer good copies than it should, so groups must keep their size.
-	frail bool
+	// underReplicated says that some data has fewer good copies than it should, so groups must keep their size.
+	underReplicated bool
 	// cutPowerAt is the moment, if any, at which the nemesis waits to strike.
 	cutPowerAt string
 }
@@ -48,7 +48,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func (w *world) script() {
-	w.found()
+	w.bootstrap()
 	w.startClients()
 	for range 3 {
 		w.storm(5*time.Second + w.UpTo(15*time.Second))
@@ -59,7 +59,7 @@ func (w *world) script() {
 	w.calm()
 }
 
-func (w *world) found() {
+func (w *world) bootstrap() {
 	w.limits = core.Limits{
 		SnapshotInterval: sim.Pick[time.Duration](w, 1, 3, 10, 60) * time.Second, Retention: w.UpTo(sim.Pick(w, 4*time.Second, 4*time.Second, 2*time.Minute)),
 		WALBytes: sim.Pick[int64](w, 48, 128, 1024) << 10, SegmentBytes: sim.Pick[int64](w, 2, 8) << 10,
@@ -81,7 +81,7 @@ func (w *world) found() {
 
 func (w *world) someVoters() (voters []rpc.NodeID) {
 	size := sim.Pick(w, 1, 2, 3, 3, 3, 3, 3, 5)
-	if w.frail {
+	if w.underReplicated {
 		size = max(size, 3)
 	}
 	for _, i := range w.Rand.Perm(len(w.nodes))[:min(size, len(w.nodes))] {
@@ -109,8 +109,8 @@ func (w *world) describe() (text string) {
 		}
 	}
 	for _, n := range w.nodes {
-		if n.life != nil {
-			text += fmt.Sprintf("node %d: %+v\n", n.id, n.life.core.Stats())
+		if n.process != nil {
+			text += fmt.Sprintf("node %d: %+v\n", n.id, n.process.core.Stats())
 		}
 	}
 	return text

@@ -54,7 +54,7 @@ func TestANodeOnASlowLinkLeadsNothingUntilItIsQuickAgain(t *testing.T) {
 		t.Run(lag.String(), func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
 				const groups = 8
-				c.founded(groups, 1, 2, 3)
+				c.bootstrapped(groups, 1, 2, 3)
 				require.Equal(t, groups, c.led(groups, 1))
 
 				c.delay(lag, 1)
@@ -75,7 +75,7 @@ func TestANodeOnASlowLinkLeadsNothingUntilItIsQuickAgain(t *testing.T) {
 func TestLeadersStayPutWhenAllLinksAreSlow(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		const groups = 8
-		c.founded(groups, 1, 2, 3)
+		c.bootstrapped(groups, 1, 2, 3)
 		terms := c.terms(groups)
 		c.delay(200*time.Millisecond, 1)
 		c.delay(100*time.Millisecond, 2, 3)
@@ -88,10 +88,10 @@ func TestLeadersStayPutWhenAllLinksAreSlow(t *testing.T) {
 	})
 }
 
-func TestALeaderWhoseLinkIsTooChokedToHandOverIsDeposed(t *testing.T) {
+func TestALeaderWhoseLinkIsTooCongestedForATransferIsReplaced(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		const groups, step = 8, 100 * time.Millisecond
-		c.founded(groups, 1, 2, 3)
+		c.bootstrapped(groups, 1, 2, 3)
 		var streaming sync.WaitGroup
 		defer streaming.Wait()
 		streaming.Go(func() { c.stream(groups, 4*time.Second) })

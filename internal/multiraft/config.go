@@ -11,7 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// The vocabulary that the host shares with its core, which documents it.
+// These types are documented in package core.
 type (
 	Group        = core.Group
 	StateMachine = core.StateMachine
@@ -66,9 +66,9 @@ type Config struct {
 	Self    rpc.NodeID
 	FS      vfs.FS // a folder of the host's own
 	Network Network
-	// Open makes a group's machine from a checkpoint, which is zero for an empty
+	// Open makes a group's machine from a snapshot, which is zero for an empty
 	// one. It is called for many groups at once. An error counts as damage, and
-	// the replica is fetched again from another node, unless it matches codec.ErrVersion.
+	// the replica is copied again from another node, unless it matches codec.ErrVersion.
 	Open func(g Group, dir vfs.FS, from Snapshot) (StateMachine, error)
 
 	// The rest is optional.

@@ -11,21 +11,24 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// changes is what a run of raft's output has to be logged for.
-type changes struct {
+// readyChanges collects what a series of Readys has changed, so that it is written to the WAL once.
+type readyChanges struct {
 	first         uint64 // of the new entries, if there are any
 	vote, members bool
 }
 
-// advance takes all of raft's output. Entries count as stored at once, so that a
-// leader need not wait for its own disk; only the responses that vouch for them do.
-func (r *replica) advance() {
+// drainReady handles all of raft's pending output.
+//
+// Raft is told at once that new entries are stored, so a leader sends them to its followers while its own
+// disk is still writing. That is safe because the messages that claim durability, which are votes and
+// append responses, are held back until the WAL is synced.
+func (r *replica) drainReady() {
 	if r.raft == nil || !r.raft.HasReady() {
 		return
 	}
-	var c changes
+	var c readyChanges
 	for again := true; again; again = r.raft.HasReady() {
-		r.take(r.raft.Ready(), &c)
+		r.handleReady(r.raft.Ready(), &c)
 	}
 	if c.first != 0 {
 		r.saveEntries(c.first)
@@ -34,30 +37,32 @@ func (r *replica) advance() {
 		r.saveState()
 	}
 	if c.members {
-		r.rooted = r.n.journal.end()
+		r.membersLoggedAt = r.n.wal.end()
 	}
 	if c.first != 0 || c.vote {
-		r.promise()
+		r.requireSync()
 	}
 	for _, m := range r.responses {
-		r.hold(m)
+		r.deliverAfterSync(m)
 	}
 	clear(r.responses)
 	r.responses = r.responses[:0]
 }
 
-// take brings the replica's own state in line with one Ready.
-func (r *replica) take(rd raft.Ready, c *changes) {
+// handleReady updates the replica's term, vote, log and role from one Ready, and routes its messages.
+func (r *replica) handleReady(rd raft.Ready, c *readyChanges) {
 	if hs := rd.HardState; hs != nil && (hs.GetTerm() != r.term || rpc.NodeID(hs.GetVote()) != r.vote) {
-		r.term, r.vote, c.vote = hs.GetTerm(), rpc.NodeID(hs.GetVote()), true
-		r.confirmed = 0
+		r.term = hs.GetTerm()
+		r.vote = rpc.NodeID(hs.GetVote())
+		c.vote = true
+		r.lastAcked = 0
 		r.electionBegan()
 	}
 	if len(rd.Entries) > 0 {
 		first := rd.Entries[0].GetIndex()
 		if first <= r.log.last {
-			r.n.note(EntriesOverwritten)
-			r.log.cut(first - 1)
+			r.n.observe(EntriesOverwritten)
+			r.log.truncateAfter(first - 1)
 		}
 		r.log.append(rd.Entries)
 		if c.first == 0 || first < c.first {
@@ -65,22 +70,24 @@ func (r *replica) take(rd raft.Ready, c *changes) {
 		}
 	}
 	if s := rd.SoftState; s != nil {
-		r.role, r.leader = s.RaftState, rpc.NodeID(s.Lead)
+		r.role = s.RaftState
+		r.leader = rpc.NodeID(s.Lead)
 		r.endLeadership()
 		if r.role == raft.StateLeader {
 			r.beginLeadership()
 		}
 	}
 	for _, m := range rd.Messages {
-		r.route(m, c)
+		r.routeMessage(m, c)
 	}
 	for _, state := range rd.ReadStates {
 		r.readAnswered(state)
 	}
 }
 
-// route sorts one of raft's messages: to be sent at once, to be held until the disk has caught up, or answered here.
-func (r *replica) route(m *pb.Message, c *changes) {
+// routeMessage handles one of raft's messages. Those for the local storage threads are answered here. The
+// others are sent at once, or collected in r.responses if they must wait for the WAL.
+func (r *replica) routeMessage(m *pb.Message, c *readyChanges) {
 	switch m.GetType() {
 	case pb.MsgStorageAppend:
 		for _, response := range m.Responses {
@@ -89,32 +96,33 @@ func (r *replica) route(m *pb.Message, c *changes) {
 				continue
 			}
 			if response.GetType() == pb.MsgAppResp && !response.GetReject() && response.GetTerm() == r.term {
-				r.confirmed = response.GetIndex()
+				r.lastAcked = response.GetIndex()
 			}
 			r.responses = append(r.responses, response)
 		}
 	case pb.MsgStorageApply:
 		for _, e := range m.Entries {
 			if e.GetType() == pb.EntryConfChange {
-				r.changeMembers(e)
+				r.applyConfChange(e)
 				c.members = true
 			}
-			r.handed = e.GetIndex()
+			r.raftCommit = e.GetIndex()
 		}
-		if r.handed > r.commit {
-			r.commit = r.handed
-			r.report = true
+		if r.raftCommit > r.commit {
+			r.commit = r.raftCommit
+			r.commitAckDue = true
 		}
 		_ = r.raft.Step(m.Responses[0])
 	case pb.MsgVote:
-		// Or a candidate could win a term, crash, and stand in it again.
+		// The candidate's own vote must be durable first. Otherwise it could win a term, crash, and campaign in
+		// the same term again.
 		r.responses = append(r.responses, m)
 	default:
 		r.deliver(m)
 	}
 }
 
-func (r *replica) changeMembers(e *pb.Entry) {
+func (r *replica) applyConfChange(e *pb.Entry) {
 	var change pb.ConfChange
 	if err := proto.Unmarshal(e.Data, &change); err != nil {
 		r.n.fail(fmt.Errorf("entry %d of group %d: %w", e.GetIndex(), r.group, err))
@@ -122,27 +130,29 @@ func (r *replica) changeMembers(e *pb.Entry) {
 	}
 	state := r.raft.ApplyConfChange(&change)
 	r.members = quorum.Members{
-		Index: e.GetIndex(), Voters: convert[rpc.NodeID](state.Voters), Learners: convert[rpc.NodeID](state.Learners),
+		Index:    e.GetIndex(),
+		Voters:   quorum.ConvertIDs[rpc.NodeID](state.Voters),
+		Learners: quorum.ConvertIDs[rpc.NodeID](state.Learners),
 	}
-	r.n.relate(r)
-	if r.lead != nil {
-		r.lead.enrol()
+	r.n.trackPeers(r)
+	if r.leading != nil {
+		r.leading.updateFollowers()
 	}
 }
 
-// deliver puts a message in its envelope, or steps it if it is to this replica.
+// deliver adds a message to its peer's next batch, or steps it if it is addressed to this replica.
 func (r *replica) deliver(m *pb.Message) {
 	switch to := rpc.NodeID(m.GetTo()); {
 	case !r.active():
 	case to == r.n.cfg.Self:
 		r.step(m)
-	case m.GetType() == pb.MsgApp && r.lead != nil && r.lead.spares(to):
-		r.n.note(EntriesWithheld)
+	case m.GetType() == pb.MsgApp && r.leading != nil && r.leading.withholdsFrom(to):
+		r.n.observe(EntriesWithheld)
 	default:
-		nb := r.n.neighbour(to)
-		nb.out = appendMessage(nb.out, r.group, m)
-		if len(nb.out) >= envelopeBytes {
-			r.n.sendEnvelope(nb)
+		peer := r.n.peer(to)
+		peer.out = appendMessage(peer.out, r.group, m)
+		if len(peer.out) >= maxBatchBytes {
+			r.n.sendBatch(peer)
 		}
 	}
 }

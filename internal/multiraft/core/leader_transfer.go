@@ -1,0 +1,126 @@
+package core
+
+import (
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	// A transfer is aborted after transferTimeoutTicks plus transferRoundTrips. The next may begin
+	// transferBackoffTicks later.
+	transferTimeoutTicks ticks = 10
+	transferBackoffTicks ticks = 30
+	// minHealthyTicks is how long a preferred leader must have been healthy to get its groups back.
+	minHealthyTicks ticks = 50
+)
+
+// transferRoundTrips is enough to finish the proposals in flight and to tell the successor.
+const transferRoundTrips = 4
+
+// preferredTransfersPerTick limits how fast load returns to a node that has come back.
+const preferredTransfersPerTick = 3
+
+// leaderTransfer is a leadership transfer in progress. Raft's own transfer drops new proposals and leaves
+// the outcome of those in flight unknown. So new proposals are first held, those in flight are finished,
+// and only then is raft's transfer started.
+type leaderTransfer struct {
+	to       rpc.NodeID
+	deadline ticks
+	started  bool
+}
+
+// tickTransfer aborts a transfer that is stuck, or begins one. A leader gives up its group if its disk or
+// state machine is in trouble, if its latency is high, if it is short of CPU, or if the preferred leader
+// is back.
+func (l *leaderState) tickTransfer() {
+	r, n := l.r, l.r.n
+	if h := l.transfer; h != nil {
+		if n.now >= h.deadline {
+			n.observe(LeaderTransferAborted)
+			r.raft.TransferLeader(n.raftID)
+			l.transfer = nil
+			l.noTransferUntil = n.now + transferBackoffTicks
+			r.drainReady()
+			if r.leading == l {
+				l.flush()
+			}
+		}
+		return
+	}
+	if n.now < l.noTransferUntil {
+		return
+	}
+	if n.health&cannotLead != 0 || !r.machine.replayed || r.machine.state != machineOpen {
+		l.transferToBest(anyPeer)
+	} else if r.hasHighLatency() && l.transferToBest(n.hasMuchLowerLatency) {
+		n.observe(LeaderLatencyHigh)
+	} else if n.health&cpuStarved != 0 && l.transferToBest(n.hasSpareCPU) {
+		n.observe(LeaderShortOfCPU)
+	} else if len(r.targetVoters) > 0 && r.targetVoters[0] != n.cfg.Self && n.preferredTransfers > 0 {
+		if f := l.follower(r.targetVoters[0]); f != nil && l.couldLead(f) && n.now-f.peer.healthySince >= minHealthyTicks {
+			n.observe(TransferredToPreferred)
+			n.preferredTransfers--
+			l.beginTransfer(f)
+		}
+	}
+}
+
+func (l *leaderState) couldLead(f *follower) bool {
+	return f.votes && f.peer.health&unhealthy == 0 && l.isCaughtUp(f)
+}
+
+// isCaughtUp reports whether a follower's log and state machine are both close behind the leader's. Over
+// slow links every follower is a round trip behind, so it is enough to be as far on as a majority.
+func (l *leaderState) isCaughtUp(f *follower) bool {
+	return f.ready && l.r.n.now-f.lastHeard <= heartbeatTicks+1 && (f.commit >= l.r.machine.earlierCommit || f.commit >= l.quorumCommit())
+}
+
+func anyPeer(*peerState) bool { return true }
+
+func (n *Node) hasMuchLowerLatency(peer *peerState) bool {
+	return n.latency.muchWorseThan(peer.latency)
+}
+
+func (n *Node) hasSpareCPU(peer *peerState) bool {
+	return peer.health&cpuBusy == 0 && !peer.latency.worseThan(n.latency)
+}
+
+// transferToBest begins a transfer to a suitable voter that could lead, and reports whether there is one.
+// It prefers the earliest of the target voters, and takes one with high latency last.
+func (l *leaderState) transferToBest(suitable func(*peerState) bool) bool {
+	var best *follower
+	rank := func(f *follower) uint {
+		if f.peer.latency.muchWorseThan(l.r.n.latency) {
+			return math.MaxUint
+		}
+		return min(uint(slices.Index(l.r.targetVoters, f.peer.id)), math.MaxUint-1)
+	}
+	for _, f := range l.followers {
+		if l.couldLead(f) && suitable(f.peer) && (best == nil || rank(f) < rank(best)) {
+			best = f
+		}
+	}
+	if best != nil {
+		l.r.n.observe(TransferredAway)
+		l.beginTransfer(best)
+	}
+	return best != nil
+}
+
+func (l *leaderState) beginTransfer(to *follower) {
+	timeout := transferTimeoutTicks + ticksIn(transferRoundTrips*max(to.peer.sample, to.peer.roundTrip))
+	l.transfer = &leaderTransfer{to: to.peer.id, deadline: l.r.n.now + timeout}
+	l.r.markDirty()
+}
+
+func (l *leaderState) continueTransfer() {
+	h := l.transfer
+	// A machine that isn't applying will finish no proposal.
+	if h != nil && !h.started && (len(l.inflight) == 0 || !l.r.readyToLead()) {
+		h.started = true
+		l.r.raft.TransferLeader(uint64(h.to))
+		l.r.markDirty()
+	}
+}

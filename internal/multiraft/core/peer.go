@@ -1,0 +1,205 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	// keepaliveTicks is the longest that a node sends nothing to a peer with which it shares a group.
+	keepaliveTicks ticks = 5
+	// peerTimeoutTicks is how long after its last batch a peer counts as active.
+	peerTimeoutTicks ticks = 15
+	// diskCheckTicks is how long a starting node waits for all its peers to verify its disk. After that, a
+	// majority of each group is enough.
+	diskCheckTicks ticks = 15
+	// maxBatchBytes is the size past which a message batch is sent without waiting for more.
+	maxBatchBytes = 4 << 20
+)
+
+// peerState is what this node knows of another.
+//
+// Raft assumes that a node never forgets a vote or an entry that it has acknowledged. A disk that was
+// restored from an old copy breaks that, and could lose committed entries. To detect it, each node counts
+// the group commits in which it has stored votes or entries. It sends this sync sequence number in every
+// batch, and its peers keep it in their own WALs. If a node starts with a lower number than a peer
+// remembers, the peer ignores it and tells it that its disk is stale.
+type peerState struct {
+	id     rpc.NodeID
+	raftID uint64
+
+	// The peer's current incarnation, its highest sync sequence number, and the last such number written to
+	// our WAL.
+	incarnation, syncSeq, savedSyncSeq uint64
+	// verifiedUs says that the peer has seen this node's incarnation and has not found its disk stale.
+	verifiedUs bool
+
+	health       health
+	lastHeard    ticks
+	healthySince ticks
+	sharesGroup  bool
+	latency      latency
+	// congestedFor is how long round trips to this peer, but not to all peers, have taken maxRoundTrip.
+	congestedFor ticks
+	rttMeter
+
+	// out holds the encoded messages of the next batch.
+	out      []byte
+	lastSent ticks
+	// replyDue says that the peer should get a batch even if it has no messages.
+	replyDue bool
+}
+
+func (n *Node) peer(id rpc.NodeID) *peerState {
+	peer := n.peersByID[id]
+	if peer == nil {
+		peer = &peerState{id: id, raftID: uint64(id), lastHeard: n.now - peerTimeoutTicks, lastSent: n.now - keepaliveTicks}
+		n.peersByID[id] = peer
+		n.peers = append(n.peers, peer)
+	}
+	return peer
+}
+
+func (n *Node) isActive(peer *peerState) bool { return n.now-peer.lastHeard < peerTimeoutTicks }
+
+// Receive handles a message batch. The node keeps parts of body.
+func (n *Node) Receive(from rpc.NodeID, body []byte) {
+	if n.stopped || from == n.cfg.Self {
+		return
+	}
+	r := codec.NewReader(body)
+	peer := n.peer(from)
+	if h := readBatchHeader(r); r.Err() == nil && !n.acceptHeader(peer, h) {
+		return
+	}
+	for scratch := new(decodedMessage); r.Len() > 0; {
+		note, m := readMessage(r, &peer.raftID, &n.raftID, scratch)
+		if replica := n.replicas[note.group]; replica != nil && r.Err() == nil {
+			replica.receive(peer, note, m)
+		}
+	}
+	if err := r.Err(); err != nil {
+		n.cfg.Logger.Warn("ignoring a malformed message", "from", from, "error", err)
+	}
+}
+
+// acceptHeader updates the peer's state from a batch's header. It returns false if either node's disk is
+// stale, in which case the messages must be ignored.
+func (n *Node) acceptHeader(peer *peerState, h batchHeader) bool {
+	if h.peerIncarnation == n.incarnation && h.peerIsStale {
+		n.fail(fmt.Errorf("%w: node %v has seen it further on", ErrStaleDisk, peer.id))
+		return false
+	}
+	if h.incarnation != peer.incarnation && h.startSyncSeq < peer.syncSeq {
+		n.observe(StalePeerIgnored)
+		n.sendWithHeader(peer, batchHeader{peerIncarnation: h.incarnation, peerIsStale: true}, nil)
+		return false
+	}
+	if h.incarnation != peer.incarnation || h.health&unhealthy != 0 || !n.isActive(peer) || peer.congestedFor > 0 {
+		peer.healthySince = n.now
+	}
+	if (h.health&cpuStarved != 0 && n.health&cpuBusy == 0) || h.latency.worseThan(n.latency) {
+		peer.healthySince = n.now
+	}
+	n.measureRoundTrip(peer, h)
+	peer.incarnation = h.incarnation
+	peer.syncSeq = max(peer.syncSeq, h.syncSeq)
+	peer.health = h.health
+	peer.lastHeard = n.now
+	peer.verifiedUs = peer.verifiedUs || h.peerIncarnation == n.incarnation
+	peer.replyDue = peer.replyDue || h.wantsReply
+	// If this disk is old, it may not know that it shares a group with the sender. So wait for the sender's
+	// verdict too.
+	peer.sharesGroup = peer.sharesGroup || n.now < diskCheckTicks
+	return true
+}
+
+// checkDiskVerified reports whether enough peers have verified this node's disk for the replica to take
+// part in its group.
+func (r *replica) checkDiskVerified() bool {
+	if r.diskVerified {
+		return true
+	}
+	n := r.n
+	if n.now < diskCheckTicks && slices.ContainsFunc(n.peers, func(peer *peerState) bool { return peer.sharesGroup && !peer.verifiedUs }) {
+		return false
+	}
+	verifiers := r.members.Voters
+	// An only voter needs nobody's vote, but this may be its disk from before the group grew.
+	if len(verifiers) == 1 && verifiers[0] == n.cfg.Self {
+		if target := slices.DeleteFunc(slices.Clone(r.targetVoters), n.gone); len(target) > 0 {
+			verifiers = target
+		}
+	}
+	verified := 0
+	for _, id := range verifiers {
+		if id == n.cfg.Self || n.peer(id).verifiedUs {
+			verified++
+		}
+	}
+	r.diskVerified = 2*verified > len(verifiers)
+	return r.diskVerified
+}
+
+func (n *Node) gone(id rpc.NodeID) bool { return n.cfg.Gone != nil && n.cfg.Gone(id) }
+
+// trackPeers marks the nodes that share a replica's group. It includes the target voters, because an old
+// disk may know none of the present members.
+func (n *Node) trackPeers(r *replica) {
+	for _, ids := range [...][]rpc.NodeID{r.members.Voters, r.members.Learners, r.targetVoters} {
+		for _, id := range ids {
+			if id != n.cfg.Self && r.raft != nil {
+				n.peer(id).sharesGroup = true
+			}
+		}
+	}
+}
+
+func (n *Node) tickPeers() {
+	if n.now%(10*keepaliveTicks) == 0 {
+		for _, peer := range n.peers {
+			peer.sharesGroup = false
+		}
+		for _, r := range n.replicaList {
+			n.trackPeers(r)
+		}
+	}
+	for _, peer := range n.peers {
+		peer.replyDue = peer.replyDue || (peer.sharesGroup && (n.now-peer.lastSent >= keepaliveTicks || (!peer.verifiedUs && n.now < diskCheckTicks)))
+	}
+}
+
+// sendBatches sends each peer all that has gathered for it.
+func (n *Node) sendBatches() {
+	for _, peer := range n.peers {
+		if len(peer.out) > 0 || peer.replyDue {
+			n.sendBatch(peer)
+		}
+	}
+}
+
+func (n *Node) sendBatch(peer *peerState) {
+	n.sendWithHeader(peer, batchHeader{peerIncarnation: peer.incarnation, wantsReply: !peer.verifiedUs}, peer.out)
+	peer.out = peer.out[:0]
+	peer.replyDue = false
+	peer.lastSent = n.now
+	if cap(peer.out) > maxBatchBytes {
+		peer.out = nil
+	}
+}
+
+func (n *Node) sendWithHeader(peer *peerState, h batchHeader, messages []byte) {
+	if n.err == nil {
+		h.health = n.health
+		h.incarnation = n.incarnation
+		h.startSyncSeq = n.startSyncSeq
+		h.syncSeq = n.durableSyncSeq
+		h.time = n.uptime()
+		h.latency = n.latency
+		h.echo = peer.echo(h.time)
+		n.cfg.Env.Send(peer.id, rpc.Log, append(h.append(make([]byte, 0, batchHeaderBytes)), messages...))
+	}
+}

@@ -1,0 +1,257 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/multiraft/core/corepb"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	maxReceivers = 8
+	// A request is repeated after receiveRetryTicks, and a failed transfer begins again after
+	// receiveBackoffTicks.
+	receiveRetryTicks   ticks = 20
+	receiveBackoffTicks ticks = 10
+)
+
+// snapshotReceiver downloads another replica's snapshot, for a replica that is uninitialized, damaged or
+// too far behind. The replica goes on as it was until the whole snapshot is here.
+type snapshotReceiver struct {
+	r        *replica
+	id       uint64
+	from     *peerState
+	download *snapshot.Download
+
+	asked     ticks
+	throttled bool
+	busy      bool // a job is using the download
+	complete  bool
+	aborted   bool
+}
+
+func (n *Node) tickReceivers() {
+	perTick := n.cfg.Limits.SnapshotBytesPerSecond / int64(time.Second/TickInterval)
+	n.receiveBudget = min(n.receiveBudget+perTick, perTick)
+	for _, r := range n.replicaList {
+		switch rx := r.receiver; {
+		case rx == nil || rx.busy || rx.complete:
+		case !n.isActive(rx.from) && n.now-rx.asked >= receiveRetryTicks:
+			r.abortReceive()
+		case rx.throttled || n.now-rx.asked >= receiveRetryTicks:
+			rx.request()
+		}
+	}
+	n.startReceivers()
+}
+
+// startReceivers begins at a random replica, so that none that keeps failing can starve the rest.
+func (n *Node) startReceivers() {
+	if len(n.replicaList) == 0 || n.stopped || n.health&diskFull != 0 || !n.wal.initialized() {
+		return
+	}
+	first := n.cfg.Rand.IntN(len(n.replicaList))
+	for i := 0; i < len(n.replicaList) && n.receivers < maxReceivers; i++ {
+		r := n.replicaList[(first+i)%len(n.replicaList)]
+		if !r.needsSnapshot() {
+			continue
+		}
+		if from := r.snapshotSource(); from != 0 {
+			n.receivers++
+			r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: n.peer(from)}
+			r.receiver.request()
+		}
+	}
+}
+
+func (r *replica) needsSnapshot() bool {
+	m := &r.machine
+	switch {
+	case r.receiver != nil || r.suspended || m.erase || m.state == machineUnopened || r.n.now < r.receiveAfter:
+		return false
+	case r.raft == nil:
+		return !m.busy && slices.Contains(r.targetVoters, r.n.cfg.Self)
+	}
+	return r.behind || m.state == machineDamaged
+}
+
+// snapshotSource picks the node to ask: the leader, or for a repair any other voter. It returns 0 if there
+// is none.
+func (r *replica) snapshotSource() rpc.NodeID {
+	n := r.n
+	if r.machine.state == machineDamaged {
+		if id := r.members.Voters[n.cfg.Rand.IntN(len(r.members.Voters))]; id != n.cfg.Self && n.isActive(n.peer(id)) {
+			return id
+		}
+	}
+	if r.leader != n.cfg.Self && r.electionElapsed < electionTicks {
+		return r.leader
+	}
+	return 0
+}
+
+// minSnapshotIndex is the lowest index that a received snapshot may have. The log must continue from it,
+// readers must not see the state machine go back, and it must cover the entry at which the machine has
+// halted.
+func (r *replica) minSnapshotIndex() uint64 {
+	return max(r.machine.applied, r.machine.haltedAt, r.log.base)
+}
+
+func (rx *snapshotReceiver) request() {
+	r, n := rx.r, rx.r.n
+	msg := &corepb.Transfer{Kind: corepb.Transfer_REQUEST, Group: uint32(r.group), Id: rx.id, MinIndex: r.minSnapshotIndex()}
+	if r.raft == nil {
+		msg.Kind = corepb.Transfer_REQUEST_INITIAL
+	}
+	if rx.download != nil {
+		rx.throttled = n.receiveBudget <= 0
+		if rx.throttled {
+			return
+		}
+		file, offset, _ := rx.download.Next()
+		msg.Kind = corepb.Transfer_READ
+		msg.File = uint64(file)
+		msg.Offset = uint64(offset)
+	}
+	rx.asked = n.now
+	n.sendTransfer(rx.from.id, msg)
+}
+
+func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
+	r := rx.r
+	switch {
+	case rx.busy || rx.complete:
+	case msg.Kind == corepb.Transfer_REFUSE:
+		r.abortReceive()
+	case msg.Kind == corepb.Transfer_OFFER && rx.download == nil:
+		folder := r.folder
+		generation := r.machine.generation
+		var download *snapshot.Download
+		rx.startJob(func() error {
+			manifest, err := snapshot.Decode(msg.Data)
+			if err == nil {
+				download, err = folder.Download(manifest, generation)
+			}
+			return err
+		}, func() {
+			rx.download = download
+			if download != nil && download.Reused > 0 {
+				r.n.observe(FilesReused)
+			}
+		})
+	case msg.Kind == corepb.Transfer_CHUNK && rx.download != nil:
+		if file, offset, _ := rx.download.Next(); msg.File == uint64(file) && msg.Offset == uint64(offset) {
+			r.n.receiveBudget -= int64(len(msg.Data))
+			rx.startJob(func() error { return rx.download.Write(msg.Data) }, func() {})
+		}
+	}
+}
+
+// startJob runs a job on the download, and then requests what is still missing.
+func (rx *snapshotReceiver) startJob(work func() error, then func()) {
+	r := rx.r
+	var err error
+	rx.busy = true
+	r.n.startJob(QueueTransfer, func() { err = work() }, func() {
+		rx.busy = false
+		then()
+		if err != nil {
+			r.n.failOnIOError(err)
+			r.n.cfg.Logger.Warn("could not receive a snapshot; will try again", "group", r.group, "from", rx.from.id, "error", err)
+		}
+		if errors.Is(err, snapshot.ErrDamaged) {
+			r.n.sendTransfer(rx.from.id, &corepb.Transfer{Kind: corepb.Transfer_BAD_CHECKSUM, Group: uint32(r.group), Id: rx.id})
+		}
+		if err != nil || rx.aborted {
+			r.abortReceive()
+		} else if _, _, more := rx.download.Next(); more {
+			rx.request()
+		} else {
+			rx.complete = true
+			r.markDirty()
+		}
+	})
+}
+
+// abortReceive ends the incoming transfer, if there is one, as soon as no job is using it.
+func (r *replica) abortReceive() {
+	rx := r.receiver
+	if rx == nil {
+		return
+	}
+	rx.aborted = true
+	if !rx.busy {
+		r.n.observe(SnapshotTransferAborted)
+		r.receiveAfter = r.n.now + receiveBackoffTicks
+		r.endReceive()
+	}
+}
+
+func (r *replica) endReceive() {
+	rx, n := r.receiver, r.n
+	if rx.download != nil {
+		_ = rx.download.Close()
+	}
+	n.sendTransfer(rx.from.id, &corepb.Transfer{Kind: corepb.Transfer_RELEASE, Group: uint32(r.group), Id: rx.id})
+	r.receiver = nil
+	r.behind = false
+	n.receivers--
+	r.markDirty()
+	n.startReceivers()
+}
+
+// installSnapshot replaces the state machine with one opened from the received snapshot.
+func (r *replica) installSnapshot() {
+	rx, m := r.receiver, &r.machine
+	manifest := rx.download.Manifest
+	if manifest.Index < r.minSnapshotIndex() {
+		r.abortReceive()
+		return
+	}
+	var (
+		open      = r.n.cfg.Open
+		group     = r.group
+		folder    = r.folder
+		old       = m.open
+		opened    StateMachine
+		committed bool
+		err       error
+	)
+	rx.busy = true
+	r.startMachineJob(QueueReplay, func() {
+		err = folder.Commit(manifest)
+		if err != nil {
+			return
+		}
+		committed = true
+		if old != nil {
+			old.Close()
+		}
+		opened, err = openFrom(open, group, folder, manifest)
+	}, func() {
+		rx.busy = false
+		r.n.failOnIOError(err)
+		if !committed {
+			r.abortReceive()
+			return
+		}
+		m.open = opened
+		m.generation = manifest.Generation
+		if rx.aborted {
+			// The replica has been deleted, or the node is stopping.
+			m.erase = r.raft == nil
+			r.abortReceive()
+			return
+		}
+		r.useMachine(opened, manifest, err)
+		if err != nil {
+			r.abortReceive()
+			return
+		}
+		r.n.observe(SnapshotInstalled)
+		r.endReceive()
+	})
+}
