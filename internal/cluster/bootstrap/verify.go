@@ -41,9 +41,17 @@ func (m *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) er
 		return nil
 	}
 	for id := range f.Catalog.Members {
-		if _, listed := mine.Members[id]; !listed {
-			return &Displaced{Mine: mine, Theirs: *f.Catalog, Witness: f.Address}
+		if _, listed := mine.Members[id]; listed {
+			continue
 		}
+		// A node that lost its disk founds its needless cluster at its own address. A disk that was
+		// founded at any other belongs to an unrelated cluster, and the operator must decide about it.
+		foundedAt := mine.InitialCluster.Members[0].Peer
+		if mine.InitialCluster.Cluster.ID != f.Catalog.InitialCluster.Cluster.ID && foundedAt != m.cfg.Self.Peer {
+			return fmt.Errorf("this disk is of a cluster that was founded at %s, and %s belongs to another; "+
+				"check --join and --data", foundedAt, f.Address)
+		}
+		return &Displaced{Mine: mine, Theirs: *f.Catalog, Witness: f.Address}
 	}
 	return nil
 }
