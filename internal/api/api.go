@@ -1,9 +1,9 @@
-// Package api is the front door of a node: it works out who is calling, for
-// which tenant, and hands the request to one of the routes in the packages below.
+// Package api is the entry point of a node's HTTP API. It works out who is calling and for which tenant, and hands the
+// request to one of the routes that its subpackages define.
 //
-// A request passes package inbox, which bounds the connections; the [FrontHandler], which answers
-// health checks and holds all else until the node is assembled; and [Handler], which asks
-// package access. No route is served without that check.
+// A request passes three stages. Package conntrack accepts its connection and bounds all connections. The
+// [FrontHandler] answers health checks, and makes other requests wait until the node has started. [Handler] finds the
+// route and has package access authorize the call. No route is served without that check.
 package api
 
 import (
@@ -22,7 +22,8 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
-// Handler serves the routes to those whom the guard lets in. Routes under /api/v1 are also served under /prometheus.
+// Handler serves the routes to callers whom the authorizer allows. Routes under /api/v1 are also served under
+// /prometheus.
 func Handler(routes []rest.Route, authorizer *access.Authorizer) http.Handler {
 	mux := http.NewServeMux()
 	// Below this size, compression costs more time than it saves.
@@ -74,7 +75,8 @@ func authorize(route rest.Route, authorizer *access.Authorizer) http.HandlerFunc
 	}
 }
 
-// attributeConnection says whose connection a request has come on.
+// attributeConnection charges a request's connection to its tenant, so that the right client loses connections when
+// there are too many.
 func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scope, tenant string) {
 	// No tenant can have this name.
 	const administrators = "/admin"

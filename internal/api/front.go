@@ -12,50 +12,52 @@ import (
 // startupTimeout is how long a request waits for a node that is still starting.
 const startupTimeout = 5 * time.Second
 
-// Backend is what a node offers once it has been assembled.
+// A Backend is what a FrontHandler passes requests to, once the node has joined its cluster.
 type Backend struct {
+	// Node is the node's ID, which the readiness check reports.
 	Node    string
 	Handler http.Handler
 	// Ready returns nil if the node can take writes and queries, or else the reason.
 	Ready func() error
 }
 
-// FrontHandler answers HTTP from the moment that the process starts: the health checks
-// by itself, and all else through the node's Backend, when there is one. The zero value is ready.
+// A FrontHandler answers HTTP from the moment that the process starts, which may be long before the node has joined
+// its cluster. It answers health checks itself, and passes all other requests to the Backend, waiting a few seconds
+// for one if need be. The zero value is ready to use.
 type FrontHandler struct {
 	backend atomic.Pointer[Backend]
 }
 
-// SetBackend lets requests through to s. With nil it makes them wait again.
-func (d *FrontHandler) SetBackend(s *Backend) { d.backend.Store(s) }
+// SetBackend passes requests to b from now on. With nil, they wait again.
+func (f *FrontHandler) SetBackend(b *Backend) { f.backend.Store(b) }
 
-func (d *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	s := d.backend.Load()
+func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	b := f.backend.Load()
 	switch r.URL.Path {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
 	case "/-/ready", "/prometheus/-/ready":
-		serveReady(w, s)
+		serveReady(w, b)
 	default:
-		for deadline := time.Now().Add(startupTimeout); s == nil && time.Now().Before(deadline); s = d.backend.Load() {
+		for deadline := time.Now().Add(startupTimeout); b == nil && time.Now().Before(deadline); b = f.backend.Load() {
 			time.Sleep(50 * time.Millisecond)
 		}
-		if s == nil {
+		if b == nil {
 			rest.Fail(w, http.StatusServiceUnavailable,
 				"this node is still looking for its cluster; its log says what it waits for")
 			return
 		}
-		s.Handler.ServeHTTP(w, r)
+		b.Handler.ServeHTTP(w, r)
 	}
 }
 
-func serveReady(w http.ResponseWriter, s *Backend) {
-	if s == nil {
+func serveReady(w http.ResponseWriter, b *Backend) {
+	if b == nil {
 		http.Error(w, "looking for the cluster", http.StatusServiceUnavailable)
 		return
 	}
-	w.Header().Set("X-Tidemark-Node", s.Node)
-	if err := s.Ready(); err != nil {
+	w.Header().Set("X-Tidemark-Node", b.Node)
+	if err := b.Ready(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

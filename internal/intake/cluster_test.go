@@ -73,8 +73,8 @@ type node struct {
 	service *intake.Service
 
 	paused          atomic.Bool
-	delay           atomic.Int64 // of parcels on their way in
-	messages, bytes atomic.Int64 // of parcels received
+	delay           atomic.Int64 // of batches on their way in
+	messages, bytes atomic.Int64 // of batches received
 }
 
 // simulate runs a test on a simulated clock, once the intake is ready.
@@ -93,13 +93,13 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 		for p := range c.leaders {
 			c.leaders[p] = c.Replicas(model.Partition(p))[0]
 		}
-		beacon := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
-		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(beacon, unread{}))[0].Serve
-		for _, run := range append(runs, beacon.Run) {
+		heartbeats := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
+		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}))[0].Serve
+		for _, run := range append(runs, heartbeats.Run) {
 			running.Go(func() { _ = run(ctx) })
 		}
 		time.Sleep(5 * time.Second)
-		require.True(t, beacon.Ready())
+		require.True(t, heartbeats.Ready())
 		test(t, c)
 	})
 }
@@ -131,7 +131,7 @@ func (n *node) Handle(m rpc.Method, h rpc.Handler) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		if m == "courier.deliver" {
+		if m == "forward.append" {
 			select {
 			case <-time.After(time.Duration(n.delay.Load())):
 			case <-ctx.Done():
@@ -320,7 +320,7 @@ func (c *cluster) holds(id string) string {
 	return text
 }
 
-// unread is a glossary that nobody looks into.
-type unread struct{}
+// discardMetadata is a metadata store that nobody looks into.
+type discardMetadata struct{}
 
-func (unread) Note(_ string, all []model.Metadata) int { return len(all) }
+func (discardMetadata) Note(_ string, all []model.Metadata) int { return len(all) }

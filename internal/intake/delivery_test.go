@@ -59,7 +59,7 @@ func TestRequestsShareMessages(t *testing.T) {
 	})
 }
 
-func TestInARushLabelsShareMessagesToo(t *testing.T) {
+func TestOnABusyNodeLabelsShareMessagesToo(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const requests, each = 1000, 8
 		c.configure("team", func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 0, 0 })
@@ -74,7 +74,7 @@ func TestInARushLabelsShareMessagesToo(t *testing.T) {
 	})
 }
 
-func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheBeat(t *testing.T) {
+func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheFlushInterval(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const senders, each = 8, 200
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
@@ -90,13 +90,13 @@ func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheBeat(t *testing.T) {
 	})
 }
 
-func TestACrowdedNodeSendsOnEveryThirdBeat(t *testing.T) {
+func TestABusyNodeSendsOnEveryThirdFlush(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		post := func(int) response { return c.post("team", hosts("up", 0, 30, time.Now(), 1)) }
 		messages := func(requests int) int64 {
 			before := c.traffic()
 			c.crowd(requests, post)
-			const edges = 2 // the first request goes alone, and the last beat is not full
+			const edges = 2 // the first request goes alone, and the last flush is not full
 			return c.traffic().messages - before.messages - int64(edges*len(c.nodes))
 		}
 		messages(2000)

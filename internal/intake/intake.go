@@ -17,22 +17,26 @@ import (
 )
 
 const (
+	// maxAhead is how far in the future a point's timestamp may be.
 	maxAhead = 10 * time.Minute
 
-	// What a request holds besides its data: a goroutine's stack, its parcels' bookkeeping.
+	// requestOverhead is the memory that a request takes besides its data: a goroutine's stack and the records of its
+	// batches.
 	requestOverhead = 8 << 10
-	// The room that a body is given before any of it has come. A slow sender holds no more, whatever it announces.
+	// initialBodyBytes is reserved for a body before any of it has arrived. The reservation grows with the bytes that
+	// come, so a slow sender cannot tie up memory by announcing a large body.
 	initialBodyBytes = 16 << 10
 )
 
 // A Request is one write from a sender.
 type Request struct {
 	Tenant string
-	// Sender is its address, for the operator who must find it.
+	// Sender is the client's address. It is shown to operators when the request holds a watermark.
 	Sender string
-	// Backfill says that the points are history: they hold no watermark, and give way to live ones.
+	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
-	// Seen, unless nil, is called with the request's context once heartbeats need not wait for it, before it waits for anything.
+	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
+	// for anything. Until then this node's heartbeats are delayed: see package api/conntrack.
 	Seen func(context.Context)
 
 	Body     io.Reader
@@ -44,17 +48,17 @@ type Request struct {
 // Written counts what was stored of a request.
 type Written struct {
 	Points, Histograms int
-	// DroppedExemplars counts those that came with it. None is ever stored.
+	// DroppedExemplars counts the request's exemplars. Tidemark does not store any.
 	DroppedExemplars int
 }
 
-// MetadataStore takes the metadata that requests carry, and copies what it keeps.
+// MetadataStore takes the metric metadata (type, help and unit) that requests carry. It must copy what it keeps.
 type MetadataStore interface {
-	// Note returns how many were new to it.
+	// Note records metadata, and returns how many of the entries were new.
 	Note(tenant string, all []model.Metadata) int
 }
 
-// An Intake takes the writes of senders.
+// An Intake accepts agents' write requests. It is safe for concurrent use.
 type Intake struct {
 	writer     *Writer
 	limiter    *limits.Limiter
@@ -70,19 +74,20 @@ type Intake struct {
 	jobs          pools[job]
 }
 
-// A request is a Request under way.
+// A request is a Request that is being served.
 type request struct {
 	Request
 	tenant *tenant.Tenant
-	watch  heartbeat.Request
-	// newMetadata counts its descriptions that will go into a log. Each is charged as a point.
+	// watch is the request's registration with the heartbeat sender. It is the zero value for backfill.
+	watch heartbeat.Request
+	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
 }
 
-// Accept stores a request's valid points. With a nil error they are all there,
-// and all acknowledged. With an *limits.Refusal that is not Final the sender must
-// send everything again. Any other error says that the request, or the part that
-// Written leaves out, will never be accepted.
+// Accept stores a request's valid points. The error tells the sender what to do:
+//   - nil means that a majority of replicas has every point.
+//   - A *limits.Refusal that is not Final means that the whole request must be sent again.
+//   - Any other error means that the request, or the part of it that Written does not count, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	select {
 	case in.requested <- struct{}{}:
@@ -104,7 +109,9 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	written, err := in.process(ctx, r)
 	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
-		// The watermark must know of the refusal at once, but the sender's horizon starts only with its answer.
+		// A tenant that is refused very often gets its answers late, to slow its retries. The refusal has been
+		// reported already, so that it holds the watermark at once. It is reported again after the delay, because the
+		// time in which the sender may retry starts only when it has the answer.
 		if delay := in.limiter.TarpitDelay(r.Tenant, r.Length); delay > 0 {
 			in.begin(r)
 			clock.Sleep(ctx, delay)
@@ -114,7 +121,8 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	return written, err
 }
 
-// findTenant also puts the request under the beacon's watch, before it waits for anything.
+// findTenant sets r.tenant, and creates the tenant if it is new. Creating it waits for the catalog, so the request is
+// registered with the heartbeat sender first; otherwise the watermark could pass its points meanwhile.
 func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	var known bool
 	r.tenant, known = in.writer.catalog.Tenant(r.Tenant)
@@ -139,6 +147,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	return refusal
 }
 
+// begin registers a live request with the heartbeat sender.
 func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
@@ -151,7 +160,8 @@ func (r *request) seen(ctx context.Context) {
 	}
 }
 
-// report tells the beacon how a request ended, and returns the error for its sender.
+// report tells the heartbeat sender how a request ended, and returns the error for the client. A request that will be
+// sent again is reported as refused, which holds the watermark for its retry.
 func (r *request) report(ctx context.Context, err error) error {
 	refusal, refused := errors.AsType[*limits.Refusal](err)
 	switch {
@@ -165,12 +175,15 @@ func (r *request) report(ctx context.Context, err error) error {
 		return err
 	}
 	r.watch.Refused(refusal.Reason, refusal.Detail)
-	// The watermark waits one retry horizon, so the sender must be back well within it.
+	// The watermark waits for a retry only as long as the tenant's retry horizon, so the sender must be back well
+	// within it.
 	capped := *refusal
 	capped.RetryAfter = min(capped.RetryAfter, r.tenant.Settings.RetryHorizon()/3)
 	return &capped
 }
 
+// process admits, decodes and stores a request. The checks that need no body come first, so that refusing an
+// overloaded tenant costs little.
 func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	refusal := cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.memory.Requests.RefuseIfBacklogged(r.Tenant, r.Backfill))
 	if refusal == nil && r.Backfill {
@@ -202,9 +215,13 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, b.Exemplars}, cmp.Or(b.Invalid(), err)
 }
 
-// receive reads and decodes a request. A job that it returns must be released, even with an error.
+// receive reads, decompresses and decodes a request. If it returns a job, even with an error, the caller must release
+// it.
+//
+// The body is read under one semaphore and decoded under another. Reading takes as long as the client likes, and must
+// not use up the memory that other requests need for decoding.
 func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
-	// Memory is taken from a pool only behind the gate that counts it.
+	// The permit comes before the buffer, so that requests which are only waiting hold no buffers.
 	permit, refusal := in.memory.Arrivals.Acquire(ctx, r.Tenant, r.Backfill, initialBodyBytes)
 	if refusal != nil {
 		return nil, refusal
@@ -224,7 +241,8 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	if refusal != nil {
 		return nil, refusal
 	}
-	// It may have waited while others used up the tenant's points, or the node's memory.
+	// The request may have waited while others used up the tenant's rate or the node's memory, so both are checked
+	// now.
 	refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.memory.MayHold(estimate))
 	if refusal != nil {
 		permit.Release()
@@ -242,12 +260,13 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	return j, in.decode(plain, j, r)
 }
 
-// decode fills the job's batch, and leaves its pass at the size that the request needs from now on.
+// decode fills the job's builder, and resizes its reservation to what the request needs from now on.
 func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.base = len(plain)
 	now := in.heartbeats.Now()
 	s := &r.tenant.Settings
-	// A step of the wall clock may be a correction, which only the points that agree with it can prove.
+	// When the wall clock jumps, the heartbeat sender's time does not follow at once. The jump may be a correction,
+	// and only points that agree with the new time can show that, so points are accepted by either time.
 	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
 	err := j.builder.Decode(r.Decoder, plain, decode.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
@@ -260,7 +279,7 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata = in.metadata.Note(r.Tenant, metadata)
 	}
-	// Sorting and encoding take about as much again as the batch.
+	// Sorting and encoding take about as much memory again as the decoded series.
 	return j.resize(requestOverhead + 2*j.builder.Size())
 }
 
@@ -271,7 +290,8 @@ func (in *Intake) release(j *job) {
 	}
 }
 
-// store writes the decoded batch, and follows the tenant if it is widened meanwhile.
+// store writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
+// and writes all of them again.
 func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
@@ -295,7 +315,8 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		if err != nil {
 			return err
 		}
-		// The new watch begins before the old one ends, so the request is never unseen.
+		// The request is registered for the new partitions before the old registration ends, so that it holds the
+		// watermark throughout.
 		old := r.watch
 		r.tenant = resharded
 		in.begin(r)

@@ -259,7 +259,7 @@ func TestIdleSeriesStopCounting(t *testing.T) {
 	})
 }
 
-func TestAWriteFollowsAWidening(t *testing.T) {
+func TestAWriteFollowsAResharding(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		narrow, now := c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 }), time.Now()
 		for _, p := range narrow.Layout.Partitions() {
@@ -280,7 +280,7 @@ func TestAWriteFollowsAWidening(t *testing.T) {
 	})
 }
 
-func TestASeriesThatMovedStaysOnItsOldRollUntilTheWideningIsSettled(t *testing.T) {
+func TestASeriesThatMovedIsTrackedByItsOldPartitionUntilTheReshardingIsSettled(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		wide := *c.configure("team", func(s *tenant.Settings) { s.Partitions = 2 })
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")

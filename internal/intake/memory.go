@@ -9,27 +9,28 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 )
 
-// An bodyBuffer is the memory of a request until it is decoded.
+// A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.
 type bodyBuffer struct {
 	body decode.Body
 	reservation
 }
 
-// A job is the memory of a request from then on.
+// A job holds a request's decoded series and encoded batches, until the request is answered. It is pooled.
 type job struct {
 	write
 	builder decode.Builder
-	// largest is the size of request that its memory has grown for.
+	// largest is the size of the largest request that the job's buffers have grown for. It decides the job's pool.
 	largest int
 	reservation
 }
 
-// An reservation is a pass that grows on demand.
+// A reservation is a permit for memory that grows on demand, since a request's size is not known until it is decoded.
 type reservation struct {
-	permit      limits.Permit
+	permit limits.Permit
+	// bytes is the size of the permit. base is memory in use that callers of grow do not count: the decompressed body.
 	bytes, base int
 	limiter     *limits.MemoryLimiter
-	// reserve is grow, bound once so that no request allocates it.
+	// reserve is the method value of grow. It is kept so that each request need not allocate one.
 	reserve decode.Reserve
 }
 
@@ -57,7 +58,7 @@ func (a *reservation) resize(bytes int) error {
 	if refusal := a.limiter.MayHold(bytes); refusal != nil && bytes > a.bytes {
 		return refusal
 	}
-	// A small request that has had its turn is not sent away because others have filled the gate since.
+	// A small request that has been admitted is not refused because others have filled the semaphore since.
 	const small = 64 << 10
 	if refusal := a.permit.Resize(bytes); refusal != nil && bytes > small {
 		return refusal
@@ -66,7 +67,8 @@ func (a *reservation) resize(bytes int) error {
 	return nil
 }
 
-// pools keeps memory by size, in steps of four from 32 KiB, or small requests would end up holding large ones'.
+// pools is a sync.Pool for each size class. The classes begin at 32 KiB and grow by a factor of four. With one pool,
+// small requests would end up holding the buffers of large ones.
 type pools[T any] [6]sync.Pool
 
 func (p *pools[T]) get(bytes int) *T {

@@ -40,7 +40,8 @@ func newMetrics(registerer prometheus.Registerer, semaphore *limits.Semaphore) *
 }
 
 func (m *metrics) observe(backfill bool, written Written, err error, took time.Duration) {
-	if points := float64(written.Points + written.Histograms); backfill {
+	points := float64(written.Points + written.Histograms)
+	if backfill {
 		m.backfill.Add(points)
 	} else {
 		m.live.Add(points)

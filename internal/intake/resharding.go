@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// awaitResharded finds the layout for which a partition turned t's back.
+// awaitResharded returns the tenant with its new layout, after a partition has answered that t's layout is stale.
 func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	for {
 		resharded, err := w.catalog.Resharded(ctx, t)
@@ -23,22 +23,25 @@ func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.
 	}
 }
 
-// handOver names stored's series, without points, to the partitions that widenings have lately taken them out of.
+// handOver follows a live write of a recently resharded tenant. It sends the IDs of the series that have moved,
+// without points, to the partitions that they moved out of. See tenant.Layout.Handovers for why.
 //
-// A partition remembers the intake that each series last came through, and if that intake is lost, it holds
-// the tenant's watermark until they come through another. Those that it is to keep on its rolls are therefore
-// written through this intake, and those that it is to sign off through none.
+// A partition remembers which intake each series last came through. If that intake is lost, the partition holds the
+// tenant's watermark until those series come through another. So a series that the old partition must keep waiting for
+// is sent as a live write, which records this intake. One that it may stop waiting for is sent as a derived write,
+// which records no intake.
 func (w *Writer) handOver(ctx context.Context, stored *write, now time.Time) error {
 	layout := stored.tenant.Layout
 	if layout.Fixed() {
 		return nil
 	}
-	var kept, signedOff []piece
+	var kept, released []piece
 	for i := range stored.pieces {
 		s := &stored.pieces[i].Series
-		for old, signOff := range layout.Handovers(s, now.UnixMilli()) {
-			if name := (piece{Series: model.Series{ID: s.ID}, partition: old}); signOff {
-				signedOff = append(signedOff, name)
+		for old, release := range layout.Handovers(s, now.UnixMilli()) {
+			name := piece{Series: model.Series{ID: s.ID}, partition: old}
+			if release {
+				released = append(released, name)
 			} else {
 				kept = append(kept, name)
 			}
@@ -47,9 +50,10 @@ func (w *Writer) handOver(ctx context.Context, stored *write, now time.Time) err
 	if err := w.writeIDs(ctx, stored.tenant, forward.Live, kept); err != nil {
 		return err
 	}
-	return w.writeIDs(ctx, stored.tenant, forward.Derived, signedOff)
+	return w.writeIDs(ctx, stored.tenant, forward.Derived, released)
 }
 
+// writeIDs delivers series that have neither labels nor points.
 func (w *Writer) writeIDs(ctx context.Context, t *tenant.Tenant, class forward.Class, names []piece) error {
 	if len(names) == 0 {
 		return nil

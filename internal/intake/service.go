@@ -1,15 +1,24 @@
-// Package intake is the write path, from a sender's request to its acknowledgement.
+// Package intake is the write path, from an agent's request to its acknowledgement. A write takes these steps:
 //
-// An [Intake] admits a request, decodes it, hashes its series, and hands one
-// parcel for each partition to the courier. Parcels name series by ID alone. A
-// leader that does not know one says so, and that is the moment at which the
-// tenant's series limits are applied: the series is sent again with its labels,
-// or left out. Invariants:
-//   - A request is acknowledged only once every valid point of it is stored.
-//     Anything less is a refusal, and the sender sends it all again.
-//   - The beacon hears of every live request before its body is read, and of
-//     its outcome before its sender does.
-//   - A request holds its share of the node's memory for as long as it lasts.
+//  1. Package api/writeapi works out the format from the HTTP headers and calls [Intake.Accept] (intake.go).
+//  2. The Intake registers the request with the heartbeat sender, which holds the tenant's watermark back until the
+//     request ends. (The watermark is the time up to which a tenant's data is known to be complete.)
+//  3. It takes memory for the request and checks the tenant's rate (package limits), and decodes the body (package
+//     decode).
+//  4. The [Writer] hashes each series to a partition (sorter.go) and encodes a batch for each partition (writer.go).
+//  5. Package forward sends each batch to its partition's leader, whose append handler proposes it to Raft and acks it
+//     once a majority has it.
+//
+// Labels are most of a request's bytes, and a leader nearly always has them already, so a batch at first names its
+// series by ID alone. A leader that does not know a series says so in its ack. That is when the tenant's series limits
+// are applied: the Writer sends the batch again, and the series either has its labels or is left out.
+//
+// Invariants:
+//   - A request is acknowledged only once all its valid points are stored. Otherwise it is refused, and the agent
+//     sends all of it again. Storing a point twice is harmless.
+//   - The heartbeat sender learns of every live request before its body is read, and of its outcome before the agent
+//     does.
+//   - A request's memory is counted against the node's for as long as the request lasts.
 package intake
 
 import (
@@ -31,11 +40,14 @@ import (
 )
 
 const (
-	// Not a divisor of the courier's beat, so that samples fall on all parts of it.
+	// sampleLagEvery is how often scheduling delay is sampled. It does not divide the flush interval, so that the
+	// samples fall on all parts of that interval.
 	sampleLagEvery = 23 * time.Millisecond
-	// A node that has had no request in a stretch of paceFor looks only at its memory, every measureEvery.
+	// Scheduling delay is sampled in stretches of paceFor. If no request came during one, the node saves that work,
+	// and only measures its memory, every measureEvery.
 	paceFor, measureEvery = time.Minute, 500 * time.Millisecond
-	// Each partition is told to forget its idle series once in a round.
+	// Each partition is told to forget its idle series once in forgetPeriod. The partitions are spread over
+	// forgetSteps steps, so that they do not all do so at once.
 	forgetPeriod = limits.SeriesIdle / 4
 	forgetSteps  = 64
 )
@@ -61,18 +73,19 @@ type Config struct {
 	Metrics    prometheus.Registerer // optional
 }
 
-// A Service is one node's part in the write path, as a sender of parcels and as a leader. Every node runs one.
+// A Service holds one node's parts of the write path. Every node runs one, even without the intake role, because any
+// node may lead partitions or write the output of rules.
 type Service struct {
 	cfg     Config
 	writer  *Writer
 	limiter *limits.Limiter
 	memory  *limits.MemoryLimiter
 	lag     prometheus.Histogram
-	// requested holds a token if there has been a request since watch last looked.
+	// requested holds a token if there has been a request since monitorLoad last looked.
 	requested chan struct{}
 }
 
-// New returns a Service, which answers its peers from now on, and sends while Run runs.
+// New returns a Service. It answers other nodes from now on, but forwards batches only while Run runs.
 func New(cfg Config) *Service {
 	s := &Service{cfg: cfg, memory: limits.NewMemoryLimiter(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
 	s.lag = promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
@@ -111,7 +124,8 @@ func (s *Service) Run(ctx context.Context) error {
 	return parts.Wait()
 }
 
-// monitorLoad tells the guard how short the node is of memory and of processors.
+// monitorLoad tells the memory limiter, on every tick, how much memory is in use and how long goroutines wait for a
+// processor. The limiter admits fewer requests when either is high.
 func (s *Service) monitorLoad(ctx context.Context) error {
 	var paceUntil time.Duration
 	for lags := []time.Duration(nil); ; lags = lags[:0] {
@@ -126,7 +140,8 @@ func (s *Service) monitorLoad(ctx context.Context) error {
 			if !clock.Sleep(ctx, sampleLagEvery) {
 				return nil
 			}
-			// A timer's goroutine jumps the queue. This puts it at the back, where requests wait.
+			// Go runs a goroutine that a timer woke ahead of the others. Yielding puts it at the back of the run
+			// queue, so that it measures the wait that requests have.
 			runtime.Gosched()
 			lags = append(lags, s.cfg.Clock.Mono()-due)
 		}
@@ -151,8 +166,8 @@ func (s *Service) awaitRequest(ctx context.Context) bool {
 	}
 }
 
-// forgetIdleSeries has the partitions that this node leads let go of their idle series, a few at a time.
-// A proposal that fails is made up for in the next round.
+// forgetIdleSeries proposes to each partition that this node leads that it drop the series that have had no point for
+// limits.SeriesIdle. Errors are ignored, because the proposal is repeated in the next period.
 func (s *Service) forgetIdleSeries(ctx context.Context) error {
 	for turn := 0; clock.Sleep(ctx, forgetPeriod/forgetSteps); turn = (turn + 1) % forgetSteps {
 		for _, r := range s.cfg.Replicas.All() {

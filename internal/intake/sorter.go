@@ -8,9 +8,11 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// A sorter groups a batch by partition, with each series once in each. Points
-// keep their order, since of two for one timestamp the first is kept. It reuses
-// its memory from one batch to the next.
+// A sorter groups a request's series by partition. A series that the request names several times is merged, so that it
+// appears once in each partition. Points keep their order, because of two with the same timestamp the first is kept.
+//
+// A map of slices would do, but would allocate for every request. The sorter is a counting sort with its own hash
+// table, and reuses its memory.
 type sorter struct {
 	// sorted holds the series of partitions[0], then those of partitions[1], and so on.
 	sorted     []model.Series
@@ -40,7 +42,7 @@ func (s *sorter) sort(hasher model.Hasher, layout tenant.Layout, batch []model.S
 	s.arrange()
 }
 
-// arrange makes sorted from pieces.
+// arrange builds sorted, partitions and ends from pieces.
 func (s *sorter) arrange() {
 	for _, p := range s.partitions {
 		s.ends[p] = 0
@@ -62,7 +64,8 @@ func (s *sorter) arrange() {
 	}
 }
 
-// cut makes one piece of a series, unless its points lie on both sides of a widening.
+// cut adds a series to pieces. It is one piece unless the tenant has been resharded, in which case each point's
+// partition depends on its timestamp.
 func (s *sorter) cut(layout tenant.Layout, whole model.Series) {
 	if layout.Fixed() && len(whole.Points)+len(whole.Histograms) > 0 {
 		s.pieces = append(s.pieces, piece{Series: whole, partition: layout.Route(whole.ID, 0)})
@@ -83,7 +86,7 @@ func (s *sorter) cut(layout tenant.Layout, whole model.Series) {
 	}
 }
 
-// link chains the pieces that belong together, and counts each partition's series in ends.
+// link chains the pieces that have the same series and partition, and counts each partition's series in ends.
 func (s *sorter) link() {
 	size := 2 << bits.Len(uint(len(s.pieces)))
 	s.table = slices.Grow(s.table[:0], size)[:size]

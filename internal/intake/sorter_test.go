@@ -57,7 +57,7 @@ func agentBatch() (batch []model.Series) {
 	return batch
 }
 
-func TestMakingParcelsAllocatesNothingOnceWarm(t *testing.T) {
+func TestMakingBatchesAllocatesNothingOnceWarm(t *testing.T) {
 	var job write
 	team, batch := tenant.New("team", tenant.Defaults(), 1, 512), agentBatch()
 	require.Zero(t, testing.AllocsPerRun(100, func() {

@@ -17,10 +17,10 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// maxBatchBytes keeps the entries of a huge request small. A single series may exceed it.
+// maxBatchBytes splits a huge request into several batches, to keep Raft entries small. A single series may exceed it.
 const maxBatchBytes = 1 << 20
 
-var errStale = errors.New("the tenant is being widened")
+var errStale = errors.New("the tenant is being resharded")
 
 // Catalog is what the write path needs to know of the cluster.
 type Catalog interface {
@@ -30,8 +30,8 @@ type Catalog interface {
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
 
-// A Writer stores series that are made inside the cluster. Of the tenant's limits
-// it applies only max_series, and it holds no watermark.
+// A Writer turns series into batches, has them forwarded, and acts on the leaders' acks. The Intake uses it for
+// agents' requests, and the ruler calls Write for the output of rules.
 type Writer struct {
 	seed      uint64
 	catalog   Catalog
@@ -40,9 +40,12 @@ type Writer struct {
 	writes    pools[write]
 }
 
-// Write stores a batch whose Labels are set, and does not change it. A new series is left out if it would take the
-// tenant over max_series by more than its headroom, which may be negative. Write returns those once every other
-// point is acknowledged. After an error some may be stored, and it is safe to write them all again.
+// Write stores series that were made inside the cluster. Their Labels must be set, and they are not changed. Such a
+// write holds no watermark, and of the tenant's limits only max_series applies.
+//
+// A new series is left out if it would take the tenant over max_series by more than its headroom, which may be
+// negative. Write returns the labels of those once every other point is stored. After an error some points may be
+// stored, and it is safe to write them all again.
 func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
@@ -71,7 +74,8 @@ type seriesLimiter interface {
 	Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *limits.Refusal)
 }
 
-// A derivedQuota is the seriesLimiter of one Write.
+// A derivedQuota is the seriesLimiter of one call of Write. It asks for the series with the most headroom first, and
+// records those that are left out.
 type derivedQuota struct {
 	limiter  *limits.Limiter
 	headroom func(model.Labels) int
@@ -106,12 +110,13 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []mod
 	return allowed, &q.refusal
 }
 
-// A write is one batch on its way, and the memory for the next.
+// A write is the state of one request's delivery to its partitions. It is pooled, and keeps its buffers.
 type write struct {
 	sorter
 	request forward.Request
 	tenant  *tenant.Tenant
-	// stillInUse says that the courier may still be reading this memory, which can't be used again.
+	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
+	// its pool.
 	stillInUse bool
 
 	items   []forward.Item // Tag is the position in spans
@@ -129,7 +134,7 @@ type write struct {
 	leftOut Written
 }
 
-// A span is the part of sorted that one parcel was made from.
+// A span is the part of sorted that one batch was made from.
 type span struct{ start, end int }
 
 type state byte
@@ -140,14 +145,15 @@ const (
 	omitted
 )
 
-// write delivers a batch. New series need the limiter's consent, if there is one.
-// The error is an *limits.Refusal if writing again may help.
+// write sorts series by partition and delivers them. New series need the consent of the limiter, unless that is nil.
+// The error is errStale if the tenant has been resharded, and a *limits.Refusal if a limit or an outage was the cause.
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, batch []model.Series, limiter seriesLimiter) error {
 	job.sort(model.NewHasher(w.seed, t.ID), t.Layout, batch)
 	return w.deliver(ctx, job, t, class, limiter)
 }
 
-// deliver is write for series that are sorted already.
+// deliver sends the batches of a sorted write, and sends again those that a leader returns, until none is left.
+// Failovers do not show here, because the forwarder retries those itself.
 func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, limiter seriesLimiter) error {
 	job.begin(t)
 	w.forwarder.Open(&job.request, class)
@@ -184,7 +190,7 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	}
 }
 
-// begin makes the first parcels, without labels.
+// begin splits the sorted series into batches, and encodes them without labels.
 func (job *write) begin(t *tenant.Tenant) {
 	job.tenant = t
 	job.refusal = nil
@@ -219,7 +225,8 @@ func maxEncodedSize(s *model.Series) int {
 	return size
 }
 
-// encode encodes an item's parcel as the states of its series now say, and readies it to leave.
+// encode makes an item's batch according to the current states of its series, and adds the item to outgoing. If all
+// its series are omitted, there is nothing to send.
 func (job *write) encode(item *forward.Item) {
 	job.scratch = job.scratch[:0]
 	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end; i++ {
@@ -243,7 +250,8 @@ func (job *write) encode(item *forward.Item) {
 	job.outgoing = append(job.outgoing, item)
 }
 
-// resolveUnknown answers the leaders that did not know some series: each gets its labels, or is left out.
+// resolveUnknown deals with the series that leaders did not know. Each one is either sent again with its labels, or,
+// if the tenant's limits or the leader's memory do not allow it, left out.
 func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
 	job.unknown = job.unknown[:0]
 	for _, item := range returned {
@@ -274,7 +282,8 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 	}
 }
 
-// locate appends the positions in sorted of the series that an item's receipt names.
+// locate appends the positions in sorted of the series that an item's ack names. The ack counts positions in the
+// batch, which lacks the omitted series.
 func (job *write) locate(dst []int, item *forward.Item) []int {
 	named := item.Ack.Series
 	position := 0
@@ -291,7 +300,8 @@ func (job *write) locate(dst []int, item *forward.Item) []int {
 	return dst
 }
 
-// omit leaves series out. A refusal that asks for a retry outranks a final one.
+// omit leaves series out of the write. If there are several reasons, one that asks for a retry is reported rather than
+// a final one, so that no point is dropped that could still be stored.
 func (job *write) omit(positions []int, why *limits.Refusal) {
 	for _, i := range positions {
 		job.states[i] = omitted

@@ -1,6 +1,6 @@
 package model
 
-// A Metadata is a metric's metadata, as a sender gave it.
+// Metadata is a metric's type, help text and unit, as a sender gave them.
 type Metadata struct {
 	Metric, Help, Unit []byte
 	Type               MetricType

@@ -1,7 +1,7 @@
 // Package model defines what Tidemark stores: label sets, their hashes, and points.
 //
 // A label set has exactly one encoding, so two series are the same if and only
-// if their Labels are equal as bytes, and an SeriesID can be taken from the bytes alone.
+// if their Labels are equal as bytes, and a SeriesID can be taken from the bytes alone.
 // Timestamps are Unix milliseconds.
 package model
 
@@ -16,7 +16,8 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 )
 
-// Partition numbers one of the cluster's replicated logs, and the shard that it feeds.
+// A Partition is the number of one of the cluster's Raft groups for series data, and of the shard that is its state
+// machine.
 type Partition uint32
 
 // AppendPartitions appends what ReadPartitions reads.
@@ -57,7 +58,7 @@ func NewHasher(seed uint64, tenant string) Hasher {
 	return Hasher{seed: xxh3.HashStringSeed(tenant, seed)}
 }
 
-// SeriesID hashes a label set.
+// ID hashes a label set.
 func (h Hasher) ID(l Labels) SeriesID {
 	sum := xxh3.Hash128Seed(l, h.seed)
 	return SeriesID{Hi: sum.Hi, Lo: sum.Lo}

@@ -10,26 +10,30 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// A Span gives the number of partitions for points from a timestamp on.
+// A Span gives the tenant's shard size, which is its number of partitions, for points from a timestamp on.
 type Span struct {
 	From      int64 `json:"from"`
 	ShardSize int   `json:"shard_size"`
-	// Settled is when the tenant was first seen to have caught up with the span, or zero. See Layout.Handovers.
+	// Settled is when the tenant's watermark was first seen to have caught up with the span, or zero. See
+	// Layout.Handovers.
 	Settled int64 `json:"settled,omitzero"`
 }
 
 // FirstSpan is the span of a new tenant, which covers all time.
 func FirstSpan(shardSize int) Span { return Span{From: math.MinInt64, ShardSize: shardSize} }
 
-// Layout maps a tenant's points to partitions. The tenant uses a prefix of its
-// own shuffle of the cluster's partitions, and the prefix only grows.
+// A Layout maps a tenant's points to partitions, by shuffle sharding: each tenant has its own shuffle of the cluster's
+// partitions, and hashes its series over a prefix of it.
+//
+// Resharding lengthens the prefix, but moves no data. It adds a Span, which applies only to points from a certain
+// timestamp on, so every older point stays where a retry or a query will look for it.
 type Layout struct {
-	// Spans rise in both From and Width.
+	// Spans rise in both From and ShardSize.
 	Spans []Span
 	order []model.Partition
 }
 
-// NewLayout shuffles the cluster's partitions for a tenant. No span is left wider than the cluster.
+// NewLayout shuffles the cluster's partitions for a tenant. Shard sizes are capped at the number of partitions.
 func NewLayout(id string, clusterSeed uint64, clusterPartitions int, spans ...Span) Layout {
 	l := Layout{Spans: make([]Span, len(spans))}
 	for i, s := range spans {
@@ -59,7 +63,7 @@ func (l Layout) ShardSize() int { return l.Spans[len(l.Spans)-1].ShardSize }
 // Partitions returns every partition that the tenant has used. The caller must not change it.
 func (l Layout) Partitions() []model.Partition { return l.order }
 
-// Fixed reports whether the tenant was never widened, so that Route ignores the timestamp.
+// Fixed reports whether the tenant was never resharded, so that Route ignores the timestamp.
 func (l Layout) Fixed() bool { return len(l.Spans) == 1 }
 
 // Route returns the partition of a series' point at time t.
@@ -71,14 +75,16 @@ func (l Layout) Route(id model.SeriesID, t int64) model.Partition {
 	return l.order[(id.Hi>>32)*uint64(l.Spans[i].ShardSize)>>32]
 }
 
-// releaseWindow is a stretch of time in which every live series has a point.
+// releaseWindow is how long, in milliseconds, old partitions are told to release series after a span has settled.
+// Every live series is expected to have a point in that time.
 const releaseWindow = 2 * 60_000
 
-// Handovers yields the partitions that widenings have taken a series out of, and that must still
-// hear of this write of it. With true they are to take it off their rolls, and with false to keep it on.
+// Handovers yields the partitions that resharding has moved a series out of, and that must still be told of this write
+// of it. With false, such a partition is to keep holding the watermark for the series if its intake is lost. With
+// true, it is to release the series.
 //
-// The watermark of a series' new partition may be past what its sender still owes, since that
-// partition never waited for it. So the old one goes on holding for it until the span is settled.
+// The new partition has never waited for the series, so its watermark may be past points that the sender has yet to
+// deliver. The old partition therefore stays responsible for the series until the span is settled.
 func (l Layout) Handovers(s *model.Series, now int64) iter.Seq2[model.Partition, bool] {
 	return func(yield func(model.Partition, bool) bool) {
 		for _, span := range l.Spans[1:] {

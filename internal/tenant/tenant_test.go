@@ -18,7 +18,7 @@ func TestTheShuffleNeverChanges(t *testing.T) {
 	require.Equal(t, []model.Partition{391, 493, 424, 400}, NewLayout("a", 1, 512, FirstSpan(4)).Partitions(), "stored data depends on this order")
 }
 
-func TestAWideTenantUsesEachPartitionOnceAndEvenly(t *testing.T) {
+func TestALargeTenantUsesEachPartitionOnceAndEvenly(t *testing.T) {
 	l := NewLayout("a", 1, 16, FirstSpan(512))
 	hits := map[model.Partition]int{}
 	random := rand.New(rand.NewPCG(1, 1))
@@ -31,7 +31,7 @@ func TestAWideTenantUsesEachPartitionOnceAndEvenly(t *testing.T) {
 	}
 }
 
-func TestWideningMovesNoEarlierPoint(t *testing.T) {
+func TestReshardingMovesNoEarlierPoint(t *testing.T) {
 	narrow, wide := NewLayout("a", 1, 512, FirstSpan(8)), NewLayout("a", 1, 512, FirstSpan(8), Span{From: 1000, ShardSize: 64})
 	require.Equal(t, narrow.Partitions(), wide.Partitions()[:8])
 	id := model.SeriesID{Hi: math.MaxUint64}

@@ -33,7 +33,8 @@ import (
 const (
 	// A token is prefix and then, joined by underscores, its ID, a secret, its tenant and a signature of all that.
 	prefix = "tm_"
-	// Heartbeats wait while a write's token is looked up, if it is signed. This is too short to cost an intake its place.
+	// syncTimeout bounds the wait for the catalog when a token is unknown. This node's heartbeats are delayed while a
+	// write's signed token is looked up, so it is too short for the node to be taken for lost.
 	syncTimeout = time.Second
 )
 
@@ -46,13 +47,14 @@ type Catalog interface {
 	Apply(ctx context.Context, change catalog.Change) error
 }
 
-// Authorizer checks requests.
+// An Authorizer checks a request's token against the scope that its route needs.
 type Authorizer struct {
 	// MayHaveForgotten, if set, reports whether the node may have lost the record of a token with this ID.
 	// A write with such a token is told to try again. It holds no watermark, since anyone can make one up.
 	MayHaveForgotten func(id string) bool
 
-	// OnLookupFailure, if set, is told when a write must be sent again because its token could not be looked up.
+	// OnLookupFailure, if set, is called when a write must be sent again because its token could not be looked up. The
+	// node then holds the tenant's watermark for the retry.
 	OnLookupFailure func(tenant, sender, why string)
 
 	adminHash []byte
@@ -60,13 +62,13 @@ type Authorizer struct {
 	clock     clock.Clock
 }
 
-// NewAuthorizer returns a Authorizer that requires credentials, unless adminToken is empty.
+// NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty.
 func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
-	g := &Authorizer{catalog: c, clock: clk}
+	a := &Authorizer{catalog: c, clock: clk}
 	if adminToken != "" {
-		g.adminHash = hash(adminToken)
+		a.adminHash = hash(adminToken)
 	}
-	return g
+	return a
 }
 
 // Denial is the answer to a request that may not go on.
@@ -80,8 +82,8 @@ func deny(status int, format string, args ...any) *Denial {
 }
 
 // Authorize returns the tenant that a request acts for, or a Denial.
-func (g *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denial) {
-	if need == rest.Write && g.mayBeForgotten(credential(r)) {
+func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denial) {
+	if need == rest.Write && a.mayBeForgotten(credential(r)) {
 		return "", deny(http.StatusServiceUnavailable, "this node has no record of the token; "+
 			"either the token is another cluster's, or the node has lost data and its cluster has yet to reach it")
 	}
@@ -89,10 +91,10 @@ func (g *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denia
 		return "", nil
 	}
 	named := r.Header.Get("X-Scope-OrgID")
-	token, denial := g.identify(r)
+	token, denial := a.identify(r)
 	if denial != nil {
 		if denial.Status == http.StatusServiceUnavailable && need == rest.Write && !rest.IsBackfill(r) {
-			g.reportRetry(r, named, denial.Reason)
+			a.reportRetry(r, named, denial.Reason)
 		}
 		return "", denial
 	}
@@ -112,17 +114,17 @@ func (g *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denia
 }
 
 // reportRetry reports a write that will be sent again, unless its token is made up.
-func (g *Authorizer) reportRetry(r *http.Request, named, why string) {
-	owner, signed := g.verify(credential(r))
+func (a *Authorizer) reportRetry(r *http.Request, named, why string) {
+	owner, signed := a.verify(credential(r))
 	id := cmp.Or(owner, named, tenant.Default)
-	if signed && g.OnLookupFailure != nil && tenant.CheckID(id) == nil {
-		g.OnLookupFailure(id, r.RemoteAddr, why)
+	if signed && a.OnLookupFailure != nil && tenant.CheckID(id) == nil {
+		a.OnLookupFailure(id, r.RemoteAddr, why)
 	}
 }
 
-func (g *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
+func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	administrator := catalog.Token{Scopes: []string{string(rest.Admin)}}
-	if g.adminHash == nil {
+	if a.adminHash == nil {
 		return administrator, nil
 	}
 	offered := credential(r)
@@ -131,20 +133,20 @@ func (g *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 			"send a token, as a bearer token or as the password of basic authentication")
 	}
 	sum := hash(offered)
-	if subtle.ConstantTimeCompare(sum, g.adminHash) == 1 {
+	if subtle.ConstantTimeCompare(sum, a.adminHash) == 1 {
 		return administrator, nil
 	}
 	id, _, _ := strings.Cut(strings.TrimPrefix(offered, prefix), "_")
-	token, known := g.catalog.Token(id)
+	token, known := a.catalog.Token(id)
 	if !known && strings.HasPrefix(offered, prefix) {
-		if _, signed := g.verify(offered); !signed {
+		if _, signed := a.verify(offered); !signed {
 			conntrack.MarkSeen(r.Context())
 		}
 		// A client that hangs up must not make the catalog look unreachable.
-		if err := g.sync(context.WithoutCancel(r.Context())); err != nil {
+		if err := a.sync(context.WithoutCancel(r.Context())); err != nil {
 			return catalog.Token{}, deny(http.StatusServiceUnavailable, "this node does not know the token, and %v", err)
 		}
-		token, _ = g.catalog.Token(id)
+		token, _ = a.catalog.Token(id)
 	}
 	if subtle.ConstantTimeCompare(sum, token.Hash) != 1 {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
@@ -152,10 +154,10 @@ func (g *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	return token, nil
 }
 
-func (g *Authorizer) sync(ctx context.Context) error {
+func (a *Authorizer) sync(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
-	return g.catalog.Sync(ctx)
+	return a.catalog.Sync(ctx)
 }
 
 func credential(r *http.Request) string {

@@ -9,14 +9,14 @@ import (
 const secretLength = 26
 
 // mayBeForgotten reports whether a token has the form of an issued one, and the node cannot be sure that it never was.
-func (g *Authorizer) mayBeForgotten(offered string) bool {
-	if g.adminHash == nil || g.MayHaveForgotten == nil {
+func (a *Authorizer) mayBeForgotten(offered string) bool {
+	if a.adminHash == nil || a.MayHaveForgotten == nil {
 		return false
 	}
 	unprefixed, prefixed := strings.CutPrefix(offered, prefix)
 	id, secret, _ := strings.Cut(unprefixed, "_")
-	if !prefixed || len(id) != idLength || len(secret) < secretLength || !g.MayHaveForgotten(id) {
+	if !prefixed || len(id) != idLength || len(secret) < secretLength || !a.MayHaveForgotten(id) {
 		return false
 	}
-	return subtle.ConstantTimeCompare(hash(offered), g.adminHash) == 0
+	return subtle.ConstantTimeCompare(hash(offered), a.adminHash) == 0
 }

@@ -32,25 +32,25 @@ type Issued struct {
 }
 
 // Routes returns the endpoints under /admin/tokens.
-func (g *Authorizer) Routes() []rest.Route {
+func (a *Authorizer) Routes() []rest.Route {
 	return []rest.Route{
-		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: g.list},
-		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: g.issue},
-		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: g.revoke},
+		{Pattern: "GET /admin/tokens", Scope: rest.Admin, Serve: a.list},
+		{Pattern: "POST /admin/tokens", Scope: rest.Admin, Serve: a.issue},
+		{Pattern: "DELETE /admin/tokens/{id}", Scope: rest.Admin, Serve: a.revoke},
 	}
 }
 
-func (g *Authorizer) list(w http.ResponseWriter, r *http.Request, _ string) {
-	_ = g.sync(r.Context()) // This node's copy will do.
+func (a *Authorizer) list(w http.ResponseWriter, r *http.Request, _ string) {
+	_ = a.sync(r.Context()) // This node's copy will do.
 	tokens := []catalog.Token{}
-	for _, t := range g.catalog.Tokens() {
+	for _, t := range a.catalog.Tokens() {
 		t.Hash = nil
 		tokens = append(tokens, t)
 	}
 	rest.JSON(w, http.StatusOK, tokens)
 }
 
-func (g *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
+func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 	var grant Grant
 	if err := rest.ReadJSON(w, r, &grant); err != nil {
 		rest.Fail(w, http.StatusBadRequest,
@@ -62,12 +62,12 @@ func (g *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 		return
 	}
 	id := strings.ToLower(rand.Text()[:idLength])
-	secret := g.sign(prefix + id + "_" + rand.Text() + "_" + grant.Tenant)
+	secret := a.sign(prefix + id + "_" + rand.Text() + "_" + grant.Tenant)
 	token := catalog.Token{
 		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
-		CreatedAt: g.clock.Now().UnixMilli(),
+		CreatedAt: a.clock.Now().UnixMilli(),
 	}
-	if err := g.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
+	if err := a.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
@@ -77,18 +77,18 @@ func (g *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 
 // sign appends a signature that every node of the cluster can check by itself. The cluster's
 // random ID is part of the key, so that a token is no means to test guesses of the administrator's.
-func (g *Authorizer) sign(text string) string {
+func (a *Authorizer) sign(text string) string {
 	const signatureBytes = 8
-	mac := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(slices.Clip(g.adminHash), g.catalog.Cluster().ID))
+	mac := hmac.New(sha256.New, binary.LittleEndian.AppendUint64(slices.Clip(a.adminHash), a.catalog.Cluster().ID))
 	mac.Write([]byte(text))
 	return fmt.Sprintf("%s_%x", text, mac.Sum(nil)[:signatureBytes])
 }
 
 // verify reports whether this cluster once issued a token, and to which tenant. It may since have been revoked.
-func (g *Authorizer) verify(token string) (owner string, signed bool) {
+func (a *Authorizer) verify(token string) (owner string, signed bool) {
 	text := token[:max(0, strings.LastIndexByte(token, '_'))]
 	parts := strings.SplitN(strings.TrimPrefix(text, prefix), "_", 3)
-	if len(parts) < 3 || !hmac.Equal([]byte(g.sign(text)), []byte(token)) {
+	if len(parts) < 3 || !hmac.Equal([]byte(a.sign(text)), []byte(token)) {
 		return "", false
 	}
 	return parts[2], true
@@ -112,14 +112,14 @@ func (g Grant) check() error {
 	return tenant.CheckID(g.Tenant)
 }
 
-func (g *Authorizer) revoke(w http.ResponseWriter, r *http.Request, _ string) {
+func (a *Authorizer) revoke(w http.ResponseWriter, r *http.Request, _ string) {
 	id := r.PathValue("id")
-	err := g.sync(r.Context())
-	if _, known := g.catalog.Token(id); err == nil && !known {
+	err := a.sync(r.Context())
+	if _, known := a.catalog.Token(id); err == nil && !known {
 		rest.Fail(w, http.StatusNotFound, "there is no token %q; GET /admin/tokens lists them", id)
 		return
 	}
-	if err := g.catalog.Apply(r.Context(), catalog.Change{Revoke: id}); err != nil {
+	if err := a.catalog.Apply(r.Context(), catalog.Change{Revoke: id}); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}

@@ -32,7 +32,7 @@ func status(ctx context.Context, g *Authorizer, token string, need rest.Scope) i
 	return denial.Status
 }
 
-func TestOnlyAWriteWithAnIssuedTokenIsReportedAsTurnedAway(t *testing.T) {
+func TestOnlyAWriteWithAnIssuedTokenIsReportedAsALookupFailure(t *testing.T) {
 	var held []string
 	g := NewAuthorizer("secret", unreachableCatalog{}, clock.System())
 	g.OnLookupFailure = func(tenant, _, _ string) { held = append(held, tenant) }

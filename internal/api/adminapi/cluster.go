@@ -1,6 +1,6 @@
 // Package adminapi serves the operator's view of nodes, partitions and tenants.
 //
-// What it shows comes from this node's copy of the catalog and from a survey, so
+// What it shows comes from this node's copy of the catalog and from a status poll, so
 // it still answers when the catalog has no majority. Only changes need one.
 package adminapi
 

@@ -15,8 +15,8 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// widenWithin is how long a PUT waits for a new width to be settled. It is settled later if not.
-const widenWithin = 5 * time.Second
+// reshardTimeout is how long a PUT waits for a new shard size to be settled. It is settled later if not.
+const reshardTimeout = 5 * time.Second
 
 // Tenant is the answer of GET /admin/tenants/{id}: the settings in force, and more.
 type Tenant struct {
@@ -80,7 +80,7 @@ func (s server) describe(w http.ResponseWriter, r *http.Request, id string) (Ten
 	t, ok := s.lookUp(id)
 	switch {
 	case ok:
-		return s.surveyed(r.Context(), t), true
+		return s.withUsage(r.Context(), t), true
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no tenant %q, and %v", id, err)
 	default:
@@ -89,8 +89,8 @@ func (s server) describe(w http.ResponseWriter, r *http.Request, id string) (Ten
 	return Tenant{}, false
 }
 
-// surveyed is view, after asking only the nodes that hold the tenant.
-func (s server) surveyed(ctx context.Context, t *tenant.Tenant) Tenant {
+// withUsage is view, after asking only the nodes that hold the tenant.
+func (s server) withUsage(ctx context.Context, t *tenant.Tenant) Tenant {
 	holders := map[rpc.NodeID]catalog.Member{}
 	for _, p := range t.Layout.Partitions() {
 		for _, id := range s.catalog.Replicas(p) {
@@ -119,12 +119,12 @@ func (s server) configure(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 	id := r.PathValue("id")
 	if s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: overrides}}) {
-		rest.JSON(w, http.StatusOK, s.surveyed(r.Context(), s.awaitWidth(r.Context(), id)))
+		rest.JSON(w, http.StatusOK, s.withUsage(r.Context(), s.awaitShardSize(r.Context(), id)))
 	}
 }
 
-func (s server) awaitWidth(ctx context.Context, id string) *tenant.Tenant {
-	ctx, cancel := context.WithTimeout(ctx, widenWithin)
+func (s server) awaitShardSize(ctx context.Context, id string) *tenant.Tenant {
+	ctx, cancel := context.WithTimeout(ctx, reshardTimeout)
 	defer cancel()
 	for {
 		changed := s.catalog.Changed()

@@ -11,8 +11,8 @@ import (
 	"time"
 )
 
-// A conn says whether it has taken bytes from the kernel that nobody has answered for yet,
-// and how much memory its client has made it hold.
+// A conn is a client's connection. It records whether it has read bytes that may be an unseen request, and how much
+// memory its client has made it hold.
 type conn struct {
 	net.Conn
 	listener *Listener

@@ -33,7 +33,7 @@ const (
 	// maxKeptAnonymous is enough for the health checks of load balancers. When there are more, each gets one answer
 	// and must connect again, so that together they cannot ask faster than one goroutine accepts.
 	maxKeptAnonymous = 32
-	// oversizedPause follows each read of longer headers than those from one of many strangers, since parsing them
+	// oversizedPause follows each read of longer headers than those from one of many anonymous clients, since parsing them
 	// would take all the processors. The longest headers that are allowed still arrive before their deadline.
 	oversizedPause = 100 * time.Millisecond
 	// rescanAfter is the pause after a search that found too little to evict.
@@ -74,7 +74,7 @@ func (l Limits) budget() budget {
 // keptAlive is the part of the budget beyond which answers begin to close their connections.
 func (b budget) keptAlive() int64 { return b.bytes / 5 * 4 }
 
-// forTenants is the part that strangers cannot take from tenants. The rest keeps a way in for new connections.
+// forTenants is the part that anonymous clients cannot take from tenants. The rest keeps a way in for new connections.
 func (b budget) forTenants() int64 { return b.bytes / 8 * 7 }
 
 // afterEviction is a little under the budget, so that one search makes room for many connections.
@@ -128,7 +128,7 @@ func (in *Listener) makeRoom() {
 	}
 }
 
-// A usage is what one class of clients holds: the tenants, by name, or the strangers, by address.
+// A usage is what one class of clients holds: the tenants, by name, or the anonymous clients, by address.
 type usage struct {
 	total      int64
 	byClient   map[string]int64

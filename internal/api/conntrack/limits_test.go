@@ -17,11 +17,11 @@ func limitsOf(connections int, bytes int64) Limits {
 	return Limits{Connections: func() int { return connections }, Bytes: func() int64 { return bytes }}
 }
 
-// crowded serves requests whose host names their tenant, or is "stranger". A request for /stuck is never answered.
+// crowded serves requests whose host names their tenant, or is "anonymous". A request for /stuck is never answered.
 func crowded(t *testing.T, limits Limits) *Listener {
 	in := listenWithin(t, limits)
 	serve(t, in, &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Host != "stranger" {
+		if r.Host != "anonymous" {
 			Identify(w, r, r.Host)
 		}
 		MarkSeen(r.Context())
@@ -68,7 +68,7 @@ func agents(t *testing.T, in *Listener, tenant string, n int) (conns []net.Conn)
 	return conns
 }
 
-func TestStrangersEvictOnlyStrangers(t *testing.T) {
+func TestAnonymousClientsEvictOnlyAnonymousClients(t *testing.T) {
 	in := crowded(t, limitsOf(64, 1<<30))
 	honest := agents(t, in, "honest", 48)
 	first := send(t, in, "")
@@ -84,7 +84,7 @@ func TestStrangersEvictOnlyStrangers(t *testing.T) {
 	keptAlive(t, send(t, in, get("newcomer", "/")), "newcomer")
 }
 
-func TestTheAddressWithTheMostStrangersLosesThem(t *testing.T) {
+func TestTheAddressWithTheMostAnonymousClientsLosesThem(t *testing.T) {
 	in := crowded(t, limitsOf(64, 1<<30))
 	slow := send(t, in, "")
 	require.True(t, catchesUp(t, in, time.Minute))
@@ -128,17 +128,17 @@ func TestMoreAgentsThanConnectionsTakeTurns(t *testing.T) {
 	keptAlive(t, kept[0], "fleet")
 }
 
-func TestManyStrangersGetOneAnswerEach(t *testing.T) {
+func TestManyAnonymousClientsGetOneAnswerEach(t *testing.T) {
 	in := crowded(t, limitsOf(1000, 1<<30))
-	agents(t, in, "stranger", maxKeptAnonymous)
-	require.False(t, keptAlive(t, send(t, in, ""), "stranger"))
+	agents(t, in, "anonymous", maxKeptAnonymous)
+	require.False(t, keptAlive(t, send(t, in, ""), "anonymous"))
 	require.True(t, keptAlive(t, send(t, in, ""), "honest"))
 }
 
 func TestWhatAClientMakesTheNodeHoldIsCharged(t *testing.T) {
 	for name, text := range map[string]string{
 		"unfinished headers": "GET / HTTP/1.1\r\n" + strings.Repeat("a:\r\n", 16<<10),
-		"an unread answer":   get("stranger", "/endless"),
+		"an unread answer":   get("anonymous", "/endless"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			in := crowded(t, limitsOf(1000, 32*connectionBytes))
@@ -173,18 +173,18 @@ func TestAnUnseenRequestIsNeverEvicted(t *testing.T) {
 
 func TestWhoIsBlamedForAFullAcceptQueue(t *testing.T) {
 	for name, c := range map[string]struct {
-		opened map[string]int // of 100 connections
-		held   string
-		beats  bool
+		opened     map[string]int // of 100 connections
+		held       string
+		heartbeats bool
 	}{
-		"strangers":                   {opened: map[string]int{}, beats: true},
-		"strangers beside two agents": {opened: map[string]int{"a": 5, "b": 1}, beats: true},
-		"one tenant":                  {opened: map[string]int{"a": 90, "b": 10}, held: "a", beats: true},
-		"the fleets of many tenants":  {opened: map[string]int{"a": 20, "b": 20, "c": 20, "d": 20}},
+		"anonymous clients":                   {opened: map[string]int{}, heartbeats: true},
+		"anonymous clients beside two agents": {opened: map[string]int{"a": 5, "b": 1}, heartbeats: true},
+		"one tenant":                          {opened: map[string]int{"a": 90, "b": 10}, held: "a", heartbeats: true},
+		"the fleets of many tenants":          {opened: map[string]int{"a": 20, "b": 20, "c": 20, "d": 20}},
 	} {
 		var held string
 		in := &Listener{accepted: 100, opened: c.opened, Overflowed: func(tenant string) { held = tenant }}
-		require.Equal(t, c.beats, in.blameOverflow(), name)
+		require.Equal(t, c.heartbeats, in.blameOverflow(), name)
 		require.Equal(t, c.held, held, name)
 	}
 }

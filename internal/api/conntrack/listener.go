@@ -1,23 +1,23 @@
-// Package conntrack is the listener for clients. It knows when a node has seen every request
-// that has reached its machine, and it keeps the connections within their [Limits].
+// Package conntrack is the TCP listener for clients. It tracks their connections, for two purposes.
 //
-// A heartbeat vouches for the time before it. On a node that is short of processor
-// time, a request of that time may still be in the kernel's accept queue, in a
-// socket, or in a goroutine that has read it and waits for its turn to run.
-// CatchUp waits for all three.
+// The first is to know when the node has seen every request that has reached its machine. An intake's heartbeat
+// promises that it has accounted for all writes that arrived before a certain time, and the watermark advances on that
+// promise. Counting the requests in HTTP handlers is not enough: on a node that is short of processor time, a request
+// may still be in the kernel's accept queue, in a socket, or in a goroutine that has read it and waits to run.
+// [Listener.CatchUp] waits for all three, and handlers call [MarkSeen] once a request is accounted for.
 //
-// Each connection is charged for the memory that its client can make it hold. It belongs to the
-// tenant that last authenticated on it, and until then to a stranger, who is known by address. At the
-// limit the node goes on accepting, and evicts connections of the client that holds the most.
+// The second is to keep the connections within their [Limits]. Each is charged for the memory that its client can make
+// it hold. It belongs to the tenant that last authenticated on it; until then it is anonymous, and its client is known
+// by address. At the limit the node goes on accepting, and evicts connections of the client that holds the most.
 //
 // Invariants:
-//   - A connection is not evicted while it may hold a write that has reached the
-//     machine and has not been Seen. So an eviction need not hold any watermark.
-//   - Strangers cannot evict a tenant's connections, and tenants cannot keep new connections out.
-//   - A connection is marked before it takes bytes from the kernel, and cleared only
-//     when it comes back for more and finds none, or its request is reported as Seen.
-//   - CatchUp waits for the node alone. No client can prolong it, by sending
-//     slowly, without pause, or without reading its answers.
+//   - A connection is not evicted while it may hold a write that has reached the machine and has not been marked as
+//     seen. So an eviction need not hold any watermark.
+//   - Anonymous clients cannot evict a tenant's connections, and tenants cannot keep new connections out.
+//   - A connection is flagged before it takes bytes from the kernel. CatchUp waits for it until it comes back for more
+//     and finds none, or its request is marked as seen.
+//   - CatchUp waits for the node alone. No client can prolong it, by sending slowly, without pause, or without reading
+//     its answers.
 //   - A connection carries one request at a time. The server must not speak HTTP/2.
 package conntrack
 
@@ -43,7 +43,8 @@ const (
 	pollAtOnce = 1024
 )
 
-// An Listener is a listener that keeps track of what its connections hold, and have yet to read.
+// A Listener is a net.Listener that tracks how much memory its connections hold, and whether they have unseen
+// requests.
 type Listener struct {
 	*net.TCPListener
 	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
@@ -57,7 +58,7 @@ type Listener struct {
 	// round counts the rounds of CatchUp, and drained is the last whose queued connections have all been accepted.
 	round, drained  atomic.Uint64
 	closing, closed atomic.Bool
-	// backlogHigh says that the accept queue was still half full or more at the end of that round.
+	// backlogHigh says that the accept queue was still at least half full at the end of that round.
 	backlogHigh atomic.Bool
 	// draining is the round that Accept is working on, and ahead is how many connections it has yet to accept for it.
 	draining uint64
@@ -155,8 +156,8 @@ func (in *Listener) count(tenant string, change int) {
 	}
 }
 
-// DisableKeepAlives makes each answer from now on the last on its connection. Closing
-// idle connections instead would fail the requests that are just setting out on them.
+// DisableKeepAlives makes each answer from now on the last on its connection. A node does this before it stops.
+// Closing idle connections instead would fail the requests that clients are just sending on them.
 func (in *Listener) DisableKeepAlives() { in.closing.Store(true) }
 
 // Close stops listening. Open connections are still kept track of.
@@ -177,7 +178,7 @@ func (in *Listener) CatchUp(ctx context.Context) bool {
 }
 
 // blameOverflow decides what an accept queue that is nearly full means. The kernel may be turning senders away,
-// and nobody sees who they are. If strangers and one tenant open most of the connections, that is their doing, and
+// and nobody sees who they are. If anonymous clients and one tenant open most of the connections, that is their doing, and
 // only that tenant's watermark is held. Otherwise the node is overloaded: it reports false, and sends no heartbeat.
 func (in *Listener) blameOverflow() bool {
 	in.mu.Lock()

@@ -9,7 +9,7 @@ import (
 
 type key struct{}
 
-// ConfigureServer prepares a server, whose Handler must be set, to serve an Listener, with or without TLS.
+// ConfigureServer prepares a server, whose Handler must be set, to serve a Listener, with or without TLS.
 func ConfigureServer(server *http.Server) {
 	server.DisableGeneralOptionsHandler = true
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
@@ -100,9 +100,9 @@ func ChargeBody(ctx context.Context) {
 	}
 }
 
-// MarkSeen reports that heartbeats need not wait for the request whose context this is:
-// it is no write, or is under a hold. A handler must call it before it waits for anything
-// but the catalog's word on a token that this cluster issued, which takes a second at most.
+// MarkSeen reports that heartbeats need not wait for the request whose context this is, because it is not a write or
+// because the heartbeat sender now knows of it. A handler must call it before it waits for anything. The one exception
+// is the lookup of a token that this cluster signed, which takes a second at most.
 func MarkSeen(ctx context.Context) {
 	if c, ok := ctx.Value(key{}).(*conn); ok {
 		c.seen.Store(true)

@@ -96,7 +96,9 @@ func tree(expr parser.Expr) object {
 		}
 	case *parser.MatrixSelector:
 		o := tree(n.VectorSelector)
-		o["type"], o["range"], o["rangeExpr"] = "matrixSelector", n.Range.Milliseconds(), arithmetic(n.RangeExpr)
+		o["type"] = "matrixSelector"
+		o["range"] = n.Range.Milliseconds()
+		o["rangeExpr"] = arithmetic(n.RangeExpr)
 		return o
 	case *parser.SubqueryExpr:
 		return object{

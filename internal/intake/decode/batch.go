@@ -1,13 +1,13 @@
-// Package decode decodes the request formats that agents write in.
+// Package decode decodes the request formats that agents write in: remote write 1.0 and 2.0, OTLP and InfluxDB's line
+// protocol.
 //
-// A [Decoder] knows one format and nothing else. It spells each series out to a
-// [Builder], which sorts the labels, applies the [Rules], keeps what is valid and
-// remembers the first thing that is not. So one bad series never costs its
-// neighbours, and every format is held to the same rules. A decoder fails only
-// when the request as a whole cannot be read.
+// A [Decoder] knows one format and nothing else. It passes each series' labels and points to a [Builder], which sorts
+// the labels, applies the [Rules], keeps what is valid and remembers the first error. So every format is validated
+// alike, and one bad series does not cost a request its other series. A decoder fails only when the request as a whole
+// cannot be read.
 //
-// A Builder copies what it keeps into memory of its own, which it reuses: once it
-// has seen a request as large, decoding float samples allocates nothing.
+// A Builder copies what it keeps into its own buffers, which it reuses. Once it has seen a request of the same size,
+// decoding float samples allocates nothing.
 package decode
 
 import (
@@ -37,7 +37,8 @@ var (
 	ErrUnsupported = errors.New("unsupported content")
 )
 
-// Reserve is asked before memory grows to so many bytes in all, and stops the request by returning an error.
+// A Reserve function is called before a buffer grows, with the total number of bytes that will then be in use. It
+// stops the request by returning an error.
 type Reserve func(bytes int) error
 
 // Rules say what a valid series is.
@@ -48,7 +49,7 @@ type Rules struct {
 	Now int64
 	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
 	MaxLabels, MaxLabelBytes int
-	// Reserve, if set, is asked as the batch grows.
+	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 }
 
@@ -61,7 +62,7 @@ type Builder struct {
 	Points, Histograms int
 	// Exemplars counts those that a decoder passed over. They are not stored.
 	Exemplars int
-	// Metadata are the metadata that came along. Unlike all else, they point into the request's body.
+	// Metadata is the request's metric metadata. Unlike the series, it points into the request's body.
 	Metadata []model.Metadata
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
 	Oldest, Newest int64
@@ -82,7 +83,7 @@ type Builder struct {
 	err      error // ends the request
 }
 
-// pendingSeries is the series being spelled out.
+// A pendingSeries is the open series: the one that a decoder has begun and not yet ended.
 type pendingSeries struct {
 	pairs              []pair
 	size               int // of the pairs
@@ -184,7 +185,8 @@ func (b *Builder) Point(t int64, v float64) {
 	b.points = append(codec.Double(b.points, 1), model.Point{T: t, V: v})
 }
 
-// AddMetadata adds a metric's metadata, unless it says nothing or repeats the last. A long help is cut short.
+// AddMetadata adds a metric's metadata, unless it is empty or is for the same metric as the last. Long help text is
+// truncated.
 func (b *Builder) AddMetadata(d model.Metadata) {
 	const maxTextBytes = 1024
 	switch last := len(b.Metadata) - 1; {
@@ -203,7 +205,7 @@ func (b *Builder) AddMetadata(d model.Metadata) {
 	}
 }
 
-// Invalidate reports something in the open series that is left out. Its other points are kept.
+// Invalidate reports that something in the open series is invalid and left out. The series' other points are kept.
 func (b *Builder) Invalidate(format string, args ...any) {
 	if !b.open.invalid && b.bad == 0 {
 		b.open.reason = fmt.Sprintf(format, args...)
@@ -232,7 +234,8 @@ func (b *Builder) Drop(format string, args ...any) {
 	b.Invalidate(format, args...)
 	b.points = b.points[:b.open.points]
 	b.histograms = b.histograms[:b.open.histograms]
-	// Formats that share labels among series could otherwise keep a processor busy for hours, and take no memory.
+	// Dropped series take no memory, so no other limit stops them. In a format that shares labels between series, a
+	// small request full of them could keep a processor busy for hours.
 	b.wasted += b.open.size + len(b.open.pairs)
 	if b.wasted > maxBatchBytes && b.err == nil {
 		b.err = fmt.Errorf("%w: its bad series have over %d MiB of labels; the first is %s", ErrTooLarge, maxBatchBytes>>20, b.firstBad)

@@ -14,11 +14,13 @@ import (
 )
 
 const (
-	// A node that has said nothing for this long is given up. A desk speaks every progressEvery.
+	// A call is cancelled when its node has sent nothing for silenceTimeout. A handler that is alive sends something
+	// every progressEvery.
 	silenceTimeout = 750 * time.Millisecond
-	// Each byte of a message earns it this much longer, for slow links.
+	// Each byte of a message adds timeoutPerByte to that, to allow for slow links.
 	timeoutPerByte = 500 * time.Nanosecond
-	// A node that was given up may only be far away. It gets more time on each try, up to this, until it is quick again.
+	// A node that timed out may only be far away. So it gets more time on each try, up to maxExtraTimeout, until it
+	// answers quickly again.
 	maxExtraTimeout = 5 * silenceTimeout
 
 	maxBackoff = 160 * time.Millisecond
@@ -26,33 +28,35 @@ const (
 
 var errSilent = errors.New("it does not answer")
 
+// A route is where a message goes. Each class has its own messages.
 type route struct {
 	node  rpc.NodeID
 	class Class
 }
 
-// A call is one message that has not been answered in full.
+// A call is one message to a leader that has not been answered in full.
 type call struct {
 	route
 	id     uint64
-	items  []*Item // nil once settled
+	items  []*Item // an element is nil once it has its ack
 	bytes  int
 	linger time.Duration
 	sentAt time.Duration
 	cancel context.CancelCauseFunc
 }
 
-// dispatch sends the prompt queues, and on a beat the due ones too.
-func (c *Forwarder) dispatch(ctx context.Context, onTimer bool) {
-	now := c.clock.Mono()
-	ready := c.immediate
-	for _, q := range c.immediate {
+// dispatch sends the immediate queues and, if the flush timer has fired, the due queues whose leaders' turn it is. It
+// makes one message for each leader and class, or several if they exceed maxMessageBytes. The caller holds fw.mu.
+func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
+	now := fw.clock.Mono()
+	ready := fw.immediate
+	for _, q := range fw.immediate {
 		q.immediate = false
 	}
 	if onTimer {
-		c.policy.beginFlush(c.clock.Now())
-		c.due = slices.DeleteFunc(c.due, func(q *queue) bool {
-			q.due = !c.policy.isDue(c.leaders.Leader(q.partition), now)
+		fw.policy.beginFlush(fw.clock.Now())
+		fw.due = slices.DeleteFunc(fw.due, func(q *queue) bool {
+			q.due = !fw.policy.isDue(fw.leaders.Leader(q.partition), now)
 			if !q.due {
 				ready = append(ready, q)
 			}
@@ -63,44 +67,45 @@ func (c *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 	for _, q := range ready {
 		items := q.takeSendable(now)
 		if len(q.items) > 0 {
-			c.schedule(q, false)
+			fw.schedule(q, false)
 		}
 		if len(items) == 0 {
 			continue
 		}
-		to := route{c.leaderOf(q), q.class}
-		f := loading[to]
+		to := route{fw.leaderOf(q), q.class}
+		c := loading[to]
 		for _, item := range items {
-			if f == nil {
-				f = &call{route: to, sentAt: now, linger: c.policy.linger(now, onTimer)}
+			if c == nil {
+				c = &call{route: to, sentAt: now, linger: fw.policy.linger(now, onTimer)}
 			}
-			f.items = append(f.items, item)
-			f.bytes = f.bytes + len(item.Batch)
+			c.items = append(c.items, item)
+			c.bytes += len(item.Batch)
 			if item.request.immediate && !onTimer {
-				f.linger = 0
+				c.linger = 0
 			}
-			if f.bytes >= maxMessageBytes {
-				c.startCall(ctx, f)
-				f = nil
+			if c.bytes >= maxMessageBytes {
+				fw.startCall(ctx, c)
+				c = nil
 			}
 		}
-		loading[to] = f
+		loading[to] = c
 		clear(items)
 	}
-	c.immediate = ready[:0]
+	fw.immediate = ready[:0]
 	leaders := make([]rpc.NodeID, 0, len(loading))
-	for to, f := range loading {
+	for to, c := range loading {
 		leaders = append(leaders, to.node)
-		if f != nil {
-			c.startCall(ctx, f)
+		if c != nil {
+			fw.startCall(ctx, c)
 		}
 	}
 	if onTimer {
-		c.policy.endFlush(leaders, now)
+		fw.policy.endFlush(leaders, now)
 	}
 }
 
-// takeSendable takes the items that may go now. They are valid until the next enqueue.
+// takeSendable removes and returns the items that may be sent now: all of them, or a single probe if the partition is
+// failing. The slice is valid until the next enqueue.
 func (q *queue) takeSendable(now time.Duration) []*Item {
 	items := slices.DeleteFunc(q.items, func(item *Item) bool { return item.request.abandoned })
 	switch {
@@ -116,103 +121,107 @@ func (q *queue) takeSendable(now time.Duration) []*Item {
 	return items[:1]
 }
 
-// leaderOf passes over a silent node. Its followers name it until they have elected another.
-func (c *Forwarder) leaderOf(q *queue) rpc.NodeID {
-	node := c.leaders.Leader(q.partition)
-	if c.unresponsive[node] {
-		c.leaders.Missed(q.partition, node, 0)
-		node = c.leaders.Leader(q.partition)
+// leaderOf returns the node to send a queue to. It tries another replica instead of an unresponsive node, because that
+// node's followers go on naming it as leader until they have elected a new one.
+func (fw *Forwarder) leaderOf(q *queue) rpc.NodeID {
+	node := fw.leaders.Leader(q.partition)
+	if fw.unresponsive[node] {
+		fw.leaders.Missed(q.partition, node, 0)
+		node = fw.leaders.Leader(q.partition)
 	}
 	return node
 }
 
-func (c *Forwarder) startCall(ctx context.Context, f *call) {
-	c.lastID++
-	f.id = c.lastID
-	c.inflight[f.id] = f
+func (fw *Forwarder) startCall(ctx context.Context, c *call) {
+	fw.lastID++
+	c.id = fw.lastID
+	fw.inflight[c.id] = c
 	callCtx, cancel := context.WithCancelCause(ctx)
-	f.cancel = cancel
-	c.messages.Inc()
-	c.goroutines.Go(func() {
-		// No receipt can touch f.items before the message has been sent.
-		body := appendMessage(make([]byte, 0, f.bytes+(len(f.items)+4)*binary.MaxVarintLen32), f.id, f.class, f.linger, f.items)
-		response, err := c.network.Call(callCtx, f.node, f.class.connClass(), methodAppend, body)
+	c.cancel = cancel
+	fw.messages.Inc()
+	fw.goroutines.Go(func() {
+		// Reading c.items without the lock is safe here, because no ack can arrive before the message has been sent.
+		body := appendMessage(make([]byte, 0, c.bytes+(len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
+		response, err := fw.network.Call(callCtx, c.node, c.class.connClass(), methodAppend, body)
 		if callCtx.Err() != nil && err != nil {
 			err = context.Cause(callCtx)
 		}
 		cancel(nil)
-		c.finishCall(ctx, f, response, err)
+		fw.finishCall(ctx, c, response, err)
 	})
 }
 
-// handleProgress takes the receipts that a desk sends ahead of its answer.
-func (c *Forwarder) handleProgress(from rpc.NodeID, body []byte) {
+// handleProgress takes the acks that an append handler sends ahead of its response.
+func (fw *Forwarder) handleProgress(from rpc.NodeID, body []byte) {
 	id, acks := openResponse(body)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if f := c.inflight[id]; f != nil && f.node == from {
-		c.handleAcks(f, acks)
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	if c := fw.inflight[id]; c != nil && c.node == from {
+		fw.handleAcks(c, acks)
 	}
 }
 
-// finishCall ends a flight. Whatever it has no receipt for is sent again.
-func (c *Forwarder) finishCall(ctx context.Context, f *call, response []byte, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.inflight, f.id)
+// finishCall takes the response to a call, or its error. Every batch that has no ack by now is queued again.
+func (fw *Forwarder) finishCall(ctx context.Context, c *call, response []byte, err error) {
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	delete(fw.inflight, c.id)
 	cause := "no majority of its replicas has confirmed it"
 	if err == nil {
 		_, acks := openResponse(response)
-		c.handleAcks(f, acks)
-		if c.clock.Mono()-f.sentAt < silenceTimeout/2 {
-			delete(c.extraTimeout, f.node)
+		fw.handleAcks(c, acks)
+		if fw.clock.Mono()-c.sentAt < silenceTimeout/2 {
+			delete(fw.extraTimeout, c.node)
 		}
 	} else {
-		cause = fmt.Sprintf("node %v: %v", f.node, err)
-		if !c.unresponsive[f.node] && ctx.Err() == nil {
-			c.unresponsive[f.node] = true
+		cause = fmt.Sprintf("node %v: %v", c.node, err)
+		if !fw.unresponsive[c.node] && ctx.Err() == nil {
+			fw.unresponsive[c.node] = true
 			if errors.Is(err, errSilent) {
-				c.extraTimeout[f.node] = min(2*c.extraTimeout[f.node]+silenceTimeout, maxExtraTimeout)
+				fw.extraTimeout[c.node] = min(2*fw.extraTimeout[c.node]+silenceTimeout, maxExtraTimeout)
 			}
-			c.goroutines.Go(func() { c.pingUntilAlive(ctx, f.node) })
+			fw.goroutines.Go(func() { fw.pingUntilAlive(ctx, c.node) })
 		}
 	}
-	for _, item := range f.items {
+	for _, item := range c.items {
 		if item != nil {
-			c.retry(item, cause)
+			fw.retry(item, cause)
 		}
 	}
 }
 
-func (c *Forwarder) handleAcks(f *call, acks *codec.Reader) {
-	c.lastHeard[f.route] = c.clock.Mono()
+func (fw *Forwarder) handleAcks(c *call, acks *codec.Reader) {
+	fw.lastHeard[c.route] = fw.clock.Mono()
 	for acks.Len() > 0 {
 		i, ack := readAck(acks)
-		if acks.Err() != nil || i >= len(f.items) || f.items[i] == nil {
+		if acks.Err() != nil || i >= len(c.items) || c.items[i] == nil {
 			continue
 		}
-		item := f.items[i]
-		f.items[i] = nil
+		item := c.items[i]
+		c.items[i] = nil
 		switch ack.Outcome {
 		case notLeader:
-			if ack.leader != f.node {
-				c.leaders.Missed(item.Partition, f.node, ack.leader)
+			if ack.leader != c.node {
+				fw.leaders.Missed(item.Partition, c.node, ack.leader)
 			}
-			c.retry(item, "it has no leader that a majority of its replicas follows")
+			fw.retry(item, "it has no leader that a majority of its replicas follows")
 		case unavailable:
-			c.retry(item, ack.Detail)
+			fw.retry(item, ack.Detail)
 		default:
-			c.complete(item, ack)
+			fw.complete(item, ack)
 		}
 	}
 }
 
-func (c *Forwarder) complete(item *Item, ack Ack) {
+// complete hands an item's ack to its request. If the item was a probe, the partition works again, and the rest of its
+// queue is sent.
+func (fw *Forwarder) complete(item *Item, ack Ack) {
 	q := item.queue
 	s := item.request
 	if q.probe == item {
-		q.probe, q.failures = nil, 0
-		c.schedule(q, true)
+		q.probe = nil
+		q.failures = 0
+		fw.schedule(q, true)
 	}
 	if ack.Outcome != Stored {
 		item.Ack = ack
@@ -224,45 +233,46 @@ func (c *Forwarder) complete(item *Item, ack Ack) {
 	}
 }
 
-// retry queues an item again. A leader that has merely moved is followed at once.
-func (c *Forwarder) retry(item *Item, cause string) {
+// retry queues an item again. The first tries are immediate, because usually the leader has merely moved. Later ones
+// back off.
+func (fw *Forwarder) retry(item *Item, cause string) {
 	const eagerTries = 2
 	q := item.queue
 	if q.probe == item || q.failures == 0 {
 		q.probe = nil
 		q.cause = cause
-		q.failures = q.failures + 1
-		q.retryAt = c.clock.Mono() + min(time.Duration(max(0, q.failures-eagerTries))*flushInterval/2, maxBackoff)
+		q.failures++
+		q.retryAt = fw.clock.Mono() + min(time.Duration(max(0, q.failures-eagerTries))*flushInterval/2, maxBackoff)
 		for _, waiting := range q.items {
 			waiting.request.failing = q
 		}
 	}
-	c.retries.Inc()
-	c.enqueue(item, q.failures <= eagerTries)
+	fw.retries.Inc()
+	fw.enqueue(item, q.failures <= eagerTries)
 }
 
-func (c *Forwarder) cancelSilentCalls() {
-	now := c.clock.Mono()
-	for _, f := range c.inflight {
-		quiet := now - max(f.sentAt, c.lastHeard[f.route])
-		if quiet > silenceTimeout+c.extraTimeout[f.node]+time.Duration(f.bytes)*timeoutPerByte || now-f.sentAt > Timeout {
-			f.cancel(errSilent)
+func (fw *Forwarder) cancelSilentCalls() {
+	now := fw.clock.Mono()
+	for _, c := range fw.inflight {
+		quiet := now - max(c.sentAt, fw.lastHeard[c.route])
+		if quiet > silenceTimeout+fw.extraTimeout[c.node]+time.Duration(c.bytes)*timeoutPerByte || now-c.sentAt > Timeout {
+			c.cancel(errSilent)
 		}
 	}
 }
 
-// pingUntilAlive sends a silent node empty messages until it answers one. After a
-// while it gives up, and then the next parcel for that node finds out.
-func (c *Forwarder) pingUntilAlive(ctx context.Context, node rpc.NodeID) {
+// pingUntilAlive sends empty messages to an unresponsive node, and clears that mark when it answers. It also clears it
+// after a while without an answer; if the node is still down, the next batch for it finds that out.
+func (fw *Forwarder) pingUntilAlive(ctx context.Context, node rpc.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, 3*Timeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		if _, err := c.network.Call(ctx, node, rpc.Write, methodAppend, appendMessage(nil, 0, Live, 0, nil)); err == nil {
+		if _, err := fw.network.Call(ctx, node, rpc.Write, methodAppend, appendMessage(nil, 0, Live, 0, nil)); err == nil {
 			break
 		}
 		clock.Sleep(ctx, maxBackoff)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.unresponsive, node)
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	delete(fw.unresponsive, node)
 }

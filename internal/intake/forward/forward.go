@@ -1,20 +1,21 @@
-// Package forward carries parcels from the node that made them to their partitions' logs.
+// Package forward carries batches from the node that encoded them to the Raft logs of their partitions. A batch is one
+// tenant's points for one partition.
 //
-// A [Forwarder] gathers the parcels of all its node's requests and, on a beat that
-// the whole cluster shares, sends one message to each leading node. There a
-// [AppendHandler] proposes one entry for each partition. A request that has the node to
-// itself does not wait for the beat, and nor do those of a few senders that it would hold back.
+// The simple design is one call to a leader for each batch. But a request touches many partitions, and a call, a Raft
+// entry and a disk sync each cost much the same whatever they carry. So a node's [Forwarder] queues the batches of all
+// its requests, and once in each flush interval sends one message to each leader. There the [AppendHandler] proposes
+// one entry for each partition, and answers with an [Ack] for each batch. When waiting would gain nothing, a request
+// is sent at once: policy.go decides.
 //
-// Storing a parcel twice is harmless, so the courier sends again whenever it is
-// in doubt. Invariants:
-//   - A parcel is reported Stored only on a leader's word that it is.
-//   - No parcel waits for another partition's. A desk reports progress while a
-//     message is open, and that is also how a paused node is told from a busy one.
-//   - A partition that has just failed is tried with one parcel at a time,
-//     so the traffic during an outage does not grow with the backlog.
+// Storing a batch twice is harmless, so the Forwarder sends it again whenever it is in doubt. Invariants:
+//   - A batch is reported as Stored only when a leader has said so.
+//   - No batch waits for another partition's. The handler sends acks ahead as they become ready, and sends empty
+//     progress messages otherwise. That is also how a busy node is told from a paused one.
+//   - A partition that has just failed is probed with one batch at a time, so traffic during an outage does not grow
+//     with the backlog.
 //
-// The queues hold only what open shipments have sent, so whoever admits
-// requests bounds them. docs/formats/courier.md gives the bytes.
+// The queues hold only the batches of open requests, so they are bounded by whoever admits requests.
+// docs/formats/forwarding.md describes the messages.
 package forward
 
 import (
@@ -34,12 +35,12 @@ import (
 )
 
 const (
-	// Timeout is how long a shipment should be waited for: enough for a failover or two,
+	// Timeout is how long a request should be waited for: enough for a failover or two,
 	// and short enough that a sender with the common timeout of 10 s hears why it failed.
 	Timeout = 8 * time.Second
 
 	maxMessageBytes = 2 << 20
-	// So many open shipments are a rush.
+	// With more than busyRequests open, even a batch that is sent again waits for the next flush.
 	busyRequests = 256
 )
 
@@ -66,7 +67,8 @@ type Config struct {
 	Metrics prometheus.Registerer // optional
 }
 
-// A Forwarder delivers one node's parcels, while Run runs.
+// A Forwarder delivers one node's batches to their partitions' leaders while Run runs. It follows changes of leader
+// and retries by itself.
 type Forwarder struct {
 	network  Network
 	leaders  Leaders
@@ -75,39 +77,44 @@ type Forwarder struct {
 	retries  prometheus.Counter
 	wake     chan struct{}
 
-	mu           sync.Mutex
-	open         int // shipments
-	policy       batchPolicy
-	timerSet     bool
-	queues       []*queue // by partition and class
-	due          []*queue // to be sent on the next beat
-	immediate    []*queue // to be sent now
-	inflight     map[uint64]*call
-	lastID       uint64
-	lastHeard    map[route]time.Duration
+	mu        sync.Mutex
+	open      int // requests
+	policy    batchPolicy
+	timerSet  bool
+	queues    []*queue // by partition and class
+	due       []*queue // to be sent on the next flush
+	immediate []*queue // to be sent now
+	inflight  map[uint64]*call
+	lastID    uint64
+	// lastHeard is when each node last sent acks or progress, for each class.
+	lastHeard map[route]time.Duration
+	// unresponsive holds the nodes whose last call failed, until they answer a ping.
 	unresponsive map[rpc.NodeID]bool
+	// extraTimeout is added to silenceTimeout for nodes that have timed out before.
 	extraTimeout map[rpc.NodeID]time.Duration
 	goroutines   sync.WaitGroup
 }
 
-// A queue holds the parcels of one class that wait to leave for one partition.
+// A queue holds the batches of one class that wait to be sent to one partition.
 type queue struct {
-	partition      model.Partition
-	class          Class
-	items          []*Item
+	partition model.Partition
+	class     Class
+	items     []*Item
+	// due and immediate say whether the queue is in the Forwarder's lists of those names.
 	due, immediate bool
 
 	failures int // in a row
 	cause    string
 	retryAt  time.Duration
-	probe    *Item // the one parcel that is out while failures > 0
+	probe    *Item // the one batch that is out while failures > 0
 }
 
-// An Item is one parcel on its way. From Send until Wait returns it, it belongs to the Forwarder.
+// An Item is one batch on its way to a partition. It belongs to the Forwarder from Send until Wait returns it or
+// reports that all are stored.
 type Item struct {
 	Partition model.Partition
 	Batch     []byte
-	// Tag is for the sender.
+	// Tag is for the caller's own use. The Forwarder ignores it.
 	Tag int
 	Ack Ack
 
@@ -115,8 +122,8 @@ type Item struct {
 	queue   *queue
 }
 
-// A Request follows the parcels of one request. It is used by one goroutine,
-// and may be opened again if Close says so.
+// A Request tracks the batches of one write. The caller opens it, calls Send and Wait in turn until Wait returns
+// nothing, and closes it. It is used by one goroutine, and may be opened again if Close says so.
 type Request struct {
 	forwarder *Forwarder
 	class     Class
@@ -135,69 +142,72 @@ type Request struct {
 // New returns a Forwarder.
 func New(cfg Config) *Forwarder {
 	metrics := promauto.With(cfg.Metrics)
-	c := &Forwarder{
+	fw := &Forwarder{
 		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock,
-		// A late receipt for this node's previous life must not match a message of this one.
+		// IDs start at random, so that a late ack from before this node restarted does not match a new message.
 		lastID: rand.Uint64() >> 1,
 		wake:   make(chan struct{}, 1), inflight: map[uint64]*call{},
 		lastHeard: map[route]time.Duration{}, unresponsive: map[rpc.NodeID]bool{}, extraTimeout: map[rpc.NodeID]time.Duration{},
-		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_messages_total", Help: "Messages of parcels sent to leaders."}),
-		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_courier_retries_total", Help: "Parcels sent again because a leader had moved, failed or fallen silent."}),
+		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_forward_messages_total", Help: "Messages of batches sent to leaders."}),
+		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_forward_retries_total", Help: "Batches sent again because a leader had moved, failed or fallen silent."}),
 	}
-	c.network.Receive(methodProgress, c.handleProgress)
-	return c
+	fw.network.Receive(methodProgress, fw.handleProgress)
+	return fw
 }
 
-// StaggerDelay is how long a shipment waits for its leaders' turns. It is zero unless there are many of them.
-func (c *Forwarder) StaggerDelay() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Duration(c.policy.period(c.clock.Mono())-1) * flushInterval
+// StaggerDelay is the longest that a request waits because flushes are staggered between leaders. It is zero unless
+// this node sends to many leaders.
+func (fw *Forwarder) StaggerDelay() time.Duration {
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	return time.Duration(fw.policy.period(fw.clock.Mono())-1) * flushInterval
 }
 
-// Open begins a shipment.
-func (c *Forwarder) Open(s *Request, class Class) {
+// Open begins a request.
+func (fw *Forwarder) Open(s *Request, class Class) {
 	if s.wake == nil {
 		s.wake = make(chan struct{}, 1)
 	}
-	s.forwarder = c
+	s.forwarder = fw
 	s.class = class
 	s.sent = false
 	s.immediate = false
 	s.failing = nil
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.open++
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	fw.open++
 }
 
-// Send queues items. A shipment's later ones have waited for the beat once already, and do so again only
-// in a rush, when each would otherwise make messages and entries of its own.
+// Send queues items. A request's first items wait for the next flush, unless the batch policy says otherwise. Its
+// later items have waited once already and are sent at once, except on a busy node, where each would make messages and
+// entries of its own. Backfill never waits.
 func (s *Request) Send(items []*Item) {
-	c := s.forwarder
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	immediate := s.class == Backfill || (s.sent && c.open <= busyRequests)
+	fw := s.forwarder
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	immediate := s.class == Backfill || (s.sent && fw.open <= busyRequests)
 	if !immediate && !s.sent {
-		s.immediate = c.policy.observeRequest(c.clock.Now(), c.clock.Mono(), c.open)
+		s.immediate = fw.policy.observeRequest(fw.clock.Now(), fw.clock.Mono(), fw.open)
 		immediate = s.immediate
 	}
-	s.outstanding = s.outstanding + len(items)
+	s.outstanding += len(items)
 	s.sent = true
 	for _, item := range items {
-		item.request, item.queue = s, c.queueOf(item.Partition, s.class)
-		c.enqueue(item, immediate)
+		item.request = s
+		item.queue = fw.queueOf(item.Partition, s.class)
+		fw.enqueue(item, immediate)
 	}
 }
 
 // Wait returns the items that have come back without being Stored, as soon as
 // there are any. It returns none once all are stored. The slice is valid until the next call.
 func (s *Request) Wait(ctx context.Context) ([]*Item, error) {
-	c := s.forwarder
+	fw := s.forwarder
 	for {
-		c.mu.Lock()
+		fw.mu.Lock()
 		s.handed, s.returned = s.returned, s.handed[:0]
 		out := s.outstanding
-		c.mu.Unlock()
+		fw.mu.Unlock()
 		if len(s.handed) > 0 || out == 0 {
 			return s.handed, nil
 		}
@@ -209,7 +219,8 @@ func (s *Request) Wait(ctx context.Context) ([]*Item, error) {
 	}
 }
 
-// Pause waits a beat, before throttled items are sent again. It is false if ctx ends first.
+// Pause waits for one flush interval, which a caller does before it sends throttled items again. It reports false if
+// ctx ends first.
 func Pause(ctx context.Context) bool { return clock.Sleep(ctx, flushInterval) }
 
 func (s *Request) timeoutError() error {
@@ -221,47 +232,50 @@ func (s *Request) timeoutError() error {
 	return errors.New("no majority of replicas has confirmed the write in time")
 }
 
-// Close ends the shipment. Unless reusable, the Forwarder may still be reading
-// it, its items and their parcels, and they must be left to the garbage collector.
+// Close ends the request. Unless reusable, the Forwarder may still be reading
+// it, its items and their batches, and they must be left to the garbage collector.
 func (s *Request) Close() (reusable bool) {
-	c := s.forwarder
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.open--
+	fw := s.forwarder
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	fw.open--
 	s.returned = s.returned[:0]
 	s.abandoned = s.outstanding > 0
 	return !s.abandoned
 }
 
-func (c *Forwarder) queueOf(p model.Partition, class Class) *queue {
+func (fw *Forwarder) queueOf(p model.Partition, class Class) *queue {
 	i := int(p)*int(numClasses) + int(class)
-	if i >= len(c.queues) {
-		c.queues = append(c.queues, make([]*queue, i+1-len(c.queues))...)
+	if i >= len(fw.queues) {
+		fw.queues = append(fw.queues, make([]*queue, i+1-len(fw.queues))...)
 	}
-	if c.queues[i] == nil {
-		c.queues[i] = &queue{partition: p, class: class}
+	if fw.queues[i] == nil {
+		fw.queues[i] = &queue{partition: p, class: class}
 	}
-	return c.queues[i]
+	return fw.queues[i]
 }
 
-func (c *Forwarder) enqueue(item *Item, immediate bool) {
+func (fw *Forwarder) enqueue(item *Item, immediate bool) {
 	q := item.queue
 	q.items = append(q.items, item)
 	if q.failures > 0 {
 		item.request.failing = q
 	}
-	c.schedule(q, immediate)
+	fw.schedule(q, immediate)
 }
 
-func (c *Forwarder) schedule(q *queue, immediate bool) {
+// schedule has a queue sent at once or on the next flush, and wakes Run if it would not notice.
+func (fw *Forwarder) schedule(q *queue, immediate bool) {
 	switch {
 	case immediate && !q.immediate:
-		q.immediate, c.immediate = true, append(c.immediate, q)
-		signal(c.wake)
+		q.immediate = true
+		fw.immediate = append(fw.immediate, q)
+		signal(fw.wake)
 	case !immediate && !q.due:
-		q.due, c.due = true, append(c.due, q)
-		if !c.timerSet {
-			signal(c.wake)
+		q.due = true
+		fw.due = append(fw.due, q)
+		if !fw.timerSet {
+			signal(fw.wake)
 		}
 	}
 }
@@ -274,29 +288,29 @@ func signal(c chan<- struct{}) {
 }
 
 // Run sends what is queued until ctx ends.
-func (c *Forwarder) Run(ctx context.Context) error {
-	defer c.goroutines.Wait()
+func (fw *Forwarder) Run(ctx context.Context) error {
+	defer fw.goroutines.Wait()
 	next := time.NewTimer(flushInterval)
 	defer next.Stop()
 	for {
 		onTimer := false
 		select {
-		case <-c.wake:
+		case <-fw.wake:
 		case <-next.C:
 			onTimer = true
 		case <-ctx.Done():
 			return nil
 		}
-		c.mu.Lock()
+		fw.mu.Lock()
 		if onTimer {
-			c.timerSet = false
-			c.cancelSilentCalls()
+			fw.timerSet = false
+			fw.cancelSilentCalls()
 		}
-		c.dispatch(ctx, onTimer)
-		if !c.timerSet && len(c.due)+len(c.inflight) > 0 {
-			c.timerSet = true
-			next.Reset(c.policy.untilFlush(c.clock.Now(), c.clock.Mono()))
+		fw.dispatch(ctx, onTimer)
+		if !fw.timerSet && len(fw.due)+len(fw.inflight) > 0 {
+			fw.timerSet = true
+			next.Reset(fw.policy.untilFlush(fw.clock.Now(), fw.clock.Mono()))
 		}
-		c.mu.Unlock()
+		fw.mu.Unlock()
 	}
 }

@@ -21,12 +21,14 @@ import (
 )
 
 const (
+	// progressEvery is the longest that a handler stays silent while it works on a message.
 	progressEvery = 200 * time.Millisecond
-	// A message's partitions mostly commit together. The first receipt waits this long for the others.
+	// A message's partitions mostly commit together, so the first ack waits ackDelay for the others before it is sent
+	// ahead.
 	ackDelay = 2 * time.Millisecond
 )
 
-// AppendHandlerConfig configures a AppendHandler.
+// AppendHandlerConfig configures an AppendHandler.
 type AppendHandlerConfig struct {
 	Network  Network
 	Replicas *partition.Set
@@ -36,7 +38,11 @@ type AppendHandlerConfig struct {
 	Metrics       prometheus.Registerer // optional
 }
 
-// A AppendHandler takes the messages of every Forwarder, for the partitions that its node leads.
+// An AppendHandler is the leader's end of the write path. It takes messages from the Forwarders of all nodes, checks
+// each batch, proposes the batches of each partition as one Raft entry, and acks them when that is applied.
+//
+// Everything that may refuse a batch for lack of resources happens before the proposal, because every replica must
+// apply an entry once it is committed.
 type AppendHandler struct {
 	cfg     AppendHandlerConfig
 	scratch sync.Pool
@@ -45,31 +51,31 @@ type AppendHandler struct {
 	late    prometheus.Counter
 }
 
-// NewAppendHandler returns a AppendHandler that serves on cfg.Network.
+// NewAppendHandler returns an AppendHandler that serves on cfg.Network.
 func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	d := &AppendHandler{
+	h := &AppendHandler{
 		cfg:     cfg,
 		scratch: sync.Pool{New: func() any { return new(batch.Batch) }},
-		entries: counter("tidemark_courier_entries_total", "Log entries of points proposed by this node."),
-		bytes:   counter("tidemark_courier_entry_bytes_total", "Bytes of the parcels in those entries."),
+		entries: counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
+		bytes:   counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
 		late:    counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
 	}
-	cfg.Network.Handle(methodAppend, d.serve)
-	return d
+	cfg.Network.Handle(methodAppend, h.serve)
+	return h
 }
 
-// A reply gathers the receipts of one message.
+// A reply collects the acks of one message, as its proposals finish.
 type reply struct {
-	via     uint32 // the intake, if the message is live
+	via     uint32 // the intake that a live message came through, or 0
 	changed chan struct{}
 
 	mu        sync.Mutex
 	response  []byte
-	sentAhead int // how much of answer has gone ahead
-	waiting   int // proposals
+	sentAhead int // how many bytes of response have been sent as progress
+	waiting   int // proposals that have not ended
 }
 
 func (r *reply) add(position int, ack Ack) {
@@ -78,7 +84,8 @@ func (r *reply) add(position int, ack Ack) {
 	r.response = appendAck(r.response, position, ack)
 }
 
-func (d *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error) {
+// serve handles one message from a Forwarder, and returns when every batch in it has an ack.
+func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error) {
 	var m message
 	if err := m.decode(body); err != nil {
 		return nil, err
@@ -88,28 +95,31 @@ func (d *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	if m.class == Live {
 		r.via = uint32(from)
 	}
-	scratch := d.scratch.Get().(*batch.Batch)
+	scratch := h.scratch.Get().(*batch.Batch)
 	for start, end := 0, 0; start < len(m.batches); start = end {
 		for end < len(m.batches) && m.partitions[end] == m.partitions[start] {
 			end++
 		}
-		d.handlePartition(ctx, &m, start, end, scratch, r)
+		h.handlePartition(ctx, &m, start, end, scratch, r)
 	}
-	d.scratch.Put(scratch)
+	h.scratch.Put(scratch)
 	if m.linger != defaultLinger {
-		d.cfg.Replicas.Linger(m.linger)
+		h.cfg.Replicas.Linger(m.linger)
 	}
-	return d.awaitAcks(ctx, from, m.id, r)
+	return h.awaitAcks(ctx, from, m.id, r)
 }
 
-// awaitAcks waits for a message's proposals, and sends ahead the receipts that are ready.
-// The answer repeats them all, since those may be lost.
-func (d *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64, r *reply) ([]byte, error) {
+// awaitAcks waits for a message's proposals and returns the response. Meanwhile it sends ahead the acks that are
+// ready, so that a slow partition delays no other. Those messages may be lost, so the response repeats all the acks.
+func (h *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64, r *reply) ([]byte, error) {
 	timer := time.NewTimer(progressEvery)
 	defer timer.Stop()
-	for lingering, sendNow := false, false; ; {
+	var delaying, sendNow bool
+	for {
 		r.mu.Lock()
-		response, fresh, waiting := r.response, r.response[r.sentAhead:], r.waiting
+		response := r.response
+		unsent := r.response[r.sentAhead:]
+		waiting := r.waiting
 		if sendNow {
 			r.sentAhead = len(r.response)
 		}
@@ -118,11 +128,12 @@ func (d *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64,
 		case waiting == 0:
 			return response, nil
 		case sendNow:
-			d.cfg.Network.Send(to, rpc.Control, methodProgress, append(newResponse(id, len(fresh)), fresh...))
-			lingering, sendNow = false, false
+			h.cfg.Network.Send(to, rpc.Control, methodProgress, append(newResponse(id, len(unsent)), unsent...))
+			delaying = false
+			sendNow = false
 			timer.Reset(progressEvery)
-		case len(fresh) > 0 && !lingering:
-			lingering = true
+		case len(unsent) > 0 && !delaying:
+			delaying = true
 			timer.Reset(ackDelay)
 		}
 		select {
@@ -135,95 +146,101 @@ func (d *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64,
 	}
 }
 
-// A admitted is one parcel of a proposal.
-type admitted struct {
+// An admittedBatch is a batch that has passed its checks, and the permits that it holds until its proposal ends.
+type admittedBatch struct {
 	position  int
 	tenant    string
 	newSeries int // series that it creates
-	// The room that it holds. It has some among the births only if it has fresh series.
+	// creation is held only if newSeries is not zero.
 	memory, creation limits.Permit
 }
 
-// release is called from the log's loop. While that waits, the node leads and follows nothing.
-func (t *admitted) release() {
+// release returns the permits. It must not block: it is called from the loop that drives all of the node's Raft
+// groups.
+func (t *admittedBatch) release() {
 	t.memory.Release()
 	if t.newSeries > 0 {
 		t.creation.Release()
 	}
 }
 
-// handlePartition makes one entry of those parcels from start to end that may enter their partition's log now.
-func (d *AppendHandler) handlePartition(ctx context.Context, m *message, start, end int, scratch *batch.Batch, r *reply) {
+// handlePartition takes the batches of m from start to end, which are all for one partition. It proposes as one entry
+// those that can be admitted now, and acks or defers the others.
+func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, end int, scratch *batch.Batch, r *reply) {
 	var status multiraft.Status
-	replica, ok := d.cfg.Replicas.Get(m.partitions[start])
+	replica, ok := h.cfg.Replicas.Get(m.partitions[start])
 	if ok {
 		status = replica.Status()
 		replica.Warm(m.batches[start:end])
 	}
 	batches := m.batches[start:start]
-	entries := make([]admitted, 0, end-start)
+	accepted := make([]admittedBatch, 0, end-start)
 	for i := start; i < end; i++ {
 		if !status.Leading {
 			r.add(i, Ack{Outcome: notLeader, leader: status.Leader})
 			continue
 		}
 		data := m.batches[i]
-		t, ack := d.admit(replica, m.class, data, scratch)
+		t, ack := h.admit(replica, m.class, data, scratch)
 		t.position = i
 		if ack != nil {
 			r.add(i, *ack)
 			continue
 		}
 		if t.newSeries > 0 {
-			t.creation, ok = d.cfg.MemoryLimiter.SeriesCreation.TryAcquire(t.tenant, m.class == Backfill, t.newSeries)
+			t.creation, ok = h.cfg.MemoryLimiter.SeriesCreation.TryAcquire(t.tenant, m.class == Backfill, t.newSeries)
 			if !ok {
 				r.expect()
-				go d.proposeLater(ctx, replica, m.class, data, t, r)
+				go h.proposeLater(ctx, replica, m.class, data, t, r)
 				continue
 			}
 		}
 		batches = append(batches, data)
-		entries = append(entries, t)
+		accepted = append(accepted, t)
 	}
-	if len(entries) > 0 {
+	if len(accepted) > 0 {
 		r.expect()
-		d.propose(replica, batches, entries, r)
+		h.propose(replica, batches, accepted, r)
 	}
 }
 
-// proposeLater keeps a parcel out of the log until it is its tenant's turn to create series.
-// Here it delays only its sender; in the log it would delay every reader of the partition.
-func (d *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, class Class, data []byte, t admitted, r *reply) {
+// proposeLater waits until a batch's tenant may create more series, and then proposes the batch alone. Creating series
+// is slow. Waiting here delays only the batch's sender, whereas a backlog in the Raft log would delay every reader of
+// the partition.
+func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, class Class, data []byte, t admittedBatch, r *reply) {
 	var refusal *limits.Refusal
-	t.creation, refusal = d.cfg.MemoryLimiter.SeriesCreation.Acquire(ctx, t.tenant, class == Backfill, t.newSeries)
+	t.creation, refusal = h.cfg.MemoryLimiter.SeriesCreation.Acquire(ctx, t.tenant, class == Backfill, t.newSeries)
 	if refusal != nil {
 		t.memory.Release()
-		r.complete([]admitted{t}, *throttled(t.tenant, replica), nil)
+		r.complete([]admittedBatch{t}, *throttled(t.tenant, replica), nil)
 		return
 	}
-	d.propose(replica, [][]byte{data}, []admitted{t}, r)
+	h.propose(replica, [][]byte{data}, []admittedBatch{t}, r)
 }
 
-func (d *AppendHandler) propose(replica *partition.Replica, batches [][]byte, entries []admitted, r *reply) {
+// propose appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
+// fails.
+func (h *AppendHandler) propose(replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
 	size := 0
 	for _, data := range batches {
 		size += len(data)
 	}
-	d.entries.Inc()
-	d.bytes.Add(float64(size))
+	h.entries.Inc()
+	h.bytes.Add(float64(size))
 	replica.ProposeWrite(r.via, batches, func(short []partition.BatchError, err error) {
-		for i := range entries {
-			entries[i].release()
+		for i := range accepted {
+			accepted[i].release()
 		}
-		r.complete(entries, ackFor(err), short)
+		r.complete(accepted, ackFor(err), short)
 	})
 }
 
-// admit takes memory for a parcel, or says why it can't be proposed as it is.
-func (d *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, p *batch.Batch) (admitted, *Ack) {
-	// The points are decoded too, because a committed parcel that cannot be would halt every replica.
+// admit checks a batch and takes memory for it. If the batch cannot be proposed as it is, it returns the ack that says
+// why.
+func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, p *batch.Batch) (admittedBatch, *Ack) {
+	// The points are decoded too, because a committed batch that cannot be decoded would halt every replica.
 	if err := p.Decode(data); err != nil {
-		return admitted{}, &Ack{Outcome: Malformed, Detail: err.Error()}
+		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: err.Error()}
 	}
 	var unknown []int
 	if !p.Empty() {
@@ -232,29 +249,30 @@ func (d *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	fresh := len(unknown)
 	unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil })
 	if len(unknown) > 0 {
-		if refusal := d.cfg.MemoryLimiter.MayCreate(p.Tenant, len(unknown)); refusal != nil {
-			return admitted{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: refusal.Detail}
+		if refusal := h.cfg.MemoryLimiter.MayCreate(p.Tenant, len(unknown)); refusal != nil {
+			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: refusal.Detail}
 		}
-		return admitted{}, &Ack{Outcome: UnknownSeries, Series: unknown}
+		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unknown}
 	}
 	// Creating a series is as much work as storing this many bytes of points.
 	const seriesCost = 512
-	permit, ok := d.cfg.MemoryLimiter.Proposals.TryAcquire(p.Tenant, class == Backfill, len(data)+fresh*seriesCost)
+	permit, ok := h.cfg.MemoryLimiter.Proposals.TryAcquire(p.Tenant, class == Backfill, len(data)+fresh*seriesCost)
 	if !ok {
-		return admitted{}, throttled(p.Tenant, replica)
+		return admittedBatch{}, throttled(p.Tenant, replica)
 	}
 	if class == Live {
-		d.countLate(replica, p)
+		h.countLate(replica, p)
 	}
-	return admitted{tenant: p.Tenant, newSeries: fresh, memory: permit}, nil
+	return admittedBatch{tenant: p.Tenant, newSeries: fresh, memory: permit}, nil
 }
 
 func throttled(tenant string, replica *partition.Replica) *Ack {
 	return &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has its share of the leader of partition %d", tenant, replica.ID())}
 }
 
-func (d *AppendHandler) countLate(replica *partition.Replica, p *batch.Batch) {
-	t, ok := d.cfg.Tenant(p.Tenant)
+// countLate counts, for a metric, the batch's points that are at or behind the tenant's watermark.
+func (h *AppendHandler) countLate(replica *partition.Replica, p *batch.Batch) {
+	t, ok := h.cfg.Tenant(p.Tenant)
 	if !ok || p.MinT > replica.Watermark().Clock()-t.Settings.Lateness().Milliseconds() {
 		return
 	}
@@ -275,24 +293,27 @@ func (d *AppendHandler) countLate(replica *partition.Replica, p *batch.Batch) {
 			}
 		}
 	}
-	d.late.Add(float64(late))
+	h.late.Add(float64(late))
 }
 
+// expect notes one more proposal to wait for. Each must be ended by a call of complete.
 func (r *reply) expect() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waiting++
 }
 
-// complete gives the usual receipt to each parcel of an expected proposal that has no shortfall.
-func (r *reply) complete(entries []admitted, usual Ack, short []partition.BatchError) {
+// complete ends a proposal, and gives each of its batches the usual ack. The exceptions are the batches in short,
+// which were committed but could not be applied in full: a series was forgotten, or the tenant resharded, after they
+// were checked.
+func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.BatchError) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := r.sentAhead == len(r.response)
-	for i, t := range entries {
+	for i, t := range accepted {
 		ack := usual
 		if usual.Outcome == Stored && len(short) > 0 && short[0].Batch == i {
-			ack = (Ack{Outcome: UnknownSeries, Series: short[0].Unknown})
+			ack = Ack{Outcome: UnknownSeries, Series: short[0].Unknown}
 			if short[0].Stale {
 				ack.Outcome = StaleLayout
 			}

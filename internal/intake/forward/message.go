@@ -10,14 +10,16 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
+// These messages carry every point that is written, so they are encoded by hand and not with protobuf: a decoded batch
+// is a slice of the message and not a copy, and acks are appended to a response of which a part has already been sent.
 const (
-	methodAppend   rpc.Method = "courier.deliver"
-	methodProgress rpc.Method = "courier.progress"
+	methodAppend   rpc.Method = "forward.append"
+	methodProgress rpc.Method = "forward.progress"
 
 	version = 2
 )
 
-// Class says what kind of points a parcel holds. Classes travel in separate messages.
+// Class says what kind of points a batch holds. Classes travel in separate messages.
 type Class byte
 
 // The numClasses.
@@ -39,22 +41,23 @@ func (c Class) connClass() rpc.Class {
 	return rpc.Write
 }
 
-// A Outcome is what became of a parcel.
+// An Outcome says what became of a batch.
 type Outcome byte
 
-// The numOutcomes. Only after Stored is all of a parcel in the log.
+// The numOutcomes. Only after Stored is all of a batch in the log.
 const (
-	// Stored says that a majority of the partition's replicas has the parcel.
+	// Stored says that a majority of the partition's replicas has the batch.
 	Stored Outcome = iota
-	// UnknownSeries says that some series need their labels.
+	// UnknownSeries says that the leader does not know some series, which must be sent again with their labels.
 	UnknownSeries
-	// NoMemory is Unknown from a node that has no memory for those series.
+	// NoMemory is UnknownSeries from a leader that has no memory to create those series.
 	NoMemory
-	// StaleLayout says that the tenant is wider than the parcel assumed.
+	// StaleLayout says that the tenant has been resharded, and the batch was routed by its old layout.
 	StaleLayout
-	// Throttled says that the tenant has its share of the leader already.
+	// Throttled says that the tenant already holds its share of the leader's memory. The batch may be sent again
+	// shortly.
 	Throttled
-	// Malformed says that the parcel will never be stored.
+	// Malformed says that the batch will never be stored.
 	Malformed
 
 	// The Forwarder deals with these two itself.
@@ -64,7 +67,7 @@ const (
 	numOutcomes
 )
 
-// A Ack is a leader's answer about one parcel.
+// An Ack is a leader's answer about one batch.
 type Ack struct {
 	Outcome Outcome
 	// Series are the positions, rising, of the series that Unknown or NoMemory is about.
@@ -72,7 +75,7 @@ type Ack struct {
 	// Detail explains NoMemory, Throttled and Malformed.
 	Detail string
 
-	leader rpc.NodeID // for elsewhere; 0 if unknown
+	leader rpc.NodeID // for notLeader; 0 if unknown
 }
 
 // appendMessage writes items, of which those for one partition must be next to each other.
@@ -88,7 +91,7 @@ func appendMessage(dst []byte, id uint64, class Class, linger time.Duration, ite
 type message struct {
 	id         uint64
 	class      Class
-	linger     time.Duration // how long others are worth waiting for
+	linger     time.Duration // how long the leader should wait for other messages
 	partitions []model.Partition
 	batches    [][]byte
 }
@@ -96,7 +99,9 @@ type message struct {
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
 	r.Version(version)
-	m.class, m.linger, m.id = Class(r.Byte()), time.Duration(r.Byte())*time.Millisecond, r.Uvarint()
+	m.class = Class(r.Byte())
+	m.linger = time.Duration(r.Byte()) * time.Millisecond
+	m.id = r.Uvarint()
 	if m.class >= numClasses {
 		r.Fail("unknown class %d", m.class)
 	}
@@ -104,12 +109,14 @@ func (m *message) decode(body []byte) error {
 	m.partitions = make([]model.Partition, n)
 	m.batches = make([][]byte, n)
 	for i := range n {
-		m.partitions[i], m.batches[i] = model.Partition(r.Uvarint()), r.Bytes()
+		m.partitions[i] = model.Partition(r.Uvarint())
+		m.batches[i] = r.Bytes()
 	}
 	return r.Finish()
 }
 
-// An answer is a message's id and then any number of receipts, each behind its parcel's position.
+// newResponse begins a response, which is a message's id followed by any number of acks, each after its batch's
+// position.
 func newResponse(id uint64, room int) []byte {
 	return binary.AppendUvarint(append(make([]byte, 0, 1+binary.MaxVarintLen64+room), version), id)
 }
@@ -136,14 +143,16 @@ func openResponse(body []byte) (id uint64, acks *codec.Reader) {
 }
 
 func readAck(r *codec.Reader) (position int, ack Ack) {
-	position, ack.Outcome = int(min(r.Uvarint(), math.MaxInt32)), Outcome(r.Byte())
+	position = int(min(r.Uvarint(), math.MaxInt32))
+	ack.Outcome = Outcome(r.Byte())
 	if ack.Outcome >= numOutcomes {
-		r.Fail("unknown verdict %d", ack.Outcome)
+		r.Fail("unknown outcome %d", ack.Outcome)
 	}
 	if ack.Outcome == Stored {
 		return position, ack
 	}
-	ack.leader, ack.Detail = rpc.NodeID(r.Uvarint()), r.Text()
+	ack.leader = rpc.NodeID(r.Uvarint())
+	ack.Detail = r.Text()
 	ack.Series = make([]int, r.Count(1))
 	next := 0
 	for i := range ack.Series {

@@ -8,149 +8,157 @@ import (
 )
 
 const (
-	// Beats divide the second, so that the watermarks' heartbeats share a round with one.
+	// flushInterval divides the second, so that the heartbeats, which are sent on the second, share a group commit
+	// with a flush.
 	flushInterval = time.Second / 24
-	// A round of replication costs much the same whatever it carries, so a crowded
-	// node sends on every third beat only.
+	// A group commit costs much the same whatever it carries, so a busy node flushes a third as often.
 	busyFlushInterval = 3 * flushInterval
 
-	// Shipments a second that wait for the beat, at which a node becomes crowded, and calm again.
+	// A node becomes busy when busyRate requests a second wait for a flush, and stays so until they fall to calmRate.
 	busyRate, calmRate = 250, 200
 
-	// flushLinger is how far apart the messages of one beat reach a leader, and staggeredLinger those of one turn.
-	// defaultLinger leaves the wait to the leader.
+	// A message tells its leader how long to linger for other intakes' messages before a group commit. The messages of
+	// one flush arrive within flushLinger of each other, or staggeredLinger if flushes are staggered. defaultLinger is
+	// not a duration: it leaves the choice to the leader.
 	flushLinger, staggeredLinger, defaultLinger = 3 * time.Millisecond, 20 * time.Millisecond, 255 * time.Millisecond
 
-	// A shipment that comes in the first two thirds of a beat scores a point, and a later one loses lateCost.
-	// Shipments that come at random hardly ever get to eagerScore.
+	// A request that arrives in the first two thirds of a flush interval adds 1 to the score, and a later one
+	// subtracts lateCost. Requests that arrive at random times hardly ever reach eagerScore.
 	lateCost, eagerScore, maxScore = 6, 24, 32
-	// With more shipments open than this, the beat is worth keeping however they come.
+	// With more than maxEagerRequests open, waiting for the flush pays however they arrive.
 	maxEagerRequests = 64
 )
 
-// A stagger has the leaders take turns, so that each is sent to on one beat in so many. The more leaders
-// there are, the fewer partitions share each message and each round, and the longer it pays to gather.
-// Were they all sent to at once, the last would hear long after the first, and every query would wait meanwhile.
+// A stagger says that from so many leaders on, each is sent to only on one flush in period.
+//
+// The more leaders there are, the fewer batches share each message and each group commit, so the longer it pays to
+// collect them. Simply flushing less often would send to all leaders at once; the last would hear long after the
+// first, and every query would wait meanwhile. So the leaders take turns.
 type stagger struct{ leaders, period int }
 
-// staggers are in rising order. Each one's turns divide the next one's, so intakes that differ still share beats.
+// staggers returns the steps in rising order. Each period divides the next, so intakes that have chosen different
+// steps still send to a leader on the same flushes.
 func staggers() [3]stagger { return [...]stagger{{16, 3}, {32, 6}, {256, 12}} }
 
-// A batchPolicy chooses the beat. Beats fall on multiples of the wall clock, so that
-// all intakes' parcels for a partition reach its leader together.
+// A batchPolicy decides when the Forwarder flushes. Flushes fall on multiples of the flush interval by the wall clock,
+// so that all intakes' batches for a partition reach its leader together and share a group commit.
 //
-// A fleet's requests trickle in all the time, and each moment of waiting adds to the round. But
-// a few senders that each wait for their answer are all back early in the beat, and then nobody is
-// left to come. For them it is a limit on their rate, so the tempo turns eager, and sends at once.
-// It still keeps the last beat of each second, since only waiting shows which is the case.
+// That suits a fleet of agents, whose requests arrive all the time. It does not suit a few senders that each wait for
+// an answer before they send again. Their requests all arrive early in the interval, waiting collects no more, and the
+// interval caps their rate. When the score shows this pattern, the policy turns eager and sends requests at once. It
+// still waits for the last flush of each second, because only waiting shows whether the pattern holds.
 type batchPolicy struct {
 	score           int
 	eagerUntil      time.Duration
-	concurrentUntil time.Duration // shipments have lately overlapped
+	concurrentUntil time.Duration // a second after requests last overlapped
 
 	busy     bool
 	requests int
 	since    time.Duration
 
 	staggerUntil [3]time.Duration
-	last, before uint64       // the last two beats, counted from 1970
-	leaders      []rpc.NodeID // sent to since every one last had its turn
+	last, before uint64       // the last two flushes, counted from 1970
+	leaders      []rpc.NodeID // those sent to in the current period
 }
 
-// period is 1 unless a rota is in force.
-func (t *batchPolicy) period(mono time.Duration) int {
+// period returns how many flushes pass between two messages to one leader. It is 1 unless flushes are staggered.
+func (p *batchPolicy) period(mono time.Duration) int {
 	period := 1
 	for i, r := range staggers() {
-		if mono < t.staggerUntil[i] {
+		if mono < p.staggerUntil[i] {
 			period = r.period
 		}
 	}
 	return period
 }
 
-// beginFlush begins a beat.
-func (t *batchPolicy) beginFlush(wall time.Time) {
+// beginFlush numbers the flush that is starting, from the wall clock.
+func (p *batchPolicy) beginFlush(wall time.Time) {
 	const perSecond = uint64(time.Second / flushInterval)
-	t.before, t.last = t.last, uint64(wall.Unix())*perSecond+uint64((time.Duration(wall.Nanosecond())+flushInterval/4)/flushInterval)
+	p.before = p.last
+	p.last = uint64(wall.Unix())*perSecond + uint64((time.Duration(wall.Nanosecond())+flushInterval/4)/flushInterval)
 }
 
-// isDue reports whether a leader's turn has come since the beat before.
-func (t *batchPolicy) isDue(leader rpc.NodeID, mono time.Duration) bool {
-	period := uint64(t.period(mono))
+// isDue reports whether a leader's turn has come since the previous flush. A flush that is late thus costs no leader
+// its turn.
+func (p *batchPolicy) isDue(leader rpc.NodeID, mono time.Duration) bool {
+	period := uint64(p.period(mono))
 	offset := uint64(leader) % period
-	return period == 1 || (t.last+offset)/period != (t.before+offset)/period
+	return period == 1 || (p.last+offset)/period != (p.before+offset)/period
 }
 
-// observeRequest takes note of a shipment that is one of so many open ones. It says whether that leaves at once.
-func (t *batchPolicy) observeRequest(wall time.Time, mono time.Duration, open int) bool {
-	interval := t.interval(mono)
+// observeRequest records a new request, given how many are open, and reports whether to send it at once. That is so if
+// no requests have overlapped in the last second, or if the policy is eager.
+func (p *batchPolicy) observeRequest(wall time.Time, mono time.Duration, open int) bool {
+	interval := p.interval(mono)
 	phase := time.Duration(wall.Nanosecond())
 	if open > 1 {
-		t.concurrentUntil = mono + time.Second
+		p.concurrentUntil = mono + time.Second
 	}
 	switch {
-	case mono >= t.concurrentUntil:
+	case mono >= p.concurrentUntil:
 		return true
-	case open > maxEagerRequests || t.period(mono) > 1:
-		t.score, t.eagerUntil = 0, 0
-	case mono < t.eagerUntil && phase < time.Second-interval:
+	case open > maxEagerRequests || p.period(mono) > 1:
+		p.score = 0
+		p.eagerUntil = 0
+	case mono < p.eagerUntil && phase < time.Second-interval:
 		return true
 	case phase%interval < interval*2/3:
-		t.score = min(t.score+1, maxScore)
+		p.score = min(p.score+1, maxScore)
 	default:
-		t.score = max(t.score-lateCost, 0)
+		p.score = max(p.score-lateCost, 0)
 	}
-	t.requests++
+	p.requests++
 	return false
 }
 
-// endFlush takes note of a beat, and of whom its messages were for. A leader counts once, however many it gets. A rota
-// lasts until its leaders have been fewer than three quarters of its number for a second.
-func (t *batchPolicy) endFlush(to []rpc.NodeID, mono time.Duration) {
-	t.eagerUntil = 0
-	if t.score >= eagerScore {
-		t.eagerUntil = mono + time.Second
+// endFlush records the leaders that a flush sent to, and decides whether to be eager and whether to stagger. A stagger
+// stays in force until the number of distinct leaders has been under three quarters of its threshold for a second.
+func (p *batchPolicy) endFlush(to []rpc.NodeID, mono time.Duration) {
+	p.eagerUntil = 0
+	if p.score >= eagerScore {
+		p.eagerUntil = mono + time.Second
 	}
-	t.leaders = append(t.leaders, to...)
-	if !t.isDue(0, mono) {
+	p.leaders = append(p.leaders, to...)
+	if !p.isDue(0, mono) {
 		return
 	}
-	slices.Sort(t.leaders)
-	leaders := len(slices.Compact(t.leaders))
+	slices.Sort(p.leaders)
+	leaders := len(slices.Compact(p.leaders))
 	for i, r := range staggers() {
-		if leaders >= r.leaders || (leaders >= r.leaders*3/4 && mono < t.staggerUntil[i]) {
-			t.staggerUntil[i] = mono + time.Second
+		if leaders >= r.leaders || (leaders >= r.leaders*3/4 && mono < p.staggerUntil[i]) {
+			p.staggerUntil[i] = mono + time.Second
 		}
 	}
-	t.leaders = t.leaders[:0]
+	p.leaders = p.leaders[:0]
 }
 
-// untilFlush returns the time from now to the next beat.
-func (t *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Duration {
-	if span := mono - t.since; span >= time.Second {
-		rate := float64(t.requests) / span.Seconds()
-		t.busy = rate >= busyRate || (t.busy && rate > calmRate)
-		t.requests = 0
-		t.since = mono
+// untilFlush returns the time from now to the next flush. Once a second it also decides whether the node is busy.
+func (p *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Duration {
+	if span := mono - p.since; span >= time.Second {
+		rate := float64(p.requests) / span.Seconds()
+		p.busy = rate >= busyRate || (p.busy && rate > calmRate)
+		p.requests = 0
+		p.since = mono
 	}
-	interval := t.interval(mono)
+	interval := p.interval(mono)
 	return interval - time.Duration(wall.Nanosecond())%interval
 }
 
-// linger returns how long a leader should at most wait for other messages to share a round with one.
-// A round of the short beat is too small for the leader to tell from stray proposals, which wait longer.
-func (t *batchPolicy) linger(mono time.Duration, onTimer bool) time.Duration {
+// linger returns how long a leader should at most wait for other messages to share a group commit with this one. The
+// leader must be told, because it cannot tell a small flush from stray proposals, for which it waits longer.
+func (p *batchPolicy) linger(mono time.Duration, onTimer bool) time.Duration {
 	switch {
-	case onTimer && t.period(mono) > 1:
+	case onTimer && p.period(mono) > 1:
 		return staggeredLinger
-	case onTimer && t.interval(mono) == flushInterval:
+	case onTimer && p.interval(mono) == flushInterval:
 		return flushLinger
 	}
 	return defaultLinger
 }
 
-func (t *batchPolicy) interval(mono time.Duration) time.Duration {
-	if t.busy && t.period(mono) == 1 {
+func (p *batchPolicy) interval(mono time.Duration) time.Duration {
+	if p.busy && p.period(mono) == 1 {
 		return busyFlushInterval
 	}
 	return flushInterval

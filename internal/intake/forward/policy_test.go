@@ -10,8 +10,8 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// drive beats from one time to another, every fifth time late by the given amount. For the last
-// second it returns when each leader was sent to, and the most that were on one beat.
+// drive flushes from one time to another, every fifth time late by the given amount. For the last
+// second it returns when each leader was sent to, and the most that were on one flush.
 func drive(t *batchPolicy, leaders int, from, to, late time.Duration) (sent map[rpc.NodeID][]time.Duration, most int) {
 	sent = map[rpc.NodeID][]time.Duration{}
 	for n, now := 0, from; now < to; n++ {
@@ -35,12 +35,12 @@ func drive(t *batchPolicy, leaders int, from, to, late time.Duration) (sent map[
 }
 
 func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
-	var tempo batchPolicy
+	var policy batchPolicy
 	for i, step := range []struct{ leaders, perSecond, together int }{
 		{15, 24, 15}, {24, 8, 8}, {48, 4, 8}, {240, 4, 40}, {480, 2, 40}, {192, 2, 16}, {180, 4, 30}, {6, 24, 6},
 	} {
 		from := time.Duration(i) * 4 * time.Second
-		sent, most := drive(&tempo, step.leaders, from, from+4*time.Second, 0)
+		sent, most := drive(&policy, step.leaders, from, from+4*time.Second, 0)
 		require.Equal(t, step.together, most, step)
 		require.Len(t, sent, step.leaders)
 		for _, times := range sent {
@@ -49,14 +49,14 @@ func TestTheMoreLeadersTheLessOftenEachIsSentTo(t *testing.T) {
 	}
 }
 
-func TestALeaderThatGetsTwoMessagesOnABeatCountsOnce(t *testing.T) {
-	var tempo batchPolicy
+func TestALeaderThatGetsTwoMessagesInAFlushCountsOnce(t *testing.T) {
+	var policy batchPolicy
 	twelve := []rpc.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}
-	tempo.endFlush(append(twelve, twelve...), 0)
-	require.Equal(t, 1, tempo.period(0))
+	policy.endFlush(append(twelve, twelve...), 0)
+	require.Equal(t, 1, policy.period(0))
 }
 
-func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
+func TestALateFlushCostsNoLeaderItsTurn(t *testing.T) {
 	sent, _ := drive(new(batchPolicy), 480, 0, 4*time.Second, 2*flushInterval)
 	require.Len(t, sent, 480)
 	for _, times := range sent {
@@ -66,19 +66,19 @@ func TestALateBeatCostsNoLeaderItsTurn(t *testing.T) {
 	}
 }
 
-func TestShipmentsThatComeAtRandomAreBackOnTheBeatWithinSeconds(t *testing.T) {
+func TestRequestsThatComeAtRandomAreBackOnTheFlushIntervalWithinSeconds(t *testing.T) {
 	for _, rate := range []float64{50, 200, 500} {
 		const settling, span = 10 * time.Second, 10 * time.Minute
-		tempo, rng := batchPolicy{score: maxScore, eagerUntil: time.Second}, rand.New(rand.NewPCG(1, 2))
-		var nextBeat time.Duration
+		policy, rng := batchPolicy{score: maxScore, eagerUntil: time.Second}, rand.New(rand.NewPCG(1, 2))
+		var nextFlush time.Duration
 		early := 0
 		for now := time.Duration(0); now < span; now += time.Duration(rng.ExpFloat64() / rate * float64(time.Second)) {
 			wall := time.Unix(0, int64(now))
-			if now >= nextBeat {
-				tempo.endFlush(nil, now)
-				nextBeat = now + tempo.untilFlush(wall, now)
+			if now >= nextFlush {
+				policy.endFlush(nil, now)
+				nextFlush = now + policy.untilFlush(wall, now)
 			}
-			if tempo.observeRequest(wall, now, 2) && now > settling {
+			if policy.observeRequest(wall, now, 2) && now > settling {
 				early++
 			}
 		}

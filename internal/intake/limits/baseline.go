@@ -1,11 +1,11 @@
 package limits
 
 const (
-	// What a tenant was given counts this much less with each turn, so "lately" is about two seconds.
+	// What a tenant was given counts this much less with each tick, so "lately" is about two seconds.
 	decay = 0.95
 	// A tenant's usual rate follows its recent one in about 20 s. A noisy one takes 5 minutes to prove it lasting.
 	learnRate, noisyLearnRate = 1.0 / 200, 1.0 / 3000
-	// A wait, or being swamped, is remembered for this many turns.
+	// A wait, or being overloaded, is remembered for this many ticks.
 	memoryTicks = 100
 	// So much may be sent lately by a tenant that writes too seldom to have a usual rate.
 	seldom = 128 << 10
@@ -16,23 +16,23 @@ const (
 // A flow is what one tenant is given, in bytes that fade.
 type flow struct {
 	recent, usual float64
-	waited        int // turns for which that is still remembered
+	waited        int // ticks for which that is still remembered
 }
 
 func (f flow) excess() float64 { return f.recent - f.usual }
 
 // baselines tell what tenants usually send from what they don't.
 type baselines struct {
-	overloaded int      // turns for which that is still remembered
+	overloaded int      // ticks for which that is still remembered
 	noisy      shareKey // a sender, or the zero value
 }
 
 // sender is the key itself, except that all backfill counts as one.
-func (k shareKey) sender() shareKey {
-	if k.backfill {
-		k.tenant = ""
+func (owner shareKey) sender() shareKey {
+	if owner.backfill {
+		owner.tenant = ""
 	}
-	return k
+	return owner
 }
 
 // rank is usual for up to twice a tenant's usual rate. The rest, and all backfill, is
@@ -49,7 +49,7 @@ func (h *baselines) rank(s *share, bytes int) rank {
 	return surge
 }
 
-// learn ends a turn. What swamps the node never becomes usual.
+// learn ends a tick. What overloads the node never becomes usual.
 func (h *baselines) learn(shares map[shareKey]*share, overloaded bool) {
 	h.overloaded = max(0, h.overloaded-1)
 	if overloaded {

@@ -15,7 +15,7 @@ import (
 
 const (
 	quotaTimeout = countTimeout + 200*time.Millisecond
-	// A refusal of new series is repeated for this long without asking the keeper again.
+	// A refusal of new series is repeated for this long without asking the quota owner again.
 	refusalMemory = 250 * time.Millisecond
 
 	// An intake answers so many of a tenant's requests a second with a refusal at once. A large one counts as several.
@@ -24,7 +24,7 @@ const (
 
 	// SeriesIdle is how long a series stays active without a point, at least.
 	SeriesIdle = 20 * time.Minute
-	// After a widening each series is in two partitions until it is settled and the old one has forgotten it.
+	// After a resharding each series is in two partitions until it is settled and the old one has forgotten it.
 	reshardOverlap = 2 * SeriesIdle
 	reshardBurst   = 5 * time.Minute
 )
@@ -41,7 +41,7 @@ type Config struct {
 // A Limiter holds tenants to their limits. Every node has one, since it is also the node's QuotaOwner.
 //
 // Points are taken from a local copy of the tenant's bucket, which is squared
-// with the keeper's in the background, so no request waits for it. Only a
+// with the quota owner's in the background, so no request waits for it. Only a
 // request that brings new series asks first.
 type Limiter struct {
 	network   Network
@@ -100,11 +100,11 @@ func (l *Limiter) Exhausted(t *tenant.Tenant, backfill bool) *Refusal {
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}
-	y := l.stateOf(t.ID)
-	y.mu.Lock()
-	defer y.mu.Unlock()
-	y.points.fill(t.Settings.MaxPointsPerSecond, l.clock.Mono())
-	return y.afford(t, 1, backfill)
+	state := l.stateOf(t.ID)
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	state.points.fill(t.Settings.MaxPointsPerSecond, l.clock.Mono())
+	return state.afford(t, 1, backfill)
 }
 
 // Points lets in all the points of a batch, or none. Backfill leaves half of the burst to live data.
@@ -112,72 +112,74 @@ func (l *Limiter) Points(t *tenant.Tenant, batch []model.Series, points int, bac
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}
-	y := l.stateOf(t.ID)
-	y.mu.Lock()
-	defer y.mu.Unlock()
+	state := l.stateOf(t.ID)
+	state.mu.Lock()
+	defer state.mu.Unlock()
 	now := l.clock.Mono()
-	y.points.fill(t.Settings.MaxPointsPerSecond, now)
-	if y.points.level-float64(points) < y.points.burst()*3/4 {
-		y.busiest.age(now)
-		sampleMetrics(&y.busiest, batch, func(s *model.Series) int { return len(s.Points) + len(s.Histograms) })
+	state.points.fill(t.Settings.MaxPointsPerSecond, now)
+	if state.points.level-float64(points) < state.points.burst()*3/4 {
+		state.busiest.age(now)
+		sampleMetrics(&state.busiest, batch, func(s *model.Series) int { return len(s.Points) + len(s.Histograms) })
 	}
-	if refusal := y.afford(t, points, backfill); refusal != nil {
+	if refusal := state.afford(t, points, backfill); refusal != nil {
 		return refusal
 	}
-	y.points.level -= float64(points)
-	y.unreported += points
-	if !y.reporting && y.worthReporting() {
-		y.reporting = true
-		go l.report(t, y)
+	state.points.level -= float64(points)
+	state.unreported += points
+	if !state.reporting && state.worthReporting() {
+		state.reporting = true
+		go l.report(t, state)
 	}
 	return nil
 }
 
 // afford lets live data overdraw the bucket. So a tenant at its limit is mostly in
 // debt, and is refused by Exhausted and not after each request has been decoded.
-func (y *tenantState) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
+func (state *tenantState) afford(t *tenant.Tenant, points int, backfill bool) *Refusal {
 	need := 1.0
 	if backfill {
-		need = min(float64(points)+y.points.burst()/2, y.points.burst())
+		need = min(float64(points)+state.points.burst()/2, state.points.burst())
 	}
-	if y.points.level >= need {
+	if state.points.level >= need {
 		return nil
 	}
-	return Refuse(MaxPoints, y.points.until(need),
+	return Refuse(MaxPoints, state.points.until(need),
 		"tenant %s may write %s points a second and has used up its burst of %s; it is writing about %s a second%s",
-		t.ID, number(y.points.rate), number(y.points.burst()), number(y.usage), blame(", most of them to", &y.busiest))
+		t.ID, number(state.points.rate), number(state.points.burst()), number(state.usage), blame(", most of them to", &state.busiest))
 }
 
 // TarpitDelay returns how long to keep a refusal from a sender whose body had so many bytes.
 // It is zero unless the tenant is refused so often that its retries would become a load of their own.
 func (l *Limiter) TarpitDelay(tenant string, bytes int64) time.Duration {
-	y := l.stateOf(tenant)
-	y.mu.Lock()
-	defer y.mu.Unlock()
-	y.refusals.fill(refusalsPerSecond, l.clock.Mono())
-	y.refusals.level = max(y.refusals.level-1-float64(bytes)/bytesPerRefusal, -refusalsPerSecond*maxTarpitDelay.Seconds())
-	return max(0, y.refusals.until(0))
+	state := l.stateOf(tenant)
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	state.refusals.fill(refusalsPerSecond, l.clock.Mono())
+	state.refusals.level = max(state.refusals.level-1-float64(bytes)/bytesPerRefusal, -refusalsPerSecond*maxTarpitDelay.Seconds())
+	return max(0, state.refusals.until(0))
 }
 
-func (y *tenantState) worthReporting() bool { return float64(y.unreported) >= y.points.burst()/200 }
+func (state *tenantState) worthReporting() bool {
+	return float64(state.unreported) >= state.points.burst()/200
+}
 
-// report tells the keeper what this intake has let in, and learns what the others have.
-func (l *Limiter) report(t *tenant.Tenant, y *tenantState) {
-	y.mu.Lock()
-	defer y.mu.Unlock()
-	for y.worthReporting() {
-		c := quotaRequest{tenant: t.ID, pointsRate: y.points.rate, points: y.unreported}
-		y.unreported = 0
-		y.mu.Unlock()
+// report tells the quota owner what this intake has let in, and learns what the others have.
+func (l *Limiter) report(t *tenant.Tenant, state *tenantState) {
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	for state.worthReporting() {
+		c := quotaRequest{tenant: t.ID, pointsRate: state.points.rate, points: state.unreported}
+		state.unreported = 0
+		state.mu.Unlock()
 		g := l.ask(context.Background(), t, &c)
-		y.mu.Lock()
-		if y.points.rate == c.pointsRate {
-			y.points.fill(c.pointsRate, l.clock.Mono())
-			y.points.level = min(y.points.level, g.pointsLevel-float64(y.unreported))
-			y.usage = g.pointsUsage
+		state.mu.Lock()
+		if state.points.rate == c.pointsRate {
+			state.points.fill(c.pointsRate, l.clock.Mono())
+			state.points.level = min(state.points.level, g.pointsLevel-float64(state.unreported))
+			state.usage = g.pointsUsage
 		}
 	}
-	y.reporting = false
+	state.reporting = false
 }
 
 // Series decides which of a tenant's new series may be created. If not all,
@@ -187,14 +189,14 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 	if c.maxSeries == 0 && c.seriesRate == 0 {
 		return nil, nil
 	}
-	y := l.stateOf(t.ID)
+	state := l.stateOf(t.ID)
 	now := l.clock.Mono()
-	y.mu.Lock()
-	y.growing.age(now)
-	sampleMetrics(&y.growing, fresh, func(*model.Series) int { return 1 })
-	refusal := y.refusal
-	repeat := y.refusedUnder == t && now-y.refusedAt < refusalMemory
-	y.mu.Unlock()
+	state.mu.Lock()
+	state.growing.age(now)
+	sampleMetrics(&state.growing, fresh, func(*model.Series) int { return 1 })
+	refusal := state.refusal
+	repeat := state.refusedUnder == t && now-state.refusedAt < refusalMemory
+	state.mu.Unlock()
 	if repeat {
 		return make([]byte, len(fresh)), refusal
 	}
@@ -204,15 +206,15 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 	if first < 0 {
 		return nil, nil
 	}
-	y.mu.Lock()
-	defer y.mu.Unlock()
-	refusal = refuseSeries(t, &g, blame("; the metric growing fastest is", &y.growing))
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	refusal = refuseSeries(t, &g, blame("; the metric growing fastest is", &state.growing))
 	if refusal.Final {
 		refusal.Detail += "; the first series left out is " + fresh[first].Labels.String()
 	} else {
-		y.refusal = refusal
-		y.refusedAt = now
-		y.refusedUnder = t
+		state.refusal = refusal
+		state.refusedAt = now
+		state.refusedUnder = t
 	}
 	return g.allowed, refusal
 }
@@ -221,7 +223,8 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 func (l *Limiter) SeriesWithHeadroom(ctx context.Context, t *tenant.Tenant, fresh []model.Series, headroom int) (allowed []byte) {
 	c := l.seriesRequest(t)
 	c.headroom = headroom
-	c.seriesRate, c.fresh = 0, idsOf(fresh)
+	c.seriesRate = 0
+	c.fresh = idsOf(fresh)
 	return l.ask(ctx, t, &c).allowed
 }
 
@@ -233,7 +236,7 @@ func idsOf(fresh []model.Series) []uint64 {
 	return ids
 }
 
-// seriesRequest relaxes the limits just after a widening, when old series turn up as new in other partitions.
+// seriesRequest relaxes the limits just after a resharding, when old series turn up as new in other partitions.
 func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 	s := &t.Settings
 	c := quotaRequest{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
@@ -262,18 +265,15 @@ func refuseSeries(t *tenant.Tenant, g *quotaGrant, culprit string) *Refusal {
 	return refusal
 }
 
-// ask takes a claim to the first of the tenant's keepers that answers, and in the end to this node's own.
-func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) (g quotaGrant) {
+// ask takes a quota request to the first of the tenant's quota owners that answers, and in the end to this node's own.
+func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) quotaGrant {
 	owners := l.placement.Replicas(t.Layout.Partitions()[0])
 	for range owners {
 		node := l.failed.firstHealthy(owners, l.clock.Mono())
 		if node == 0 || node == l.network.Self() {
 			break
 		}
-		call, cancel := context.WithTimeout(context.WithoutCancel(ctx), quotaTimeout)
-		answer, err := l.network.Call(call, node, rpc.Control, methodQuota, c.encode())
-		cancel()
-		if err == nil && g.decode(answer, len(c.fresh)) == nil {
+		if g, err := l.askNode(ctx, node, c); err == nil {
 			return g
 		}
 		l.failed.add(node, l.clock.Mono())
@@ -281,7 +281,23 @@ func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) (g
 	return l.owner.decide(ctx, c)
 }
 
-// sampleMetrics shows a few evenly spaced series of a batch to a table of suspects.
+func (l *Limiter) askNode(ctx context.Context, node rpc.NodeID, c *quotaRequest) (quotaGrant, error) {
+	body, err := c.encode()
+	if err != nil {
+		return quotaGrant{}, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), quotaTimeout)
+	defer cancel()
+	answer, err := l.network.Call(ctx, node, rpc.Control, methodQuota, body)
+	if err != nil {
+		return quotaGrant{}, err
+	}
+	var g quotaGrant
+	err = g.decode(answer, len(c.fresh))
+	return g, err
+}
+
+// sampleMetrics shows a few evenly spaced series of a batch to a table of top metrics.
 func sampleMetrics(to *topMetrics, batch []model.Series, weight func(*model.Series) int) {
 	const samples = 16
 	step := len(batch)/samples + 1

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -82,7 +83,7 @@ func (w *world) create(intake int, batch []model.Series) *Refusal {
 	return refusal
 }
 
-func TestMaxSeriesIsExactAtAnyWidth(t *testing.T) {
+func TestMaxSeriesIsExactAtAnyShardSize(t *testing.T) {
 	for _, width := range []int{1, 8, 512} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.Partitions = 100, width })
@@ -145,7 +146,7 @@ func TestRoomReturnsWhenSeriesAreForgotten(t *testing.T) {
 	})
 }
 
-func TestAnotherKeeperTakesOver(t *testing.T) {
+func TestAnotherQuotaOwnerTakesOver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
 		require.Nil(t, w.create(3, numbered("m", 0, 70)))
@@ -168,7 +169,7 @@ func TestNewSeriesRateHoldsAcrossIntakes(t *testing.T) {
 	})
 }
 
-func TestAWideningIsNotMistakenForABurst(t *testing.T) {
+func TestAReshardingIsNotMistakenForABurst(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries, s.MaxNewSeriesPerSecond = 100, 10 })
 		require.Nil(t, w.create(0, numbered("m", 0, 100)))
@@ -256,17 +257,22 @@ func TestRetriesThatNeverPauseAreSlowed(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add((&quotaRequest{tenant: "team", partitions: []model.Partition{3}, maxSeries: 5, seriesRate: 1, fresh: []uint64{7}}).encode())
-	f.Add((&quotaGrant{allowed: []byte{1}}).encode())
+	request, err := (&quotaRequest{tenant: "team", partitions: []model.Partition{3}, maxSeries: 5, seriesRate: 1, fresh: []uint64{7}}).encode()
+	require.NoError(f, err)
+	f.Add(request)
+	grant, err := (&quotaGrant{allowed: []byte{1}}).encode()
+	require.NoError(f, err)
+	f.Add(grant)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_ = new(quotaGrant).decode(body, 1)
-		model.ReadPartitions(codec.NewReader(body))
 		var c quotaRequest
 		if c.decode(body) == nil {
 			a, g := account{}, quotaGrant{}
 			a.rotate(0)
 			a.grantSeries(&c, 0, &g)
-			require.NoError(t, new(quotaGrant).decode(g.encode(), len(c.fresh)))
+			answer, err := g.encode()
+			require.NoError(t, err)
+			require.NoError(t, new(quotaGrant).decode(answer, len(c.fresh)))
 		}
 	})
 }
@@ -282,12 +288,19 @@ func (e echo) Call(context.Context, rpc.NodeID, rpc.Class, rpc.Method, []byte) (
 }
 
 func FuzzCounts(f *testing.F) {
-	f.Add(model.AppendPartitions(codec.AppendString([]byte{version}, "team"), []model.Partition{3, 4}))
-	f.Add([]byte{1, 7, 0, 0})
+	for _, seed := range []proto.Message{
+		&limitspb.CountRequest{Tenant: "team", Partitions: []uint32{3, 4}},
+		&limitspb.CountResponse{Held: []bool{true, false}, ActiveSeries: []uint64{1 << 63, 0}},
+		&limitspb.CountResponse{Held: []bool{true, true}, ActiveSeries: []uint64{7}},
+	} {
+		body, err := proto.Marshal(seed)
+		require.NoError(f, err)
+		f.Add(body)
+	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		k := newQuotaOwner(Config{Network: echo(body), Active: new(world).active})
-		_, _ = k.serveCount(t.Context(), 0, body)
-		counts, _ := k.askCounts(t.Context(), 2, "team", []model.Partition{3, 4})
+		owner := newQuotaOwner(Config{Network: echo(body), Active: new(world).active})
+		_, _ = owner.serveCount(t.Context(), 0, body)
+		counts, _ := owner.askCounts(t.Context(), 2, "team", []model.Partition{3, 4})
 		for _, n := range counts {
 			require.GreaterOrEqual(t, n, 0)
 		}

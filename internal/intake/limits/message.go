@@ -2,21 +2,21 @@ package limits
 
 import (
 	"context"
-	"encoding/binary"
+	"fmt"
 	"math"
 	"sync"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/codec"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
-	methodQuota rpc.Method = "admit.claim"
-	methodCount rpc.Method = "admit.count"
-
-	version = 2
+	methodQuota rpc.Method = "limits.quota"
+	methodCount rpc.Method = "limits.count"
 )
 
 // Network is the part of rpc.Network that this package uses.
@@ -33,7 +33,7 @@ type Placement interface {
 }
 
 // A quotaRequest is what a Limiter tells a tenant's QuotaOwner. It carries the limits and
-// partitions, so that a keeper never has to wait for the catalog.
+// partitions, so that a quota owner never has to wait for the catalog.
 type quotaRequest struct {
 	tenant     string
 	partitions []model.Partition
@@ -41,11 +41,11 @@ type quotaRequest struct {
 	headroom   int // added to maxSeries for the output of rules
 	seriesRate float64
 	pointsRate float64
-	points     int      // let in since the last claim
+	points     int      // let in since the last quota request
 	fresh      []uint64 // the series that it wants to create, by ID.Lo
 }
 
-// A quotaGrant answers a claim.
+// A quotaGrant answers a quota request.
 type quotaGrant struct {
 	pointsLevel float64
 	pointsUsage float64 // per second, in the whole cluster
@@ -55,51 +55,80 @@ type quotaGrant struct {
 	allowed     []byte  // for each fresh series, 1 or 0
 }
 
-func (c *quotaRequest) encode() []byte {
-	out := model.AppendPartitions(codec.AppendString([]byte{version}, c.tenant), c.partitions)
-	out = codec.AppendFloat(codec.AppendFloat(codec.AppendCount(out, c.maxSeries), c.seriesRate), c.pointsRate)
-	out = binary.AppendVarint(out, int64(c.headroom))
-	out = codec.AppendCount(codec.AppendCount(out, c.points), len(c.fresh))
-	for _, id := range c.fresh {
-		out = binary.LittleEndian.AppendUint64(out, id)
-	}
-	return out
+func (c *quotaRequest) encode() ([]byte, error) {
+	return proto.Marshal(&limitspb.QuotaRequest{
+		Tenant:     c.tenant,
+		Partitions: convert[uint32](c.partitions),
+		MaxSeries:  uint64(c.maxSeries),
+		Headroom:   int64(c.headroom),
+		SeriesRate: c.seriesRate,
+		PointsRate: c.pointsRate,
+		Points:     uint64(c.points),
+		NewSeries:  c.fresh,
+	})
 }
 
+// decode allocates only in proportion to the body, because the messages hold no lists but those of numbers.
 func (c *quotaRequest) decode(body []byte) error {
-	r := codec.NewReader(body)
-	r.Version(version)
-	c.tenant, c.partitions = r.Text(), model.ReadPartitions(r)
-	c.maxSeries = readInt(r)
-	c.seriesRate = r.Float()
-	c.pointsRate = r.Float()
-	c.headroom = int(r.Varint())
-	c.points = readInt(r)
-	c.fresh = make([]uint64, r.Count(8))
-	for i := range c.fresh {
-		c.fresh[i] = r.Uint64()
+	var m limitspb.QuotaRequest
+	if err := proto.Unmarshal(body, &m); err != nil {
+		return fmt.Errorf("decoding a quota request: %w", err)
 	}
-	return r.Finish()
+	*c = quotaRequest{
+		tenant:     m.Tenant,
+		partitions: convert[model.Partition](m.Partitions),
+		maxSeries:  clampCount(m.MaxSeries),
+		headroom:   int(m.Headroom),
+		seriesRate: m.SeriesRate,
+		pointsRate: m.PointsRate,
+		points:     clampCount(m.Points),
+		fresh:      m.NewSeries,
+	}
+	return nil
 }
 
-func (g *quotaGrant) encode() []byte {
-	out := codec.AppendFloat(codec.AppendFloat([]byte{version}, g.pointsLevel), g.pointsUsage)
-	out = codec.AppendFloat(codec.AppendCount(out, g.active), g.seriesUsage)
-	return codec.AppendBytes(codec.AppendBool(out, g.byRate), g.allowed)
+func (g *quotaGrant) encode() ([]byte, error) {
+	return proto.Marshal(&limitspb.QuotaGrant{
+		PointsLevel:   g.pointsLevel,
+		PointsUsage:   g.pointsUsage,
+		ActiveSeries:  uint64(g.active),
+		SeriesUsage:   g.seriesUsage,
+		LimitedByRate: g.byRate,
+		Allowed:       g.allowed,
+	})
 }
 
+// decode reads the answer to a request for so many new series.
 func (g *quotaGrant) decode(body []byte, fresh int) error {
-	r := codec.NewReader(body)
-	r.Version(version)
-	g.pointsLevel, g.pointsUsage, g.active, g.seriesUsage = r.Float(), r.Float(), readInt(r), r.Float()
-	g.byRate, g.allowed = r.Bool(), r.Bytes()
-	if len(g.allowed) != fresh {
-		r.Fail("%d answers for %d series", len(g.allowed), fresh)
+	var m limitspb.QuotaGrant
+	if err := proto.Unmarshal(body, &m); err != nil {
+		return fmt.Errorf("decoding a quota grant: %w", err)
 	}
-	return r.Finish()
+	if len(m.Allowed) != fresh {
+		return fmt.Errorf("a quota grant has %d answers for %d series", len(m.Allowed), fresh)
+	}
+	*g = quotaGrant{
+		pointsLevel: m.PointsLevel,
+		pointsUsage: m.PointsUsage,
+		active:      clampCount(m.ActiveSeries),
+		seriesUsage: m.SeriesUsage,
+		byRate:      m.LimitedByRate,
+		allowed:     m.Allowed,
+	}
+	return nil
 }
 
-func readInt(r *codec.Reader) int { return int(min(r.Uvarint(), math.MaxInt>>8)) }
+// clampCount keeps a count from another node small enough that adding a few of them cannot overflow.
+func clampCount(n uint64) int { return int(min(n, math.MaxInt>>8)) }
+
+// convert turns a list of partitions into its form in a message, or back.
+func convert[To, From ~uint32](from []From) []To {
+	to := make([]To, len(from))
+	for i, p := range from {
+		to[i] = To(p)
+	}
+	return to
+}
 
 // failedNodes remembers the nodes that have just failed to answer, so that one
 // paused node costs a wait every few seconds and not on every call.

@@ -2,12 +2,15 @@ package limits
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
@@ -26,7 +29,7 @@ const (
 )
 
 // A QuotaOwner holds the cluster-wide accounts of some tenants: those whose first
-// partition is here. It also counts series for other keepers.
+// partition is here. It also counts series for other quota owners.
 //
 // Series are granted one by one against the tenant's whole total, so how they
 // happen to hash plays no part. The total is an estimate that each grant raises
@@ -62,26 +65,26 @@ type account struct {
 }
 
 func newQuotaOwner(cfg Config) *QuotaOwner {
-	k := &QuotaOwner{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
-	k.network.Handle(methodQuota, k.serveQuota)
-	k.network.Handle(methodCount, k.serveCount)
-	return k
+	owner := &QuotaOwner{network: cfg.Network, placement: cfg.Placement, active: cfg.Active, clock: cfg.Clock, accounts: map[string]*account{}}
+	owner.network.Handle(methodQuota, owner.serveQuota)
+	owner.network.Handle(methodCount, owner.serveCount)
+	return owner
 }
 
-func (k *QuotaOwner) serveQuota(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+func (owner *QuotaOwner) serveQuota(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	var c quotaRequest
 	if err := c.decode(body); err != nil {
 		return nil, err
 	}
-	g := k.decide(ctx, &c)
-	return g.encode(), nil
+	g := owner.decide(ctx, &c)
+	return g.encode()
 }
 
-func (k *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant {
-	a := k.accountOf(c.tenant)
+func (owner *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant {
+	a := owner.accountOf(c.tenant)
 	a.lock <- struct{}{}
 	defer func() { <-a.lock }()
-	now := k.clock.Mono()
+	now := owner.clock.Mono()
 	a.points.fill(c.pointsRate, now)
 	a.points.level -= float64(c.points)
 	a.pointsUsage.add(float64(c.points), now)
@@ -91,30 +94,30 @@ func (k *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant {
 	}
 	a.rotate(now)
 	if a.needsCount(c, now) {
-		k.count(context.WithoutCancel(ctx), c, a)
+		owner.count(context.WithoutCancel(ctx), c, a)
 	}
 	a.grantSeries(c, now, &g)
 	return g
 }
 
-func (k *QuotaOwner) accountOf(tenant string) *account {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	a := k.accounts[tenant]
+func (owner *QuotaOwner) accountOf(tenant string) *account {
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	a := owner.accounts[tenant]
 	if a == nil {
 		a = &account{lock: make(chan struct{}, 1)}
-		k.accounts[tenant] = a
+		owner.accounts[tenant] = a
 	}
-	a.usedAt = k.clock.Mono()
+	a.usedAt = owner.clock.Mono()
 	return a
 }
 
 // sweep drops the accounts that have been idle for long enough to say nothing.
-func (k *QuotaOwner) sweep() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	now := k.clock.Mono()
-	maps.DeleteFunc(k.accounts, func(_ string, a *account) bool { return now-a.usedAt > recountFar })
+func (owner *QuotaOwner) sweep() {
+	owner.mu.Lock()
+	defer owner.mu.Unlock()
+	now := owner.clock.Mono()
+	maps.DeleteFunc(owner.accounts, func(_ string, a *account) bool { return now-a.usedAt > recountFar })
 }
 
 func (a *account) rotate(now time.Duration) {
@@ -137,7 +140,7 @@ func (a *account) needsCount(c *quotaRequest, now time.Duration) bool {
 }
 
 func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant) {
-	// A claim without a rate must neither use up the tenant's bucket nor start it afresh.
+	// A quota request without a rate must neither use up the tenant's bucket nor start it afresh.
 	tokens := &bucket{}
 	if c.seriesRate > 0 {
 		tokens = &a.series
@@ -162,11 +165,12 @@ func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant)
 		}
 		g.allowed[i] = 1
 	}
-	g.active, g.seriesUsage = a.estimate, a.seriesUsage.perSecond()
+	g.active = a.estimate
+	g.seriesUsage = a.seriesUsage.perSecond()
 }
 
 // count asks for the series in each of the tenant's partitions. One that does not answer keeps its last count.
-func (k *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account) {
+func (owner *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account) {
 	if a.counts == nil {
 		a.counts = map[model.Partition]int{}
 	}
@@ -174,9 +178,9 @@ func (k *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account) {
 	defer cancel()
 	counted := map[model.Partition]int{}
 	scatter.Gather[model.Partition, map[model.Partition]int]{
-		Replicas: k.placement.Replicas,
+		Replicas: owner.placement.Replicas,
 		Ask: func(ctx context.Context, node rpc.NodeID, asked []model.Partition) (map[model.Partition]int, error) {
-			return k.askCounts(ctx, node, c.tenant, asked)
+			return owner.askCounts(ctx, node, c.tenant, asked)
 		},
 		Take: func(_ []model.Partition, counts map[model.Partition]int) { maps.Copy(counted, counts) },
 		Quality: func(p model.Partition) scatter.Quality {
@@ -191,37 +195,46 @@ func (k *QuotaOwner) count(ctx context.Context, c *quotaRequest, a *account) {
 		total += n
 	}
 	a.estimate = min(max(a.estimate, total), total+len(a.recent)+len(a.older))
-	a.countedAt = k.clock.Mono()
+	a.countedAt = owner.clock.Mono()
 	a.countedFor = c.maxSeries
 }
 
 // askCounts leaves out the partitions of which the node has no replica.
-func (k *QuotaOwner) askCounts(ctx context.Context, node rpc.NodeID, tenant string, partitions []model.Partition) (map[model.Partition]int, error) {
-	answer, err := k.network.Call(ctx, node, rpc.Control, methodCount, model.AppendPartitions(codec.AppendString([]byte{version}, tenant), partitions))
+func (owner *QuotaOwner) askCounts(ctx context.Context, node rpc.NodeID, tenant string, partitions []model.Partition) (map[model.Partition]int, error) {
+	body, err := proto.Marshal(&limitspb.CountRequest{Tenant: tenant, Partitions: convert[uint32](partitions)})
 	if err != nil {
 		return nil, err
 	}
-	counts := map[model.Partition]int{}
-	r := codec.NewReader(answer)
-	for _, p := range partitions {
-		if held, n := r.Bool(), readInt(r); held {
-			counts[p] = n
-		}
-	}
-	return counts, r.Finish()
-}
-
-func (k *QuotaOwner) serveCount(_ context.Context, _ rpc.NodeID, body []byte) (answer []byte, err error) {
-	r := codec.NewReader(body)
-	r.Version(version)
-	tenant := r.Text()
-	partitions := model.ReadPartitions(r)
-	if err := r.Finish(); err != nil {
+	answer, err := owner.network.Call(ctx, node, rpc.Control, methodCount, body)
+	if err != nil {
 		return nil, err
 	}
-	for _, p := range partitions {
-		n, held := k.active(p, tenant)
-		answer = codec.AppendCount(codec.AppendBool(answer, held), n)
+	var response limitspb.CountResponse
+	if err := proto.Unmarshal(answer, &response); err != nil {
+		return nil, fmt.Errorf("decoding the series counts of node %v: %w", node, err)
 	}
-	return answer, nil
+	if len(response.Held) != len(partitions) || len(response.ActiveSeries) != len(partitions) {
+		return nil, fmt.Errorf("node %v did not send one series count for each of %d partitions", node, len(partitions))
+	}
+	counts := map[model.Partition]int{}
+	for i, p := range partitions {
+		if response.Held[i] {
+			counts[p] = clampCount(response.ActiveSeries[i])
+		}
+	}
+	return counts, nil
+}
+
+func (owner *QuotaOwner) serveCount(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var request limitspb.CountRequest
+	if err := proto.Unmarshal(body, &request); err != nil {
+		return nil, fmt.Errorf("decoding a request for series counts: %w", err)
+	}
+	var response limitspb.CountResponse
+	for _, p := range request.Partitions {
+		n, held := owner.active(model.Partition(p), request.Tenant)
+		response.Held = append(response.Held, held)
+		response.ActiveSeries = append(response.ActiveSeries, uint64(n))
+	}
+	return proto.Marshal(&response)
 }

@@ -8,7 +8,7 @@ const TickInterval = 100 * time.Millisecond
 const (
 	// Work that waits this long for a processor makes neighbours slower.
 	busyLag = 3 * time.Millisecond
-	// A write is slow if it is still under way after so many turns, and later stuck.
+	// A write is slow if it is still under way after so many ticks, and later stuck.
 	slowTicks, stuckTicks = 3, 10
 )
 
@@ -33,22 +33,22 @@ type pacer struct {
 
 	tick int
 	// Requests older than the cohorts are in no window, or a stalled partition could fill them all.
-	cohorts [stuckTicks + 1]cohort // by turn
+	cohorts [stuckTicks + 1]cohort // by tick
 }
 
 // A window bounds the bytes under way.
 type window struct {
-	// In each turn its size is multiplied by one of these. The later their effect shows, the nearer they are to 1.
+	// In each tick its size is multiplied by one of these. The later their effect shows, the nearer they are to 1.
 	closing, opening float64
 	narrowest        float64
 	// A slowStart window stays near what is in use, so that a flood starts slowly and not with a shock.
 	slowStart bool
 
 	size       float64
-	used, peak int // the peak is this turn's
+	used, peak int // the peak is this tick's
 }
 
-// A cohort is the requests that entered in one turn.
+// A cohort is the requests that entered in one tick.
 type cohort struct {
 	entered, open int
 	bytes         [ranks]int // by window
@@ -68,7 +68,7 @@ func newPacer() *pacer {
 	}}
 }
 
-// Pace tells a paced Semaphore how long work has waited for a processor in this turn, mostly and at worst,
+// Pace tells a paced Semaphore how long work has waited for a processor in this tick, mostly and at worst,
 // and how long writes are at present made to idle on their way, which makes them not slow but many.
 //
 // Noise gives way as soon as its neighbours could notice it. A surge may fill the machine, until writes are slow
@@ -95,7 +95,7 @@ func (g *Semaphore) Pace(mostly, worst, idling time.Duration) {
 	p.learn(g.shares, closing[surge])
 }
 
-// adjust ends a turn. The window's floor is so many times its narrowest.
+// adjust ends a tick. The window's floor is so many times its narrowest.
 func (w *window) adjust(closing bool, floors int) {
 	switch inUse := min(w.size, float64(w.peak)); {
 	case closing:
@@ -119,7 +119,7 @@ func (p *pacer) allows(s *share, bytes int) bool {
 
 func (p *pacer) cohort(tick int) *cohort { return &p.cohorts[tick%len(p.cohorts)] }
 
-// lingers reports whether most of the requests that entered so many turns ago are still under way.
+// lingers reports whether most of the requests that entered so many ticks ago are still under way.
 func (p *pacer) lingers(ticks int) bool {
 	c := p.cohort(p.tick - ticks)
 	return 2*c.open > c.entered
@@ -127,8 +127,8 @@ func (p *pacer) lingers(ticks int) bool {
 
 func (p *pacer) started(s *share, bytes int) stamp {
 	c := p.cohort(p.tick)
-	c.entered = c.entered + 1
-	c.open = c.open + 1
+	c.entered++
+	c.open++
 	return stamp{p.tick, p.rank(s, bytes)}
 }
 
@@ -144,6 +144,8 @@ func (p *pacer) resized(s stamp, from, to int) {
 	}
 	for r := range s.rank + 1 {
 		w := &p.windows[r]
-		c.bytes[r], w.used, w.peak = c.bytes[r]+more, w.used+more, max(w.peak, w.used+more)
+		c.bytes[r] += more
+		w.used += more
+		w.peak = max(w.peak, w.used)
 	}
 }

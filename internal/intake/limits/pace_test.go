@@ -16,9 +16,9 @@ const megabyte = 1 << 20
 
 // A mill stands for a cluster behind a paced Semaphore. It works off what has entered in order, so many bytes a turn.
 type mill struct {
-	t     *testing.T
-	guard *MemoryLimiter
-	speed int
+	t      *testing.T
+	memory *MemoryLimiter
+	speed  int
 	// noise is the worst wait for a processor while the mill keeps up.
 	noise   time.Duration
 	idling  time.Duration // for which a request lies before it is worked on
@@ -48,7 +48,7 @@ type load struct {
 
 func grind(t *testing.T, speed int, test func(m *mill)) {
 	bubble.Test(t, func(t *testing.T) {
-		test(&mill{t: t, guard: NewMemoryLimiter(64<<30, clock.System()), speed: speed, entered: make(chan job, 1<<16)})
+		test(&mill{t: t, memory: NewMemoryLimiter(64<<30, clock.System()), speed: speed, entered: make(chan job, 1<<16)})
 		time.Sleep(maxWait)
 	})
 }
@@ -62,7 +62,7 @@ func (m *mill) run(ticks int, loads ...load) {
 			for range l.requests {
 				go func(j job) {
 					var refusal *Refusal
-					j.Permit, refusal = m.guard.Requests.Acquire(m.t.Context(), l.tenant, l.backfill, l.bytes)
+					j.Permit, refusal = m.memory.Requests.Acquire(m.t.Context(), l.tenant, l.backfill, l.bytes)
 					if refusal == nil {
 						m.entered <- j
 					}
@@ -94,11 +94,11 @@ func (m *mill) work() {
 		}
 	}
 	if len(m.jobs) > 0 {
-		m.guard.Requests.Pace(10*busyLag, 10*busyLag, m.idling)
+		m.memory.Requests.Pace(10*busyLag, 10*busyLag, m.idling)
 	} else {
-		m.guard.Requests.Pace(0, m.noise, m.idling)
+		m.memory.Requests.Pace(0, m.noise, m.idling)
 	}
-	m.guard.Observe(0)
+	m.memory.Observe(0)
 }
 
 func (m *mill) total() (bytes int) {

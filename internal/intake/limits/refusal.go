@@ -4,7 +4,7 @@
 // acknowledged and then dropped. There are three kinds:
 //
 //   - A tenant's own limits. Each intake has a [Limiter], and the limiters agree
-//     through one [QuotaOwner] for each tenant. What a keeper knows is soft: another
+//     through one [QuotaOwner] for each tenant. What a quota owner knows is soft: another
 //     can take its place at any moment, at the price of one more burst.
 //   - Fair shares. A [Semaphore] bounds the bytes in flight, and leaves room for
 //     everyone else however much one tenant sends. The intake's also keeps an

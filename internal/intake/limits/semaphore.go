@@ -44,7 +44,7 @@ type Semaphore struct {
 	// maxWaiters is how many may wait. A tenant may have a quarter of them.
 	maxWaiters int
 
-	// left are the passes that found mu taken. Nobody who asks for room takes releasedMu.
+	// released holds the permits that found mu taken. Nobody who asks for room takes releasedMu.
 	releasedMu sync.Mutex
 	released   []Permit
 }
@@ -84,7 +84,7 @@ func NewSemaphore(capacity int) *Semaphore {
 }
 
 // Tick sets the capacity, and lets what tenants were given fade. It is to be
-// called about ten times a second. Passes already given stay.
+// called about ten times a second. Permits already given stay.
 func (g *Semaphore) Tick(capacity int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -168,7 +168,7 @@ func (w *waiter) await(ctx context.Context) (Permit, bool) {
 }
 
 // Resize changes the room that p holds, without waiting. It may go twice as
-// far as Enter would, since the request is already under way.
+// far as Acquire would, since the request is already under way.
 func (p *Permit) Resize(bytes int) *Refusal {
 	g, s := p.semaphore, p.share
 	g.mu.Lock()
@@ -203,7 +203,7 @@ func (p *Permit) Release() {
 	}
 }
 
-// collect takes back all those passes for one wait at the lock.
+// collect takes back all those permits for one wait at the lock.
 func (g *Semaphore) collect() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -333,7 +333,8 @@ func (g *Semaphore) dismiss(s *share, place *list.Element) {
 	if s.waiters.Len() == 0 {
 		last := len(g.queued) - 1
 		g.swap(s.position, last)
-		g.queued[last], g.queued = nil, g.queued[:last]
+		g.queued[last] = nil
+		g.queued = g.queued[:last]
 	}
 }
 

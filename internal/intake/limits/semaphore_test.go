@@ -16,7 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
 
-// grab takes passes of 10 bytes for as long as the gate gives them.
+// grab takes permits of 10 bytes for as long as the semaphore gives them.
 func grab(g *Semaphore, tenant string, backfill bool) (passes []Permit) {
 	for {
 		permit, ok := g.TryAcquire(tenant, backfill, 10)
@@ -104,9 +104,9 @@ func TestWaitingIsBounded(t *testing.T) {
 func TestManyWaitingTenantsAreAllServed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := NewMemoryLimiter(128<<20, clock.System()).SeriesCreation
-		var parcels sync.WaitGroup
+		var batches sync.WaitGroup
 		for i := range 3000 {
-			parcels.Go(func() {
+			batches.Go(func() {
 				permit, refusal := g.Acquire(t.Context(), strconv.Itoa(max(i-1500, 0)/3), false, 50)
 				if assert.Nil(t, refusal) {
 					time.Sleep(10 * time.Millisecond)
@@ -114,7 +114,7 @@ func TestManyWaitingTenantsAreAllServed(t *testing.T) {
 				}
 			})
 		}
-		parcels.Wait()
+		batches.Wait()
 	})
 }
 
@@ -140,7 +140,7 @@ func TestHugeRequestsEnterOnlyAsManyAsFit(t *testing.T) {
 	require.Nil(t, modest.Resize(3000))
 }
 
-func TestAQueueThatHasFailedTurnsAwayAtTheDoor(t *testing.T) {
+func TestAQueueThatHasFailedRefusesAtOnce(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		g := NewSemaphore(100)
 		grab(g, "flood", false)
@@ -156,7 +156,7 @@ func TestAQueueThatHasFailedTurnsAwayAtTheDoor(t *testing.T) {
 	})
 }
 
-// What a request needs beyond a quarter of the gate is counted apart, against as much again.
+// What a request needs beyond a quarter of the semaphore is counted apart, against as much again.
 func TestAllRoomComesBack(t *testing.T) {
 	allRoomComesBack(t, 250, 1000)
 	allRoomComesBack(t, 300, 1000+4*50)
@@ -218,7 +218,7 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 }
 
 // The log's loop gives passes back. When it queued for the lock behind a rush of requests, its node lost every group.
-func TestLeavingNeverWaitsForTheGate(t *testing.T) {
+func TestReleaseNeverWaitsForTheLock(t *testing.T) {
 	g := NewSemaphore(1000)
 	for range 3 {
 		passes := grab(g, "a", false)
