@@ -18,7 +18,7 @@ const (
 	filePrefix = "files/"
 )
 
-// WriteArchive writes a checkpoint and its files as a tar archive.
+// WriteArchive writes a snapshot and its files as a tar archive.
 func WriteArchive(w io.Writer, snapshot multiraft.Snapshot, dir vfs.FS) error {
 	archive := tar.NewWriter(w)
 	add := func(name string, r io.ReaderAt, size int64) error {
@@ -63,7 +63,8 @@ func readArchive(r io.Reader, dir vfs.FS) (snapshot multiraft.Snapshot, err erro
 		case h.Name == stateName:
 			snapshot.State, err = io.ReadAll(archive)
 		case isFile && fs.ValidPath(name) && !strings.Contains(name, "/"):
-			snapshot.Files, err = append(snapshot.Files, name), unpack(archive, dir, name)
+			snapshot.Files = append(snapshot.Files, name)
+			err = unpack(archive, dir, name)
 		default:
 			err = fmt.Errorf("%q does not belong in a partition's archive", h.Name)
 		}

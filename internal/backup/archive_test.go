@@ -37,8 +37,8 @@ func FuzzArchive(f *testing.F) {
 func FuzzManifest(f *testing.F) {
 	f.Add([]byte(`{"format": 2, "catalog": {"initial_cluster": {"cluster": {"partitions": 2}}, "tenants": {"a": {"spans": [{"from": 0, "shard_size": 1}]}}}}`))
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		vault := folder{vfstest.NewMemory()}
-		require.NoError(t, vfs.WriteFile(vault.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
-		_ = (&restore{from: vault}).plan(t.Context(), nil)
+		store := folder{vfstest.NewMemory()}
+		require.NoError(t, vfs.WriteFile(store.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
+		_ = (&restore{from: store}).plan(t.Context(), nil)
 	})
 }

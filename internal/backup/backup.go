@@ -1,9 +1,9 @@
 // Package backup copies a running cluster to a Store, and replays such a copy into another.
 //
-// A backup is physical: each partition's checkpoint, as it lies on a replica's
-// disk. A restore is logical: it reads the checkpoints and sends their points as
+// A backup is physical: each partition's snapshot, as it lies on a replica's
+// disk. A restore is logical: it reads the snapshots and sends their points as
 // any sender would, so the new cluster may have any shape, and be in use.
-// A backup of one tenant holds that tenant's series in place of the checkpoints.
+// A backup of one tenant holds that tenant's series in place of the snapshots.
 //
 // Invariants:
 //   - A backup holds everything that was acknowledged before it began.
@@ -69,7 +69,7 @@ func (m Manifest) fileName(p model.Partition) string {
 	return archiveName(p)
 }
 
-// manifestFile is the manifest's file.
+// manifestFile is a Manifest with its checksum, as it is stored.
 type manifestFile struct {
 	CRC32    uint32          `json:"crc32"`
 	Manifest json.RawMessage `json:"manifest"`
@@ -78,7 +78,7 @@ type manifestFile struct {
 // Progress is called, from several goroutines, each time that one of so many partitions is done.
 type Progress func(of int)
 
-// Take backs a cluster up into a vault that holds no backup yet. If only names a tenant, the backup holds no other.
+// Take backs a cluster up into a store that holds no backup yet. If only names a tenant, the backup holds no other.
 func Take(ctx context.Context, from client.Cluster, to Store, only string, progress Progress) (m Manifest, err error) {
 	if r, err := to.Open(ctx, manifestName); err == nil {
 		_ = r.Close()
@@ -110,7 +110,7 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, p
 	if err != nil {
 		return err
 	}
-	// The catalog comes last, so that it knows every tenant that the archives do, and how wide it is to be.
+	// The catalog comes last, so that it knows every tenant that the archives do, and its shard size.
 	return get(ctx, from, catalogPath, &m.Catalog)
 }
 

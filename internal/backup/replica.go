@@ -24,7 +24,7 @@ var errDamaged = errors.New("it is damaged: its checksum is not the manifest's")
 type eachSeries func(visit func(model.Labels, *shard.Samples) error) error
 
 // mayHold reports whether a partition may have series of a tenant. A tenant that is being
-// widened may have written to partitions that the catalog has yet to give it.
+// resharded may have written to partitions that the catalog has yet to give it.
 func mayHold(p model.Partition, t *tenant.Tenant) bool {
 	return t.Settings.Partitions > t.Layout.ShardSize() || slices.Contains(t.Layout.Partitions(), p)
 }

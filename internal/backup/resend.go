@@ -112,7 +112,8 @@ func (s *sender) flush(ctx context.Context) (err error) {
 			"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
 	}
 	retention := s.tenant.Settings.Retention()
-	s.request, s.oldest = s.request[:0], time.Now().Add(min(retryTimeout, retention/10)-retention).UnixMilli()
+	s.request = s.request[:0]
+	s.oldest = time.Now().Add(min(retryTimeout, retention/10) - retention).UnixMilli()
 	return err
 }
 

@@ -138,8 +138,9 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	return r.configure(ctx, tenant.Template, o)
 }
 
-// liftLimits gives a tenant its settings, but no write limits. It keeps any greater width or retention
-// that it has here: a tenant is never narrowed, and a shorter retention would delete points.
+// liftLimits gives a tenant its settings from the backup, but no write limits. If the tenant already has a larger
+// shard size or a longer retention in this cluster, it keeps them: a shard size cannot be lowered, and a shorter
+// retention would delete points.
 func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
 	var here tenant.Settings
 	err := get(ctx, r.to, tenantPath(t.ID), &here)

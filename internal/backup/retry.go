@@ -13,7 +13,7 @@ import (
 // retryTimeout is how long a step is tried again, while a node fails over or refuses for load.
 const retryTimeout = 5 * time.Minute
 
-// A permanentError error would only come again.
+// A permanentError is one that a retry would not cure.
 type permanentError struct{ error }
 
 // send makes a change that is safe to repeat, until the cluster takes it.

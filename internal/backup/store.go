@@ -26,7 +26,7 @@ type Store interface {
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
 
-// OpenStore returns the vault at a folder, or at s3://bucket/prefix. The store's
+// OpenStore returns the Store at a folder, or at s3://bucket/prefix. The store's
 // address and credentials come from AWS's usual variables, files and roles.
 func OpenStore(place string) (Store, error) {
 	rest, isBucket := strings.CutPrefix(place, "s3://")

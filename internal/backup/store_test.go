@@ -17,10 +17,10 @@ func TestAStoreThatRefusesIsNotMistakenForTheCluster(t *testing.T) {
 	t.Setenv("AWS_REGION", "here")
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "key")
-	vault, err := OpenStore("s3://backups/today")
+	opened, err := OpenStore("s3://backups/today")
 	require.NoError(t, err)
 
-	_, err = vault.Open(t.Context(), manifestName)
+	_, err = opened.Open(t.Context(), manifestName)
 	require.ErrorContains(t, err, "bucket backups at "+store.URL)
 	require.ErrorContains(t, err, "AWS_ACCESS_KEY_ID")
 }

@@ -84,6 +84,8 @@ func writeExtract(w io.Writer, each eachSeries) error {
 	return errors.Join(err, compressed.Close())
 }
 
+// appendSeries encodes one record of an extract. It is written by hand because every point of the tenant passes
+// through it.
 func appendSeries(b []byte, ls model.Labels, samples *shard.Samples) []byte {
 	b = codec.AppendCount(codec.AppendBytes(b, ls), len(samples.T))
 	var previous int64

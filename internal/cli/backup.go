@@ -73,7 +73,8 @@ func (c *invocation) restore(args []string) error {
 
 func (c *invocation) progress() backup.Progress {
 	var mu sync.Mutex
-	done, told := 0, time.Now()
+	done := 0
+	told := time.Now()
 	return func(of int) {
 		mu.Lock()
 		defer mu.Unlock()

@@ -28,8 +28,8 @@ import (
 const (
 	Failed = 1
 	Misuse = 2
-	// Attention says that the command worked, and what it found is not well: a
-	// node is down, an answer is incomplete, rules differ.
+	// Attention says that the command worked and found a problem: a node is down, an answer is incomplete, or rules
+	// differ.
 	Attention = 3
 )
 
@@ -83,7 +83,9 @@ func (c *invocation) bind(cmd *cobra.Command) {
 	f.StringVar(&c.cluster.Token, "token", "", "the credential (TIDEMARK_TOKEN)")
 	f.BoolVar(&c.json, "json", false, "print JSON")
 	cmd.PersistentPreRun = func(cmd *cobra.Command, _ []string) {
-		c.ctx, c.out, c.log = cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+		c.ctx = cmd.Context()
+		c.out = cmd.OutOrStdout()
+		c.log = cmd.ErrOrStderr()
 		c.tenantFlag = cmd.Flags().Changed("tenant") && c.cluster.Tenant != ""
 		c.cluster.Token = cmp.Or(c.cluster.Token, os.Getenv("TIDEMARK_TOKEN"))
 		c.cluster.URL = strings.TrimSuffix(c.cluster.URL, "/")

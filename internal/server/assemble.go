@@ -39,7 +39,8 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// assemble makes the parts, from the disk up.
+// assemble creates the node's components, from storage up to the HTTP API. Each step adds its background work to
+// n.tasks and its endpoints to n.routes.
 func (n *node) assemble() error {
 	n.metrics = prometheus.NewRegistry()
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -70,7 +71,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			return 0
 		},
 		Damaged: func(p model.Partition, _ error) {
-			// An only copy has nothing to be repaired from, and serves what is still whole.
+			// A partition's only replica cannot be repaired from another, so it goes on serving what is undamaged.
 			if len(n.catalog.Replicas(p)) != 1 {
 				n.host.Repair(multiraft.Group(p))
 			}
@@ -208,7 +209,8 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	n.routes = append(n.routes, rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.cfg.MemoryBytes)...)
 }
 
-// A steadyClock goes by the intake's time, if the node has that role, because a step of the wall clock does not move it.
+// A steadyClock uses the heartbeat sender's time if the node has one, because that does not jump when the wall
+// clock is stepped.
 type steadyClock struct {
 	clock.Clock
 	sender *heartbeat.Sender
@@ -247,7 +249,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 	n.routes = append(n.routes, n.env.routes(n)...)
 }
 
-// serveAs serves routes that need a role, or says where to go instead.
+// serveAs adds routes that need a role. On a node without the role, they answer with an error that says so.
 func (n *node) serveAs(role catalog.Role, routes []rest.Route) {
 	if !n.self.Has(role) {
 		routes = api.RefuseWithoutRole(routes, string(role))

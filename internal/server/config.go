@@ -101,7 +101,7 @@ func loopback(address string) bool {
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
-// initialMembers is how many nodes found a cluster, or 0 if this one may only join.
+// initialMembers returns how many nodes it takes to create a cluster, or 0 if this node may only join one.
 func (c Config) initialMembers() int {
 	if c.Expect == 0 && len(c.Join) == 0 {
 		return 1
@@ -147,7 +147,7 @@ func (c Config) listenForPeers(http net.Addr) (net.Listener, error) {
 	return n, nil
 }
 
-// member describes the node to the others, but for its ID.
+// member returns the node's entry for the catalog, without its ID.
 func (c Config) member(http, peers net.Addr) catalog.Member {
 	hostname, _ := os.Hostname()
 	m := catalog.Member{Peer: cmp.Or(c.Advertise, reachable(peers, hostname)), Zone: c.Zone, Roles: c.Roles}

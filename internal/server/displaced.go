@@ -19,14 +19,15 @@ import (
 
 const remindEvery = time.Minute
 
-// loneWrites remembers whether a life has taken writes while it was its cluster's only member.
+// loneWrites remembers whether this node has taken writes while it was its cluster's only member.
 type loneWrites struct {
 	mu    sync.Mutex
 	taken atomic.Bool
 }
 
-// recordLoneWrites makes the routes that change data note on the disk when they first do so on a node that is
-// alone. If the node is displaced later, that tells whether it has acknowledged anything that its real cluster lacks.
+// recordLoneWrites wraps the routes that change data. The first time that one is used while the node is its
+// cluster's only member, the time is saved on disk. If the node is later displaced (see bootstrap.Displaced), that
+// tells whether it has acknowledged anything that its real cluster lacks.
 func (n *node) recordLoneWrites() {
 	for i, route := range n.routes {
 		method, path, _ := strings.Cut(route.Pattern, " ")
@@ -62,18 +63,19 @@ func (n *node) recordLoneWrite() error {
 
 func (n *node) alone() bool { return len(n.catalog.Members()) == 1 }
 
-// mayHaveForgotten reports whether a token may have been issued in a past that this disk lacks.
-// Only a node that is alone has nobody to ask.
+// mayHaveForgotten reports whether an unknown token may be valid all the same, because this disk may be older than
+// the token. That applies only to a node that is alone, since any other can ask the catalog's leader.
 func (n *node) mayHaveForgotten(tokenID string) bool {
 	_, known := n.catalog.Token(tokenID)
 	return !known && n.alone() && !n.catalog.Revoked(tokenID)
 }
 
-// openOnceVerified lets clients in once the node has no reason to doubt its catalog, and shuts them out as soon as it has.
+// openOnceVerified starts to serve clients once the node's catalog has been verified, and stops if the node is
+// displaced.
 func (n *node) openOnceVerified(ctx context.Context) error {
 	defer n.front.SetBackend(nil)
-	// A node that has just founded a cluster has nothing on its disk that could do harm, so it
-	// starts its parts while it listens. That keeps a first start short.
+	// Other nodes were verified before their components started. One that has just created a cluster has nothing on
+	// its disk that could do harm, so it is verified while they start, which keeps a first start short.
 	if n.bootstrappedAlone {
 		if _, err := n.bootstrapper.Verify(ctx, n.catalog.Snapshot()); err != nil {
 			return err
@@ -84,8 +86,9 @@ func (n *node) openOnceVerified(ctx context.Context) error {
 	return n.bootstrapper.Watch(ctx)
 }
 
-// handleDisplacement prepares the disk of a displaced node for its next life. If the node has nothing that its real cluster
-// lacks, that life joins the cluster. Otherwise the disk is kept as it is, and the node waits for an operator.
+// handleDisplacement prepares the disk of a displaced node for the restart that follows. If the node has nothing
+// that its real cluster lacks, it will join that cluster as a new node. Otherwise the disk is kept as it is, and
+// the process waits for an operator.
 func (p *process) handleDisplacement(d *bootstrap.Displaced, address string, wroteSinceStart bool) error {
 	id, err := p.dir.Identity()
 	if err != nil {

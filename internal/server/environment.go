@@ -9,8 +9,8 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A environment is the clock, disk and network that a node is handed. A build with
-// the "faults" tag hands it ones that can be told to misbehave.
+// An environment is the clock, disk and network that a node uses. In a build with the "faults" tag, they can be
+// told to misbehave.
 type environment struct {
 	clock  clock.Clock
 	disk   vfs.FS

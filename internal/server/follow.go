@@ -15,16 +15,18 @@ import (
 )
 
 const (
-	// A node whose catalog keeps changing rests so many times as long as each save took,
-	// within bounds. Moves wait for the save, so they cut the rest short.
+	// Saving the whole catalog after every change would be too costly. After each save, the node pauses for
+	// pauseFactor times as long as the save took, within bounds. Replica moves wait for the save, so a change of
+	// topology shortens the pause to movingPauseFactor times.
 	pauseFactor, movingPauseFactor = 200, 5
 	minPause, maxPause             = 200 * time.Millisecond, time.Minute
-	// Every node saves every change, so the least rest grows with their number.
+	// Every node saves every change, so the shortest pause grows with their number.
 	pausePerMember = 20 * time.Millisecond
 	retrySaveAfter = 5 * time.Second
 )
 
-// placeReplicas gives the host its replicas. It comes before the host runs, which must know from the first whom to wait for.
+// placeReplicas tells the host which replicas the saved catalog places on this node. It must be called before the
+// host runs, because the host needs to know each group's voters from the start.
 func (n *node) placeReplicas(saved catalog.Snapshot) error {
 	for g, voters := range saved.InitialCluster.Voters {
 		if slices.Contains(voters, n.self.ID) {
@@ -105,7 +107,7 @@ func (n *node) awaitTurnToSave(ctx context.Context, saved catalog.Snapshot) {
 	}
 }
 
-// ownPlacementChanged reports whether the placement of a replica that this node had, or is to have, has changed.
+// ownPlacementChanged reports whether a group that this node holds, or is to hold, has a new placement.
 func (n *node) ownPlacementChanged(before, now map[multiraft.Group]catalog.Placement) bool {
 	holds := func(p catalog.Placement) bool { return slices.Contains(p.Holders(), n.self.ID) }
 	for g, p := range now {
@@ -116,7 +118,7 @@ func (n *node) ownPlacementChanged(before, now map[multiraft.Group]catalog.Place
 	return false
 }
 
-// pauseAfterSave lets changes gather for the next save. One that moves replicas ends the rest early.
+// pauseAfterSave lets changes accumulate for the next save. A change of topology ends the pause early.
 func (n *node) pauseAfterSave(ctx context.Context, took time.Duration, topologyVersion uint64) {
 	least := max(minPause, time.Duration(len(n.catalog.Members()))*pausePerMember)
 	ctx, cancel := context.WithTimeout(ctx, min(max(pauseFactor*took, least), maxPause))
@@ -125,7 +127,8 @@ func (n *node) pauseAfterSave(ctx context.Context, took time.Duration, topologyV
 	}
 }
 
-// applyPlacements tells the host what has changed between two versions of the catalog.
+// applyPlacements tells the host about the placements that differ between two versions of the catalog. Once no
+// group is moving, it also deletes the logs that an earlier identity left behind.
 func (n *node) applyPlacements(before, s catalog.Snapshot) {
 	settled := true
 	for g, p := range s.Placements {

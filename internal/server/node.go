@@ -29,7 +29,7 @@ const (
 	catchUpTimeout = 10 * time.Second
 )
 
-// A node is the node under one ID.
+// A node is one member of a cluster, with all its components. It has one rpc.NodeID for as long as it runs.
 type node struct {
 	*process
 	self         catalog.Member
@@ -37,7 +37,7 @@ type node struct {
 	catalog      *catalog.Catalog
 	bootstrapper *bootstrap.Bootstrapper
 	startedAt    time.Duration
-	// bootstrappedAlone says that this life began by founding a cluster alone.
+	// bootstrappedAlone says that the node has just created a cluster of which it is the only member.
 	bootstrappedAlone bool
 	saved             savedCatalog
 	lone              loneWrites
@@ -46,16 +46,18 @@ type node struct {
 	host     *multiraft.Host
 	replicas *partition.Set
 	sender   *heartbeat.Sender // nil without the intake role
-	// tasks run side by side. An error from any ends the life.
+	// tasks run concurrently. An error from any of them stops the node.
 	tasks      []func(context.Context) error
 	routes     []rest.Route
 	authorizer *access.Authorizer
 
-	// placementVersion is the version of the catalog whose placement the host has been given.
+	// placementVersion is the version of the catalog whose placements the host has been given.
 	placementVersion          atomic.Uint64
 	opened, started, stopping atomic.Bool
 }
 
+// run runs the tasks until one fails, ctx ends or the node is removed. The tasks have a context of their own,
+// because they must keep working during a graceful shutdown.
 func (n *node) run(ctx context.Context) error {
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -90,7 +92,7 @@ func (n *node) run(ctx context.Context) error {
 // errLeft ends the tasks of a node that was removed while it ran, which is no failure.
 var errLeft = errors.New("this node has left its cluster")
 
-// awaitEnd returns the reason for which the life must end.
+// awaitEnd waits until the node must stop, and returns the reason.
 func (n *node) awaitEnd(ctx, working context.Context) error {
 	for {
 		changed := n.catalog.Changed()
@@ -114,8 +116,9 @@ func (n *node) awaitEnd(ctx, working context.Context) error {
 	}
 }
 
-// shutDown stops the node so that nobody notices: no write is refused, no election
-// is waited for, and no watermark freezes.
+// shutDown stops the node without disturbing its clients. It fails the readiness check so that load balancers move
+// away, transfers its leaderships so that no election is needed, finishes the requests in progress, and tells the
+// partitions that this intake has stopped, so that no watermark waits for it.
 func (n *node) shutDown(ctx context.Context) {
 	within := func(d time.Duration, do func(context.Context)) {
 		ctx, cancel := context.WithTimeout(ctx, d)
@@ -129,7 +132,7 @@ func (n *node) shutDown(ctx context.Context) {
 	n.listener.DisableKeepAlives()
 	if len(n.catalog.Members()) > 1 {
 		within(noticePeriod, func(ctx context.Context) {
-			_ = n.host.Resign(ctx) // What is not handed over is taken over, a little later.
+			_ = n.host.Resign(ctx) // A leadership that is not transferred in time moves by election.
 			<-ctx.Done()
 		})
 	}
@@ -137,7 +140,7 @@ func (n *node) shutDown(ctx context.Context) {
 	draining, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	if n.sender != nil {
-		// Heartbeats vouch for whoever knocks, so the door closes only once they have stopped.
+		// A heartbeat claims that no sender was turned away, so heartbeats must stop before the listener closes.
 		n.sender.Drain(draining)
 		n.sender.Hush()
 		within(heartbeat.LongestHush, shutdown)
@@ -146,6 +149,7 @@ func (n *node) shutDown(ctx context.Context) {
 	shutdown(draining)
 }
 
+// ready returns nil if the node should be sent requests, and otherwise the reason why not.
 func (n *node) ready() error {
 	switch {
 	case n.stopping.Load():
@@ -164,9 +168,9 @@ func (n *node) ready() error {
 	return nil
 }
 
-// caughtUp reports whether this node's replicas count again, so that a rolling restart may go on to the
-// next node. With a new disk they count once they vote in the old one's place.
-// A partition that is down is not waited for long.
+// caughtUp reports whether this node's replicas count towards their majorities again, so that a rolling restart may
+// go on to the next node. On a new disk, they count once they have replaced the old disk's as voters. After
+// catchUpTimeout half are enough, so that a partition which is down does not keep the node unready.
 func (n *node) caughtUp() bool {
 	voting := 0
 	serving := 0

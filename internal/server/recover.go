@@ -28,13 +28,14 @@ type Recovery struct {
 	Beyond []model.Partition `json:"beyond_recovery"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
-	// Replaced were not named as lost, though empty nodes have taken their addresses. Nothing else lists them any more.
-	// They are not added unasked, since all survivors must go by the same names, and their catalogs may differ.
+	// Replaced are nodes whose addresses empty nodes have taken, but that were not named as lost. They are reported
+	// because no other command lists them any more. They are not treated as lost automatically, since all survivors
+	// must use the same list, and their catalogs may differ.
 	Replaced []rpc.NodeID `json:"replaced"`
 }
 
 // Recover revives the groups on a stopped node that have no majority without the lost nodes.
-// It empties the partitions in reset, of which no other surviving node may hold a replica. A rehearsal changes nothing.
+// It empties the partitions in reset, of which no other surviving node may hold a replica. A dry run changes nothing.
 func Recover(data string, lost []rpc.NodeID, reset []model.Partition, dryRun bool) (r Recovery, err error) {
 	dir := datadir.Dir{FS: vfs.OS(data)}
 	if !dir.HasLogs() {
@@ -150,7 +151,8 @@ func (n *node) announceLost(ctx context.Context) error {
 	return n.dir.SaveLost(nil)
 }
 
-// claimReset has the catalog place here the partitions that were reset here, and that it has on lost nodes alone.
+// claimReset moves to this node, in the catalog, the partitions that were reset here and that the catalog still
+// places only on lost nodes.
 func (n *node) claimReset(ctx context.Context) error {
 	for {
 		var moves []catalog.Move

@@ -44,8 +44,8 @@ func (n *node) overflowed(id string) {
 // A refusal is a write that reached a node without the intake role.
 type refusal struct{ Tenant, Sender, Node string }
 
-// relayRefusals has an intake hold the watermark for each write that the routes refuse,
-// as this node has no heartbeats to do it with.
+// relayRefusals reports each write that the routes refuse to an intake, which holds the tenant's watermark for it.
+// This node cannot do that itself, because without the intake role it sends no heartbeats.
 func (n *node) relayRefusals(routes []rest.Route) {
 	for i, route := range routes {
 		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {

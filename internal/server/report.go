@@ -11,7 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// report answers a survey.
+// report answers a status poll.
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: n.cfg.Release, PlacementVersion: n.placementVersion.Load()}
 	report.DiskFreeBytes, _ = n.env.disk.Free()
@@ -36,7 +36,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	return report
 }
 
-// requestedGroups returns the groups that a question is about.
+// requestedGroups returns the groups that a status poll asks about.
 func (n *node) requestedGroups(q statuspoll.Request) (groups []multiraft.Group) {
 	t, ok := n.catalog.Tenant(q.Tenant)
 	if !ok {

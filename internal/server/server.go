@@ -1,14 +1,20 @@
-// Package server assembles one Tidemark node from its parts, and runs it from its
-// first socket to its last goodbye. It holds no logic of the database itself.
+// Package server assembles a Tidemark node from its components, starts it and shuts it down. It holds none of the
+// database's own logic.
 //
-// A process has one or more lives, each under one rpc.NodeID. A life ends early only
-// if the disk turns out to be old or damaged; the next begins empty, and is
+// A process normally runs one node, under the rpc.NodeID that is stored on its disk. If the disk turns out to be an
+// old copy or damaged, the process discards that identity with its logs and starts a new, empty node, which is
 // filled from the other replicas.
 //
-// In the order of a start: config.go checks the flags and opens the ports; formats.go refuses another
-// release's data; node.go finds the cluster; assemble.go connects the parts; life.go runs them, says when the node is ready, and
-// stops it gently; follow.go keeps its replicas where the catalog wants them. recover.go is for
-// a cluster that has lost a majority, and displaced.go for a node that was wrong to think itself alone.
+// The files, in the order of a start:
+//   - config.go checks the flags and opens the ports.
+//   - formats.go refuses a data folder that another release wrote.
+//   - server.go joins or bootstraps the cluster.
+//   - assemble.go creates the components and connects them.
+//   - node.go runs them, reports readiness, and shuts down gracefully.
+//   - follow.go saves the catalog, and keeps the node's replicas where the catalog wants them.
+//
+// recover.go is for a cluster that has lost a majority. displaced.go is for a node that ran alone although its
+// address belongs to a larger cluster.
 package server
 
 import (
@@ -38,11 +44,11 @@ import (
 
 var (
 	errReplaced  = errors.New("another disk has since taken this node's place")
-	errDisplaced = errors.New("this node has given way to its real cluster")
+	errDisplaced = errors.New("this node has stopped in order to rejoin its real cluster")
 	errRemoved   = errors.New("this node has been removed from its cluster; to join again, start it with an empty --data")
 )
 
-// A process is what outlasts a life.
+// A process holds what stays the same when the node restarts under a new identity, such as the HTTP server.
 type process struct {
 	cfg      Config
 	env      environment
@@ -55,7 +61,7 @@ type process struct {
 	lost []rpc.NodeID
 	// witness is the peer address of the member that has displaced this node, if one has.
 	witness string
-	// currentSender is the present life's beacon, if it has one.
+	// currentSender is the heartbeat sender of the running node, if it has one.
 	currentSender atomic.Pointer[heartbeat.Sender]
 }
 
@@ -112,13 +118,13 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 }
 
-// untrusted reports whether a life has ended because of what its disk holds.
+// untrusted reports whether a node has stopped because its disk is damaged or out of date.
 func untrusted(err error) bool {
 	return errors.Is(err, multiraft.ErrStaleDisk) || errors.Is(err, multiraft.ErrDamaged) ||
 		errors.Is(err, datadir.ErrDamaged) || errors.Is(err, errReplaced)
 }
 
-// discardDisk gives up the node's identity and logs, unless they may be the only copy.
+// discardDisk gives up the node's identity and logs, unless they may be the only copy of the data.
 func (p *process) discardDisk(why error) error {
 	saved, _ := p.dir.Catalog()
 	alone := len(p.cfg.Join) == 0
@@ -138,7 +144,7 @@ func (p *process) discardDisk(why error) error {
 	return p.dir.Discard()
 }
 
-// runNode finds the cluster under the disk's identity, and serves it.
+// runNode runs one node, under the identity that is on the disk, until it stops.
 func (p *process) runNode(ctx context.Context) error {
 	id, err := p.dir.Identity()
 	if err != nil {
@@ -172,7 +178,7 @@ func (p *process) runNode(ctx context.Context) error {
 	return err
 }
 
-// serve joins the network and the cluster, and runs the node's parts until the life ends.
+// serve starts the RPC network, finds the cluster, and runs the node's components until it stops.
 func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	var known atomic.Pointer[catalog.Catalog]
 	resolve := func(id rpc.NodeID) (string, bool) {
@@ -217,7 +223,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	return n.run(ctx)
 }
 
-// findCluster returns the catalog that is on the disk, or else the one of the cluster that the node joins or founds.
+// findCluster returns the catalog that is on the disk, or else that of the cluster which the node joins or creates.
 func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 	saved, err := n.dir.Catalog()
 	if err != nil {
@@ -227,8 +233,8 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 		Network: n.network, Self: n.self, Seeds: slices.Clip(n.cfg.Join), Logger: n.cfg.Logger,
 		Expect: n.cfg.initialMembers(), Partitions: n.cfg.Partitions, Replicas: n.cfg.Replicas,
 		Saved: saved, Lost: n.lost, Save: n.saveCatalog,
-		InitialCluster: func(founders []catalog.Member) (catalog.InitialCluster, error) {
-			return balancer.InitialCluster(founders, n.cfg.Partitions, n.cfg.Replicas)
+		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
+			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},
 	}
 	if saved == nil && n.dir.HasDiscarded() {

@@ -1,10 +1,12 @@
-// Package balancer keeps the cluster in shape with no operator: it notices dead
-// nodes, moves replicas and leaders, and widens tenants.
+// Package balancer is the control loop that keeps a cluster healthy without an operator. It marks silent nodes as
+// dead, moves replicas and leaders, and raises the shard size of large tenants (resharding).
 //
-// It works on whichever node leads the catalog, by comparing the catalog with a
-// survey. All that it decides goes through the catalog's log, conditional on what
-// it saw, so a deposed steward does no harm, and a new one needs nothing from the
-// last. Nothing that serves a client waits for it.
+// It runs on every node, but acts only on the one that leads the catalog's Raft group. There it polls all nodes for
+// their status, compares the result with what the catalog asks for, and proposes changes to the catalog. The nodes
+// follow the catalog, and so carry the changes out.
+//
+// Changes to members and placements are conditional on the state that the balancer saw. One that has lost the
+// leadership therefore does no harm, and its successor needs no state from it. No client request waits for it.
 package balancer
 
 import (
@@ -28,15 +30,16 @@ import (
 
 const (
 	tick = 500 * time.Millisecond
-	// minIdleInterval is the time between rounds while nothing is rearranged and nothing moves.
-	// It is longer in a cluster so large that surveying it is work.
+	// While the topology is unchanged and nothing is moving, the balancer reconciles only every minIdleInterval. In
+	// a large cluster, where a poll costs more, it waits idlePerMember for each member.
 	minIdleInterval, idlePerMember = 3 * time.Second, 20 * time.Millisecond
 	loadUpdateInterval             = time.Minute
-	// caughtUpTimeout keeps silent replicas from slowing a round that asks about many tenants.
+	// caughtUpTimeout bounds the time spent asking whether tenants have caught up with their resharding, so that
+	// silent replicas cannot slow the loop.
 	caughtUpTimeout = time.Second
 )
 
-// Config connects a steward to its node.
+// Config connects a Balancer to its node.
 type Config struct {
 	Catalog *catalog.Catalog
 	Network *rpc.Network
@@ -58,72 +61,73 @@ type Balancer struct {
 
 	policy                        *policy
 	lastReconcile, lastLoadUpdate time.Duration
-	// convergedVersion is the catalog's Arranged at the last round that left nothing under way.
+	// convergedVersion is the catalog's TopologyVersion at the last reconciliation that left nothing in progress.
 	convergedVersion uint64
 }
 
-// New returns a steward, which does nothing until Run.
+// New returns a Balancer, which does nothing until Run.
 func New(cfg Config) *Balancer {
 	return &Balancer{cfg: cfg, health: newHealth(cfg.Metrics)}
 }
 
 // Run works until ctx ends.
-func (s *Balancer) Run(ctx context.Context) error {
+func (b *Balancer) Run(ctx context.Context) error {
 	for clock.Sleep(ctx, tick) {
-		switch now := s.cfg.Clock.Mono(); {
-		case !s.cfg.Leading():
-			s.policy = nil
-			s.health.last.Store(nil)
-		case s.policy == nil:
-			s.policy = newPolicy(s.cfg.DeadAfter)
-			s.lastReconcile = now
-			s.lastLoadUpdate = now
-		case s.convergedVersion != s.cfg.Catalog.TopologyVersion() || now-s.lastReconcile >= s.idleInterval():
-			if err := s.reconcile(ctx, now); err != nil && ctx.Err() == nil && s.cfg.Leading() {
-				s.cfg.Logger.Warn("the cluster's upkeep is delayed", "error", err)
+		switch now := b.cfg.Clock.Mono(); {
+		case !b.cfg.Leading():
+			b.policy = nil
+			b.health.last.Store(nil)
+		case b.policy == nil:
+			b.policy = newPolicy(b.cfg.DeadAfter)
+			b.lastReconcile = now
+			b.lastLoadUpdate = now
+		case b.convergedVersion != b.cfg.Catalog.TopologyVersion() || now-b.lastReconcile >= b.idleInterval():
+			if err := b.reconcile(ctx, now); err != nil && ctx.Err() == nil && b.cfg.Leading() {
+				b.cfg.Logger.Warn("the balancer could not apply its changes, and will try again", "error", err)
 			}
 		}
 	}
 	return nil
 }
 
-func (s *Balancer) idleInterval() time.Duration {
-	return max(minIdleInterval, time.Duration(len(s.cfg.Catalog.Members()))*idlePerMember)
+func (b *Balancer) idleInterval() time.Duration {
+	return max(minIdleInterval, time.Duration(len(b.cfg.Catalog.Members()))*idlePerMember)
 }
 
-func (s *Balancer) reconcile(ctx context.Context, now time.Duration) error {
-	c := s.cfg.Catalog
+// reconcile polls the nodes once, and applies the changes that the policy derives from their reports.
+func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
+	c := b.cfg.Catalog
 	version := c.TopologyVersion()
-	updateLoad := now-s.lastLoadUpdate >= loadUpdateInterval
+	updateLoad := now-b.lastLoadUpdate >= loadUpdateInterval
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
-	v.reports = statuspoll.Poll(ctx, s.cfg.Network, v.members, statuspoll.Request{AllTenants: updateLoad})
+	v.reports = statuspoll.Poll(ctx, b.cfg.Network, v.members, statuspoll.Request{AllTenants: updateLoad})
 	v.groups = v.reports.Groups()
-	s.health.last.Store(v.countStates())
+	b.health.last.Store(v.countStates())
 
-	// Time in which this node was itself stalled counts against nobody.
-	changes := s.policy.members(v, min(now-s.lastReconcile, 2*s.idleInterval()))
-	s.lastReconcile = now
+	// The elapsed time is capped, so that a pause of this node is not counted as the silence of others.
+	changes := b.policy.members(v, min(now-b.lastReconcile, 2*b.idleInterval()))
+	b.lastReconcile = now
 	if updateLoad {
-		s.policy.updateLoad(v, loadUpdateInterval)
-		changes = append(changes, s.policy.reshardings(v, c.Tenants(), loadUpdateInterval)...)
-		s.lastLoadUpdate = now
+		b.policy.updateLoad(v, loadUpdateInterval)
+		changes = append(changes, b.policy.reshardings(v, c.Tenants(), loadUpdateInterval)...)
+		b.lastLoadUpdate = now
 	}
-	if moves := s.policy.moves(v); moves != nil {
+	if moves := b.policy.moves(v); moves != nil {
 		changes = append(changes, catalog.Change{Moves: moves})
 	}
-	changes = append(changes, s.finishedReshardings(ctx)...)
+	changes = append(changes, b.finishedReshardings(ctx)...)
 	var errs []error
 	for _, change := range changes {
 		if err := c.Apply(ctx, change); err != nil {
 			errs = append(errs, err)
 		} else if m := change.SetState; m != nil {
-			s.cfg.Logger.Info("a node's state has changed", "node", m.ID, "from", m.From, "to", m.To)
+			b.cfg.Logger.Info("a node's state has changed", "node", m.ID, "from", m.From, "to", m.To)
 		}
 	}
 	busy := false
 	for _, t := range c.Tenants() {
 		if t.Settings.Partitions > t.Layout.ShardSize() {
-			errs = append(errs, s.reshard(ctx, v, t))
+			errs = append(errs, b.reshard(ctx, v, t))
 			busy = true
 		}
 	}
@@ -131,38 +135,40 @@ func (s *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 		busy = busy || p.Moving
 	}
 	if !busy {
-		s.convergedVersion = version
+		b.convergedVersion = version
 	}
 	return errors.Join(errs...)
 }
 
-// reshard enters a tenant's next span in the catalog. A fence turns writes back, so it sets none unless all can be set.
-func (s *Balancer) reshard(ctx context.Context, v view, t *tenant.Tenant) error {
+// reshard fences a tenant's partitions, and records the resulting span in the catalog. A fenced partition rejects
+// writes until all the others are fenced too, so it begins only if every partition has a leader.
+func (b *Balancer) reshard(ctx context.Context, v view, t *tenant.Tenant) error {
 	partitions := t.Layout.Partitions()
 	if slices.ContainsFunc(partitions, func(p model.Partition) bool { return v.groups[multiraft.Group(p)].Leader == 0 }) {
 		return nil
 	}
-	resharded, err := s.cfg.Catalog.Resharded(ctx, t)
+	resharded, err := b.cfg.Catalog.Resharded(ctx, t)
 	if err != nil {
-		return fmt.Errorf("widening tenant %s: %w", t.ID, err)
+		return fmt.Errorf("resharding tenant %s: %w", t.ID, err)
 	}
 	span := resharded.Layout.Spans[len(t.Layout.Spans)]
-	s.cfg.Logger.Info("widening a tenant", "tenant", t.ID, "partitions", span.ShardSize, "from", time.UnixMilli(span.From))
-	return s.cfg.Catalog.Apply(ctx, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
+	b.cfg.Logger.Info("resharding a tenant", "tenant", t.ID, "partitions", span.ShardSize, "from", time.UnixMilli(span.From))
+	return b.cfg.Catalog.Apply(ctx, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
 }
 
-// finishedReshardings ends the hand-over of each widening that its tenant has caught up with.
-func (s *Balancer) finishedReshardings(ctx context.Context) (changes []catalog.Change) {
+// finishedReshardings returns a change for each span whose start the tenant's watermark has caught up with. The
+// change marks the span as settled, after which intakes stop telling the old partitions about the moved series.
+func (b *Balancer) finishedReshardings(ctx context.Context) (changes []catalog.Change) {
 	ctx, cancel := context.WithTimeout(ctx, caughtUpTimeout)
 	defer cancel()
-	for _, t := range s.cfg.Catalog.Tenants() {
+	for _, t := range b.cfg.Catalog.Tenants() {
 		for _, span := range t.Layout.Spans[1:] {
 			if span.Settled != 0 || ctx.Err() != nil {
 				continue
 			}
-			span.Settled = s.cfg.CaughtUp(ctx, t, span.From)
+			span.Settled = b.cfg.CaughtUp(ctx, t, span.From)
 			if span.Settled != 0 {
-				s.cfg.Logger.Info("a tenant has caught up with its widening", "tenant", t.ID, "partitions", span.ShardSize)
+				b.cfg.Logger.Info("a tenant has caught up with its resharding", "tenant", t.ID, "partitions", span.ShardSize)
 				changes = append(changes, catalog.Change{Reshard: &catalog.Reshard{Tenant: t.ID, Span: span}})
 			}
 		}

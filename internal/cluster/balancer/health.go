@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
-// A stateCounts counts nodes and partitions by their state. A partition may be in several.
+// stateCounts counts nodes and partitions by their state. A partition may be in several states at once.
 type stateCounts struct{ nodes, partitions map[string]int }
 
 func (v view) countStates() *stateCounts {
@@ -30,7 +30,8 @@ func (v view) countStates() *stateCounts {
 		if g == catalog.Group {
 			continue
 		}
-		is, answering := v.groups[g], 0
+		is := v.groups[g]
+		answering := 0
 		for _, id := range is.Voters {
 			if _, answered := v.reports[id]; answered {
 				answering++
@@ -48,8 +49,8 @@ func (v view) countStates() *stateCounts {
 	return t
 }
 
-// health exports the acting steward's last tally. Other nodes export nothing,
-// so the metrics' absence says that the catalog has no leader.
+// health exports the counts of the last status poll. Only the node that leads the catalog exports them, so their
+// absence from all nodes means that the catalog has no leader.
 type health struct {
 	last              atomic.Pointer[stateCounts]
 	nodes, partitions *prometheus.Desc

@@ -19,15 +19,15 @@ import (
 )
 
 const (
-	// loadTimeConstant is how slowly a partition's load follows its series, so that a burst moves nothing.
+	// loadTimeConstant smooths each partition's load, so that a short burst of series moves no replicas.
 	loadTimeConstant = 30 * time.Minute
-	// A tenant is widened once it has had over maxSeriesPerPartition series in each partition for
-	// reshardAfter. That is longer than the idle series of a burst stay active.
+	// A tenant is resharded once it has had more than maxSeriesPerPartition for as long as reshardAfter. That is
+	// longer than the series of a burst stay active after it.
 	maxSeriesPerPartition = 100_000
 	reshardAfter          = 2 * time.Hour
 )
 
-// InitialCluster places a new cluster's groups on its founders.
+// InitialCluster chooses a new cluster's ID and hash seed, and places its Raft groups on its first members.
 func InitialCluster(members []catalog.Member, partitions, replicas int) (catalog.InitialCluster, error) {
 	c := catalog.InitialCluster{
 		Cluster: catalog.Cluster{ID: rand.Uint64() | 1, Seed: rand.Uint64(), Partitions: partitions, Replicas: replicas},
@@ -41,7 +41,7 @@ func InitialCluster(members []catalog.Member, partitions, replicas int) (catalog
 		}
 	}
 	if len(nodes) == 0 {
-		return c, errors.New("no founder has the storage role; give it to some with --roles")
+		return c, errors.New("none of the first nodes has the storage role; give it to some with --roles")
 	}
 	groups := slices.Repeat([]placement.Group{{Replicas: replicas, Load: 1}}, partitions)
 	groups = append(groups, placement.Group{Replicas: catalogReplicas(len(nodes))})
@@ -63,6 +63,7 @@ func catalogReplicas(nodes int) int {
 	return 3
 }
 
+// groupAt maps an index in the list given to package placement to its Raft group. The catalog's comes last.
 func groupAt(i, partitions int) multiraft.Group {
 	if i == partitions {
 		return catalog.Group
@@ -70,7 +71,7 @@ func groupAt(i, partitions int) multiraft.Group {
 	return multiraft.Group(i)
 }
 
-// A view is what the catalog wants beside what a survey found.
+// A view holds the desired state, from the catalog, and the actual state, from a status poll.
 type view struct {
 	cluster    catalog.Cluster
 	members    []catalog.Member
@@ -79,12 +80,13 @@ type view struct {
 	groups     statuspoll.Groups
 }
 
-// A policy decides what to change. It is pure, and remembers only how long things have been so.
+// A policy decides what to change. It has no clock or network. Its only state is how long each node has been
+// silent, how long each tenant has been large, and the smoothed load of each partition.
 type policy struct {
 	deadAfter time.Duration
 	silent    map[rpc.NodeID]time.Duration
 	large     map[string]time.Duration
-	// excess is a partition's load, less the mean.
+	// excess is how far each partition's load is above the mean, which is 1.
 	excess map[multiraft.Group]float64
 }
 
@@ -92,7 +94,8 @@ func newPolicy(deadAfter time.Duration) *policy {
 	return &policy{deadAfter: deadAfter, excess: map[multiraft.Group]float64{}}
 }
 
-// members marks as dead those that have been silent for too long, revives those that answer, and lets emptied ones go.
+// members returns the changes of member state: a node that has been silent for too long becomes Dead, a Dead one
+// that answers becomes Active, and a Leaving one that holds no more replicas becomes Removed.
 func (j *policy) members(v view, elapsed time.Duration) (changes []catalog.Change) {
 	holding := map[rpc.NodeID]bool{}
 	for _, p := range v.placements {
@@ -167,7 +170,8 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 	return moves
 }
 
-// moveComplete reports whether a moving group is where it should be, under a leader that knows so and will not move it back.
+// moveComplete reports whether a moving group has the voters that it should have. Its leader must also have seen
+// the placement, because one that follows an older placement would move the group back.
 func (v view) moveComplete(id multiraft.Group) bool {
 	want := v.placements[id]
 	is := v.groups[id]
@@ -175,7 +179,8 @@ func (v view) moveComplete(id multiraft.Group) bool {
 		slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(want.Voters)))
 }
 
-// updateLoad moves each partition's load towards its share of the series, half of the load being the same for all.
+// updateLoad moves each partition's smoothed load towards its present value. Half of the load is a fixed cost, and
+// half is proportional to the partition's series.
 func (j *policy) updateLoad(v view, elapsed time.Duration) {
 	series := map[multiraft.Group]float64{}
 	total := 0.0
@@ -185,7 +190,7 @@ func (j *policy) updateLoad(v view, elapsed time.Duration) {
 			total += float64(u.Series)
 		}
 	}
-	// A few thousand series are no load, however unevenly they lie.
+	// The divisor has a floor, so that an almost empty cluster is not rebalanced however uneven it is.
 	mean := total / float64(v.cluster.Partitions)
 	for id, g := range v.groups {
 		if g.Leader != 0 {
@@ -195,7 +200,8 @@ func (j *policy) updateLoad(v view, elapsed time.Duration) {
 	}
 }
 
-// reshardings doubles the width of tenants that have stayed large, until their partitions are half full at most.
+// reshardings raises the shard size of the tenants that have stayed large. It doubles the size until each partition
+// has at most half of maxSeriesPerPartition.
 func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
 	large := map[string]time.Duration{}
 	for _, t := range tenants {

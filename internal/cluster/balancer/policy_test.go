@@ -83,7 +83,7 @@ func TestAMoveEndsOnlyUnderALeaderThatKnowsOfIt(t *testing.T) {
 	require.Equal(t, catalog.Removed, j.members(v, 0)[0].SetState.To)
 }
 
-func TestATenantIsWidenedForStayingLargeAndNotForABurst(t *testing.T) {
+func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
 	v, j := healthy(t, 3), newPolicy(time.Minute)
 	settings := tenant.Defaults()
 	settings.Partitions = 2

@@ -1,15 +1,16 @@
-// Package bootstrap finds a starting node its cluster, or founds one.
+// Package bootstrap lets a starting node join its cluster, or create a new one together with other nodes.
 //
-// A node asks its seeds. If one belongs to a cluster, the node joins that. If
-// none does, the nodes converge on the lowest address that any of them has heard
-// of, the convener, and report to it. Once enough have, the convener asks each
-// for a pledge and writes the charter. A node pledges to one convener at a time,
-// so it is a founder of at most one cluster.
+// The node first asks its seeds, the addresses given with --join. If one of them belongs to a cluster, the node
+// joins through it. Otherwise the nodes must create exactly one cluster between them, although each may know only
+// some of the others. They pass on the lowest address that they have heard of, and all report to the node at that
+// address, the coordinator. Once --expect nodes have reported, the coordinator asks each for a promise, and then
+// writes the initial cluster. A node gives its promise to one coordinator at a time, so it is a first member of at
+// most one cluster.
 //
-// A node's catalog can itself be wrong: its disk may be an old copy, or it may have lost its disk and
-// founded a cluster beside its own. Only other nodes can know. So a node that is called by one that its
-// catalog does not list, or that cannot reach those that it does list, asks for the other's catalog and
-// compares (inquiry.go, verify.go).
+// A node that already has a catalog cannot always trust it. Its disk may be an old copy, or it may have lost its
+// disk and created a second cluster beside its real one. Only other nodes can know this. So a node asks another for
+// its catalog, and compares the two, when it is called by a node that it does not know or cannot reach those that
+// it knows. See inquiry.go and verify.go.
 package bootstrap
 
 import (
@@ -35,25 +36,26 @@ const (
 
 	discoverTimeout = 2 * time.Second
 	joinTimeout     = 30 * time.Second
-	// rememberFor is how long a report to the convener counts, and a pledge binds.
+	// rememberFor is how long a report to the coordinator counts, and how long a promise binds.
 	rememberFor  = 10 * time.Second
 	warnInterval = 10 * time.Second
-	// seedsFirst is how long a node whose seeds are all silent ignores a cluster that calls at its
-	// address. It has then most likely lost its disk, and its seeds have left since it first joined.
+	// seedsFirst is how long a node tries only its seeds. If they all stay silent, it then also tries any cluster
+	// that calls its address: the node has most likely lost its disk, and its seeds have left since it first
+	// joined.
 	seedsFirst = 10 * time.Second
 )
 
-// Config describes the node and the cluster that it would found.
+// Config describes the node and the cluster that it would create.
 type Config struct {
 	Network *rpc.Network
 	Self    catalog.Member
 	Seeds   []string
-	// Expect is how many nodes found a cluster. With 0 the node only joins one.
+	// Expect is how many nodes it takes to create a cluster. With 0, the node only joins an existing one.
 	Expect               int
 	Partitions, Replicas int
-	// InitialCluster writes the charter for some founders.
+	// InitialCluster places the Raft groups of a new cluster on its first members.
 	InitialCluster func(members []catalog.Member) (catalog.InitialCluster, error)
-	// Saved is the catalog on the node's disk, if there is one. Such a node founds no cluster, whatever Expect says.
+	// Saved is the catalog on the node's disk, if there is one. Such a node creates no cluster, whatever Expect says.
 	Saved *catalog.Snapshot
 	// Lost are the members that "tidemark recover" has given up.
 	Lost []rpc.NodeID
@@ -62,7 +64,7 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Bootstrapper is one node's part in finding and founding.
+// Bootstrapper runs the protocol for one node, and answers the calls of the others.
 type Bootstrapper struct {
 	cfg Config
 	// verified is closed when Watch begins.
@@ -75,7 +77,7 @@ type Bootstrapper struct {
 	catalog     *catalog.Catalog
 	joined      bool
 	coordinator string
-	// candidates are the conveners that callers have named since the last round.
+	// candidates are the lower addresses that callers have named as their coordinator since the last attempt.
 	candidates []string
 	reports    map[string]report
 	promisedTo string
@@ -87,9 +89,10 @@ type report struct {
 	at     time.Time
 }
 
-// clusterFlags are the flags that all founders must share.
+// clusterFlags are the flags on which all first members of a cluster must agree.
 type clusterFlags struct{ Expect, Partitions, Replicas int }
 
+// A discoverRequest introduces a node to another, and asks whether that one belongs to a cluster.
 type discoverRequest struct {
 	From        catalog.Member `json:"from"`
 	Flags       clusterFlags   `json:"flags"`
@@ -97,6 +100,7 @@ type discoverRequest struct {
 	WantPromise bool           `json:"want_promise,omitempty"`
 }
 
+// A discoverResponse has no Coordinator if either node cannot take part in creating a cluster.
 type discoverResponse struct {
 	Member      catalog.Member `json:"member"`
 	InCluster   bool           `json:"in_cluster,omitempty"`
@@ -104,80 +108,81 @@ type discoverResponse struct {
 	Promised    bool           `json:"promised,omitempty"`
 }
 
-// New starts to answer other nodes.
+// New returns a Bootstrapper, which answers other nodes from now on.
 func New(cfg Config) *Bootstrapper {
-	m := &Bootstrapper{cfg: cfg, verified: make(chan struct{}), coordinator: cfg.Self.Peer, reports: map[string]report{}}
-	rpc.HandleJSON(cfg.Network, methodDiscover, m.serveDiscover)
-	rpc.HandleJSON(cfg.Network, methodJoin, m.serveJoin)
-	rpc.HandleJSON(cfg.Network, methodInquire, m.serveInquiry)
-	return m
+	b := &Bootstrapper{cfg: cfg, verified: make(chan struct{}), coordinator: cfg.Self.Peer, reports: map[string]report{}}
+	rpc.HandleJSON(cfg.Network, methodDiscover, b.serveDiscover)
+	rpc.HandleJSON(cfg.Network, methodJoin, b.serveJoin)
+	rpc.HandleJSON(cfg.Network, methodInquire, b.serveInquiry)
+	return b
 }
 
-// Serve lets other nodes join through this one, whose copy of the catalog is on its disk.
-func (m *Bootstrapper) Serve(c *catalog.Catalog) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.catalog, m.joined = c, true
+// Serve lets other nodes join through this one. The catalog c must already be saved on this node's disk.
+func (b *Bootstrapper) Serve(c *catalog.Catalog) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.catalog = c
+	b.joined = true
 }
 
-func (m *Bootstrapper) served() *catalog.Catalog {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.catalog
+func (b *Bootstrapper) served() *catalog.Catalog {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.catalog
 }
 
 // JoinOrBootstrap returns once the node is a member of a cluster, with that cluster's catalog.
-func (m *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, error) {
+func (b *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, error) {
 	began := time.Now()
 	nextWarning := began.Add(warnInterval)
 	for hints := []string(nil); ; {
-		responses, err := m.discover(ctx, append(hints, m.cfg.Seeds...), false)
+		responses, err := b.discover(ctx, append(hints, b.cfg.Seeds...), false)
 		var s catalog.Snapshot
 		var tryErr error
 		if i := slices.IndexFunc(responses, func(x discoverResponse) bool { return x.InCluster }); i >= 0 {
-			s, tryErr = m.join(ctx, responses[i].Member.Peer)
+			s, tryErr = b.join(ctx, responses[i].Member.Peer)
 		} else {
-			s, tryErr = m.bootstrap(ctx, m.chooseCoordinator(responses))
+			s, tryErr = b.bootstrap(ctx, b.chooseCoordinator(responses))
 		}
 		if tryErr == nil {
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.joined = true
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.joined = true
 			return s, nil
 		}
 		if time.Now().After(nextWarning) {
-			m.cfg.Logger.Warn("still looking for the cluster", "why", errors.Join(tryErr, err))
+			b.cfg.Logger.Warn("still looking for the cluster", "why", errors.Join(tryErr, err))
 			nextWarning = time.Now().Add(warnInterval)
 		}
-		hints = m.hints(responses)
+		hints = b.hints(responses)
 		if len(responses) == 0 && time.Since(began) > seedsFirst {
 			select {
-			case caller := <-m.cfg.Network.UnknownCallers():
+			case caller := <-b.cfg.Network.UnknownCallers():
 				hints = append(hints, caller)
 			default:
 			}
 		}
-		if !clock.Sleep(ctx, time.Duration(100+m.cfg.Expect)*time.Millisecond+min(time.Since(began)/10, time.Second)) {
+		if !clock.Sleep(ctx, time.Duration(100+b.cfg.Expect)*time.Millisecond+min(time.Since(began)/10, time.Second)) {
 			return catalog.Snapshot{}, ctx.Err()
 		}
 	}
 }
 
-// CheckSeeds greets every seed, which thereby learns this node's address. It
-// fails if one turns the node away as a stranger, and none accepts it. A stranger at the address
-// of one of this node's own members does not count: it is that member, which has lost its disk.
-func (m *Bootstrapper) CheckSeeds(ctx context.Context) error {
+// CheckSeeds calls every seed, which thereby learns this node's address. It fails if a seed rejects the node as
+// belonging to another cluster, and none accepts it. A rejection from the address of one of this node's own members
+// does not count, because that is the member itself after the loss of its disk.
+func (b *Bootstrapper) CheckSeeds(ctx context.Context) error {
 	var accepted atomic.Bool
 	var calls sync.WaitGroup
-	errs := make([]error, len(m.cfg.Seeds))
-	for i, seed := range m.cfg.Seeds {
+	errs := make([]error, len(b.cfg.Seeds))
+	for i, seed := range b.cfg.Seeds {
 		calls.Go(func() {
 			var responses []discoverResponse
-			responses, errs[i] = m.discover(ctx, []string{seed}, false)
+			responses, errs[i] = b.discover(ctx, []string{seed}, false)
 			if len(responses) > 0 {
 				accepted.Store(true)
 			}
-			if errors.Is(errs[i], rpc.ErrRejected) && m.mayBeMember(ctx, seed) {
+			if errors.Is(errs[i], rpc.ErrRejected) && b.mayBeMember(ctx, seed) {
 				errs[i] = nil
 			}
 		})
@@ -190,164 +195,172 @@ func (m *Bootstrapper) CheckSeeds(ctx context.Context) error {
 }
 
 // mayBeMember asks a seed for its own address, which --join may spell differently, and looks for that in the catalog.
-func (m *Bootstrapper) mayBeMember(ctx context.Context, seed string) bool {
-	f, err := m.inquire(ctx, seed, inquiry{})
+func (b *Bootstrapper) mayBeMember(ctx context.Context, seed string) bool {
+	f, err := b.inquire(ctx, seed, inquiry{})
 	if err != nil {
 		return !errors.Is(err, rpc.ErrRejected)
 	}
-	_, listed := m.served().Snapshot().MemberAt(f.Address)
+	_, listed := b.served().Snapshot().MemberAt(f.Address)
 	return listed
 }
 
-// discover greets all addresses at once, and returns the answers of those that are not this node.
-func (m *Bootstrapper) discover(ctx context.Context, addresses []string, wantPromise bool) ([]discoverResponse, error) {
+// discover calls all addresses at once, and returns the responses of those that are not this node. It stops early
+// if one belongs to a cluster.
+func (b *Bootstrapper) discover(ctx context.Context, addresses []string, wantPromise bool) ([]discoverResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, discoverTimeout+time.Duration(len(addresses))*10*time.Millisecond)
 	defer cancel()
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
 	responses := make([]discoverResponse, len(addresses))
 	errs := make([]error, len(addresses))
-	m.mu.Lock()
-	g := discoverRequest{From: m.cfg.Self, Flags: m.flags(), Coordinator: m.coordinator, WantPromise: wantPromise}
-	m.mu.Unlock()
+	b.mu.Lock()
+	g := discoverRequest{From: b.cfg.Self, Flags: b.flags(), Coordinator: b.coordinator, WantPromise: wantPromise}
+	b.mu.Unlock()
 	var all sync.WaitGroup
 	for i, address := range addresses {
 		all.Go(func() {
-			responses[i], errs[i] = rpc.AskJSON[discoverResponse](ctx, m.cfg.Network, address, methodDiscover, g)
-			if responses[i].InCluster && responses[i].Member.ID != m.cfg.Self.ID {
+			responses[i], errs[i] = rpc.AskJSON[discoverResponse](ctx, b.cfg.Network, address, methodDiscover, g)
+			if responses[i].InCluster && responses[i].Member.ID != b.cfg.Self.ID {
 				cancel()
 			}
 		})
 	}
 	all.Wait()
-	responses = slices.DeleteFunc(responses, func(x discoverResponse) bool { return x.Member.ID == 0 || x.Member.ID == m.cfg.Self.ID })
+	responses = slices.DeleteFunc(responses, func(x discoverResponse) bool { return x.Member.ID == 0 || x.Member.ID == b.cfg.Self.ID })
 	return responses, errors.Join(errs...)
 }
 
-func (m *Bootstrapper) flags() clusterFlags {
-	t := clusterFlags{m.cfg.Expect, m.cfg.Partitions, m.cfg.Replicas}
-	if m.cfg.Saved != nil {
+func (b *Bootstrapper) flags() clusterFlags {
+	t := clusterFlags{b.cfg.Expect, b.cfg.Partitions, b.cfg.Replicas}
+	if b.cfg.Saved != nil {
 		t.Expect = 0
 	}
 	return t
 }
 
-// chooseCoordinator picks the convener among the nodes that this one has heard from
-// itself, so that a dead one is forgotten. If that is this node, it returns who has reported.
-func (m *Bootstrapper) chooseCoordinator(responses []discoverResponse) (present []catalog.Member) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// chooseCoordinator picks the lowest address among the nodes that this one has recently heard from directly, so
+// that a dead coordinator is forgotten. If that is this node, it returns the nodes that have reported, itself
+// first.
+func (b *Bootstrapper) chooseCoordinator(responses []discoverResponse) (present []catalog.Member) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	for _, x := range responses {
 		if x.Coordinator != "" {
-			m.reports[x.Member.Peer] = report{x.Member, time.Now()}
+			b.reports[x.Member.Peer] = report{x.Member, time.Now()}
 		}
 	}
-	m.reports[m.cfg.Self.Peer] = report{m.cfg.Self, time.Now()}
-	maps.DeleteFunc(m.reports, func(_ string, r report) bool { return time.Since(r.at) > rememberFor })
-	addresses := slices.Sorted(maps.Keys(m.reports))
-	m.coordinator = addresses[0]
-	if m.coordinator != m.cfg.Self.Peer {
+	b.reports[b.cfg.Self.Peer] = report{b.cfg.Self, time.Now()}
+	maps.DeleteFunc(b.reports, func(_ string, r report) bool { return time.Since(r.at) > rememberFor })
+	addresses := slices.Sorted(maps.Keys(b.reports))
+	b.coordinator = addresses[0]
+	if b.coordinator != b.cfg.Self.Peer {
 		return nil
 	}
 	for _, address := range addresses {
-		present = append(present, m.reports[address].member)
+		present = append(present, b.reports[address].member)
 	}
 	return present
 }
 
-func (m *Bootstrapper) hints(responses []discoverResponse) []string {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	hints := append(m.candidates, m.coordinator)
-	m.candidates = nil
+// hints returns the addresses to call in the next attempt, besides the seeds.
+func (b *Bootstrapper) hints(responses []discoverResponse) []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	hints := append(b.candidates, b.coordinator)
+	b.candidates = nil
 	for _, x := range responses {
-		hints = append(hints, cmp.Or(x.Coordinator, m.coordinator))
+		hints = append(hints, cmp.Or(x.Coordinator, b.coordinator))
 	}
 	return hints
 }
 
-func (m *Bootstrapper) bootstrap(ctx context.Context, present []catalog.Member) (catalog.Snapshot, error) {
+// bootstrap creates a cluster if this node is the coordinator and enough of the present nodes give their promise.
+func (b *Bootstrapper) bootstrap(ctx context.Context, present []catalog.Member) (catalog.Snapshot, error) {
 	switch {
-	case m.flags().Expect == 0:
-		return catalog.Snapshot{}, errors.New("no node of --join belongs to a cluster; give --expect to found one")
+	case b.flags().Expect == 0:
+		return catalog.Snapshot{}, errors.New("no node of --join belongs to a cluster; give --expect to create one")
 	case present == nil:
-		return catalog.Snapshot{}, errors.New("another node is to found the cluster, and has not yet")
-	case len(present) < m.cfg.Expect:
-		return catalog.Snapshot{}, fmt.Errorf("%d of the %d expected nodes have met", len(present), m.cfg.Expect)
+		return catalog.Snapshot{}, errors.New("another node is to create the cluster, and has not yet")
+	case len(present) < b.cfg.Expect:
+		return catalog.Snapshot{}, fmt.Errorf("%d of the %d expected nodes have met", len(present), b.cfg.Expect)
 	}
 	var others []string
 	for _, member := range present[1:] {
 		others = append(others, member.Peer)
 	}
-	responses, err := m.discover(ctx, others, true)
-	members := []catalog.Member{m.cfg.Self}
+	responses, err := b.discover(ctx, others, true)
+	members := []catalog.Member{b.cfg.Self}
 	for _, x := range responses {
 		if x.InCluster {
-			return m.join(ctx, x.Member.Peer)
+			return b.join(ctx, x.Member.Peer)
 		}
 		if x.Promised {
 			members = append(members, x.Member)
 		}
 	}
-	if len(members) < m.cfg.Expect || !m.promise(m.cfg.Self.Peer) {
-		short := fmt.Errorf("%d of the %d expected nodes have pledged", len(members), m.cfg.Expect)
+	if len(members) < b.cfg.Expect || !b.promise(b.cfg.Self.Peer) {
+		short := fmt.Errorf("%d of the %d expected nodes have promised to join", len(members), b.cfg.Expect)
 		return catalog.Snapshot{}, errors.Join(short, err)
 	}
 	for i := range members {
 		members[i].Joined = time.Now().UnixMilli()
 	}
-	initial, err := m.cfg.InitialCluster(members)
+	initial, err := b.cfg.InitialCluster(members)
 	return catalog.InitialSnapshot(initial), err
 }
 
-func (m *Bootstrapper) promise(to string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.joined || to > m.coordinator || (m.promisedTo != to && time.Since(m.promisedAt) < rememberFor) {
+// promise binds this node to a coordinator, and reports whether it could. It cannot if it has joined a cluster,
+// knows of a lower coordinator, or is still bound to another.
+func (b *Bootstrapper) promise(to string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.joined || to > b.coordinator || (b.promisedTo != to && time.Since(b.promisedAt) < rememberFor) {
 		return false
 	}
-	m.promisedTo, m.promisedAt = to, time.Now()
+	b.promisedTo = to
+	b.promisedAt = time.Now()
 	return true
 }
 
-func (m *Bootstrapper) join(ctx context.Context, through string) (catalog.Snapshot, error) {
+func (b *Bootstrapper) join(ctx context.Context, through string) (catalog.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	return rpc.AskJSON[catalog.Snapshot](ctx, m.cfg.Network, through, methodJoin, m.cfg.Self)
+	return rpc.AskJSON[catalog.Snapshot](ctx, b.cfg.Network, through, methodJoin, b.cfg.Self)
 }
 
-func (m *Bootstrapper) serveDiscover(_ context.Context, _ rpc.NodeID, g discoverRequest) (discoverResponse, error) {
-	answer, err := m.recordCaller(g)
-	answer.Promised = g.WantPromise && answer.Coordinator != "" && m.promise(g.From.Peer)
+func (b *Bootstrapper) serveDiscover(_ context.Context, _ rpc.NodeID, g discoverRequest) (discoverResponse, error) {
+	answer, err := b.recordCaller(g)
+	answer.Promised = g.WantPromise && answer.Coordinator != "" && b.promise(g.From.Peer)
 	return answer, err
 }
 
-func (m *Bootstrapper) recordCaller(g discoverRequest) (discoverResponse, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	switch mine := m.flags(); {
-	case m.catalog != nil:
-		return discoverResponse{Member: m.cfg.Self, InCluster: true}, nil
+func (b *Bootstrapper) recordCaller(g discoverRequest) (discoverResponse, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch mine := b.flags(); {
+	case b.catalog != nil:
+		return discoverResponse{Member: b.cfg.Self, InCluster: true}, nil
 	case mine.Expect == 0 || g.Flags.Expect == 0:
-		return discoverResponse{Member: m.cfg.Self}, nil
+		return discoverResponse{Member: b.cfg.Self}, nil
 	case g.Flags != mine:
-		return discoverResponse{}, fmt.Errorf("all founders need the same --expect, --partitions and --replicas, but %s has %v and %s has %v",
-			g.From.Peer, g.Flags, m.cfg.Self.Peer, mine)
+		return discoverResponse{}, fmt.Errorf("all nodes of a new cluster need the same --expect, --partitions and --replicas, but %s has %v and %s has %v",
+			g.From.Peer, g.Flags, b.cfg.Self.Peer, mine)
 	}
-	m.reports[g.From.Peer] = report{g.From, time.Now()}
-	if g.Coordinator < m.coordinator && !m.joined && !slices.Contains(m.candidates, g.Coordinator) {
-		m.candidates = append(m.candidates, g.Coordinator)
+	b.reports[g.From.Peer] = report{g.From, time.Now()}
+	if g.Coordinator < b.coordinator && !b.joined && !slices.Contains(b.candidates, g.Coordinator) {
+		b.candidates = append(b.candidates, g.Coordinator)
 	}
-	return discoverResponse{Member: m.cfg.Self, Coordinator: m.coordinator}, nil
+	return discoverResponse{Member: b.cfg.Self, Coordinator: b.coordinator}, nil
 }
 
-func (m *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, newcomer catalog.Member) (catalog.Snapshot, error) {
-	c := m.served()
+// serveJoin adds a node to the catalog unless it is listed already, and returns the catalog.
+func (b *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, newcomer catalog.Member) (catalog.Snapshot, error) {
+	c := b.served()
 	if c == nil {
 		return catalog.Snapshot{}, errors.New("this node has not joined a cluster yet")
 	}
-	if _, founder := c.Member(newcomer.ID); !founder {
+	if _, listed := c.Member(newcomer.ID); !listed {
 		select {
-		case <-m.verified:
+		case <-b.verified:
 		case <-ctx.Done():
 			return catalog.Snapshot{}, ctx.Err()
 		}
@@ -356,7 +369,8 @@ func (m *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, newcomer cat
 			return catalog.Snapshot{}, err
 		}
 	}
-	// Unsaved, the newcomer would look like proof of an old disk if this node restarted now.
+	// The catalog is saved before it is sent. If this node restarted without the new member on its disk, it would
+	// take that member's call as proof that its own disk is an old copy.
 	s := c.Snapshot()
-	return s, m.cfg.Save(s)
+	return s, b.cfg.Save(s)
 }

@@ -19,21 +19,21 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
 
-// A field is where nodes meet. It counts the clusters founded, and who is in them.
-type field struct {
+// A testNetwork connects the nodes of a test. It counts the clusters created, and who is in them.
+type testNetwork struct {
 	t     *testing.T
 	wires rpctest.Network
 	nodes sync.WaitGroup
 
 	mu       sync.Mutex
-	founded  int
+	created  int
 	clusters map[rpc.NodeID]uint64
 }
 
-func (f *field) charter(members []catalog.Member) (catalog.InitialCluster, error) {
+func (f *testNetwork) initialCluster(members []catalog.Member) (catalog.InitialCluster, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.founded++
+	f.created++
 	voters := []rpc.NodeID{members[0].ID}
 	return catalog.InitialCluster{
 		Cluster: catalog.Cluster{ID: uint64(members[0].ID), Partitions: 1}, Members: members,
@@ -41,7 +41,7 @@ func (f *field) charter(members []catalog.Member) (catalog.InitialCluster, error
 	}, nil
 }
 
-func (f *field) start(id rpc.NodeID, after time.Duration, cfg Config, seeds ...rpc.NodeID) {
+func (f *testNetwork) start(id rpc.NodeID, after time.Duration, cfg Config, seeds ...rpc.NodeID) {
 	f.nodes.Go(func() {
 		time.Sleep(after)
 		m := f.node(id, cfg, seeds...)
@@ -62,9 +62,9 @@ func (f *field) start(id rpc.NodeID, after time.Duration, cfg Config, seeds ...r
 	})
 }
 
-func (f *field) node(id rpc.NodeID, cfg Config, seeds ...rpc.NodeID) *Bootstrapper {
+func (f *testNetwork) node(id rpc.NodeID, cfg Config, seeds ...rpc.NodeID) *Bootstrapper {
 	cfg.Network, cfg.Self = f.wires.Start(f.t, rpc.Config{Self: id}), catalog.Member{ID: id, Peer: id.String()}
-	cfg.InitialCluster, cfg.Logger = f.charter, slog.New(slog.DiscardHandler)
+	cfg.InitialCluster, cfg.Logger = f.initialCluster, slog.New(slog.DiscardHandler)
 	cfg.Save = func(catalog.Snapshot) error { return nil }
 	for _, seed := range seeds {
 		cfg.Seeds = append(cfg.Seeds, seed.String())
@@ -72,53 +72,53 @@ func (f *field) node(id rpc.NodeID, cfg Config, seeds ...rpc.NodeID) *Bootstrapp
 	return New(cfg)
 }
 
-func onField(t *testing.T, test func(*testing.T, *field)) {
-	bubble.Test(t, func(t *testing.T) { test(t, &field{t: t, clusters: map[rpc.NodeID]uint64{}}) })
+func onField(t *testing.T, test func(*testing.T, *testNetwork)) {
+	bubble.Test(t, func(t *testing.T) { test(t, &testNetwork{t: t, clusters: map[rpc.NodeID]uint64{}}) })
 }
 
-func TestNodesThatEachKnowOneOtherFoundOneCluster(t *testing.T) {
+func TestNodesThatEachKnowOneOtherCreateOneCluster(t *testing.T) {
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			onField(t, func(t *testing.T, f *field) {
+			onField(t, func(t *testing.T, f *testNetwork) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				chain := random.Perm(7)
 				for i, n := range chain {
 					f.start(rpc.NodeID(n+1), time.Duration(random.IntN(20_000))*time.Millisecond, Config{Expect: 7}, rpc.NodeID(chain[max(0, i-1)]+1))
 				}
 				f.nodes.Wait()
-				require.Equal(t, 1, f.founded)
+				require.Equal(t, 1, f.created)
 				require.Len(t, f.clusters, 7)
 			})
 		})
 	}
 }
 
-func TestMoreNodesThanExpectedStillFoundOneCluster(t *testing.T) {
+func TestMoreNodesThanExpectedStillCreateOneCluster(t *testing.T) {
 	for seed := range uint64(12) {
-		onField(t, func(t *testing.T, f *field) {
+		onField(t, func(t *testing.T, f *testNetwork) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			for id := range rpc.NodeID(5) {
 				f.start(id+1, time.Duration(random.IntN(3))*110*time.Millisecond, Config{Expect: 3}, 1, 2, 3, 4, 5)
 			}
 			f.nodes.Wait()
-			require.Equal(t, 1, f.founded, "seed %d", seed)
+			require.Equal(t, 1, f.created, "seed %d", seed)
 		})
 	}
 }
 
-func TestNoClusterIsFoundedShortOfNodesOrOfAgreement(t *testing.T) {
-	onField(t, func(t *testing.T, f *field) {
+func TestNoClusterIsCreatedShortOfNodesOrOfAgreement(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
 		f.start(1, 0, Config{Expect: 3, Partitions: 8}, 2, 3, 4)
 		f.start(2, 0, Config{Expect: 3, Partitions: 8}, 1, 3, 4)
 		f.start(3, 0, Config{Expect: 3, Partitions: 9}, 1, 2, 4)
 		f.start(4, 0, Config{Expect: 0, Partitions: 8}, 1, 2, 3)
 		f.nodes.Wait()
-		require.Zero(t, f.founded)
+		require.Zero(t, f.created)
 	})
 }
 
 func TestANodeOfAnotherClusterIsTurnedAway(t *testing.T) {
-	onField(t, func(t *testing.T, f *field) {
+	onField(t, func(t *testing.T, f *testNetwork) {
 		f.start(1, 0, Config{Expect: 1})
 		f.nodes.Wait()
 		stranger := f.serve(2, snapshot(2, 0, 2), 1)
@@ -147,7 +147,7 @@ func snapshot(cluster, version uint64, ids ...rpc.NodeID) catalog.Snapshot {
 	return s
 }
 
-func (f *field) serve(id rpc.NodeID, s catalog.Snapshot, seeds ...rpc.NodeID) *Bootstrapper {
+func (f *testNetwork) serve(id rpc.NodeID, s catalog.Snapshot, seeds ...rpc.NodeID) *Bootstrapper {
 	m := f.node(id, Config{}, seeds...)
 	c, err := catalog.New(catalog.Config{Network: m.cfg.Network}, s)
 	require.NoError(f.t, err)
@@ -157,7 +157,7 @@ func (f *field) serve(id rpc.NodeID, s catalog.Snapshot, seeds ...rpc.NodeID) *B
 }
 
 func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
-	onField(t, func(t *testing.T, f *field) {
+	onField(t, func(t *testing.T, f *testNetwork) {
 		m := f.node(1, Config{}, 2)
 		verified := func() uint64 {
 			s, err := m.Verify(t.Context(), snapshot(7, 5, 1, 2))
@@ -175,7 +175,7 @@ func TestAnOnlyVoterTakesANewerCatalogFromItsOwnClusterAlone(t *testing.T) {
 }
 
 func TestAnOnlyVoterThatExpectsOthersWaitsForThem(t *testing.T) {
-	onField(t, func(t *testing.T, f *field) {
+	onField(t, func(t *testing.T, f *testNetwork) {
 		growing := snapshot(7, 5, 1, 2)
 		growing.InitialCluster.Cluster.Replicas = 3
 		verify := func(cfg Config, s catalog.Snapshot) error {
@@ -194,7 +194,7 @@ func TestAnOnlyVoterThatExpectsOthersWaitsForThem(t *testing.T) {
 }
 
 func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
-	// Node 5 is alone in cluster 7, which it founded at time 5.
+	// Node 5 is alone in cluster 7, which it created at time 5.
 	listedSince := func(joined int64) catalog.Snapshot {
 		s := snapshot(8, 1, 2, 3)
 		s.Members[3] = catalog.Member{ID: 3, Peer: rpc.NodeID(5).String(), Joined: joined, State: catalog.Dead}
@@ -212,7 +212,7 @@ func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
 		"its own, grown, at a lower version":       {snapshot(7, 1, 20, 5, 30), true, 20},
 		"its own, grown, with no other copy":       {snapshot(7, 1, 5, 20), true, 0},
 	} {
-		onField(t, func(t *testing.T, f *field) {
+		onField(t, func(t *testing.T, f *testNetwork) {
 			f.serve(2, c.theirs)
 			_, err := f.node(5, Config{Expect: 1}, 2).Verify(t.Context(), snapshot(7, 100, 5))
 			if !c.displaces {
@@ -227,7 +227,7 @@ func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
 	}
 }
 
-func FuzzGreeting(f *testing.F) {
+func FuzzDiscoverRequest(f *testing.F) {
 	f.Add([]byte(`{"from": {"id": "0000000000000002", "peer": "b"}, "coordinator": "a", "want_promise": true}`))
 	network := rpctest.New(f, 1)[0]
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -22,7 +22,7 @@ const (
 	maxAsked = 16
 )
 
-// An inquiry asks another node whether its catalog says something about the caller that the caller's own does not.
+// An inquiry asks another node for its catalog, but only if that could show the caller's own to be out of date.
 type inquiry struct {
 	// A catalog of the same Cluster is wanted if its version is above After.
 	Cluster uint64 `json:"cluster"`
@@ -54,7 +54,7 @@ func (q inquiry) wants(s catalog.Snapshot) bool {
 	return listed && m.Joined < q.JoinedBefore
 }
 
-// A inquiryResponse is the answer to an inquiry.
+// An inquiryResponse says which cluster the answering node belongs to.
 type inquiryResponse struct {
 	// Address is the peer address of the node that answers.
 	Address string `json:"address"`
@@ -64,11 +64,12 @@ type inquiryResponse struct {
 	Catalog *catalog.Snapshot `json:"catalog,omitempty"`
 }
 
-// serveInquiry goes by the saved catalog until the node runs, so that a member that is starting does not pass for an empty node.
-func (m *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
-	f := inquiryResponse{Address: m.cfg.Self.Peer}
-	s := m.cfg.Saved
-	if c := m.served(); c != nil {
+// serveInquiry uses the saved catalog until the node is running, so that a member that is still starting is not
+// mistaken for an empty node.
+func (b *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
+	f := inquiryResponse{Address: b.cfg.Self.Peer}
+	s := b.cfg.Saved
+	if c := b.served(); c != nil {
 		s = new(c.Snapshot())
 	}
 	if s == nil {
@@ -81,19 +82,19 @@ func (m *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) 
 	return f, nil
 }
 
-func (m *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (inquiryResponse, error) {
+func (b *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (inquiryResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	f, err := rpc.AskAnyClusterJSON[inquiryResponse](ctx, m.cfg.Network, address, methodInquire, q)
+	f, err := rpc.AskAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
 	if f.Catalog != nil && (f.Catalog.Check() != nil || !q.wants(*f.Catalog)) {
 		f.Catalog = nil
 	}
 	return f, err
 }
 
-// search asks the addresses, and whoever calls within listenFor, until a finding is decisive.
-// If none is, it returns nil and the errors of the inquiries that failed.
-func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry, decisive func(inquiryResponse) bool) (*inquiryResponse, []error) {
+// search sends an inquiry to the addresses, and to any unknown node that calls within listenFor. It returns the
+// first response that is decisive. If none is, it returns nil and the errors of the inquiries that failed.
+func (b *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry, decisive func(inquiryResponse) bool) (*inquiryResponse, []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -105,13 +106,13 @@ func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry
 	asked := map[string]bool{}
 	pending := 0
 	ask := func(address string) {
-		if address == m.cfg.Self.Peer || asked[address] || len(asked) == most {
+		if address == b.cfg.Self.Peer || asked[address] || len(asked) == most {
 			return
 		}
 		asked[address] = true
 		pending++
 		go func() {
-			f, err := m.inquire(ctx, address, q)
+			f, err := b.inquire(ctx, address, q)
 			results <- result{f, err}
 		}()
 	}
@@ -120,7 +121,7 @@ func (m *Bootstrapper) search(ctx context.Context, addresses []string, q inquiry
 	}
 
 	var errs []error
-	callers := m.cfg.Network.UnknownCallers()
+	callers := b.cfg.Network.UnknownCallers()
 	listened := time.After(listenFor)
 	for listened != nil || pending > 0 {
 		select {
@@ -149,11 +150,11 @@ func nobodyThere(err error) bool {
 }
 
 // knownAddresses returns the addresses of some other members, and the seeds but for those of members that have gone.
-func (m *Bootstrapper) knownAddresses(s catalog.Snapshot) (addresses []string) {
-	seeds := slices.Clone(m.cfg.Seeds)
+func (b *Bootstrapper) knownAddresses(s catalog.Snapshot) (addresses []string) {
+	seeds := slices.Clone(b.cfg.Seeds)
 	for _, id := range slices.Sorted(maps.Keys(s.Members)) {
 		switch member := s.Members[id]; {
-		case id == m.cfg.Self.ID, member.State.Gone(), slices.Contains(m.cfg.Lost, id):
+		case id == b.cfg.Self.ID, member.State.Gone(), slices.Contains(b.cfg.Lost, id):
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == member.Peer })
 		case len(addresses) < maxAsked:
 			addresses = append(addresses, member.Peer)

@@ -13,13 +13,13 @@ import (
 )
 
 const (
-	// methodPing has no receiver. What counts is the connection that is opened for it.
+	// methodPing has no handler. It is sent only to keep a connection open.
 	methodPing rpc.Method = "ping"
 	pingEvery             = listenFor / 10
 )
 
 // Displaced is the error of a node that took itself for the only member of its cluster, and has found the
-// cluster that it really belongs to. Either its disk was emptied and it founded another, or its disk is a
+// cluster that it really belongs to. Either its disk was emptied and it created another, or its disk is a
 // copy from before the cluster grew.
 type Displaced struct {
 	// Mine is the catalog that the node went by, and Theirs that of its real cluster.
@@ -32,12 +32,12 @@ func (d *Displaced) Error() string {
 	return fmt.Sprintf("this node ran alone, but its address belongs to a cluster with other members, such as %s", d.Witness)
 }
 
-// displacement returns a *Displaced if the finding proves that the node is not as alone as its catalog says.
+// displacement returns a *Displaced if the response proves that this node's cluster has members which its catalog lacks.
 //
 // A node saves its catalog before it answers a newcomer. A member of its own cluster that its catalog
 // does not list has therefore joined in a past that this disk has not seen.
-func (m *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) error {
-	if f.Catalog == nil || !mine.Alone(m.cfg.Self.ID) {
+func (b *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) error {
+	if f.Catalog == nil || !mine.Alone(b.cfg.Self.ID) {
 		return nil
 	}
 	for id := range f.Catalog.Members {
@@ -47,7 +47,7 @@ func (m *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) er
 		// A node that lost its disk founds its needless cluster at its own address. A disk that was
 		// founded at any other belongs to an unrelated cluster, and the operator must decide about it.
 		foundedAt := mine.InitialCluster.Members[0].Peer
-		if mine.InitialCluster.Cluster.ID != f.Catalog.InitialCluster.Cluster.ID && foundedAt != m.cfg.Self.Peer {
+		if mine.InitialCluster.Cluster.ID != f.Catalog.InitialCluster.Cluster.ID && foundedAt != b.cfg.Self.Peer {
 			return fmt.Errorf("this disk is of a cluster that was founded at %s, and %s belongs to another; "+
 				"check --join and --data", foundedAt, f.Address)
 		}
@@ -70,7 +70,7 @@ func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
 	return onlyVoter(d.Theirs, self)
 }
 
-// Verify returns the catalog that a node should go by, given the one that it has saved or has just founded.
+// Verify returns the catalog that a node should go by, given the one that it has saved or has just created.
 // A node must not serve before Verify has returned. The error may be a *Displaced.
 //
 // It returns at once unless the node is some group's only voter. Such a node needs nobody's vote, so it
@@ -80,32 +80,32 @@ func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
 //
 // While any address is silent, the node may be cut off from its cluster, and waits. If it has reason to
 // expect other nodes, it also waits for addresses at which nothing runs.
-func (m *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catalog.Snapshot, error) {
-	self := m.cfg.Self
+func (b *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catalog.Snapshot, error) {
+	self := b.cfg.Self
 	if !onlyVoter(mine, self.ID) {
 		return mine, nil
 	}
 	alone := mine.Alone(self.ID)
 	decisive := func(f inquiryResponse) bool {
 		if alone {
-			return m.displacement(mine, f) != nil
+			return b.displacement(mine, f) != nil
 		}
 		return f.Cluster == mine.InitialCluster.Cluster.ID
 	}
 	for nextWarning := time.Now().Add(warnInterval); ctx.Err() == nil; {
-		f, errs := m.search(ctx, m.knownAddresses(mine), inquiryFor(mine, self), decisive)
-		if !m.expectsOthers(mine) {
+		f, errs := b.search(ctx, b.knownAddresses(mine), inquiryFor(mine, self), decisive)
+		if !b.expectsOthers(mine) {
 			errs = slices.DeleteFunc(errs, nobodyThere)
 		}
 		switch {
 		case f != nil && alone:
-			return mine, m.displacement(mine, *f)
+			return mine, b.displacement(mine, *f)
 		case f != nil && f.Catalog != nil:
 			return *f.Catalog, nil
 		case len(errs) == 0:
 			return mine, nil
 		case time.Now().After(nextWarning):
-			m.cfg.Logger.Warn("waiting for another node to say whether this disk is old; if this node is alone, "+
+			b.cfg.Logger.Warn("waiting for another node to say whether this disk is old; if this node is alone, "+
 				"start it without --join and --expect, and give any member that is gone for good to tidemark recover --lost",
 				"why", errors.Join(errs...))
 			nextWarning = time.Now().Add(warnInterval)
@@ -115,13 +115,13 @@ func (m *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catal
 }
 
 // expectsOthers reports whether an only voter's flags or catalog say that its cluster was about to grow, or has grown.
-func (m *Bootstrapper) expectsOthers(s catalog.Snapshot) bool {
+func (b *Bootstrapper) expectsOthers(s catalog.Snapshot) bool {
 	if len(s.Members) == 1 {
-		return m.cfg.Expect != 1
+		return b.cfg.Expect != 1
 	}
 	for id, other := range s.Members {
 		takesReplicas := other.State == catalog.Active && other.Has(catalog.Storage) && s.InitialCluster.Cluster.Replicas > 1
-		if takesReplicas && id != m.cfg.Self.ID && !slices.Contains(m.cfg.Lost, id) {
+		if takesReplicas && id != b.cfg.Self.ID && !slices.Contains(b.cfg.Lost, id) {
 			return true
 		}
 	}
@@ -139,17 +139,17 @@ func onlyVoter(s catalog.Snapshot, self rpc.NodeID) bool {
 
 // Watch goes on verifying a running node's catalog until ctx ends, because its real cluster may reach it only
 // later. It must follow Verify and Serve, and lets newcomers join. The error is a *Displaced.
-func (m *Bootstrapper) Watch(ctx context.Context) error {
-	close(m.verified)
-	c := m.served()
+func (b *Bootstrapper) Watch(ctx context.Context) error {
+	close(b.verified)
+	c := b.served()
 	for ctx.Err() == nil {
 		if len(c.Members()) > 1 {
-			m.catchUp(ctx, c)
+			b.catchUp(ctx, c)
 		}
 		select {
 		case <-ctx.Done():
-		case caller := <-m.cfg.Network.UnknownCallers():
-			if err := m.callBack(ctx, c, caller); err != nil {
+		case caller := <-b.cfg.Network.UnknownCallers():
+			if err := b.callBack(ctx, c, caller); err != nil {
 				return err
 			}
 		}
@@ -158,28 +158,29 @@ func (m *Bootstrapper) Watch(ctx context.Context) error {
 }
 
 // callBack finds out whether a caller that the node does not know displaces it. The caller's own word is not enough.
-func (m *Bootstrapper) callBack(ctx context.Context, c *catalog.Catalog, caller string) error {
+func (b *Bootstrapper) callBack(ctx context.Context, c *catalog.Catalog, caller string) error {
 	if len(c.Members()) > 1 {
-		m.lastCaller = caller
+		b.lastCaller = caller
 		clock.Sleep(ctx, listenFor)
 		return nil
 	}
-	f, err := m.inquire(ctx, caller, inquiryFor(c.Snapshot(), m.cfg.Self))
+	f, err := b.inquire(ctx, caller, inquiryFor(c.Snapshot(), b.cfg.Self))
 	// The catalog is read again, since a node may have joined meanwhile.
-	if displaced := m.displacement(c.Snapshot(), f); displaced != nil {
+	if displaced := b.displacement(c.Snapshot(), f); displaced != nil {
 		return displaced
 	}
-	if time.Since(m.ignoredAt) > warnInterval && ctx.Err() == nil {
-		m.ignoredAt = time.Now()
-		m.cfg.Logger.Warn("ignoring a node that looks for a member of its cluster at this address, "+
+	if time.Since(b.ignoredAt) > warnInterval && ctx.Err() == nil {
+		b.ignoredAt = time.Now()
+		b.cfg.Logger.Warn("ignoring a node that looks for a member of its cluster at this address, "+
 			"as it has not shown that this node was that member", "caller", caller, "error", err)
 	}
 	return nil
 }
 
-// catchUp returns once the node's copy of the catalog has been current. A copy that is so old that it names none
-// of today's members cannot reach them by their IDs, so it takes a newer one from whoever is at the addresses.
-func (m *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
+// catchUp returns once the node's copy of the catalog has been synchronized with the catalog's leader. A copy so
+// old that it lists none of today's members cannot reach them by ID. In that case catchUp takes a newer copy from
+// whichever nodes now run at the known addresses.
+func (b *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
 	for nextWarning := time.Now().Add(warnInterval); ; {
 		syncing, cancel := context.WithTimeout(ctx, discoverTimeout)
 		err := c.Sync(syncing)
@@ -188,37 +189,38 @@ func (m *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
 			return
 		}
 		mine := c.Snapshot()
-		addresses := m.knownAddresses(mine)
-		if m.lastCaller != "" {
-			addresses = append(addresses, m.lastCaller)
+		addresses := b.knownAddresses(mine)
+		if b.lastCaller != "" {
+			addresses = append(addresses, b.lastCaller)
 		}
 		newer := inquiry{Cluster: mine.InitialCluster.Cluster.ID, After: mine.Version}
-		f, errs := m.search(ctx, addresses, newer, func(f inquiryResponse) bool { return f.Catalog != nil })
+		f, errs := b.search(ctx, addresses, newer, func(f inquiryResponse) bool { return f.Catalog != nil })
 		if f != nil {
 			errs = append(errs, c.Adopt(*f.Catalog))
 		}
 		if time.Now().After(nextWarning) && ctx.Err() == nil {
-			m.cfg.Logger.Warn("this node reaches no majority of the catalog that its disk names; start those nodes, "+
+			b.cfg.Logger.Warn("this node reaches no majority of the catalog that its disk names; start those nodes, "+
 				"or if this disk is older than today's members, give --join a present member", "why", errors.Join(errs...))
 			nextWarning = time.Now().Add(warnInterval)
 		}
 	}
 }
 
-// PingFirstMember has the catalog's replicas keep a connection open to the address of a node that founded the
-// cluster alone, until ctx ends. That node may have no --join, and must hear from its cluster within
-// listenFor even if it shares no group with anyone, as when it has been dead for long.
-func (m *Bootstrapper) PingFirstMember(ctx context.Context) error {
-	c := m.served()
+// PingFirstMember keeps a connection open from the catalog's replicas to the address of a node that created the
+// cluster alone, until ctx ends. That node may have no --join, so after the loss of its disk it would create a
+// second cluster unless it is called within listenFor. Raft traffic is not enough, because a node that has been
+// dead for long no longer shares a group with anyone.
+func (b *Bootstrapper) PingFirstMember(ctx context.Context) error {
+	c := b.served()
 	members := c.InitialCluster().Members
 	for len(members) == 1 && clock.Sleep(ctx, pingEvery) {
-		if !slices.Contains(c.Holders(catalog.Group), m.cfg.Self.ID) {
+		if !slices.Contains(c.Holders(catalog.Group), b.cfg.Self.ID) {
 			continue
 		}
-		founder, _ := c.Member(members[0].ID)
+		first, _ := c.Member(members[0].ID)
 		for _, member := range c.Members() {
-			if member.Peer == founder.Peer {
-				m.cfg.Network.Send(member.ID, rpc.Control, methodPing, nil)
+			if member.Peer == first.Peer {
+				b.cfg.Network.Send(member.ID, rpc.Control, methodPing, nil)
 			}
 		}
 	}

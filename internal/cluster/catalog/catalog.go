@@ -1,19 +1,17 @@
-// Package catalog keeps what a cluster must agree on: its members, where the
-// replicas are, its tenants, their rules and their tokens.
+// Package catalog keeps what a cluster must agree on: its members, the placement of its replicas, its tenants,
+// their rule groups and their tokens.
 //
-// The catalog is a sequence of Changes in one replicated log, held by up to five
-// nodes (Replica). Every node applies the same changes to a copy of its own
-// (Catalog) and keeps that on disk, so reading never waits, and losing the log's
-// majority stops only changes.
+// The catalog is the state machine of one Raft group on up to five nodes (see [Replica]), and each log entry is a
+// [Change]. Asking that group on every request would make all requests depend on it. So every node also follows the
+// changes into a copy of its own (see [Catalog]), and saves that on disk. Reads never wait, and the loss of the
+// group's majority stops only changes.
 //
 // Invariants:
 //   - Two copies at the same Version are equal.
-//   - A copy may be behind. After Sync or Apply it has every change that was
-//     complete when the call began.
-//   - Making a change twice has the effect of making it once, so a change is
-//     simply sent again when its outcome is unknown. The next change that the
-//     node sends voids the earlier attempts, so none can arrive late and undo it.
-//   - Whatever a copy hands out is immutable.
+//   - A copy may be behind. After Sync or Apply, it has every change that was complete when the call began.
+//   - Changes are idempotent, so one whose outcome is unknown is simply sent again. The next change that the node
+//     sends voids its earlier attempts, so that none can arrive late and undo it.
+//   - Whatever a copy returns is immutable.
 package catalog
 
 import (
@@ -25,10 +23,10 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Group is the catalog's own log. Partition p's is multiraft.Group(p).
+// Group is the catalog's own Raft group. That of partition p is multiraft.Group(p).
 const Group multiraft.Group = 1 << 31
 
-// Cluster is fixed when the cluster is founded.
+// Cluster holds the settings that are fixed when the cluster is bootstrapped.
 type Cluster struct {
 	ID uint64 `json:"id"`
 	// Seed goes into the hash of every series.
@@ -51,12 +49,12 @@ type Role string
 
 // The roles. A node has all three unless it is told otherwise.
 const (
-	Intake  Role = "intake"  // takes writes, and beats to every partition
+	Intake  Role = "intake"  // takes writes, and sends heartbeats to every partition
 	Storage Role = "storage" // holds replicas, and evaluates the rules of those it leads
 	Query   Role = "query"   // takes queries
 )
 
-// State is where a member stands in its life.
+// State is a member's stage between joining and leaving.
 type State string
 
 // The states. Only an Active member is given replicas.
@@ -91,10 +89,10 @@ func (m Member) Has(r Role) bool { return slices.Contains(m.Roles, r) }
 type Placement struct {
 	// Voters is the goal, with the preferred leader first.
 	Voters []rpc.NodeID `json:"voters"`
-	// Leaving may still hold a replica, for as long as the group is Moving.
+	// Leaving are former voters, which may still hold a replica for as long as the group is Moving.
 	Leaving []rpc.NodeID `json:"leaving,omitempty"`
 	Moving  bool         `json:"moving,omitempty"`
-	// Version is the catalog's at the last change of Voters.
+	// Version is the catalog's version at the last change of Voters.
 	Version uint64 `json:"version"`
 }
 
@@ -136,7 +134,7 @@ type Token struct {
 	CreatedAt int64    `json:"created_at"`
 }
 
-// Invalid refuses a change that can never be made as it is.
+// Invalid is the error for a change that the catalog refuses. Sending the same change again will not help.
 type Invalid struct{ Reason string }
 
 func (e *Invalid) Error() string { return e.Reason }

@@ -70,7 +70,7 @@ func TestTheTemplateFillsInWhatATenantHasNotSet(t *testing.T) {
 	requireRefused(t, s, configure(tenant.Template, `{"max_series": -1}`), "negative")
 }
 
-func TestATenantWidensInTwoStepsAndNeverNarrows(t *testing.T) {
+func TestATenantIsReshardedInTwoStepsAndNeverShrinks(t *testing.T) {
 	s := testState(t, configure("a", `{"partitions": 2}`), configure("a", `{"partitions": 4}`))
 	require.Equal(t, 2, s.tenants["a"].Layout.ShardSize(), "not before its partitions are fenced")
 	requireRefused(t, s, configure("a", `{"partitions": 3}`), "never narrowed")
@@ -125,17 +125,17 @@ func TestAGroupThatIsReplacedOftenIsNotKeptEachTime(t *testing.T) {
 	require.Len(t, recent.entries, keptBytes>>20)
 }
 
-func TestARuleGroupKeepsItsHome(t *testing.T) {
+func TestARuleGroupKeepsItsOwner(t *testing.T) {
 	s := testState(t, configure("a", `{"partitions": 1, "max_rules": 5}`), put("n", "g", "old", 2), put("m", "g", "other", 1),
 		Change{Reshard: &Reshard{Tenant: "a", Span: tenant.Span{From: 1, ShardSize: 16}}}, put("n", "g", "new", 4), put("n", "g", "new", 4))
-	home, g := s.tenants["a"].Layout.Partitions()[0], s.RuleGroups["a"][1]
-	require.Equal(t, []any{"new", home, uint64(2), uint64(5)}, []any{string(g.YAML), g.Owner, g.Created, g.Revision})
-	require.Len(t, s.groupsByOwner[home], 2)
+	owner, g := s.tenants["a"].Layout.Partitions()[0], s.RuleGroups["a"][1]
+	require.Equal(t, []any{"new", owner, uint64(2), uint64(5)}, []any{string(g.YAML), g.Owner, g.Created, g.Revision})
+	require.Len(t, s.groupsByOwner[owner], 2)
 	requireRefused(t, s, put("n", "h", "more", 1), "max_rules of 5")
 
 	require.NoError(t, s.apply(Change{DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "m"}}))
 	require.Equal(t, []*RuleGroup{g}, s.RuleGroups["a"])
-	require.Equal(t, []*RuleGroup{g}, s.groupsByOwner[home])
+	require.Equal(t, []*RuleGroup{g}, s.groupsByOwner[owner])
 }
 
 // soleLog stands for the catalog's log, of which node 2 is the leader.
@@ -238,9 +238,9 @@ func TestAnAttemptThatWasGivenUpCannotUndoALaterChange(t *testing.T) {
 func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 	nodes, log := copies(t)
 	require.NoError(t, nodes[0].PutRuleGroup(t.Context(), *put("n", "g", "text", 1).PutGroup))
-	checkpoint, err := log.replica.Capture()()
+	captured, err := log.replica.Capture()()
 	require.NoError(t, err)
-	_, err = log.replica.Open(Group, nil, checkpoint)
+	_, err = log.replica.Open(Group, nil, captured)
 	require.NoError(t, err)
 
 	require.NoError(t, nodes[2].Sync(t.Context()))

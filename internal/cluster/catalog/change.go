@@ -17,12 +17,16 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// An attempt is one entry of the catalog's log.
+// An attempt is one entry of the catalog's log: a Change, and what is needed to discard it if it arrives late.
+//
+// Suppose that a node sends "set x to 1", times out, succeeds with a retry, and then sends "set x to 2". The first
+// attempt may still be on its way, and would undo the last. So a node that has had a timeout sets Fence in its next
+// attempt, which voids all attempts sent before it.
 type attempt struct {
 	Change
 	// After is the version of the sender's copy. The attempt is void if that is before the catalog's Fence.
 	After uint64 `json:"after,omitempty"`
-	// Fence voids every attempt that was sent before this one is applied. It has nothing to do with a widening's Fence.
+	// Fence voids every attempt that was sent before this one is applied. It has nothing to do with resharding's Fence.
 	Fence bool `json:"fence,omitempty"`
 }
 
@@ -106,7 +110,8 @@ type Configure struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 }
 
-// Reshard adds a span to a tenant's layout, for which all its partitions must have been fenced, or settles one that it has.
+// Reshard adds a span to a tenant's layout, or marks an existing span as settled. Before a span is added, all of
+// the tenant's partitions must have been fenced for it (see NextSpan).
 type Reshard struct {
 	Tenant string      `json:"tenant"`
 	Span   tenant.Span `json:"span"`
@@ -204,8 +209,9 @@ func (s *state) setState(c SetState) error {
 	return nil
 }
 
-// removeLost removes members. Copies may hold changes that the log has lost with them,
-// so the version leaps beyond the changes that a replica keeps, and every copy starts afresh.
+// removeLost removes the members that a forced recovery has given up. Some nodes' copies may hold changes that were
+// lost from the log with those members. The version therefore jumps by more than the number of changes that a
+// replica keeps, which makes every copy fetch a whole snapshot.
 func (s *state) removeLost(ids []rpc.NodeID) {
 	for _, id := range ids {
 		_ = s.setState(SetState{ID: id, To: Removed}) // It may have gone already.
@@ -259,7 +265,8 @@ func (s *state) configure(c Configure) error {
 	shardSize := min(settings.Partitions, s.InitialCluster.Cluster.Partitions)
 	switch named := c.Overrides["partitions"] != nil && record.Overrides["partitions"] != nil; {
 	case !exists:
-		record.ShardSize, record.Spans = shardSize, []tenant.Span{tenant.FirstSpan(shardSize)}
+		record.ShardSize = shardSize
+		record.Spans = []tenant.Span{tenant.FirstSpan(shardSize)}
 	case named && shardSize < record.ShardSize:
 		return invalid("tenant %s has %d partitions, and a tenant is never narrowed: its data would have to move",
 			c.Tenant, record.ShardSize)

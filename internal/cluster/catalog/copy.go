@@ -24,7 +24,7 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// Catalog is a node's copy. It is safe for concurrent use.
+// Catalog is one node's copy of the catalog. It is safe for concurrent use.
 type Catalog struct {
 	cfg         Config
 	cluster     Cluster
@@ -35,9 +35,10 @@ type Catalog struct {
 	mu      sync.RWMutex
 	state   *state
 	changed chan struct{}
-	// newerLayouts are the layouts that this node has had from tenants' partitions.
+	// newerLayouts holds the layouts that this node has learned from a tenant's partitions (see Resharded), which
+	// the catalog's log may not have yet.
 	newerLayouts map[string]tenant.Layout
-	// neededFence is the least Fence that voids all of this node's attempts whose outcome is unknown.
+	// neededFence is the lowest Fence that voids all of this node's attempts whose outcome is unknown.
 	neededFence uint64
 }
 
@@ -65,10 +66,10 @@ func read[T any](c *Catalog, f func(*state) T) T {
 // Snapshot returns the whole copy.
 func (c *Catalog) Snapshot() Snapshot { return read(c, (*state).clone) }
 
-// Cluster returns what was fixed at the founding.
+// Cluster returns what was fixed when the cluster was bootstrapped.
 func (c *Catalog) Cluster() Cluster { return c.cluster }
 
-// InitialCluster returns the catalog as it was founded.
+// InitialCluster returns the catalog as it was before its first change.
 func (c *Catalog) InitialCluster() InitialCluster {
 	return read(c, func(s *state) InitialCluster { return s.InitialCluster })
 }
@@ -76,8 +77,8 @@ func (c *Catalog) InitialCluster() InitialCluster {
 // Version counts the changes that the copy has seen.
 func (c *Catalog) Version() uint64 { return read(c, func(s *state) uint64 { return s.Version }) }
 
-// TopologyVersion rises whenever members or placements change, or a tenant is to be widened.
-// Those are rare, beside the changes that tenants make.
+// TopologyVersion rises whenever members or placements change, or a tenant is to be resharded.
+// Those are rare, compared with the changes that tenants make.
 func (c *Catalog) TopologyVersion() uint64 {
 	return read(c, func(s *state) uint64 { return s.topologyVersion })
 }
@@ -148,7 +149,7 @@ func (c *Catalog) RuleGroups(tenant string) []*RuleGroup {
 	return read(c, func(s *state) []*RuleGroup { return s.RuleGroups[tenant] })
 }
 
-// RuleGroupsAt returns the groups whose home is p.
+// RuleGroupsAt returns the groups whose owner partition is p.
 func (c *Catalog) RuleGroupsAt(p model.Partition) []*RuleGroup {
 	return read(c, func(s *state) []*RuleGroup { return s.groupsByOwner[p] })
 }

@@ -18,8 +18,8 @@ const (
 	methodExchange rpc.Method = "catalog.exchange"
 	methodSnapshot rpc.Method = "catalog.snapshot"
 
-	// minLongPoll is how long a replica holds a follower's request when it has no news.
-	// In a large cluster it is longer, so that the replicas answer 100 idle polls a second at most.
+	// minLongPoll is how long a replica holds a poll when it has no new changes. In a large cluster it waits
+	// pollPerMember for each member, so that the replicas answer at most 100 idle polls a second.
 	minLongPoll, pollPerMember = 2 * time.Second, 10 * time.Millisecond
 	// attemptTimeout is how long a change waits on one replica before it tries another.
 	attemptTimeout = 1500 * time.Millisecond
@@ -27,15 +27,16 @@ const (
 	changeTimeout   = 8 * time.Second
 	snapshotTimeout = 30 * time.Second
 	retryAfter      = 25 * time.Millisecond
-	// A follower that has had news rests this long for each member, so that however large
-	// the cluster and however many the changes, the replicas answer 2,000 polls a second at most.
+	// A node that has received changes pauses this long for each member before it polls again. However large the
+	// cluster and however many the changes, the replicas then answer at most 2,000 polls a second.
 	pausePerMember = 500 * time.Microsecond
 )
 
 // ErrUnavailable says that the catalog's log has no majority that this node can reach.
 var ErrUnavailable = errors.New("the catalog has no reachable majority; bring its nodes back, or try again")
 
-// request asks a replica for the changes after a version. With neither Change nor Sync it waits for one.
+// A request asks a replica for the changes after a version. With Change it first proposes that change, with Sync it
+// first catches up with the leader, and with neither it waits until there is a change.
 type request struct {
 	After  uint64          `json:"after"`
 	Change json.RawMessage `json:"change,omitempty"`
@@ -72,7 +73,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 		} else {
 			pause = retryAfter
 		}
-		// A replica with no news may just be cut off from the others.
+		// A replica that has no changes may only be cut off from the others, so the next poll goes to another.
 		if c.Version() == before {
 			turn++
 		} else {
@@ -241,7 +242,8 @@ func (c *Catalog) notifyChanged() {
 	c.changed = make(chan struct{})
 }
 
-// coalescer lets callers share one run of a function, but only a run that has not begun.
+// A coalescer lets concurrent callers share one call of a function. They share only a call that has not begun,
+// since one that began earlier could miss changes that a caller must see.
 type coalescer struct {
 	mu         sync.Mutex
 	next, last *sharedCall

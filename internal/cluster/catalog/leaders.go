@@ -8,8 +8,8 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Leaders is a node's guess of who leads each partition. It starts from the
-// preferred leaders and learns from refusals, so elections need not go through the catalog.
+// Leaders is a node's guess at the leader of each partition. It starts with the preferred leaders and is corrected
+// by failed requests, so elections need not be recorded in the catalog.
 type Leaders struct {
 	replicas func(model.Partition) []rpc.NodeID
 	guesses  []atomic.Uint64

@@ -14,7 +14,8 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A replica has its latest changes at hand for followers, up to a number and a size. One that is further behind takes a snapshot.
+// A replica keeps its latest changes in memory for the nodes' copies, up to a number and a size. A copy that is
+// further behind fetches a snapshot.
 const (
 	keptChanges = 16384
 	keptBytes   = 16 << 20
@@ -26,7 +27,7 @@ type Log interface {
 	Barrier(ctx context.Context, g multiraft.Group) (uint64, error)
 }
 
-// Replica is the machine that the catalog's log feeds, on the nodes that hold that log.
+// Replica is the state machine of the catalog's Raft group. It is open only on the nodes that hold that group.
 type Replica struct {
 	initial InitialCluster
 
@@ -87,9 +88,9 @@ func (r *Replica) Apply(_ uint64, entry []byte) (any, error) {
 	return nil, nil
 }
 
-// Capture takes a checkpoint.
+// Capture implements multiraft.StateMachine.
 func (r *Replica) Capture() func() (multiraft.Snapshot, error) {
-	s, _ := r.snapshot() // The log captures only an open machine.
+	s, _ := r.snapshot() // The log captures only an open state machine.
 	return func() (multiraft.Snapshot, error) {
 		data, err := json.Marshal(s)
 		return multiraft.Snapshot{State: data}, err
@@ -152,7 +153,7 @@ func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, er
 	return rep, err
 }
 
-// propose keeps out of the log any entry that would halt the replicas.
+// propose checks that an entry decodes before it proposes it, because one that does not would halt every replica.
 func propose(ctx context.Context, log Log, entry []byte) error {
 	if err := CheckEntry(entry); err != nil {
 		return invalid("%v", err)

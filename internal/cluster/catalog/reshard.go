@@ -18,14 +18,14 @@ import (
 const (
 	methodFence rpc.Method = "catalog.fence"
 
-	// reshardLeadTime gives the nodes time to hear of a new width before it applies.
+	// reshardLeadTime gives the nodes time to hear of a new shard size before it applies.
 	reshardLeadTime = 5 * time.Second
 	fenceTimeout    = 5 * time.Second
 	fenceRetry      = 100 * time.Millisecond
 )
 
-// A Fence asks a partition for the span that follows a tenant's present width, Narrow.
-// Width and NotBefore are a proposal, in case the partition has no fence for that yet.
+// A Fence asks a partition for the span that follows a tenant's present shard size, OldShardSize. ShardSize and
+// NotBefore are a proposal, which is used only if the partition has no such fence yet. See partition.Replica.Fence.
 type Fence struct {
 	Partition    model.Partition `json:"partition"`
 	Tenant       string          `json:"tenant"`
@@ -34,7 +34,7 @@ type Fence struct {
 	NotBefore    int64           `json:"not_before"`
 }
 
-// A Fencer returns the fence that stands in a partition.
+// A Fencer sets a fence in a partition, or returns the one that is already there.
 type Fencer func(context.Context, Fence) (tenant.Span, error)
 
 // ServeFences answers other nodes from this node's replicas.
@@ -44,11 +44,11 @@ func ServeFences(network *rpc.Network, fence Fencer) {
 	})
 }
 
-// NextSpan fences each of a tenant's partitions, and returns the span that starts where the last fence stands.
-// No point at or after that is stored under the old width, so no retry can be stored twice.
+// NextSpan fences each of a tenant's partitions, and returns the span that starts at the latest of their fences. No
+// point from that time on is stored under the old shard size, so a retried write cannot be stored twice.
 //
-// The first partition decides the width, and a fence never changes. So all callers get
-// the same span, whatever they propose, and the catalog merely spreads the news.
+// The first partition decides the new size, and a fence never changes. All callers therefore get the same span,
+// whatever they propose, and the catalog serves only to tell the other nodes.
 func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer) (tenant.Span, error) {
 	partitions := t.Layout.Partitions()
 	last := t.Layout.Spans[len(t.Layout.Spans)-1]
@@ -70,8 +70,8 @@ func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer
 	return tenant.Span{From: slices.Max(from), ShardSize: first.ShardSize}, err
 }
 
-// Resharded returns the tenant under a wider layout than t's. If this copy has none,
-// it is worked out with the tenant's partitions, which takes no majority of the catalog.
+// Resharded returns the tenant with a larger shard size than t has. If this copy knows of none, it gets the next
+// span from the tenant's partitions, so it works even while the catalog has no majority.
 func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	if now, ok := c.Tenant(t.ID); ok && now.Layout.ShardSize() > t.Layout.ShardSize() {
 		return now, nil
@@ -80,7 +80,7 @@ func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tena
 	case r := <-c.reshardings.DoChan(fmt.Sprintln(t.ID, t.Layout.ShardSize()), func() (any, error) { return c.reshard(t) }):
 		return r.Val.(*tenant.Tenant), r.Err
 	case <-ctx.Done():
-		return nil, fmt.Errorf("its partitions have yet to agree on the new width: %w", context.Cause(ctx))
+		return nil, fmt.Errorf("its partitions have yet to agree on the new shard size: %w", context.Cause(ctx))
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-const formatVersion = 1
+const formatVersion = 2
 
 // Snapshot is the whole catalog at one version. Its maps are its own; what they hold is shared and immutable.
 type Snapshot struct {
@@ -44,7 +44,7 @@ type TenantRecord struct {
 	ShardSize int `json:"shard_size"`
 }
 
-// InitialSnapshot returns the catalog that a charter starts.
+// InitialSnapshot returns the catalog of a new cluster, at version 0.
 func InitialSnapshot(c InitialCluster) Snapshot {
 	s := Snapshot{
 		Format:         formatVersion,
@@ -86,15 +86,18 @@ func (s Snapshot) MemberAt(address string) (Member, bool) {
 }
 
 func (s Snapshot) clone() Snapshot {
-	s.Members, s.Placements = maps.Clone(s.Members), maps.Clone(s.Placements)
-	s.Tenants, s.RuleGroups, s.Tokens = maps.Clone(s.Tenants), maps.Clone(s.RuleGroups), maps.Clone(s.Tokens)
+	s.Members = maps.Clone(s.Members)
+	s.Placements = maps.Clone(s.Placements)
+	s.Tenants = maps.Clone(s.Tenants)
+	s.RuleGroups = maps.Clone(s.RuleGroups)
+	s.Tokens = maps.Clone(s.Tokens)
 	return s
 }
 
 // state is a Snapshot with the indexes that are derived from it.
 type state struct {
 	Snapshot
-	// topologyVersion is the Version at, or after, the last change that the cluster's upkeep must act on.
+	// topologyVersion is the Version at, or after, the last change that the balancer must act on.
 	topologyVersion uint64
 	members         []Member
 	tenants         map[string]*tenant.Tenant

@@ -1,11 +1,13 @@
-// Package placement decides which nodes hold each group's replicas. It is pure:
-// the same nodes and groups always give the same plan.
+// Package placement decides which nodes hold each Raft group's replicas. It is pure: the same nodes and groups
+// always give the same plan.
 //
-// In order of priority, a plan gives each group its number of replicas on nodes
-// that may hold them; spreads those over zones, then machines; evens out the
-// nodes' load; and evens out their leaderships. It never gives up an earlier aim for
-// a later one, changes one replica of a group at a time where that will do, and
-// makes no move that a later plan would undo.
+// A plan has four aims, and never gives up an earlier one for a later one:
+//   - Each group has its number of replicas, on nodes that may hold them.
+//   - A group's replicas are in different zones, or failing that on different machines.
+//   - The nodes have about the same load.
+//   - The nodes lead about the same number of groups.
+//
+// It changes one replica of a group at a time where that is enough, and makes no move that a later plan would undo.
 package placement
 
 import (
@@ -30,21 +32,21 @@ type Node struct {
 	Zone, Machine string
 	// Retiring says that it must give up its replicas.
 	Retiring bool
-	// Unreachable says that it does not answer just now. It keeps what it has, and gets nothing.
+	// Unreachable says that the node does not answer at present. It keeps its replicas, but is given no new ones.
 	Unreachable bool
 }
 
-// Group is one replicated log.
+// Group is one Raft group.
 type Group struct {
 	// Replicas is how many it should have.
 	Replicas int
 	// Voters is where they are, or are going. The first is the preferred leader.
 	Voters []rpc.NodeID
-	// Arriving are those of Voters that are still being filled.
+	// Arriving are those of Voters that are still receiving the group's data.
 	Arriving []rpc.NodeID
 	// Load is its cost to a node, in any unit.
 	Load float64
-	// Leaderless says that nobody could carry out a move just now.
+	// Leaderless says that the group has no leader at present, so it could not carry out a move.
 	Leaderless bool
 }
 
@@ -52,12 +54,12 @@ func (g *Group) movable() bool { return !g.Leaderless && len(g.Arriving) == 0 }
 
 // Initial places groups that have no replicas yet on at least one node, and returns the voters of each.
 func Initial(nodes []Node, groups []Group) [][]rpc.NodeID {
-	b := newPlanner(nodes, groups)
-	b.initial = true
-	b.repair()
-	b.balanceLeaders()
+	p := newPlanner(nodes, groups)
+	p.initial = true
+	p.repair()
+	p.balanceLeaders()
 	voters := make([][]rpc.NodeID, len(groups))
-	for i, g := range b.groups {
+	for i, g := range p.groups {
 		voters[i] = g.Voters
 	}
 	return voters
@@ -65,15 +67,15 @@ func Initial(nodes []Node, groups []Group) [][]rpc.NodeID {
 
 // Plan returns new voters for those groups, by index, that should start to move now.
 func Plan(nodes []Node, groups []Group) map[int][]rpc.NodeID {
-	b := newPlanner(nodes, groups)
-	b.repair()
+	p := newPlanner(nodes, groups)
+	p.repair()
 	if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Unreachable && !n.Retiring }) {
-		b.spread()
-		b.balanceLoad()
-		b.balanceLeaders()
+		p.spread()
+		p.balanceLoad()
+		p.balanceLeaders()
 	}
 	moves := map[int][]rpc.NodeID{}
-	for i, g := range b.groups {
+	for i, g := range p.groups {
 		if !slices.Equal(g.Voters, groups[i].Voters) {
 			moves[i] = g.Voters
 		}
@@ -81,7 +83,7 @@ func Plan(nodes []Node, groups []Group) map[int][]rpc.NodeID {
 	return moves
 }
 
-// A planner is the placement being worked on.
+// A planner holds a copy of the placement, which its methods improve step by step.
 type planner struct {
 	nodes    map[rpc.NodeID]*nodeLoad
 	eligible []*nodeLoad // those that can be given replicas
@@ -96,33 +98,35 @@ type nodeLoad struct {
 }
 
 func newPlanner(nodes []Node, groups []Group) *planner {
-	b := &planner{nodes: map[rpc.NodeID]*nodeLoad{}, groups: slices.Clone(groups)}
+	p := &planner{nodes: map[rpc.NodeID]*nodeLoad{}, groups: slices.Clone(groups)}
 	for _, n := range nodes {
-		b.nodes[n.ID] = &nodeLoad{Node: n}
+		p.nodes[n.ID] = &nodeLoad{Node: n}
 		if !n.Retiring && !n.Unreachable {
-			b.eligible = append(b.eligible, b.nodes[n.ID])
+			p.eligible = append(p.eligible, p.nodes[n.ID])
 		}
 	}
 	for i, g := range groups {
-		b.groups[i].Voters, b.groups[i].Arriving = slices.Clone(g.Voters), slices.Clone(g.Arriving)
+		p.groups[i].Voters = slices.Clone(g.Voters)
+		p.groups[i].Arriving = slices.Clone(g.Arriving)
 		for _, id := range g.Voters {
-			if b.nodes[id] == nil {
-				b.nodes[id] = &nodeLoad{Node: Node{ID: id, Retiring: true}}
+			if p.nodes[id] == nil {
+				p.nodes[id] = &nodeLoad{Node: Node{ID: id, Retiring: true}}
 			}
-			b.nodes[id].load += g.Load
+			p.nodes[id].load += g.Load
 		}
 		for _, id := range g.Arriving {
-			b.nodes[id].incoming++
+			p.nodes[id].incoming++
 		}
 	}
-	return b
+	return p
 }
 
-// colocationCost is the cost of putting replica slot of g on n, beside the other replicas.
-func (b *planner) colocationCost(g *Group, slot int, n *nodeLoad) int {
+// colocationCost is the penalty for putting the replica at position slot of g on n, given the zones and machines of
+// the group's other replicas.
+func (p *planner) colocationCost(g *Group, slot int, n *nodeLoad) int {
 	cost := 0
 	for i, id := range g.Voters {
-		if other := b.nodes[id]; i != slot && !other.Retiring {
+		if other := p.nodes[id]; i != slot && !other.Retiring {
 			if n.Zone == other.Zone {
 				cost += sameZone
 			}
@@ -134,17 +138,17 @@ func (b *planner) colocationCost(g *Group, slot int, n *nodeLoad) int {
 	return cost
 }
 
-// best returns the node for a slot of group i, or nil. Ties are broken by a hash,
-// so that a node shares groups with many others and its loss falls on many.
-func (b *planner) best(i, slot int) *nodeLoad {
-	g := &b.groups[i]
+// best returns the node with the lowest colocation cost and load for a slot of group i, or nil. Ties are broken by
+// a hash, so that each node shares groups with many others, and the work of replacing it is spread widely.
+func (p *planner) best(i, slot int) *nodeLoad {
+	g := &p.groups[i]
 	var best *nodeLoad
 	var least int
-	for _, n := range b.eligible {
+	for _, n := range p.eligible {
 		if slices.Contains(g.Voters, n.ID) {
 			continue
 		}
-		if cost := b.colocationCost(g, slot, n); best == nil || cmp.Or(
+		if cost := p.colocationCost(g, slot, n); best == nil || cmp.Or(
 			cmp.Compare(cost, least),
 			cmp.Compare(n.load, best.load),
 			cmp.Compare(tieBreak(i, n.ID), tieBreak(i, best.ID)),
@@ -161,130 +165,138 @@ func tieBreak(group int, id rpc.NodeID) uint64 {
 	return (h ^ h>>32) * odd
 }
 
-// put gives a slot of g, which may be one past the last, to n, unless n is being sent enough.
-func (b *planner) put(g *Group, slot int, n *nodeLoad) bool {
-	if n == nil || (n.incoming >= maxIncoming && !b.initial) {
+// put assigns a slot of g to n, and reports whether it did. The slot may be one past the last. It refuses if n is
+// already receiving maxIncoming replicas.
+func (p *planner) put(g *Group, slot int, n *nodeLoad) bool {
+	if n == nil || (n.incoming >= maxIncoming && !p.initial) {
 		return false
 	}
 	if slot == len(g.Voters) {
 		g.Voters = append(g.Voters, n.ID)
 	} else {
-		b.nodes[g.Voters[slot]].load -= g.Load
+		p.nodes[g.Voters[slot]].load -= g.Load
 		g.Voters[slot] = n.ID
 	}
 	n.load += g.Load
-	if !b.initial {
+	if !p.initial {
 		n.incoming++
 		g.Arriving = append(g.Arriving, n.ID)
 	}
 	return true
 }
 
-// repair gives each group its number of replicas, off retiring nodes. With nowhere to go, a replica stays.
-func (b *planner) repair() {
-	for i := range b.groups {
-		g := &b.groups[i]
+// repair gives each group its number of replicas, and moves replicas off retiring nodes. A replica stays where it
+// is if no other node can take it.
+func (p *planner) repair() {
+	for i := range p.groups {
+		g := &p.groups[i]
 		if g.Leaderless {
 			continue
 		}
 		for len(g.Voters) > g.Replicas {
-			slot := slices.IndexFunc(g.Voters, func(id rpc.NodeID) bool { return b.nodes[id].Retiring })
+			slot := slices.IndexFunc(g.Voters, func(id rpc.NodeID) bool { return p.nodes[id].Retiring })
 			if slot < 0 {
 				slot = len(g.Voters) - 1
 			}
-			b.nodes[g.Voters[slot]].load -= g.Load
+			p.nodes[g.Voters[slot]].load -= g.Load
 			g.Voters = slices.Delete(g.Voters, slot, slot+1)
 		}
 		for slot, id := range g.Voters {
-			if b.nodes[id].Retiring {
-				b.put(g, slot, b.best(i, slot))
+			if p.nodes[id].Retiring {
+				p.put(g, slot, p.best(i, slot))
 			}
 		}
-		for len(g.Voters) < g.Replicas && b.put(g, len(g.Voters), b.best(i, len(g.Voters))) {
+		for len(g.Voters) < g.Replicas && p.put(g, len(g.Voters), p.best(i, len(g.Voters))) {
 		}
 	}
 }
 
 // spread moves a replica wherever that puts it in a zone, or on a machine, of its own.
-func (b *planner) spread() {
-	// Nodes of one zone and machine crowd alike, so one of each shows whether a search is worth it.
+func (p *planner) spread() {
+	// Nodes in the same zone and on the same machine have the same cost, so checking one of each is enough to tell
+	// whether a full search could find anything.
 	var sites []*nodeLoad
 	seen := map[[2]string]bool{}
 	oneZone := true
-	for _, n := range b.eligible {
+	for _, n := range p.eligible {
 		if site := [2]string{n.Zone, n.Machine}; !seen[site] {
 			seen[site] = true
 			sites = append(sites, n)
-			oneZone = oneZone && n.Zone == b.eligible[0].Zone
+			oneZone = oneZone && n.Zone == p.eligible[0].Zone
 		}
 	}
-	for i := range b.groups {
-		g := &b.groups[i]
+	for i := range p.groups {
+		g := &p.groups[i]
 		for slot := len(g.Voters) - 1; slot >= 0 && g.movable(); slot-- {
-			now := b.colocationCost(g, slot, b.nodes[g.Voters[slot]])
+			now := p.colocationCost(g, slot, p.nodes[g.Voters[slot]])
 			ideal := now == 0 || (oneZone && now%sameZone == 0)
-			if ideal || !slices.ContainsFunc(sites, func(n *nodeLoad) bool { return b.colocationCost(g, slot, n) < now }) {
+			if ideal || !slices.ContainsFunc(sites, func(n *nodeLoad) bool { return p.colocationCost(g, slot, n) < now }) {
 				continue
 			}
-			if n := b.best(i, slot); n != nil && b.colocationCost(g, slot, n) < now {
-				b.put(g, slot, n)
+			if n := p.best(i, slot); n != nil && p.colocationCost(g, slot, n) < now {
+				p.put(g, slot, n)
 			}
 		}
 	}
 }
 
-// balanceLoad fills each light node from the heaviest that have a replica which it can take.
-func (b *planner) balanceLoad() {
+// balanceLoad moves replicas from the most loaded nodes to the least loaded, until no move is worth making.
+func (p *planner) balanceLoad() {
 	var total float64
-	for _, n := range b.eligible {
+	for _, n := range p.eligible {
 		total += n.load
 	}
-	slack := tolerance * total / float64(max(1, len(b.eligible)))
-	lightestFirst := slices.SortedStableFunc(slices.Values(b.eligible), func(x, y *nodeLoad) int { return cmp.Compare(x.load, y.load) })
+	slack := tolerance * total / float64(max(1, len(p.eligible)))
+	lightestFirst := slices.SortedStableFunc(slices.Values(p.eligible), func(x, y *nodeLoad) int { return cmp.Compare(x.load, y.load) })
 	for moved := true; moved; {
 		moved = false
 		for _, to := range lightestFirst {
-			moved = b.moveReplicaTo(to, slack) || moved
+			moved = p.moveReplicaTo(to, slack) || moved
 		}
 	}
 }
 
 // moveReplicaTo moves one replica to a node from the heaviest that can spare it, and reports whether it did.
-func (b *planner) moveReplicaTo(to *nodeLoad, slack float64) bool {
+func (p *planner) moveReplicaTo(to *nodeLoad, slack float64) bool {
 	var from *nodeLoad
 	var group *Group
 	var slot int
-	for i := range b.groups {
-		g := &b.groups[i]
+	for i := range p.groups {
+		g := &p.groups[i]
 		if !g.movable() || g.Load == 0 || slices.Contains(g.Voters, to.ID) {
 			continue
 		}
 		for s, id := range g.Voters {
-			n := b.nodes[id]
+			n := p.nodes[id]
 			// The move must leave the two nodes clearly closer than they were, or the next plan would undo it.
 			worthIt := n.load-to.load > max(slack, 1.5*g.Load)
-			if worthIt && (from == nil || n.load > from.load) && b.colocationCost(g, s, to) <= b.colocationCost(g, s, n) {
+			if worthIt && (from == nil || n.load > from.load) && p.colocationCost(g, s, to) <= p.colocationCost(g, s, n) {
 				from = n
 				group = g
 				slot = s
 			}
 		}
 	}
-	return from != nil && b.put(group, slot, to)
+	return from != nil && p.put(group, slot, to)
 }
 
-// balanceLeaders reorders voters until no replica's node leads two fewer groups than its leader's.
-func (b *planner) balanceLeaders() {
-	for _, g := range b.groups {
-		b.nodes[g.Voters[0]].leads++
+// balanceLeaders changes preferred leaders until no group has a follower whose node leads at least two groups fewer
+// than its leader's node.
+func (p *planner) balanceLeaders() {
+	for _, g := range p.groups {
+		p.nodes[g.Voters[0]].leads++
 	}
 	for moved := true; moved; {
 		moved = false
-		for _, g := range b.groups {
+		for _, g := range p.groups {
 			for slot := 1; slot < len(g.Voters) && g.movable(); slot++ {
-				if leader, n := b.nodes[g.Voters[0]], b.nodes[g.Voters[slot]]; !n.Retiring && n.leads+2 <= leader.leads {
+				leader := p.nodes[g.Voters[0]]
+				n := p.nodes[g.Voters[slot]]
+				if !n.Retiring && n.leads+2 <= leader.leads {
 					g.Voters[0], g.Voters[slot] = n.ID, leader.ID
-					leader.leads, n.leads, moved = leader.leads-1, n.leads+1, true
+					leader.leads--
+					n.leads++
+					moved = true
 				}
 			}
 		}

@@ -124,7 +124,7 @@ func TestARetiringNodeIsEmptiedOnlyIfThereIsSomewhereToGo(t *testing.T) {
 	require.NotContains(t, load, rpc.NodeID(1))
 }
 
-func TestNothingIsRebalancedWhileANodeIsAway(t *testing.T) {
+func TestNothingIsRebalancedWhileANodeIsUnreachable(t *testing.T) {
 	w := newWorld(6, 1)
 	w.nodes[0].Unreachable = true
 	w.add("0")

@@ -1,6 +1,6 @@
 // Package statuspoll asks the nodes how they and their replicas are doing.
 //
-// The catalog says where replicas should be; a survey says where they are and
+// The catalog says where replicas should be; a status poll says where they are and
 // who leads them. It needs no majority of anything, so it also works in an outage.
 package statuspoll
 
@@ -34,7 +34,7 @@ type Request struct {
 type Report struct {
 	Ready   bool   `json:"ready"`
 	Release string `json:"release"`
-	// PlacementVersion is the version of the catalog whose placement the node follows.
+	// PlacementVersion is the version of the catalog whose placements the node is acting on.
 	PlacementVersion uint64    `json:"placement_version"`
 	DiskFreeBytes    int64     `json:"disk_free_bytes"`
 	Replicas         []Replica `json:"replicas"`
@@ -65,7 +65,7 @@ type Usage struct {
 	Bytes  int64  `json:"bytes"`
 }
 
-// Serve answers surveys with the reports that report makes.
+// Serve answers status polls with the reports that report makes.
 func Serve(network *rpc.Network, report func(Request) Report) {
 	rpc.HandleJSON(network, method, func(_ context.Context, _ rpc.NodeID, q Request) (Report, error) { return report(q), nil })
 }
@@ -73,7 +73,7 @@ func Serve(network *rpc.Network, report func(Request) Report) {
 // Result holds the reports of the nodes that answered.
 type Result map[rpc.NodeID]Report
 
-// Poll asks all members at once.
+// Poll asks all members at once. Those that do not answer in time are left out of the result.
 func Poll(ctx context.Context, network *rpc.Network, members []catalog.Member, q Request) Result {
 	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(len(members))*time.Millisecond)
 	defer cancel()
@@ -93,7 +93,7 @@ func Poll(ctx context.Context, network *rpc.Network, members []catalog.Member, q
 	return s
 }
 
-// Group is the best knowledge of one group: that of its leader, or else of its most advanced replica.
+// Group is the most recent report on one Raft group: its leader's, or else that of its most advanced replica.
 type Group struct {
 	Replica
 	// Leader is 0 if no node that answered leads the group.

@@ -1,9 +1,9 @@
-// Package datadir owns the top of a node's data folder: the lock that keeps a
-// second process out, the node's identity, and its copy of the catalog.
+// Package datadir manages the top level of a node's data folder: the lock that keeps a second process out, the
+// node's identity, and its copy of the catalog.
 //
-// The identity lives and dies with the logs beside it. Logs that cannot be
-// trusted are put aside together with it, so that no node ever votes under an ID
-// whose promises it has forgotten. docs/formats/data-folder.md describes the files.
+// Raft is safe only if a node remembers its votes and its log. So when the logs cannot be trusted, the identity is
+// discarded together with them, and the node returns under a new ID. docs/formats/data-folder.md describes the
+// files.
 package datadir
 
 import (

@@ -1,7 +1,8 @@
-// Package footprint measures the memory that this process can't do without.
+// Package footprint measures the memory that this process needs, and tunes the garbage collector to keep the
+// process within its limit.
 //
-// That is neither its resident size, which includes garbage, nor the Go heap,
-// which leaves out the shards' slabs and the program itself.
+// The resident size would overstate that memory, because it includes garbage. The Go heap would understate it,
+// because it leaves out the shards' slabs and the program itself.
 package footprint
 
 import (
@@ -50,7 +51,7 @@ func (g *Gauge) Used() int64 { return g.used.Load() + g.children.Load() }
 // AccountChildren adds bytes, which may be negative, to what child processes may hold. It is safe for concurrent use.
 func (g *Gauge) AccountChildren(bytes int64) { g.children.Add(bytes) }
 
-// Free returns what that leaves of the limit.
+// Free returns the limit less Used.
 func (g *Gauge) Free() int64 { return max(0, g.limit-g.Used()) }
 
 // Measure returns the footprint. It also tells the garbage collector how much of the limit is
