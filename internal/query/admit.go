@@ -32,9 +32,9 @@ func (e *Engine) parseSmall(ctx context.Context, tenant string, texts []string, 
 	return true, parse()
 }
 
-// admit probes, passes the door and takes a seat. The probe comes first, so that queries
-// share it, and hold nothing while they wait for a lost majority. But where many are
-// going to be refused, they are not to cost even that.
+// admit probes, passes the admission queue and takes a permit of the tenant's concurrency limit. The probe comes
+// first, so that queued queries share probes and hold nothing while a majority is lost. In an overload it comes
+// after the queue, so that refused queries cost nothing.
 func (r *read) admit(ctx context.Context) (leave func(), err error) {
 	if r.options.Background {
 		return func() {}, r.probe(ctx)
@@ -59,7 +59,7 @@ func (r *read) admit(ctx context.Context) (leave func(), err error) {
 	return func() { r.releasePermit(); r.leaveAdmission() }, nil
 }
 
-// acquirePermit takes one of the tenant's seats, unless the read has one.
+// acquirePermit takes a permit of the tenant's concurrency limit, unless the read has one.
 func (r *read) acquirePermit(ctx context.Context) (err error) {
 	if r.returnPermit == nil {
 		r.returnPermit, err = r.queue(func() (func(), error) { return r.concurrency.Take(ctx, r.id, r.maxConcurrent, r.leaveAdmission) })
@@ -74,7 +74,7 @@ func (r *read) releasePermit() {
 	}
 }
 
-// queue waits for some kind of place, and returns the function that leaves it.
+// queue calls enter, counts its time as queueing, and reports a full queue as ErrUnavailable.
 func (r *read) queue(enter func() (func(), error)) (func(), error) {
 	defer r.timed(&r.stats.Queue)()
 	leave, err := enter()
@@ -84,8 +84,8 @@ func (r *read) queue(enter func() (func(), error)) (func(), error) {
 	return leave, err
 }
 
-// admitLarge waits, if the tasks are large, until the tenant's others of that size leave room.
-// Meanwhile its seat is free for a small query.
+// admitLarge makes large tasks wait behind the tenant's others of about their size. While it waits, the read gives
+// up its permit, so that a small query can use it.
 func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
 	cost := r.costs.get(shapeOf(r.id, tasks))
 	if r.options.Background || !budget.Large(cost) {

@@ -12,18 +12,20 @@ import (
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
-// unknownCost is assumed of a dashboard's query of a new shape: enough to spread it.
+// unknownCost is the estimate for a dashboard query whose shape has not been seen. It is high enough to spread the
+// query over all nodes.
 const unknownCost = 50 * time.Millisecond
 
-// costCache remembers the processor time that queries of each shape took lately. It
-// steers only which line a query stands in, how widely it is spread and how soon it is hedged,
-// so shapes may push each other out, and lose each other's updates.
+// costCache remembers how much processor time recent queries of each shape took. The estimate decides only how a
+// query is queued, over how many nodes it is spread and how soon it is hedged. So it does no harm that shapes
+// evict each other, or that concurrent updates are lost.
 type costCache struct {
-	// Each slot has the top half of a shape, and microseconds.
+	// Each slot holds the upper 32 bits of a shape, and its cost in microseconds.
 	slots [1 << 15]atomic.Uint64
 }
 
-// shapeOf is the same for one panel whichever host or service it is filled in with.
+// shapeOf hashes what decides the cost of some tasks. It leaves out label values other than the metric's name, so
+// a panel has the same shape for every host or service.
 func shapeOf(tenant string, tasks []scan.Task) uint64 {
 	shape := xxh3.HashString(tenant)
 	for _, t := range tasks {
@@ -41,7 +43,7 @@ func shapeOf(tenant string, tasks []scan.Task) uint64 {
 	return shape
 }
 
-// get gives 0 for a shape that it does not know.
+// get returns 0 for a shape that it does not know.
 func (c *costCache) get(shape uint64) time.Duration {
 	slot := c.slots[shape%uint64(len(c.slots))].Load()
 	if slot>>32 != shape>>32 {

@@ -38,7 +38,7 @@ type Catalog interface {
 	Replicas(p model.Partition) []rpc.NodeID
 	// Sync catches up with every change made before the call.
 	Sync(ctx context.Context) error
-	// Resharded finds the layout for which a partition turned t's back.
+	// Resharded waits for the newer layout of t that a partition has reported.
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
 
@@ -83,8 +83,10 @@ type Engine struct {
 	concurrency *budget.ConcurrencyLimit
 	admission   *budget.Admission
 	memory      *budget.Memory
-	reserve     *budget.Reserve // not the server's, for which its holder waits
-	metrics     *metrics
+	// reserve is separate from the scan server's reserve, because its holder waits for scans that may need that
+	// one.
+	reserve *budget.Reserve
+	metrics *metrics
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -141,7 +143,8 @@ func (e *Engine) positions(partitions []uint32) []quorum.Position {
 	return e.cfg.Log.Positions(groups)
 }
 
-// lookUp finds a tenant. If it returns nil, sure says whether there is none.
+// lookUp finds a tenant, and catches up with the catalog if it does not know it. If it returns nil, sure says
+// whether the tenant is known not to exist.
 func (e *Engine) lookUp(ctx context.Context, id string, timeout time.Duration) (t *tenant.Tenant, sure bool) {
 	if t, ok := e.cfg.Catalog.Tenant(id); ok {
 		return t, true
@@ -153,7 +156,8 @@ func (e *Engine) lookUp(ctx context.Context, id string, timeout time.Duration) (
 	return t, err == nil
 }
 
-// run gives f a read of the tenant, and another for as long as a fresh start can cure what went wrong.
+// run calls f with a new read of the tenant. It calls f again with a fresh one after any error that starting again
+// can cure.
 func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.Context, *read) error) (Coverage, Stats, error) {
 	r := &read{Engine: e, id: id, options: o, began: e.cfg.Clock.Mono(), lease: e.memory.Lease(id), partitionsPerRead: math.MaxInt}
 	err := r.attempt(ctx, f)
@@ -175,8 +179,9 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 	return r.coverage, stats, err
 }
 
-// retry returns the read that follows one that has failed, or the final error. A rule
-// gets one whenever it lacked memory that it could have had on a better day.
+// retry returns the read that follows a failed one, or else the final error. Any query starts again if its tenant
+// has been resharded. A rule also does so if it lacked memory that it could get by waiting for the reserve, or by
+// reading fewer partitions at a time.
 func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
 	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), partitionsPerRead: r.partitionsPerRead}
@@ -198,7 +203,8 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	return next, nil
 }
 
-// awaitReserve lets only one of a tenant's rules wait for the reserve at a time, so that its others do not stand before another tenant's.
+// awaitReserve lets only one of a tenant's rules wait for the reserve at a time, so that one tenant cannot queue
+// many rules ahead of another's.
 func (r *read) awaitReserve(ctx context.Context) (*budget.Lease, error) {
 	leave, err := r.queue(func() (func(), error) { return r.admission.EnterReserveQueue(ctx, r.id) })
 	if err != nil {

@@ -178,7 +178,8 @@ func estimateDistinct(sum int, samples []shard.Sketch) int {
 	return int(math.Round(float64(sum) * shard.Distinct(samples)))
 }
 
-// mergeCounts adds up the rows of one name, less what its samples show to be counted twice, and keeps the largest.
+// mergeCounts adds up the rows that have the same name, deducts what the sketches show to be counted twice, and
+// keeps the largest rows.
 func mergeCounts(table []shard.Count, samples map[string][]shard.Sketch, rows int) []shard.Count {
 	counts := map[string]int{}
 	for _, row := range table {

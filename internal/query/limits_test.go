@@ -107,7 +107,7 @@ func TestQueriesThatAreQueuedLeaveTheirPermitsToOthers(t *testing.T) {
 			n.Set(querytest.SlowToRead)
 		}
 		var queries sync.WaitGroup
-		for range 60 { // more than may wait for a seat
+		for range 60 { // more than may wait for a permits
 			queries.Go(func() { require.EqualValues(w, hosts, sumOf(w.ask("sum(up)"))) })
 			synctest.Wait()
 		}

@@ -61,8 +61,8 @@ func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
 	return selectors, nil
 }
 
-// ParsingLarge is Parsing for work that may take long. It first
-// waits, as a query does, for memory and a core. The time that all this takes is deducted from the options.
+// ParsingLarge is Parsing for texts that may take long to parse. It first waits for memory and a core, as a query
+// does. The time that this takes is noted in the options, and counts towards the query's timeout.
 func (e *Engine) ParsingLarge(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) error {
 	_, stats, err := e.run(ctx, tenant, *o, func(ctx context.Context, r *read) error {
 		r.fetched = true // There is no answer that needs a watermark.
@@ -103,7 +103,7 @@ func totalLength(texts []string) (bytes int) {
 }
 
 // CheckSize checks what must be checked before parsing, which compiles the matchers.
-// Expressions that will be in memory together are weighed together.
+// Expressions that will be in memory together are checked together.
 func CheckSize(texts ...string) error {
 	_, err := checkSize(scan.MaxRegexSize, texts...)
 	return err
@@ -160,8 +160,8 @@ func measure(text string, limit int) (terms, regexSize int) {
 	return terms, regexSize
 }
 
-// stringSize weighs a quoted string by the character before it. Any that is
-// not a matcher's value may be the regular expression of a label_replace.
+// stringSize is the size of a quoted string as a regular expression. Any string that is
+// not a matcher's value may be the pattern of a label_replace.
 func stringSize(previous byte, quoted string, limit int) int {
 	if previous == '=' {
 		return 0

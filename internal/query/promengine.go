@@ -45,7 +45,8 @@ func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
 	return s
 }
 
-// evaluateWithEngine answers a query with Prometheus's engine. With carve, the parts that have a plan reach it ready made.
+// evaluateWithEngine answers a query with Prometheus's engine. With pushDown, the parts that have a plan are
+// evaluated by the kernels first, and the engine gets their results.
 func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, pushDown bool) (parser.Value, annotations.Annotations, error) {
 	q, err := r.prepareForEngine(ctx, promengine.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, PushDown: pushDown})
 	if err != nil {
@@ -130,8 +131,9 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 	return data, all, nil
 }
 
-// evaluateInSandbox borrows memory from the query's lease, and has the kernel hold a child to it. Nobody
-// knows how much a query needs, so one that runs out starts again with more, until there is no more to be had.
+// evaluateInSandbox takes memory from the query's lease, and starts a child process that the operating system
+// limits to that much. How much a query needs is not known beforehand, so one that runs out starts again with
+// more, until the lease can get no more.
 func (r *read) evaluateInSandbox(ctx context.Context, q *promengine.Query, data []promengine.Data, guess int64) (promengine.Result, error) {
 	leave, err := r.awaitSandbox(ctx)
 	if err != nil {
@@ -176,7 +178,8 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *promengine.Query, data 
 	}
 }
 
-// awaitSandbox waits behind the tenant's own work. The holder of the reserve does not, since other tenants may be waiting for it.
+// awaitSandbox waits until the tenant has few enough children. The holder of the reserve does not wait, since
+// other tenants may be waiting for the reserve.
 func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 	if r.reserved {
 		return func() {}, nil

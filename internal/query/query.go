@@ -1,16 +1,23 @@
 // Package query answers PromQL, series and label queries from a cluster.
 //
-// A query probes the replicas of its tenant's partitions for how far a read must
-// see (package probe), picks nodes that cover the partitions (fanout), has each
-// read its share (scan), and puts the answer together here. No leader is
-// involved, so neither an election nor a stalled leader holds up a read.
+// The simple way to read from Raft groups is to ask each partition's leader. But a tenant has many partitions, so
+// every election and every stalled node would then hold up most queries. A query therefore uses no leader. It
+// works in four stages:
+//   - It asks a majority of each partition's replicas for their commit indexes (package probe). The highest is
+//     the partition's read index.
+//   - It picks nodes that together hold every partition once, and replaces those that fail or stall (package
+//     fanout).
+//   - Each of those nodes waits until its replicas have applied their read indexes, and evaluates as much of
+//     the expression as it can on its own series (packages scan and kernel).
+//   - The node that was asked, called the coordinator, merges the results and evaluates the rest (packages
+//     plan and promengine).
 //
 // Invariants:
-//   - An answer marked complete reflects every point that was acknowledged
-//     before the query began, and each of them once.
-//   - A partition is named missing only if no majority of its replicas answers, or
-//     none of them can serve it for ten seconds. Slow work is never a reason.
-//   - Nothing is cut short in silence: a query over a limit fails and names it.
+//   - An answer marked complete reflects every point that was acknowledged before the query began, and each of
+//     them once.
+//   - A partition is reported missing only if no majority of its replicas answers, or none of them can serve
+//     it for ten seconds. Slow work is never a reason.
+//   - No answer is silently truncated: a query over a limit fails, and the error names the limit.
 package query
 
 import (
@@ -43,17 +50,17 @@ var (
 	ErrUnavailable = errors.New("query unavailable")
 )
 
-// failure gives an error its kind and leaves its text alone.
+// failure makes an error match one of the kinds above, without changing its text.
 type failure struct{ kind, cause error }
 
 func (f failure) Error() string   { return f.cause.Error() }
 func (f failure) Unwrap() []error { return []error{f.kind, f.cause} }
 
-// Options are a caller's wishes for one query. The zero value suits a dashboard.
+// Options adjust one query. The zero value suits a dashboard.
 type Options struct {
-	// Background work, such as rules, yields to dashboards. It is not counted
-	// against the tenant's concurrent queries, so its caller must bound it. It is
-	// over a limit only if it would be on an idle cluster too: of its time, only work counts.
+	// Background work, such as rules, yields to dashboards. It is not counted against the tenant's concurrent
+	// queries, so its caller must bound it. It fails on a limit only if it would do so on an idle cluster too, so
+	// time spent waiting does not count against it.
 	Background bool
 	// View, if set, saves the query its own probe, and perhaps its calls. The answer then holds
 	// everything acknowledged before Engine.View was called.
@@ -62,8 +69,8 @@ type Options struct {
 	Timeout time.Duration
 	// Lookback, if set, replaces the five minutes for which a point stays current.
 	Lookback time.Duration
-	// HoldMemory counts the answer's memory against the tenant until the query's
-	// context ends, for a caller that may be slow to pass the answer on.
+	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller
+	// that may be slow to pass the answer on.
 	HoldMemory bool
 
 	spent time.Duration // on parsing, which counts towards the timeout
@@ -106,7 +113,7 @@ const (
 // Stats say where a query's time went.
 type Stats struct {
 	Path Path
-	// Probe, Queue and Fetch are the waits for majorities, to be let in
+	// Probe, Queue and Fetch are the waits for majorities, for admission
 	// and for the nodes. The rest of Total is evaluation here.
 	Probe, Queue, Fetch, Total time.Duration
 	Series, Points             int64

@@ -21,11 +21,12 @@ import (
 )
 
 const (
-	// A replica that is behind gets firstCatchUpTimeout to catch up while others are
-	// untried, and laterCatchUpTimeout once they have all been behind.
+	// A replica that is behind gets firstCatchUpTimeout to catch up while other replicas are untried, and
+	// laterCatchUpTimeout once they have all been behind.
 	firstCatchUpTimeout = 20 * time.Millisecond
 	laterCatchUpTimeout = 200 * time.Millisecond
-	// recheckAfter is when a slow read begins to ask who is left, so as not to wait for that afterwards.
+	// recheckAfter is when a slow read probes again to learn which nodes are alive, so that it has the answer
+	// ready if its calls fail.
 	recheckAfter = 150 * time.Millisecond
 	// unservedLimit is how long a partition with a majority may go without a
 	// replica that can serve it before it is named missing.
@@ -40,7 +41,7 @@ var (
 	errTooMuchForANode = errors.New("too much for one node")
 )
 
-// read is one query's dealings with the cluster.
+// read is the state of one attempt at one query.
 type read struct {
 	*Engine
 	id                string // the tenant's
@@ -49,7 +50,7 @@ type read struct {
 	lease             *budget.Lease
 	reserved          bool // whether the lease is of the reserve
 	partitionsPerRead int  // the most partitions to read at once
-	// leaveAdmission makes room for another query to come in.
+	// leaveAdmission lets the next query in the admission queue go on. It may be called more than once.
 	leaveAdmission func()
 	returnPermit   func() // nil without one
 
@@ -76,7 +77,7 @@ func (r *read) timed(d *time.Duration) func() {
 	return func() { *d += r.elapsed() - from }
 }
 
-// attempt runs f once the query has been let in.
+// attempt runs f once the query has been admitted, and classifies its error.
 func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error) (err error) {
 	if v := r.options.View; v != nil && v.tenant != nil && v.tenant.ID == r.id {
 		r.tenant = v.tenant
@@ -147,7 +148,7 @@ func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Contex
 	return context.WithTimeoutCause(ctx, t.limit-r.elapsed()-r.options.spent, t)
 }
 
-// probe does nothing if the read has its survey.
+// probe finds the read indexes of the tenant's partitions, unless the read has them already.
 func (r *read) probe(ctx context.Context) (err error) {
 	if r.tenant != nil && r.readIndexes == nil {
 		defer r.timed(&r.stats.Probe)()
@@ -225,8 +226,8 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	return results, nil
 }
 
-// gather returns replies that cover each partition at most once, and names
-// missing every partition that they do not cover in full.
+// gather returns replies that cover each partition at most once, and marks as missing every partition that they do
+// not cover in full. It keeps trying a partition that has a majority until unservedLimit has passed.
 func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model.Partition) (replies []*scan.Reply, err error) {
 	leaveQueue, err := r.admitLarge(ctx, tasks)
 	if err != nil {
@@ -286,8 +287,8 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 	}
 }
 
-// recheck starts a survey that only says who is left; the first survey's needs still hold.
-// It runs when the timer fires, and wait returns its result.
+// recheck probes the partitions again when the timer fires, and wait returns the result. That result says only
+// which nodes are alive. The read indexes remain those of the first probe.
 func (r *read) recheck(ctx context.Context, partitions []model.Partition) (_ *time.Timer, wait func() (*probe.Result, error)) {
 	var alive *probe.Result
 	var err error
@@ -333,7 +334,8 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	}
 }
 
-// job asks of missing partitions only what their replicas have.
+// job describes the calls for package fanout. A partition without a majority has no read index, so it is read as
+// far as a surviving replica has it.
 func (r *read) job(tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
 	t := r.tenant
 	readIndexes := r.readIndexes

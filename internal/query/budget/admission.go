@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A query keeps its place at the door for a glance, and for up to maxAdmissionHolds while the processors are short.
+	// A query keeps its place at the admission queue for admissionHold, and for up to maxAdmissionHolds while the processors are short.
 	admissionHold, maxAdmissionHolds = 5 * time.Millisecond, 8
-	// large is the processor time from which a query stands in a line for its size.
+	// large is the processor time from which a query stands in a queue for its size.
 	large = 8 * time.Millisecond
 )
 
@@ -20,10 +20,10 @@ const (
 // refuses those that it can't get round to.
 //
 // Most of a small query's work is parsing, calls and encoding, which take no turns.
-// So all queries come in by one door, a few at a time.
+// So all queries come in through one queue, a few at a time.
 //
 // A large query uses all the cores that it can get, so more than a few at once only make each other
-// late. Those stand in one more line, behind only the same tenant's queries of about the same size.
+// late. Those stand in one more queue, behind only the same tenant's queries of about the same size.
 type Admission struct {
 	clock   clock.Clock
 	machine Machine
@@ -38,7 +38,7 @@ type size struct {
 	class  int // 0 if the cost is not known, then one more for each factor of eight
 }
 
-// The classes of a tenant's lines for a sandbox, the reserve and the parser, which are apart from those for a size.
+// The classes of a tenant's queues for a sandbox, the reserve and the parser, which are apart from those for a size.
 const (
 	sandboxedQueries = -1
 	sandboxedRules   = -2
@@ -57,7 +57,7 @@ func NewAdmission(c clock.Clock, m Machine) *Admission {
 	return &Admission{clock: c, machine: m, all: admissionQueue{clock: c, room: room}, queues: map[size]*tenantQueue{}}
 }
 
-// Enter waits at the door, and returns a function that makes room for the next query. That happens
+// Enter waits at the admission queue, and returns a function that makes room for the next query. That happens
 // by itself if this one turns out to be waiting for something other than a processor.
 func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err error) {
 	leave, err := a.all.enter(ctx, tenant, func() {})
@@ -77,7 +77,7 @@ func (a *Admission) Enter(ctx context.Context, tenant string) (pass func(), err 
 	}, nil
 }
 
-// Overloaded reports whether queries come faster than the door lets them in.
+// Overloaded reports whether queries come faster than the admission queue lets them in.
 func (a *Admission) Overloaded() bool { return a.all.overloaded() }
 
 // Large reports whether a query of some expected cost, which is 0 if unknown, needs EnterLarge.
@@ -105,7 +105,7 @@ func (a *Admission) EnterReserveQueue(ctx context.Context, tenant string) (leave
 	return a.enterQueue(ctx, size{tenant, crowdedRules}, 1, func() {})
 }
 
-// EnterParser waits until the tenant has few enough texts being parsed. Parsing comes before the door and can take
+// EnterParser waits until the tenant has few enough texts being parsed. Parsing comes before the admission queue and can take
 // tens of milliseconds, so without this one tenant's connections could keep every other goroutine waiting for seconds.
 func (a *Admission) EnterParser(ctx context.Context, tenant string) (leave func(), err error) {
 	return a.enterQueue(ctx, size{tenant, parsing}, max(2, a.machine.Cores()/4), func() {})

@@ -85,7 +85,7 @@ func TestAShortQueueRefusesOnlyTheHopeless(t *testing.T) {
 	})
 }
 
-// There is room for 600 queries in 30 s. The milder the overload, the later the line is overrun, and the less of the time.
+// There is room for 600 queries in 30 s. The milder the overload, the later the queue is overrun, and the less of the time.
 func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
 	for _, c := range []struct {
 		times, prompt   int
@@ -112,7 +112,7 @@ func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
 	}
 }
 
-// There is room for 240 queries in a minute. The line never gets long, since its clients give up after 10 s.
+// There is room for 240 queries in a minute. The queue never gets long, since its clients give up after 10 s.
 func TestClientsThatGiveUpDoNotWasteTheQueuesTime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		a := budget.NewAdmission(clock.System(), budget.Spare(8))

@@ -34,7 +34,7 @@ func (e *Excess) Unwrap() error { return ErrExceeded }
 // ErrFull refuses a query because the node has as many as it can work on.
 var ErrFull = errors.New("this node has more queries than it can answer in time; try again shortly")
 
-// A tenant's queue is bounded in length, as a multiple of its seats, and in time. A
+// A tenant's queue is bounded in length, as a multiple of its permits, and in time. A
 // dashboard that opens asks for all its panels at once, and should see no error.
 const (
 	waitingPerPermit = 4
@@ -50,7 +50,7 @@ type ConcurrencyLimit struct {
 	tenants map[string]*tenantPermits
 }
 
-// NewConcurrencyLimit returns so many seats.
+// NewConcurrencyLimit returns a limit of so many queries.
 func NewConcurrencyLimit(count int) *ConcurrencyLimit {
 	return &ConcurrencyLimit{free: count, tenants: map[string]*tenantPermits{}}
 }
@@ -60,7 +60,7 @@ type tenantPermits struct {
 	waiting []chan struct{}
 }
 
-// Take waits for one of a tenant's seats, of which 0 means any number, and returns the function
+// Take waits for one of a tenant's permits, of which 0 means any number, and returns the function
 // that leaves it. It calls beforeWaiting if there is none at once.
 func (s *ConcurrencyLimit) Take(ctx context.Context, tenant string, permits int, beforeWaiting func()) (leave func(), err error) {
 	leave = func() { s.leave(tenant) }
@@ -122,7 +122,7 @@ func (s *ConcurrencyLimit) withdraw(tenant string, turn chan struct{}) bool {
 	return i >= 0
 }
 
-// leave passes a seat on to the tenant's longest-waiting query.
+// leave passes a permit on to the tenant's longest-waiting query.
 func (s *ConcurrencyLimit) leave(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

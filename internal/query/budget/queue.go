@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// A line shorter than longLine may be only so many clients that each wait for their answer. It is served
+	// A queue shorter than longLine may be only so many clients that each wait for their answer. It is served
 	// in order, since putting the newest first would starve the rest. A newcomer has only the hopeless refused.
 	longLine, hopeless = 256, 20 * time.Second
 	// A longer one is overrun, as is one whose clients have lately given up. There a tenant whose oldest query has waited
 	// for stale has its newest served first, so that some answers are prompt, and not all late. From overdue on, a newcomer has it refused.
 	stale, overdue = 250 * time.Millisecond, 2 * time.Second
-	// A line holds so many queries of one tenant, and in all.
+	// A queue holds so many queries of one tenant, and in all.
 	longestRow, longestLine = 512, 4096
 )
 
@@ -62,7 +62,7 @@ func (l *admissionQueue) enter(ctx context.Context, tenant string, beforeWaiting
 	}
 	waited := l.clock.Mono() - w.since
 	return sync.OnceFunc(func() {
-		// In a line served in order, it is here that clients give up: each one's place goes to the next, whose time is all but up too.
+		// In a queue served in order, it is here that clients give up: each one's place goes to the next, whose time is all but up too.
 		if ctx.Err() != nil {
 			l.abandonedAfter(waited)
 		}
@@ -133,7 +133,7 @@ func (l *admissionQueue) remove(tenant string, i int) *waiter {
 	return w
 }
 
-// withdraw leaves the line, unless w has been called meanwhile.
+// withdraw leaves the queue, unless w has been called meanwhile.
 func (l *admissionQueue) withdraw(tenant string, w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

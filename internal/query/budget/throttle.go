@@ -9,10 +9,10 @@ const (
 	// company is for how long after two tenants have used a node it counts as shared.
 	company = time.Minute
 	// A tenant is modest until it has lately had modestPerCore for each core, and leastModest in all.
-	// Its greed then is one, and rises by one at each doubling.
+	// Its usage then is one, and rises by one at each doubling.
 	modestPerCore, leastModest = 50 * time.Millisecond, 400 * time.Millisecond
 	maxGreed                   = 3
-	// restFactor is how many times as long as others wanted a core it then rests, at a greed of one. Each more doubles that.
+	// restFactor is how many times as long as others wanted a core it then rests, at a usage of one. Each more doubles that.
 	restFactor = 16
 	// maxRest bounds a rest. The last core's is so short that large jobs still
 	// get on where other programs leave nothing to spare.
@@ -25,7 +25,7 @@ const (
 // has all of an idle machine, and of a busy one what nobody else wants.
 type throttle struct {
 	count      int               // of the cores
-	resting    [maxGreed + 1]int // cores, by the greed of the turn before
+	resting    [maxGreed + 1]int // cores, by the usage of the turn before
 	modestly   time.Duration     // what the large turns of modest tenants have had lately
 	lastTenant string
 	sharedFor  time.Duration
@@ -57,7 +57,7 @@ func (r *throttle) usage(a *account) int {
 }
 
 // rest follows a large turn. Unless the time that it returns is 0, the core is now
-// among the resting of the greed that it returns.
+// among the resting of the usage that it returns.
 func (r *throttle) rest(a *account, served, wanted time.Duration) (d time.Duration, usage int) {
 	if a.lately+a.coming < r.modest() {
 		r.modestly += served

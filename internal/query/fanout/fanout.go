@@ -1,10 +1,12 @@
 // Package fanout reads each of a set of partitions from exactly one node.
 //
-// A node answers for several partitions at once, perhaps with their sum, so a
-// reply can only be used whole or not at all. When a call fails or is hedged, its
-// partitions are covered again without that node, and either the call's reply is
-// kept or that cover's replies are. The loser is cancelled. Nothing is ever
-// counted twice.
+// It assigns the partitions to nodes and calls them all at once. When a call fails, its partitions are assigned
+// again without that node. When a call is slow, they are also asked of other nodes while it runs, which is called
+// a hedge.
+//
+// A node answers for several partitions at once, perhaps with their sum, so a reply can only be used whole or not
+// at all. Either the slow call's reply is kept or all the replies of its hedge are, and the loser is cancelled.
+// Nothing is ever counted twice.
 package fanout
 
 import (
@@ -17,7 +19,8 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// More nodes' cores gain more than their calls cost if a job costs over spreadAbove, and each call over minCostPerCall.
+// A job is spread over as many nodes as possible if it costs more than spreadAbove, and each call would get at
+// least minCostPerCall of it. Otherwise the calls would cost more than the extra cores gain.
 const spreadAbove, minCostPerCall = 3 * time.Millisecond, 500 * time.Microsecond
 
 // Config configures a Fanout.
@@ -33,7 +36,8 @@ type Config struct {
 // Fanout holds what all the reads of one node share.
 type Fanout struct {
 	cfg Config
-	// Apart, so that a tenant whose own flood makes it late can't use up the hedges for stalls.
+	// The two reasons to hedge have separate budgets, so that a tenant whose own flood makes its calls late cannot
+	// use up the hedges that are needed when a node stalls.
 	stalls, delays hedgeBudget
 }
 
@@ -42,7 +46,7 @@ func New(cfg Config) *Fanout { return &Fanout{cfg: cfg} }
 
 // Replicas knows from whom a partition can be read.
 type Replicas interface {
-	// Candidates appends them best first. The first prime are equally good.
+	// Candidates appends them best first. The first preferred of them are equally good.
 	Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, preferred int)
 }
 
@@ -58,7 +62,7 @@ type Job[R any] struct {
 	Replicas Replicas
 	// Cost is the processor time that all of it is expected to take.
 	Cost time.Duration
-	// Background says that nobody is watching, so that a hedge is seldom worth its cost.
+	// Background says that no person is waiting, so that a hedge is seldom worth its cost.
 	Background bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
 	// partitions except those refused; a node that fails has refused them all.
@@ -97,7 +101,7 @@ type run[R any] struct {
 	*Fanout
 	job        Job[R]
 	partitions int
-	// queueingTime is how long a call may wait behind the job's others. That is no sign of a stall.
+	// queueingTime is how long a call may wait behind the job's other calls. That wait is no sign of a stall.
 	queueingTime time.Duration
 }
 
@@ -115,7 +119,7 @@ func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Wh
 	return calls, unserved
 }
 
-// cover pursues some calls side by side.
+// cover makes some calls at the same time, and merges their results.
 func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []model.Partition, tried []rpc.NodeID) Result[R] {
 	all := Result[R]{Unserved: unserved}
 	group := siblings{calls: len(calls)}
@@ -139,7 +143,7 @@ func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []model.Parti
 	return all
 }
 
-// callWithFailover makes a call, hedges it if need be, and covers elsewhere what it leaves unserved.
+// callWithFailover makes a call, and asks other nodes for the partitions that it leaves unserved.
 func (r *run[R]) callWithFailover(ctx context.Context, c Call, tried []rpc.NodeID, f *siblings) Result[R] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -157,8 +161,8 @@ func (r *run[R]) callWithFailover(ctx context.Context, c Call, tried []rpc.NodeI
 	return rest
 }
 
-// callWithHedge returns the call's result, or a whole one of its hedge if that comes first.
-// If there is a hedge that has not won, the function waits for its result.
+// callWithHedge returns the call's result, or that of its hedge if the hedge serves every partition first. If a
+// hedge was started and has not won, the returned function waits for its result.
 func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, f *siblings) (_ Result[R], hedge func() Result[R]) {
 	began := r.cfg.Clock.Mono()
 	cost := r.job.Cost * time.Duration(len(c.Partitions)) / time.Duration(r.partitions)

@@ -18,9 +18,9 @@ const (
 	// perCall is about what it takes to send a call and take in its answer. The waits
 	// above allow for fewCalls side by side.
 	perCall, fewCalls = 100 * time.Microsecond, 16
-	// backgroundFactor stretches the waits of a job that nobody is watching.
+	// backgroundFactor stretches the waits of a background job.
 	backgroundFactor = 10
-	// togetherFactor stretches the wait for a call whose fellows are as late.
+	// togetherFactor stretches the wait for a call whose siblings are just as late.
 	togetherFactor = 8
 )
 
@@ -43,14 +43,14 @@ func nextCheck(elapsed time.Duration, background bool) time.Duration {
 	return min(max(firstCheck, elapsed/8), lostAfter/8)
 }
 
-// A siblings is calls that were made side by side.
+// siblings counts calls that were made at the same time.
 type siblings struct {
 	calls int
 	ended atomic.Int64
 }
 
-// lateness is how much of its time counts against one of them. While most are
-// out, it is the job that is slow and not a node, and a hedge would only add to the work.
+// lateness returns how much of a call's elapsed time counts towards a hedge. While most of its siblings are
+// unanswered too, the job is slow and not the node, and a hedge would only add to the work.
 func (f *siblings) lateness(elapsed time.Duration) time.Duration {
 	if int(f.ended.Load()) < f.calls/2 {
 		return elapsed / togetherFactor
@@ -58,8 +58,8 @@ func (f *siblings) lateness(elapsed time.Duration) time.Duration {
 	return elapsed
 }
 
-// reasonToHedge says whether a call that should cost so much is due a hedge, by
-// returning the allowance that must pay for it, and as how many hedges it counts.
+// reasonToHedge decides whether a call with the given expected cost is due a hedge. If so, it returns the budget
+// that must pay for the hedge, and its price. Otherwise the budget is nil.
 func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, background bool) (Why, *hedgeBudget, int) {
 	if background {
 		elapsed = elapsed / backgroundFactor
@@ -74,8 +74,8 @@ func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, background 
 	return "", nil, 0
 }
 
-// weight is as how many more calls some work counts. In an overload it is the large
-// calls that are late, and a tenth of the calls could be nearly all of the work.
+// weight converts work to a number of calls. In an overload it is the large calls that are late, so a budget that
+// counted only calls could let hedges double the work.
 func weight(cost time.Duration) int { return int(cost / (5 * time.Millisecond)) }
 
 // hedgeBudget keeps hedges to a tenth of all calls, so that they can't double the

@@ -41,37 +41,37 @@ func (g Grouping) names(name []byte) bool {
 	return g.Without && schema.IsMetadataLabel(string(name))
 }
 
-// Aggregation is an aggregation. With no Op it keeps every row as it is.
+// Aggregation is one of PromQL's aggregations. With no Op it keeps every row as it is.
 type Aggregation struct {
 	Op string // as PromQL writes it
 	Grouping
 	K int // of topk and bottomk
 }
 
-// Valid reports whether a Aggregator can do the fold.
+// Valid reports whether there is an Aggregator for f.
 func (f Aggregation) Valid() bool {
 	return f.Op == "" || (f.ranks() && f.K > 0) || reducerFor(f.Op) != nil
 }
 
 func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
 
-// A Aggregator folds rows. Tables that took different rows can be merged, in any
-// order, into one that might have taken them all. It is not safe for concurrent use.
-// The methods that go through a whole table call their context's Err on the way.
+// An Aggregator applies an Aggregation to rows. Aggregators that were given different rows can be merged in any
+// order, with the same result as if one had been given them all. It is not safe for concurrent use. The methods
+// that go through all of its groups call their context's Err on the way.
 type Aggregator interface {
 	// Add takes a row that is not empty. It keeps neither argument.
 	Add(l model.Labels, row []float64) error
-	// AppendTo appends the table's encoding. Encodings appended to each other are an encoding.
+	// AppendTo appends the aggregator's state. Encodings appended to each other are an encoding.
 	AppendTo(ctx context.Context, dst []byte) ([]byte, error)
-	// Merge takes the next entry of another table's encoding.
+	// Merge takes the next entry of another aggregator's encoding.
 	Merge(r *codec.Reader) error
-	// Rows ends the fold. They are in order of labels, or for a ranking at one step, of rank.
+	// Rows returns the result, in order of labels. An instant topk or bottomk is in order of rank.
 	Rows(ctx context.Context) ([]Row, error)
 	// Size is about the bytes held.
 	Size() int64
 }
 
-// NewAggregator returns an empty table for a valid fold.
+// NewAggregator returns an empty Aggregator for a valid Aggregation.
 func NewAggregator(f Aggregation, steps int) Aggregator {
 	switch {
 	case f.Op == "":
@@ -85,7 +85,7 @@ func NewAggregator(f Aggregation, steps int) Aggregator {
 // entryOverhead is about what a row or group takes beside its labels and values.
 const entryOverhead = 96
 
-// list is the Aggregator that folds nothing.
+// list is the Aggregator that keeps every row.
 type list struct {
 	steps int
 	rows  []Row

@@ -1,15 +1,16 @@
 // Package kernel is PromQL's arithmetic on floats, as tight loops over rows.
 //
-// A row is one series' value at every step of a query. A Window turns points
-// into a row, Ops change it in place, and a Aggregator folds rows into groups. A node
-// runs all three on one series before it reads the next, in buffers that stay in
-// the processor's cache, and sends only the table.
+// A row is one series' value at every step of a query. A Window turns points into a row, Ops change the row in
+// place, and an Aggregator combines rows into groups. A node runs all three on one series before it reads the
+// next, in buffers that stay in the processor's cache, and sends only the aggregator's state.
 //
-// A value at one step never depends on the other steps, so a graph and a rule agree to the bit.
-// Each series' values are those of Prometheus's engine, also to the bit. Sums over several series are
-// exact until they are rounded at the end, so they do not depend on where the series are stored.
-// Where all that would take more than a tight loop, a kernel returns ErrNeedsEngine, and the engine
-// itself must answer.
+// Invariants:
+//   - A value at one step never depends on the other steps, so a graph and a rule agree to the bit.
+//   - Each series' values are those of Prometheus's engine, also to the bit.
+//   - Sums over several series are exact until they are rounded at the end, so they do not depend on where the
+//     series are stored.
+//   - Where a kernel cannot keep these cheaply, it returns ErrNeedsEngine, and Prometheus's engine answers the
+//     query.
 package kernel
 
 import (

@@ -19,9 +19,9 @@ import (
 )
 
 var (
-	hour      = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
-	functions = []string{"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time"}
-	folds     = []kernel.Aggregation{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
+	hour         = kernel.Grid{Start: 300_000, Step: 15_000, Count: 241}
+	functions    = []string{"rate", "increase", "delta", "irate", "sum_over_time", "avg_over_time", "min_over_time", "max_over_time", "count_over_time", "last_over_time"}
+	aggregations = []kernel.Aggregation{{}, {Op: "sum"}, {Op: "avg"}, {Op: "max"}, {Op: "count"}, {Op: "stddev"}, {Op: "topk", K: 3}}
 )
 
 // counter makes 65 minutes of a counter that is seldom reset, with up to jitter in its times.
@@ -37,8 +37,8 @@ func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
 	return t, v
 }
 
-func pipeline(function, fold string) *kernel.Pipeline {
-	return &kernel.Pipeline{Grid: hour, Window: kernel.Window{Func: function, Range: 300_000}, Aggregation: kernel.Aggregation{Op: fold}}
+func pipeline(function, aggregation string) *kernel.Pipeline {
+	return &kernel.Pipeline{Grid: hour, Window: kernel.Window{Func: function, Range: 300_000}, Aggregation: kernel.Aggregation{Op: aggregation}}
 }
 
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
@@ -101,12 +101,12 @@ func TestASumLosesNothingBetweenNodes(t *testing.T) {
 	require.Equal(t, []float64{3}, merged(t, kernel.Aggregation{Op: "sum"}, 1, encoding)[0].Values)
 }
 
-// spread folds values in a random order on a few nodes, and merges the nodes' tables.
+// spread aggregates values in a random order on a few nodes, and merges the nodes' tables.
 func spread(t *testing.T, random *rand.Rand, op string, values []float64) float64 {
-	fold := kernel.Aggregation{Op: op}
+	aggregation := kernel.Aggregation{Op: op}
 	tables := make([]kernel.Aggregator, 1+random.IntN(4))
 	for i := range tables {
-		tables[i] = kernel.NewAggregator(fold, 1)
+		tables[i] = kernel.NewAggregator(aggregation, 1)
 	}
 	for _, i := range random.Perm(len(values)) {
 		require.NoError(t, tables[random.IntN(len(tables))].Add(nil, values[i:i+1]))
@@ -115,7 +115,7 @@ func spread(t *testing.T, random *rand.Rand, op string, values []float64) float6
 	for _, table := range tables {
 		encoding = encode(t, table, encoding)
 	}
-	return merged(t, fold, 1, encoding)[0].Values[0]
+	return merged(t, aggregation, 1, encoding)[0].Values[0]
 }
 
 func TestAggregationsDoNotDependOnOrderOrPlacement(t *testing.T) {
@@ -154,13 +154,13 @@ func TestEqualValuesDoNotDeviate(t *testing.T) {
 }
 
 func TestTiesGoToTheSameSeriesInAnyOrder(t *testing.T) {
-	fold := kernel.Aggregation{Op: "topk", K: 2}
+	aggregation := kernel.Aggregation{Op: "topk", K: 2}
 	for range 20 {
-		tables := []kernel.Aggregator{kernel.NewAggregator(fold, 1), kernel.NewAggregator(fold, 1)}
+		tables := []kernel.Aggregator{kernel.NewAggregator(aggregation, 1), kernel.NewAggregator(aggregation, 1)}
 		for i, host := range rand.Perm(9) {
 			require.NoError(t, tables[i%2].Add(model.FromStrings("host", fmt.Sprint(host)), []float64{1}))
 		}
-		rows := merged(t, fold, 1, encode(t, tables[0], encode(t, tables[1], nil)))
+		rows := merged(t, aggregation, 1, encode(t, tables[0], encode(t, tables[1], nil)))
 		require.Equal(t, `{host="0"} {host="1"}`, fmt.Sprint(rows[0].Labels, " ", rows[1].Labels))
 	}
 }
@@ -180,13 +180,13 @@ func TestASeriesCostsNoAllocation(t *testing.T) {
 }
 
 func FuzzMerge(f *testing.F) {
-	for i, fold := range folds {
-		table := kernel.NewAggregator(fold, 6)
+	for i, aggregation := range aggregations {
+		table := kernel.NewAggregator(aggregation, 6)
 		require.NoError(f, table.Add(model.FromStrings("a", "b"), []float64{1, 2, 2, 2, kernel.Absent(), 3}))
 		f.Add(uint8(i), encode(f, table, nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, encoding []byte) {
-		table := kernel.NewAggregator(folds[int(kind)%len(folds)], 6)
+		table := kernel.NewAggregator(aggregations[int(kind)%len(aggregations)], 6)
 		for r := codec.NewReader(encoding); r.Len() > 0; {
 			if table.Merge(r) != nil {
 				return

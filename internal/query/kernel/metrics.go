@@ -30,8 +30,8 @@ func SplitMetric(l, metric, rest model.Labels) (_, _ model.Labels) {
 // maxMetrics is more than an answer has room to name in its annotations.
 const maxMetrics = 32
 
-// Metrics is the first few different metrics to which a window gave values. It
-// leads a node's result, and tells what dropping their names may have hidden.
+// Metrics is the first few distinct metrics whose names a pipeline dropped. A node's result starts with it. The
+// coordinator needs it for annotations, and to tell whether dropping the names may have made two series alike.
 type Metrics []model.Labels
 
 // Add copies a metric, if it is new and there is room.

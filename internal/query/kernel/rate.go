@@ -90,7 +90,7 @@ func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, 
 // extrapolateRegular fills the row for as long as the windows are of the usual kind, and counts
 // those steps. The first has the points from lo to last, and each next one is stride
 // points on. They end before the next reset, are far from zero, and have points near both ends,
-// so none of the cases in stretch applies. The arithmetic that is left must stay as it is there:
+// so none of the cases in extrapolationFactor applies. The arithmetic that is left must stay as it is there:
 // dividing the width by the span gives the same number on paper, but not always the same last bit.
 func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
 	n := min(nextReset, len(s.t)-1) - last
@@ -104,7 +104,7 @@ func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last,
 	lastT := s.t[last:][:n]
 	lastV := s.v[last:][:n]
 	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
-	// the tenth that stretch allows. The span is then at least the width less two such distances.
+	// the tenth that extrapolationFactor allows. The span is then at least the width less two such distances.
 	width := s.window.Range
 	step := s.grid.Step
 	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))

@@ -11,22 +11,22 @@ import (
 	"github.com/harborlight/tidemark/internal/model/ctxsort"
 )
 
-// topK is the Aggregator of topk and bottomk. The best k of all are among the best
-// k of each node, so its encoding is just the rows of those, at the steps where
-// they are. Ties go to the lesser labels, wherever the series are stored.
+// topK is the Aggregator of topk and bottomk. The best k of all series are among the best k of each node, so a
+// node sends only those, at the steps where they are among its best. Ties go to the lesser labels, so the result
+// does not depend on where the series are stored.
 type topK struct {
 	Grouping
 	k, steps int
 	sign     float64
 
 	heaps  map[string][][]candidate // by group and step; the worst comes first
-	labels []model.Labels           // of every series that ever had a place
+	labels []model.Labels           // of every series that was ever a candidate
 	size   int64
 	key    model.Labels
 	row    []float64
 }
 
-// bytesPerCandidate allows for a place, for its stand at the end, and for the spare room of their slices.
+// bytesPerCandidate allows for a candidate, for its rankedValue at the end, and for the spare room of their slices.
 const bytesPerCandidate = 64
 
 type candidate struct {
@@ -114,13 +114,13 @@ func (t *topK) replaceWorst(heap []candidate, p candidate) {
 	heap[i] = p
 }
 
-// rankedValue is a series' value at a step at which it has a place.
+// rankedValue is a series' value at a step at which it is among the best.
 type rankedValue struct {
 	step  int
 	value float64
 }
 
-// rankedValues returns each series' places, and the series that have any in the order of Rows.
+// rankedValues returns each series' ranked values, and the series that have any in the order of Rows.
 func (t *topK) rankedValues(ctx context.Context) (ranked [][]rankedValue, order []int, _ error) {
 	ranked = make([][]rankedValue, len(t.labels))
 	keys := slices.Collect(maps.Keys(t.heaps))
@@ -151,7 +151,7 @@ func (t *topK) rankedValues(ctx context.Context) (ranked [][]rankedValue, order 
 	return ranked, order, ctxsort.Func(ctx, order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
 }
 
-// winners yields each series that has a place, in a row that it reuses.
+// winners yields each series that is among the best at some step, in a row that it reuses.
 func (t *topK) winners(ctx context.Context, yield func(model.Labels, []float64)) error {
 	ranked, order, err := t.rankedValues(ctx)
 	if err != nil {

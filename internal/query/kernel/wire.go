@@ -17,7 +17,7 @@ type Pipeline struct {
 	Aggregation Aggregation
 }
 
-// KeepsName reports whether the rows still have their metric's name when they reach the fold.
+// KeepsName reports whether the rows still have their metric's name when they reach the aggregation.
 func (p *Pipeline) KeepsName() bool {
 	return p.Window.KeepsName() && !slices.ContainsFunc(p.Ops, func(o Op) bool { return !o.KeepsName() })
 }
@@ -60,7 +60,7 @@ func ReadPipeline(r *codec.Reader) *Pipeline {
 	return p
 }
 
-// AppendRow appends an entry of a table that folds nothing.
+// AppendRow appends an entry of an Aggregator that keeps every row.
 func AppendRow(dst []byte, l model.Labels, row []float64) []byte {
 	return appendColumn(codec.AppendBytes(dst, l), row)
 }

@@ -25,8 +25,8 @@ func (o operands) evaluate(e *evaluation) (left, right []kernel.Row, err error) 
 	return left, right, err
 }
 
-// A presence tells, for each key, the steps at which any of its rows has a value.
-// It never changes the rows that it is given.
+// presence records, for each key, the steps at which any of its rows has a value. It never changes the rows that
+// it is given.
 type presence map[string]presentSteps
 
 type presentSteps struct {

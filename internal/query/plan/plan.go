@@ -6,7 +6,7 @@
 // is left, such as a join or a quantile, is evaluated here
 // on the merged rows.
 //
-// An expression that has no plan is left to Prometheus's engine, and Carve finds
+// An expression that has no plan is left to Prometheus's engine, and FindSubplans finds
 // the parts of it that have. A series may come in several rows, from
 // several nodes, as long as only one of them has a value at any step.
 package plan
@@ -158,7 +158,7 @@ func (p *Plan) call(e *parser.Call) node {
 	case "label_replace":
 		if in := p.compile(e.Args[0]); in != nil {
 			r := &labelReplace{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
-			p.regexSize += regex.Size(r.pattern, math.MaxInt) // The query was weighed before it was parsed.
+			p.regexSize += regex.Size(r.pattern, math.MaxInt) // The query was checked for size before it was parsed.
 			return r
 		}
 		return nil
@@ -234,7 +234,7 @@ func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 	return aggregate(p.compile(e.Expr), f)
 }
 
-// apply and fold give the work to the nodes if they can.
+// apply and aggregate give the work to the nodes if they can.
 func apply(n node, op kernel.Op) node {
 	if l, ok := n.(*leaf); ok && l.canPushDown() && !(op.Time && l.fixedTime != nil) {
 		l.Pipeline.Ops = append(l.Pipeline.Ops, op)

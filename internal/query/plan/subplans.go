@@ -12,11 +12,11 @@ import (
 // SubqueryStep is the step of a subquery that gives none.
 const SubqueryStep = time.Minute
 
-// FindSubplans offers to replace each of the largest parts of an expression that have a
-// plan, with the grid on which the engine will want it. The expression has been
-// through the engine's preprocessing.
+// FindSubplans calls replace for each of the largest parts of an expression that have a plan, with the grid on
+// which Prometheus's engine will evaluate that part. The expression must have been through the engine's
+// preprocessing.
 //
-// A lone selector is not offered: functions such as timestamp look behind one.
+// A lone selector is left alone, because functions such as timestamp read its points and not just its value.
 func FindSubplans(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *Plan, g kernel.Grid)) {
 	if _, lone := unwrapParens(*expr).(*parser.VectorSelector); lone || g.Count < 1 || g.Count > kernel.MaxSteps {
 		return

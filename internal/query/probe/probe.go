@@ -1,10 +1,12 @@
-// Package probe finds out how far a read must see, by asking the replicas of
-// its partitions for their commit positions.
+// Package probe finds the read indexes of partitions without asking their leaders.
 //
-// A node is sent one probe at a time. Whoever wants its positions meanwhile
-// joins the next one, never the one on its way, because an answer only vouches
-// for writes acknowledged before the question left. Every node has its own
-// line of probes, so one that stalls holds up nobody who can do without it.
+// An acknowledged write is known to be committed on a majority of its partition's replicas. So the highest commit
+// index among any majority covers every write that was acknowledged before they were asked.
+//
+// One call to each node for each query would be too many, so queries share them. A node is sent one probe at a
+// time, and whoever needs its positions meanwhile joins the next probe. Nobody joins one that has been sent,
+// because its answer may predate a write that the newcomer must see. Each node has its own queue, so a node that
+// stalls delays only those who cannot do without it.
 package probe
 
 import (
@@ -27,11 +29,11 @@ const method rpc.Method = "query.probe"
 const (
 	wireVersion = 1
 
-	// callTimeout bounds how long askers pile up behind a probe that is lost.
+	// callTimeout bounds how long questions pile up behind a probe that is lost.
 	callTimeout = time.Second
 
-	// A node that takes over sluggish to answer a probe is read from only when
-	// no other is as fit, until it has behaved for the time of its probation.
+	// A node that takes longer than slowAnswer to answer a probe is a suspect for the next suspectFor. A suspect
+	// is read from only if no other replica is as up to date.
 	slowAnswer = 25 * time.Millisecond
 	suspectFor = 3 * time.Second
 )
@@ -62,7 +64,7 @@ type Prober struct {
 	suspects map[rpc.NodeID]time.Duration // and until when
 }
 
-// peer is the traffic with one node.
+// peer is the state of the probes to one node.
 type peer struct {
 	next       []question
 	sending    bool
@@ -70,7 +72,7 @@ type peer struct {
 	since      time.Duration // when the first of those was
 }
 
-// question is one survey's interest in one node.
+// question is the groups about which one Result wants to ask one node.
 type question struct {
 	result *Result
 	groups []uint32
@@ -91,9 +93,8 @@ func (p *Prober) serve(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, er
 	return quorum.AppendPositions(nil, p.cfg.Positions(groups)), nil
 }
 
-// Silence says for how long a node has left probes unanswered, and sees to it
-// that one is on its way. It tells a node that has stalled from one that is
-// busy with a large query.
+// Silence returns for how long a node has left probes unanswered, and sends it one if none is under way. It tells
+// a node that has stalled from one that is busy with a large query.
 func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 	if node == p.cfg.Network.Self() {
 		return 0
@@ -105,7 +106,7 @@ func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 	return p.cfg.Clock.Mono() - l.since
 }
 
-// Suspect puts a node on probation.
+// Suspect makes reads avoid a node for a few seconds.
 func (p *Prober) Suspect(node rpc.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -206,7 +207,7 @@ func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position,
 	slices.Sort(groups)
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	// The Control lane, so that a probe never waits behind a large answer.
+	// Probes use the Control class of connection, so that a probe never waits behind a large answer.
 	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, encodeGroups(slices.Compact(groups)))
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ func start(t *testing.T, placed ...rpc.NodeID) (*Prober, map[rpc.NodeID]*replica
 	return New(Config{Clock: clock.System(), Network: networks[0], Replicas: func(model.Partition) []rpc.NodeID { return placed }}), replicas
 }
 
-func survey(t *testing.T, p *Prober) *Result {
+func probe(t *testing.T, p *Prober) *Result {
 	s, err := p.Probe(t.Context(), partition)
 	require.NoError(t, err)
 	return s
@@ -52,11 +52,11 @@ func TestAnAnswerOnItsWayDoesNotCountForALaterProbe(t *testing.T) {
 		for _, r := range replicas {
 			r.delay.Store(int64(10 * time.Millisecond))
 		}
-		go survey(t, p)
+		go probe(t, p)
 		synctest.Wait()
 		replicas[2].commit.Store(7)
 		replicas[3].commit.Store(7)
-		need, ok := survey(t, p).ReadIndex(0)
+		need, ok := probe(t, p).ReadIndex(0)
 		require.True(t, ok)
 		require.EqualValues(t, 7, need.Index)
 	})
@@ -65,7 +65,7 @@ func TestAnAnswerOnItsWayDoesNotCountForALaterProbe(t *testing.T) {
 func TestVotersThatPlacementHasMissedAreAsked(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p, _ := start(t, 2, 8, 9)
-		_, ok := survey(t, p).ReadIndex(0)
+		_, ok := probe(t, p).ReadIndex(0)
 		require.True(t, ok)
 	})
 }
@@ -74,7 +74,7 @@ func TestANodeThatHasStalledIsSilentAndThenAvoided(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p, replicas := start(t, 2, 3, 4)
 		preferred := func() []rpc.NodeID {
-			s := survey(t, p)
+			s := probe(t, p)
 			synctest.Wait()
 			nodes, n := s.Candidates(nil, 0)
 			require.Len(t, nodes, 3)

@@ -12,16 +12,15 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// A survey that lacks a majority asks again every retryInterval, and gives up
-// after so many rounds. Counting rounds, not time, means that a pause of this
-// node is not held against the others.
+// A probe that lacks a majority asks again every retryInterval, and gives up after so many rounds. It counts
+// rounds and not time, so that a pause of this node is not blamed on the others.
 const (
 	retryInterval = 50 * time.Millisecond
 	rounds        = 14
 )
 
-// A survey of more than manyNodes asks bare majorities first, since it takes as long as its probes
-// are many. It asks the others once only one partition in stragglers is left.
+// The time of a probe grows with the number of nodes that it asks. So beyond manyNodes it first asks only a bare
+// majority of each partition. It asks the rest once only one in stragglers of the partitions is undecided.
 const manyNodes, stragglers = 64, 8
 
 // Result is what the replicas of some partitions have said since it began. It
@@ -30,19 +29,19 @@ type Result struct {
 	replicas      func(model.Partition) []rpc.NodeID
 	suspects      map[rpc.NodeID]bool
 	decided       chan struct{} // closed once every partition has a majority
-	nearlyDecided chan struct{} // rung once stragglers are all that a sparing survey lacks
+	nearlyDecided chan struct{} // signalled when a probe of bare majorities lacks only stragglers
 
 	mu      sync.Mutex
 	tracker *quorum.Tracker
 	pending map[rpc.NodeID]bool
 	answers []answer
-	// askAgainAt is the number of partitions without a majority at which to ring nearly, or 0.
+	// askAgainAt is the number of partitions without a majority at which to signal nearlyDecided, or 0.
 	askAgainAt int
 }
 
 type answer struct {
 	node      rpc.NodeID
-	positions []quorum.Position // sorted; shared with other surveys
+	positions []quorum.Position // sorted; shared with other Results
 }
 
 // Result returns as soon as a majority has answered for each partition, and
@@ -162,7 +161,7 @@ func find(positions []quorum.Position, group uint32) (int, bool) {
 }
 
 // ReadIndex returns what a replica must have applied to serve every write that was
-// acknowledged before the survey began. It is false if no majority answered.
+// acknowledged before the probe began. It is false if no majority answered.
 func (s *Result) ReadIndex(p model.Partition) (quorum.ReadIndex, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -170,7 +169,7 @@ func (s *Result) ReadIndex(p model.Partition) (quorum.ReadIndex, bool) {
 }
 
 // Candidates appends to dst the nodes from which to read p, best first. The
-// first prime of them are equally good; the others are for when those fail.
+// first preferred of them are equally good; the others are for when those fail.
 func (s *Result) Candidates(dst []rpc.NodeID, p model.Partition) (nodes []rpc.NodeID, preferred int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

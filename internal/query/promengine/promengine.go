@@ -29,7 +29,7 @@ type Request struct {
 	Text           string
 	Start, End     time.Time
 	Step, Lookback time.Duration
-	// PushDown has the parts of the expression that have a plan reach the engine ready made.
+	// PushDown has the parts of the expression that have a plan evaluated before the engine runs.
 	PushDown bool
 }
 

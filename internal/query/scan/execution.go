@@ -60,7 +60,7 @@ func (x *execution) end() Work {
 // the job count as large, and small jobs do not wait for large ones.
 const UninterruptedTurns = 8
 
-// OnCore runs the asking node's own work for a query, in turns with all other queries. It expects
+// OnCore runs the coordinator's own work for a query, in turns with all other queries. It expects
 // so many turns, or a small job if that is 0. Calling Err of f's context gives up the core when that is due.
 func (s *Server) OnCore(ctx context.Context, q Request, turns int, f func(context.Context) error) error {
 	ctx, x := s.begin(ctx, &q, nil, nil)
@@ -71,7 +71,7 @@ func (s *Server) OnCore(ctx context.Context, q Request, turns int, f func(contex
 	return x.turn(ctx, f)
 }
 
-// turn runs f on a core, with a pausing context. A bug that it meets fails the query and not the node.
+// turn runs f on a core, with a yieldingContext. A bug that it meets fails the query and not the node.
 func (x *execution) turn(ctx context.Context, f func(context.Context) error) (err error) {
 	turn, err := x.job.Begin(ctx)
 	if err != nil {
@@ -86,8 +86,8 @@ func (x *execution) turn(ctx context.Context, f func(context.Context) error) (er
 	return f(yieldingContext{ctx, turn})
 }
 
-// yieldingContext is a context for the store and the kernels, which call Err every so often, with no
-// lock held, to ask whether they should go on. It is for one goroutine.
+// yieldingContext gives up the core when a turn is over. The store and the kernels call Err every few
+// microseconds, with no lock held, so Err is where that happens. It is for one goroutine.
 type yieldingContext struct {
 	context.Context
 	turn *budget.Turn
@@ -155,7 +155,7 @@ func (c *cursor) points() (*shard.Samples, error) {
 	return &c.samples, err
 }
 
-// setScan is the visiting of one set.
+// setScan is the state that the workers on one set of series share.
 type setScan struct {
 	*execution
 	set *shard.Set
@@ -164,8 +164,9 @@ type setScan struct {
 	next  atomic.Int64
 }
 
-// visitSeries shows every selected series to one of the visitors that it returns.
-// Work that outlasts its first turn is shared between several cores.
+// visitSeries shows every selected series to exactly one of the visitors that it returns. It starts with one
+// visitor on the caller's goroutine, which is all that most tasks need. Work that outlasts the first turn is
+// shared between several cores.
 func visitSeries[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func() V) ([]V, error) {
 	s := &setScan{execution: x}
 	defer func() {

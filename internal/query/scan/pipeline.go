@@ -13,9 +13,9 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
-// A worker folds into a table of its own, which needs no lock, until that is
-// ownSize. Then there are many groups, and rather than hold and merge them once
-// for every core, it folds into the shared tables, each of which has some of them.
+// Each worker has an aggregator of its own, which needs no lock. If that grows beyond ownSize there are many
+// groups, and holding and merging them once for every core would cost too much. The worker then adds to the shared
+// aggregators, between which the groups are divided by their hash.
 const (
 	ownSize      = 64 << 10
 	sharedTables = 32
@@ -44,9 +44,9 @@ type pipelineVisitor struct {
 	metric, rest model.Labels
 	metrics      kernel.Metrics
 
-	own   kernel.Aggregator // if there is a fold,
+	own   kernel.Aggregator // used if the pipeline aggregates
 	group model.Labels
-	rows  resultBuffer // and if not
+	rows  resultBuffer // used if it does not
 }
 
 func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {

@@ -1,11 +1,9 @@
-// Package scan is one node's part in a query: the request that it gets, the
-// reading of its shards, and its reply.
+// Package scan is one node's part in a query: the request that it gets, the reading of its shards, and its reply.
 //
-// For each partition that it serves, a node waits until its replica has applied
-// what the request needs, takes the watermark, reads, and then checks that it
-// was the same replica throughout. So a reply holds everything that its
-// watermark and the request's needs vouch for. A partition for which it can't do
-// that is refused, and nothing of it is in the reply.
+// For each partition in a request, a node waits until its replica has applied the read index, takes the watermark,
+// reads the series, and then checks that the replica was not replaced meanwhile. So a reply holds every point that
+// the read index and the reply's watermark promise. If a node cannot do that for a partition it refuses the
+// partition, and the reply holds nothing of it.
 //
 // docs/formats/query.md describes the bytes.
 package scan
@@ -32,7 +30,7 @@ const wireVersion = 3
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
 	Tenant string
-	// ShardSize is the number of partitions that the asker takes the tenant to have.
+	// ShardSize is the number of partitions that the coordinator believes the tenant to have.
 	ShardSize  int
 	Background bool
 	// MaxSeries and MaxPoints bound the reading of all tasks together; 0 is no limit.
@@ -45,7 +43,7 @@ type Request struct {
 	Tasks          []Task
 }
 
-// Source is a partition to read. With a zero Need, whatever the replica has will do.
+// Source is a partition to read. With a zero ReadIndex, whatever the replica has will do.
 type Source struct {
 	Partition model.Partition
 	ReadIndex quorum.ReadIndex
@@ -144,7 +142,7 @@ func readTask(r *codec.Reader) Task {
 	if t.Kind == Pipeline {
 		t.Pipeline, t.Split = kernel.ReadPipeline(r), SplitSteps{int(natural(r)), int(natural(r))}
 		if t.Split.From > t.Split.To || t.Split.To > t.Pipeline.Grid.Count {
-			r.Fail("a seam outside its pipeline's steps")
+			r.Fail("split steps outside their pipeline")
 		}
 	}
 	return t

@@ -75,9 +75,9 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 	const count = 6000
 	n := newNode(t, count)
 	for _, c := range []struct {
-		fold  kernel.Aggregation
-		rows  int
-		total float64
+		aggregation kernel.Aggregation
+		rows        int
+		total       float64
 	}{
 		{kernel.Aggregation{}, count, count * (count + 1) / 2},
 		{kernel.Aggregation{Op: "sum"}, 1, count * (count + 1) / 2},
@@ -85,14 +85,14 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 		{kernel.Aggregation{Op: "topk", K: 2}, 2, count + count - 1},
 		{kernel.Aggregation{Op: "bottomk", K: 1, Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * count / 4},
 	} {
-		body, err := n.Serve(t.Context(), 0, aggregating(c.fold).Encode())
+		body, err := n.Serve(t.Context(), 0, aggregating(c.aggregation).Encode())
 		require.NoError(t, err)
 		reply, err := DecodeReply(body)
 		require.NoError(t, err)
 		require.Equal(t, []model.Partition{1}, reply.Refused)
 		require.EqualValues(t, count*steps, reply.Work.Points)
 
-		r, table := codec.NewReader(reply.Results[0]), kernel.NewAggregator(c.fold, steps)
+		r, table := codec.NewReader(reply.Results[0]), kernel.NewAggregator(c.aggregation, steps)
 		for new(kernel.Metrics).Read(r); r.Len() > 0; {
 			require.NoError(t, table.Merge(r))
 		}
@@ -102,8 +102,8 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 		for _, row := range rows {
 			total += row.Values[steps-1]
 		}
-		require.Equal(t, c.rows, len(rows), "%+v", c.fold)
-		require.Equal(t, c.total, total, "%+v", c.fold)
+		require.Equal(t, c.rows, len(rows), "%+v", c.aggregation)
+		require.Equal(t, c.total, total, "%+v", c.aggregation)
 		require.Zero(t, n.cfg.Memory.Used())
 	}
 }

@@ -15,13 +15,13 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// SplitSteps is the steps of a pipeline, from From up to To, whose windows reach across
-// a moment at which the tenant was resharded. A node may have only half of such a
-// window, so it leaves these steps out. The asker fetches their points, and
-// stitches the halves together.
+// SplitSteps are the steps of a pipeline, from From up to but not including To, whose windows contain a moment at
+// which the tenant was resharded. A series may have moved to another partition at that moment, so a node may hold
+// only a part of such a window. The nodes leave these steps out, and the coordinator fetches their points and
+// evaluates them itself.
 type SplitSteps struct{ From, To int }
 
-// SplitAtResharding sets the seam of a pipeline's task. If it has one, it returns the task that fetches its points.
+// SplitAtResharding sets the task's Split. If there are such steps, it returns the task that fetches their points.
 func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
 	t.Split = SplitSteps{}
 	if t.Kind != Pipeline || !l.Straddles(t.MinT, t.MaxT) {
@@ -44,7 +44,7 @@ func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
 	return points, ok
 }
 
-// mask leaves of a row either the seam or all else.
+// mask clears either the split steps of a row or all the others.
 func (s SplitSteps) mask(row []float64, keepSplit bool) {
 	if keepSplit {
 		kernel.Fill(row[:s.From], kernel.Absent())
@@ -54,7 +54,8 @@ func (s SplitSteps) mask(row []float64, keepSplit bool) {
 	}
 }
 
-// EvaluateSplit runs a task's pipeline on the points of its seam. The result is like one more node's.
+// EvaluateSplit runs a task's pipeline on the points of its split steps. The result is merged like that of one
+// more node.
 func (s *Server) EvaluateSplit(ctx context.Context, q Request, lease *budget.Lease, t *Task, points [][]byte) ([]byte, error) {
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
