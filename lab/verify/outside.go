@@ -15,10 +15,10 @@ import (
 // outside takes word of what someone else does to a cluster elsewhere. A node's readiness
 // shows most faults, but not a split in which each side has work to do, nor a change of members.
 type outside struct {
-	mu    sync.Mutex
-	tape  *tape // nil until the run begins
-	nodes *client.Nodes
-	told  int
+	mu       sync.Mutex
+	recorder *recorder // nil until the run begins
+	nodes    *client.Nodes
+	told     int
 }
 
 // outsideIDs keeps these faults apart from the injector's, which count from 1.
@@ -31,7 +31,7 @@ func (o *outside) register(routes *http.ServeMux) {
 		routes.HandleFunc(pattern, func(w http.ResponseWriter, req *http.Request) {
 			o.mu.Lock()
 			defer o.mu.Unlock()
-			if o.tape == nil {
+			if o.recorder == nil {
 				http.Error(w, "the run has not begun", http.StatusServiceUnavailable)
 				return
 			}
@@ -41,21 +41,23 @@ func (o *outside) register(routes *http.ServeMux) {
 	}
 }
 
-func (o *outside) begin(t *tape, nodes *client.Nodes) {
+func (o *outside) begin(t *recorder, nodes *client.Nodes) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.tape, o.nodes = t, nodes
+	o.recorder, o.nodes = t, nodes
 }
 
 // note gives a fault its id and writes it down.
 func (o *outside) note(f record.Fault) (id int) {
 	o.told++
 	f.ID = outsideIDs + o.told
-	o.tape.Note(record.Event{Fault: &f})
+	o.recorder.Note(record.Event{Fault: &f})
 	return f.ID
 }
 
-func (o *outside) end(id int) { o.tape.Note(record.Event{Fault: &record.Fault{ID: id, Over: true}}) }
+func (o *outside) end(id int) {
+	o.recorder.Note(record.Event{Fault: &record.Fault{ID: id, Over: true}})
+}
 
 func (o *outside) fault(w http.ResponseWriter, req *http.Request) {
 	var word struct {
@@ -96,7 +98,7 @@ func (o *outside) health(node int, ready bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if slices.Contains(o.nodes.Members(), node) {
-		o.tape.Note(record.Event{Fault: &record.Fault{ID: healthID(node), Kind: record.NotReady, Nodes: []int{node}, Over: ready}})
+		o.recorder.Note(record.Event{Fault: &record.Fault{ID: healthID(node), Kind: record.NotReady, Nodes: []int{node}, Over: ready}})
 	}
 }
 

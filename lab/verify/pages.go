@@ -10,7 +10,9 @@ import (
 // PageScenarios lists the scenarios that measure how late pages are. Package delay has their targets.
 // They run at true speed unless told otherwise, with varied hosts behind a real HAProxy.
 func PageScenarios() []Scenario {
-	one := func(kind fault.Kind, lasts time.Duration) [][]beat { return [][]beat{{{kind, 45, lasts, 0}}} }
+	one := func(kind fault.Kind, lasts time.Duration) [][]scenarioStep {
+		return [][]scenarioStep{{{kind, 45, lasts, 0}}}
+	}
 	all := []Scenario{
 		{Name: "churn", Story: "nothing fails, and 5% of the pods are replaced every ten minutes, as in all that follow"},
 		{Name: "abandoned-uploads", Story: "a tenant of 20,000 agents abandons and retries one upload in 10,000, for 10 minutes",
@@ -42,20 +44,20 @@ func pageLoad() Load {
 	return Load{Tenants: 12, Hosts: 4000, SeriesPerHost: 10, Groups: 400, QueriesPerSecond: 20}
 }
 
-func crashLoop() [][]beat {
-	var connClass []beat
+func crashLoop() [][]scenarioStep {
+	var connClass []scenarioStep
 	for range 10 {
-		connClass = append(connClass, beat{kind: fault.Kill, after: 55, lasts: 5})
+		connClass = append(connClass, scenarioStep{kind: fault.Kill, after: 55, lasts: 5})
 	}
-	return [][]beat{connClass}
+	return [][]scenarioStep{connClass}
 }
 
-func faultStorm() [][]beat {
+func faultStorm() [][]scenarioStep {
 	kinds := []fault.Kind{fault.Kill, fault.Pause, fault.Isolate, fault.Restart, fault.CutLink, fault.StallPartition, fault.Lossy, fault.StalledDisk}
-	var connClass []beat
+	var connClass []scenarioStep
 	for i := range 40 {
 		lasts := time.Duration(5 + i*7%15)
-		connClass = append(connClass, beat{kind: kinds[i%len(kinds)], after: 30 - lasts, lasts: lasts, pick: uint64(i)})
+		connClass = append(connClass, scenarioStep{kind: kinds[i%len(kinds)], after: 30 - lasts, lasts: lasts, pick: uint64(i)})
 	}
-	return [][]beat{connClass}
+	return [][]scenarioStep{connClass}
 }

@@ -132,7 +132,7 @@ func (r *run) createTenants(ctx context.Context, w *world.World) error {
 // loadRules must be done a window before the rules are armed, or a recording rule could miss its first one.
 func (r *run) loadRules(ctx context.Context) error {
 	w := r.world
-	ctx, cancel := context.WithTimeout(ctx, w.Warmup-w.Interval-r.tape.Now())
+	ctx, cancel := context.WithTimeout(ctx, w.Warmup-w.Interval-r.recorder.Now())
 	defer cancel()
 	return r.nodes.PutRules(ctx, w, "")
 }

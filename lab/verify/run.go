@@ -88,8 +88,12 @@ func (l Load) Thinned(series int) Load {
 }
 
 func (c Config) withDefaults() Config {
-	c.Speed, c.Duration, c.Load = cmp.Or(c.Speed, 5), cmp.Or(c.Duration, time.Minute), cmp.Or(c.Load, Small())
-	c.Nodes, c.Partitions, c.Replicas = cmp.Or(len(c.URLs), c.Nodes, 3), cmp.Or(c.Partitions, 16), cmp.Or(c.Replicas, 3)
+	c.Speed = cmp.Or(c.Speed, 5)
+	c.Duration = cmp.Or(c.Duration, time.Minute)
+	c.Load = cmp.Or(c.Load, Small())
+	c.Nodes = cmp.Or(len(c.URLs), c.Nodes, 3)
+	c.Partitions = cmp.Or(c.Partitions, 16)
+	c.Replicas = cmp.Or(c.Replicas, 3)
 	c.Listen = cmp.Or(c.Listen, "127.0.0.1:0")
 	if c.Progress == nil {
 		c.Progress = io.Discard
@@ -110,7 +114,7 @@ type run struct {
 	machines *local // nil for a cluster elsewhere
 	plan     fault.Plan
 	world    *world.World
-	tape     *tape
+	recorder *recorder
 }
 
 // Run carries out a fault test. An error means that the test itself could not
@@ -204,14 +208,14 @@ func (r *run) record(ctx context.Context) (check.Report, error) {
 		return check.Report{}, err
 	}
 	defer file.Close()
-	r.tape, err = newTape(file, record.Begin{Version: record.Version, World: r.world.Spec, Replicas: r.Replicas, Scenario: r.Scenario}, r.log)
+	r.recorder, err = newRecorder(file, record.Begin{Version: record.Version, World: r.world.Spec, Replicas: r.Replicas, Scenario: r.Scenario}, r.log)
 	if err != nil {
 		return check.Report{}, err
 	}
-	r.receiver.Record(r.world, r.tape)
-	r.outside.begin(r.tape, r.nodes)
+	r.receiver.Record(r.world, r.recorder)
+	r.outside.begin(r.recorder, r.nodes)
 	err = errors.Join(r.writeJSON("run.json", map[string]any{"Config": r.Config, "Plan": r.plan}), r.perform(ctx))
-	report, closeErr := r.tape.close()
+	report, closeErr := r.recorder.close()
 	return report, errors.Join(err, closeErr, r.writeJSON("report.json", report))
 }
 
@@ -232,8 +236,8 @@ func (r *run) perform(ctx context.Context) error {
 	background.Go(func() { r.watchNodes(ctx) })
 	background.Go(func() { r.supervise(ctx, abort) })
 
-	readers := client.NewReaders(r.world, r.nodes, r.tape)
-	senders := client.NewSenders(r.world, r.nodes, &r.tap, r.tape, readers.Acked)
+	readers := client.NewReaders(r.world, r.nodes, r.recorder)
+	senders := client.NewSenders(r.world, r.nodes, &r.tap, r.recorder, readers.Acked)
 	var clients errgroup.Group
 	sending, giveUp := context.WithCancel(ctx)
 	defer giveUp()
@@ -241,7 +245,7 @@ func (r *run) perform(ctx context.Context) error {
 	defer stop()
 	clients.Go(func() error { senders.Run(sending, reading.Done()); return nil })
 	clients.Go(func() error { readers.Run(reading, r.Load.QueriesPerSecond); return nil })
-	clients.Go(func() error { client.RunControl(reading, r.world, r.nodes, r.tape); return nil })
+	clients.Go(func() error { client.RunControl(reading, r.world, r.nodes, r.recorder); return nil })
 
 	err := r.injectFaults(ctx)
 	if err != nil {
@@ -270,20 +274,20 @@ func (r *run) auditBackup(ctx context.Context, senders *client.Senders) error {
 	}
 	defer spare.Kill()
 	if err := r.machines.restore(ctx, spare.Nodes[0].URL); err != nil {
-		r.tape.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
+		r.recorder.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
 		return nil
 	}
 	r.enter(ctx, record.Restored)
 	nodes := client.NewNodes(spare.URLs())
 	defer nodes.Close()
-	client.NewReaders(r.world, nodes, r.tape).Audit(ctx, senders)
+	client.NewReaders(r.world, nodes, r.recorder).Audit(ctx, senders)
 	return nil
 }
 
 func (r *run) enter(ctx context.Context, p record.Phase) {
 	if ctx.Err() == nil {
-		r.log.Info("phase", "at", r.tape.Now().Round(time.Second/10), "phase", p)
-		r.tape.Note(record.Event{Phase: p})
+		r.log.Info("phase", "at", r.recorder.Now().Round(time.Second/10), "phase", p)
+		r.recorder.Note(record.Event{Phase: p})
 	}
 }
 
@@ -291,13 +295,13 @@ func (r *run) injectFaults(ctx context.Context) error {
 	if err := r.loadRules(ctx); err != nil {
 		return err
 	}
-	agents.Sleep(ctx, r.world.Warmup-r.tape.Now())
+	agents.Sleep(ctx, r.world.Warmup-r.recorder.Now())
 	end := r.world.Warmup + r.world.Duration
 	startBy := end
 	if r.Scenario != "" {
 		startBy += time.Hour // none of its steps may be left out
 	}
-	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.tape, Log: r.log, Replicas: r.Replicas}
+	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.recorder, Log: r.log, Replicas: r.Replicas}
 	if r.machines != nil {
 		cfg.Machines = r.machines
 	}
@@ -306,7 +310,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 	}
 	err := fault.NewInjector(cfg).Run(ctx, r.plan, startBy)
 	if err == nil {
-		agents.Sleep(ctx, end-r.tape.Now())
+		agents.Sleep(ctx, end-r.recorder.Now())
 	}
 	return err
 }
@@ -316,14 +320,14 @@ func (r *run) injectFaults(ctx context.Context) error {
 // A run that has failed already waits as long, or alerts that are merely due would be reported beside the real fault.
 func (r *run) settle(ctx context.Context, senders *client.Senders) {
 	const rollCall = 10 * time.Minute
-	calm := r.tape.Now()
+	calm := r.recorder.Now()
 	holds := 4 * r.world.Horizon
-	for r.tape.Now() < calm+rollCall+holds+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
+	for r.recorder.Now() < calm+rollCall+holds+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
 		switch {
 		case senders.Failing() > 0:
-		case r.tape.caughtUp():
+		case r.recorder.caughtUp():
 			return
-		case r.tape.Now() > calm+r.world.Horizon:
+		case r.recorder.Now() > calm+r.world.Horizon:
 			r.releaseSurges(ctx)
 		}
 	}
@@ -354,7 +358,7 @@ func (r *run) releaseSurges(ctx context.Context) {
 // watchNodes runs the load balancer's health check. On a cluster elsewhere, a node that fails it counts as faulty.
 func (r *run) watchNodes(ctx context.Context) {
 	r.nodes.Watch(ctx, max(time.Second/time.Duration(r.Speed), 200*time.Millisecond), func(node int, ready bool) {
-		r.log.Info("node", "at", r.tape.Now().Round(time.Second/10), "node", node, "ready", ready)
+		r.log.Info("node", "at", r.recorder.Now().Round(time.Second/10), "node", node, "ready", ready)
 		if r.machines == nil {
 			r.outside.health(node, ready)
 		}
@@ -365,12 +369,12 @@ func (r *run) watchNodes(ctx context.Context) {
 func (r *run) supervise(ctx context.Context, abort func()) {
 	for tick := 1; agents.Sleep(ctx, time.Second); tick++ {
 		if err := r.machines.crashed(); err != nil {
-			r.tape.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
+			r.recorder.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
 			abort()
 		}
 		if tick%60 == 0 {
-			so := r.tape.report()
-			r.log.Info("so far", "at", r.tape.Now().Round(time.Second), "points", so.Points, "refused", so.Refused, "queries", so.Reads,
+			so := r.recorder.report()
+			r.log.Info("so far", "at", r.recorder.Now().Round(time.Second), "points", so.Points, "refused", so.Refused, "queries", so.Reads,
 				"windows", so.Windows, "longest_delay", so.LongestDelay.Round(time.Second), "tardy", so.Tardy, "broken", so.Broken)
 		}
 	}

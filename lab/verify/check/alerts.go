@@ -25,8 +25,8 @@ const groupInterval = 5 * time.Minute
 // catchUpWithin is how soon after a fault and its last refusal windows must be on time again.
 const catchUpWithin = 2 * time.Minute
 
-// beatAndDelivery is what a window waits beyond the lateness in good health.
-const beatAndDelivery = 2 * time.Second
+// heartbeatAndDelivery is what a window waits beyond the lateness in good health.
+const heartbeatAndDelivery = 2 * time.Second
 
 // blink is a gap between two episodes of an alert that Alertmanager is unlikely to see.
 const blink = 2 * time.Second
@@ -164,7 +164,7 @@ func (c *Checker) window(n *record.Notice) {
 		r.first = c.w.Armed + (n.Window-c.w.Armed)%c.w.Interval.Milliseconds()
 	}
 	if (n.Window-r.first)%c.w.Interval.Milliseconds() != 0 {
-		c.broke(WrongWindow, "%s evaluated %s, which is off the beat of %s", c.name(n.Alert), c.stamp(n.Window), c.stamp(r.first))
+		c.broke(WrongWindow, "%s evaluated %s, which is out of step with %s", c.name(n.Alert), c.stamp(n.Window), c.stamp(r.first))
 	}
 	if want := c.w.WindowPoints(n.Rack, n.Window); n.Points != want {
 		c.alertBroke(WrongWindow, n.Alert, n.Window, "saw %d of the %d points in the window ending at %s", n.Points, want, c.stamp(n.Window))
@@ -184,7 +184,7 @@ func (c *Checker) window(n *record.Notice) {
 	if !late && c.faults.outFor(2*c.w.Horizon, c.now) {
 		c.report.OnTimeInOutage++
 	}
-	if c.unnoticed() && delay > c.w.Lateness+c.w.Interval+beatAndDelivery {
+	if c.unnoticed() && delay > c.w.Lateness+c.w.Interval+heartbeatAndDelivery {
 		c.broke(Disturbed, "%s was %s late for the window ending at %s", c.name(n.Alert), seconds(delay), c.stamp(n.Window))
 	}
 	if !late && lull && c.w.Offset(n.Window) > c.faults.changed+c.w.Interval {

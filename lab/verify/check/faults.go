@@ -11,8 +11,8 @@ import (
 	"github.com/harborlight/tidemark/lab/verify/record"
 )
 
-// patience is how long a cluster with a live majority may keep a client waiting.
-const patience = 10 * time.Second
+// maxWait is how long a cluster with a live majority may keep a client waiting.
+const maxWait = 10 * time.Second
 
 // detection is how long a health check may take to show that a node has failed or been cut off.
 const detection = 8 * time.Second
@@ -114,11 +114,11 @@ func (fs *faults) owed(node, tenant int) bool {
 
 // recent reports whether a fault is in force, or ended too lately for every node to know.
 func (fs *faults) recent(now time.Duration) bool {
-	return len(fs.active) > 0 || now-fs.changed < patience
+	return len(fs.active) > 0 || now-fs.changed < maxWait
 }
 
 // unnoticed reports whether clients must see nothing of what has happened so far. A faster run
-// is not held to that, since Tidemark's own waits do not shrink with its clients' patience.
+// is not held to that, since Tidemark's own waits do not shrink with its clients' timeouts.
 func (c *Checker) unnoticed() bool { return c.faults.gentle && c.w.Speed == 1 }
 
 // outFor reports whether a fault has kept nodes out for so long.
@@ -136,12 +136,12 @@ func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool 
 	if a.Status == 0 && a.Start < fs.nodesChanged && strings.Contains(a.Error, "connection reset") {
 		return false // it was sent to a machine that was off, and TCP took this long to find out
 	}
-	return now-max(a.Since, fs.nodesChanged, fs.tenantChanged[tenant]) >= patience && fs.owed(a.Node, tenant)
+	return now-max(a.Since, fs.nodesChanged, fs.tenantChanged[tenant]) >= maxWait && fs.owed(a.Node, tenant)
 }
 
 // dragged reports whether an attempt that succeeded took too long, with no fault beginning or ending to explain it.
 func (fs *faults) dragged(a record.Attempt, tenant int, now time.Duration) bool {
-	return now-a.Start >= patience && a.Start > max(fs.nodesChanged, fs.tenantChanged[tenant])
+	return now-a.Start >= maxWait && a.Start > max(fs.nodesChanged, fs.tenantChanged[tenant])
 }
 
 // judgeRecovery requires that no node is still failing its health check, which nothing else would hold against it.

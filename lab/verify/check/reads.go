@@ -74,7 +74,7 @@ func (c *Checker) fellShort(r *record.Read) {
 		c.broke(Unmarked, "an incomplete answer had no warning; %s", c.asked(r))
 	case !r.OK() && r.Status != 0 && r.Status != http.StatusServiceUnavailable:
 		c.broke(NotVisible, "status %d: %s; %s", r.Status, r.Error, c.asked(r))
-	case c.phase == record.Audit && c.now-r.Since >= patience:
+	case c.phase == record.Audit && c.now-r.Since >= maxWait:
 		c.broke(NotVisible, "no complete answer since %s, so these points were not read back (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
 	case c.faults.overdue(r.Attempt, r.Tenant, c.now):
 		c.suspect(NotVisible, r.Node, r.Tenant, "no complete answer since %s, with a live majority (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))

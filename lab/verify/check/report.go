@@ -124,7 +124,9 @@ func (r *Report) add(v Violation) {
 }
 
 func (r Report) clone() Report {
-	r.Broken, r.Faults, r.Violations = maps.Clone(r.Broken), maps.Clone(r.Faults), slices.Clone(r.Violations)
+	r.Broken = maps.Clone(r.Broken)
+	r.Faults = maps.Clone(r.Faults)
+	r.Violations = slices.Clone(r.Violations)
 	return r
 }
 

@@ -60,7 +60,7 @@ func (r *Readers) Run(ctx context.Context, perSecond int) {
 	gap := time.Second / time.Duration(perSecond)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		for beat := time.Tick(gap); tick(ctx, beat); {
+		for ticks := time.Tick(gap); tick(ctx, ticks); {
 			select {
 			case b := <-r.fresh:
 				q := r.about(b)
@@ -73,7 +73,7 @@ func (r *Readers) Run(ctx context.Context, perSecond int) {
 			}
 		}
 	})
-	for rnd, beat := rand.New(rand.NewPCG(r.w.Seed, 2)), time.Tick(gap); tick(ctx, beat); {
+	for rnd, ticks := rand.New(rand.NewPCG(r.w.Seed, 2)), time.Tick(gap); tick(ctx, ticks); {
 		q := r.dashboard(rnd)
 		start(r.askBehindWatermark, q)
 		if q.Shape == world.Raw {
@@ -92,9 +92,9 @@ func (r *Readers) Run(ctx context.Context, perSecond int) {
 }
 
 // tick keeps a rate, which sleeping between questions would fall short of on a busy machine.
-func tick(ctx context.Context, beat <-chan time.Time) bool {
+func tick(ctx context.Context, ticks <-chan time.Time) bool {
 	select {
-	case <-beat:
+	case <-ticks:
 		return true
 	case <-ctx.Done():
 		return false
@@ -138,7 +138,9 @@ func (r *Readers) dashboard(rnd *rand.Rand) world.Question {
 	case kind < 6:
 		q.Metric, q.Steps = world.Any, 1
 	case kind < 7:
-		q.Rack, q.Metric, q.Steps = world.Any, rnd.IntN(2), min(q.Steps, 4)
+		q.Rack = world.Any
+		q.Metric = rnd.IntN(2)
+		q.Steps = min(q.Steps, 4)
 	}
 	return q
 }

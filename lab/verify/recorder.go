@@ -11,11 +11,11 @@ import (
 	"github.com/harborlight/tidemark/lab/verify/record"
 )
 
-// tapeQueue is how many events may wait for the checker. Beyond it, clients wait.
-const tapeQueue = 1 << 16
+// recorderQueue is how many events may wait for the checker. Beyond it, clients wait.
+const recorderQueue = 1 << 16
 
-// tape puts the clients' events in one order, writes them down, and checks them as they come.
-type tape struct {
+// A recorder puts the clients' events in one order, writes them down, and checks them as they come.
+type recorder struct {
 	start  time.Time
 	events chan record.Event
 	closed chan struct{}
@@ -25,69 +25,69 @@ type tape struct {
 	checker *check.Checker
 }
 
-func newTape(file io.Writer, begin record.Begin, log *slog.Logger) (*tape, error) {
+func newRecorder(file io.Writer, begin record.Begin, log *slog.Logger) (*recorder, error) {
 	out, err := record.NewWriter(file)
 	if err != nil {
 		return nil, err
 	}
 	now := time.Now()
-	t := &tape{
+	r := &recorder{
 		start:   now.Add(time.UnixMilli(begin.World.Start).Sub(now)), // keeps the monotonic reading
-		events:  make(chan record.Event, tapeQueue),
+		events:  make(chan record.Event, recorderQueue),
 		closed:  make(chan struct{}),
 		done:    make(chan error, 1),
 		checker: check.New(begin),
 	}
-	t.Note(record.Event{Begin: &begin})
-	go func() { t.done <- t.run(out, log) }()
-	return t, nil
+	r.Note(record.Event{Begin: &begin})
+	go func() { r.done <- r.run(out, log) }()
+	return r, nil
 }
 
-func (t *tape) Now() time.Duration { return time.Since(t.start) }
+func (r *recorder) Now() time.Duration { return time.Since(r.start) }
 
-func (t *tape) Note(e record.Event) {
-	e.At = t.Now()
+func (r *recorder) Note(e record.Event) {
+	e.At = r.Now()
 	select {
-	case t.events <- e:
-	case <-t.closed:
+	case r.events <- e:
+	case <-r.closed:
 	}
 }
 
-func (t *tape) run(out *record.Writer, log *slog.Logger) (err error) {
+func (r *recorder) run(out *record.Writer, log *slog.Logger) (err error) {
 	for {
-		e := <-t.events
+		e := <-r.events
 		if e == (record.Event{}) {
-			close(t.closed)
+			close(r.closed)
 			return errors.Join(err, out.Close())
 		}
 		if err == nil {
 			err = out.Write(e)
 		}
-		t.mu.Lock()
-		for _, v := range t.checker.Observe(e) {
+		r.mu.Lock()
+		for _, v := range r.checker.Observe(e) {
 			log.Error("BROKEN: " + v.String())
 		}
-		t.mu.Unlock()
+		r.mu.Unlock()
 	}
 }
 
 // close waits for the checker to get through all that was noted.
-func (t *tape) close() (check.Report, error) {
-	t.events <- record.Event{}
-	err := <-t.done
-	return t.report(), err
+func (r *recorder) close() (check.Report, error) {
+	r.events <- record.Event{}
+	err := <-r.done
+	return r.report(), err
 }
 
-func (t *tape) report() check.Report {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.checker.Report()
+func (r *recorder) report() check.Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checker.Report()
 }
 
-func (t *tape) caughtUp() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.checker.CaughtUp()
+func (r *recorder) caughtUp() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checker.CaughtUp()
 }
 
 // Recheck judges a record again. If the record breaks off, it reports on the part before, with the error.
