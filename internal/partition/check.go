@@ -19,7 +19,7 @@ import (
 // batches it checks only the versions, because the caller of ProposeWrite has decoded them.
 func CheckEntry(entry []byte) (err error) {
 	in := codec.NewReader(entry)
-	in.Version(formatVersion)
+	in.Version(FormatVersion)
 	switch kind := in.Byte(); kind {
 	case kindWrite:
 		in.Uint32()

@@ -19,9 +19,9 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// formatVersion is the first byte of every entry and of the snapshot. The data folder has a version of its own, but
+// FormatVersion is the first byte of every entry and of the snapshot. The data folder has a version of its own, but
 // a snapshot also leaves that folder in a backup, and must then still be recognized as another release's.
-const formatVersion = 3
+const FormatVersion = 3
 
 // The kinds of entry.
 const (
@@ -102,7 +102,7 @@ func (r *Replica) ProposeMetadata(ctx context.Context, entry []byte) error {
 }
 
 func newEntry(kind byte, capacity int) []byte {
-	return append(make([]byte, 0, 2+capacity), formatVersion, kind)
+	return append(make([]byte, 0, 2+capacity), FormatVersion, kind)
 }
 
 func encodeEntry(kind byte, body proto.Message) ([]byte, error) {
@@ -144,7 +144,7 @@ func (r *Replica) proposeAndWait(ctx context.Context, entry []byte) (any, error)
 // Apply implements multiraft.StateMachine.
 func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	in := codec.NewReader(entry)
-	in.Version(formatVersion)
+	in.Version(FormatVersion)
 	switch kind := in.Byte(); kind {
 	case kindWrite:
 		result, err = r.applyWrite(in)
@@ -192,7 +192,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 			return multiraft.Snapshot{}, err
 		}
 		snapshot.Shard = shardState
-		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, snapshot)
+		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{FormatVersion}, snapshot)
 		return multiraft.Snapshot{State: state, Files: files}, err
 	}
 }
@@ -218,7 +218,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		return nil, nil
 	}
 	in := codec.NewReader(state)
-	in.Version(formatVersion)
+	in.Version(FormatVersion)
 	var snapshot partitionpb.Snapshot
 	err = codec.UnmarshalStrict(in.Rest(), &snapshot)
 	if err := cmp.Or(in.Err(), err); err != nil {

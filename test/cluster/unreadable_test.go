@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
+	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -73,18 +74,18 @@ func TestAReplicaThatCannotApplyAnEntryStopsServingAndSaysSo(t *testing.T) {
 	n := c.Nodes[0]
 	require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/tenants/_default", `{"partitions": 1}`).status)
 	f.write(t, n.URL)
-	partition := partitionOf(t, n, f.tenant)
+	group := partitionOf(t, n, f.tenant)
 	other := &feed{tenant: "b"}
-	for other.write(t, n.URL); partitionOf(t, n, other.tenant) == partition; other.write(t, n.URL) {
+	for other.write(t, n.URL); partitionOf(t, n, other.tenant) == group; other.write(t, n.URL) {
 		other = &feed{tenant: other.tenant + "b"}
 	}
 	n.Stop()
-	commitOffline(t, n, partition, []byte{1}) // It ends after its version.
+	commitOffline(t, n, group, []byte{partition.FormatVersion}) // It ends after its version.
 	require.NoError(t, n.Restart(patiently(t)))
 
 	answer := decode[reading](t, f.ask(n.URL, ""))
 	require.False(t, answer.Tidemark.Complete)
-	require.Equal(t, []int{int(partition)}, answer.Tidemark.Missing)
+	require.Equal(t, []int{int(group)}, answer.Tidemark.Missing)
 	other.write(t, n.URL)
 	other.check(t, n)
 	eventually(t, func(t *assert.CollectT) {
