@@ -42,7 +42,7 @@ type account struct {
 
 func accountOf(replica Replica, terms watermark.Terms) account {
 	state := replica.Watermark()
-	return account{replica.ID(), reading{Tick: state.LastTick(), Mark: state.MarkOn(terms)}, replica.Status().Leader, state.ExplainOn(terms)}
+	return account{replica.ID(), reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}, replica.Status().Leader, state.ExplainOn(terms)}
 }
 
 // causes adds what a replica cannot know of itself: that its log has stopped.
@@ -50,7 +50,7 @@ func (a account) causes(now int64) []watermark.Cause {
 	if now-a.Reading.Tick <= stalled {
 		return a.Causes
 	}
-	c := watermark.Cause{Reason: watermark.ReasonPartition, Since: a.Reading.Tick, Ceiling: a.Reading.Mark}
+	c := watermark.Cause{Reason: watermark.ReasonPartition, Since: a.Reading.Tick, Ceiling: a.Reading.Tenant}
 	idle := (time.Duration(now-a.Reading.Tick) * time.Millisecond).Round(time.Second)
 	switch {
 	case a.Reading.Tick == 0:
@@ -79,7 +79,7 @@ func (m *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Ca
 	for _, p := range t.Layout.Partitions() {
 		a := best[p]
 		a.Partition = p
-		mark = min(mark, a.Reading.Mark)
+		mark = min(mark, a.Reading.Tenant)
 		for _, c := range a.causes(now) {
 			causes = append(causes, Cause{c, p})
 		}
@@ -134,12 +134,12 @@ func (m *Watermarks) accounts(ctx context.Context, q question) map[model.Partiti
 		Ask:      askAbout[[]account](m.cfg.Network, methodExplain, q.Terms),
 		Take: func(_ []model.Partition, accounts []account) {
 			for _, a := range accounts {
-				if b := best[a.Partition].Reading; cmp.Or(cmp.Compare(a.Reading.Mark, b.Mark), cmp.Compare(a.Reading.Tick, b.Tick)) > 0 {
+				if a.Reading.after(best[a.Partition].Reading) {
 					best[a.Partition] = a
 				}
 			}
 		},
-		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(best[p].Reading != reading{}, false) },
+		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(best[p].Reading.Tick != 0, false) },
 		Timeout: settleAfter,
 	}.Run(ctx, q.Partitions)
 	return best

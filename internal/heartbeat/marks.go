@@ -3,7 +3,6 @@ package heartbeat
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -60,7 +59,7 @@ func (m *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
 		return reading{}
 	}
 	state := replica.Watermark()
-	return reading{Tick: state.LastTick(), Mark: state.MarkOn(terms)}
+	return reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}
 }
 
 func (m *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
@@ -84,9 +83,9 @@ type slot struct {
 	reading
 }
 
-// Of returns each tenant's watermark: the least among its partitions, and never
-// less than this node has returned before under the same date. Zero means that it is not known.
-func (m *Watermarks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
+// Outlooks returns each tenant's outlook over all its partitions. The tenant's watermark in it is never
+// less than this node has returned before under the same date, and is zero if it is not known.
+func (m *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
 	var slots []slot
 	for _, t := range tenants {
 		terms := watermark.TermsOf(t)
@@ -95,17 +94,20 @@ func (m *Watermarks) Of(ctx context.Context, tenants []*tenant.Tenant) []int64 {
 		}
 	}
 	m.improve(ctx, slots)
-	marks := make([]int64, len(tenants))
+	outlooks := make([]watermark.Outlook, len(tenants))
 	for i, t := range tenants {
 		n := len(t.Layout.Partitions())
-		mark := int64(math.MaxInt64)
-		for _, s := range slots[:n] {
-			mark = min(mark, s.Mark)
+		o := slots[0].Outlook
+		for _, s := range slots[1:n] {
+			o = o.Merge(s.Outlook)
 		}
-		marks[i] = m.raise(t.ID, mark)
+		o.Tenant = m.raise(t.ID, o.Tenant)
+		o.Unseen = max(o.Unseen, o.Tenant)
+		o.Limit = max(o.Limit, o.Tenant)
+		outlooks[i] = o
 		slots = slots[n:]
 	}
-	return marks
+	return outlooks
 }
 
 // raise keeps a watermark from going back when its readings come from other
@@ -146,8 +148,9 @@ func (m *Watermarks) improve(ctx context.Context, slots []slot) {
 		Ask: m.askReadings,
 		Take: func(asked []*slot, readings []reading) {
 			for i, s := range asked {
-				s.Mark = max(s.Mark, readings[i].Mark)
-				s.Tick = max(s.Tick, readings[i].Tick)
+				if readings[i].after(s.reading) {
+					s.reading = readings[i]
+				}
 			}
 		},
 		Quality: func(s *slot) scatter.Quality { return scatter.QualityOf(s.Tick != 0, s.Tick >= recent) },

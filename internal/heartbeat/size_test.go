@@ -92,7 +92,11 @@ func TestMarksOfManyTenants(t *testing.T) {
 		tenants := manyTenants(c, 20)
 		of := func() (marks []int64, took time.Duration) {
 			began := time.Now()
-			c.yield(func() { marks = c.nodes[0].marks.Of(context.Background(), tenants) })
+			c.yield(func() {
+				for _, o := range c.nodes[0].marks.Outlooks(context.Background(), tenants) {
+					marks = append(marks, o.Tenant)
+				}
+			})
 			return marks, time.Since(began)
 		}
 		truth := func() (marks []int64) {
@@ -125,7 +129,7 @@ func TestMarksForgetAWrongDate(t *testing.T) {
 		c := newCluster(t, 1, 4, func(c *cluster) { c.nodes[0].skew.Store(int64(ahead)) })
 		tenants := manyTenants(c, 2)
 		of := func(i int) (mark int64) {
-			c.yield(func() { mark = c.nodes[0].marks.Of(context.Background(), tenants[i:i+1])[0] })
+			c.yield(func() { mark = c.nodes[0].marks.Outlooks(context.Background(), tenants[i:i+1])[0].Tenant })
 			return mark
 		}
 		c.run(5 * sec)
@@ -162,7 +166,7 @@ func TestALargeClusterSparesFollowersAndStillFailsOverWithoutAFreeze(t *testing.
 			harm(c.partitions[0].leader)
 			c.run(8 * sec)
 			var mark int64
-			c.yield(func() { mark = c.nodes[0].marks.Of(t.Context(), []*tenant.Tenant{team})[0] })
+			c.yield(func() { mark = c.nodes[0].marks.Outlooks(t.Context(), []*tenant.Tenant{team})[0].Tenant })
 			require.InDelta(t, time.Now().Add(-team.Settings.Lateness()).UnixMilli(), mark, 2500, fault)
 		})
 	}

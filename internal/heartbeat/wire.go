@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -16,7 +17,7 @@ const (
 	methodExplain rpc.Method = "heartbeat.explain"
 	methodRelease rpc.Method = "heartbeat.release"
 
-	wireVersion = 3
+	wireVersion = 4
 )
 
 // partitionSet is a bitmap.
@@ -120,14 +121,22 @@ func decodeQuestions(body []byte) ([]question, error) {
 	return questions, r.Finish()
 }
 
-// A reading is one replica's watermark for one tenant, and the time of its last
+// A reading is one replica's outlook for one tenant, and the time of its last
 // tick. Both are zero if the node has no such replica.
-type reading struct{ Mark, Tick int64 }
+type reading struct {
+	watermark.Outlook
+	Tick int64
+}
+
+// after reports whether r comes from a replica that has applied more of the log.
+func (r reading) after(other reading) bool {
+	return cmp.Or(cmp.Compare(r.Tenant, other.Tenant), cmp.Compare(r.Tick, other.Tick)) > 0
+}
 
 func encodeReadings(readings []reading) []byte {
 	b := codec.AppendCount([]byte{wireVersion}, len(readings))
 	for _, r := range readings {
-		b = binary.AppendVarint(binary.AppendVarint(b, r.Tick), r.Tick-r.Mark)
+		b = binary.AppendVarint(r.Append(b), r.Tick-r.Limit)
 	}
 	return b
 }
@@ -137,8 +146,8 @@ func decodeReadings(body []byte) ([]reading, error) {
 	r.Version(wireVersion)
 	readings := make([]reading, r.Count(2))
 	for i := range readings {
-		tick := r.Varint()
-		readings[i] = reading{tick - r.Varint(), tick}
+		outlook := watermark.ReadOutlook(r)
+		readings[i] = reading{Outlook: outlook, Tick: outlook.Limit + r.Varint()}
 	}
 	return readings, r.Finish()
 }

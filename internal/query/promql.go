@@ -68,6 +68,11 @@ func (e *Engine) Range(ctx context.Context, tenant, expr string, start, end time
 	if err != nil {
 		return nil, err
 	}
+	return e.EvaluateRange(ctx, tenant, p, start, end, step, o)
+}
+
+// EvaluateRange is Range for a prepared expression. The caller must bound the number of steps.
+func (e *Engine) EvaluateRange(ctx context.Context, tenant string, p *Prepared, start, end time.Time, step time.Duration, o Options) (*Answer, error) {
 	return e.evaluate(ctx, tenant, p, span{start: start, end: end, step: step}, o)
 }
 

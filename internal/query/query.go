@@ -32,6 +32,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Kinds of failure, to be told apart with errors.Is. A query whose caller has
@@ -72,6 +73,8 @@ type Options struct {
 	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller
 	// that may be slow to pass the answer on.
 	HoldMemory bool
+	// Outlook, if set, has every selected series judged by it, which gives Coverage.Doubts.
+	Outlook *watermark.Outlook
 
 	spent time.Duration // on parsing, which counts towards the timeout
 }
@@ -90,7 +93,12 @@ type Coverage struct {
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known.
 	Watermark int64
+	// Doubts are the selected series that are not complete up to the limit of Options.Outlook. One may be listed twice.
+	Doubts []Doubt
 }
+
+// A Doubt is a series and its watermark.
+type Doubt = scan.Doubt
 
 // Answer is the result of a PromQL query. The caller owns all of it.
 type Answer struct {

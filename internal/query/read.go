@@ -205,8 +205,8 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.stats.Points += reply.Work.Points
 		resharded = resharded || reply.Resharded
 		cost += reply.Work.Busy
-		for i, result := range reply.Results {
-			results[i] = append(results[i], result)
+		if err := r.takeResults(results, reply); err != nil {
+			return nil, err
 		}
 	}
 	r.costs.record(shapeOf(r.id, tasks), cost)
@@ -224,6 +224,22 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.coverage.Complete = false
 	}
 	return results, nil
+}
+
+// takeResults adds one node's results to those of each task, and its doubts to the coverage.
+func (r *read) takeResults(results [][][]byte, reply *scan.Reply) error {
+	for i, result := range reply.Results {
+		if i < len(results) {
+			results[i] = append(results[i], result)
+			continue
+		}
+		doubts, err := scan.AppendDoubts(r.coverage.Doubts, result)
+		if err != nil {
+			return failure{ErrUnavailable, err}
+		}
+		r.coverage.Doubts = doubts
+	}
+	return nil
 }
 
 // gather returns replies that cover each partition at most once, and marks as missing every partition that they do
@@ -330,7 +346,7 @@ func (r *read) markMissing(p model.Partition) {
 func (r *read) request(tasks []scan.Task) scan.Request {
 	return scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
-		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork,
+		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook,
 	}
 }
 
@@ -377,7 +393,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	if err == nil {
 		reply, err = scan.DecodeReply(body)
 	}
-	if err == nil && reply.Err == nil && len(reply.Refused) < len(q.Sources) && len(reply.Results) != len(q.Tasks) {
+	if err == nil && reply.Err == nil && len(reply.Refused) < len(q.Sources) && len(reply.Results) != q.Results() {
 		err = fmt.Errorf("%d results for %d tasks", len(reply.Results), len(q.Tasks))
 	}
 	if err != nil {

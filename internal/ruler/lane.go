@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // atOnce is the due of work that waits for no watermark.
@@ -45,8 +46,10 @@ type lane struct {
 	book    *book
 
 	jobs, running int
-	// watermark is the highest that the whole cluster has confirmed.
-	watermark                int64
+	// outlook is the latest that the whole cluster has confirmed.
+	outlook watermark.Outlook
+	// askedAt is the home partition's clock when it was last asked for.
+	askedAt                  int64
 	learntAt                 time.Duration
 	asking, troubled, inTurn bool
 }
@@ -58,17 +61,28 @@ func (l *lane) earliest() *job {
 	return l.queue[0]
 }
 
+func (l *lane) learn(o watermark.Outlook, now time.Duration) {
+	if o.Tenant < l.outlook.Tenant {
+		return
+	}
+	if o.Tenant > l.outlook.Tenant {
+		l.learntAt = now
+	}
+	l.outlook = o
+	l.wakeEarly(now)
+}
+
 func (l *lane) ready() bool {
-	return len(l.queue) > 0 && l.queue[0].due < l.watermark && l.running < maxRunningPerTenant
+	return len(l.queue) > 0 && l.queue[0].due < l.outlook.Tenant && l.running < maxRunningPerTenant
 }
 
 // pause spreads the windows of the watermark's latest stride over the time until
 // the next. Started together, they would stand in the way of dashboards.
 func (l *lane) pause(j *job, now time.Duration) time.Duration {
-	if j.due <= l.watermark-stride.Milliseconds() {
+	if j.due <= l.outlook.Tenant-stride.Milliseconds() {
 		return 0
 	}
-	return l.learntAt + stride - time.Duration(l.watermark-j.due)*time.Millisecond - now
+	return l.learntAt + stride - time.Duration(l.outlook.Tenant-j.due)*time.Millisecond - now
 }
 
 func (l *lane) enqueue(j *job, due int64) {

@@ -27,7 +27,7 @@ func listingQuota(groups []*rulestate.Group) int {
 		}
 		for _, r := range g.Rules {
 			size := 0
-			for _, a := range r.Alerts {
+			for _, a := range r.Current() {
 				size += listedBytes(a)
 			}
 			sizes = append(sizes, size)
@@ -51,7 +51,7 @@ func listRules(g *rulestate.Group, quota int) map[rulestate.RuleKey]ruleProgress
 	}
 	rules := map[rulestate.RuleKey]ruleProgress{}
 	for _, r := range g.Rules {
-		if r.Error != "" || len(r.Alerts) > 0 {
+		if r.Error != "" || len(r.Alerts)+len(r.Early) > 0 {
 			rules[r.Key] = listRule(r, quota)
 		}
 	}
@@ -60,8 +60,9 @@ func listRules(g *rulestate.Group, quota int) map[rulestate.RuleKey]ruleProgress
 
 func listRule(r rulestate.Rule, quota int) ruleProgress {
 	p := ruleProgress{Error: r.Error}
-	for _, key := range slices.Sorted(maps.Keys(r.Alerts)) {
-		a := r.Alerts[key]
+	alerts := r.Current()
+	for _, key := range slices.Sorted(maps.Keys(alerts)) {
+		a := alerts[key]
 		p.Firing = p.Firing || a.Firing()
 		quota -= listedBytes(a)
 		if quota < 0 {

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
@@ -50,17 +52,25 @@ func search(points []promql.FPoint, t int64) (int, bool) {
 	return slices.BinarySearchFunc(points, t, func(p promql.FPoint, t int64) int { return int(p.T - t) })
 }
 
-func (d *database) find(matchers []*labels.Matcher, arrived int64) (found promql.Matrix) {
-	d.lock.Lock()
-	defer d.lock.Unlock()
-	for _, table := range []map[string][]promql.FPoint{d.sent, d.recorded} {
+// find returns the points that have arrived.
+func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
+	arrived := w.arrived()
+	arrivedLate := min(arrived, cmp.Or(w.refusedSince(), arrived))
+	w.lock.Lock()
+	defer w.lock.Unlock()
+	for _, table := range []map[string][]promql.FPoint{w.sent, w.recorded} {
 		for _, key := range slices.Sorted(maps.Keys(table)) {
-			if ls := model.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
-				n, _ := search(table[key], arrived+1)
+			ls := model.Labels(key).Prometheus()
+			n, _ := search(table[key], arrived+1)
+			if ls.Has("late") {
+				n, _ = search(table[key], arrivedLate+1)
+			}
+			if n > 0 && labels.Selector(matchers).Matches(ls) {
 				found = append(found, promql.Series{Metric: ls, Floats: table[key][:n]})
 			}
 		}
 		arrived = time.Now().UnixMilli()
+		arrivedLate = arrived
 	}
 	return found
 }
@@ -69,7 +79,19 @@ func (w *world) View(context.Context, string, time.Time, []*query.Prepared) (*qu
 	return nil, nil
 }
 
-func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
+func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error) {
+	return w.answer(ctx, p, o, func(source storage.Queryable) (promql.Query, error) {
+		return w.engine.NewInstantQuery(ctx, source, nil, p.String(), at)
+	})
+}
+
+func (w *world) EvaluateRange(ctx context.Context, _ string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
+	return w.answer(ctx, p, o, func(source storage.Queryable) (promql.Query, error) {
+		return w.engine.NewRangeQuery(ctx, source, nil, p.String(), start, end, step)
+	})
+}
+
+func (w *world) answer(ctx context.Context, p *query.Prepared, o query.Options, prepare func(storage.Queryable) (promql.Query, error)) (*query.Answer, error) {
 	switch {
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
@@ -81,8 +103,12 @@ func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at ti
 	case w.fails("answers"):
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []model.Partition{1}}}, nil
 	}
-	source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix { return w.find(matchers, w.arrived()) })
-	q, err := w.engine.NewInstantQuery(ctx, source, nil, p.String(), at)
+	coverage := query.Coverage{Complete: true}
+	q, err := prepare(querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
+		found := w.find(matchers)
+		coverage.Doubts = append(coverage.Doubts, querytest.Doubts(o.Outlook, found)...)
+		return found
+	}))
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +116,7 @@ func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at ti
 	if result.Err != nil {
 		return nil, fmt.Errorf("%w: %w", query.ErrExecution, result.Err)
 	}
-	return &query.Answer{Value: result.Value, Coverage: query.Coverage{Complete: true}}, nil
+	return &query.Answer{Value: result.Value, Coverage: coverage}, nil
 }
 
 func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {

@@ -10,7 +10,8 @@
 //   - the groups that feed it have written what it may read, and
 //   - each query, begun after all that was seen, is answered in full.
 //
-// Until then it waits, for as long as it takes, and says why. Any replica of the
+// Until then it waits, for as long as it takes, and says why. While it waits for the watermark, an early
+// pass (early.go) pages for those of the group's alerts whose own series are complete. Any replica of the
 // home partition raises TidemarkAlertsDelayed when a wait grows long.
 package ruler
 
@@ -34,6 +35,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Config is what a Scheduler needs.
@@ -63,9 +65,9 @@ type Catalog interface {
 	RulesVersion() uint64
 }
 
-// Watermarks finds tenants' watermarks across the cluster. An unknown one is 0.
+// Watermarks finds tenants' watermarks across the cluster. One that is not known is 0.
 type Watermarks interface {
-	Of(ctx context.Context, tenants []*tenant.Tenant) []int64
+	Outlooks(ctx context.Context, tenants []*tenant.Tenant) []watermark.Outlook
 	Explain(ctx context.Context, t *tenant.Tenant) (int64, []heartbeat.Cause)
 }
 
@@ -73,6 +75,7 @@ type Watermarks interface {
 type Engine interface {
 	View(ctx context.Context, tenant string, at time.Time, coming []*query.Prepared) (*query.View, error)
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
+	EvaluateRange(ctx context.Context, tenant string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
 }
 
 // Writer stores the output of rules. It leaves out, and returns, each new series that would take
@@ -109,12 +112,13 @@ type replica struct{ *partition.Replica }
 func (r replica) Clock() int64 { return r.Watermark().Clock() }
 
 type metrics struct {
-	delay, duration       prometheus.Histogram
-	evaluations, failures prometheus.Counter
-	setAside              *prometheus.CounterVec
-	waits                 *prometheus.CounterVec
-	groups, behind, pages prometheus.Gauge
-	delayed               *prometheus.GaugeVec
+	delay, duration                 prometheus.Histogram
+	evaluations, failures           prometheus.Counter
+	earlyEvaluations, earlyFailures prometheus.Counter
+	setAside                        *prometheus.CounterVec
+	waits                           *prometheus.CounterVec
+	groups, behind, pages           prometheus.Gauge
+	delayed                         *prometheus.GaugeVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -136,6 +140,12 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		evaluations: auto.NewCounter(prometheus.CounterOpts{Name: "tidemark_rule_evaluations_total", Help: "Rules evaluated."}),
 		failures: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_rule_evaluation_failures_total", Help: "Evaluations that failed by the rule's own fault.",
+		}),
+		earlyEvaluations: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_rule_early_evaluations_total", Help: "Rules evaluated ahead of their tenant's watermark, for the alerts whose series are complete.",
+		}),
+		earlyFailures: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_rule_early_failures_total", Help: "Early passes in which a rule failed. Its alerts wait for another, or for the tenant's watermark.",
 		}),
 		setAside: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_rules_set_aside_total", Help: "Times that a rule was set aside for taking too much memory or time.",

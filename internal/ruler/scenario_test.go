@@ -29,7 +29,8 @@ import (
 //	put home=P         creates or replaces the group that follows
 //	delete NAME        deletes a group
 //	run to=T           lets time pass, and prints what changed at the Alertmanagers, a and b
-//	fail WHAT...       puts out of order: agents, queries, sandbox and kernels (for queries of the metric costly), answers, writes, room, log, acks, posts, a, b; or cut, for the last node's network
+//	fail WHAT...       puts out of order: agents, queries, sandbox and kernels (for queries of the metric costly), answers, writes, room, log, acks, posts, a, b; cut, for the last node's network;
+//	                   or sender, which holds the tenant and keeps back the series with the label late="yes"
 //	mend WHAT...       the opposite
 //	arrive             lets the requests through that hung while posts failed
 //	elect p=P node=N   moves a leadership; with "unaware" the old leader is not told
@@ -156,7 +157,7 @@ func (w *world) points(selector string) string {
 	matchers, err := query.Parser().ParseMetricSelector(selector)
 	require.NoError(w.t, err)
 	var out strings.Builder
-	for _, s := range w.find(matchers, w.arrived()) {
+	for _, s := range w.find(matchers) {
 		out.WriteString(s.Metric.String())
 		for _, p := range s.Floats {
 			text := strconv.FormatFloat(p.F, 'f', -1, 64)
@@ -176,15 +177,17 @@ func TestFaultsChangeOnlyWhenThingsHappen(t *testing.T) {
 	history := func(t *testing.T, faults *rand.Rand) (text string) {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a", "http://b")
-			w.send(`load{host="x"} 0-40=1 40-70=9 70-100=1 100-108=9 108-150=1 150-400=9` + "\n" + `load{host="y"} 0-90=2 90-120=8`)
+			w.send(`load{host="x"} 0-40=1 40-70=9 70-100=1 100-108=9 108-150=1 150-400=9` + "\n" + `load{host="y",late="yes"} 0-90=2 90-120=8`)
 			w.load("{name: sums, interval: 3s, rules: [{record: total, expr: sum(load)}, {record: both, expr: total + sum(tally)}]}", 0)
 			w.load("{name: loop, interval: 5s, rules: [{record: tally, expr: count(total) or vector(0)}]}", 1)
 			w.load(`{name: pages, interval: 4s, rules: [
 				{alert: High, expr: load > 5, for: 8s, keep_firing_for: 4s}, {alert: Gap, expr: "absent_over_time(total[4s])"},
 				{alert: Sum, expr: both > 10}, {alert: Gone, expr: count(load) < 2}]}`, 1)
-			w.load("{name: meta, interval: 2s, rules: [{alert: Many, expr: 'count(ALERTS{alertstate=\"firing\"}) > 1'}]}", 0)
+			w.load("{name: hosts, interval: 3s, rules: [{record: peak, expr: 'max by (host) (max_over_time(load[3s]))'}]}", 0)
+			w.load("{name: peaks, interval: 2s, rules: [{alert: Peak, expr: peak > 5, for: 2s}, {alert: Calm, expr: 'avg by (host) (load) < 5'}]}", 1)
+			w.load("{name: meta, interval: 2s, rules: [{alert: Many, expr: 'count(ALERTS{alertstate=\"firing\",alertname!~\"Calm|Peak\"}) > 1'}]}", 0)
 			time.Sleep(time.Second)
-			troubles := []string{"agents", "queries", "answers", "writes", "log", "acks", "a", "b"}
+			troubles := []string{"agents", "sender", "sender", "queries", "answers", "writes", "log", "acks", "a", "b"}
 			for faults != nil && time.Now().UnixMilli() < w.epoch+200_000 {
 				time.Sleep(time.Duration(faults.Int64N(int64(3 * time.Second))))
 				switch faults.IntN(5) {
@@ -199,14 +202,14 @@ func TestFaultsChangeOnlyWhenThingsHappen(t *testing.T) {
 			for _, what := range troubles {
 				w.fail(what, false)
 			}
-			text = w.runTo(360) + w.points(`{__name__=~"total|both|tally|ALERTS"}`)
+			text = w.runTo(360) + w.points(`{__name__=~"total|both|tally|peak|ALERTS"}`)
 		})
 		return text
 	}
 	want := history(t, nil)
 	require.Contains(t, want, "Many{} resolved")
 	require.NotContains(t, want, "Gap")
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		require.Equal(t, want, history(t, rand.New(rand.NewPCG(seed, 0))), "seed %d", seed)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -130,7 +131,8 @@ func (s *Scheduler) followClocks() {
 	}
 	s.era++
 	for _, l := range s.lanes {
-		l.watermark, l.book = 0, nil
+		l.outlook = watermark.Outlook{}
+		l.book = nil
 	}
 	for _, h := range s.homes {
 		for _, j := range h.jobs {
@@ -235,13 +237,20 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		l.rouse(now)
 		s.offer(l)
 		j := l.earliest()
-		if j == nil || l.asking || j.due < l.watermark {
+		if j == nil || l.asking || j.due < l.outlook.Tenant {
 			continue
 		}
 		t, ok := s.cfg.Catalog.Tenant(id)
-		if !ok || j.home.Mark(t) <= j.due {
+		if !ok {
 			continue
 		}
+		// A tenant that is held is asked about each time that the clock moves, for its early passes.
+		clock := j.home.Clock()
+		held := clock != l.askedAt && clock-t.Settings.Lateness().Milliseconds() > j.due
+		if !held && j.home.Mark(t) <= j.due {
+			continue
+		}
+		l.askedAt = clock
 		l.asking, l.known = true, t
 		if l.troubled {
 			troubled = append(troubled, l)
@@ -265,13 +274,13 @@ func (s *Scheduler) ask(ctx context.Context, lanes []*lane) {
 	s.background(ctx, func() func() {
 		ctx, cancel := context.WithTimeout(ctx, markTimeout)
 		defer cancel()
-		marks := s.cfg.Marks.Of(ctx, tenants)
+		outlooks := s.cfg.Marks.Outlooks(ctx, tenants)
 		return func() {
 			for i, l := range lanes {
 				l.asking = false
-				l.troubled = marks[i] == 0
-				if marks[i] > l.watermark && era == s.era {
-					l.watermark, l.learntAt = marks[i], s.cfg.Clock.Mono()
+				l.troubled = outlooks[i].Tenant == 0
+				if era == s.era {
+					l.learn(outlooks[i], s.cfg.Clock.Mono())
 				}
 				s.offer(l)
 			}
@@ -308,7 +317,7 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 	s.running++
 	st := &step{
 		Scheduler: s, id: j.id, home: j.home, work: &j.work, source: j.source, tenantID: l.tenant,
-		rulesVersion: j.home.rulesVersion, watermark: l.watermark, era: s.era, book: l.bookAt(s.cfg.Catalog, s.reader),
+		rulesVersion: j.home.rulesVersion, outlook: l.outlook, era: s.era, book: l.bookAt(s.cfg.Catalog, s.reader),
 	}
 	pause := l.pause(j, s.cfg.Clock.Mono())
 	s.background(ctx, func() func() {

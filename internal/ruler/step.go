@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // gestation bounds how long a new group puts off its first window for its feeders' sake.
@@ -28,6 +29,7 @@ type work struct {
 	group    *rules.Group
 	revision uint64
 	window   *rules.Window
+	early    earlyWork
 	costly   costlyQueries
 
 	took time.Duration
@@ -43,7 +45,7 @@ type step struct {
 	tenantID     string
 	book         *book
 	rulesVersion uint64
-	watermark    int64
+	outlook      watermark.Outlook
 	era          int
 
 	tenant *tenant.Tenant
@@ -75,12 +77,15 @@ func (s *step) take(ctx context.Context) (due int64, err error) {
 		at := s.home.Clock()
 		err = s.commit(ctx, rulestate.Rewind{Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, s.work.group.WindowFrom(s.id, at))})
 		if err == nil {
+			s.work.early = earlyWork{}
 			return atOnce, nil
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
-	case state.Revision == s.source.Revision && s.due(state) < s.watermark:
+	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
 		err = s.evaluate(ctx, state)
+	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Limit && s.outlook.Held():
+		s.evaluateEarly(ctx, state)
 	}
 	if err != nil {
 		return 0, err
@@ -102,11 +107,16 @@ func (s *step) inFuture(state *rulestate.Group) bool {
 	return clock != 0 && (state.Last > clock || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
 }
 
-// due is the window, or later if the rules read ahead of it or the group's
-// query_offset asks for more time than the tenant's lateness gives anyway.
+// due is the time that the watermark must pass before the group's next window is evaluated.
 func (s *step) due(state *rulestate.Group) int64 {
+	return max(s.work.group.Pinned, state.Next+s.wait())
+}
+
+// wait is how far beyond a window the watermark must be. It is zero unless the rules read ahead of
+// the window, or the group's query_offset asks for more time than the tenant's lateness gives anyway.
+func (s *step) wait() int64 {
 	g := s.work.group
-	return max(g.Pinned, state.Next+max(g.Ahead, g.QueryOffset-s.tenant.Settings.Lateness()).Milliseconds())
+	return max(g.Ahead, g.QueryOffset-s.tenant.Settings.Lateness()).Milliseconds()
 }
 
 func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {

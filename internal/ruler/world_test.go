@@ -50,6 +50,8 @@ type world struct {
 	failing map[string]bool
 	// outage is when points stopped arriving and the watermark stood still, or 0.
 	outage int64
+	// refused is when the senders of the series with the label late="yes" were first turned away, or 0. The clock goes on.
+	refused int64
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead atomic.Int64
 
@@ -93,6 +95,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 		for _, n := range w.nodes {
 			n.stop()
 		}
+		time.Sleep(2 * commitTime) // A proposal may outlive its scheduler.
 	})
 	return w
 }
@@ -158,6 +161,11 @@ func (w *world) fail(what string, failing bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.failing[what] = failing
+	if what == "sender" && !failing {
+		w.refused = 0
+	} else if what == "sender" && w.refused == 0 {
+		w.refused = time.Now().UnixMilli()
+	}
 	if what == "agents" && !failing {
 		w.outage = 0
 	} else if what == "agents" && w.outage == 0 {
@@ -181,12 +189,28 @@ func (w *world) arrived() int64 {
 	return time.Now().UnixMilli()
 }
 
-func (w *world) mark() int64 {
-	return (w.arrived()+w.ahead.Load()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
+func (w *world) refusedSince() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.refused
 }
 
-func (w *world) Of(_ context.Context, tenants []*tenant.Tenant) []int64 {
-	return slices.Repeat([]int64{w.mark()}, len(tenants))
+func (w *world) outlook() watermark.Outlook {
+	at := func(clock int64) int64 {
+		return (clock+w.ahead.Load()-100)/1000*1000 - w.tenant.Settings.Lateness().Milliseconds()
+	}
+	limit := at(w.arrived())
+	o := watermark.Outlook{Tenant: limit, Unseen: limit, Limit: limit}
+	if since := w.refusedSince(); since != 0 {
+		return o.Distrust(at(since))
+	}
+	return o
+}
+
+func (w *world) mark() int64 { return w.outlook().Tenant }
+
+func (w *world) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
+	return slices.Repeat([]watermark.Outlook{w.outlook()}, len(tenants))
 }
 
 func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause) {

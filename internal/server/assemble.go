@@ -183,7 +183,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Context, string) int64 {
 	return func(ctx context.Context, id string) int64 {
 		if t, ok := n.catalog.Tenant(id); ok {
-			return watermarks.Of(ctx, []*tenant.Tenant{t})[0]
+			return watermarks.Outlooks(ctx, []*tenant.Tenant{t})[0].Tenant
 		}
 		return 0
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"io/fs"
+	"math"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
@@ -30,7 +31,10 @@ type reader struct {
 }
 
 // Read replaces the contents of into with the points that series i has in the span.
-func (set *Set) Read(i int, into *Samples) error {
+func (set *Set) Read(i int, into *Samples) error { return set.ReadFrom(i, math.MinInt64, into) }
+
+// ReadFrom is Read for the part of the span that begins at minT.
+func (set *Set) ReadFrom(i int, minT int64, into *Samples) error {
 	r := set.store.readers.Get().(*reader)
 	defer set.store.readers.Put(r)
 	f := set.f
@@ -39,14 +43,15 @@ func (set *Set) Read(i int, into *Samples) error {
 	p.T = into.T[:0]
 	p.V = into.V[:0]
 	p.H = nil
-	err := r.readIncarnations(f, l)
+	minT = max(minT, f.shards[l.part].minT)
+	err := r.readIncarnations(f, l, minT)
 	if err != nil {
 		p.T = p.T[:0]
 		p.V = p.V[:0]
 		p.H = nil
 	}
 	p.Normalize()
-	p.Clip(f.shards[l.part].minT, f.sel.MaxT)
+	p.Clip(minT, f.sel.MaxT)
 	if f.sel.Latest && p.Len() > 1 {
 		p.Keep(p.Len()-1, p.Len())
 	}
@@ -74,9 +79,9 @@ func (s *Samples) take(p *chunk.Points) {
 }
 
 // readIncarnations appends the points of an incarnation and those before it, in the order of the log.
-func (r *reader) readIncarnations(f *finder, l *incarnation) error {
+func (r *reader) readIncarnations(f *finder, l *incarnation, from int64) error {
 	if l.earlier >= 0 {
-		if err := r.readIncarnations(f, &f.incarnations[l.earlier]); err != nil {
+		if err := r.readIncarnations(f, &f.incarnations[l.earlier], from); err != nil {
 			return err
 		}
 	}
@@ -86,7 +91,7 @@ func (r *reader) readIncarnations(f *finder, l *incarnation) error {
 		if err != nil {
 			return err
 		}
-		minT, maxT := p.minT, f.sel.MaxT
+		minT, maxT := from, f.sel.MaxT
 		if f.sel.Latest {
 			for _, t := range r.recent.T {
 				if t <= maxT {

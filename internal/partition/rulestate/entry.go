@@ -17,6 +17,7 @@ const (
 	opDeliver
 	opDiscard
 	opRewind
+	opEarly
 )
 
 // Entry encodes a log entry. One without operations changes nothing, and is
@@ -47,6 +48,8 @@ func decodeEntry(entry []byte) ([]Op, error) {
 			ops = append(ops, readDefine(r))
 		case opAdvance:
 			ops = append(ops, readAdvance(r))
+		case opEarly:
+			ops = append(ops, readEarly(r))
 		case opRemove:
 			ops = append(ops, Remove{Group: r.Uvarint(), Catalog: r.Uvarint(), Expect: r.Varint()})
 		case opDeliver:

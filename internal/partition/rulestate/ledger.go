@@ -9,6 +9,7 @@
 //     Only a Rewind, after a wrong date, has windows evaluated again.
 //   - An alert that starts to fire opens a Page in the same change, and closes it
 //     when it stops. A page outlives its alert, rule and group until it is discarded.
+//   - An alert may start or stop firing ahead of its group's windows, which then do not page for it again. See early.go.
 //   - A group that was removed is never brought back by a leader whose catalog is older.
 //   - Groups and pages are immutable once handed out; a change replaces them.
 //
@@ -68,6 +69,8 @@ type Rule struct {
 	// Error is why the rule failed in the last window.
 	Error  string
 	Alerts map[string]Alert
+	// Early has the latest transition of each alert that has made one ahead of the group's windows.
+	Early map[string]Transition
 	// Outputs are the series that a recording rule wrote last.
 	Outputs map[string]struct{}
 }

@@ -2,12 +2,13 @@ package rulestate
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-// An Op is one change to a ledger: a Define, Advance, Rewind, Remove, Deliver or Discard.
+// An Op is one change to a ledger: a Define, Advance, Early, Rewind, Remove, Deliver or Discard.
 type Op interface {
 	appendTo(dst []byte) []byte
 	apply(l *State) bool
@@ -103,15 +104,18 @@ func (a Advance) apply(l *State) bool {
 			g.First = a.Window
 		}
 	}
-	if len(a.Changes) > 0 {
+	if len(a.Changes) > 0 || slices.ContainsFunc(g.Rules, func(r Rule) bool { return len(r.Early) > 0 }) {
 		g.Rules = slices.Clone(g.Rules)
 		for _, c := range a.Changes {
 			if i, ok := g.find(c.Rule); ok {
 				r := &g.Rules[i]
 				r.Error = c.Error
-				r.Alerts = l.changeAlerts(&g, r.Alerts, c)
+				r.Alerts = l.changeAlerts(&g, r, c)
 				r.Outputs = changeOutputs(r.Outputs, c)
 			}
+		}
+		for i := range g.Rules {
+			l.adopt(&g, &g.Rules[i], a.Window)
 		}
 		g.Rules = slices.DeleteFunc(g.Rules, func(r Rule) bool { return r.Retired && len(r.Outputs) == 0 })
 	}
@@ -119,7 +123,8 @@ func (a Advance) apply(l *State) bool {
 	return true
 }
 
-func (l *State) changeAlerts(g *Group, old map[string]Alert, c Change) map[string]Alert {
+func (l *State) changeAlerts(g *Group, r *Rule, c Change) map[string]Alert {
+	old := r.Alerts
 	if len(c.Put)+len(c.Drop) == 0 {
 		return old
 	}
@@ -130,12 +135,8 @@ func (l *State) changeAlerts(g *Group, old map[string]Alert, c Change) map[strin
 		delete(alerts, string(ls))
 	}
 	for _, a := range c.Put {
-		a.page = alerts[string(a.Labels)].page
-		switch {
-		case a.page != 0:
-			l.outbox.annotate(g.Tenant, a.page, a.Annotations)
-		case a.Firing():
-			a.page = l.outbox.open(g.Tenant, a)
+		if _, early := r.Early[string(a.Labels)]; !early {
+			a.page = l.settlePage(g.Tenant, alerts[string(a.Labels)].page, a, g.Last)
 		}
 		alerts[string(a.Labels)] = a
 	}
@@ -181,6 +182,7 @@ func (w Rewind) apply(l *State) bool {
 	}
 	for i := range g.Rules {
 		r := &g.Rules[i]
+		l.adopt(&g, r, math.MaxInt64)
 		var c Change
 		for _, a := range r.Alerts {
 			if max(a.ActiveAt, a.FiredAt) > w.At {
@@ -190,7 +192,7 @@ func (w Rewind) apply(l *State) bool {
 				c.Put = append(c.Put, a)
 			}
 		}
-		r.Since, r.Alerts = min(r.Since, w.At), l.changeAlerts(&g, r.Alerts, c)
+		r.Since, r.Alerts = min(r.Since, w.At), l.changeAlerts(&g, r, c)
 	}
 	l.groups[g.ID] = &g
 	return true
@@ -221,5 +223,8 @@ func (r Remove) apply(l *State) bool {
 func (l *State) resolveAll(g *Group, r Rule) {
 	for _, a := range r.Alerts {
 		l.outbox.resolve(g.Tenant, a.page, g.Last)
+	}
+	for _, t := range r.Early {
+		l.outbox.resolve(g.Tenant, t.page, g.Last)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 )
 
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 // Snapshot encodes the whole ledger. Equal ledgers give equal bytes.
 func (l *State) Snapshot() []byte {
@@ -71,6 +71,9 @@ func appendRule(b []byte, r Rule) []byte {
 	b = codec.AppendMap(b, r.Alerts, func(b []byte, _ string, a Alert) []byte {
 		return binary.AppendUvarint(appendAlert(b, a), a.page)
 	})
+	b = codec.AppendMap(b, r.Early, func(b []byte, _ string, t Transition) []byte {
+		return binary.AppendUvarint(appendTransition(b, t), t.page)
+	})
 	return codec.AppendMap(b, r.Outputs, func(b []byte, ls string, _ struct{}) []byte { return codec.AppendString(b, ls) })
 }
 
@@ -82,6 +85,14 @@ func readRule(r *codec.Reader) Rule {
 			a := readAlert(r)
 			a.page = r.Uvarint()
 			rule.Alerts[string(a.Labels)] = a
+		}
+	}
+	if n := r.Count(minAlertSize + 2); n > 0 {
+		rule.Early = make(map[string]Transition, n)
+		for range n {
+			t := readTransition(r)
+			t.page = r.Uvarint()
+			rule.Early[string(t.Labels)] = t
 		}
 	}
 	rule.Outputs = changeOutputs(nil, Change{Appeared: codec.ReadList(r, readLabels)})

@@ -20,6 +20,9 @@ func (r Rule) Bytes() (n int) {
 	for _, a := range r.Alerts {
 		n += a.Bytes()
 	}
+	for _, t := range r.Early {
+		n += t.Bytes()
+	}
 	for key := range r.Outputs {
 		n += OutputBytes(len(key))
 	}

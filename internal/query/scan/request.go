@@ -20,12 +20,13 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Method is the call that takes a Request and answers with a Reply.
 const Method rpc.Method = "query.scan"
 
-const wireVersion = 3
+const wireVersion = 4
 
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
@@ -41,6 +42,8 @@ type Request struct {
 	CatchUpTimeout time.Duration
 	Sources        []Source
 	Tasks          []Task
+	// Outlook, if set, asks for one more result after those of the tasks: see AppendDoubts.
+	Outlook *watermark.Outlook
 }
 
 // Source is a partition to read. With a zero ReadIndex, whatever the replica has will do.
@@ -76,12 +79,24 @@ type Task struct {
 	Split    SplitSteps
 }
 
+// Results is the number of results that a reply must have.
+func (q *Request) Results() int {
+	if q.Outlook != nil {
+		return len(q.Tasks) + 1
+	}
+	return len(q.Tasks)
+}
+
 // Encode returns the body of a call.
 func (q *Request) Encode() []byte {
 	b := append(make([]byte, 0, 128+8*len(q.Sources)+128*len(q.Tasks)), wireVersion)
 	b = codec.AppendBool(codec.AppendString(b, q.Tenant), q.Background)
 	for _, n := range [...]int64{int64(q.ShardSize), q.MaxSeries, q.MaxPoints, int64(q.MaxWork), int64(q.CatchUpTimeout)} {
 		b = binary.AppendUvarint(b, uint64(n))
+	}
+	b = codec.AppendBool(b, q.Outlook != nil)
+	if q.Outlook != nil {
+		b = q.Outlook.Append(b)
 	}
 	b = codec.AppendCount(b, len(q.Sources))
 	for _, s := range q.Sources {
@@ -110,8 +125,11 @@ func DecodeRequest(body []byte) (*Request, error) {
 		Tenant: r.Text(), Background: r.Bool(),
 		ShardSize: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r),
 		MaxWork: time.Duration(natural(r)), CatchUpTimeout: time.Duration(natural(r)),
-		Sources: make([]Source, r.Count(2)),
 	}
+	if r.Bool() {
+		q.Outlook = new(watermark.ReadOutlook(r))
+	}
+	q.Sources = make([]Source, r.Count(2))
 	for i := range q.Sources {
 		q.Sources[i] = Source{Partition: model.Partition(r.Uvarint()), ReadIndex: quorum.DecodeReadIndex(r)}
 	}

@@ -117,6 +117,9 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) ([]pieces, error) {
 	ctx, x := s.begin(ctx, q, partitions, lease)
 	defer func() { reply.Work = x.end() }()
+	if q.Outlook != nil {
+		return x.runWithDoubts(ctx)
+	}
 	return x.run(ctx)
 }
 

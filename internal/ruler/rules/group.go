@@ -67,6 +67,7 @@ type Rule struct {
 
 	labels, annotations []field
 	reads               []selector
+	analysis            analysis
 	pinned              int64
 	line                int // of the expression
 }
@@ -205,6 +206,7 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	}
 	var ahead time.Duration
 	r.reads, ahead = inspect(expr)
+	r.analysis = analyse(r, expr)
 	r.pinned = pinned(expr)
 	r.line = places.Expr.Line
 	g.Ahead = max(g.Ahead, ahead)

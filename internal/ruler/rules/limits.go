@@ -67,6 +67,9 @@ type reserver func(bytes int) int
 // An alert that exists is never ended for lack of room, though it may keep its old annotations.
 func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reserve reserver) (leftOut int) {
 	growth := func(key string) int {
+		if _, paged := before.Early[key]; paged {
+			return 0 // It takes over the room of its early transition.
+		}
 		if old, known := before.Alerts[key]; known {
 			return max(0, breaches[key].Bytes()-old.Bytes())
 		}

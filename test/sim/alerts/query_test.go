@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
@@ -30,36 +29,42 @@ func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at
 		w := l.w
 		t := w.team(id)
 		t.judgeQuery(key, at.UnixMilli())
-		known, _ := l.Tenant(id)
-		var (
-			sources  []*replica
-			coverage query.Coverage
-		)
-		for _, p := range known.Layout.Partitions() {
-			g := w.logs[p]
-			current := slices.DeleteFunc(g.open(), func(r *replica) bool { return !l.reaches(r.node) || !r.follow() })
-			if len(current) == 0 || !g.hasMajority(l.node) {
-				w.Reached["query_incomplete"]++
-				coverage.Missing = append(coverage.Missing, p)
-				continue
-			}
-			r := sim.Pick(w, current...)
-			sources = append(sources, r)
-			if r.machine.Stale(id, known.Layout.ShardSize(), at.UnixMilli()) {
-				w.Reached["read_met_fence"]++
-				l.widened(t, known)
-				answer(nil, query.ErrUnavailable)
-				return
-			}
+		sources, coverage, err := l.sources(t, at)
+		if err != nil {
+			answer(nil, err)
+			return
 		}
-		coverage.Complete = coverage.Missing == nil
 		found := t.read(sources, at.Add(-2*time.Minute).UnixMilli(), at.UnixMilli())
-		q, err := t.engine.NewInstantQuery(ctx, queryable(found), nil, expr.String(), at)
+		q, err := t.engine.NewInstantQuery(ctx, querytest.Queryable(matcher(found)), nil, expr.String(), at)
 		w.Require(err == nil, "query: %v", err)
 		result := q.Exec(context.Background())
 		w.Require(result.Err == nil, "query: %v", result.Err)
 		l.after(w.UpTo(sim.Pick(w, 5*ms, 5*ms, w.slowQuery)), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
 	})
+}
+
+// sources picks a current replica of each of the tenant's partitions, for a read that reaches up to the given time.
+func (l *life) sources(t *team, at time.Time) (sources []*replica, coverage query.Coverage, _ error) {
+	w := l.w
+	known, _ := l.Tenant(t.id)
+	for _, p := range known.Layout.Partitions() {
+		g := w.logs[p]
+		current := slices.DeleteFunc(g.open(), func(r *replica) bool { return !l.reaches(r.node) || !r.follow() })
+		if len(current) == 0 || !g.hasMajority(l.node) {
+			w.Reached["query_incomplete"]++
+			coverage.Missing = append(coverage.Missing, p)
+			continue
+		}
+		r := sim.Pick(w, current...)
+		sources = append(sources, r)
+		if r.machine.Stale(t.id, known.Layout.ShardSize(), at.UnixMilli()) {
+			w.Reached["read_met_fence"]++
+			l.widened(t, known)
+			return nil, coverage, query.ErrUnavailable
+		}
+	}
+	coverage.Complete = coverage.Missing == nil
+	return sources, coverage, nil
 }
 
 // read returns a tenant's points by series, and sees that none is there twice.
@@ -90,13 +95,13 @@ func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoi
 	return found
 }
 
-func queryable(found map[string][]promql.FPoint) storage.Queryable {
-	return querytest.Queryable(func(matchers []*labels.Matcher) (matching promql.Matrix) {
+func matcher(found map[string][]promql.FPoint) func([]*labels.Matcher) promql.Matrix {
+	return func(matchers []*labels.Matcher) (matching promql.Matrix) {
 		for _, key := range slices.Sorted(maps.Keys(found)) {
 			if ls := model.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
 				matching = append(matching, promql.Series{Metric: ls, Floats: found[key]})
 			}
 		}
 		return matching
-	})
+	}
 }

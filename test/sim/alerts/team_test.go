@@ -155,6 +155,8 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 		}
 		switch before := g.state; {
 		case before.Next == 0:
+		case now.Revision == before.Revision && now.Next == before.Next && !slices.EqualFunc(now.Rules, before.Rules, sameEarlyTransitions):
+			w.Reached["paged_early"]++
 		case now.Revision != before.Revision && now.Next == before.Next:
 			w.Reached["group_redefined"]++
 		default:

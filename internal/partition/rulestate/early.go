@@ -1,0 +1,152 @@
+package rulestate
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// While a tenant's watermark is held, the windows of a group wait, but the series of most alerts are complete.
+// The ruler then evaluates those alerts early, and records only when they start and stop firing. When the
+// group's windows catch up, they find the same transitions, and must not page for them a second time.
+//
+// So an alert that has an early transition takes no page from the windows up to that transition's. Once
+// the group has evaluated that window, the alert takes over the transition's page.
+
+// A Transition is an alert's start or end of firing, found ahead of its group's windows.
+type Transition struct {
+	// Alert is firing if the transition is a start. At an end, only its labels are set.
+	Alert
+	Window int64
+}
+
+// Early records the transitions that one rule's alerts make in windows that the group has yet to evaluate.
+type Early struct {
+	Group    uint64
+	Revision uint64
+	// Expect is the group's Next, from whose state the transitions were worked out.
+	Expect int64
+	Rule   RuleKey
+	// Transitions are in the order of their windows. Those that are already recorded are ignored.
+	Transitions []Transition
+}
+
+func (e Early) apply(l *State) bool {
+	old := l.groups[e.Group]
+	if old == nil || old.Revision != e.Revision || old.Next != e.Expect {
+		return false
+	}
+	i, ok := old.find(e.Rule)
+	if !ok || old.Rules[i].Retired || !slices.ContainsFunc(e.Transitions, old.Rules[i].IsNews) {
+		return false
+	}
+	g := *old
+	g.Rules = slices.Clone(g.Rules)
+	r := &g.Rules[i]
+	r.Early = cloneOrMake(r.Early)
+	r.Alerts = cloneOrMake(r.Alerts)
+	for _, t := range e.Transitions {
+		if t.Window >= g.Next && r.IsNews(t) {
+			l.recordEarly(g.Tenant, r, t)
+		}
+	}
+	l.groups[g.ID] = &g
+	return true
+}
+
+func cloneOrMake[V any](m map[string]V) map[string]V {
+	clone := make(map[string]V, len(m))
+	maps.Copy(clone, m)
+	return clone
+}
+
+// IsNews reports whether a transition comes after every early one that is recorded for its alert.
+func (r Rule) IsNews(t Transition) bool { return t.Window > r.Early[string(t.Labels)].Window }
+
+// recordEarly moves the alert's page, if it has one, to the transition, and then opens or resolves it.
+func (l *State) recordEarly(tenant string, r *Rule, t Transition) {
+	key := string(t.Labels)
+	t.page = r.Early[key].page
+	if a, ok := r.Alerts[key]; ok && a.page != 0 {
+		t.page = a.page
+		a.page = 0
+		r.Alerts[key] = a
+	}
+	t.page = l.settlePage(tenant, t.page, t.Alert, t.Window)
+	r.Early[key] = t
+}
+
+// settlePage makes an alert's page, or 0 if it has none, agree with its state. It returns the page that is left open.
+func (l *State) settlePage(tenant string, page uint64, a Alert, window int64) uint64 {
+	switch {
+	case !a.Firing():
+		l.outbox.resolve(tenant, page, window)
+		return 0
+	case page == 0:
+		return l.outbox.open(tenant, a)
+	}
+	l.outbox.annotate(tenant, page, a.Annotations)
+	return page
+}
+
+// adopt ends the early transitions up to a window, and gives their pages to the rule's alerts.
+// If the two disagree, the group's own evaluation is the better informed, and prevails.
+func (l *State) adopt(g *Group, r *Rule, through int64) {
+	var due []string
+	for key, t := range r.Early {
+		if t.Window <= through {
+			due = append(due, key)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	// Pages are numbered as they are opened, so every replica must take them in the same order.
+	slices.Sort(due)
+	r.Early = maps.Clone(r.Early)
+	r.Alerts = cloneOrMake(r.Alerts)
+	for _, key := range due {
+		a, active := r.Alerts[key]
+		a.page = l.settlePage(g.Tenant, r.Early[key].page, a, g.Last)
+		if active {
+			r.Alerts[key] = a
+		}
+		delete(r.Early, key)
+	}
+}
+
+// Current returns the rule's alerts as Alertmanager knows them: those of the last window, with the early transitions applied.
+func (r Rule) Current() map[string]Alert {
+	if len(r.Early) == 0 {
+		return r.Alerts
+	}
+	alerts := cloneOrMake(r.Alerts)
+	for key, t := range r.Early {
+		if t.Firing() {
+			alerts[key] = t.Alert
+		} else {
+			delete(alerts, key)
+		}
+	}
+	return alerts
+}
+
+func (e Early) appendTo(b []byte) []byte {
+	b = codec.AppendUvarints(append(b, opEarly), e.Group, e.Revision)
+	b = appendKey(binary.AppendVarint(b, e.Expect), e.Rule)
+	return codec.AppendList(b, e.Transitions, appendTransition)
+}
+
+func readEarly(r *codec.Reader) Early {
+	return Early{Group: r.Uvarint(), Revision: r.Uvarint(), Expect: r.Varint(), Rule: readKey(r), Transitions: codec.ReadList(r, readTransition)}
+}
+
+func appendTransition(b []byte, t Transition) []byte {
+	return binary.AppendVarint(appendAlert(b, t.Alert), t.Window)
+}
+
+func readTransition(r *codec.Reader) Transition {
+	return Transition{Alert: readAlert(r), Window: r.Varint()}
+}

@@ -1,0 +1,47 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+func TestAnAnswerNamesTheSelectedSeriesThatAreInDoubt(t *testing.T) {
+	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {
+		const second, held, limit = 1000, epoch + 3_600_000, epoch + 3_660_000
+		write := func(metric, host string, from, to int64) {
+			s := model.Series{Labels: model.FromStrings("__name__", metric, "host", host)}
+			for at := from; at <= to; at += 4 * second {
+				s.Points = append(s.Points, model.Point{T: at, V: 1})
+			}
+			w.Write("t", s)
+		}
+		write("load", "whole", held-100*second, limit)
+		write("load", "late", held-100*second, held+20*second)
+		write("load", "gone", epoch, epoch+100*second)
+		write("other", "late", held-100*second, held+20*second)
+		outlook := watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Span{{From: held + 1, To: limit}}}
+
+		late := map[string]int64{"late": held + 23*second - 1}
+		for expr, want := range map[string]map[string]int64{
+			`sum(load)`:                      late,
+			`sum(load) or vector(0)`:         late,
+			`load{host="whole"}`:             {},
+			`sum(count_over_time(load[2h]))`: {"late": late["late"], "gone": held},
+		} {
+			a, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(held), time.UnixMilli(limit), 30*time.Second, query.Options{Outlook: &outlook})
+			require.NoError(w, err)
+			got := map[string]int64{}
+			for _, d := range a.Doubts {
+				got[string(d.Labels.Get("host"))] = d.Watermark
+			}
+			require.Equal(w, want, got, expr)
+		}
+	})
+}

@@ -1,0 +1,99 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// earlyRetry is how soon a rule is evaluated early again if it found series that are awaited.
+	earlyRetry = 3 * time.Second
+	// earlyRest bounds what such retries cost: a group rests so many times as long as its last pass took.
+	earlyRest = 20
+)
+
+// earlyWork is what a job remembers of its early passes, to know when another is worth running.
+type earlyWork struct {
+	progress rules.EarlyProgress
+	// There is a new window to judge once the outlook's Limit or Unseen passes these.
+	limitDue, unseenDue int64
+	// retryAt is the monotonic time at which to look for awaited series again, or zero if none is.
+	retryAt time.Duration
+}
+
+func (w *earlyWork) wanted(o *watermark.Outlook, now time.Duration) bool {
+	return o.Limit > w.limitDue || o.Unseen > w.unseenDue || w.retryDue(now)
+}
+
+func (w *earlyWork) retryDue(now time.Duration) bool { return w.retryAt != 0 && now >= w.retryAt }
+
+// wakeEarly starts a step for each waiting job that could page ahead of the tenant's watermark.
+func (l *lane) wakeEarly(now time.Duration) {
+	if !l.outlook.Held() {
+		return
+	}
+	var woken []*job
+	for _, j := range l.queue {
+		if j.due >= l.outlook.Tenant && j.due < l.outlook.Limit && j.work.early.wanted(&l.outlook, now) {
+			woken = append(woken, j)
+		}
+	}
+	for _, j := range woken {
+		l.withdraw(j)
+		l.enqueue(j, atOnce)
+	}
+}
+
+// evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
+func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
+	work := &s.work.early
+	began := s.cfg.Clock.Mono()
+	pass := rules.EarlyPass{
+		Group: s.work.group, State: state, Graph: s.book.graph(), External: &s.cfg.ExternalURL,
+		Outlook: s.outlook, Wait: s.wait(), Retry: work.retryDue(began),
+	}
+	if err := pass.Run(ctx, earlyStore{s}, &work.progress); err != nil && ctx.Err() == nil {
+		s.metrics.earlyFailures.Inc()
+		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
+	}
+	now := s.cfg.Clock.Mono()
+	work.limitDue = pass.NextDue(s.outlook.Limit)
+	work.unseenDue = pass.NextDue(s.outlook.Unseen)
+	work.retryAt = 0
+	if work.progress.Waiting() {
+		work.retryAt = now + max(earlyRetry, earlyRest*(now-began))
+	}
+}
+
+// earlyStore implements rules.EarlyStore.
+type earlyStore struct{ *step }
+
+func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.Doubt, error) {
+	if costly := s.work.costly[expr.String()]; costly != nil && costly.err != nil {
+		return nil, nil, costly.err
+	}
+	s.metrics.earlyEvaluations.Inc()
+	answer, err := s.cfg.Engine.EvaluateRange(ctx, s.tenantID, expr, time.UnixMilli(first), time.UnixMilli(last),
+		time.Duration(step)*time.Millisecond, query.Options{Background: true, Outlook: o})
+	if err != nil {
+		return nil, nil, err
+	}
+	if !answer.Complete {
+		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
+	}
+	matrix, ok := answer.Value.(promql.Matrix)
+	if !ok {
+		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
+	}
+	return matrix, answer.Doubts, nil
+}
+
+func (s earlyStore) Commit(ctx context.Context, op rulestate.Op) error { return s.commit(ctx, op) }

@@ -1,0 +1,272 @@
+package rules
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// This file works out which outputs of a rule a late series could change.
+//
+// A series can change an output only if it matches one of the rule's selectors, and agrees with the output
+// on the labels that the expression carries through unchanged. So "sum by (service) (x)" waits for a late x
+// only in that series' own service.
+//
+// A series that has never been seen has no labels to compare. It cannot change an output that is made from
+// one series, but it can change an aggregate. The exception is an aggregate of one source, since a source's
+// new series come in the same requests as its old ones.
+
+// sourceLabels are those that name one source of series.
+func sourceLabels() []string { return []string{model.InstanceLabel, "host", "pod"} }
+
+// exposure is how far an output depends on the series of one selector that have never been seen.
+type exposure uint8
+
+const (
+	// unexposed outputs can only be joined by others.
+	unexposed exposure = iota
+	// aggregated outputs are safe if the selector or the output names a source.
+	aggregated
+	// shadowed outputs, from the right of an "or", are safe if the output names a source.
+	shadowed
+	// exposed outputs exist because series do not, as those of absent do.
+	exposed
+)
+
+// A labelFilter is a set of label names: the given ones, or all but those.
+type labelFilter struct {
+	only  bool
+	names []string
+}
+
+func (f labelFilter) has(name string) bool { return slices.Contains(f.names, name) == f.only }
+
+func (f labelFilter) without(names ...string) labelFilter {
+	if f.only {
+		return labelFilter{only: true, names: slices.DeleteFunc(slices.Clone(f.names), func(n string) bool { return slices.Contains(names, n) })}
+	}
+	return labelFilter{names: slices.Concat(f.names, names)}
+}
+
+func (f labelFilter) within(names ...string) labelFilter {
+	return labelFilter{only: true, names: slices.DeleteFunc(slices.Clone(names), func(n string) bool { return !f.has(n) })}
+}
+
+// project returns the labels that are in the set, as a key for a map.
+func (f labelFilter) project(ls series.Labels) string {
+	var kept series.Labels
+	for name, value := range ls.All() {
+		if f.has(string(name)) {
+			kept = series.AppendLabel(kept, name, value)
+		}
+	}
+	return string(kept)
+}
+
+// An influence says how the series of one selector reach the outputs of a rule.
+type influence struct {
+	// equal are the selector's matchers of equality. The others are taken to match, which is safe and costs nothing.
+	equal []*labels.Matcher
+	// kept are the labels on which a series agrees with every output that it can change.
+	kept     labelFilter
+	exposure exposure
+}
+
+func (in influence) selects(ls series.Labels) bool {
+	return !slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return string(ls.Get(m.Name)) != m.Value })
+}
+
+// safe reports whether unseen series of the selector leave an output alone. has says which labels the output has.
+func (in influence) safe(has func(label string) bool) bool {
+	if in.exposure == unexposed || in.exposure == exposed {
+		return in.exposure == unexposed
+	}
+	for _, label := range sourceLabels() {
+		pinned := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == label && m.Value != "" })
+		if (pinned && in.exposure == aggregated) || (in.kept.has(label) && has(label)) {
+			return true
+		}
+	}
+	return false
+}
+
+// An analysis is what a rule's text says about evaluating it early.
+type analysis struct {
+	influences []influence
+	// opaque says that the rule reads more than its selectors show, or means something else in a range query.
+	opaque bool
+}
+
+// analyse needs the rule's labels to have been compiled.
+func analyse(r *Rule, expr parser.Expr) analysis {
+	var a analysis
+	replaced := []string{model.MetricNameLabel, model.AlertNameLabel}
+	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
+	a.walk(expr, influence{kept: labelFilter{names: replaced}})
+	if slices.ContainsFunc(r.labels, func(f field) bool { return strings.Contains(f.program, "query") }) {
+		a.opaque = true
+	}
+	return a
+}
+
+// walk finds the selectors under a node, whose own outputs reach those of the rule as in says.
+func (a *analysis) walk(node parser.Node, in influence) {
+	switch n := node.(type) {
+	case *parser.VectorSelector:
+		a.opaque = a.opaque || n.StartOrEnd != 0 || n.Smoothed
+		in.equal = slices.DeleteFunc(slices.Clone(n.LabelMatchers), func(m *labels.Matcher) bool { return m.Type != labels.MatchEqual })
+		a.influences = append(a.influences, in)
+	case *parser.AggregateExpr:
+		a.walkAggregate(n, in)
+	case *parser.BinaryExpr:
+		a.walkBinary(n, in)
+	case *parser.Call:
+		a.walkCall(n, in)
+	case *parser.SubqueryExpr:
+		a.opaque = a.opaque || n.StartOrEnd != 0
+		a.walk(n.Expr, in)
+	default:
+		for child := range parser.ChildrenIter(node) {
+			a.walk(child, in)
+		}
+	}
+}
+
+// everywhere is the influence of series that can change any output, even by not existing.
+func everywhere() influence { return influence{kept: labelFilter{only: true}, exposure: exposed} }
+
+func (a *analysis) walkAggregate(n *parser.AggregateExpr, in influence) {
+	if n.Without {
+		in.kept = in.kept.without(n.Grouping...)
+	} else {
+		in.kept = in.kept.within(n.Grouping...)
+	}
+	if n.Op == parser.COUNT_VALUES {
+		in.kept = a.withoutNamed(in.kept, n.Param)
+	} else if n.Param != nil {
+		a.walk(n.Param, everywhere())
+	}
+	in.exposure = max(in.exposure, aggregated)
+	a.walk(n.Expr, in)
+}
+
+func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
+	m := n.VectorMatching
+	if m == nil || n.LHS.Type() != parser.ValueTypeVector || n.RHS.Type() != parser.ValueTypeVector {
+		// The series under a scalar are dealt with at the call of scalar().
+		a.walk(n.LHS, in)
+		a.walk(n.RHS, in)
+		return
+	}
+	// A series on the side that supplies the output's labels keeps its own. Any other is known by the labels that are matched.
+	own, matched := in, in
+	own.kept = in.kept.without(m.Include...)
+	if m.On {
+		matched.kept = own.kept.within(m.MatchingLabels...)
+	} else {
+		matched.kept = own.kept.without(m.MatchingLabels...)
+	}
+	if n.Op.IsSetOperator() && (m.On || len(m.MatchingLabels) > 0) {
+		matched.exposure = max(matched.exposure, aggregated)
+	}
+	left, right := matched, matched
+	switch {
+	case m.FillValues.LHS != nil || m.FillValues.RHS != nil:
+		left.exposure, right.exposure = exposed, exposed
+	case n.Op == parser.LOR:
+		left.exposure = max(left.exposure, shadowed)
+		right = own
+	case n.Op == parser.LUNLESS:
+		left = own
+		right.exposure = exposed
+	case n.Op == parser.LAND, m.Card == parser.CardManyToOne:
+		left = own
+	case m.Card == parser.CardOneToMany:
+		right = own
+	}
+	a.walk(n.LHS, left)
+	a.walk(n.RHS, right)
+}
+
+func (a *analysis) walkCall(n *parser.Call, in influence) {
+	switch n.Func.Name {
+	case "absent", "absent_over_time", "scalar":
+		in = everywhere()
+	case "label_replace", "label_join":
+		in.kept = a.withoutNamed(in.kept, n.Args[1])
+	case "histogram_quantile", "histogram_fraction":
+		in.kept = in.kept.without(model.BucketLabel)
+	case "histogram_quantiles":
+		in.kept = a.withoutNamed(in.kept.without(model.BucketLabel), n.Args[1])
+	case "info", "start", "end", "range", "step":
+		a.opaque = true
+	}
+	for _, arg := range n.Args {
+		a.walk(arg, in)
+	}
+}
+
+// withoutNamed takes out the label that a string argument names.
+func (a *analysis) withoutNamed(f labelFilter, arg parser.Expr) labelFilter {
+	name, ok := arg.(*parser.StringLiteral)
+	if !ok {
+		a.opaque = true
+		return f
+	}
+	return f.without(name.Val)
+}
+
+// reach returns the latest watermark that any output of the rule can have.
+func (a analysis) reach(o *watermark.Outlook) int64 {
+	return a.unseenBound(o, func(string) bool { return true })
+}
+
+func (a analysis) unseenBound(o *watermark.Outlook, has func(label string) bool) int64 {
+	if slices.ContainsFunc(a.influences, func(in influence) bool { return !in.safe(has) }) {
+		return o.Unseen
+	}
+	return o.Limit
+}
+
+// outputWatermarks tells the watermark of each output of a rule: the least among the series that could change it.
+type outputWatermarks struct {
+	analysis
+	outlook *watermark.Outlook
+	// doubts has, for each influence, the least watermark among its doubtful series that share their kept labels.
+	doubts []map[string]int64
+}
+
+func (a analysis) watermarks(o *watermark.Outlook, doubts []query.Doubt) outputWatermarks {
+	w := outputWatermarks{analysis: a, outlook: o, doubts: make([]map[string]int64, len(a.influences))}
+	for i, in := range a.influences {
+		w.doubts[i] = map[string]int64{}
+		for _, d := range doubts {
+			if !in.selects(d.Labels) {
+				continue
+			}
+			key := in.kept.project(d.Labels)
+			if mark, ok := w.doubts[i][key]; !ok || d.Watermark < mark {
+				w.doubts[i][key] = d.Watermark
+			}
+		}
+	}
+	return w
+}
+
+// of takes the labels of an alert or of a recorded series.
+func (w outputWatermarks) of(output series.Labels) int64 {
+	mark := w.unseenBound(w.outlook, func(label string) bool { return len(output.Get(label)) > 0 })
+	for i, in := range w.influences {
+		if doubt, ok := w.doubts[i][in.kept.project(output)]; ok {
+			mark = min(mark, doubt)
+		}
+	}
+	return mark
+}

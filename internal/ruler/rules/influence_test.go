@@ -1,0 +1,153 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// A reach is which outputs of an expression can be decided ahead of Outlook.Unseen.
+type reach int
+
+const (
+	none reach = iota
+	some
+)
+
+func influenceCases() map[string]reach {
+	return map[string]reach{
+		`x > 4`:                                          some,
+		`rate(x[1m]) > 0 and y > 3`:                      some,
+		`x > 4 or y > 4`:                                 some,
+		`x / y > 1`:                                      some,
+		`sum by (host) (x) > 8`:                          some,
+		`sum without (core) (x) > 8`:                     some,
+		`sum(x{host="0"}) > 8`:                           some,
+		`max_over_time(sum by (host) (x)[1m:20s])`:       some,
+		`topk by (host) (1, x)`:                          some,
+		`count_values by (host) ("core", x)`:             some,
+		`x and on (host) y > 6`:                          some,
+		`x > 3 and on () hour() >= 0`:                    some,
+		`x > on (host) group_left () avg by (host) (y)`:  some,
+		`avg by (host) (y) < on (host) group_right () x`: some,
+		`sum by (host) (x) * on (host) group_left (core) y{core="0"}`:           some,
+		`label_replace(x, "service", "$1", "core", "(.*)") > 4`:                 some,
+		`histogram_quantile(0.5, label_replace(x, "le", "$1", "core", "(.*)"))`: some,
+
+		`sum by (service) (x) > 15`:                        none,
+		`sum without (host) (x) > 8`:                       none,
+		`topk(2, x)`:                                       none,
+		`absent(x{host="0"})`:                              none,
+		`absent_over_time(x{host="0"}[20s])`:               none,
+		`x unless y > 4`:                                   none,
+		`x unless on (host) y > 7`:                         none,
+		`x and on (service) y > 7`:                         none,
+		`x > 8 or on (service) y`:                          none,
+		`x > scalar(avg(y))`:                               none,
+		`x > on (service) group_left avg by (service) (y)`: none,
+		`(sum(x{host="0"}) or vector(0)) < 1`:              none,
+		`(sum(x{host="0"}) or sum(y{host="1"})) < 9`:       none,
+		`x - fill(0) y`:                                    none,
+		`quantile by (host) (scalar(max(y)) / 10, x)`:      none,
+		`sum by (host) (label_replace(sum by (host, service) (x{core="0"}), "host", "0", "host", "2"))`: none,
+		`sum by (host) (label_join(x{host=~"0|2"}, "host", "", "service"))`:                             none,
+	}
+}
+
+// Whichever points are late, an output that is decided is what it is with all of them.
+func TestDecidedOutputsDoNotDependOnLatePoints(t *testing.T) {
+	const held, at = 400_000, 450_000
+	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
+	for expr, want := range influenceCases() {
+		g, err := Parse(fmt.Appendf(nil, "{name: g, rules: [{alert: A, expr: %q}]}", expr))
+		require.NoError(t, err)
+		r := g.Rules[0]
+		evaluate := func(data promql.Matrix, o *watermark.Outlook) (map[string]float64, []query.Doubt) {
+			var doubts []query.Doubt
+			q, err := engine.NewInstantQuery(t.Context(), querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
+				found := slices.DeleteFunc(slices.Clone(data), func(s promql.Series) bool { return !labels.Selector(matchers).Matches(s.Metric) })
+				doubts = append(doubts, querytest.Doubts(o, found)...)
+				return found
+			}), nil, expr, time.UnixMilli(at))
+			require.NoError(t, err)
+			vector, err := q.Exec(t.Context()).Vector()
+			require.NoError(t, err, expr)
+			values := map[string]float64{}
+			for _, s := range vector {
+				values[string(model.FromPrometheus(s.Metric.DropReserved(func(name string) bool { return name == "__name__" })))] = s.F
+			}
+			return values, doubts
+		}
+
+		decided := map[bool]int{}
+		for seed := range uint64(200) {
+			// With newcomers, whole hosts have never been seen. Without them, Unseen has passed and only the doubts count.
+			newcomers := seed%2 == 0
+			o := watermark.Outlook{Tenant: held, Unseen: at + 1, Limit: at + 1, Troubles: []watermark.Span{{From: held + 1, To: at}}}
+			if newcomers {
+				o.Unseen = held
+			}
+			all, arrived := lateData(rand.New(rand.NewPCG(seed, 0)), held, at, newcomers)
+			truth, _ := evaluate(all, nil)
+			early, doubts := evaluate(arrived, &o)
+			marks := r.analysis.watermarks(&o, doubts)
+			// An output that is missing matters only if it was there before, so that it would be resolved.
+			before, _ := evaluate(slices.DeleteFunc(slices.Clone(all), func(s promql.Series) bool {
+				return !slices.ContainsFunc(arrived, func(a promql.Series) bool { return labels.Equal(a.Metric, s.Metric) })
+			}), nil)
+			for _, outputs := range []map[string]float64{early, before} {
+				for output := range outputs {
+					if marks.of(model.Labels(output)) > at {
+						decided[newcomers]++
+						require.Equal(t, fmt.Sprint(truth[output]), fmt.Sprint(early[output]), "%s, seed %d: %v", expr, seed, model.Labels(output))
+					}
+				}
+			}
+		}
+		require.Equal(t, want == some, decided[true] > 0, "%s is decided ahead of Unseen", expr)
+	}
+}
+
+// lateData returns two metrics of four hosts in two services, and what has arrived of them.
+func lateData(random *rand.Rand, held, at int64, newcomers bool) (all, arrived promql.Matrix) {
+	for host := range 4 {
+		unseen := newcomers && random.IntN(4) == 0
+		for i := range 4 {
+			s := promql.Series{Metric: labels.FromStrings(
+				"__name__", []string{"x", "y"}[i/2], "core", fmt.Sprint(i%2), "host", fmt.Sprint(host), "service", fmt.Sprint(host/2))}
+			for t := int64(200_000); t <= at+10_000; t += 10_000 {
+				s.Floats = append(s.Floats, promql.FPoint{T: t, F: 1 + 8*random.Float64()})
+			}
+			all = append(all, s)
+			if random.IntN(8) == 0 {
+				s.Floats = slices.DeleteFunc(slices.Clone(s.Floats), func(p promql.FPoint) bool { return p.T > held && random.IntN(2) == 0 })
+			}
+			if !unseen {
+				arrived = append(arrived, s)
+			}
+		}
+	}
+	return all, arrived
+}
+
+func TestRulesThatARangeQueryCannotReplayAreNotEvaluatedEarly(t *testing.T) {
+	for _, fields := range []string{
+		`expr: x @ start()`, `expr: 'max_over_time(x[1m:] @ end())'`, `expr: x > step()`, `expr: info(x)`,
+		`expr: x, labels: {owner: '{{ query "owner" | first | value }}'}`,
+	} {
+		g, err := Parse([]byte("{name: g, rules: [{alert: A, " + fields + "}]}"))
+		require.NoError(t, err)
+		require.True(t, g.Rules[0].analysis.opaque, fields)
+	}
+}

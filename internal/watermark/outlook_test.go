@@ -1,0 +1,71 @@
+package watermark
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSeriesWatermark(t *testing.T) {
+	// Times are seconds. The trouble is from 101 to 120, and series that are not running are awaited from 150.
+	o := Outlook{Tenant: 100 * second, Unseen: 150 * second, Limit: 200 * second, Troubles: []Span{{101 * second, 120 * second}}}
+	every := func(interval, from, to int64) (times []int64) {
+		for t := from; t <= to; t += interval {
+			times = append(times, t*second)
+		}
+		return times
+	}
+	for name, c := range map[string]struct {
+		times   []int64
+		stale   bool // the last point
+		want    int64
+		awaited bool
+	}{
+		"whole":                               {times: every(20, 0, 200), want: 200},
+		"its next point is not yet due":       {times: every(60, 0, 180), want: 200},
+		"silent since the trouble":            {times: every(20, 0, 100), want: 115, awaited: true},
+		"a hole in the trouble":               {times: slices.Concat(every(20, 0, 100), every(20, 140, 200)), want: 115, awaited: true},
+		"a hole that was given up":            {times: slices.Concat(every(4, 0, 128), every(4, 140, 200)), want: 200},
+		"ended in the trouble":                {times: every(20, 0, 100), stale: true, want: 150},
+		"silent since before the trouble":     {times: every(10, 0, 60), want: 150},
+		"silent since after the trouble":      {times: every(20, 0, 160), want: 175},
+		"no points lately":                    {want: 150},
+		"born lately":                         {times: every(4, 160, 200), want: 150},
+		"born before Unseen":                  {times: every(4, 140, 200), want: 200},
+		"too few points to know the interval": {times: every(100, 0, 200), want: 100, awaited: true},
+	} {
+		mark, awaited := o.Series(c.times, func(i int) bool { return c.stale && i == len(c.times)-1 })
+		require.InDelta(t, c.want*second, mark, 1, name)
+		require.Equal(t, c.awaited, awaited, name)
+	}
+}
+
+// Whichever points of a trouble are missing, and in whatever order the others came, the watermark stops before the first.
+func TestSeriesWatermarkStopsBeforeEveryMissingPoint(t *testing.T) {
+	const held, limit = 10 * minute, 13 * minute
+	o := Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []Span{{held + 1, limit}}}
+	ahead := 0
+	for seed := range uint64(20_000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		interval := []int64{second, 15 * second, minute, 5 * minute}[random.IntN(4)]
+		jitter := []int64{1, interval / 10, interval / 5}[random.IntN(3)]
+		var times []int64
+		firstMissing := int64(limit + 1)
+		for due := held - History + random.Int64N(interval+History); due < limit+15*second; due += interval {
+			if at := due + random.Int64N(jitter); at > held && random.IntN(8) == 0 {
+				firstMissing = min(firstMissing, at)
+			} else {
+				times = append(times, at)
+			}
+		}
+		mark, _ := o.Series(times, func(int) bool { return false })
+		require.Less(t, mark, firstMissing, "seed %d", seed)
+		require.GreaterOrEqual(t, mark, o.Tenant)
+		if mark > held {
+			ahead++
+		}
+	}
+	require.Greater(t, ahead, 5000)
+}

@@ -1,0 +1,45 @@
+package alerts
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// EvaluateRange serves early passes. They may read past points that have yet to be delivered, so only their pages are judged.
+func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
+	key := fmt.Sprint("early ", id, expr, start.UnixMilli(), end.UnixMilli())
+	return await(ctx, l, key, func(answer func(*query.Answer, error)) {
+		w, t := l.w, l.w.team(id)
+		w.Reached["window_evaluated_early"]++
+		sources, coverage, err := l.sources(t, end)
+		if err != nil {
+			answer(nil, err)
+			return
+		}
+		stored := matcher(t.read(sources, o.Outlook.Tenant-watermark.History, w.clock()+time.Minute.Milliseconds()))
+		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
+			found := stored(matchers)
+			coverage.Doubts = append(coverage.Doubts, querytest.Doubts(o.Outlook, found)...)
+			return found
+		})
+		q, err := t.engine.NewRangeQuery(ctx, source, nil, expr.String(), start, end, step)
+		w.Require(err == nil, "query: %v", err)
+		result := q.Exec(context.Background())
+		w.Require(result.Err == nil, "query: %v", result.Err)
+		l.after(w.UpTo(5*ms), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
+	})
+}
+
+func sameEarlyTransitions(a, b rulestate.Rule) bool {
+	return maps.EqualFunc(a.Early, b.Early, func(a, b rulestate.Transition) bool { return a.Window == b.Window })
+}
