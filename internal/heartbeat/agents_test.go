@@ -166,7 +166,7 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 	case n.paused:
 		old := *r
 		f.abandoned[n] = append(f.abandoned[n], func() {
-			old.begin(a).Refused("gone", "the sender went away")
+			old.begin(a).Abandoned("gone", "the sender went away")
 			f.lastRefusal = time.Now()
 		})
 	case f.limited && first:

@@ -48,7 +48,9 @@ type SenderConfig struct {
 	// Name is the URL at which senders reach this intake.
 	Name       string
 	Partitions int
-	Placement  Placement
+	// Seed is the cluster's, for hashing series.
+	Seed      uint64
+	Placement Placement
 	// Template gives the settings to assume for a tenant that cannot be looked up. Nil means the defaults.
 	Template func() tenant.Settings
 	// CatchUp waits until Begin has been called for every write that has reached
@@ -304,6 +306,7 @@ func (b *Sender) vouch(beat watermark.Heartbeat) map[rpc.NodeID]*message {
 	}
 	b.vouched = beat.At
 	holds := b.book.holds(beat.At)
+	beat.Stored = b.book.retries.stored(beat.At)
 	leads := make(map[rpc.NodeID]partitionSet, len(b.listeners))
 	for id, l := range b.listeners {
 		leads[id] = l.leads
@@ -447,6 +450,7 @@ func (b *Sender) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 		b.ready = b.ready || mono-b.firstHeard >= patience || !slices.Contains(b.waitedFor, false)
 	}
 	b.book.release(rc.released)
+	b.book.retries.await(rc.awaited)
 	return l
 }
 

@@ -24,6 +24,8 @@ const (
 	// A tenant that is refused without pause then costs one hold a step, and all
 	// intakes send the same one.
 	refusalSteps = 12
+	// failureSteps is the same for a sender's own failure. It is finer, since a large tenant has some all the time.
+	failureSteps = 45
 	// redescribe is how often a lasting refusal sends its detail again.
 	redescribe = minute
 	// keepExpired covers the distance between this clock and a partition's.
@@ -31,6 +33,7 @@ const (
 
 	maxStrangers = 256  // refused tenants whose partitions are unknown
 	maxStreams   = 1024 // named by one hold
+	maxKeyed     = 1024 // holds of one beat that keep their keys
 	maxText      = 300
 )
 
@@ -43,10 +46,18 @@ type flight struct {
 	// arrived is earlier if beats are late: it may have lain unread since the last.
 	arrived int64
 
+	// upload identifies the request across its tries, as far as it has been read.
+	upload watermark.Upload
+
 	covered        bool // its timestamps are known
+	coveredAt      int64
 	oldest, newest int64
+	// newSeries describe those of its series that a limit refused.
+	newSeries watermark.Patterns
 	// first and last are the streams of its oldest and newest points, if it came late.
 	first, last []watermark.Stream
+	// witness is one of the series of last.
+	witness model.SeriesID
 }
 
 // A posting is a hold on its way to a tenant's partitions.
@@ -69,12 +80,18 @@ type refusal struct {
 type spanKey struct {
 	tenant string
 	age    int
+	kind   watermark.Kind
+	unread bool
+	upload watermark.Upload
 }
 
 type spans map[spanKey]*posting
 
 func (s spans) add(f *flight, h watermark.Hold, now int64) {
-	key := spanKey{f.terms.Tenant, bits.Len64(uint64(max(now-h.To, 0) / second))}
+	if (h.Unread || h.Kind == watermark.Failed) && len(s) < maxKeyed {
+		h.Upload = f.upload
+	}
+	key := spanKey{tenant: f.terms.Tenant, age: bits.Len64(uint64(max(now-h.To, 0) / second)), kind: h.Kind, unread: h.Unread, upload: h.Upload}
 	p := s[key]
 	if p == nil {
 		h.Terms, h.Sender, h.Streams = f.terms, clip(f.sender), slices.Clip(h.Streams)
@@ -88,10 +105,13 @@ func (s spans) add(f *flight, h watermark.Hold, now int64) {
 	}
 	if h.From < p.From {
 		p.From, p.Sender = h.From, clip(f.sender)
+		p.Witness = h.Witness
+		p.Longest = h.Longest
 	}
 	p.To = max(p.To, h.To)
 	p.Seen = max(p.Seen, h.Seen)
 	p.Until = max(p.Until, h.Until)
+	p.NewSeries = p.NewSeries.With(h.NewSeries...)
 }
 
 // A book turns what happens to an intake's requests into holds, and keeps each
@@ -104,6 +124,7 @@ type book struct {
 	backlog   []*posting // from earlier beats
 	committed []int64    // by partition, the time of the last beat
 	released  int64
+	retries   retries
 }
 
 func newBook(partitions int) *book {
@@ -112,6 +133,8 @@ func newBook(partitions int) *book {
 
 // accept holds the watermark for as long again as the request was late, up to
 // backlogHold. A request less than half its tenant's lateness old therefore holds nothing.
+//
+// If even its newest point is a whole lateness old, it holds until the sender's next request, for up to half a retry horizon.
 //
 // After a slow answer it holds twice as long, up to a retry horizon. The sender may just have given
 // up, and then doubles its backoff with the rest of its points still to send.
@@ -129,8 +152,13 @@ func (b *book) accept(f *flight, now int64) {
 		longest = max(longest, f.terms.Horizon)
 	}
 	hold := func(t int64, streams []watermark.Stream) {
-		if until := now + min(times*(now-t), longest); t <= until-f.terms.Lateness && until > now {
-			b.late.add(f, watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: until}, now)
+		h := watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: now + min(times*(now-t), longest)}
+		if t == f.newest && now-t >= f.terms.Lateness {
+			h.Witness = f.witness
+			h.Longest = now + min(3*(now-t), f.terms.Horizon/2)
+		}
+		if t <= h.Until-f.terms.Lateness && h.Until > now {
+			b.late.add(f, h, now)
 		}
 	}
 	hold(f.newest, f.last)
@@ -139,18 +167,38 @@ func (b *book) accept(f *flight, now int64) {
 	}
 }
 
-// mislay is refuse for a request that failed because the intake stood still. The freeze
-// answers for what came before its points. If it held the watermark where it stands, it would
-// hand the ceiling of one freeze on to the next, and pauses in a row would stop alerts for good.
-func (b *book) mislay(f *flight, reason, detail string, now int64) {
-	if !f.covered || b.mayBeRetry(f) {
-		b.refuse(f, reason, detail, now)
+// fail is for a request that failed for a reason of its own. It holds only at the request's own points, so that
+// other senders' alerts go on. The sender's series stop either at its oldest point, or at its newest if the series that
+// were known got stored. Those in its other requests stop soon after, once its queue is full.
+func (b *book) fail(f *flight, reason, detail string, now int64) {
+	h := watermark.Hold{Kind: watermark.Failed, Seen: now, Until: horizonFrom(now, f.terms, failureSteps), Reason: reason, Detail: clip(detail)}
+	if !f.covered {
+		h.From = f.arrived - f.terms.Lateness
+		h.To = now
+		h.Unread = true
+		b.late.add(f, h, now)
 		return
 	}
-	from := min(f.oldest, f.arrived) - f.terms.Lateness
-	b.late.add(f, watermark.Hold{Kind: watermark.InFlight, From: from, To: now, Seen: now, Until: now + f.terms.Horizon}, now)
+	h.From = f.newest
+	h.To = f.newest + f.terms.Lateness
+	if f.oldest < f.newest-f.terms.Lateness {
+		b.late.add(f, h, now)
+		h.To = f.oldest + f.terms.Lateness
+	}
+	// A point from the future must not keep the hold away from the present, where the sender's other series stop.
+	h.From = min(f.oldest, now)
+	h.NewSeries = f.newSeries
+	b.late.add(f, h, now)
 }
 
+// horizonFrom returns the end of the retry horizon, rounded up to one of so many steps on a phase of the tenant's own.
+func horizonFrom(now int64, t watermark.Terms, steps int64) int64 {
+	step := max(t.Horizon/steps, 1)
+	phase := int64(xxh3.HashString(t.Tenant) % uint64(step))
+	return (now+t.Horizon-phase+step-1)/step*step + phase
+}
+
+// refuse is for a request that Tidemark could not take. It holds from the request's oldest point until now.
 func (b *book) refuse(f *flight, reason, detail string, now int64) {
 	r := b.refusals[f.terms.Tenant]
 	if r == nil {
@@ -164,12 +212,20 @@ func (b *book) refuse(f *flight, reason, detail string, now int64) {
 		b.strangers++
 	}
 	r.last = now
-	step := max(f.terms.Horizon/refusalSteps, 1)
-	phase := int64(xxh3.HashString(f.terms.Tenant) % uint64(step))
-	until := (now+f.terms.Horizon-phase+step-1)/step*step + phase
-	if until <= r.Until && r.Seen > b.released {
+	until := horizonFrom(now, f.terms, refusalSteps)
+	from := now
+	if f.covered {
+		from = min(f.oldest, now)
+	}
+	pending := r.Seen > b.released && (until <= r.Until || !r.delivered)
+	if pending && until <= r.Until && (r.Unread || (f.covered && from >= r.From)) {
 		return
 	}
+	if !pending {
+		r.From, r.Unread = from, false
+	}
+	r.From = min(r.From, from)
+	r.Unread = r.Unread || !f.covered
 	if reason != r.Reason || now-r.described >= redescribe || r.Seen <= b.released {
 		r.Detail = clip(detail)
 		r.described = now
@@ -246,7 +302,7 @@ func (b *book) lookUps(now int64) (due []posting) {
 		same := func(p posting) bool { return p.Tenant == f.terms.Tenant }
 		if f.partitions == nil && now-f.began >= quickLookUp && len(due) < maxStrangers && !slices.ContainsFunc(due, same) {
 			due = append(due, posting{Hold: watermark.Hold{
-				Terms: f.terms, Kind: watermark.Refused, Seen: f.began, Until: now + 1,
+				Terms: f.terms, Kind: watermark.Refused, From: f.began, Unread: true, Seen: f.began, Until: now + 1,
 				Sender: clip(f.sender), Reason: "unavailable", Detail: "the catalog is slow to find its tenant",
 			}})
 		}
@@ -260,10 +316,10 @@ func (b *book) mayBeRetry(f *flight) bool {
 	return r != nil && r.Until > f.arrived
 }
 
-// standsStill reports whether a refusal holds the tenant for longer than p would.
+// standsStill reports whether a refusal holds all of the tenant's points, for longer than p would hold some.
 func (b *book) standsStill(p *posting) bool {
 	r := b.refusals[p.Tenant]
-	return r != nil && r.Until >= p.Until && r.Seen > b.released
+	return r != nil && r.Unread && r.Until >= max(p.Until, p.Longest) && r.Seen > b.released
 }
 
 func (b *book) lacking(p *posting) (partitions []model.Partition, none bool) {
@@ -281,7 +337,7 @@ func (b *book) lacking(p *posting) (partitions []model.Partition, none bool) {
 // inFlight returns holds that last until this intake's next beat. Only a stuck
 // request holds for all the time between its oldest and newest point: a busy
 // relay with one ancient series would otherwise stop the watermark for good.
-// A retry that has yet to be read may have points of any age, so it holds for them all.
+// A request that has yet to be read may be a retry, and the partition knows best of what.
 func (b *book) inFlight(now int64) spans {
 	s := spans{}
 	for f := range b.flights {
@@ -298,11 +354,15 @@ func (b *book) inFlight(now int64) spans {
 			oldest = f.oldest
 			newest = f.newest
 		}
-		if now-f.began >= stuck || (!f.covered && b.mayBeRetry(f)) {
+		timely := min(max(f.arrived-f.terms.Lateness+1, oldest), newest)
+		if !f.covered && (now-f.began >= stuck || b.mayBeRetry(f)) {
+			s.add(f, watermark.Hold{Kind: watermark.InFlight, From: timely, To: now, Unread: true, Seen: f.began, Until: now + 1}, now)
+			continue
+		}
+		if now-f.began >= stuck {
 			hold(oldest, newest, nil)
 			continue
 		}
-		timely := min(max(f.arrived-f.terms.Lateness+1, oldest), newest)
 		hold(timely, newest, f.last)
 		if f.covered && oldest < timely {
 			hold(oldest, oldest, f.first)

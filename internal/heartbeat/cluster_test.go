@@ -308,9 +308,8 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 			return
 		}
 		r.on.logged, r.on.ticks = r.on.logged+len(entry), r.on.ticks+1
-		nobody := func(uint32, int64) map[string]int { return nil }
-		r.unaware.Apply(entry, nobody, nobody)
-		done(r.state.Apply(entry, r.census(true), r.census(false)), nil)
+		r.unaware.Apply(entry, shard(nil))
+		done(r.state.Apply(entry, shard(r.series)), nil)
 	}
 	if r.available() {
 		commit()
@@ -319,16 +318,21 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 	r.waiting = append(r.waiting, commit)
 }
 
-func (p *partition) census(roamers bool) watermark.Census {
-	return func(via uint32, since int64) map[string]int {
-		count := map[string]int{}
-		for _, s := range p.series {
-			if s.Via == via && s.at >= since && (roamers || !s.Roams()) {
-				count[s.tenant]++
-			}
+// A shard is a partition's series. They have no IDs, so none is ever a witness.
+type shard []*stored
+
+func (sh shard) Census(via uint32, since int64) map[string]int    { return sh.count(via, since, true) }
+func (sh shard) Residents(via uint32, since int64) map[string]int { return sh.count(via, since, false) }
+func (sh shard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
+
+func (sh shard) count(via uint32, since int64, roamers bool) map[string]int {
+	count := map[string]int{}
+	for _, s := range sh {
+		if s.Via == via && s.at >= since && (roamers || !s.Roams()) {
+			count[s.tenant]++
 		}
-		return count
 	}
+	return count
 }
 
 func (p *partition) hasMajority(n *node) bool {

@@ -98,20 +98,21 @@ func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[rp
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
-	refusedUntil := map[string]int64{}
+	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
 		if !a.vouches.has(d.partition) || slices.Contains(tick.Lost, id) {
 			continue
 		}
 		beat := a.beat
-		beat.Holds = needed(state, refusedUntil, a.holds[d.partition], a.everywhere)
+		beat.Holds = needed(state, refusals, a.holds[d.partition], a.everywhere)
+		beat.Stored = awaited(state, beat.Stored)
 		in, _ := line(id)
 		if in.Name == beat.Name {
 			beat.Name = ""
 		}
 		changed := in.Away || in.Run != beat.Run || in.Unready != beat.Unready
-		if tick.All == 0 || changed || beat.Leaving || beat.Goodbye || beat.Split || len(beat.Holds) > 0 {
+		if tick.All == 0 || changed || beat.Leaving || beat.Goodbye || beat.Split || len(beat.Holds)+len(beat.Stored) > 0 {
 			tick.Beats = append(tick.Beats, beat)
 		}
 	}
@@ -154,15 +155,26 @@ func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark
 	return attended
 }
 
+// awaited leaves out the requests that the partition is not waiting for.
+func awaited(state *watermark.State, stored []watermark.Upload) []watermark.Upload {
+	if len(stored) == 0 {
+		return nil
+	}
+	keys := state.Awaited(nil)
+	return slices.DeleteFunc(slices.Clone(stored), func(u watermark.Upload) bool { return !slices.Contains(keys, u.Key) })
+}
+
 // needed leaves out the holds that would change nothing, such as a refusal that another intake has reported.
-func needed(state *watermark.State, refusedUntil map[string]int64, lists ...[]watermark.Hold) (holds []watermark.Hold) {
+func needed(state *watermark.State, refusals map[string]watermark.Hold, lists ...[]watermark.Hold) (holds []watermark.Hold) {
 	for _, list := range lists {
 		for _, h := range list {
-			if (h.Kind == watermark.Refused && refusedUntil[h.Tenant] >= h.Until) || !state.Needs(h) {
+			known := refusals[h.Tenant]
+			repeats := h.Kind == watermark.Refused && known.Until >= h.Until && (known.Unread || (!h.Unread && known.From <= h.From))
+			if repeats || !state.Needs(h) {
 				continue
 			}
 			if h.Kind == watermark.Refused {
-				refusedUntil[h.Tenant] = h.Until
+				refusals[h.Tenant] = h
 			}
 			holds = append(holds, h)
 		}

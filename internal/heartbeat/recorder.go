@@ -61,6 +61,7 @@ type outcome struct {
 	done     chan struct{}
 	led      []Replica
 	released int64
+	awaited  []uint64
 }
 
 // NewProposer returns a Proposer that takes beats at once, and writes them during Run.
@@ -101,7 +102,7 @@ func (r *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 		return nil, ctx.Err()
 	}
 	r.mu.Lock()
-	rc := receipt{skew: r.skews[from], released: next.released}
+	rc := receipt{skew: r.skews[from], released: next.released, awaited: next.awaited}
 	r.mu.Unlock()
 	for _, replica := range next.led {
 		s := standing{partition: replica.ID()}
@@ -172,7 +173,17 @@ func (r *Proposer) record(ctx context.Context) int64 {
 		case <-wait.Done():
 		}
 	}
+	result.awaited = awaitedBy(result.led)
 	return round.now
+}
+
+func awaitedBy(led []Replica) (keys []uint64) {
+	for _, replica := range led {
+		keys = replica.Watermark().Awaited(keys)
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), maxAwaited)]
 }
 
 // propose keeps one tick at most under way, so a stalled log strikes no intake.

@@ -21,7 +21,7 @@ var (
 )
 
 // A Request is one write, from its headers to its answer. It must end with
-// Accepted, Refused or Rejected; only the first such call counts. The zero
+// Accepted, Refused, Abandoned, Rejected or Superseded; only the first such call counts. The zero
 // Request does nothing, as befits a backfill.
 type Request struct {
 	beacon *Sender
@@ -46,8 +46,29 @@ func (b *Sender) begin(f *flight) Request {
 	defer b.mu.Unlock()
 	f.began = b.now()
 	f.arrived = min(f.began, b.vouched+min(second, f.terms.Lateness/2))
+	f.upload.Key = uint64(f.began)
 	b.book.flights[f] = struct{}{}
 	return Request{b, f, f.began}
+}
+
+// Announces gives the length that the request's headers promise, if they do. It helps to recognise a retry.
+func (r Request) Announces(length int64) {
+	if r.beacon == nil || length <= 0 {
+		return
+	}
+	r.beacon.mu.Lock()
+	defer r.beacon.mu.Unlock()
+	r.flight.upload = watermark.Upload{Key: xxh3.HashStringSeed(r.flight.sender, uint64(length)), Length: length}
+}
+
+// Again watches a request that has been reported as refused once more, for as long as its answer is held back.
+func (r Request) Again() {
+	if r.beacon == nil {
+		return
+	}
+	r.beacon.mu.Lock()
+	defer r.beacon.mu.Unlock()
+	r.beacon.book.flights[r.flight] = struct{}{}
 }
 
 // Identify gives a stranger's request its tenant.
@@ -67,34 +88,45 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	}
 	b, f := r.beacon, r.flight
 	var first, last []watermark.Stream
+	var witness model.SeriesID
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
-		last = []watermark.Stream{{ID: streamOf(batch, newest-lateness, newest), Age: r.began - newest}}
+		stream, labels := streamOf(batch, newest-lateness, newest)
+		last = []watermark.Stream{{ID: stream, Age: r.began - newest}}
+		witness = model.NewHasher(b.cfg.Seed, f.terms.Tenant).ID(labels)
 		first = last
 		if oldest < newest-lateness {
 			// The same series may be at both ends, and each end has an age of its own.
-			first = []watermark.Stream{{ID: ^streamOf(batch, oldest, oldest+lateness), Age: r.began - oldest}}
+			stream, _ = streamOf(batch, oldest, oldest+lateness)
+			first = []watermark.Stream{{ID: ^stream, Age: r.began - oldest}}
 		}
 	}
+	key := firstPointKey(f.terms.Tenant, batch)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	f.covered = true
+	f.upload.Key = key
+	if f.upload.Length == 0 {
+		f.upload.Key = 0 // Nothing would show that a retry is whole.
+	}
+	f.covered, f.coveredAt = true, b.now()
 	f.oldest = oldest
 	f.newest = newest
-	f.first = first
-	f.last = last
+	f.first, f.last = first, last
+	f.witness = witness
 	b.time.witness(newest, b.mono())
 }
 
-// streamOf is the least hash of the series that have a point between two times.
+// streamOf returns the least hash of the series that have a point between two times, and that series.
 // It knows a sender again through any balancer, and mostly when its batches are cut differently.
-func streamOf(batch []model.Series, from, to int64) uint32 {
+func streamOf(batch []model.Series, from, to int64) (stream uint32, labels model.Labels) {
 	least := uint64(math.MaxUint64)
 	for i := range batch {
 		if s := &batch[i]; s.HasPointIn(from, to) {
-			least = min(least, xxh3.Hash(s.Labels))
+			if hash := xxh3.Hash(s.Labels); hash < least {
+				least, labels = hash, s.Labels
+			}
 		}
 	}
-	return uint32(least)
+	return uint32(least), labels
 }
 
 // Await returns nil once all the tenant's partitions wait for this intake's
@@ -138,18 +170,56 @@ func (b *Sender) awaited(partitions []model.Partition) (changed <-chan struct{},
 
 // Accepted reports that every point was acknowledged, and the sender is being told so.
 func (r Request) Accepted() {
+	r.end(func(b *book, now int64) {
+		b.accept(r.flight, now)
+		if r.flight.covered && r.flight.upload.Key != 0 {
+			b.retries.accept(r.flight.upload, now)
+		}
+	})
+}
+
+// Superseded reports that the same write is now watched by another Request, since its tenant has been widened.
+func (r Request) Superseded() {
 	r.end(func(b *book, now int64) { b.accept(r.flight, now) })
 }
 
-// Refused reports that the request will be sent again: it got a 503, or its sender gave up waiting.
+// LeavesOut names the new series of the request that a limit refused, when all its others were stored. Call it before Refused.
+func (r Request) LeavesOut(newSeries watermark.Patterns) {
+	if r.beacon == nil {
+		return
+	}
+	r.beacon.mu.Lock()
+	defer r.beacon.mu.Unlock()
+	r.flight.newSeries = newSeries
+}
+
+// Refused reports that the request got a 503, and will be sent again.
 func (r Request) Refused(reason, detail string) {
 	r.end(func(b *book, now int64) {
-		if r.flight.arrived < r.beacon.woke || r.beacon.asleep(now) {
-			b.mislay(r.flight, reason, detail, now)
+		if len(r.flight.newSeries) > 0 || r.spannedPause(now) {
+			b.fail(r.flight, reason, detail, now)
 		} else {
 			b.refuse(r.flight, reason, detail, now)
 		}
 	})
+}
+
+// Abandoned reports that the sender went away before it had an answer. That is the sender's own
+// failure, unless the intake had the whole request and kept it waiting.
+func (r Request) Abandoned(reason, detail string) {
+	r.end(func(b *book, now int64) {
+		if f := r.flight; f.covered && now-f.coveredAt > slowAnswer && !r.spannedPause(now) {
+			b.refuse(f, reason, detail, now)
+		} else {
+			b.fail(f, reason, detail, now)
+		}
+	})
+}
+
+// spannedPause reports whether the intake stood still while it had the request. The partitions have recorded that
+// as a loss, which covers every other sender, so the request's failure need hold only at its own points.
+func (r Request) spannedPause(now int64) bool {
+	return r.flight.arrived < r.beacon.woke || r.beacon.asleep(now)
 }
 
 // Rejected reports a 4xx. The request will not come again, but if it had valid

@@ -68,7 +68,9 @@ type receipt struct {
 	skew int64
 	// released is the time of the latest release in the partitions that the node leads.
 	released int64
-	led      []standing
+	// awaited are the keys of failed requests whose retries those partitions await.
+	awaited []uint64
+	led     []standing
 }
 
 // standing is what a partition has committed of an intake's present run.
@@ -80,6 +82,7 @@ type standing struct {
 
 func (rc *receipt) encode(beatAt int64) []byte {
 	b := binary.AppendVarint(binary.AppendVarint([]byte{wireVersion}, rc.skew), rc.released)
+	b = codec.AppendList(b, rc.awaited, binary.AppendUvarint)
 	b = codec.AppendCount(b, len(rc.led))
 	for _, s := range rc.led {
 		b = codec.AppendBool(binary.AppendVarint(binary.AppendUvarint(b, uint64(s.partition)), beatAt-s.at), s.awaited)
@@ -90,7 +93,7 @@ func (rc *receipt) encode(beatAt int64) []byte {
 func decodeReceipt(body []byte, beatAt int64) (*receipt, error) {
 	r := codec.NewReader(body)
 	r.Version(wireVersion)
-	rc := &receipt{skew: r.Varint(), released: r.Varint()}
+	rc := &receipt{skew: r.Varint(), released: r.Varint(), awaited: codec.ReadList(r, (*codec.Reader).Uvarint)}
 	for range r.Count(3) {
 		rc.led = append(rc.led, standing{model.ReadPartition(r), beatAt - r.Varint(), r.Bool()})
 	}

@@ -113,7 +113,7 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		// reported already, so that it holds the watermark at once. It is reported again after the delay, because the
 		// time in which the sender may retry starts only when it has the answer.
 		if delay := in.limiter.TarpitDelay(r.Tenant, r.Length); delay > 0 {
-			in.begin(r)
+			r.watch.Again()
 			clock.Sleep(ctx, delay)
 			err = r.report(ctx, err)
 		}
@@ -151,6 +151,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
+		r.watch.Announces(r.Length)
 	}
 }
 
@@ -167,14 +168,16 @@ func (r *request) report(ctx context.Context, err error) error {
 	switch {
 	case ctx.Err() != nil || errors.Is(err, decode.ErrInterrupted):
 		refusal = limits.Refuse(limits.Unavailable, time.Second, "the sender went away before it had an answer")
+		r.watch.Abandoned(refusal.Reason, refusal.Detail)
 	case err == nil:
 		r.watch.Accepted()
 		return nil
 	case !refused || refusal.Final:
 		r.watch.Rejected()
 		return err
+	default:
+		r.watch.Refused(refusal.Reason, refusal.Detail)
 	}
-	r.watch.Refused(refusal.Reason, refusal.Detail)
 	// The watermark waits for a retry only as long as the tenant's retry horizon, so the sender must be back well
 	// within it.
 	capped := *refusal
@@ -308,6 +311,9 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.handOver(ctx, &j.write, in.heartbeats.Now()), err)
 		}
+		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && (refusal.Reason == limits.MaxSeries || refusal.Reason == limits.MaxNewSeries) {
+			r.watch.LeavesOut(j.omitted())
+		}
 		if !errors.Is(err, errStale) {
 			return err
 		}
@@ -321,6 +327,6 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		r.tenant = resharded
 		in.begin(r)
 		r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
-		old.Rejected()
+		old.Superseded()
 	}
 }

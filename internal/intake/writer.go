@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // maxBatchBytes splits a huge request into several batches, to keep Raft entries small. A single series may exceed it.
@@ -298,6 +299,16 @@ func (job *write) locate(dst []int, item *forward.Item) []int {
 		position++
 	}
 	return dst
+}
+
+// omitted describes the series that were left out.
+func (job *write) omitted() (patterns watermark.Patterns) {
+	for i, state := range job.states {
+		if state == omitted {
+			patterns = patterns.With(job.sorted[i].Labels)
+		}
+	}
+	return patterns
 }
 
 // omit leaves series out of the write. If there are several reasons, one that asks for a retry is reported rather than

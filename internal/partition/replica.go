@@ -149,7 +149,7 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 	case kindWrite:
 		result, err = r.applyWrite(in)
 	case kindWatermark:
-		result = r.watermark.Apply(in.Rest(), r.shard.Census, r.shard.Residents)
+		result = r.watermark.Apply(in.Rest(), r.shard)
 	case kindRules:
 		result = r.rules.Apply(in.Rest())
 	case kindFence:

@@ -96,4 +96,12 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	return matrix, answer.Doubts, nil
 }
 
-func (s earlyStore) Commit(ctx context.Context, op rulestate.Op) error { return s.commit(ctx, op) }
+func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
+	if err := s.commit(ctx, op); err != nil {
+		return err
+	}
+	if state := s.state(); state == nil || state.Next != op.Expect || state.Revision != op.Revision {
+		return waitf(WaitLog, "the group has moved on, and may have refused the transitions")
+	}
+	return nil
+}

@@ -52,6 +52,12 @@ func search(points []promql.FPoint, t int64) (int, bool) {
 	return slices.BinarySearchFunc(points, t, func(p promql.FPoint, t int64) int { return int(p.T - t) })
 }
 
+func (d *database) isRecorded(ls labels.Labels) bool {
+	d.lock.Lock()
+	defer d.lock.Unlock()
+	return d.recorded[string(model.FromPrometheus(ls))] != nil
+}
+
 // find returns the points that have arrived.
 func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 	arrived := w.arrived()
@@ -106,7 +112,7 @@ func (w *world) answer(ctx context.Context, p *query.Prepared, o query.Options, 
 	coverage := query.Coverage{Complete: true}
 	q, err := prepare(querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		found := w.find(matchers)
-		coverage.Doubts = append(coverage.Doubts, querytest.Doubts(o.Outlook, found)...)
+		coverage.Doubts = append(coverage.Doubts, querytest.Doubts(o.Outlook, found, w.isRecorded)...)
 		return found
 	}))
 	if err != nil {

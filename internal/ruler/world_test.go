@@ -202,7 +202,9 @@ func (w *world) outlook() watermark.Outlook {
 	limit := at(w.arrived())
 	o := watermark.Outlook{Tenant: limit, Unseen: limit, Limit: limit}
 	if since := w.refusedSince(); since != 0 {
-		return o.Distrust(at(since))
+		o.Tenant = min(at(since), limit)
+		o.Unseen = o.Tenant
+		o.Troubles = []watermark.Span{{From: o.Tenant + 1, To: limit}}
 	}
 	return o
 }

@@ -153,7 +153,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 	var accept writeapi.Intake
 	if n.self.Has(catalog.Intake) {
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
-			Name: n.self.URL, Partitions: cluster.Partitions, Placement: n.catalog,
+			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
 			Template: n.catalog.Template, CatchUp: n.listener.CatchUp,
 			Network: n.network, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})

@@ -166,6 +166,26 @@ func (set *Set) latest(i int) *incarnation { return &set.f.incarnations[set.f.se
 // ID is the identity of series i.
 func (set *Set) ID(i int) model.SeriesID { return set.latest(i).id }
 
+// A LastWrite tells how a series was last written.
+type LastWrite struct {
+	Origin
+	// Lag is how old the oldest of the points that it had been given lately was then: whole seconds, and 255 at most.
+	Lag int64
+}
+
+// LastWrite is zero if series i has left memory.
+func (set *Set) LastWrite(i int) LastWrite {
+	l := set.latest(i)
+	sh := set.f.shards[l.part].Shard
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	if sh.closed || !sh.table.HasKey(l.slot, l.key) {
+		return LastWrite{}
+	}
+	rec := sh.table.Get(l.slot)
+	return LastWrite{Origin: Origin{Via: rec.Via, At: int64(rec.At) * 1000}, Lag: int64(rec.Lag) * 1000}
+}
+
 // Labels appends the labels of series i to buf[:0].
 func (set *Set) Labels(i int, buf []byte) model.Labels {
 	l := set.latest(i)

@@ -158,14 +158,15 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			slot = sh.addSeries(t, s)
 		}
 		rec := sh.table.Get(slot)
-		rec.Note(from.Via, at)
 		if points > 0 {
 			minT, maxT := bounds(s)
+			rec.NoteLag(at, int64(at)-minT/1000)
 			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
 		}
+		rec.Note(from.Via, at)
 	}
 	sh.unsaved = max(0, g.PointBytes()-int64(sh.table.Len())*firstPointsBytes)
 	return next, unknown
@@ -267,6 +268,21 @@ func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 		}
 	}
 	return census
+}
+
+// LastWritten returns the start of the second in which a known series was last written.
+func (sh *Shard) LastWritten(tenant string, id model.SeriesID) (at int64, known bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	t := sh.tenants[tenant]
+	if t == nil {
+		return 0, false
+	}
+	slot, known := sh.table.Find(t.number, id, 0)
+	if !known {
+		return 0, false
+	}
+	return int64(sh.table.Get(slot).At) * 1000, true
 }
 
 // Active counts a tenant's known series.

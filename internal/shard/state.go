@@ -19,7 +19,7 @@ import (
 // A snapshot's state names its files, and holds what changes about a series with
 // every write, in about five bytes. The layout is in docs/formats/shard.md.
 const (
-	stateVersion = 2
+	stateVersion = 3
 	roamings     = seriestable.MaxRoaming + 1
 )
 
@@ -64,7 +64,7 @@ func (c *snapshot) appendState(b []byte) []byte {
 			if !named {
 				b = binary.LittleEndian.AppendUint32(b, m.Via)
 			}
-			b = binary.AppendVarint(b, int64(int32(m.At-last.At)))
+			b = appendLastWrite(b, int32(m.At-last.At), m.Lag, last.Lag)
 			b = codec.AppendVarints(b, int64(m.Lifetime.First-last.Lifetime.First), int64(m.Lifetime.Last-last.Lifetime.Last))
 			last = m
 		}
@@ -202,6 +202,14 @@ func (r *restorer) readTenant() error {
 	return nil
 }
 
+// appendLastWrite leaves out a lag that is the same as that of the series before, as it is among the series of one sender.
+func appendLastWrite(b []byte, atStep int32, lag, lagBefore uint8) []byte {
+	if lag == lagBefore {
+		return binary.AppendVarint(b, int64(atStep)<<1)
+	}
+	return append(binary.AppendVarint(b, int64(atStep)<<1|1), lag)
+}
+
 func (r *restorer) readRecord() seriestable.Record {
 	both := r.state.Uvarint()
 	via := both / roamings
@@ -209,7 +217,11 @@ func (r *restorer) readRecord() seriestable.Record {
 		via, r.vias = uint64(len(r.vias)), append(r.vias, r.state.Uint32())
 	}
 	r.last.Via, r.last.Roaming = r.vias[via], uint8(both%roamings)
-	r.last.At += uint32(r.state.Varint())
+	at := r.state.Varint()
+	r.last.At += uint32(at >> 1)
+	if at&1 != 0 {
+		r.last.Lag = r.state.Byte()
+	}
 	r.last.Lifetime.First += int32(r.state.Varint())
 	r.last.Lifetime.Last += int32(r.state.Varint())
 	return r.last

@@ -2,17 +2,20 @@
 // more of a tenant's data is known to be on its way.
 //
 // The partition's clock is the oldest heartbeat among the intakes on its roster.
-// A tenant's watermark is that clock less the tenant's lateness, kept behind:
+// In good health every watermark is that clock less the tenant's lateness. It is
+// kept behind by the spans of time whose points may have been turned away:
 //
-//   - holds, by which an intake reports requests that it refused, has not yet
-//     acknowledged, or accepted late, unless their series always come that late;
-//   - the freeze, after an intake was lost and may have turned senders away unrecorded,
-//     and for as long as it may be doing so on the far side of a split;
-//   - the roll call, while the series that came through a departed intake have
-//     not turned up again.
+//   - a trouble (trouble.go), which comes of a hold: an intake's report of a request
+//     that was refused or abandoned, has no answer yet, or was accepted late;
+//   - a loss (loss.go) of an intake, which may have turned senders away unrecorded. It
+//     stays open while senders that know no other address are silent (rollcall.go).
+//
+// The tenant's watermark stops at the earliest of them. A series' own watermark stops
+// only where it lacks a point in one. Nothing is stored for that: a reader takes the
+// tenant's Outlook, and works it out from the series' timestamps (outlook.go).
 //
 // Invariants:
-//   - A State is a function of the entries applied to it and of the census, which
+//   - A State is a function of the entries applied to it and of its Shard, which
 //     is itself a function of the log. It reads no clock and does no I/O.
 //   - Nothing new is ever placed below the watermark, so under unchanged settings
 //     the watermark never goes back. The one exception is a clock found to have

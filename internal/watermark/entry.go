@@ -4,11 +4,12 @@ import (
 	"encoding/binary"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
-	entryVersion = 3
+	entryVersion = 4
 
 	kindTick    = 1
 	kindRelease = 2
@@ -44,27 +45,53 @@ type Heartbeat struct {
 	// Split says that the nodes which it cannot reach may be a majority of some partition, and so be serving.
 	Split bool
 	Holds []Hold
+	// Stored are requests that it has accepted, and that a partition may be awaiting as retries.
+	Stored []Upload
 }
+
+// An Upload identifies a write request across its tries.
+type Upload struct {
+	// Key is a hash of its first point or, if it was not read, of its sender and length. It is zero if nothing is known.
+	Key uint64
+	// Length is that of its body. A retry may have gained points, but a shorter one does not stand for it.
+	Length int64
+}
+
+func appendUpload(b []byte, u Upload) []byte {
+	return binary.AppendVarint(binary.AppendUvarint(b, u.Key), u.Length)
+}
+
+func readUpload(r *codec.Reader) Upload { return Upload{Key: r.Uvarint(), Length: r.Varint()} }
 
 // Kind is what an intake saw that made it place a hold.
 type Kind uint8
 
 // The kinds of hold.
 const (
-	Refused  Kind = iota // a request will be sent again
+	Refused  Kind = iota // Tidemark could not take a request, and may have failed any sender of the tenant
 	InFlight             // a request has no answer yet
 	Backlog              // a request was accepted late, so more may follow
+	Failed               // a request will be sent again for a reason of its own: its sender went away, or it had series beyond a limit
 )
 
 // A Hold asks a partition to keep one tenant's watermark back until its clock reaches Until.
 type Hold struct {
 	Terms
 	Kind Kind
-	// Points between From and To are on their way. A refusal has neither, and
-	// holds the watermark where it stands.
+	// Points between From and To are on their way. A refusal has no To: it holds all that come later.
 	From, To int64
+	// Unread says that those times are a guess, since the request was not decoded. It may be a retry, with older points.
+	Unread bool
+	// Upload is the request that failed or is unread, if the hold is for only one.
+	Upload Upload
+	// NewSeries describe the series of the request that a limit kept from being created.
+	NewSeries Patterns
 	// Streams are all those that the points belong to, or none if that is not known.
 	Streams []Stream
+	// Witness is one series of a backlog. If Longest is set, the hold lasts beyond Until for as
+	// long as that series is not written again, but not beyond Longest.
+	Witness model.SeriesID
+	Longest int64
 	// Seen is when the intake saw the cause. A release voids what was seen before it.
 	Seen, Until int64
 	// An empty Detail leaves the last one standing.
@@ -133,7 +160,7 @@ func (beat *Heartbeat) Append(b []byte) []byte {
 			bits |= 1 << i
 		}
 	}
-	b = append(b, bits)
+	b = codec.AppendList(append(b, bits), beat.Stored, appendUpload)
 
 	numbers := map[string]int{}
 	var texts []string
@@ -154,10 +181,14 @@ func (beat *Heartbeat) Append(b []byte) []byte {
 		b = append(h.Terms.Append(b), byte(h.Kind))
 		b = binary.AppendVarint(b, beat.At-h.Seen)
 		b = binary.AppendVarint(b, h.Until-beat.At)
+		b = codec.AppendBool(b, h.Unread)
+		b = binary.AppendVarint(b, h.Seen-h.From)
 		if h.Kind != Refused {
-			b = binary.AppendVarint(b, beat.At-h.From)
 			b = binary.AppendVarint(b, h.To-h.From)
+			b = appendUpload(b, h.Upload)
 			b = codec.AppendList(b, h.Streams, appendStream)
+			b = codec.AppendList(b, h.NewSeries, appendPattern)
+			b = appendWitness(b, h.Witness, h.Longest)
 		}
 		for _, s := range [...]string{h.Sender, h.Reason, h.Detail} {
 			b = codec.AppendCount(b, numbers[s])
@@ -178,6 +209,7 @@ func ReadBeat(r *codec.Reader) Heartbeat {
 	if bits != 0 {
 		r.Fail("a beat with unknown flags")
 	}
+	beat.Stored = codec.ReadList(r, readUpload)
 
 	texts := make([]string, r.Count(1))
 	for i := range texts {
@@ -193,15 +225,35 @@ func ReadBeat(r *codec.Reader) Heartbeat {
 	}
 	for range r.Count(minHoldSize) {
 		h := Hold{Terms: ReadTerms(r), Kind: readKind(r), Seen: beat.At - r.Varint(), Until: beat.At + r.Varint()}
+		h.Unread = r.Bool()
+		h.From = h.Seen - r.Varint()
 		if h.Kind != Refused {
-			h.From = beat.At - r.Varint()
 			h.To = h.From + r.Varint()
+			h.Upload = readUpload(r)
 			h.Streams = codec.ReadList(r, readStream)
+			h.NewSeries = codec.ReadList(r, readPattern)
+			h.Witness, h.Longest = readWitness(r)
 		}
 		h.Sender, h.Reason, h.Detail = text(), text(), text()
 		beat.Holds = append(beat.Holds, h)
 	}
 	return beat
+}
+
+func appendWitness(b []byte, id model.SeriesID, longest int64) []byte {
+	b = binary.AppendVarint(b, longest)
+	if longest == 0 {
+		return b
+	}
+	return model.AppendID(b, id)
+}
+
+func readWitness(r *codec.Reader) (id model.SeriesID, longest int64) {
+	longest = r.Varint()
+	if longest != 0 {
+		id = model.ReadID(r)
+	}
+	return id, longest
 }
 
 func appendStream(b []byte, s Stream) []byte {
@@ -212,7 +264,7 @@ func readStream(r *codec.Reader) Stream { return Stream{uint32(r.Uvarint()), r.V
 
 func readKind(r *codec.Reader) Kind {
 	k := Kind(r.Byte())
-	if k > Backlog {
+	if k > Failed {
 		r.Fail("hold of unknown kind %d", k)
 	}
 	return k

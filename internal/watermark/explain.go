@@ -52,11 +52,9 @@ func (s *State) ExplainOn(t Terms) []Cause {
 	defer s.mu.RUnlock()
 	free := s.Clock() - t.Lateness
 	var causes []Cause
-	var told [Backlog + 1]bool
-	for _, p := range s.pins[t.Tenant] {
-		if mark := p.watermark(t); !told[p.kind] && (p.kind == Refused || mark < free-noticeable) {
-			told[p.kind] = true
-			causes = append(causes, s.explainPin(p, mark))
+	for _, p := range strictestOfEachKind(s.troubles[t.Tenant], t) {
+		if mark := p.from.watermark(t); p.kind == Refused || p.kind == Failed || mark < free-noticeable {
+			causes = append(causes, s.explainTrouble(p, mark))
 		}
 	}
 	causes = append(causes, s.explainLosses(t)...)
@@ -73,14 +71,23 @@ func (s *State) ExplainOn(t Terms) []Cause {
 	return causes
 }
 
-func (s *State) explainPin(p pin, mark int64) Cause {
+// strictestOfEachKind takes the one that lasts longest among those that are equally strict.
+func strictestOfEachKind(troubles []trouble, t Terms) []trouble {
+	troubles = slices.Clone(troubles)
+	slices.SortStableFunc(troubles, func(a, b trouble) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.from.watermark(t), b.from.watermark(t)), cmp.Compare(b.until, a.until))
+	})
+	return slices.CompactFunc(troubles, func(a, b trouble) bool { return a.kind == b.kind })
+}
+
+func (s *State) explainTrouble(p trouble, mark int64) Cause {
 	intake := describe(p.intake, "")
 	if i, ok := s.find(p.intake); ok {
 		intake = describe(p.intake, s.roster[i].Name)
 	}
 	c := Cause{Since: p.since, Sender: p.sender, Intake: p.intake, Ceiling: mark}
 	switch p.kind {
-	case Refused:
+	case Refused, Failed:
 		why := p.reason
 		if p.detail != "" {
 			why += ": " + p.detail

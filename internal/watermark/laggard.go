@@ -103,7 +103,7 @@ func (s *State) forgetLaggards() {
 	}
 	for id, known := range s.laggards {
 		old := clock - laggardMemory
-		if len(s.pins[id]) > 0 || lastLoss > old {
+		if len(s.troubles[id]) > 0 || lastLoss > old {
 			old = clock - memory
 		}
 		maps.DeleteFunc(known, func(_ uint32, l laggard) bool { return l.seen < old })

@@ -15,6 +15,10 @@ const (
 	lastRefusal = 14 * second
 	// A roomyHorizon has that much to spare over the backoff of any common sender.
 	roomyHorizon = 90 * second
+	// firstRetries is how long senders take to get past a failure that lasted only a moment.
+	firstRetries = 25 * second
+	// balancerNotice is how long after its loss a load balancer may still send requests to an intake.
+	balancerNotice = 8 * second
 )
 
 // manner is how service was lost.
@@ -39,7 +43,7 @@ type loss struct {
 	// earlier loss could have got through since.
 	total bool
 	clock int64              // the partition's, when it happened
-	held  map[string]ceiling // the holds of that moment, which may expire before the loss does
+	held  map[string]ceiling // what it inherits from tenants' troubles, which may expire before it does
 
 	at     int64 // when it was recorded
 	frozen int64 // when its freeze runs from: that, or the last sign of a split
@@ -86,6 +90,28 @@ func (l *loss) holds(t Terms, clock int64) bool {
 	return l.freezes(t, clock) || (r != nil && r.holds(t, clock))
 }
 
+// retriedBy returns when the senders that have been failing since a time will have tried again.
+// A sender's backoff grows with the time for which it has been failing, so the wait is in proportion.
+func (l *loss) retriedBy(since int64) int64 {
+	return since + max(firstRetries, (l.back-since)*5/2)
+}
+
+// outlook returns what the loss alone makes of a tenant's outlook.
+func (l *loss) outlook(t Terms, clock int64, outageFollowed bool) Outlook {
+	mark := l.ceiling(t.Tenant).watermark(t)
+	end := max(l.frozen, l.back)
+	if r := l.rolls[t.Tenant]; r != nil {
+		end = max(end, min(r.tail, clock))
+	}
+	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Span{{From: mark + 1, To: end + balancerNotice}}}
+	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
+	inherits := mark < l.clock-t.Lateness
+	if l.back != 0 && !l.total && !outageFollowed && !inherits && clock >= l.retriedBy(l.clock) {
+		o.Unseen = o.Limit
+	}
+	return o
+}
+
 // lossesHolding yields the losses that keep a tenant back, newest first.
 func (s *State) lossesHolding(t Terms) iter.Seq[*loss] {
 	return func(yield func(*loss) bool) {
@@ -107,7 +133,7 @@ func (s *State) lossesHolding(t Terms) iter.Seq[*loss] {
 }
 
 // depart takes an intake off the list of those that the clock waits for.
-func (s *State) depart(in *Intake, how manner, census Census) {
+func (s *State) depart(in *Intake, how manner, shard Shard) {
 	if in.Away {
 		return
 	}
@@ -118,7 +144,7 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	}
 	succeeded := how == silent && s.succeeded(in)
 	if !succeeded {
-		s.reopenRolls(in, how, census)
+		s.reopenRolls(in, how, shard)
 	}
 	l := s.record(how)
 	l.intake = in.ID
@@ -127,7 +153,7 @@ func (s *State) depart(in *Intake, how manner, census Census) {
 	if succeeded {
 		l.back = s.now
 	} else if how != restarted {
-		l.open(census, s.refused)
+		l.open(headcount{all: shard.Census, awaited: shard.Residents}, s.refused)
 	}
 }
 
@@ -150,7 +176,7 @@ func (s *State) succeeded(in *Intake) bool {
 }
 
 func (s *State) refused(tenant string) bool {
-	return slices.ContainsFunc(s.pins[tenant], func(p pin) bool { return p.kind == Refused })
+	return slices.ContainsFunc(s.troubles[tenant], func(t trouble) bool { return t.kind == Refused || t.kind == Failed })
 }
 
 // recordOutage starts a freeze when service resumes, however cleanly it ended.
@@ -165,10 +191,14 @@ func (s *State) recordOutage() {
 
 func (s *State) record(how manner) *loss {
 	l := &loss{manner: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
-	for id, pins := range s.pins {
-		c := pins[0].ceiling
-		for _, p := range pins[1:] {
-			c = c.lower(p.ceiling)
+	for id, troubles := range s.troubles {
+		c := unlimited()
+		for _, t := range troubles {
+			if l.total {
+				c = c.lower(t.from)
+			} else {
+				c = c.lower(t.bequest(l.clock))
+			}
 		}
 		l.held[id] = c
 	}

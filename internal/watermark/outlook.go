@@ -1,12 +1,14 @@
 package watermark
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 const (
@@ -31,8 +33,20 @@ type Outlook struct {
 	Unseen int64
 	// Limit is the partition's clock less the tenant's lateness. No watermark is later.
 	Limit int64
+	// Lateness and Horizon are the tenant's.
+	Lateness, Horizon int64
 	// Troubles are the spans in which a point that is missing is still awaited. They are in order, and do not touch.
 	Troubles []Span
+	// Refused describes series that have never been seen because a limit refused them. Their watermarks may be before Unseen.
+	Refused []Refusal
+	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
+	Recorded int64
+}
+
+// A Refusal is the watermark of the refused series that have all the labels of a pattern.
+type Refusal struct {
+	Pattern   model.Labels
+	Watermark int64
 }
 
 // Held reports whether the tenant's watermark is far enough behind for its series to be worth a look.
@@ -44,14 +58,31 @@ func (o Outlook) Merge(other Outlook) Outlook {
 		Tenant:   min(o.Tenant, other.Tenant),
 		Unseen:   min(o.Unseen, other.Unseen),
 		Limit:    min(o.Limit, other.Limit),
+		Lateness: max(o.Lateness, other.Lateness),
+		Horizon:  max(o.Horizon, other.Horizon),
 		Troubles: union(slices.Concat(o.Troubles, other.Troubles)),
+		Refused:  withRefusals(o.Refused, other.Refused),
 	}
 }
 
-// Distrust returns the outlook for series of which nothing is promised after the given time, such as
-// those that a recording rule has yet to finish. They are complete only as far as they have no gap.
-func (o Outlook) Distrust(after int64) Outlook {
-	return o.Merge(Outlook{Tenant: after, Unseen: after, Limit: o.Limit, Troubles: []Span{{after + 1, o.Limit}}})
+// WithRefused returns the outlook with more refused series.
+func (o Outlook) WithRefused(more []Refusal) Outlook {
+	o.Refused = withRefusals(o.Refused, more)
+	return o
+}
+
+// withRefusals lists each pattern once, since all of a tenant's partitions know the same ones.
+func withRefusals(known, more []Refusal) []Refusal {
+	known = slices.Clone(known)
+	for _, r := range more {
+		i := slices.IndexFunc(known, func(k Refusal) bool { return bytes.Equal(k.Pattern, r.Pattern) })
+		if i < 0 {
+			known = append(known, r)
+		} else {
+			known[i].Watermark = min(known[i].Watermark, r.Watermark)
+		}
+	}
+	return known
 }
 
 // union sorts spans and joins those that touch, in place.
@@ -68,20 +99,46 @@ func union(spans []Span) []Span {
 	return joined
 }
 
-// Series returns the watermark of one series, given its timestamps in order from History before the
-// tenant's watermark. isStale tells whether the point at an index is a stale marker.
+// Evidence is what a shard knows of one series.
+type Evidence struct {
+	// Times are its timestamps in order, from History before the tenant's watermark.
+	Times []int64
+	// IsStale tells whether the point at an index is a stale marker.
+	IsStale func(int) bool
+	// At is when it was last written, and Lag the age then of the oldest point that it had been given lately.
+	At, Lag int64
+	// Recorded says that it was written by a rule, and not through an intake.
+	Recorded bool
+}
+
+// catchingUp reports whether a series has just been given late points. Its sender may have got further since
+// the outlook was taken, and so beyond the trouble that stood for it. It counts for as long again as it was late.
+func (o *Outlook) catchingUp(e Evidence) bool {
+	clock := o.Limit + o.Lateness
+	return e.Lag-max(clock-e.At, 0) > min(o.Lateness, longestInterval)
+}
+
+// Series returns the watermark of one series.
 //
-// The watermark stops at the first gap in the timestamps that may yet be filled. If the series was
-// running and the gap begins in a trouble, its sender is expected back, and awaited is true. Any
-// other gap is like a series that has never been seen, and stops the watermark no earlier than Unseen.
-func (o *Outlook) Series(times []int64, isStale func(int) bool) (watermark int64, awaited bool) {
+// The watermark stops at the first gap in the timestamps that may yet be filled. If the series was running and
+// the gap begins in a trouble, or if the series is catching up, its sender is expected back, and awaited is true.
+// Any other gap is like a series that has never been seen, and stops the watermark no earlier than Unseen.
+func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
+	if e.Recorded && o.Recorded != 0 {
+		return o.recordedSeries(e)
+	}
+	times := e.Times
+	catchingUp := o.catchingUp(e)
+	// A series that is new, or has been far behind, may have a past that the reader has not allowed for.
+	if catchingUp && (len(times) == 0 || times[0] > o.Tenant || e.Lag >= longestInterval) {
+		return o.Tenant, true
+	}
 	if len(times) == 0 {
 		return o.Unseen, false
 	}
 	watermark = o.Limit
-	shortest := shortestInterval(times)
-	// A point may come a quarter of an interval early or late.
-	spacing := max(shortest*3/4, 1)
+	// A point may come a quarter of an interval early.
+	spacing := max(shortestInterval(times)*3/4, 1)
 	if times[0]-spacing > o.Unseen {
 		watermark = o.Unseen // The first points of a new series may come last.
 	}
@@ -101,13 +158,11 @@ func (o *Outlook) Series(times []int64, isStale func(int) bool) (watermark int64
 		if gap.From > watermark {
 			break
 		}
-		// The point after t was due by dueBy. A trouble at t itself counts too, since
-		// that is where a sender which is working off a backlog has got to.
 		dueBy := t + longestInterval
 		if i+1 >= leastPoints {
 			dueBy = min(dueBy, t+longest*5/4)
 		}
-		if !isStale(i) && o.troubled(Span{From: t, To: min(dueBy, gap.To)}) {
+		if !e.IsStale(i) && (catchingUp || o.awaits(t, dueBy, gap, spacing == 1)) {
 			return max(gap.From-1, o.Tenant), true
 		}
 		if gap.To > o.Unseen {
@@ -115,6 +170,26 @@ func (o *Outlook) Series(times []int64, isStale func(int) bool) (watermark int64
 		}
 	}
 	return watermark, false
+}
+
+// recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
+func (o *Outlook) recordedSeries(e Evidence) (watermark int64, awaited bool) {
+	if len(e.Times) == 0 {
+		return o.Recorded, false
+	}
+	last := len(e.Times) - 1
+	watermark = max(o.Recorded, e.Times[last]+max(shortestInterval(e.Times)*3/4, 1)-1)
+	return min(watermark, o.Limit), watermark < o.Limit && !e.IsStale(last)
+}
+
+// awaits reports whether a trouble explains the gap after a point, whose successor was due by the given time.
+func (o *Outlook) awaits(point, dueBy int64, gap Span, irregular bool) bool {
+	// Every stretch of an irregular series is a gap. One of ordinary length is given up after a horizon, since the sender has gone on.
+	if irregular && gap.To < dueBy && gap.To < o.Limit-o.Horizon {
+		return false
+	}
+	// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
+	return slices.ContainsFunc(o.Troubles, func(t Span) bool { return t.From <= min(dueBy, gap.To) && point <= t.To })
 }
 
 // shortestInterval returns the least time between two points, which errs towards seeing gaps. It returns
@@ -139,13 +214,12 @@ func shortestInterval(times []int64) int64 {
 	return shortest
 }
 
-func (o *Outlook) troubled(s Span) bool {
-	return slices.ContainsFunc(o.Troubles, func(t Span) bool { return t.From <= s.To && s.From <= t.To })
-}
-
 // Append appends the outlook, in a few bytes if nothing holds the tenant.
 func (o *Outlook) Append(b []byte) []byte {
-	b = codec.AppendVarints(b, o.Limit, o.Limit-o.Unseen, o.Limit-o.Tenant)
+	b = codec.AppendVarints(b, o.Limit, o.Lateness, o.Horizon, o.Limit-o.Unseen, o.Limit-o.Tenant, o.Recorded)
+	b = codec.AppendList(b, o.Refused, func(b []byte, r Refusal) []byte {
+		return binary.AppendVarint(appendPattern(b, r.Pattern), o.Limit-r.Watermark)
+	})
 	return codec.AppendList(b, o.Troubles, func(b []byte, s Span) []byte {
 		return binary.AppendVarint(binary.AppendVarint(b, o.Limit-s.From), s.To-s.From)
 	})
@@ -153,9 +227,13 @@ func (o *Outlook) Append(b []byte) []byte {
 
 // ReadOutlook reads what Outlook.Append wrote.
 func ReadOutlook(r *codec.Reader) Outlook {
-	o := Outlook{Limit: r.Varint()}
+	o := Outlook{Limit: r.Varint(), Lateness: r.Varint(), Horizon: r.Varint()}
 	o.Unseen = o.Limit - r.Varint()
 	o.Tenant = o.Limit - r.Varint()
+	o.Recorded = r.Varint()
+	o.Refused = codec.ReadList(r, func(r *codec.Reader) Refusal {
+		return Refusal{Pattern: readPattern(r), Watermark: o.Limit - r.Varint()}
+	})
 	o.Troubles = codec.ReadList(r, func(r *codec.Reader) Span {
 		from := o.Limit - r.Varint()
 		return Span{From: from, To: from + r.Varint()}
@@ -167,10 +245,18 @@ func ReadOutlook(r *codec.Reader) Outlook {
 func (s *State) Outlook(t Terms) Outlook {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	limit := max(s.Clock()-t.Lateness, 0)
-	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit}
-	if mark := max(s.ceiling(t).watermark(t), 0); mark < limit {
-		return o.Distrust(mark)
+	limit := s.Clock() - t.Lateness
+	if limit <= 0 {
+		return Outlook{}
+	}
+	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
+	for _, trouble := range s.troubles[t.Tenant] {
+		o = o.Merge(trouble.outlook(t, limit))
+	}
+	outageFollowed := false
+	for l := range s.lossesHolding(t) {
+		o = o.Merge(l.outlook(t, s.Clock(), outageFollowed))
+		outageFollowed = outageFollowed || l.total
 	}
 	return o
 }

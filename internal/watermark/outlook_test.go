@@ -10,7 +10,7 @@ import (
 
 func TestSeriesWatermark(t *testing.T) {
 	// Times are seconds. The trouble is from 101 to 120, and series that are not running are awaited from 150.
-	o := Outlook{Tenant: 100 * second, Unseen: 150 * second, Limit: 200 * second, Troubles: []Span{{101 * second, 120 * second}}}
+	o := Outlook{Tenant: 100 * second, Unseen: 150 * second, Limit: 200 * second, Lateness: 15 * second, Horizon: 50 * second, Troubles: []Span{{101 * second, 120 * second}}}
 	every := func(interval, from, to int64) (times []int64) {
 		for t := from; t <= to; t += interval {
 			times = append(times, t*second)
@@ -20,23 +20,28 @@ func TestSeriesWatermark(t *testing.T) {
 	for name, c := range map[string]struct {
 		times   []int64
 		stale   bool // the last point
+		at, lag int64
 		want    int64
 		awaited bool
 	}{
-		"whole":                               {times: every(20, 0, 200), want: 200},
-		"its next point is not yet due":       {times: every(60, 0, 180), want: 200},
-		"silent since the trouble":            {times: every(20, 0, 100), want: 115, awaited: true},
-		"a hole in the trouble":               {times: slices.Concat(every(20, 0, 100), every(20, 140, 200)), want: 115, awaited: true},
-		"a hole that was given up":            {times: slices.Concat(every(4, 0, 128), every(4, 140, 200)), want: 200},
-		"ended in the trouble":                {times: every(20, 0, 100), stale: true, want: 150},
-		"silent since before the trouble":     {times: every(10, 0, 60), want: 150},
-		"silent since after the trouble":      {times: every(20, 0, 160), want: 175},
-		"no points lately":                    {want: 150},
-		"born lately":                         {times: every(4, 160, 200), want: 150},
-		"born before Unseen":                  {times: every(4, 140, 200), want: 200},
-		"too few points to know the interval": {times: every(100, 0, 200), want: 100, awaited: true},
+		"whole":                                   {times: every(20, 0, 200), want: 200},
+		"its next point is not yet due":           {times: every(60, 0, 180), want: 200},
+		"silent since the trouble":                {times: every(20, 0, 100), want: 115, awaited: true},
+		"a hole in the trouble":                   {times: slices.Concat(every(20, 0, 100), every(20, 140, 200)), want: 115, awaited: true},
+		"a hole that was given up":                {times: slices.Concat(every(4, 0, 128), every(4, 140, 200)), want: 200},
+		"ended in the trouble":                    {times: every(20, 0, 100), stale: true, want: 150},
+		"silent since before the trouble":         {times: every(10, 0, 60), want: 150},
+		"silent since after the trouble":          {times: every(20, 0, 160), want: 175},
+		"catching up beyond the trouble":          {times: every(4, 0, 132), at: 216, lag: 84, want: 135, awaited: true},
+		"it came late, but long ago":              {times: every(4, 0, 132), at: 152, lag: 20, want: 150},
+		"irregular, and sending all along":        {times: slices.Concat(every(1, 0, 1), every(9, 10, 200)), want: 150},
+		"irregular, and silent since the trouble": {times: slices.Concat(every(1, 0, 1), every(9, 10, 110)), want: 109, awaited: true},
+		"no points lately":                        {want: 150},
+		"born lately":                             {times: every(4, 160, 200), want: 150},
+		"born before Unseen":                      {times: every(4, 140, 200), want: 200},
+		"too few points to know the interval":     {times: every(100, 0, 200), want: 100, awaited: true},
 	} {
-		mark, awaited := o.Series(c.times, func(i int) bool { return c.stale && i == len(c.times)-1 })
+		mark, awaited := o.Series(Evidence{Times: c.times, IsStale: func(i int) bool { return c.stale && i == len(c.times)-1 }, At: c.at * second, Lag: c.lag * second})
 		require.InDelta(t, c.want*second, mark, 1, name)
 		require.Equal(t, c.awaited, awaited, name)
 	}
@@ -50,7 +55,7 @@ func TestSeriesWatermarkStopsBeforeEveryMissingPoint(t *testing.T) {
 	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		interval := []int64{second, 15 * second, minute, 5 * minute}[random.IntN(4)]
-		jitter := []int64{1, interval / 10, interval / 5}[random.IntN(3)]
+		jitter := []int64{1, interval / 10, interval / 5, min(interval, 15*second)}[random.IntN(4)]
 		var times []int64
 		firstMissing := int64(limit + 1)
 		for due := held - History + random.Int64N(interval+History); due < limit+15*second; due += interval {
@@ -60,7 +65,8 @@ func TestSeriesWatermarkStopsBeforeEveryMissingPoint(t *testing.T) {
 				times = append(times, at)
 			}
 		}
-		mark, _ := o.Series(times, func(int) bool { return false })
+		slices.Sort(times)
+		mark, _ := o.Series(Evidence{Times: times, IsStale: func(int) bool { return false }})
 		require.Less(t, mark, firstMissing, "seed %d", seed)
 		require.GreaterOrEqual(t, mark, o.Tenant)
 		if mark > held {

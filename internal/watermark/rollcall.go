@@ -1,10 +1,13 @@
 package watermark
 
 import (
-	"cmp"
 	"math"
 	"slices"
 )
+
+// A sender that knows only one node cannot deliver while that node is lost, however long that lasts. So the partition
+// counts the series that last came through a lost intake, and keeps the loss open until they turn up again. Series
+// that were in the habit of going from intake to intake are not waited for: their senders know another address.
 
 const (
 	// Recent is how lately a series must have come through an intake to be on its
@@ -17,15 +20,11 @@ const (
 	// afterReturn is how long a roll is still called once an intake that said
 	// goodbye is back, in the hope of ending it before the retry horizon does.
 	afterReturn = minute
-	// stragglers is how long after a goodbye the last tenth of a roll is waited
-	// for. It keeps a rolling restart within one evaluation of 30 seconds.
-	stragglers = 25 * second
 
 	never = math.MaxInt64
 )
 
-// A rollCall follows the series that last came through a lost intake, until
-// they turn up again. It protects senders that know no other address.
+// A rollCall follows the series that last came through a lost intake, until they turn up again.
 type rollCall struct {
 	rolls              map[string]*roll
 	unanswered         int // rolls that are still being called
@@ -57,130 +56,91 @@ func (r *roll) cutShort(clock int64) bool { return clock/second >= r.early/secon
 
 func (c *rollCall) calling() bool { return c.unanswered > 0 }
 
-func (l *loss) open(census Census, refused func(tenant string) bool) {
+// A headcount counts series in the partition's shard. awaited counts only those that a roll waits for.
+type headcount struct {
+	all, awaited func(via uint32, since int64) map[string]int
+}
+
+// headcountFor waits for roaming series too while a second intake is lost, which may be the other address that their senders know.
+func (s *State) headcountFor(l *loss, shard Shard) headcount {
+	for _, other := range s.losses {
+		if other != l && other.intake != 0 && other.intake != l.intake && other.back == 0 && other.at > l.at-longestCall {
+			return headcount{all: shard.Census, awaited: shard.Census}
+		}
+	}
+	return headcount{all: shard.Census, awaited: shard.Residents}
+}
+
+func (l *loss) open(count headcount, refused func(tenant string) bool) {
 	l.rolls = map[string]*roll{}
 	add := func(tenant string, series int, stale bool) {
 		if series > 0 {
 			l.rolls[tenant] = &roll{series: series, missing: series, stale: stale, tail: never, early: never}
 		}
 	}
-	for tenant, n := range census(uint32(l.intake), l.clock-Recent) {
+	for tenant, n := range count.all(uint32(l.intake), l.clock-Recent) {
 		add(tenant, n, false)
 	}
 	var all map[string]int
 	for tenant := range l.held {
 		if l.rolls[tenant] == nil && refused(tenant) {
 			if all == nil {
-				all = census(uint32(l.intake), 0)
+				all = count.all(uint32(l.intake), 0)
 			}
 			add(tenant, all[tenant], true)
 		}
 	}
 	l.unanswered = len(l.rolls)
-	l.nextCall = l.at + second
+	l.nextCall = l.at
 	l.deadline = l.at + longestCall
 }
 
-// call counts who is still missing. A census reads every series of the
-// partition, so calls grow rarer as the hope of an answer fades. Only a fall in
-// the count shows that series have moved: a rise may be new ones.
-func (l *loss) call(now int64, others company, census Census) {
-	via := uint32(l.intake)
-	lately := census(via, l.clock-Recent)
-	var all, anew map[string]int
-	if l.back != 0 {
-		anew = l.writtenSince(census)
+// call counts who is still missing. A census reads every series of the partition, so calls grow rarer as the hope of an answer fades.
+func (l *loss) call(now int64, count headcount) {
+	if l.manner == saidGoodbye && !l.moved {
+		// Fewer series are awaited than were on the roll if some roam, or have moved since.
+		awaited := count.awaited(uint32(l.intake), l.clock-Recent)
+		for tenant, r := range l.rolls {
+			l.moved = l.moved || (!r.stale && awaited[tenant] < r.series)
+		}
 	}
-	for tenant, r := range l.rolls {
-		l.moved = l.moved || (others != alone && !r.stale && lately[tenant] < r.series)
-	}
+	recent := l.missingSince(l.clock-Recent, count)
+	var ever map[string]int
 	for tenant, r := range l.rolls {
 		if r.done {
 			continue
 		}
-		last := lately
+		r.missing = recent[tenant]
 		if r.stale {
-			if all == nil {
-				all = census(via, 0)
+			if ever == nil {
+				ever = l.missingSince(0, count)
 			}
-			last = all
+			r.missing = ever[tenant]
 		}
-		r.missing = last[tenant] - anew[tenant]
-		if l.back == 0 {
-			l.judgeAway(r, now)
-		} else {
-			l.judgeBack(r, now, others)
+		answered := r.missing*10 <= r.series
+		if l.back != 0 {
+			// Behind a load balancer, series that are still silent have most likely ended.
+			answered = r.missing <= 0 || l.moved
 		}
-		if r.done || now >= l.deadline {
+		if answered && l.manner == saidGoodbye {
+			r.early = max(l.retriedBy(l.at), l.at+(now-l.at)*3/2)
+		}
+		if answered || now >= l.deadline {
 			l.finish(r, now)
 		}
 	}
 	l.nextCall = now + min(max((now-l.at)/10, 3*second/2), 10*second)
 }
 
-// After a goodbye nobody was cut off in mid-request, and a sender's backoff
-// grows with the time for which it has been failing. So the wait for those still
-// unheard is in proportion to how long the others took, not a whole horizon.
-func (l *loss) judgeAway(r *roll, now int64) {
-	r.done = r.missing*10 <= r.series
-	switch took := now - l.at; {
-	case !r.done || l.manner != saidGoodbye:
-	case r.missing == 0 && took <= stragglers:
-		r.early = now
-	default:
-		r.early = l.at + max(stragglers, took*3/2)
-	}
-}
-
-// A sender that knows only this address and doubles its backoff may stay away
-// once more as long as the intake did. Behind a load balancer, series that are
-// silent for longer than that have most likely ended.
-func (l *loss) judgeBack(r *roll, now int64, others company) {
-	switch wait := max(stragglers, (l.back-l.at)*5/2); {
-	case r.missing <= 0 || l.moved:
-		r.done = true
-		r.early = l.at + max(wait, (now-l.at)*3/2)
-	case others == balanced:
-		r.done = true
-		r.early = l.at + wait
-	}
-}
-
-// excuseRoamers ends the rolls that lack only series which used to go from intake to
-// intake. Their senders know another address, so if they stay away, they are dead.
-func (s *State) excuseRoamers(l *loss, residents Census) {
-	if !l.calling() {
-		return
-	}
-	since := s.othersServeSince(l)
-	if l.back == 0 && s.now-Recent < since {
-		return
-	}
-	missing := residents(uint32(l.intake), l.clock-Recent)
-	for tenant, r := range l.rolls {
-		switch {
-		case r.done || r.stale:
-		case l.back != 0:
-			l.moved = l.moved || missing[tenant] < r.missing
-		case missing[tenant] == 0:
-			r.tail = since + stragglers
-			if l.manner == saidGoodbye && since == l.at {
-				r.early = s.now
-			}
-			l.finish(r, s.now)
+// missingSince counts the awaited series that came through the intake at or after a time, and have not been written since its loss.
+func (l *loss) missingSince(since int64, count headcount) map[string]int {
+	missing := count.awaited(uint32(l.intake), since)
+	if l.back != 0 {
+		for tenant, n := range count.awaited(uint32(l.intake), (l.clock/second+1)*second) {
+			missing[tenant] -= n
 		}
 	}
-}
-
-// othersServeSince is the time from which a lost intake's senders could have got through at any other address they know.
-func (s *State) othersServeSince(l *loss) int64 {
-	since := l.at
-	for _, other := range s.losses {
-		if other != l && other.intake != 0 && other.at > l.at-longestCall {
-			since = max(since, cmp.Or(other.back, never))
-		}
-	}
-	return since
+	return missing
 }
 
 func (l *loss) finish(r *roll, now int64) {
@@ -191,9 +151,9 @@ func (l *loss) finish(r *roll, now int64) {
 }
 
 // welcome notes that the intake is back, so that its senders need one more retry at most.
-func (l *loss) welcome(now int64, others company, census Census) {
+func (l *loss) welcome(now int64, count headcount) {
 	if l.calling() {
-		l.call(now, others, census)
+		l.call(now, count)
 	}
 	l.back = now
 	l.deadline = now + afterReturn
@@ -201,7 +161,7 @@ func (l *loss) welcome(now int64, others company, census Census) {
 		switch {
 		case r.done:
 		case l.manner == saidGoodbye:
-			r.tail = now
+			r.tail = min(r.tail, now)
 		default:
 			l.finish(r, now)
 		}
@@ -210,7 +170,7 @@ func (l *loss) welcome(now int64, others company, census Census) {
 
 // reopenRolls is for an intake that is lost once more. Senders that know only its
 // address may not have delivered all that they owed at an earlier loss.
-func (s *State) reopenRolls(in *Intake, how manner, census Census) {
+func (s *State) reopenRolls(in *Intake, how manner, shard Shard) {
 	var previous int64
 	for _, l := range slices.Backward(s.losses) {
 		if !l.concerns(in) {
@@ -219,23 +179,30 @@ func (s *State) reopenRolls(in *Intake, how manner, census Census) {
 		// A roll that the previous loss did not reopen has been answered.
 		previous = max(previous, l.at)
 		if l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
-			l.reopen(s.now, s.Clock(), how != restarted, census)
+			l.reopen(s.now, s.Clock(), how != restarted, s.headcountFor(l, shard))
 		}
 	}
 }
 
 // reopen is for the tenants whose series have not turned up. If the intake now stays away, it is also
 // for those whose series turned up only there, since older requests may still have been backing off.
-func (l *loss) reopen(now, clock int64, away bool, census Census) {
-	anew := l.writtenSince(census)
+func (l *loss) reopen(now, clock int64, away bool, count headcount) {
+	missing := l.missingSince(l.clock-Recent, count)
 	back := l.back
-	for tenant, series := range census(uint32(l.intake), l.clock-Recent) {
+	stayed := count.awaited(uint32(l.intake), l.clock-Recent)
+	for tenant, series := range count.all(uint32(l.intake), l.clock-Recent) {
 		r := l.rolls[tenant]
 		if r == nil && l.manner != saidGoodbye {
 			r = &roll{series: series, done: true, tail: l.at, early: never}
 		}
-		missing := series - anew[tenant]
-		if r == nil || r.cutShort(clock) || (missing*10 <= r.series && (!away || r.tail < back)) {
+		if r == nil || r.cutShort(clock) {
+			continue
+		}
+		awaited := missing[tenant]
+		if away && r.tail >= back {
+			awaited = stayed[tenant]
+		}
+		if awaited*10 <= r.series {
 			continue
 		}
 		if r.done {
@@ -244,7 +211,7 @@ func (l *loss) reopen(now, clock int64, away bool, census Census) {
 		if l.rolls == nil {
 			l.rolls = map[string]*roll{}
 		}
-		l.rolls[tenant] = &roll{series: series, missing: missing, tail: never, early: never, gap: max(r.gap, clock-r.tail)}
+		l.rolls[tenant] = &roll{series: series, missing: missing[tenant], tail: never, early: never, gap: max(r.gap, clock-r.tail)}
 		l.back = 0
 		l.nextCall = now + second
 		l.deadline = min(now+longestCall, l.at+longestRecall)
@@ -252,29 +219,6 @@ func (l *loss) reopen(now, clock int64, away bool, census Census) {
 	if l.back == 0 && l.manner == silent {
 		l.manner = restarted // Its freeze is not to grow again.
 	}
-}
-
-func (l *loss) writtenSince(census Census) map[string]int {
-	return census(uint32(l.intake), (l.clock/second+1)*second)
-}
-
-// company is what a partition knows of where else a lost intake's senders may go.
-type company int
-
-const (
-	alone    company = iota // there is no other intake
-	unproven                // no series has lately been seen to move
-	balanced                // some did after a recent loss, as in a rolling restart
-)
-
-func (s *State) company() company {
-	switch {
-	case len(s.roster) == 1:
-		return alone
-	case slices.ContainsFunc(s.losses, func(l *loss) bool { return l.moved && s.now-l.at < longestCall }):
-		return balanced
-	}
-	return unproven
 }
 
 // pauseRollCalls does not count time in which no series could have turned up.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -31,6 +32,12 @@ const zero = 1_800_000_000 * second
 //	roam I FROM TO      the same, as one of many intakes that they take in turn
 //	refuse I            a refusal goes into I's next beat
 //	late I FROM TO      so does a hold of 10 s on points between two times
+//	lag I AT N          and one on points at a time, with series N as its witness
+//	deny I AT           a refusal of a request that was decoded, with points from that time
+//	abandon I KEY       the sender of an unread request goes away
+//	exceed I AT         a request with points at that time has a series beyond the limit
+//	store I AT LENGTH   a retry of that request, whose length was 100, is stored
+//	outlook             print the tenant's outlook
 //	horizon S, release
 //	mark                print the watermark and its causes
 //
@@ -109,13 +116,27 @@ func (s *scenario) play(words []string) {
 	case "goodbye":
 		s.intakes[id].Goodbye = true
 	case "write", "roam":
-		for series := n[1]; series <= n[2]; series++ {
-			s.series[series] = origin{uint32(id), s.state.Clock(), words[0] == "roam"}
+		for i := n[1]; i <= n[2]; i++ {
+			s.series[i] = origin{uint32(id), s.state.Clock(), words[0] == "roam"}
 		}
 	case "refuse":
-		s.hold(id, Hold{Kind: Refused, Until: s.now + s.terms.Horizon, Reason: "overload"})
+		s.hold(id, Hold{Kind: Refused, Unread: true, Until: s.now + s.terms.Horizon, Reason: "overload"})
 	case "late":
 		s.hold(id, Hold{Kind: Backlog, From: zero + n[1]*second, To: zero + n[2]*second, Until: s.now + 10*second})
+	case "lag":
+		at := zero + n[1]*second
+		s.hold(id, Hold{Kind: Backlog, From: at, To: at, Until: s.now + 10*second, Witness: model.SeriesID{Lo: uint64(n[2])}, Longest: s.now + 45*second})
+	case "deny":
+		s.hold(id, Hold{Kind: Refused, From: zero + n[1]*second, Until: s.now + s.terms.Horizon, Reason: "unavailable"})
+	case "abandon":
+		s.hold(id, Hold{Kind: Failed, From: s.now - s.terms.Lateness, To: s.now, Unread: true, Upload: Upload{Key: uint64(n[1])}, Until: s.now + s.terms.Horizon, Reason: "gone"})
+	case "exceed":
+		at, refused := zero+n[1]*second, Patterns{model.FromStrings("__name__", "burst")}
+		s.hold(id, Hold{Kind: Failed, From: at, To: at + s.terms.Lateness, NewSeries: refused, Upload: Upload{Key: uint64(at), Length: 100}, Until: s.now + s.terms.Horizon, Reason: "max_series"})
+	case "store":
+		s.intakes[id].Stored = []Upload{{Key: uint64(zero + n[1]*second), Length: n[2]}}
+	case "outlook":
+		s.outlook()
 	case "horizon":
 		s.terms.Horizon = n[0] * second
 	case "release":
@@ -140,7 +161,8 @@ func (s *scenario) tick() {
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
 		b := s.intakes[id]
 		b.At = s.now
-		tick.Beats, b.Holds = append(tick.Beats, *b), nil
+		tick.Beats = append(tick.Beats, *b)
+		b.Holds, b.Stored = nil, nil
 		if b.Goodbye {
 			delete(s.intakes, id)
 		}
@@ -153,13 +175,16 @@ func (s *scenario) apply(entry []byte) {
 	twin, err := Restore(s.state.Snapshot())
 	require.NoError(s.t, err)
 	before := s.state.MarkOn(s.terms)
-	require.Nil(s.t, s.state.Apply(entry, s.census, s.residents))
-	require.Nil(s.t, twin.Apply(entry, s.census, s.residents))
+	require.Nil(s.t, s.state.Apply(entry, s))
+	require.Nil(s.t, twin.Apply(entry, s))
 	require.Equal(s.t, s.state.Snapshot(), twin.Snapshot())
 	require.Equal(s.t, s.state.ExplainOn(s.terms), twin.ExplainOn(s.terms))
 
 	mark := s.state.MarkOn(s.terms)
 	require.GreaterOrEqual(s.t, mark, before, "the watermark went back")
+	outlook := s.state.Outlook(s.terms)
+	require.Equal(s.t, mark, outlook.Tenant)
+	require.True(s.t, outlook.Tenant <= outlook.Unseen && outlook.Unseen <= outlook.Limit, "%+v", outlook)
 	if mark < s.now-s.terms.Lateness-noticeable {
 		causes := s.state.ExplainOn(s.terms)
 		require.NotEmpty(s.t, causes, "a delay without a cause")
@@ -168,10 +193,15 @@ func (s *scenario) apply(entry []byte) {
 	s.log = append(s.log, entry)
 }
 
-func (s *scenario) census(via uint32, since int64) map[string]int { return s.count(via, since, true) }
+func (s *scenario) Census(via uint32, since int64) map[string]int { return s.count(via, since, true) }
 
-func (s *scenario) residents(via uint32, since int64) map[string]int {
+func (s *scenario) Residents(via uint32, since int64) map[string]int {
 	return s.count(via, since, false)
+}
+
+func (s *scenario) LastWritten(_ string, id model.SeriesID) (int64, bool) {
+	o, known := s.series[int64(id.Lo)]
+	return o.at, known
 }
 
 func (s *scenario) count(via uint32, since int64, roamers bool) map[string]int {
@@ -184,8 +214,21 @@ func (s *scenario) count(via uint32, since int64, roamers bool) map[string]int {
 	return count
 }
 
+func relative(t int64) float64 { return (time.Duration(t-zero) * time.Millisecond).Seconds() }
+
+func (s *scenario) outlook() {
+	o := s.state.Outlook(s.terms)
+	fmt.Fprintf(&s.out, "%4.0f tenant %.0f, unseen %.0f, limit %.0f", relative(s.now), relative(o.Tenant), relative(o.Unseen), relative(o.Limit))
+	for _, span := range o.Troubles {
+		fmt.Fprintf(&s.out, ", trouble %.0f to %.0f", relative(span.From), relative(span.To))
+	}
+	for _, r := range o.Refused {
+		fmt.Fprintf(&s.out, ", %v refused after %.0f", r.Pattern, relative(r.Watermark))
+	}
+	s.out.WriteString("\n")
+}
+
 func (s *scenario) mark() {
-	relative := func(t int64) float64 { return (time.Duration(t-zero) * time.Millisecond).Seconds() }
 	fmt.Fprintf(&s.out, "%4.0f watermark %.0f\n", relative(s.now), relative(s.state.MarkOn(s.terms)))
 	for _, c := range s.state.ExplainOn(s.terms) {
 		fmt.Fprintf(&s.out, "       %s: %s\n", c.Reason, strings.ReplaceAll(c.Detail, "000000000000000", ""))

@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-const snapshotVersion = 4
+const snapshotVersion = 5
 
 // Snapshot returns the whole state. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
@@ -16,7 +16,7 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	b := codec.AppendVarints([]byte{snapshotVersion}, s.Clock(), s.now, int64(s.version))
 	b = codec.AppendList(b, s.roster, appendIntake)
-	b = appendByTenant(b, s.pins, func(b []byte, pins []pin) []byte { return codec.AppendList(b, pins, appendPin) })
+	b = appendByTenant(b, s.troubles, func(b []byte, troubles []trouble) []byte { return codec.AppendList(b, troubles, appendTrouble) })
 	b = codec.AppendList(b, s.losses, appendLoss)
 	b = appendByTenant(b, s.releases, binary.AppendVarint)
 	return appendByTenant(b, s.laggards, appendLaggards)
@@ -30,13 +30,7 @@ func Restore(snapshot []byte) (*State, error) {
 	s.clock.Store(r.Varint())
 	s.now, s.version = r.Varint(), uint64(r.Varint())
 	s.roster = codec.ReadList(r, readIntake)
-	s.pins = readByTenant(r, func(r *codec.Reader) []pin {
-		pins := codec.ReadList(r, readPin)
-		if len(pins) == 0 {
-			r.Fail("a held tenant without holds")
-		}
-		return pins
-	})
+	s.troubles = readByTenant(r, func(r *codec.Reader) []trouble { return codec.ReadList(r, readTrouble) })
 	s.losses = codec.ReadList(r, readLoss)
 	s.releases = readByTenant(r, (*codec.Reader).Varint)
 	s.laggards = readByTenant(r, readLaggards)
@@ -63,17 +57,27 @@ func appendCeiling(b []byte, c ceiling) []byte { return codec.AppendVarints(b, c
 
 func readCeiling(r *codec.Reader) ceiling { return ceiling{r.Varint(), r.Varint()} }
 
-func appendPin(b []byte, p pin) []byte {
-	b = codec.AppendVarints(append(appendCeiling(b, p.ceiling), byte(p.kind)), p.since, p.until)
+func appendTrouble(b []byte, p trouble) []byte {
+	b = appendCeiling(appendCeiling(append(b, byte(p.kind)), p.from), p.own)
+	b = codec.AppendBool(codec.AppendVarints(b, p.to, p.since, p.until), p.unread)
+	b = codec.AppendList(appendUpload(b, p.upload), p.newSeries, appendPattern)
+	b = binary.AppendVarint(appendWitness(b, p.witness.id, p.witness.longest), p.witness.placed)
 	b = binary.LittleEndian.AppendUint64(b, uint64(p.intake))
 	return codec.AppendString(codec.AppendString(codec.AppendString(b, p.sender), p.reason), p.detail)
 }
 
-func readPin(r *codec.Reader) pin {
-	return pin{
-		ceiling: readCeiling(r), kind: readKind(r), since: r.Varint(), until: r.Varint(),
+func readTrouble(r *codec.Reader) trouble {
+	return trouble{
+		kind: readKind(r), from: readCeiling(r), own: readCeiling(r), to: r.Varint(), since: r.Varint(), until: r.Varint(),
+		unread: r.Bool(), upload: readUpload(r), newSeries: codec.ReadList(r, readPattern), witness: readPlacedWitness(r),
 		intake: rpc.NodeID(r.Uint64()), sender: r.Text(), reason: r.Text(), detail: r.Text(),
 	}
+}
+
+func readPlacedWitness(r *codec.Reader) (w witness) {
+	w.id, w.longest = readWitness(r)
+	w.placed = r.Varint()
+	return w
 }
 
 func appendLoss(b []byte, l *loss) []byte {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -23,9 +24,15 @@ const (
 	runaway = minute
 )
 
-// Census counts, for each tenant, the partition's series that were last written
-// through an intake (the low bits of its ID) at or after a time on the partition's clock.
-type Census = func(via uint32, since int64) map[string]int
+// Shard is what a State asks of its partition's series. The answers follow from the log, and times are on the partition's clock.
+type Shard interface {
+	// Census counts, for each tenant, the series that were last written through an intake (the low bits of its ID) at or after a time.
+	Census(via uint32, since int64) map[string]int
+	// Residents is Census without the series that are in the habit of changing intakes.
+	Residents(via uint32, since int64) map[string]int
+	// LastWritten returns the start of the second in which a series was last written, if the partition knows it.
+	LastWritten(tenant string, id model.SeriesID) (at int64, known bool)
+}
 
 // Intake is one line of a partition's roster.
 type Intake struct {
@@ -46,18 +53,18 @@ type State struct {
 	clock atomic.Int64 // written under mu
 
 	mu       sync.RWMutex
-	now      int64    // of the last tick
-	roster   []Intake // by ID
-	version  uint64   // of the roster; changes when an intake comes or goes
-	pins     map[string][]pin
-	losses   []*loss // oldest first
+	now      int64                // of the last tick
+	roster   []Intake             // by ID
+	version  uint64               // of the roster; changes when an intake comes or goes
+	troubles map[string][]trouble // by tenant
+	losses   []*loss              // oldest first
 	releases map[string]int64
 	laggards map[string]map[uint32]laggard // by tenant and stream
 }
 
 // New returns the state of a partition that has heard nothing yet.
 func New() *State {
-	return &State{pins: map[string][]pin{}, releases: map[string]int64{}, laggards: map[string]map[uint32]laggard{}}
+	return &State{troubles: map[string][]trouble{}, releases: map[string]int64{}, laggards: map[string]map[uint32]laggard{}}
 }
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
@@ -83,8 +90,8 @@ func (s *State) MarkOn(t Terms) int64 {
 
 func (s *State) ceiling(t Terms) ceiling {
 	c := clockCeiling(s.Clock())
-	for _, p := range s.pins[t.Tenant] {
-		c = c.lower(p.ceiling)
+	for _, trouble := range s.troubles[t.Tenant] {
+		c = c.lower(trouble.from)
 	}
 	for l := range s.lossesHolding(t) {
 		c = c.lower(l.ceiling(t.Tenant))
@@ -114,8 +121,8 @@ func (s *State) find(id rpc.NodeID) (int, bool) {
 }
 
 // Apply takes the next entry of the log. It returns nil, or the error for which
-// it ignored a malformed entry. residents leaves out the series that are in the habit of changing intakes.
-func (s *State) Apply(entry []byte, census, residents Census) any {
+// it ignored a malformed entry.
+func (s *State) Apply(entry []byte, shard Shard) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if isRelease(entry) {
@@ -123,7 +130,7 @@ func (s *State) Apply(entry []byte, census, residents Census) any {
 		if err != nil {
 			return err
 		}
-		delete(s.pins, id)
+		delete(s.troubles, id)
 		s.releases[id] = min(max(at, s.now), s.now+second) // A wrong clock must not void holds to come.
 		return nil
 	}
@@ -131,13 +138,13 @@ func (s *State) Apply(entry []byte, census, residents Census) any {
 	if err != nil {
 		return err
 	}
-	s.tick(t, census, residents)
+	s.tick(t, shard)
 	return nil
 }
 
 // tick places holds first and records losses next, so that both take their
 // ceilings from where things stood before the clock moves.
-func (s *State) tick(t *Tick, census, residents Census) {
+func (s *State) tick(t *Tick, shard Shard) {
 	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
 	before := s.now
 	served := s.anyInService()
@@ -154,6 +161,9 @@ func (s *State) tick(t *Tick, census, residents Census) {
 			s.place(h, b.Intake)
 		}
 	}
+	for _, b := range beats {
+		s.settle(b.Stored)
+	}
 	if t.All != 0 && t.Roster == s.version {
 		for i := range s.roster {
 			if in := &s.roster[i]; !in.Away {
@@ -162,10 +172,10 @@ func (s *State) tick(t *Tick, census, residents Census) {
 		}
 	}
 	for _, id := range t.Lost {
-		s.depart(s.enrol(id), silent, census)
+		s.depart(s.enrol(id), silent, shard)
 	}
 	for _, b := range beats {
-		s.hear(b, census)
+		s.hear(b, shard)
 	}
 	if !served && s.anyInService() && s.anyLeaving() {
 		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
@@ -175,10 +185,10 @@ func (s *State) tick(t *Tick, census, residents Census) {
 	}
 	for _, l := range s.losses {
 		if l.calling() && s.now >= l.nextCall {
-			l.call(s.now, s.company(), census)
-			s.excuseRoamers(l, residents)
+			l.call(s.now, s.headcountFor(l, shard))
 		}
 	}
+	s.awaitBacklogs(shard)
 	s.advance(t.Now)
 	s.forget()
 	if s.now/minute != before/minute {
@@ -218,33 +228,33 @@ func (s *State) enrol(id rpc.NodeID) *Intake {
 	return &s.roster[i]
 }
 
-func (s *State) hear(b Heartbeat, census Census) {
+func (s *State) hear(b Heartbeat, shard Shard) {
 	_, known := s.find(b.Intake)
 	in := s.enrol(b.Intake)
 	switch {
 	case !known:
 		in.Away = true
 	case in.Run != b.Run && b.Goodbye:
-		s.depart(in, silent, census) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
+		s.depart(in, silent, shard) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
 	case in.Run != b.Run:
-		s.depart(in, restarted, census)
+		s.depart(in, restarted, shard)
 	}
 	in.Run, in.At, in.Name, in.Unready, in.Leaving = b.Run, b.At, cmp.Or(b.Name, in.Name), b.Unready, b.Leaving
 	switch {
 	case b.Goodbye:
-		s.depart(in, saidGoodbye, census)
+		s.depart(in, saidGoodbye, shard)
 	case in.Away:
-		s.arrive(in, census)
+		s.arrive(in, shard)
 	}
 }
 
-func (s *State) arrive(in *Intake, census Census) {
+func (s *State) arrive(in *Intake, shard Shard) {
 	if !s.anySurvivor() && s.now-s.Clock() > outage {
 		s.recordOutage()
 	}
 	for _, l := range s.losses {
 		if l.back == 0 && l.concerns(in) {
-			l.welcome(s.now, s.company(), census)
+			l.welcome(s.now, s.headcountFor(l, shard))
 		}
 	}
 	in.Away = false
@@ -276,7 +286,7 @@ func (s *State) advance(limit int64) {
 func (s *State) rewind(to int64) {
 	s.clock.Store(to)
 	s.losses = nil
-	clear(s.pins)
+	clear(s.troubles)
 	clear(s.releases)
 	clear(s.laggards)
 	s.recordOutage()
@@ -284,12 +294,10 @@ func (s *State) rewind(to int64) {
 
 func (s *State) forget() {
 	clock := s.Clock()
-	for id, pins := range s.pins {
-		pins = slices.DeleteFunc(pins, func(p pin) bool { return p.until <= clock })
-		if len(pins) > 0 {
-			s.pins[id] = pins
-		} else {
-			delete(s.pins, id)
+	for id, troubles := range s.troubles {
+		s.troubles[id] = slices.DeleteFunc(troubles, func(t trouble) bool { return t.until <= clock })
+		if len(s.troubles[id]) == 0 {
+			delete(s.troubles, id)
 		}
 	}
 	old := clock - memory

@@ -23,7 +23,9 @@ func TestRandomHistories(t *testing.T) {
 					line, fmt.Sprint("lose ", id), fmt.Sprint("goodbye ", id), fmt.Sprint("refuse ", id), "release",
 					fmt.Sprint("late ", id, " ", age, " ", age+random.Int64N(20)), fmt.Sprint("gap ", random.IntN(100)),
 					fmt.Sprint("write ", id, " 1 ", random.IntN(30)), fmt.Sprint("write ", id, " 1 30"), "wait 20",
-				}[random.IntN(10)]
+					fmt.Sprint("deny ", id, " ", age), fmt.Sprint("exceed ", id, " ", age),
+					fmt.Sprint("abandon ", id, " ", random.IntN(3)), fmt.Sprint("lag ", id, " ", age, " 1"),
+				}[random.IntN(14)]
 			}
 			s.playAll(line, fmt.Sprint("wait ", 1+random.IntN(2)))
 		}
@@ -39,13 +41,13 @@ func TestEverythingIsForgottenInTheEnd(t *testing.T) {
 	require.Len(t, s.state.Snapshot(), fresh)
 }
 
-func TestPinsAreBounded(t *testing.T) {
+func TestTroublesAreBounded(t *testing.T) {
 	s := newScenario(t)
 	for i := range int64(100) {
 		s.hold(1, Hold{Kind: Backlog, From: zero + i, To: zero + i, Until: zero + 20*second + i*100})
 	}
 	s.playAll("wait 29")
-	require.LessOrEqual(t, len(s.state.pins["acme"]), maxPins)
+	require.LessOrEqual(t, len(s.state.troubles["acme"]), maxTroubles)
 	require.Less(t, s.state.MarkOn(s.terms), int64(zero+91), "the last holds must survive being merged")
 }
 
@@ -66,14 +68,14 @@ func TestClockGoesNoFurtherThanTheLeaderAllows(t *testing.T) {
 	s := New()
 	for now := int64(zero); now < zero+5*second; now += second {
 		tick := Tick{Now: now, Beats: []Heartbeat{{Intake: 1, Run: 1, At: now + 10*minute}}}
-		s.Apply(tick.Encode(), nil, nil)
+		s.Apply(tick.Encode(), nil)
 		require.Equal(t, now, s.Clock())
 	}
 }
 
 func eventful(t testing.TB) *scenario {
 	s := newScenario(t)
-	s.playAll("write 1 1 10", "refuse 2", "late 3 -9 -5", "wait 1", "goodbye 1", "lose 2", "wait 1", "start 3 http://node", "wait 1", "release", "refuse 3", "wait 1")
+	s.playAll("write 1 1 10", "refuse 2", "late 3 -9 -5", "lag 1 -12 1", "exceed 2 -3", "abandon 3 7", "wait 1", "goodbye 1", "lose 2", "wait 1", "start 3 http://node", "wait 1", "release", "refuse 3", "wait 1")
 	return s
 }
 
@@ -86,7 +88,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		state, err := Restore(snapshot)
 		require.NoError(t, err)
-		if state.Apply(entry, s.census, s.residents) != nil {
+		if state.Apply(entry, s) != nil {
 			require.Equal(t, snapshot, state.Snapshot(), "a malformed entry must change nothing")
 		}
 		state.ExplainOn(s.terms)
@@ -102,7 +104,7 @@ func FuzzRestore(f *testing.F) {
 		if state, err := Restore(snapshot); err == nil {
 			for _, entry := range s.log {
 				state.ExplainOn(s.terms)
-				state.Apply(entry, s.census, s.residents)
+				state.Apply(entry, s)
 			}
 		}
 	})

@@ -39,9 +39,12 @@ func ReadTerms(r *codec.Reader) Terms { return Terms{r.Text(), r.Varint(), r.Var
 // could have gone when the partition's clock read clock.
 type ceiling struct{ mark, clock int64 }
 
+func unlimited() ceiling               { return ceiling{math.MaxInt64, math.MaxInt64} }
 func clockCeiling(clock int64) ceiling { return ceiling{math.MaxInt64, clock} }
 func markCeiling(mark int64) ceiling   { return ceiling{mark, math.MaxInt64} }
 
 func (c ceiling) lower(d ceiling) ceiling { return ceiling{min(c.mark, d.mark), min(c.clock, d.clock)} }
+
+func (c ceiling) notBefore(t int64) ceiling { return ceiling{max(c.mark, t), max(c.clock, t)} }
 
 func (c ceiling) watermark(t Terms) int64 { return min(c.mark, c.clock-t.Lateness) }

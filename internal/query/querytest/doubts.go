@@ -1,6 +1,7 @@
 package querytest
 
 import (
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// Doubts judges series by an outlook, as the nodes of a cluster do. Without an outlook there are none.
-func Doubts(o *watermark.Outlook, selected promql.Matrix) (doubts []query.Doubt) {
+// Doubts judges series by an outlook, as the nodes of a cluster do if none has been written late. Without an outlook there are none.
+func Doubts(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.Labels) bool) (doubts []query.Doubt) {
 	if o == nil {
 		return nil
 	}
@@ -23,7 +24,8 @@ func Doubts(o *watermark.Outlook, selected promql.Matrix) (doubts []query.Doubt)
 				stale = append(stale, value.IsStaleNaN(p.F))
 			}
 		}
-		if mark, awaited := o.Series(times, func(i int) bool { return stale[i] }); mark < o.Limit {
+		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
+		if mark, awaited := o.Series(evidence); mark < o.Limit {
 			doubts = append(doubts, query.Doubt{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited})
 		}
 	}

@@ -85,33 +85,36 @@ func (x *execution) countForDoubts(ctx context.Context) (selected int64, err err
 }
 
 func (x *execution) appendDoubt(dst []byte, c *cursor) ([]byte, error) {
-	err := c.set.ReadFrom(c.index, x.Outlook.Tenant-watermark.History, &c.samples)
-	if err != nil {
-		return dst, err
-	}
+	mark, awaited, err := Judge(x.Outlook, c.set, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
-	mark, awaited := seriesWatermark(x.Outlook, &c.samples)
-	if mark >= x.Outlook.Limit {
-		return dst, nil
+	if err != nil || mark >= x.Outlook.Limit {
+		return dst, err
 	}
 	dst = codec.AppendBool(binary.AppendVarint(dst, mark), awaited)
 	return codec.AppendBytes(dst, c.labels()), nil
 }
 
-// seriesWatermark is watermark.Outlook.Series for the samples of a shard.
-func seriesWatermark(o *watermark.Outlook, s *shard.Samples) (mark int64, awaited bool) {
-	times := s.T
-	if len(s.Histograms) > 0 {
-		times = slices.Clone(times)
-		for _, h := range s.Histograms {
-			times = append(times, h.T)
-		}
-		slices.Sort(times)
+// Judge is watermark.Outlook.Series for one series of a set, which must reach back as far as watermark.History asks. It overwrites the buffer.
+func Judge(o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
+	if err := set.ReadFrom(i, o.Tenant-watermark.History, buffer); err != nil {
+		return 0, false, err
 	}
-	return o.Series(times, func(i int) bool {
-		at, isFloat := slices.BinarySearch(s.T, times[i])
-		return isFloat && value.IsStaleNaN(s.V[at])
-	})
+	// This comes second, so that it tells of every write whose points were read.
+	write := set.LastWrite(i)
+	e := watermark.Evidence{Times: buffer.T, At: write.At, Lag: write.Lag, Recorded: write.Via == 0}
+	if len(buffer.Histograms) > 0 {
+		e.Times = slices.Clone(e.Times)
+		for _, h := range buffer.Histograms {
+			e.Times = append(e.Times, h.T)
+		}
+		slices.Sort(e.Times)
+	}
+	e.IsStale = func(i int) bool {
+		at, isFloat := slices.BinarySearch(buffer.T, e.Times[i])
+		return isFloat && value.IsStaleNaN(buffer.V[at])
+	}
+	mark, awaited = o.Series(e)
+	return mark, awaited, nil
 }
 
 // AppendDoubts decodes the last result of a request that had an outlook. The labels are parts of it.

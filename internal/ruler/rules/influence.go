@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -81,6 +82,17 @@ type influence struct {
 
 func (in influence) selects(ls series.Labels) bool {
 	return !slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return string(ls.Get(m.Name)) != m.Value })
+}
+
+// couldReach reports whether a series that has never been seen, and has the labels of a pattern and any others, could change an output.
+func (in influence) couldReach(pattern, output series.Labels) bool {
+	for name, value := range pattern.All() {
+		excludes := func(m *labels.Matcher) bool { return m.Name == string(name) && m.Value != string(value) }
+		if slices.ContainsFunc(in.equal, excludes) || (in.kept.has(string(name)) && !bytes.Equal(output.Get(string(name)), value)) {
+			return false
+		}
+	}
+	return in.exposure != unexposed
 }
 
 // safe reports whether unseen series of the selector leave an output alone. has says which labels the output has.
@@ -266,6 +278,11 @@ func (w outputWatermarks) of(output series.Labels) int64 {
 	for i, in := range w.influences {
 		if doubt, ok := w.doubts[i][in.kept.project(output)]; ok {
 			mark = min(mark, doubt)
+		}
+		for _, refused := range w.outlook.Refused {
+			if refused.Watermark < mark && in.couldReach(refused.Pattern, output) {
+				mark = refused.Watermark
+			}
 		}
 	}
 	return mark

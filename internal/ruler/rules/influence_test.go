@@ -77,7 +77,7 @@ func TestDecidedOutputsDoNotDependOnLatePoints(t *testing.T) {
 			var doubts []query.Doubt
 			q, err := engine.NewInstantQuery(t.Context(), querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 				found := slices.DeleteFunc(slices.Clone(data), func(s promql.Series) bool { return !labels.Selector(matchers).Matches(s.Metric) })
-				doubts = append(doubts, querytest.Doubts(o, found)...)
+				doubts = append(doubts, querytest.Doubts(o, found, func(labels.Labels) bool { return false })...)
 				return found
 			}), nil, expr, time.UnixMilli(at))
 			require.NoError(t, err)

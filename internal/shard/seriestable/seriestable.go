@@ -8,6 +8,7 @@ package seriestable
 import (
 	"hash/maphash"
 	"iter"
+	"math"
 	"runtime"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -27,6 +28,8 @@ type Record struct {
 	Forgotten bool
 	// Roaming rises by two with each write through another intake than the last, and falls by one with any other.
 	Roaming uint8
+	// Lag is the age in seconds of the oldest point written lately, as of At. It falls by one each second.
+	Lag uint8
 }
 
 // MaxRoaming bounds Record.Roaming.
@@ -40,6 +43,12 @@ func (rec *Record) Note(via, at uint32) {
 		rec.Roaming = max(rec.Roaming, 1) - 1
 	}
 	rec.Via, rec.At = via, at
+}
+
+// NoteLag takes the age of a write's oldest point. It must come before that write's Note.
+func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
+	left := int64(rec.Lag) - (int64(at) - int64(rec.At))
+	rec.Lag = uint8(min(max(left, ageSeconds, 0), math.MaxUint8))
 }
 
 // Roams reports whether the series' sender goes from intake to intake as a habit. It

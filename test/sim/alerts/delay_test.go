@@ -33,8 +33,9 @@ func scenarios() []scenario {
 		{name: "abandoned-uploads", lasts: 10 * minute, confined: true, begin: func(w *world, t *team, end time.Duration) {
 			w.until(end, 7500*ms, func() { t.abandonNext = true })
 		}},
-		{name: "abandoning-sender", lasts: 20 * minute, confined: true, begin: func(_ *world, t *team, end time.Duration) {
+		{name: "abandoning-sender", lasts: 20 * minute, confined: true, begin: func(w *world, t *team, end time.Duration) {
 			t.agents[1].abandonsUntil = end
+			w.bodiesLost = t.seed%2 == 0
 		}},
 		{name: "lagging-sender", lasts: 20 * minute, confined: true, begin: func(_ *world, t *team, end time.Duration) {
 			t.agents[slices.IndexFunc(t.agents, func(a *agent) bool { return a.every == 2*sec })].lagUntil(end)

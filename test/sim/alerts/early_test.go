@@ -4,14 +4,18 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -26,11 +30,9 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 			answer(nil, err)
 			return
 		}
-		stored := matcher(t.read(sources, o.Outlook.Tenant-watermark.History, w.clock()+time.Minute.Milliseconds()))
 		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
-			found := stored(matchers)
-			coverage.Doubts = append(coverage.Doubts, querytest.Doubts(o.Outlook, found)...)
-			return found
+			coverage.Doubts = append(coverage.Doubts, t.doubts(sources, matchers, o.Outlook)...)
+			return matrixOf(t.read(sources, matchers, start.Add(-2*time.Minute).UnixMilli(), end.UnixMilli()))
 		})
 		q, err := t.engine.NewRangeQuery(ctx, source, nil, expr.String(), start, end, step)
 		w.Require(err == nil, "query: %v", err)
@@ -38,6 +40,25 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 		w.Require(result.Err == nil, "query: %v", result.Err)
 		l.after(w.UpTo(5*ms), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
 	})
+}
+
+func (t *team) doubts(sources []*replica, matchers []*labels.Matcher, o *watermark.Outlook) (doubts []query.Doubt) {
+	var samples shard.Samples
+	for _, r := range sources {
+		set, err := r.store.Select(r.ctx, shard.Selection{
+			Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: o.Tenant - watermark.History, MaxT: math.MaxInt64,
+		})
+		t.w.Require(err == nil, "query: %v", err)
+		for i := range set.Len() {
+			mark, awaited, err := scan.Judge(o, set, i, &samples)
+			t.w.Require(err == nil, "query: %v", err)
+			if mark < o.Limit {
+				doubts = append(doubts, query.Doubt{Labels: set.Labels(i, nil), Watermark: mark, Awaited: awaited})
+			}
+		}
+		set.Close()
+	}
+	return doubts
 }
 
 func sameEarlyTransitions(a, b rulestate.Rule) bool {

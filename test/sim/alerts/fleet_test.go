@@ -47,6 +47,7 @@ func testMixedFaults(t *testing.T) {
 		w.teams = append(w.teams, fleet, w.newTeam("b"))
 		w.Pass(20*sec + w.UpTo(time.Minute))
 
+		w.bodiesLost = fleet.seed%2 == 0
 		length := 30*sec + w.UpTo(90*sec)
 		w.until(w.Now+length, 3*sec, func() { incident(w) })
 		if !w.pinned { // A new sender that knows only a node that is down is outside the promise.

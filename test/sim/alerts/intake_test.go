@@ -7,12 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	parcel "github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -43,8 +46,13 @@ func (l *life) accept(r *request) {
 		switch {
 		case r.over:
 			w.Reached["sender_gave_up"]++
-			watch.Refused("unavailable", "the sender went away")
+			watch.Abandoned("unavailable", "the sender went away")
 		case errors.Is(err, errFull):
+			var patterns watermark.Patterns
+			for _, s := range batch {
+				patterns = patterns.With(s.Labels)
+			}
+			watch.LeavesOut(patterns)
 			watch.Refused("max_series", err.Error())
 			r.fail(err.Error())
 		case err != nil:
@@ -69,8 +77,9 @@ func (l *life) accept(r *request) {
 		if now, _ := l.Tenant(r.id); t == nil || now.Layout.ShardSize() > t.Layout.ShardSize() {
 			old := watch
 			t, watch = now, l.beacon.Begin(now, "the balancer")
+			watch.Announces(r.length())
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
-			old.Rejected()
+			old.Superseded()
 		}
 		atOnce, cancel := context.WithCancel(context.Background())
 		cancel()
@@ -102,14 +111,23 @@ func (l *life) accept(r *request) {
 	try()
 }
 
+// length is that of the batch's body. Few lengths are in use, so that unrelated requests often have the same.
+func (b *batch) length() int64 { return 1 + int64(xxh3.HashString(fmt.Sprint(b.host, b.first))%200) }
+
 // acceptPart takes a request whose sender hangs up in the middle of the body.
 func (l *life) acceptPart(r *request) {
 	w := l.w
 	t, _ := l.Tenant(r.id)
 	watch := l.beacon.Begin(t, "the balancer")
+	watch.Announces(r.length())
 	l.after(w.UpTo(sec), func() {
+		if !w.bodiesLost {
+			first := r.series()[:1]
+			first[0].Points = r.points[:1]
+			watch.Covers(first, r.points[0].T-t.Settings.Lateness().Milliseconds(), r.points[0].T)
+		}
 		w.Reached["upload_abandoned"]++
-		watch.Refused("unavailable", "the sender went away")
+		watch.Abandoned("unavailable", "the sender went away")
 		r.fail("abandoned")
 		w.trouble(0)
 	})

@@ -34,8 +34,10 @@ func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at
 			answer(nil, err)
 			return
 		}
-		found := t.read(sources, at.Add(-2*time.Minute).UnixMilli(), at.UnixMilli())
-		q, err := t.engine.NewInstantQuery(ctx, querytest.Queryable(matcher(found)), nil, expr.String(), at)
+		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
+			return matrixOf(t.read(sources, matchers, at.Add(-2*time.Minute).UnixMilli(), at.UnixMilli()))
+		})
+		q, err := t.engine.NewInstantQuery(ctx, source, nil, expr.String(), at)
 		w.Require(err == nil, "query: %v", err)
 		result := q.Exec(context.Background())
 		w.Require(result.Err == nil, "query: %v", result.Err)
@@ -68,11 +70,11 @@ func (l *life) sources(t *team, at time.Time) (sources []*replica, coverage quer
 }
 
 // read returns a tenant's points by series, and sees that none is there twice.
-func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoint {
+func (t *team) read(sources []*replica, matchers []*labels.Matcher, from, to int64) map[string][]promql.FPoint {
 	w, found := t.w, map[string][]promql.FPoint{}
 	var samples shard.Samples
 	for _, r := range sources {
-		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []model.Partition{r.log.id}, MinT: from, MaxT: to})
+		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: from, MaxT: to})
 		w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
 			err := set.Read(i, &samples)
@@ -95,13 +97,9 @@ func (t *team) read(sources []*replica, from, to int64) map[string][]promql.FPoi
 	return found
 }
 
-func matcher(found map[string][]promql.FPoint) func([]*labels.Matcher) promql.Matrix {
-	return func(matchers []*labels.Matcher) (matching promql.Matrix) {
-		for _, key := range slices.Sorted(maps.Keys(found)) {
-			if ls := model.Labels(key).Prometheus(); labels.Selector(matchers).Matches(ls) {
-				matching = append(matching, promql.Series{Metric: ls, Floats: found[key]})
-			}
-		}
-		return matching
+func matrixOf(found map[string][]promql.FPoint) (matrix promql.Matrix) {
+	for _, key := range slices.Sorted(maps.Keys(found)) {
+		matrix = append(matrix, promql.Series{Metric: model.Labels(key).Prometheus(), Floats: found[key]})
 	}
+	return matrix
 }

@@ -190,7 +190,7 @@ func (t *team) audit() {
 	for _, g := range w.logs {
 		sources = append(sources, g.furthest())
 	}
-	found := t.read(sources, 0, math.MaxInt64)
+	found := t.read(sources, nil, 0, math.MaxInt64)
 	for _, a := range t.agents {
 		for _, labels := range a.cores {
 			stored, sent := found[string(labels)], a.scraped[:len(a.scraped)-len(a.unsent())]

@@ -82,7 +82,9 @@ type world struct {
 	teams   []*team
 	pager   pager
 	// pinned says that each agent knows one address, and not a load balancer's.
-	pinned            bool
+	pinned bool
+	// bodiesLost says that not even the first series of an abandoned upload arrives.
+	bodiesLost        bool
 	balancerDownUntil time.Duration
 
 	slowQuery                    time.Duration // the longest that one query in three takes

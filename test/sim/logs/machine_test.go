@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/core"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -100,8 +101,7 @@ func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 			m.points = append(m.points, at)
 		}
 	case kindTick:
-		nobody := func(uint32, int64) map[string]int { return nil }
-		m.marks.Apply(r.Rest(), nobody, nobody)
+		m.marks.Apply(r.Rest(), noSeries{})
 		w.Require(m.marks.MarkOn(terms) >= before, "watermark: it goes back in group %d", g.id)
 		m.chain = xxh3.HashSeed(m.marks.Snapshot(), m.chain)
 	case kindRules:
@@ -157,3 +157,10 @@ func (m *machine) Close() {
 	delete(l.machines, m.g.id)
 	l.closedAt[m.g.id] = m.index
 }
+
+// noSeries is the shard of a partition that has none.
+type noSeries struct{}
+
+func (noSeries) Census(uint32, int64) map[string]int              { return nil }
+func (noSeries) Residents(uint32, int64) map[string]int           { return nil }
+func (noSeries) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }

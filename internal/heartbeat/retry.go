@@ -1,0 +1,86 @@
+package heartbeat
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// A request that failed is no trouble once its retry has been stored. The retry may come through any intake, and
+// usually before the partitions know of the failure. So each intake remembers the requests that it has just accepted,
+// the leaders' receipts list those that they await, and the intake's next heartbeat reports the ones in both.
+
+const (
+	// acceptedMemory is long enough for a failure's hold to reach a leader, and for that leader's receipt to come back.
+	acceptedMemory = 4 * second
+	// maxAwaited bounds the requests that one receipt lists. The troubles of the others run out in time.
+	maxAwaited = 1024
+)
+
+// firstPointKey knows a request by its tenant and its first point, which even an upload that was cut short may have delivered.
+func firstPointKey(tenant string, batch []model.Series) uint64 {
+	if len(batch) == 0 {
+		return 0
+	}
+	var at int64
+	if first := &batch[0]; len(first.Points) > 0 {
+		at = first.Points[0].T
+	} else if len(first.Histograms) > 0 {
+		at = first.Histograms[0].T
+	}
+	var timestamp [8]byte
+	binary.LittleEndian.PutUint64(timestamp[:], uint64(at))
+	return xxh3.HashSeed(timestamp[:], xxh3.HashSeed(batch[0].Labels, xxh3.HashString(tenant)))
+}
+
+// retries is an intake's part in this. It is pure, and not safe for concurrent use.
+type retries struct {
+	// accepted has the requests of each second, the latest last.
+	accepted [acceptedMemory/second + 1][]watermark.Upload
+	second   int64
+	awaited  map[uint64]bool
+}
+
+func (r *retries) accept(u watermark.Upload, now int64) {
+	r.age(now)
+	latest := &r.accepted[len(r.accepted)-1]
+	*latest = append(*latest, u)
+}
+
+// age reuses the oldest list for each second that has begun.
+func (r *retries) age(now int64) {
+	for range min(max(now/second-r.second, 0), int64(len(r.accepted))) {
+		oldest := r.accepted[0]
+		copy(r.accepted[:], r.accepted[1:])
+		r.accepted[len(r.accepted)-1] = oldest[:0]
+	}
+	r.second = now / second
+}
+
+func (r *retries) await(keys []uint64) {
+	for _, key := range keys {
+		if r.awaited == nil {
+			r.awaited = map[uint64]bool{}
+		}
+		r.awaited[key] = true
+	}
+}
+
+// stored returns the accepted requests that receipts have listed since the last call.
+func (r *retries) stored(now int64) (uploads []watermark.Upload) {
+	r.age(now)
+	if len(r.awaited) == 0 {
+		return nil
+	}
+	for _, u := range slices.Concat(r.accepted[:]...) {
+		if r.awaited[u.Key] && len(uploads) < maxAwaited {
+			uploads = append(uploads, u)
+		}
+	}
+	r.awaited = nil
+	return uploads
+}

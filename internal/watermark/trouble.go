@@ -1,0 +1,259 @@
+package watermark
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	// maxTroubles bounds one tenant's troubles. Beyond it, the nearest two are merged into a stricter one.
+	maxTroubles = 64
+	// reachBack bounds how far a run of failures can keep the watermark back on suspicion alone.
+	// A sender is not expected to meet a new failure at every try for longer than this.
+	reachBack = 3 * minute
+)
+
+// A trouble is a span of a tenant's points that may be on their way, remembered until the partition's clock reaches until.
+type trouble struct {
+	kind Kind
+	// The span begins after from, and ends at to. It begins after own if earlier troubles are left out of account.
+	from, own ceiling
+	to        int64
+	// These three are as in a Hold.
+	unread    bool
+	upload    Upload
+	newSeries Patterns
+	witness   witness
+
+	since, until           int64
+	intake                 rpc.NodeID
+	sender, reason, detail string
+}
+
+// A witness is a series of a sender that has a backlog. Until it is written again, the sender's next request is still to come.
+type witness struct {
+	id model.SeriesID
+	// placed is the partition's clock when the trouble began, and longest the latest that it may end, or zero if there is no witness.
+	placed, longest int64
+}
+
+// Needs reports whether a hold would change anything. A leader leaves the others out of the log.
+func (s *State) Needs(h Hold) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	t, ok := s.troubleFor(h)
+	if ok && !slices.ContainsFunc(s.troubles[h.Tenant], t.isCoveredBy) {
+		return true
+	}
+	prolongs := func(old trouble) bool { return old.isRetriedBy(h) && old.until < h.Until }
+	return (ok && slices.ContainsFunc(s.troubles[h.Tenant], prolongs)) || s.teaches(&h, s.ceiling(h.Terms).watermark(h.Terms))
+}
+
+// LastRelease returns the time of the latest release of any tenant, or zero.
+func (s *State) LastRelease() (at int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, t := range s.releases {
+		at = max(at, t)
+	}
+	return at
+}
+
+// troubleFor returns the trouble that a hold amounts to, unless it is too late for it.
+func (s *State) troubleFor(h Hold) (trouble, bool) {
+	if h.Until <= s.Clock() || h.Seen <= s.releases[h.Tenant] {
+		return trouble{}, false
+	}
+	stands := s.ceiling(h.Terms)
+	mark := stands.watermark(h.Terms)
+	// Points behind the watermark hold nothing, or a slow clock would stop alerts. A
+	// failure is different: whatever its points, the sender's later ones wait behind it.
+	if (h.Kind == InFlight || h.Kind == Backlog) && (h.To <= mark || s.excused(&h, mark)) {
+		return trouble{}, false
+	}
+	own := markCeiling(max(h.From-1, mark))
+	t := trouble{
+		kind: h.Kind, from: own, own: own, to: max(h.To, mark+1), unread: h.Unread, upload: h.Upload, newSeries: h.NewSeries,
+		since: h.Seen, until: h.Until, sender: h.Sender, reason: h.Reason, detail: h.Detail,
+	}
+	if h.Longest != 0 {
+		t.witness = witness{id: h.Witness, placed: s.Clock(), longest: h.Longest}
+	}
+	if h.Kind == Refused {
+		t.to = h.Until
+	}
+	switch {
+	case h.Kind == Refused && h.Unread:
+		// It may have had any points at all. While such refusals go on, they are one trouble.
+		t.from, t.own = stands, clockCeiling(s.Clock())
+		for _, old := range s.troubles[h.Tenant] {
+			if old.kind == Refused && old.unread {
+				t.own = t.own.lower(old.own)
+			}
+		}
+	case h.Kind == Refused:
+		t.from = own.lower(s.inherit(h.Terms, Refused, InFlight, Backlog, Failed))
+	case h.Unread:
+		// One sender's failure says nothing of another's. If it did, a large tenant would never be out of trouble.
+		t.from = own.lower(s.inherit(h.Terms, Refused, Backlog))
+	}
+	return t, true
+}
+
+// inherit returns where a failure begins that may have struck the retries of the tenant's losses, and of its troubles of the given kinds.
+func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
+	c := unlimited()
+	for _, t := range s.troubles[terms.Tenant] {
+		if slices.Contains(kinds, t.kind) {
+			c = c.lower(t.bequest(s.Clock()))
+		}
+	}
+	for l := range s.lossesHolding(terms) {
+		c = c.lower(clockCeiling(l.clock)).lower(l.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
+	}
+	return c
+}
+
+// bequest is what a trouble passes on to a later one: all of its own span, and of what it inherited only the last reachBack.
+func (t trouble) bequest(clock int64) ceiling {
+	return t.own.lower(t.from.notBefore(clock - reachBack))
+}
+
+// isRetriedBy reports whether a hold is for the same unread request, whose sender is thus known to be still trying.
+func (t trouble) isRetriedBy(h Hold) bool {
+	return t.unread && t.upload.Key != 0 && t.upload.Key == h.Upload.Key
+}
+
+// isEndedBy reports whether a request that was stored had all the points that the trouble awaits.
+func (t trouble) isEndedBy(stored Upload) bool {
+	return t.kind == Failed && !t.unread && t.upload.Key == stored.Key && t.upload.Length <= stored.Length
+}
+
+// Awaited appends the keys of the failed requests whose retries would end a trouble, in no order.
+func (s *State) Awaited(keys []uint64) []uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, troubles := range s.troubles {
+		for _, t := range troubles {
+			if t.upload.Key != 0 && t.isEndedBy(t.upload) {
+				keys = append(keys, t.upload.Key)
+			}
+		}
+	}
+	return keys
+}
+
+// settle ends the troubles of requests whose retries have been stored. If a retry
+// came late, its intake has placed a hold for the backlog that may follow it.
+func (s *State) settle(stored []Upload) {
+	for _, u := range stored {
+		for tenant, troubles := range s.troubles {
+			s.troubles[tenant] = slices.DeleteFunc(troubles, func(t trouble) bool { return u.Key != 0 && t.isEndedBy(u) })
+		}
+	}
+}
+
+func (t trouble) isCoveredBy(other trouble) bool {
+	stricter := other.kind == t.kind || other.kind == Refused
+	wider := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own && other.to >= t.to
+	// Troubles that a retry can end or prolong stand only for their own request.
+	sameRequest := t.upload.Key == other.upload.Key && t.upload.Length <= other.upload.Length
+	asLong := other.until >= t.until && (t.witness.longest <= other.until || t.witness == other.witness)
+	return stricter && wider && sameRequest && asLong && other.newSeries.cover(t.newSeries)
+}
+
+func (s *State) place(h Hold, intake rpc.NodeID) {
+	s.learn(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	t, ok := s.troubleFor(h)
+	if !ok {
+		return
+	}
+	t.intake = intake
+	troubles := s.troubles[h.Tenant]
+	for i := range troubles {
+		old := &troubles[i]
+		if old.isRetriedBy(h) {
+			// Only the first try is prolonged. It has the points at which the sender's series stopped.
+			old.until = max(old.until, h.Until)
+			t.upload = Upload{}
+		}
+		if old.kind == t.kind {
+			t.since = min(t.since, old.since)
+			if old.reason == t.reason {
+				t.detail = cmp.Or(t.detail, old.detail)
+			}
+		}
+	}
+	if slices.ContainsFunc(troubles, t.isCoveredBy) {
+		return
+	}
+	troubles = append(slices.DeleteFunc(troubles, func(old trouble) bool { return old.isCoveredBy(t) }), t)
+	if len(troubles) > maxTroubles {
+		troubles = mergeNearest(troubles)
+	}
+	s.troubles[h.Tenant] = troubles
+}
+
+// awaitBacklogs prolongs the troubles of senders that send their backlogs slowly. Only the partition that has a
+// witness can do so, and one is enough, since a tenant's watermark is the least of its partitions'.
+func (s *State) awaitBacklogs(shard Shard) {
+	// The hold of the sender's next request reaches the log within this time of its points.
+	const nextHold = 3 * second
+	for tenant, troubles := range s.troubles {
+		for i := range troubles {
+			t := &troubles[i]
+			if t.until >= min(t.witness.longest, s.now+nextHold) {
+				continue
+			}
+			if at, known := shard.LastWritten(tenant, t.witness.id); known && at <= t.witness.placed {
+				t.until = min(t.witness.longest, s.now+nextHold)
+			}
+		}
+	}
+}
+
+// mergeNearest joins the two troubles of one kind that end closest together.
+func mergeNearest(troubles []trouble) []trouble {
+	slices.SortStableFunc(troubles, func(a, b trouble) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.to, b.to)) })
+	nearest := 0
+	least := int64(math.MaxInt64)
+	for i := range len(troubles) - 1 {
+		if a, b := troubles[i], troubles[i+1]; a.kind == b.kind && b.to-a.to < least {
+			nearest, least = i, b.to-a.to
+		}
+	}
+	a := &troubles[nearest]
+	b := troubles[nearest+1]
+	a.from = a.from.lower(b.from)
+	a.own = a.own.lower(b.own)
+	a.to = b.to
+	a.until = max(a.until, b.until)
+	if !a.unread {
+		a.upload = Upload{}
+	}
+	a.newSeries = a.newSeries.With(b.newSeries...)
+	return slices.Delete(troubles, nearest+1, nearest+2)
+}
+
+// outlook returns what the trouble alone makes of a tenant's outlook.
+func (t trouble) outlook(terms Terms, limit int64) Outlook {
+	mark := t.from.watermark(terms)
+	o := Outlook{Tenant: mark, Unseen: mark, Limit: limit, Troubles: []Span{{From: mark + 1, To: t.to}}}
+	// When Tidemark refuses, any sender may be waiting. One sender's own trouble holds back
+	// the series that have never been seen for a horizon, and after that only those that it named.
+	if t.kind != Refused {
+		o.Unseen = max(mark, limit-terms.Horizon)
+	}
+	// A backlog that is further behind than that shows in its own series, so it need not put others in doubt.
+	if t.kind == Backlog && t.to < limit-terms.Horizon {
+		o.Troubles = nil
+	}
+	for _, pattern := range t.newSeries {
+		o.Refused = append(o.Refused, Refusal{Pattern: pattern, Watermark: mark})
+	}
+	return o
+}
