@@ -44,12 +44,12 @@ func (b *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) er
 		if _, listed := mine.Members[id]; listed {
 			continue
 		}
-		// A node that lost its disk founds its needless cluster at its own address. A disk that was
-		// founded at any other belongs to an unrelated cluster, and the operator must decide about it.
-		foundedAt := mine.InitialCluster.Members[0].Peer
-		if mine.InitialCluster.Cluster.ID != f.Catalog.InitialCluster.Cluster.ID && foundedAt != b.cfg.Self.Peer {
+		// A node that lost its disk creates its needless cluster at its own address. A disk that was
+		// created at any other belongs to an unrelated cluster, and the operator must decide about it.
+		createdAt := mine.InitialCluster.Members[0].Peer
+		if mine.InitialCluster.Cluster.ID != f.Catalog.InitialCluster.Cluster.ID && createdAt != b.cfg.Self.Peer {
 			return fmt.Errorf("this disk is of a cluster that was founded at %s, and %s belongs to another; "+
-				"check --join and --data", foundedAt, f.Address)
+				"check --join and --data", createdAt, f.Address)
 		}
 		return &Displaced{Mine: mine, Theirs: *f.Catalog, Witness: f.Address}
 	}
