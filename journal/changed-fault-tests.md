@@ -225,3 +225,8 @@ which is held against all the tenant's hosts and against the answer that follows
 
 **The new scenarios of page delay first failed with `alerts stalled`** on the old system. They had inherited a model in which one query in three takes up to 500 ms, so that replaying 20 minutes of eight rules took longer than the 120 s allowed for catching up.
 Those scenarios now have queries of up to 30 ms. The limit is unchanged, and the mixed runs keep the slow queries.
+
+## Names in the log's simulation
+
+The types, faults and events of `test/sim/logs` were renamed along with `multiraft`, and nothing else in it changed. For seeds 1 to 20, the story that `-seed` prints
+is the same, line for line, at 8831bb3 and at ee3ef74, which renamed the internals and moved manifests and snapshot transfers to protobuf.

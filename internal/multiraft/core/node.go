@@ -187,8 +187,8 @@ func (n *Node) Stop() {
 		return
 	}
 	n.stopped = true
-	// Damage to the WAL's last batch looks like a torn write, so make sure that the last holds nothing of
-	// value.
+	// Damage to the WAL's last batch looks like a torn write. One more batch shows that the one before it was
+	// complete.
 	n.wal.filling.writeIfEmpty = true
 	for _, r := range n.replicaList {
 		r.markDirty()

@@ -34,10 +34,10 @@ type walWriter struct {
 	segmentHasEntries bool
 
 	writeBegan ticks
-	// outOfSpace says that the write in progress found the disk full, and retrying that the next tick repeats
-	// it.
+	// outOfSpace says that the write in progress found the disk full.
 	outOfSpace bool
-	retrying   bool
+	// retrying says that the next tick repeats that write.
+	retrying bool
 	// free is the disk's free space in bytes, or -1 until it has been measured.
 	free int64
 
