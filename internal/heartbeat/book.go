@@ -78,11 +78,12 @@ type refusal struct {
 // Holds on points of like age are merged. Those of unlike age stay apart, or
 // a sender with a slow clock, which holds nothing, would hide a real backlog.
 type spanKey struct {
-	tenant string
-	age    int
-	kind   watermark.Kind
-	unread bool
-	upload watermark.Upload
+	tenant  string
+	age     int
+	kind    watermark.Kind
+	unread  bool
+	limited bool
+	upload  watermark.Upload
 }
 
 type spans map[spanKey]*posting
@@ -91,7 +92,7 @@ func (s spans) add(f *flight, h watermark.Hold, now int64) {
 	if (h.Unread || h.Kind == watermark.Failed) && len(s) < maxKeyed {
 		h.Upload = f.upload
 	}
-	key := spanKey{tenant: f.terms.Tenant, age: bits.Len64(uint64(max(now-h.To, 0) / second)), kind: h.Kind, unread: h.Unread, upload: h.Upload}
+	key := spanKey{tenant: f.terms.Tenant, age: bits.Len64(uint64(max(now-h.To, 0) / second)), kind: h.Kind, unread: h.Unread, limited: h.NewSeries != nil, upload: h.Upload}
 	p := s[key]
 	if p == nil {
 		h.Terms, h.Sender, h.Streams = f.terms, clip(f.sender), slices.Clip(h.Streams)
@@ -172,6 +173,7 @@ func (b *book) accept(f *flight, now int64) {
 // were known got stored. Those in its other requests stop soon after, once its queue is full.
 func (b *book) fail(f *flight, reason, detail string, now int64) {
 	h := watermark.Hold{Kind: watermark.Failed, Seen: now, Until: horizonFrom(now, f.terms, failureSteps), Reason: reason, Detail: clip(detail)}
+	h.NewSeries = f.newSeries
 	if !f.covered {
 		h.From = f.arrived - f.terms.Lateness
 		h.To = now
@@ -187,7 +189,6 @@ func (b *book) fail(f *flight, reason, detail string, now int64) {
 	}
 	// A point from the future must not keep the hold away from the present, where the sender's other series stop.
 	h.From = min(f.oldest, now)
-	h.NewSeries = f.newSeries
 	b.late.add(f, h, now)
 }
 

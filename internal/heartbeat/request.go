@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"time"
 
@@ -58,7 +59,12 @@ func (r Request) Announces(length int64) {
 	}
 	r.beacon.mu.Lock()
 	defer r.beacon.mu.Unlock()
-	r.flight.upload = watermark.Upload{Key: xxh3.HashStringSeed(r.flight.sender, uint64(length)), Length: length}
+	// A retry comes from the same host, but another port.
+	host := r.flight.sender
+	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
+		host = withoutPort
+	}
+	r.flight.upload = watermark.Upload{Key: xxh3.HashStringSeed(host, uint64(length)), Length: length}
 }
 
 // Again watches a request that has been reported as refused once more, for as long as its answer is held back.

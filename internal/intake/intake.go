@@ -133,6 +133,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	}
 	if !r.Backfill {
 		r.watch = in.heartbeats.BeginStranger(r.Tenant, r.Sender)
+		r.watch.Announces(r.Length)
 	}
 	r.seen(ctx)
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
@@ -236,6 +237,9 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		in.bodies.put(a, a.body.Size()/2)
 	}()
 	if err := a.body.Receive(r.Body, a.reserve); err != nil {
+		if errors.Is(err, decode.ErrInterrupted) && !r.Backfill {
+			in.coverPrefix(a, r)
+		}
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
@@ -263,18 +267,31 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	return j, in.decode(plain, j, r)
 }
 
-// decode fills the job's builder, and resizes its reservation to what the request needs from now on.
-func (in *Intake) decode(plain []byte, j *job, r *request) error {
-	j.base = len(plain)
+// coverPrefix tells the heartbeat sender which points an interrupted request began with.
+func (in *Intake) coverPrefix(a *bodyBuffer, r *request) {
+	var prefix decode.Builder
+	if prefix.DecodePrefix(r.Decoder, &a.body, r.Encoding, in.rulesFor(r, a.reserve)) {
+		// The points that did not arrive may be older than those that did.
+		r.watch.Covers(prefix.Series, prefix.Oldest-r.tenant.Settings.Lateness().Milliseconds(), prefix.Newest)
+	}
+}
+
+func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	now := in.heartbeats.Now()
 	s := &r.tenant.Settings
 	// When the wall clock jumps, the heartbeat sender's time does not follow at once. The jump may be a correction,
 	// and only points that agree with the new time can show that, so points are accepted by either time.
 	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
-	err := j.builder.Decode(r.Decoder, plain, decode.Rules{
+	return decode.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
-		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Reserve: j.reserve,
-	})
+		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Reserve: reserve,
+	}
+}
+
+// decode fills the job's builder, and resizes its reservation to what the request needs from now on.
+func (in *Intake) decode(plain []byte, j *job, r *request) error {
+	j.base = len(plain)
+	err := j.builder.Decode(r.Decoder, plain, in.rulesFor(r, j.reserve))
 	j.largest = max(j.largest, j.builder.Size()/4)
 	if err != nil {
 		return err

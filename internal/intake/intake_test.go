@@ -111,6 +111,22 @@ func TestASenderThatGoesAwayHoldsTheWatermark(t *testing.T) {
 	})
 }
 
+func TestAnAbandonedUploadHoldsOnlyUntilItsRetryIsStored(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		points := hosts("up", 0, 50, time.Now(), 1)
+		cut := request(points)
+		cut.Body = io.NopCloser(io.MultiReader(io.LimitReader(cut.Body, cut.ContentLength/2), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		c.do("team", cut).is(t, 503, "")
+		c.post("team", hosts("up", 50, 100, time.Now(), 1)).is(t, 204, "")
+		time.Sleep(3 * time.Second)
+		require.Contains(t, c.holds("team"), "went away")
+
+		c.post("team", points).is(t, 204, "")
+		time.Sleep(3 * time.Second)
+		require.Empty(t, c.holds("team"))
+	})
+}
+
 func TestAWriteHoldsTheWatermarkWhileItsTenantIsLookedUp(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		team := c.configure("team", func(s *tenant.Settings) { s.LatenessSeconds = 1 })

@@ -37,6 +37,9 @@ type Outlook struct {
 	Lateness, Horizon int64
 	// Troubles are the spans in which a point that is missing is still awaited. They are in order, and do not touch.
 	Troubles []Span
+	// Stalls are troubles in which only a series that has been silent ever since is awaited. They come of requests
+	// of which all the known series were stored, so that nothing is missing but what waits in the sender's queue.
+	Stalls []Span
 	// Refused describes series that have never been seen because a limit refused them. Their watermarks may be before Unseen.
 	Refused []Refusal
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
@@ -61,6 +64,7 @@ func (o Outlook) Merge(other Outlook) Outlook {
 		Lateness: max(o.Lateness, other.Lateness),
 		Horizon:  max(o.Horizon, other.Horizon),
 		Troubles: union(slices.Concat(o.Troubles, other.Troubles)),
+		Stalls:   union(slices.Concat(o.Stalls, other.Stalls)),
 		Refused:  withRefusals(o.Refused, other.Refused),
 	}
 }
@@ -189,7 +193,8 @@ func (o *Outlook) awaits(point, dueBy int64, gap Span, irregular bool) bool {
 		return false
 	}
 	// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
-	return slices.ContainsFunc(o.Troubles, func(t Span) bool { return t.From <= min(dueBy, gap.To) && point <= t.To })
+	explains := func(t Span) bool { return t.From <= min(dueBy, gap.To) && point <= t.To }
+	return slices.ContainsFunc(o.Troubles, explains) || (gap.To == math.MaxInt64 && slices.ContainsFunc(o.Stalls, explains))
 }
 
 // shortestInterval returns the least time between two points, which errs towards seeing gaps. It returns
@@ -220,9 +225,8 @@ func (o *Outlook) Append(b []byte) []byte {
 	b = codec.AppendList(b, o.Refused, func(b []byte, r Refusal) []byte {
 		return binary.AppendVarint(appendPattern(b, r.Pattern), o.Limit-r.Watermark)
 	})
-	return codec.AppendList(b, o.Troubles, func(b []byte, s Span) []byte {
-		return binary.AppendVarint(binary.AppendVarint(b, o.Limit-s.From), s.To-s.From)
-	})
+	appendSpan := func(b []byte, s Span) []byte { return codec.AppendVarints(b, o.Limit-s.From, s.To-s.From) }
+	return codec.AppendList(codec.AppendList(b, o.Troubles, appendSpan), o.Stalls, appendSpan)
 }
 
 // ReadOutlook reads what Outlook.Append wrote.
@@ -234,10 +238,12 @@ func ReadOutlook(r *codec.Reader) Outlook {
 	o.Refused = codec.ReadList(r, func(r *codec.Reader) Refusal {
 		return Refusal{Pattern: readPattern(r), Watermark: o.Limit - r.Varint()}
 	})
-	o.Troubles = codec.ReadList(r, func(r *codec.Reader) Span {
+	readSpan := func(r *codec.Reader) Span {
 		from := o.Limit - r.Varint()
 		return Span{From: from, To: from + r.Varint()}
-	})
+	}
+	o.Troubles = codec.ReadList(r, readSpan)
+	o.Stalls = codec.ReadList(r, readSpan)
 	return o
 }
 

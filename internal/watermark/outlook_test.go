@@ -47,6 +47,20 @@ func TestSeriesWatermark(t *testing.T) {
 	}
 }
 
+func TestAStallHoldsOnlySeriesThatAreStillSilent(t *testing.T) {
+	o := Outlook{Tenant: 35, Unseen: 150, Limit: 200, Stalls: []Span{{36, 50}}}
+	silent := Evidence{Times: []int64{0, 10, 20, 30}, IsStale: func(int) bool { return false }}
+	mark, _ := o.Series(silent)
+	require.EqualValues(t, 36, mark)
+
+	resumed := silent
+	for at := int64(70); at <= 200; at += 10 {
+		resumed.Times = append(resumed.Times, at)
+	}
+	mark, _ = o.Series(resumed)
+	require.Equal(t, o.Limit, mark)
+}
+
 // Whichever points of a trouble are missing, and in whatever order the others came, the watermark stops before the first.
 func TestSeriesWatermarkStopsBeforeEveryMissingPoint(t *testing.T) {
 	const held, limit = 10 * minute, 13 * minute

@@ -222,6 +222,9 @@ func (s *scenario) outlook() {
 	for _, span := range o.Troubles {
 		fmt.Fprintf(&s.out, ", trouble %.0f to %.0f", relative(span.From), relative(span.To))
 	}
+	for _, span := range o.Stalls {
+		fmt.Fprintf(&s.out, ", stall %.0f to %.0f", relative(span.From), relative(span.To))
+	}
 	for _, r := range o.Refused {
 		fmt.Fprintf(&s.out, ", %v refused after %.0f", r.Pattern, relative(r.Watermark))
 	}

@@ -163,7 +163,7 @@ func (t trouble) isCoveredBy(other trouble) bool {
 	// Troubles that a retry can end or prolong stand only for their own request.
 	sameRequest := t.upload.Key == other.upload.Key && t.upload.Length <= other.upload.Length
 	asLong := other.until >= t.until && (t.witness.longest <= other.until || t.witness == other.witness)
-	return stricter && wider && sameRequest && asLong && other.newSeries.cover(t.newSeries)
+	return stricter && wider && sameRequest && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
 }
 
 func (s *State) place(h Hold, intake rpc.NodeID) {
@@ -235,6 +235,9 @@ func mergeNearest(troubles []trouble) []trouble {
 	if !a.unread {
 		a.upload = Upload{}
 	}
+	if (len(a.newSeries) == 0) != (len(b.newSeries) == 0) {
+		a.kind = Refused // Nothing else is as strict as both.
+	}
 	a.newSeries = a.newSeries.With(b.newSeries...)
 	return slices.Delete(troubles, nearest+1, nearest+2)
 }
@@ -251,6 +254,9 @@ func (t trouble) outlook(terms Terms, limit int64) Outlook {
 	// A backlog that is further behind than that shows in its own series, so it need not put others in doubt.
 	if t.kind == Backlog && t.to < limit-terms.Horizon {
 		o.Troubles = nil
+	}
+	if len(t.newSeries) > 0 {
+		o.Troubles, o.Stalls = nil, o.Troubles
 	}
 	for _, pattern := range t.newSeries {
 		o.Refused = append(o.Refused, Refusal{Pattern: pattern, Watermark: mark})
