@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -62,6 +63,8 @@ type Config struct {
 	Log     Log
 	Store   *shard.Store
 	Replica func(model.Partition) (Replica, bool)
+	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
+	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
 	// Memory is the bytes that all queries on this node may hold together.
 	Memory int64
 	// Free says how much memory the whole node has left. Queries hold no more than half of that.

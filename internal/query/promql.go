@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/promengine"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -82,9 +83,22 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	}
 	s.start, s.end = time.UnixMilli(s.start.UnixMilli()), time.UnixMilli(s.end.UnixMilli())
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
+	a, err := e.evaluateOnce(ctx, tenant, p, s, o)
+	if err != nil || o.Background || o.Outlook != nil {
+		return a, err
+	}
+	return e.refine(ctx, tenant, a, func(outlook *watermark.Outlook) (*Answer, error) {
+		o.Outlook = outlook
+		o.spent += a.Stats.Total
+		return e.evaluateOnce(ctx, tenant, p, s, o)
+	}), nil
+}
+
+func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s span, o Options) (*Answer, error) {
 	a := &Answer{}
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
+		defer func() { a.selectors = r.selectors }()
 		r.stats.Path = Fused
 		if p.plan != nil {
 			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)

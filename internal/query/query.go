@@ -24,6 +24,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
@@ -91,7 +92,7 @@ type Coverage struct {
 	// Unreadable are those of them that have a majority, but no replica that could serve the read.
 	Unreadable []model.Partition
 	// Watermark is the time before which no more data was on its way when the
-	// query began, or 0 if that is not known.
+	// query began, or 0 if that is not known. It is the tenant's, or later if the selected series were judged.
 	Watermark int64
 	// Doubts are the selected series that are not complete up to the limit of Options.Outlook. One may be listed twice.
 	Doubts []Doubt
@@ -106,6 +107,10 @@ type Answer struct {
 	Value    parser.Value
 	Warnings annotations.Annotations
 	Stats    Stats
+	// Late, unless it is empty, warns that selected series are waiting in a sender that was turned away.
+	Late string
+
+	selectors [][]*labels.Matcher
 }
 
 // Path is how a query was evaluated.

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
@@ -58,6 +60,8 @@ type read struct {
 	readIndexes *probe.Result
 	coverage    Coverage
 	fetched     bool
+	// selectors are the matchers of each task so far.
+	selectors [][]*labels.Matcher
 
 	maxSeries, maxPoints int64 // 0 is no limit
 	maxConcurrent        int
@@ -161,6 +165,9 @@ func (r *read) probe(ctx context.Context) (err error) {
 // returns the results of the nodes.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
 	r.fetched = true
+	for i := range tasks {
+		r.selectors = append(r.selectors, tasks[i].Matchers)
+	}
 	if r.tenant == nil {
 		return make([][][]byte, len(tasks)), nil
 	}

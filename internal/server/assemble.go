@@ -171,6 +171,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Catalog: n.catalog, Log: n.host, Store: store, Memory: n.cfg.MemoryBytes / 4, Free: n.memory.Free,
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
+		Outlooks:        watermarks.Outlooks,
 	})
 	n.tasks = append(n.tasks, engine.Run)
 	n.serveAs(catalog.Query, promapi.Routes(promapi.Config{

@@ -20,6 +20,9 @@ const (
 	leastPoints = 4
 )
 
+// SourceLabels are those that name one source of series. A source's new series are taken to arrive with its old ones.
+func SourceLabels() []string { return []string{"instance", "host", "pod"} }
+
 // A Span is the timestamps from From to To, both included.
 type Span struct{ From, To int64 }
 
@@ -42,6 +45,8 @@ type Outlook struct {
 	Stalls []Span
 	// Refused describes series that have never been seen because a limit refused them. Their watermarks may be before Unseen.
 	Refused []Refusal
+	// Refusal names the sender and the reason of the earliest request that is awaited because it failed, if there is one.
+	Refusal string
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
 }
@@ -57,7 +62,12 @@ func (o *Outlook) Held() bool { return o.Tenant != 0 && o.Tenant < o.Limit-notic
 
 // Merge returns the outlook of a reader who depends on both o and other.
 func (o Outlook) Merge(other Outlook) Outlook {
+	refusal := cmp.Or(o.Refusal, other.Refusal)
+	if other.Tenant < o.Tenant {
+		refusal = cmp.Or(other.Refusal, o.Refusal)
+	}
 	return Outlook{
+		Refusal:  refusal,
 		Tenant:   min(o.Tenant, other.Tenant),
 		Unseen:   min(o.Unseen, other.Unseen),
 		Limit:    min(o.Limit, other.Limit),
@@ -222,6 +232,7 @@ func shortestInterval(times []int64) int64 {
 // Append appends the outlook, in a few bytes if nothing holds the tenant.
 func (o *Outlook) Append(b []byte) []byte {
 	b = codec.AppendVarints(b, o.Limit, o.Lateness, o.Horizon, o.Limit-o.Unseen, o.Limit-o.Tenant, o.Recorded)
+	b = codec.AppendString(b, o.Refusal)
 	b = codec.AppendList(b, o.Refused, func(b []byte, r Refusal) []byte {
 		return binary.AppendVarint(appendPattern(b, r.Pattern), o.Limit-r.Watermark)
 	})
@@ -235,6 +246,7 @@ func ReadOutlook(r *codec.Reader) Outlook {
 	o.Unseen = o.Limit - r.Varint()
 	o.Tenant = o.Limit - r.Varint()
 	o.Recorded = r.Varint()
+	o.Refusal = r.Text()
 	o.Refused = codec.ReadList(r, func(r *codec.Reader) Refusal {
 		return Refusal{Pattern: readPattern(r), Watermark: o.Limit - r.Varint()}
 	})

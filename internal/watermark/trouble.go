@@ -251,6 +251,9 @@ func (t trouble) outlook(terms Terms, limit int64) Outlook {
 	if t.kind != Refused {
 		o.Unseen = max(mark, limit-terms.Horizon)
 	}
+	if t.kind == Refused || t.kind == Failed {
+		o.Refusal = t.sender + " (" + t.reason + ")"
+	}
 	// A backlog that is further behind than that shows in its own series, so it need not put others in doubt.
 	if t.kind == Backlog && t.to < limit-terms.Horizon {
 		o.Troubles = nil

@@ -3,7 +3,9 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -81,6 +83,24 @@ func TestAlertsThatDoNotReadAStuckSenderPage(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, firing(t), "Service") })
 	require.Equal(t, []string{"Host", "Service"}, firing(t))
 	require.Less(t, markOf(t, c.Nodes[1], "default").Watermark, float64(stuckAt)/1000)
+
+	ask := func(t require.TestingT, expr string) (mark int64, warnings string) {
+		answer := decode[struct {
+			Warnings []string
+			Tidemark struct{ Watermark float64 }
+		}](t, call("GET", base+"/api/v1/query?query="+url.QueryEscape(expr), ""))
+		return int64(answer.Tidemark.Watermark * 1000), strings.Join(answer.Warnings, "\n")
+	}
+	eventually(t, func(t *assert.CollectT) {
+		mark, warnings := ask(t, `load_value{host="well"}`)
+		require.Greater(t, mark, highAt)
+		require.Empty(t, warnings)
+		for _, expr := range []string{`load_value{host="stuck"}`, `sum(load_value)`, `burst_value{id="299"}`} {
+			mark, warnings = ask(t, expr)
+			require.Less(t, mark, stuckAt+every, expr)
+			require.Regexp(t, "^late: .*max_series", warnings, expr)
+		}
+	})
 
 	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/default", `{"max_series": 1000}`).status)
 	eventually(t, func(t *assert.CollectT) {

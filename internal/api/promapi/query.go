@@ -46,6 +46,9 @@ func (a api) queryRange(q *request) (*response, error) {
 func (q *request) result(a *query.Answer, limit int) *response {
 	r := &response{coverage: &a.Coverage}
 	r.warnings, r.infos = a.Warnings.AsStrings(q.Form.Get("query"), maxAnnotations, maxAnnotations)
+	if a.Late != "" {
+		r.warnings = append(r.warnings, a.Late)
+	}
 	switch v := a.Value.(type) {
 	case promql.Vector:
 		a.Value = cut(v, limit, r)

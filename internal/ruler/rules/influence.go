@@ -24,9 +24,6 @@ import (
 // one series, but it can change an aggregate. The exception is an aggregate of one source, since a source's
 // new series come in the same requests as its old ones.
 
-// sourceLabels are those that name one source of series.
-func sourceLabels() []string { return []string{model.InstanceLabel, "host", "pod"} }
-
 // exposure is how far an output depends on the series of one selector that have never been seen.
 type exposure uint8
 
@@ -100,7 +97,7 @@ func (in influence) safe(has func(label string) bool) bool {
 	if in.exposure == unexposed || in.exposure == exposed {
 		return in.exposure == unexposed
 	}
-	for _, label := range sourceLabels() {
+	for _, label := range watermark.SourceLabels() {
 		pinned := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == label && m.Value != "" })
 		if (pinned && in.exposure == aggregated) || (in.kept.has(label) && has(label)) {
 			return true
