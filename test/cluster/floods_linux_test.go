@@ -1,0 +1,214 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// TestFloods requires that no node passes its --memory, and that the honest tenant gets every answer and every page.
+// It logs how long those took.
+func TestFloods(t *testing.T) {
+	t.Parallel()
+	// The race detector's own memory would be most of what is resident.
+	binary := clustertest.Binary(t)
+	chosen := regexp.MustCompile(*floodNames)
+	for _, f := range floods() {
+		if chosen.MatchString(f.name) && (f.usual || *floodNames != "") {
+			t.Run(f.name, func(t *testing.T) { startSiege(t, binary).endure(t, f) })
+		}
+	}
+}
+
+func floods() []flood {
+	slowPattern := `{v=~"` + strings.Repeat("(?:a?[ab]?){1000}", 30) + `"}`
+	deepSum := strings.Repeat("a+", 2400) + "a"
+	all := []flood{
+		{name: "nothing", tenants: 1},
+		{name: "long names", tenants: 6, clients: 60, next: anyOf(ask("query", "query", longName), ask("query", "query", longJoin))},
+		{name: "slow patterns", tenants: 6, clients: 60, prepare: longValues, next: anyOf(ask("query", "query", slowPattern), ask("series", "match[]", slowPattern))},
+		{name: "slow queries", tenants: 12, clients: 120, next: anyOf(ask("query", "query", endless))},
+		{name: "syntax trees", tenants: 6, clients: 300, next: anyOf(unread(ask("parse_query", "query", deepSum)))},
+		{name: "quoted errors", tenants: 6, clients: 120, next: anyOf(ask("query", "time", strings.Repeat("\x00", 300_000)), unread(ask("labels", "start", strings.Repeat("<", 300_000))))},
+		{name: "metadata", tenants: 2, clients: 120, prepare: longHelp, next: anyOf(ask("metadata"))},
+		{name: "label names", tenants: 3, clients: 120, prepare: manyNames, next: anyOf(ask("status/tsdb"))},
+		{name: "label lists", tenants: 3, clients: 120, prepare: manyNames, next: anyOf(ask("labels"), unread(ask("series", "match[]", "names")))},
+		{name: "one dense series", tenants: 1, clients: 30, prepare: denseSeries, next: anyOf(ask("query", "query", "sum(count_over_time(dense[1d]))"), ask("query", "query", "dense[1d]"))},
+		{name: "bombs", tenants: 6, clients: 200, next: anyOf(bombs()...)},
+		{name: "histograms", tenants: 6, clients: 60, next: anyOf(largeHistograms())},
+		{name: "long labels", tenants: 6, clients: 30, next: longLabels},
+		{name: "invalid groups", tenants: 6, clients: 64, next: anyOf(putGroup("name: g\nrules: {" + strings.Repeat("abc,", 240_000) + "}"))},
+		{name: "heavy groups", tenants: 6, clients: 12, next: heavyGroup},
+		{name: "costly rules", tenants: 6, prepare: groupsOf(4, "1s", "- {alert: A, expr: '"+longName+"'}\n- {alert: B, expr: '"+endless+"'}\n")},
+		{name: "frequent rules", tenants: 6, prepare: groupsOf(20, "100ms", strings.Repeat("- {alert: A, expr: 'vector(time())', labels: {v: '{{ $value }}'}}\n", 50))},
+		{name: "watermarks", tenants: 6, clients: 600, next: anyOf(request{method: "GET", path: "/api/v1/watermark"}, request{method: "GET", path: "/api/v1/alerts"})},
+	}
+	return append(all, flood{name: "random", tenants: 6, clients: 60, prepare: longValues, next: mutationsOf(all)})
+}
+
+func anyOf(requests ...request) func(*rand.Rand) request {
+	return func(r *rand.Rand) request { return requests[r.IntN(len(requests))] }
+}
+
+// mutationsOf mixes the requests of all floods with random queries, and damages half of them.
+func mutationsOf(all []flood) func(*rand.Rand) request {
+	all = slices.DeleteFunc(slices.Clone(all), func(f flood) bool { return f.next == nil })
+	return func(r *rand.Rand) request {
+		q := all[r.IntN(len(all))].next(r)
+		if r.IntN(4) == 0 {
+			q = ask("query_range")
+			q.body = grammar{r}.request(time.Now()).Encode()
+		}
+		if q.body == "" || r.IntN(2) == 0 {
+			return q
+		}
+		from := r.IntN(len(q.body))
+		piece := q.body[from:min(len(q.body), from+1+r.IntN(64))]
+		q.body = q.body[:from] + strings.Repeat(piece, r.IntN(1<<r.IntN(14))) + q.body[from+len(piece):]
+		return q
+	}
+}
+
+func ask(endpoint string, pairs ...string) request {
+	form := url.Values{}
+	for pair := range slices.Chunk(pairs, 2) {
+		form.Add(pair[0], pair[1])
+	}
+	return request{method: "POST", path: "/api/v1/" + endpoint + "?timeout=1", body: form.Encode(), headers: []string{"Content-Type", "application/x-www-form-urlencoded"}}
+}
+
+func unread(r request) request {
+	r.unread = true
+	return r
+}
+
+func writeOf(w prompb.WriteRequest) request {
+	body, _ := w.Marshal()
+	return request{method: "POST", path: "/api/v1/write", body: string(snappy.Encode(nil, body)), headers: []string{"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy"}}
+}
+
+func pointOf(name string, labels ...prompb.Label) prompb.TimeSeries {
+	return prompb.TimeSeries{
+		Labels:  append([]prompb.Label{{Name: "__name__", Value: name}}, labels...),
+		Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli()}},
+	}
+}
+
+func longValues() []request {
+	var w prompb.WriteRequest
+	for i := range 200 {
+		w.Timeseries = append(w.Timeseries, pointOf("wide", prompb.Label{Name: "v", Value: fmt.Sprint(strings.Repeat("ab", 1995), i)}))
+	}
+	return []request{writeOf(w)}
+}
+
+func longHelp() (all []request) {
+	for batch := range 40 {
+		var w prompb.WriteRequest
+		for i := range 500 {
+			w.Metadata = append(w.Metadata, prompb.MetricMetadata{MetricFamilyName: fmt.Sprint("m", batch, "_", i), Help: strings.Repeat("<", 1000)})
+		}
+		all = append(all, writeOf(w))
+	}
+	return all
+}
+
+func manyNames() (all []request) {
+	for batch := range 6 {
+		var w prompb.WriteRequest
+		for i := range 100 {
+			var labels []prompb.Label
+			for n := range 60 {
+				labels = append(labels, prompb.Label{Name: fmt.Sprintf("n%d_%d_%02d", batch, i, n), Value: "v"})
+			}
+			w.Timeseries = append(w.Timeseries, pointOf("names", labels...))
+		}
+		all = append(all, writeOf(w))
+	}
+	return all
+}
+
+func denseSeries() (all []request) {
+	const batches, points = 60, 50_000
+	first := time.Now().UnixMilli() - batches*points
+	for batch := range int64(batches) {
+		s := pointOf("dense")
+		s.Samples = make([]prompb.Sample, points)
+		for i := range s.Samples {
+			s.Samples[i].Timestamp = first + batch*points + int64(i)
+		}
+		all = append(all, writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{s}}))
+	}
+	return all
+}
+
+func bombs() (all []request) {
+	encoder, _ := zstd.NewWriter(nil)
+	for path, unit := range map[string]string{"/api/v1/write": "\x0a\x00", "/v1/metrics": "\x0a\x00", "/api/v2/write": "m f=1\n"} {
+		for _, size := range []int{4 << 20, 14 << 20, 31 << 20} {
+			plain := bytes.Repeat([]byte(unit), size/len(unit))
+			var zipped bytes.Buffer
+			w := gzip.NewWriter(&zipped)
+			_, _ = w.Write(plain)
+			_ = w.Close()
+			for encoding, body := range map[string][]byte{"gzip": zipped.Bytes(), "zstd": encoder.EncodeAll(plain, nil), "snappy": snappy.Encode(nil, plain)} {
+				all = append(all, request{method: "POST", path: path, body: string(body), headers: []string{"Content-Type", "application/x-protobuf", "Content-Encoding", encoding}})
+			}
+		}
+	}
+	return all
+}
+
+func largeHistograms() request {
+	s := pointOf("native")
+	s.Samples = nil
+	deltas := make([]int64, 9000)
+	deltas[0] = 1
+	for i := range int64(100) {
+		s.Histograms = append(s.Histograms, prompb.Histogram{
+			Timestamp: time.Now().UnixMilli() - i, Schema: 8, Count: &prompb.Histogram_CountInt{CountInt: 9000},
+			PositiveSpans: []prompb.BucketSpan{{Length: 9000}}, PositiveDeltas: deltas,
+		})
+	}
+	return writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{s}})
+}
+
+func longLabels(r *rand.Rand) request {
+	var labels []prompb.Label
+	for n := range 60 {
+		labels = append(labels, prompb.Label{Name: fmt.Sprintf("n%02d", n), Value: fmt.Sprintf("%4000d", r.Int64())})
+	}
+	return writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{pointOf("long", labels...)}})
+}
+
+func putGroup(text string) request {
+	return request{method: "POST", path: "/prometheus/config/v1/rules/n", body: text}
+}
+
+// heavyGroup has 8 kB of text, and takes 10 MB once parsed.
+func heavyGroup(r *rand.Rand) request {
+	rules := strings.Repeat(`- {alert: A, expr: 'a{`+strings.Repeat(`b=~"[a-p][a-p]",`, 100)+"}'}\n", 5)
+	return putGroup(fmt.Sprintf("name: g%d\nrules:\n%s", r.Int64(), rules))
+}
+
+func groupsOf(count int, interval, rules string) func() []request {
+	return func() (all []request) {
+		for i := range count {
+			all = append(all, putGroup(fmt.Sprintf("name: g%d\ninterval: %s\nrules:\n%s", i, interval, rules)))
+		}
+		return all
+	}
+}
