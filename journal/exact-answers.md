@@ -34,5 +34,7 @@ in each group it took 10 to 12 ms, since those leave the fast loop.
 **Tests.** `TestGraphsAndRulesAgreeToTheBit` compares range queries, instant queries and Prometheus's engine on clusters of two shapes.
 `TestAggregationsDoNotDependOnOrderOrPlacement` shuffles values between tables, and checks sums against 4,096-bit arithmetic.
 
-**Still open.** A range query can fall back to Prometheus's engine while the instant query does not, for example because of a native histogram elsewhere in the range.
-A mean or a deviation across series can then differ between the two.
+**When only the graph needs the engine.** A range query can fall back to Prometheus's engine while the instant query does not: because of a native histogram or a value over 10^140 at another step,
+or a window function that is too much work over many steps. `TestAGraphThatNeedsTheEngineAgreesWithItsRules` found different bits for 10 of its 16 expressions, sums among them.
+Making both choose the same path is impossible, since a rule does not see the graph's other steps. So the engine now hands the floats of each group to the kernels' arithmetic, through a function that only Tidemark can call.
+A `sum` that never has a plan, such as one over a subquery, is left to the engine on both sides. That saves a pass over its samples, and its order shows only if values cancel by more than about 16 digits.

@@ -2,6 +2,7 @@ package query_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/teststorage"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -104,7 +107,9 @@ func bitsOf(r *promql.Result) map[string]uint64 {
 	switch v := r.Value.(type) {
 	case promql.Vector:
 		for _, s := range v {
-			add(s.Metric, s.T, s.F)
+			if s.H == nil {
+				add(s.Metric, s.T, s.F)
+			}
 		}
 	case promql.Matrix:
 		for _, s := range v {
@@ -114,4 +119,47 @@ func bitsOf(r *promql.Result) map[string]uint64 {
 		}
 	}
 	return bits
+}
+
+// A histogram or a huge value at one step sends the whole graph to Prometheus's engine, but none of the rules at its other steps.
+func TestAGraphThatNeedsTheEngineAgreesWithItsRules(t *testing.T) {
+	t.Parallel()
+	const steps, step = 20, 15 * time.Second
+	d := dice{rand.New(rand.NewPCG(5, 0))}
+	cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 8})
+	cluster.AddTenant("t", func(*tenant.Settings) {})
+	last := epoch + steps*step.Milliseconds()
+	for _, name := range []string{"mixed", "huge"} {
+		for host := range 30 {
+			s := model.Series{Labels: model.FromStrings(model.MetricName, name, "host", fmt.Sprint(host), "zone", fmt.Sprint(host%3))}
+			for at := int64(epoch); at <= last; at += step.Milliseconds() {
+				v := d.Float64()
+				if host >= 18 { // Pairs that cancel are more than a compensated sum can hold.
+					v = math.Pow(-1, float64(host/3)) * math.Pow(10, float64(host/6*20)) / 3
+				}
+				s.Points = append(s.Points, model.Point{T: at, V: v})
+			}
+			cluster.Write("t", s)
+		}
+	}
+	late := model.Histogram{T: last, Data: model.AppendHistogram(nil, &histogram.FloatHistogram{})}
+	cluster.Write("t",
+		model.Series{Labels: model.FromStrings(model.MetricName, "mixed"), Histograms: []model.Histogram{late}},
+		model.Series{Labels: model.FromStrings(model.MetricName, "huge"), Points: []model.Point{{T: last, V: 1e300}}})
+
+	for _, op := range []string{"sum", "avg", "stddev", "stdvar"} {
+		for _, form := range []string{"%s(mixed)", "%s(huge)", `%s without (host) (mixed{host!~"[12]."})`, "sort(%s by (zone) (mixed))"} {
+			graph := question{expr: fmt.Sprintf(form, op), start: time.UnixMilli(epoch), end: time.UnixMilli(last), step: step}
+			got, path := graph.askCluster(t, cluster.Nodes[0], "t")
+			require.NoError(t, got.Err)
+			require.Equal(t, query.Raw, path, graph)
+			rules := map[string]uint64{}
+			for at := graph.start; !at.After(graph.end); at = at.Add(step) {
+				rule, path := question{expr: graph.expr, start: at}.askCluster(t, cluster.Nodes[1], "t")
+				require.Equal(t, at.Equal(graph.end), path == query.Raw)
+				maps.Copy(rules, bitsOf(rule))
+			}
+			assert.True(t, maps.Equal(rules, bitsOf(got)), "instant and range queries differ: %v", graph)
+		}
+	}
 }

@@ -112,6 +112,7 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 			*part = selector
 		})
 	}
+	makeExact(q.statement().Expr)
 	q.findSelections(plans)
 	return q, nil
 }
