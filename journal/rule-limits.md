@@ -48,7 +48,8 @@ A stale marker for a series that was left out would have created that series, so
 We first meant to recognise a runaway rule by its turnover. That fails when the rule runs more often than its data changes, since it then looks steady in most windows. The label's template is inspected instead.
 A rule that gets its churn from `count_values` is not recognised, and stops at 90% like other history, or a tenth over if a rule reads it.
 
-Series that rules read are still left out once the tenant is a tenth over. We considered silencing their readers then. But one missing series would silence an alert on all the others, for as long as the tenant stays over, so the README lists it as a limit instead.
+Series that rules read are still left out once the tenant is a tenth over. We considered silencing their readers then. But one missing series would silence an alert on all the others, for as long as the tenant stays over, so at first the README listed it as a limit instead.
+That was the wrong trade: the alerts were then false or missed without a word. [They are now held](second-attack.md#alerts-on-series-that-were-left-out), and say so.
 
 ## State
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -29,6 +30,8 @@ type entry struct {
 	// first and next are the most that is known of the group's progress. They never go back:
 	// after a wrong date the whole book is dropped.
 	first, next int64
+	// gaps are as of next.
+	gaps map[rulestate.RuleKey]rulestate.Gap
 }
 
 // bookAt returns the tenant's book as the catalog has it now.
@@ -103,6 +106,9 @@ func (e *entry) learn(p progress) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if p.Revision >= e.source.Revision {
+		if p.Next > e.next {
+			e.gaps = p.Gaps
+		}
 		e.first = max(e.first, p.First)
 		e.next = max(e.next, p.Next)
 	}
@@ -112,4 +118,16 @@ func (e *entry) progress() (first, next int64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.first, e.next
+}
+
+// feederGaps returns what is known of the gaps in the groups that feed one.
+func (b *book) feederGaps(id uint64) (short []rules.ShortOutput) {
+	for _, f := range b.graph().Feeders(id) {
+		e := b.entries[f.ID]
+		e.mu.Lock()
+		gaps := e.gaps
+		e.mu.Unlock()
+		short = append(short, b.graph().ShortOutputs(f.ID, gaps)...)
+	}
+	return short
 }

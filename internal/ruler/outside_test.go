@@ -134,7 +134,7 @@ func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series,
 		w.lock.Lock()
 		known := w.recorded[string(s.Labels)] != nil
 		w.lock.Unlock()
-		if w.fails("room") && !known && headroom(s.Labels) <= 0 {
+		if !known && (w.fails("headroom") || (w.fails("room") && headroom(s.Labels) <= 0)) {
 			leftOut = append(leftOut, s.Labels)
 		} else {
 			w.store(w.recorded, s.Labels, s.Points[0].T, s.Points[0].V)

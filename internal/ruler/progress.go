@@ -30,6 +30,8 @@ type progress struct {
 	Delay    int64  `json:"delay,omitempty"`
 	Leading  bool   `json:"leading,omitempty"`
 	Note     note   `json:"note,omitzero"`
+	// Gaps are as of Next.
+	Gaps map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
 
@@ -74,7 +76,7 @@ func progressOf(id uint64, g *rulestate.Group) progress {
 	if g == nil {
 		return progress{ID: id}
 	}
-	return progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay}
+	return progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay, Gaps: g.Gaps()}
 }
 
 func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progressRequest) (answer []progress, _ error) {

@@ -183,6 +183,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	if !s.work.window.Follows(state) {
 		s.work.window = rules.NewWindow(g, state, s.book.graph(), &s.cfg.ExternalURL)
 	}
+	s.work.window.SetFeederGaps(s.book.feederGaps(s.id))
 	began := s.cfg.Clock.Mono()
 	op, err := s.work.window.Run(ctx, s)
 	if err != nil {

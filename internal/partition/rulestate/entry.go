@@ -8,7 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
-const entryVersion = 1
+const entryVersion = 2
 
 const (
 	opDefine = iota + 1
@@ -99,6 +99,7 @@ func readAdvance(r *codec.Reader) Advance {
 
 func appendChange(b []byte, c Change) []byte {
 	b = codec.AppendString(appendKey(b, c.Rule), c.Error)
+	b = appendGap(b, c.Gap)
 	b = codec.AppendList(b, c.Put, appendAlert)
 	b = codec.AppendList(b, c.Drop, appendLabels)
 	b = codec.AppendList(b, c.Appeared, appendLabels)
@@ -107,11 +108,15 @@ func appendChange(b []byte, c Change) []byte {
 
 func readChange(r *codec.Reader) Change {
 	return Change{
-		Rule: readKey(r), Error: r.Text(),
+		Rule: readKey(r), Error: r.Text(), Gap: readGap(r),
 		Put: codec.ReadList(r, readAlert), Drop: codec.ReadList(r, readLabels),
 		Appeared: codec.ReadList(r, readLabels), Vanished: codec.ReadList(r, readLabels),
 	}
 }
+
+func appendGap(b []byte, g Gap) []byte { return codec.AppendVarints(b, g.From, g.To, g.Cause) }
+
+func readGap(r *codec.Reader) Gap { return Gap{From: r.Varint(), To: r.Varint(), Cause: r.Varint()} }
 
 func (r Remove) appendTo(b []byte) []byte {
 	return binary.AppendVarint(codec.AppendUvarints(append(b, opRemove), r.Group, r.Catalog), r.Expect)

@@ -73,6 +73,28 @@ type Rule struct {
 	Early map[string]Transition
 	// Outputs are the series that a recording rule wrote last.
 	Outputs map[string]struct{}
+	// Gap is zero unless the rule's output has been short.
+	Gap Gap
+}
+
+// A Gap spans the windows in which a rule's output lacked series, or was computed from an output that did.
+type Gap struct {
+	From, To int64
+	// Cause is the latest window in which the series at the root of it were left out.
+	Cause int64
+}
+
+// Gaps returns the gaps of the rules that have one, or nil if none has.
+func (g *Group) Gaps() (gaps map[RuleKey]Gap) {
+	for _, r := range g.Rules {
+		if r.Gap != (Gap{}) {
+			if gaps == nil {
+				gaps = map[RuleKey]Gap{}
+			}
+			gaps[r.Key] = r.Gap
+		}
+	}
+	return gaps
 }
 
 // An Alert is pending or firing.

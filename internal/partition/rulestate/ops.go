@@ -1,6 +1,7 @@
 package rulestate
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -89,6 +90,8 @@ type Change struct {
 	Drop []model.Labels
 	// Appeared and Vanished change the rule's outputs.
 	Appeared, Vanished []model.Labels
+	// Gap, unless it is zero, replaces the rule's.
+	Gap Gap
 }
 
 func (a Advance) apply(l *State) bool {
@@ -110,6 +113,7 @@ func (a Advance) apply(l *State) bool {
 			if i, ok := g.find(c.Rule); ok {
 				r := &g.Rules[i]
 				r.Error = c.Error
+				r.Gap = cmp.Or(c.Gap, r.Gap)
 				r.Alerts = l.changeAlerts(&g, r, c)
 				r.Outputs = changeOutputs(r.Outputs, c)
 			}
@@ -183,6 +187,9 @@ func (w Rewind) apply(l *State) bool {
 	for i := range g.Rules {
 		r := &g.Rules[i]
 		l.adopt(&g, r, math.MaxInt64)
+		if r.Gap.To > w.At {
+			r.Gap = Gap{}
+		}
 		var c Change
 		for _, a := range r.Alerts {
 			if max(a.ActiveAt, a.FiredAt) > w.At {

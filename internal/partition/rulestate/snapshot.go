@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 )
 
-const snapshotVersion = 2
+const snapshotVersion = 3
 
 // Snapshot encodes the whole ledger. Equal ledgers give equal bytes.
 func (l *State) Snapshot() []byte {
@@ -68,6 +68,7 @@ func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
 func appendRule(b []byte, r Rule) []byte {
 	b = binary.AppendVarint(appendKey(b, r.Key), r.Since)
 	b = codec.AppendString(codec.AppendBool(b, r.Retired), r.Error)
+	b = appendGap(b, r.Gap)
 	b = codec.AppendMap(b, r.Alerts, func(b []byte, _ string, a Alert) []byte {
 		return binary.AppendUvarint(appendAlert(b, a), a.page)
 	})
@@ -78,7 +79,7 @@ func appendRule(b []byte, r Rule) []byte {
 }
 
 func readRule(r *codec.Reader) Rule {
-	rule := Rule{Key: readKey(r), Since: r.Varint(), Retired: r.Bool(), Error: r.Text()}
+	rule := Rule{Key: readKey(r), Since: r.Varint(), Retired: r.Bool(), Error: r.Text(), Gap: readGap(r)}
 	if n := r.Count(minAlertSize + 1); n > 0 {
 		rule.Alerts = make(map[string]Alert, n)
 		for range n {

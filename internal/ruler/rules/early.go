@@ -127,6 +127,9 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 
 // outlookFor returns the outlook by which to judge the series of a rule, unless the rule cannot be evaluated early.
 func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
+	if gap := e.State.Rule(r.Key).Gap; gap.To != 0 && gap.To == e.State.Last && slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
+		return watermark.Outlook{}, false // Its input may still be short.
+	}
 	if r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
 		return watermark.Outlook{}, false
 	}

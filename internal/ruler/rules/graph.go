@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const (
@@ -24,6 +25,8 @@ type selector struct {
 	name string
 	// matchers are those on the metric's name, unless name is set, and on the alert's.
 	matchers []*labels.Matcher
+	// back and ahead are how far its range and offsets reach from the evaluation time.
+	back, ahead time.Duration
 }
 
 func (s selector) admits(label, value string) bool {
@@ -45,14 +48,19 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 			return nil
 		}
 		offset := v.OriginalOffset
+		var ranges time.Duration
 		for _, outer := range path {
-			if sub, ok := outer.(*parser.SubqueryExpr); ok {
-				offset += sub.OriginalOffset
+			switch outer := outer.(type) {
+			case *parser.SubqueryExpr:
+				offset += outer.OriginalOffset
+				ranges += min(outer.Range, longestHold)
+			case *parser.MatrixSelector:
+				ranges += min(outer.Range, longestHold)
 			}
 		}
 		ahead = max(ahead, -offset)
 
-		var s selector
+		s := selector{back: offset + ranges, ahead: -offset}
 		for _, m := range v.LabelMatchers {
 			switch {
 			case m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != "":
@@ -94,18 +102,23 @@ func pinned(expr parser.Expr) (latest int64) {
 type Flow struct {
 	Interval        time.Duration
 	records, alerts []string
-	reads           []selector
+	// keys are those of the rules in records, and then in alerts.
+	keys  []rulestate.RuleKey
+	reads []selector
 }
 
 // Flow sums up the group.
 func (g *Group) Flow() Flow {
 	f := Flow{Interval: g.Interval}
 	named := map[string]bool{}
+	var alertKeys []rulestate.RuleKey
 	for _, r := range g.Rules {
 		if r.Recording {
 			f.records = append(f.records, r.Name)
+			f.keys = append(f.keys, r.Key)
 		} else {
 			f.alerts = append(f.alerts, r.Name)
+			alertKeys = append(alertKeys, r.Key)
 		}
 		for _, s := range r.reads {
 			if len(s.matchers) > 0 {
@@ -116,6 +129,7 @@ func (g *Group) Flow() Flow {
 			}
 		}
 	}
+	f.keys = append(f.keys, alertKeys...)
 	return f
 }
 
@@ -173,12 +187,7 @@ func (g *Graph) isRead(r *Rule) bool {
 	if r.Recording && g.readByName[r.Name] {
 		return true
 	}
-	return slices.ContainsFunc(g.broadReads, func(s selector) bool {
-		if r.Recording {
-			return s.admits(model.MetricNameLabel, r.Name)
-		}
-		return s.seesAlerts() && s.admits(model.AlertNameLabel, r.Name)
-	})
+	return slices.ContainsFunc(g.broadReads, func(s selector) bool { return s.sees(r.Name, r.Recording) })
 }
 
 // Feeders returns the other groups whose output a group may read, in order of ID.

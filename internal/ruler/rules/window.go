@@ -75,11 +75,21 @@ type Window struct {
 	out     output
 	changes []rulestate.Change
 	logged  int
+	// gaps are those of the group's own rules, with what this window has added.
+	gaps       map[*Rule]rulestate.Gap
+	feederGaps []ShortOutput
 }
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external *url.URL) *Window {
-	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}}
+	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}, gaps: map[*Rule]rulestate.Gap{}}
+	if gaps := state.Gaps(); len(gaps) > 0 {
+		for _, r := range g.Rules {
+			if gap, ok := gaps[r.Key]; ok {
+				w.gaps[r] = gap
+			}
+		}
+	}
 	for _, r := range state.Rules {
 		if r.Retired && w.logged <= maxChangeBytes-maxResultBytes {
 			w.out.retire(state.ID, r, graph)
@@ -106,10 +116,11 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 		}
 		w.strikes = 0
 	}
-	if err := w.out.flush(ctx, store); err != nil {
+	if err := w.flush(ctx, store); err != nil {
 		return rulestate.Advance{}, err
 	}
 	w.blame()
+	w.keepGaps()
 	return rulestate.Advance{
 		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
 		Window: w.state.Next, Next: w.state.Next + w.group.Interval.Milliseconds(),
@@ -118,7 +129,7 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 
 func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rulestate.Rule) error {
 	if w.out.bytes > maxResultBytes || slices.ContainsFunc(r.reads, w.out.visibleTo) {
-		if err := w.out.flush(ctx, store); err != nil {
+		if err := w.flush(ctx, store); err != nil {
 			return err
 		}
 	}
@@ -156,10 +167,7 @@ func (w *Window) blame() {
 	if len(w.out.leftOut) == 0 {
 		return
 	}
-	changeOf := make(map[rulestate.RuleKey]int, len(w.changes))
-	for i, c := range w.changes {
-		changeOf[c.Rule] = i
-	}
+	changeOf := w.indexChanges()
 	for _, r := range w.group.Rules {
 		n := w.out.leftOut[r]
 		if n == 0 {
@@ -172,6 +180,14 @@ func (w *Window) blame() {
 		}
 	}
 	w.out.leftOut = nil
+}
+
+func (w *Window) indexChanges() map[rulestate.RuleKey]int {
+	changeOf := make(map[rulestate.RuleKey]int, len(w.changes))
+	for i, c := range w.changes {
+		changeOf[c.Rule] = i
+	}
+	return changeOf
 }
 
 func (w *Window) keep(c rulestate.Change) {
@@ -193,6 +209,11 @@ func size(c rulestate.Change) (n int) {
 }
 
 func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	// A recording rule goes on with what there is, since its series would otherwise end.
+	shortInput := w.checkInputs(r)
+	if shortInput != nil && !r.Recording {
+		return rulestate.Change{}, shortInput
+	}
 	vector, err := instant(ctx, store, r.Expr, out.at)
 	if err != nil {
 		return rulestate.Change{}, err
@@ -207,6 +228,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if r.Recording {
 		change, err := r.record(vector, before, out)
 		change.Error = r.stateError(fitOutputs(&change, reserve))
+		if shortInput != nil {
+			change.Error = clip(shortInput)
+		}
 		return change, err
 	}
 	breaches, err := r.breaches(ctx, vector, &expander{store: store, external: w.external, at: out.at})

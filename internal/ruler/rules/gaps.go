@@ -1,0 +1,143 @@
+package rules
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// When a tenant is far over max_series, even the new series that other rules read are left out. A rule
+// that read such an output would miss a breach, or see an absence that is not real. So the windows in
+// which a rule's output was short are kept in its state, as its gap. While a rule can see another's gap,
+// it shows an error and has a gap of its own. If it is an alerting rule, its alerts stay as they were.
+
+const (
+	// longestHold is how long after the last series was left out its gap can still hold a rule. Without
+	// it, a range of a month would be held for a month, and rules that read each other for ever.
+	longestHold = time.Hour
+	// gapMemory is how long a gap is extended rather than replaced, for the sake of readers that are behind.
+	gapMemory = 24 * time.Hour
+)
+
+// A ShortOutput is a rule that has a gap, as other rules need to know it.
+type ShortOutput struct {
+	name      string
+	recording bool
+	interval  time.Duration
+	gap       rulestate.Gap
+}
+
+// ShortOutputs names the gaps of a group's rules.
+func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap) (short []ShortOutput) {
+	if len(gaps) == 0 {
+		return nil
+	}
+	f := g.flows[id]
+	for i, name := range slices.Concat(f.records, f.alerts) {
+		if gap, ok := gaps[f.keys[i]]; ok {
+			short = append(short, ShortOutput{name: name, recording: i < len(f.records), interval: f.Interval, gap: gap})
+		}
+	}
+	return short
+}
+
+// affects reports whether a selector can see the gap from a window. The last short window's output is
+// the newest up to and including the next window, since a reader may come first in that one.
+func (o ShortOutput) affects(s selector, window int64) bool {
+	latest := window - o.interval.Milliseconds()
+	return o.gap.From <= window+s.ahead.Milliseconds() &&
+		o.gap.To >= latest-s.back.Milliseconds() &&
+		o.gap.Cause >= latest-longestHold.Milliseconds() &&
+		s.sees(o.name, o.recording)
+}
+
+// sees reports whether a selector may read the series that a rule of the given name writes.
+func (s selector) sees(name string, recording bool) bool {
+	if recording {
+		return s.admits(model.MetricNameLabel, name)
+	}
+	return s.seesAlerts() && s.admits(model.AlertNameLabel, name)
+}
+
+// SetFeederGaps tells the window of the gaps in the other groups whose output it may read.
+func (w *Window) SetFeederGaps(short []ShortOutput) { w.feederGaps = short }
+
+// noteGap adds this window to a rule's gap. cause is the latest window in which series were left out.
+func (w *Window) noteGap(r *Rule, cause int64) {
+	at := w.state.Next
+	gap, known := w.gaps[r]
+	if !known || at-gap.To > gapMemory.Milliseconds() {
+		gap = rulestate.Gap{From: at}
+	}
+	gap.To = at
+	gap.Cause = max(gap.Cause, cause)
+	w.gaps[r] = gap
+}
+
+// checkInputs returns an error if the rule can see a gap, and then gives the rule a gap of its own.
+func (w *Window) checkInputs(r *Rule) error {
+	var worst ShortOutput
+	consider := func(o ShortOutput) {
+		if !slices.ContainsFunc(r.reads, func(s selector) bool { return o.affects(s, w.state.Next) }) {
+			return
+		}
+		if worst.name == "" || cmp.Or(cmp.Compare(o.gap.Cause, worst.gap.Cause), cmp.Compare(worst.name, o.name)) > 0 {
+			worst = o
+		}
+	}
+	for _, o := range w.feederGaps {
+		consider(o)
+	}
+	for writer, gap := range w.gaps {
+		// A rule that reads its own output is not held for having been held.
+		if writer != r || gap.To == gap.Cause {
+			consider(ShortOutput{name: writer.Name, recording: writer.Recording, interval: w.group.Interval, gap: gap})
+		}
+	}
+	if worst.name == "" {
+		return nil
+	}
+	w.noteGap(r, worst.gap.Cause)
+	outcome := "its alerts neither fire nor resolve"
+	if r.Recording {
+		outcome = "what it records may be wrong"
+	}
+	return faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", clipTo(worst.name, maxErrorBytes/2), outcome)
+}
+
+// flush stores the output so far, and gives a gap to each rule of which series were left out.
+func (w *Window) flush(ctx context.Context, store Store) error {
+	if err := w.out.flush(ctx, store); err != nil {
+		return err
+	}
+	for r := range w.out.leftOut {
+		if r != nil {
+			w.noteGap(r, w.state.Next)
+		}
+	}
+	return nil
+}
+
+// keepGaps adds to the changes the gaps that this window has extended. Each of their rules has an error.
+func (w *Window) keepGaps() {
+	if len(w.gaps) == 0 {
+		return
+	}
+	changeOf := w.indexChanges()
+	for _, r := range w.group.Rules {
+		gap, ok := w.gaps[r]
+		if !ok || gap.To != w.state.Next {
+			continue
+		}
+		if i, changed := changeOf[r.Key]; changed {
+			w.changes[i].Gap = gap
+		} else {
+			w.keep(rulestate.Change{Rule: r.Key, Error: w.state.Rule(r.Key).Error, Gap: gap})
+		}
+	}
+}
