@@ -71,7 +71,6 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Who counts a tenant's series, and its share?](limits.md) | One keeper; no tenant holds more than is left free | A quota for each partition; gossip |
 | [What if there are too many writes?](overload.md) | Three ranks by what is usual, and a window for each | A window for each tenant (5b0d83f); a falling trust in usual traffic (5593792) |
 | [What if one query would take a node down?](sandbox.md) | A child process that the kernel limits | A patch for each expression (b60e70b) |
-- [Attacking the safety fixes afresh](second-attack.md)
 | [What if queries flood a node?](query-floods.md) | Large ones give way, and rest | Pacing, and idle threads (7078b84) |
 | [What if a rule finds no room?](rules-short-of-room.md) | It starts again in a reserve, one at a time | Blaming it (before 57b5710); retrying for ever |
 | [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
@@ -110,6 +109,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 
 - [Fault testing](fault-testing.md): a checker written from the promises alone, the runs on real machines, and what they found.
 - [The log's simulation](simulation.md) and [that of the way from agent to page](alert-simulation.md): thousands of seeds, each of which can be replayed.
+- [A second attack on the safety fixes](second-attack.md), by someone who had not written them.
 - [Fault tests that were changed after they failed](changed-fault-tests.md), and what a second reader made of each change.
 - [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.

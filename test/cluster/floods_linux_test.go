@@ -24,7 +24,7 @@ import (
 func TestFloods(t *testing.T) {
 	t.Parallel()
 	// The race detector's own memory would be most of what is resident.
-	binary := clustertest.Binary(t)
+	binary := clustertest.Build(t)
 	chosen := regexp.MustCompile(*floodNames)
 	for _, f := range floods() {
 		if chosen.MatchString(f.name) && (f.usual || *floodNames != "") {
@@ -38,7 +38,7 @@ func floods() []flood {
 	deepSum := strings.Repeat("a+", 2400) + "a"
 	all := []flood{
 		{name: "nothing", tenants: 1},
-		{name: "long names", tenants: 6, clients: 60, next: anyOf(ask("query", "query", longName), ask("query", "query", longJoin))},
+		{name: "long names", usual: true, tenants: 6, clients: 60, next: anyOf(ask("query", "query", longName), ask("query", "query", longJoin))},
 		{name: "slow patterns", tenants: 6, clients: 60, prepare: longValues, next: anyOf(ask("query", "query", slowPattern), ask("series", "match[]", slowPattern))},
 		{name: "slow queries", tenants: 12, clients: 120, next: anyOf(ask("query", "query", endless))},
 		{name: "syntax trees", tenants: 6, clients: 300, next: anyOf(unread(ask("parse_query", "query", deepSum)))},
