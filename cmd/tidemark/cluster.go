@@ -52,5 +52,6 @@ addresses, process id and command. A node that dies is not restarted; its comman
 	f.IntVar(&cfg.Partitions, "partitions", 512, "partitions of a new cluster")
 	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
+	f.StringVar(&cfg.ExternalURL, "external-url", "", "the load balancer's `URL`, by which senders and people reach the cluster")
 	return cmd
 }

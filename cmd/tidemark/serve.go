@@ -62,6 +62,7 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 	f.StringSliceVar(&roles, "roles", []string{"intake", "storage", "query"}, "the work that this node does")
 	f.StringVar(&memory, "memory", "", "the most memory to use, a `size` such as 8GiB (default: 80% of what there is)")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
+	f.StringVar(&cfg.ExternalURL, "external-url", "", "the load balancer's `URL`, by which senders and people reach the cluster")
 	f.DurationVar(&cfg.DeadAfter, "dead-after", 10*time.Minute,
 		"how long a node may be silent before its replicas are rebuilt elsewhere")
 	f.StringVar(&cfg.AdminToken, "admin-token", "", "require credentials, and accept this `token` from administrators")

@@ -56,10 +56,12 @@ type SenderConfig struct {
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool
-	Network Network
-	Clock   clock.Clock
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// Unreachable reports whether senders seem unable to reach the cluster. Nil means that they always can.
+	Unreachable func() bool
+	Network     Network
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // A Sender is an intake's source of heartbeats. It is safe for concurrent use.
@@ -291,6 +293,7 @@ func (b *Sender) next() (watermark.Heartbeat, bool) {
 	return watermark.Heartbeat{
 		Intake: b.cfg.Network.Self(), Run: b.run, At: b.last, Name: b.cfg.Name,
 		Unready: !b.ready, Leaving: b.leaving, Goodbye: b.goodbye != 0,
+		Unreachable: b.cfg.Unreachable != nil && b.cfg.Unreachable(),
 	}, true
 }
 

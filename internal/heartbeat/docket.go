@@ -112,7 +112,7 @@ func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[rp
 			beat.Name = ""
 		}
 		changed := in.Away || in.Run != beat.Run || in.Unready != beat.Unready
-		if tick.All == 0 || changed || beat.Leaving || beat.Goodbye || beat.Split || len(beat.Holds)+len(beat.Stored) > 0 {
+		if tick.All == 0 || changed || beat.Leaving || beat.Goodbye || beat.Split || beat.Unreachable || len(beat.Holds)+len(beat.Stored) > 0 {
 			tick.Beats = append(tick.Beats, beat)
 		}
 	}

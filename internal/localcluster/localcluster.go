@@ -43,6 +43,7 @@ type Config struct {
 	// Partitions and Replicas are the server's defaults if 0.
 	Partitions, Replicas int
 	Alertmanagers        []string
+	ExternalURL          string
 	// Args gives further flags for node i.
 	Args func(i int) []string
 	// Env is added to each node's environment.
@@ -181,6 +182,9 @@ func (c *Cluster) command(i int, more ...string) []string {
 	}
 	for _, url := range c.cfg.Alertmanagers {
 		argv = append(argv, "--alertmanager", url)
+	}
+	if c.cfg.ExternalURL != "" {
+		argv = append(argv, "--external-url", c.cfg.ExternalURL)
 	}
 	if c.cfg.Args != nil {
 		argv = append(argv, c.cfg.Args(i)...)

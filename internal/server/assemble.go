@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -152,14 +153,15 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 	n.tasks = append(n.tasks, service.Run)
 	var accept writeapi.Intake
 	if n.self.Has(catalog.Intake) {
+		monitor := n.assembleIngress()
 		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
-			Template: n.catalog.Template, CatchUp: n.listener.CatchUp,
+			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Unreachable: monitor.Down,
 			Network: n.network, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 		})
 		n.tasks = append(n.tasks, n.sender.Run)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = service.NewIntake(n.sender, metadataService)
+		accept = monitoredIntake{service.NewIntake(n.sender, metadataService), monitor}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	return service.Writer()
@@ -191,8 +193,9 @@ func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Contex
 }
 
 func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
+	link := cmp.Or(n.cfg.ExternalURL, n.self.URL)
 	notifier := notify.NewClient(notify.Config{
-		URLs: n.cfg.Alertmanagers, Link: n.self.URL, Metrics: n.metrics,
+		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics,
 		TenantURLs: func(id string) []string {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.AlertmanagerURLs
@@ -200,7 +203,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 			return nil
 		},
 	})
-	external, _ := url.Parse(n.self.URL) // Made from a listener's address.
+	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{
 		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Writer: writer,
 		Network: n.network, Notifier: notifier, ExternalURL: *external,

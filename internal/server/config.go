@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"slices"
 	"strconv"
@@ -35,6 +36,7 @@ type Config struct {
 	Roles                               []catalog.Role
 	MemoryBytes                         int64
 	Alertmanagers                       []string
+	ExternalURL                         string
 	DeadAfter                           time.Duration
 	AdminToken, ClusterSecret           string
 	TLSCert, TLSKey                     string
@@ -66,6 +68,9 @@ func (c Config) check() error {
 		if err := tenant.CheckAlertmanagerURL(address); err != nil {
 			return fmt.Errorf("--alertmanager: %w", err)
 		}
+	}
+	if u, err := url.Parse(c.ExternalURL); c.ExternalURL != "" && (err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme)) {
+		return fmt.Errorf("--external-url must be the load balancer's address, such as https://tidemark.example, not %q", c.ExternalURL)
 	}
 	byFlag := map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join}
 	for flag, addresses := range byFlag {

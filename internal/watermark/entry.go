@@ -44,7 +44,9 @@ type Heartbeat struct {
 	Leaving, Goodbye bool
 	// Split says that the nodes which it cannot reach may be a majority of some partition, and so be serving.
 	Split bool
-	Holds []Hold
+	// Unreachable says that senders seem unable to reach any intake, as when the load balancer is down.
+	Unreachable bool
+	Holds       []Hold
 	// Stored are requests that it has accepted, and that a partition may be awaiting as retries.
 	Stored []Upload
 }
@@ -143,8 +145,8 @@ const (
 )
 
 // flags are in the order of their bits, the lowest first.
-func (beat *Heartbeat) flags() [4]*bool {
-	return [...]*bool{&beat.Unready, &beat.Leaving, &beat.Goodbye, &beat.Split}
+func (beat *Heartbeat) flags() [5]*bool {
+	return [...]*bool{&beat.Unready, &beat.Leaving, &beat.Goodbye, &beat.Split, &beat.Unreachable}
 }
 
 // Append appends the beat. Holds share their texts, since a thousand tenants

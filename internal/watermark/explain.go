@@ -19,6 +19,7 @@ const (
 	ReasonRollCall     = "roll_call"
 	ReasonIntakeBehind = "intake_behind"
 	ReasonNoIntake     = "no_intake"
+	ReasonLoadBalancer = "load_balancer"
 	// ReasonPartition is for those who can see that a partition's log is not
 	// moving. The partition itself cannot.
 	ReasonPartition = "partition_unavailable"
@@ -128,8 +129,12 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		restarted:    intake + " restarted or was out of service",
 		saidGoodbye:  intake + " was stopped",
 		nobodyServed: "no intake was in service",
+		unreachable:  "the load balancer seemed to be down",
 	}[l.manner]
-	if l.frozen > l.at && l.back == 0 {
+	if l.manner == unreachable {
+		c.Reason = ReasonLoadBalancer
+	}
+	if l.manner == silent && l.frozen > l.at && l.back == 0 {
 		what += " with others, and may be serving beyond a split"
 	}
 	end := l.thaw(t)

@@ -29,6 +29,7 @@ const (
 	restarted
 	saidGoodbye
 	nobodyServed // not one intake's loss, but the end of a time without any
+	unreachable  // not one intake's loss, but a time in which senders could reach none
 )
 
 // A loss is a moment from which senders may have been turned away without a record.
@@ -166,6 +167,18 @@ func (s *State) prolongFreezes() {
 			l.last = max(l.last, s.now)
 		}
 	}
+}
+
+// recordUnreachable starts a freeze, or prolongs the one that the same outage has started.
+func (s *State) recordUnreachable() {
+	for _, l := range slices.Backward(s.losses) {
+		if l.manner == unreachable && s.Clock() < l.frozen+lastRefusal {
+			l.frozen = s.now
+			l.last = s.now
+			return
+		}
+	}
+	s.record(unreachable)
 }
 
 // succeeded reports whether another intake has taken this one's name since its last beat, as a wiped node does.

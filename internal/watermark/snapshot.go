@@ -92,7 +92,7 @@ func readLoss(r *codec.Reader) *loss {
 		intake: rpc.NodeID(r.Uint64()), name: r.Text(), manner: manner(r.Byte()), total: r.Bool(),
 		clock: r.Varint(), at: r.Varint(), frozen: r.Varint(), back: r.Varint(), last: r.Varint(),
 	}
-	if l.manner > nobodyServed {
+	if l.manner > unreachable {
 		r.Fail("loss of unknown manner %d", l.manner)
 	}
 	l.nextCall, l.deadline, l.moved = r.Varint(), r.Varint(), r.Bool()

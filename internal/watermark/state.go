@@ -183,6 +183,9 @@ func (s *State) tick(t *Tick, shard Shard) {
 	if slices.ContainsFunc(beats, func(b Heartbeat) bool { return b.Split }) {
 		s.prolongFreezes()
 	}
+	if slices.ContainsFunc(beats, func(b Heartbeat) bool { return b.Unreachable }) {
+		s.recordUnreachable()
+	}
 	for _, l := range s.losses {
 		if l.calling() && s.now >= l.nextCall {
 			l.call(s.now, s.headcountFor(l, shard))

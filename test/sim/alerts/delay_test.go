@@ -23,11 +23,12 @@ type scenario struct {
 	// begin starts the fault. If it is confined to some senders, those belong to the large tenant.
 	begin    func(w *world, large *team, end time.Duration)
 	confined bool
+	sign     sign
 }
 
 func scenarios() []scenario {
 	const minute = time.Minute
-	return []scenario{
+	return append([]scenario{
 		{name: "churn", lasts: minute, begin: func(*world, *team, time.Duration) {}},
 		// A tenant of 20,000 agents that abandons one upload in 10,000 abandons one every 7.5 s.
 		{name: "abandoned-uploads", lasts: 10 * minute, confined: true, begin: func(w *world, t *team, end time.Duration) {
@@ -61,9 +62,7 @@ func scenarios() []scenario {
 				w.After(i*30*sec, w.briefFault)
 			}
 		}},
-		{name: "balancer-down", lasts: minute, begin: func(w *world, _ *team, end time.Duration) { w.balancerDownUntil = end }},
-		{name: "balancer-down-long", lasts: 5 * minute, begin: func(w *world, _ *team, end time.Duration) { w.balancerDownUntil = end }},
-	}
+	}, balancerScenarios()...)
 }
 
 // TestFleets plays the scenarios that -scenarios names, and "mixed" faults:
@@ -114,6 +113,7 @@ func (s scenario) test(t *testing.T) {
 }
 
 func (s scenario) play(w *world) map[delay.Class][]time.Duration {
+	w.sign = s.sign
 	w.found(3)
 	w.pinned = false
 	w.slowQuery = 30 * ms // Slow queries are a fault of their own, which the mixed runs have.
@@ -122,6 +122,7 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 	settings.Partitions = 2
 	large := w.newFleet("a", settings, 40)
 	w.teams = append(w.teams, large, w.newFleet("b", settings, 4))
+	w.addSmallTenants(settings)
 	w.Pass(time.Minute)
 
 	begin := w.Now + time.Minute + w.UpTo(10*sec)

@@ -42,7 +42,9 @@ func (l *life) accept(r *request) {
 		t     *tenant.Tenant
 		try   func()
 	)
+	monitored := l.monitor.Begin(r.id)
 	finish := func(err error) {
+		monitored.End(err != nil && !r.over)
 		switch {
 		case r.over:
 			w.Reached["sender_gave_up"]++

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
@@ -50,6 +51,7 @@ type life struct {
 	store    *shard.Store
 	set      *partition.Set
 	beacon   *heartbeat.Sender
+	monitor  *ingress.Monitor
 	recorder *heartbeat.Proposer
 	marks    *heartbeat.Watermarks
 	replicas [partitions]*replica
@@ -91,7 +93,10 @@ func (n *node) start() {
 	l.set = partition.NewSet(partition.Config{Store: l.store})
 	l.set.Attach(l)
 	local := heartbeat.Local(l.set)
-	l.beacon = heartbeat.NewSender(heartbeat.SenderConfig{Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp})
+	l.monitor = l.newMonitor()
+	l.beacon = heartbeat.NewSender(heartbeat.SenderConfig{
+		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp, Unreachable: l.monitor.Down,
+	})
 	l.recorder = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l,
 	})
@@ -116,6 +121,9 @@ func (l *life) beat() {
 	ctx, l.stopBeating = context.WithCancel(l.ctx)
 	l.launch(ctx, l.beacon.Run)
 	l.launch(ctx, l.recorder.Run)
+	if l.w.sign != unwatched {
+		l.launch(ctx, l.monitor.Run)
+	}
 }
 
 func (l *life) alive() bool   { return l.node.life == l }

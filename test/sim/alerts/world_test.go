@@ -86,6 +86,7 @@ type world struct {
 	// bodiesLost says that not even the first series of an abandoned upload arrives.
 	bodiesLost        bool
 	balancerDownUntil time.Duration
+	sign              sign
 
 	slowQuery                    time.Duration // the longest that one query in three takes
 	latency                      time.Duration

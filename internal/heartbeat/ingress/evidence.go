@@ -1,0 +1,190 @@
+package ingress
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// probeOverdue is how long probes must have failed. With the heartbeat that follows, it is a third of the default lateness.
+	probeOverdue = 4 * time.Second
+	// writeOverdue is how much longer than usual a tenant must have been silent. It covers the time that reports take.
+	writeOverdue = 3 * time.Second
+	// longestBackoff is the longest that a common sender waits after a refusal, and between two writes.
+	longestBackoff = 70 * time.Second
+
+	// A tenant is missed only after it has written at leastWrites different times, over at least leastSpan.
+	leastWrites = 3
+	leastSpan   = 20 * time.Second
+	// severalTenants is the smallest number of tenants whose doing the same is taken for more than chance.
+	severalTenants = 3
+
+	// longestOutage is how long either sign is believed by itself.
+	longestOutage = 10 * time.Minute
+	// longestTotalOutage is how long failed probes are believed while no write arrives either.
+	longestTotalOutage = time.Hour
+
+	// sampleSize is how many tenants are followed: those with the lowest hashes, so that all intakes choose the same.
+	sampleSize = 32
+	keptGaps   = 24
+)
+
+// A report is what one intake has seen in one interval.
+type report struct {
+	// Served and Refused are the hashes of the tenants that sent a request. Those in Refused were told to try again later.
+	Served  []uint64 `json:"served,omitempty"`
+	Refused []uint64 `json:"refused,omitempty"`
+	// Probed says that a probe came through the load balancer.
+	Probed bool `json:"probed,omitempty"`
+}
+
+// evidence is what a judge has learnt from reports. It is pure. Its time is the number of
+// intervals that it has been told of, so a judge that was paused does not take that for silence.
+type evidence struct {
+	now time.Duration
+	// probed is when a probe last succeeded, or zero if none has.
+	probed  time.Duration
+	tenants map[uint64]*history
+}
+
+// A history says when one tenant has written.
+type history struct {
+	first, last time.Duration
+	gaps        []time.Duration // oldest first
+	refused     bool
+}
+
+func newEvidence() *evidence {
+	return &evidence{now: interval, tenants: map[uint64]*history{}}
+}
+
+func (e *evidence) add(r report) {
+	if r.Probed {
+		e.probed = e.now
+	}
+	for _, tenant := range r.Refused {
+		e.noteRequest(tenant).refused = true
+	}
+	for _, tenant := range r.Served {
+		e.noteRequest(tenant).refused = false
+	}
+	if len(e.tenants) > sampleSize {
+		for _, tenant := range slices.Sorted(maps.Keys(e.tenants))[sampleSize:] {
+			delete(e.tenants, tenant)
+		}
+	}
+}
+
+func (e *evidence) noteRequest(tenant uint64) *history {
+	h := e.tenants[tenant]
+	if h == nil {
+		h = &history{first: e.now, last: e.now}
+		e.tenants[tenant] = h
+	}
+	if e.now > h.last {
+		h.gaps = append(h.gaps[max(0, len(h.gaps)-keptGaps+1):], e.now-h.last)
+		h.last = e.now
+	}
+	return h
+}
+
+// advance ends an interval, and forgets the tenants that are no longer expected.
+func (e *evidence) advance() {
+	e.now += interval
+	maps.DeleteFunc(e.tenants, func(_ uint64, h *history) bool {
+		if h.regular() {
+			return e.now-h.last > longestOutage
+		}
+		return e.now-h.last > longestBackoff
+	})
+}
+
+func (h *history) regular() bool {
+	return len(h.gaps)+1 >= leastWrites && h.last-h.first >= leastSpan
+}
+
+// due is when the tenant should have written again. It goes by the longest of the recent gaps, but
+// passes over one in twelve, so that an outage does not teach it to expect the next.
+func (h *history) due() time.Duration {
+	if h.refused {
+		return h.last + longestBackoff
+	}
+	gaps := slices.Sorted(slices.Values(h.gaps))
+	return h.last + gaps[len(gaps)-1-len(gaps)/12]
+}
+
+// outage returns the sign that the load balancer is down, or the empty string if there is none.
+func (e *evidence) outage() string {
+	failing := e.now - e.probed
+	switch {
+	case e.probed == 0:
+	case failing <= probeOverdue:
+		return ""
+	case e.writingAsUsual():
+	case failing <= longestOutage, failing <= longestTotalOutage && !e.anyWriting():
+		return "the cluster does not answer at --external-url"
+	}
+	if e.fellSilent() {
+		return "most tenants stopped writing at the same moment"
+	}
+	return ""
+}
+
+// writingAsUsual reports whether several tenants have written since the probes began to fail, and none is missed. The fault
+// is then with the probes, which carry no credentials and may be the first to be dropped under a flood of connections.
+func (e *evidence) writingAsUsual() bool {
+	writing := 0
+	for _, h := range e.tenants {
+		if e.overdue(h) && h.due() >= e.probed {
+			return false
+		}
+		if h.last > e.probed+writeOverdue {
+			writing++
+		}
+	}
+	return writing >= severalTenants
+}
+
+func (e *evidence) overdue(h *history) bool {
+	return h.regular() && e.now > h.due()+writeOverdue
+}
+
+func (e *evidence) anyWriting() bool {
+	for _, h := range e.tenants {
+		if e.now-h.last <= longestBackoff {
+			return true
+		}
+	}
+	return false
+}
+
+// fellSilent reports whether there is a moment since which several tenants have sent
+// nothing, though each was due to, and they are at least twice as many as those that have.
+func (e *evidence) fellSilent() bool {
+	type absence struct{ last, due time.Duration }
+	var overdue []absence
+	for _, h := range e.tenants {
+		if e.overdue(h) {
+			overdue = append(overdue, absence{h.last, h.due()})
+		}
+	}
+	for _, earliest := range overdue {
+		moment := earliest.due
+		silent, writing := 0, 0
+		for _, a := range overdue {
+			if a.last <= moment && moment <= a.due {
+				silent++
+			}
+		}
+		for _, h := range e.tenants {
+			if h.last > moment {
+				writing++
+			}
+		}
+		if silent >= severalTenants && silent >= 2*writing {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,217 @@
+// Package ingress notices that senders cannot reach the cluster because the load balancer in front of it is down.
+//
+// Every node is healthy during such an outage, so heartbeats would go on saying that no data is on its way,
+// and every alert about missing data would fire. There are two signs of it:
+//
+//   - Probes of the cluster's external URL fail, after one has succeeded. While they succeed, silence means dead senders.
+//   - Most tenants stop writing at the same moment.
+//
+// One intake may see too little traffic to tell. So all of them report to the first three, the judges,
+// which also send the probes. A judge that sees a sign says so in its heartbeats, and that holds the watermarks.
+//
+// Invariants:
+//   - Only writes that have passed authentication count, and each tenant counts once.
+//   - No sign is believed for longer than an hour, and none by itself for longer than ten minutes.
+package ingress
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	methodReport rpc.Method = "ingress.report"
+
+	judgeCount        = 3
+	interval          = 500 * time.Millisecond
+	intervalsPerProbe = 2
+	callTimeout       = 3 * time.Second
+	// A request shows that its sender gets through for as long as an intake may keep it waiting, and no
+	// longer, since its connection may be that of a load balancer that hangs.
+	intervalsPerRequest = int(10 * time.Second / interval)
+)
+
+// Config is what a Monitor needs.
+type Config struct {
+	// Intakes lists the intakes that are not known to be dead, in the same order on every node.
+	Intakes func() []rpc.NodeID
+	// Probe reports whether a node of the cluster answers through the load balancer. It is nil if the address is not known.
+	Probe func(context.Context) bool
+	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names.
+	Seed    uint64
+	Network rpc.Caller
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Monitor is one intake's part in watching the load balancer. It is safe for concurrent use.
+type Monitor struct {
+	cfg Config
+
+	mu    sync.Mutex
+	round int
+	open  map[*Request]struct{}
+	// refused has an entry for each tenant seen in this interval, which says whether its last request was refused.
+	refused map[uint64]bool
+	probed  bool
+	// evidence is nil unless this intake is a judge.
+	evidence *evidence
+	sign     string
+}
+
+// New returns a Monitor that sees no outage until Run.
+func New(cfg Config) *Monitor {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	m := &Monitor{cfg: cfg, open: map[*Request]struct{}{}, refused: map[uint64]bool{}}
+	rpc.HandleJSON(cfg.Network, methodReport, func(_ context.Context, _ rpc.NodeID, r report) (struct{}, error) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if m.evidence != nil {
+			m.evidence.add(r)
+		}
+		return struct{}{}, nil
+	})
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_load_balancer_down", Help: "1 while this node holds the watermarks because senders seem unable to reach the cluster.",
+	}, func() float64 {
+		if m.Down() {
+			return 1
+		}
+		return 0
+	})
+	return m
+}
+
+// Down reports whether this intake is a judge, and sees a sign that the load balancer is down.
+func (m *Monitor) Down() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.sign != ""
+}
+
+// A Request is one write that has not been answered yet.
+type Request struct {
+	monitor *Monitor
+	tenant  uint64
+	round   int
+}
+
+// Begin reports a tenant's write. End must follow.
+func (m *Monitor) Begin(tenant string) *Request {
+	r := &Request{monitor: m, tenant: xxh3.HashStringSeed(tenant, m.cfg.Seed)}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r.round = m.round
+	m.open[r] = struct{}{}
+	return r
+}
+
+// End reports the answer. refused says that the sender was told to try again later, which explains a silence that follows.
+func (r *Request) End(refused bool) {
+	m := r.monitor
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.open, r)
+	if m.round-r.round <= intervalsPerRequest {
+		m.refused[r.tenant] = refused
+	}
+}
+
+// Run reports to the judges, and acts as one if this intake is among them, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	self := m.cfg.Network.Self()
+	for round := 0; clock.Sleep(ctx, interval); round++ {
+		intakes := m.cfg.Intakes()
+		judges := intakes[:min(len(intakes), judgeCount)]
+		isJudge := slices.Contains(judges, self)
+		r := m.endInterval()
+		m.judge(r, isJudge)
+		for _, judge := range judges {
+			if judge != self && (r.Probed || len(r.Served)+len(r.Refused) > 0) {
+				calls.Go(func() { m.send(ctx, judge, r) })
+			}
+		}
+		if isJudge && m.cfg.Probe != nil && round%intervalsPerProbe == 0 {
+			calls.Go(func() { m.probe(ctx) })
+		}
+	}
+	return nil
+}
+
+func (m *Monitor) endInterval() report {
+	m.mu.Lock()
+	seen := m.refused
+	for r := range m.open {
+		if _, ended := seen[r.tenant]; !ended && m.round-r.round <= intervalsPerRequest {
+			seen[r.tenant] = false
+		}
+	}
+	r := report{Probed: m.probed}
+	m.refused = map[uint64]bool{}
+	m.probed = false
+	m.round++
+	m.mu.Unlock()
+
+	tenants := slices.Sorted(maps.Keys(seen))
+	for _, tenant := range tenants[:min(len(tenants), sampleSize)] {
+		if seen[tenant] {
+			r.Refused = append(r.Refused, tenant)
+		} else {
+			r.Served = append(r.Served, tenant)
+		}
+	}
+	return r
+}
+
+func (m *Monitor) judge(own report, isJudge bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !isJudge {
+		m.evidence = nil
+		m.sign = ""
+		return
+	}
+	if m.evidence == nil {
+		m.evidence = newEvidence()
+	}
+	m.evidence.add(own)
+	sign := m.evidence.outage()
+	m.evidence.advance()
+	switch {
+	case sign != "" && m.sign == "":
+		m.cfg.Logger.Warn("the load balancer seems to be down, so alerts about missing data will wait", "because", sign)
+	case sign == "" && m.sign != "":
+		m.cfg.Logger.Info("the load balancer is no longer taken to be down; senders have one retry horizon to come back")
+	}
+	m.sign = sign
+}
+
+func (m *Monitor) send(ctx context.Context, judge rpc.NodeID, r report) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, _ = rpc.CallJSON[struct{}](ctx, m.cfg.Network, judge, rpc.Control, methodReport, r) // The next report replaces a lost one.
+}
+
+func (m *Monitor) probe(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if m.cfg.Probe(ctx) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.probed = true
+	}
+}

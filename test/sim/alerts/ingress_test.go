@@ -1,0 +1,67 @@
+package alerts
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A sign is what the intakes can tell an outage of the load balancer by.
+type sign int
+
+const (
+	// unwatched is for runs with two tenants and no --external-url, in which the monitors would have nothing to go by.
+	unwatched sign = iota
+	// byProbe has --external-url.
+	byProbe
+	// bySilence has six tenants instead.
+	bySilence
+)
+
+func balancerScenarios() []scenario {
+	down := func(w *world, _ *team, end time.Duration) { w.balancerDownUntil = end }
+	// The judge that restarts has forgotten who used to write, so the others must keep the watermarks held.
+	downWithRestart := func(w *world, t *team, end time.Duration) {
+		down(w, t, end)
+		w.After(20*sec, func() { w.nodes[0].bounce(5 * sec) })
+	}
+	die := func(teams []*team, end time.Duration) {
+		for _, t := range teams {
+			for _, a := range t.agents {
+				a.deadUntil = end
+			}
+		}
+	}
+	return []scenario{
+		{name: "balancer-down", sign: byProbe, lasts: time.Minute, begin: down},
+		{name: "balancer-down-long", sign: byProbe, lasts: 5 * time.Minute, begin: downWithRestart},
+		{name: "balancer-down-no-url", sign: bySilence, lasts: time.Minute, begin: down},
+		{name: "balancer-down-long-no-url", sign: bySilence, lasts: 5 * time.Minute, begin: downWithRestart},
+		{name: "half-of-the-tenants-die", sign: bySilence, lasts: time.Minute, begin: func(w *world, _ *team, end time.Duration) { die(w.teams[3:], end) }},
+		{name: "all-tenants-die", sign: byProbe, lasts: time.Minute, begin: func(w *world, _ *team, end time.Duration) { die(w.teams, end) }},
+	}
+}
+
+// addSmallTenants brings the number of tenants to six, if the outage is to be told by their silence.
+func (w *world) addSmallTenants(settings tenant.Settings) {
+	for w.sign == bySilence && len(w.teams) < 6 {
+		w.teams = append(w.teams, w.newFleet(fmt.Sprintf("%c", 'a'+len(w.teams)), settings, 1))
+	}
+}
+
+func (l *life) newMonitor() *ingress.Monitor {
+	cfg := ingress.Config{Network: l, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
+	if l.w.sign == byProbe {
+		cfg.Probe = l.probeBalancer
+	}
+	return ingress.New(cfg)
+}
+
+func (l *life) probeBalancer(ctx context.Context) bool {
+	up, _ := await(ctx, l, "probe", func(answer func(bool, error)) { answer(l.w.Now >= l.w.balancerDownUntil, nil) })
+	return up
+}
