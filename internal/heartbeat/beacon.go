@@ -80,8 +80,7 @@ type Sender struct {
 	leaving, hushed bool
 	missed          string // how senders were turned away unidentified in this run
 	listeners       map[rpc.NodeID]*listener
-	detours         detours
-	silent          map[rpc.NodeID]bool // nodes whose last direct call failed, though they may be running
+	silent          map[rpc.NodeID]bool // nodes whose last call failed, though they may be running
 	waitedFor       []bool              // by partition
 	skew            int64               // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a beat, since the intake last went unheard, in monotonic time.
@@ -109,7 +108,7 @@ func NewSender(cfg SenderConfig) *Sender {
 	}
 	b := &Sender{
 		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
-		book: newBook(cfg.Partitions), listeners: map[rpc.NodeID]*listener{}, detours: detours{}, silent: map[rpc.NodeID]bool{},
+		book: newBook(cfg.Partitions), listeners: map[rpc.NodeID]*listener{}, silent: map[rpc.NodeID]bool{},
 		waitedFor: make([]bool, cfg.Partitions),
 	}
 	b.time.adopt(cfg.Clock.Now().UnixMilli(), b.mono())
@@ -160,14 +159,8 @@ func (b *Sender) Run(ctx context.Context) error {
 	defer calls.Wait()
 	for {
 		if beat, ok := b.next(); ok && b.catchUp(ctx) {
-			messages := b.vouch(beat)
-			for to, via := range b.detoursFor(messages) {
-				if via != 0 {
-					calls.Go(func() { b.send(ctx, to, via, messages[to]) })
-				}
-			}
-			for to, m := range messages {
-				calls.Go(func() { b.send(ctx, to, 0, m) })
+			for to, m := range b.vouch(beat) {
+				calls.Go(func() { b.send(ctx, to, m) })
 			}
 		}
 		select {
@@ -394,12 +387,12 @@ func (b *Sender) checkTouch(mono int64) (lost bool) {
 	return lost
 }
 
-func (b *Sender) send(ctx context.Context, to, via rpc.NodeID, m *message) {
+func (b *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
 	defer cancel()
 	body := m.encode()
 	b.sentBytes.Add(float64(len(body)))
-	answer, err := b.call(ctx, to, via, body)
+	answer, err := b.cfg.Network.Call(ctx, to, rpc.Control, methodBeat, body)
 	var rc *receipt
 	if err == nil {
 		rc, err = decodeReceipt(answer, m.At)
@@ -407,14 +400,14 @@ func (b *Sender) send(ctx context.Context, to, via rpc.NodeID, m *message) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.noteRoute(to, via, err)
+	b.noteOutcome(to, err)
 	l := b.listeners[to]
 	switch {
 	case m.Run != b.run, l != nil && (l.answered > m.At || (l.answered == m.At && err != nil)):
 	case err != nil:
 		delete(b.listeners, to)
 	default:
-		b.listeners[to] = b.acknowledge(rc, m.At, via == 0)
+		b.listeners[to] = b.acknowledge(rc, m.At)
 		if rc.skew != 0 || b.skew != 0 {
 			b.checkSkew()
 		}
@@ -422,8 +415,7 @@ func (b *Sender) send(ctx context.Context, to, via rpc.NodeID, m *message) {
 	}
 }
 
-// acknowledge counts a receipt towards readiness only if it came directly, as writes take no detour.
-func (b *Sender) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
+func (b *Sender) acknowledge(rc *receipt, beatAt int64) *listener {
 	l := &listener{answered: beatAt}
 	if b.now()-beatAt <= longPause { // Any older, and it looked like the beat of a slow clock.
 		l.skew = rc.skew
@@ -442,7 +434,7 @@ func (b *Sender) acknowledge(rc *receipt, beatAt int64, direct bool) *listener {
 			b.waitedFor[s.partition] = s.awaited
 		}
 	}
-	if progress && direct {
+	if progress {
 		if !b.inTouch {
 			b.heard = true
 			b.inTouch = true

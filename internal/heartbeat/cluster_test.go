@@ -23,6 +23,8 @@ import (
 const (
 	step     = 250 * time.Millisecond
 	election = 2 * time.Second
+	// rerouting is how long the real network takes to find a relay.
+	rerouting = 2750 * time.Millisecond
 )
 
 // A cluster is the production Sender, Proposer, Watermarks and State on an ideal log
@@ -35,6 +37,7 @@ type cluster struct {
 
 	mu                  sync.Mutex
 	cuts                map[[2]*node]bool
+	cutSince            map[[2]*node]time.Time
 	lose                func() bool // a call
 	calls               int
 	sent, logged, ticks int // bytes, bytes, entries
@@ -82,7 +85,7 @@ type stored struct {
 
 // newCluster starts its nodes, after letting each function change them.
 func newCluster(t *testing.T, nodes, partitions int, prepare ...func(*cluster)) *cluster {
-	c := &cluster{began: time.Now(), cuts: map[[2]*node]bool{}}
+	c := &cluster{began: time.Now(), cuts: map[[2]*node]bool{}, cutSince: map[[2]*node]time.Time{}}
 	c.mu.Lock()
 	for i := range nodes {
 		c.nodes = append(c.nodes, &node{cluster: c, index: i, id: rpc.NodeID(i + 1), intake: true})
@@ -159,6 +162,12 @@ func (c *cluster) intakes() (ids []rpc.NodeID) {
 }
 
 func (c *cluster) cut(a, b *node, cut bool) {
+	// Any change starts the search for a relay anew.
+	for link := range c.cuts {
+		c.cutSince[link] = time.Now()
+	}
+	c.cutSince[[2]*node{a, b}] = time.Now()
+	c.cutSince[[2]*node{b, a}] = time.Now()
 	c.cuts[[2]*node{a, b}], c.cuts[[2]*node{b, a}] = cut, cut
 }
 
@@ -180,7 +189,18 @@ func (n *node) isolate(cut bool) {
 func (n *node) running() bool { return !n.down && !n.paused }
 
 func (n *node) reaches(other *node) bool {
-	return other != nil && n.running() && other.running() && !n.cuts[[2]*node{n, other}]
+	return other != nil && n.running() && other.running() && n.hasPath(other)
+}
+
+// hasPath reports whether the link is whole, or has been routed round through a third node.
+func (n *node) hasPath(other *node) bool {
+	link := [2]*node{n, other}
+	if !n.cuts[link] {
+		return true
+	}
+	return time.Since(n.cutSince[link]) >= rerouting && slices.ContainsFunc(n.nodes, func(relay *node) bool {
+		return relay != n && relay != other && relay.running() && !n.cuts[[2]*node{n, relay}] && !n.cuts[[2]*node{relay, other}]
+	})
 }
 
 func (n *node) start() {
@@ -248,7 +268,7 @@ func (n *node) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 	handler := to.handlers[m]
 	dead := to.down
 	reached := n.reaches(to)
-	if to.buffered != nil && !n.cuts[[2]*node{n, to}] {
+	if to.buffered != nil && n.hasPath(to) {
 		to.buffered = append(to.buffered, func() { _, _ = handler(context.Background(), n.id, body) })
 	}
 	requestLost, answerLost := n.lose != nil && n.lose(), n.lose != nil && n.lose()

@@ -366,7 +366,18 @@ func intakeFaults() []fault {
 			w.pass(300 * sec)
 			w.split(2, false)
 		}},
+		// The nodes form a line, so that no single relay joins the two at its ends.
 		{name: "intake misses some leaders", pinned: true, needs: holds, script: func(w *trial) {
+			line := func(cut bool) {
+				w.cut(w.nodes[0], w.nodes[1], cut)
+				w.cut(w.nodes[0], w.nodes[3], cut)
+				w.cut(w.nodes[2], w.nodes[1], cut)
+			}
+			line(true)
+			w.pass(200 * sec)
+			line(false)
+		}},
+		{name: "one link is cut", pinned: true, within: 20 * sec, script: func(w *trial) {
 			w.cut(w.nodes[0], w.nodes[1], true)
 			w.pass(200 * sec)
 			w.cut(w.nodes[0], w.nodes[1], false)

@@ -72,7 +72,6 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
 	cfg.Network.Handle(methodBeat, r.receive)
-	cfg.Network.Handle(methodRelay, r.relay)
 	return r
 }
 

@@ -12,7 +12,6 @@ import (
 
 const (
 	methodBeat    rpc.Method = "heartbeat.beat"
-	methodRelay   rpc.Method = "heartbeat.relay"
 	methodMarks   rpc.Method = "heartbeat.marks"
 	methodExplain rpc.Method = "heartbeat.explain"
 	methodRelease rpc.Method = "heartbeat.release"

@@ -63,12 +63,12 @@ func (l loop) Call(ctx context.Context, _ rpc.NodeID, _ rpc.Class, m rpc.Method,
 	return l[m](ctx, 1, body)
 }
 
-func FuzzRelay(f *testing.F) {
-	f.Add(append([]byte{wireVersion, 2, 0, 0, 0, 0, 0, 0, 0}, (&message{Heartbeat: watermark.Heartbeat{Intake: 7, Run: 1, At: 2}}).encode()...))
+func FuzzReceive(f *testing.F) {
+	f.Add((&message{Heartbeat: watermark.Heartbeat{Intake: 7, Run: 1, At: 2}}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r := NewProposer(ProposerConfig{Network: loop{}, Clock: clock.System()})
 		close(r.next.done)
-		if answer, err := r.relay(t.Context(), 7, body); err == nil {
+		if answer, err := r.receive(t.Context(), 7, body); err == nil {
 			_, err = decodeReceipt(answer, 0)
 			require.NoError(t, err)
 		}

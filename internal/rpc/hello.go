@@ -25,12 +25,16 @@ type hello struct {
 	cluster  uint64
 	from, to NodeID
 	address  string
+	// via is the node that relays this connection, if any. relayTo asks the node that is called to be that relay.
+	via, relayTo NodeID
 }
 
 func (h hello) encode() []byte {
 	b := binary.LittleEndian.AppendUint64([]byte{protocolVersion}, h.cluster)
 	b = binary.LittleEndian.AppendUint64(b, uint64(h.from))
 	b = binary.LittleEndian.AppendUint64(b, uint64(h.to))
+	b = binary.LittleEndian.AppendUint64(b, uint64(h.via))
+	b = binary.LittleEndian.AppendUint64(b, uint64(h.relayTo))
 	return codec.AppendString(b, h.address)
 }
 
@@ -40,7 +44,7 @@ func decodeHello(b []byte) (hello, error) {
 		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both",
 			v, protocolVersion)
 	}
-	h := hello{cluster: r.Uint64(), from: NodeID(r.Uint64()), to: NodeID(r.Uint64()), address: r.Text()}
+	h := hello{cluster: r.Uint64(), from: NodeID(r.Uint64()), to: NodeID(r.Uint64()), via: NodeID(r.Uint64()), relayTo: NodeID(r.Uint64()), address: r.Text()}
 	return h, r.Finish()
 }
 
@@ -48,16 +52,16 @@ func decodeHello(b []byte) (hello, error) {
 func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := n.cfg.Dial(ctx, address)
+	conn, err := n.connect(ctx, address, h)
 	if err != nil {
 		return nil, err
 	}
-	giveUpSoon(conn)
-	resendSoon(conn)
 	if n.tls != nil {
 		conn = tls.Client(conn, n.tls)
 	}
-	conn = n.cfg.Wrap(conn, h.to)
+	if h.via == 0 {
+		conn = n.cfg.Wrap(conn, h.to)
+	}
 	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var answer frame
 	err = writeAlone(conn, frame{kind: kindHello, body: h.encode()})

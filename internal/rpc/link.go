@@ -27,11 +27,13 @@ type route struct {
 
 // A link is the calling side of one connection, from the attempt to dial it until it fails.
 type link struct {
-	to   NodeID
-	out  *outbox
-	ctx  context.Context
-	stop context.CancelCauseFunc
-	used atomic.Bool
+	to    NodeID
+	path  *path
+	relay NodeID
+	out   *outbox
+	ctx   context.Context
+	stop  context.CancelCauseFunc
+	used  atomic.Bool
 
 	mu       sync.Mutex
 	lastCall uint64
@@ -39,7 +41,7 @@ type link struct {
 }
 
 func (n *Network) newLink(to NodeID) *link {
-	l := &link{to: to, out: newOutbox(), waiting: map[uint64]chan frame{}}
+	l := &link{to: to, path: &path{}, out: newOutbox(), waiting: map[uint64]chan frame{}}
 	l.ctx, l.stop = context.WithCancelCause(n.ctx)
 	return l
 }
@@ -52,6 +54,7 @@ func (n *Network) link(r route) (*link, error) {
 	if l == nil {
 		return n.openLink(r)
 	}
+	l.path.noteSent()
 	if l.ctx.Err() != nil {
 		return nil, l.failure()
 	}
@@ -59,13 +62,21 @@ func (n *Network) link(r route) (*link, error) {
 	return l, nil
 }
 
+// addressOf prefers the address that the peer itself has given.
+func (n *Network) addressOf(id NodeID) (address string, known bool) {
+	address, known = n.cfg.Resolve(id)
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if c, ok := n.callers[id]; ok && c.resolved == address {
+		return c.actual, true
+	}
+	return address, known
+}
+
 func (n *Network) openLink(r route) (*link, error) {
-	address, known := n.cfg.Resolve(r.to)
+	address, known := n.addressOf(r.to)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if c, ok := n.callers[r.to]; ok && c.resolved == address {
-		address, known = c.actual, true
-	}
 	switch {
 	case n.links[r] != nil:
 		return n.links[r], nil
@@ -75,6 +86,9 @@ func (n *Network) openLink(r route) (*link, error) {
 		return nil, fmt.Errorf("node %s is %w: its address is not known", r.to, ErrUnreachable)
 	}
 	l := n.newLink(r.to)
+	l.path = n.pathTo(r.to)
+	l.relay = l.path.relay
+	l.path.noteSent()
 	n.links[r] = l
 	n.running.Go(func() {
 		if connected := l.run(n, n.cluster.Load(), address); !connected {
@@ -89,13 +103,13 @@ func (n *Network) openLink(r route) (*link, error) {
 
 // run serves the link until it fails, and reports whether it ever connected.
 func (l *link) run(n *Network, cluster uint64, address string) bool {
-	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, address: n.cfg.Address})
+	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, via: l.relay, address: n.cfg.Address})
 	if err != nil {
 		l.stop(err)
 		return false
 	}
 	time.AfterFunc(idleAfter, l.closeIfIdle)
-	l.stop(pump(l.ctx, conn, l.out, func(_ context.Context, f frame) {
+	l.stop(pump(l.ctx, watchedConn{conn, l.path}, l.out, func(_ context.Context, f frame) {
 		if answer := l.forget(f.call); answer != nil {
 			answer <- f
 		}

@@ -47,6 +47,7 @@ type Network struct {
 	handlers  map[Method]Handler
 	receivers map[Method]func(from NodeID, body []byte)
 	links     map[route]*link
+	paths     map[NodeID]*path
 	// callers keeps the addresses of members that called from another than Resolve gave.
 	callers map[NodeID]correction
 }
@@ -70,6 +71,7 @@ func Start(cfg Config) (*Network, error) {
 		handlers:  map[Method]Handler{},
 		receivers: map[Method]func(NodeID, []byte){},
 		links:     map[route]*link{},
+		paths:     map[NodeID]*path{},
 		callers:   map[NodeID]correction{},
 	}
 	if cfg.Secret != "" {
@@ -80,7 +82,9 @@ func Start(cfg Config) (*Network, error) {
 		}
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.Handle(methodPing, func(context.Context, NodeID, []byte) ([]byte, error) { return nil, nil })
 	n.running.Go(n.accept)
+	n.running.Go(n.watchPaths)
 	return n, nil
 }
 

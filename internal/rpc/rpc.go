@@ -4,6 +4,9 @@
 // answer or a file never stands in front of a vote. Frames queued while a write is
 // under way leave together in the next one.
 //
+// If the link between two nodes is cut, their connections move to a third node, which relays
+// the bytes. Callers see only a connection that failed and was made again.
+//
 // Invariants:
 //   - A frame reaches only the node it was meant for, in the same cluster: both
 //     identities are checked when a connection opens.

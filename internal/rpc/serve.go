@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -45,8 +46,13 @@ func (n *Network) serve(pending *handshake) {
 	if h.cluster != 0 && h.cluster == n.cluster.Load() {
 		n.noteAddress(h.from, h.address)
 	}
+	conn = n.cfg.Wrap(conn, cmp.Or(h.via, h.from))
+	if h.to != 0 && h.relayTo != 0 {
+		n.relay(conn, h.relayTo)
+		return
+	}
 	c := &caller{network: n, hello: h, out: newOutbox(), calls: map[uint64]context.CancelFunc{}}
-	_ = pump(n.ctx, n.cfg.Wrap(conn, h.from), c.out, c.receive) // The calling side reports failures.
+	_ = pump(n.ctx, conn, c.out, c.receive) // The calling side reports failures.
 }
 
 // noteAddress takes a member's own word for where it is. If most have moved at

@@ -103,8 +103,10 @@ func (n *node) start() {
 	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
 	scheduler := ruler.NewScheduler(ruler.Config{
 		Catalog: l, Replicas: ruler.ReplicasOf(l.set), Engine: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
-		Marks:    l.marks,
-		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l}),
+		Marks: l.marks,
+		Notifier: notify.NewClient(notify.Config{
+			TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l,
+		}),
 	})
 	n.life = l
 	l.launch(l.ctx, scheduler.Run)
@@ -282,7 +284,6 @@ func (l *life) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 			return
 		}
 		callee := w.nodes[i].life
-		w.count("beat_relayed", m == "heartbeat.relay")
 		l.send(callee, func() {
 			go func() {
 				reply, err := callee.handlers[m](callee.ctx, l.id, body)
@@ -299,6 +300,9 @@ func (l *life) send(to *life, deliver func()) {
 	switch {
 	case to == l:
 		delay /= 100
+	case w.relayed(l.node, to.node):
+		w.Reached["message_relayed"]++
+		delay *= 2
 	case w.Now < w.cut[[2]*node{l.node, to.node}]:
 		return
 	case w.Now < w.lossyUntil:
@@ -313,5 +317,5 @@ func (l *life) send(to *life, deliver func()) {
 // reaches reports whether two nodes can talk both ways.
 func (n *node) reaches(other *node) bool {
 	w := n.w
-	return n.running() && other.running() && (n == other || w.Now >= max(w.cut[[2]*node{n, other}], w.cut[[2]*node{other, n}]))
+	return n.running() && other.running() && (n == other || w.linked(n, other) || w.relayed(n, other))
 }

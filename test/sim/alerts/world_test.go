@@ -34,7 +34,7 @@ func TestSimulation(t *testing.T) {
 		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "checkpoint_restored", "replica_moved",
 		"joined", "drained", "lost_for_good", "wiped", "goodbye", "widened", "widened_without_catalog",
 		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
-		"beat_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
+		"message_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved",
 	}
@@ -91,6 +91,7 @@ type world struct {
 	slowQuery                    time.Duration // the longest that one query in three takes
 	latency                      time.Duration
 	cut                          map[[2]*node]time.Duration // until when
+	detours                      map[[2]*node]*detour
 	lossyUntil, answersLostUntil time.Duration
 	// troubledUntil is the end of the last fault, or the time of the last refusal.
 	troubledUntil time.Duration
@@ -171,6 +172,7 @@ func (w *world) found(sizes ...int) {
 	w.latency, w.pinned, w.cut = sim.Pick(w, ms/5, 2*ms, 20*ms), w.OneIn(3), map[[2]*node]time.Duration{}
 	w.slowQuery = 500 * ms
 	w.catalog = &view{tenants: map[string]*tenant.Tenant{}}
+	w.detours = map[[2]*node]*detour{}
 	w.pager = newPager()
 	for range sim.Pick(w, sizes...) {
 		w.After(w.UpTo(sec), w.addNode().start)
@@ -180,6 +182,7 @@ func (w *world) found(sizes ...int) {
 	}
 	w.Tell("%d nodes, %v apart; pinned: %v", len(w.nodes), w.latency, w.pinned)
 	w.Every(200*ms, func() {
+		w.reroute()
 		for _, g := range w.logs {
 			g.step()
 		}
