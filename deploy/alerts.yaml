@@ -54,6 +54,18 @@ groups:
         labels: {severity: critical}
         annotations: {summary: Alerts are waiting that no Alertmanager takes.}
 
+      - alert: TidemarkLoadBalancerDown
+        expr: max by (job) (tidemark_load_balancer_down) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: Senders seem unable to reach the cluster.}
+
+      - alert: TidemarkTrafficRelayed
+        expr: tidemark_relayed_nodes + tidemark_relayed_alertmanagers > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reaches another node or an Alertmanager only through a third node."}
+
       - alert: TidemarkWritesRefused
         expr: |
           sum by (job) (rate(tidemark_intake_requests_total{outcome=~"overload|memory|unavailable"}[5m]))

@@ -30,7 +30,7 @@ type status struct {
 
 func statusCommand(c *invocation) *cobra.Command {
 	cmd := action("status", "Show the nodes, the partitions, and how far behind a tenant is and why", 0, 0, c.status)
-	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down, a partition lags, or the tenant's watermark is held."
+	cmd.Long = cmd.Short + ".\n\nExits with 3 if a node is down or must go through another, a partition lags, or the tenant's watermark is held."
 	cmd.Example = "  tidemark status --tenant team-a"
 	return cmd
 }
@@ -53,6 +53,9 @@ func (c *invocation) status([]string) (err error) {
 	for _, n := range s.Nodes {
 		if n.State == "down" || n.State == "dead" {
 			s.Problems = append(s.Problems, fmt.Sprintf("%s is %s", n.URL, n.State))
+		}
+		for _, d := range n.Detours {
+			s.Problems = append(s.Problems, fmt.Sprintf("%s cannot reach %s %s, and goes through %s", n.URL, d.Kind, d.To, d.Through))
 		}
 		if n.Halted > 0 {
 			s.Problems = append(s.Problems, fmt.Sprintf("%d of the replicas on %s cannot apply a log entry, as its log explains", n.Halted, n.URL))

@@ -147,7 +147,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h := &home{Replica: r, term: term, jobs: map[uint64]*job{}}
 	h.ctx, h.resign = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
-		Client: s.cfg.Notifier, Ledger: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
+		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
 	})
 	s.tasks.Go(func() { h.dispatcher.Run(h.ctx) })
 	s.homes[r.ID()] = h

@@ -194,8 +194,10 @@ func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Contex
 
 func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
 	link := cmp.Or(n.cfg.ExternalURL, n.self.URL)
-	notifier := notify.NewClient(notify.Config{
+	n.notifier = notify.NewClient(notify.Config{
 		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics,
+		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
+		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger,
 		TenantURLs: func(id string) []string {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.AlertmanagerURLs
@@ -206,7 +208,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{
 		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Writer: writer,
-		Network: n.network, Notifier: notifier, ExternalURL: *external,
+		Network: n.network, Notifier: n.notifier, ExternalURL: *external,
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, scheduler.Run)

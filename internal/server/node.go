@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
 
 const (
@@ -46,6 +47,7 @@ type node struct {
 	host     *multiraft.Host
 	replicas *partition.Set
 	sender   *heartbeat.Sender // nil without the intake role
+	notifier *notify.Client
 	// tasks run concurrently. An error from any of them stops the node.
 	tasks      []func(context.Context) error
 	routes     []rest.Route
@@ -158,6 +160,9 @@ func (n *node) ready() error {
 		return errors.New("listening for a cluster that this node may belong to")
 	case n.sender != nil && !n.sender.Ready():
 		return errors.New("the partitions do not hear this intake, or its clock is off")
+	case n.sender == nil && n.self.Has(catalog.Query) && !n.reachesAnyMajority():
+		// An intake in that state is not heard by any partition, which the case above has covered.
+		return errors.New("this node cannot reach a majority of any partition's replicas")
 	case n.started.Load():
 		return nil
 	}

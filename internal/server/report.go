@@ -14,6 +14,7 @@ import (
 // report answers a status poll.
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: n.cfg.Release, PlacementVersion: n.placementVersion.Load()}
+	report.Detours = n.detours()
 	report.DiskFreeBytes, _ = n.env.disk.Free()
 	typical := &tenant.Tenant{ID: tenant.Template, Settings: n.catalog.Template()}
 	for _, g := range n.requestedGroups(q) {
@@ -66,6 +67,10 @@ func (n *node) exportGauges() {
 	}
 	gauge("tidemark_memory_limit_bytes", "This node's --memory.", func() int64 { return n.cfg.MemoryBytes })
 	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", n.memory.Used)
+	gauge("tidemark_relayed_nodes", "Nodes that this node reaches only through another.", func() int64 { return int64(len(n.network.Relays())) })
+	gauge("tidemark_relayed_alertmanagers", "Alertmanagers that this node reaches only through another.", func() int64 {
+		return int64(len(n.notifier.Detours()))
+	})
 	gauge("tidemark_disk_free_bytes", "Free space in the data folder.", func() int64 {
 		free, _ := n.env.disk.Free()
 		return free

@@ -125,6 +125,11 @@ remote_write: [{url: "%s/api/v1/write"}]
 
 func startHAProxy(t *testing.T, c *localcluster.Cluster) (url string) {
 	address := localcluster.FreeAddress()
+	startHAProxyAt(t, c, address)
+	return "http://" + address
+}
+
+func startHAProxyAt(t *testing.T, c *localcluster.Cluster, address string) (stop func()) {
 	config := `
 global
   maxconn 256
@@ -141,8 +146,7 @@ listen tidemark
 	for _, n := range c.Nodes {
 		config += fmt.Sprintf("  server %s %s check inter 1s\n", n.Name, strings.TrimPrefix(n.URL, "http://"))
 	}
-	launch(t, config, "http://"+address+"/-/ready", program(t, "haproxy"), "-db", "-f")
-	return "http://" + address
+	return launch(t, config, "http://"+address+"/-/ready", program(t, "haproxy"), "-db", "-f")
 }
 
 // A pager is a real Alertmanager, and the person whom it notifies.

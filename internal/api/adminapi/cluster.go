@@ -62,6 +62,8 @@ type Node struct {
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
 	// Halted counts its replicas, the catalog's included, that cannot apply a committed entry.
 	Halted int `json:"halted,omitempty"`
+	// Detours lists the nodes and Alertmanagers that it reaches only through another node.
+	Detours []statuspoll.Detour `json:"detours,omitempty"`
 
 	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
@@ -109,7 +111,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		report := reports[m.ID]
 		nodes[i] = Node{
 			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
-			DiskFreeBytes: report.DiskFreeBytes,
+			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours,
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes

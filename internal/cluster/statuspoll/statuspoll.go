@@ -38,6 +38,16 @@ type Report struct {
 	PlacementVersion uint64    `json:"placement_version"`
 	DiskFreeBytes    int64     `json:"disk_free_bytes"`
 	Replicas         []Replica `json:"replicas"`
+	Detours          []Detour  `json:"detours,omitempty"`
+}
+
+// A Detour is something that a node cannot reach directly, and reaches through another node.
+type Detour struct {
+	// Kind is "node" or "Alertmanager". To and Through are URLs.
+	Kind    string `json:"kind"`
+	To      string `json:"to"`
+	Through string `json:"through"`
+	Error   string `json:"error,omitempty"`
 }
 
 // Replica is one replica's view of its group.

@@ -1,34 +1,43 @@
-// Package notify tells Alertmanager of alerts.
+// Package notify sends alerts to Alertmanager.
 //
-// A Client posts them. A Dispatcher works off the outbox of a partition that this
-// node leads, and keeps these promises for each destination on its own:
+// A Client posts a list of alerts to one Alertmanager, which is called a destination. If this node
+// cannot reach the destination and another node can, the Client posts through that node.
 //
-//   - It sends only committed state, and only just after the log has confirmed
-//     that this node still leads.
-//   - A page is sent as firing before it is sent as resolved, and is left firing
-//     for long enough that Alertmanager passes it on.
-//   - A page keeps its startsAt, so sending it again never pages again.
-//   - It tries until the destination's answer is recorded in the log.
-//   - It repeats for a while a resolution that an earlier request may yet undo.
+// A Dispatcher delivers the pages in the rule state of a partition that this node leads. A page is
+// one period for which an alert fires. For each destination by itself, the Dispatcher keeps these promises:
+//
+//   - It sends only committed state, and only just after the log has confirmed that this node still leads.
+//   - It sends a page as firing before it sends it as resolved, and leaves it firing for long enough
+//     that Alertmanager passes it on.
+//   - A page keeps its startsAt, so sending it again does not notify anyone again.
+//   - It keeps trying until the log has recorded that the destination took the page.
+//   - If an earlier request may still arrive and undo a resolution, it repeats the resolution for a while.
 package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/common/model"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
@@ -59,12 +68,18 @@ func (a Alert) Resolved(at, now int64) Alert {
 type Config struct {
 	// URLs are the cluster's Alertmanagers.
 	URLs []string
-	// TenantURLs returns those that replace them for a tenant, if any.
+	// TenantURLs returns a tenant's own Alertmanagers, which replace the cluster's, if it has any.
 	TenantURLs func(tenant string) []string
 	// Link is where an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
-	// Transport is nil but in tests.
+	// Network and Nodes give the other nodes, through which alerts go if this one cannot reach an Alertmanager.
+	// Without a Network, alerts are only posted directly, and Nodes and Clock are not needed.
+	Network rpc.Caller
+	Nodes   func() []rpc.NodeID
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	// Transport replaces the default HTTP transport in tests.
 	Transport http.RoundTripper
 }
 
@@ -73,6 +88,9 @@ type Client struct {
 	cfg          Config
 	http         *http.Client
 	sent, failed prometheus.Counter
+
+	mu       sync.Mutex
+	failures map[string]*failure // by destination
 }
 
 // NewClient returns a Client. It follows no redirect, since only the addresses
@@ -84,8 +102,10 @@ func NewClient(cfg Config) *Client {
 		}
 	}
 	metrics := promauto.With(cfg.Metrics)
-	return &Client{
-		cfg: cfg,
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	c := &Client{
+		cfg:      cfg,
+		failures: map[string]*failure{},
 		http: &http.Client{
 			Transport:     cfg.Transport,
 			Timeout:       postTimeout,
@@ -98,6 +118,10 @@ func NewClient(cfg Config) *Client {
 			Name: "tidemark_notification_failures_total", Help: "Requests that an Alertmanager did not take. They are tried again.",
 		}),
 	}
+	if cfg.Network != nil {
+		rpc.HandleJSON(cfg.Network, methodRelay, c.serveRelay)
+	}
+	return c
 }
 
 // Destinations returns the URLs of a tenant's Alertmanagers.
@@ -108,12 +132,14 @@ func (c *Client) Destinations(tenant string) []string {
 	return c.cfg.URLs
 }
 
-// Post sends a tenant's alerts to one Alertmanager, and returns nil if it took them all.
-func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []Alert) error {
-	status, err := c.post(ctx, destination, tenant, c.encode(tenant, alerts, false))
-	if status == http.StatusBadRequest {
-		// Alertmanager before 0.27, and later ones in classic mode, refuse names like service.name.
-		_, err = c.post(ctx, destination, tenant, c.encode(tenant, alerts, true))
+// Post sends a tenant's alerts to one Alertmanager, and returns nil if it took them all. It makes one
+// attempt. If that fails, later calls go through another node for as long as only that one gets through.
+func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []Alert) (err error) {
+	if relay := c.relayFor(ctx, destination, tenant); relay != 0 {
+		err = c.postThrough(ctx, relay, destination, tenant, c.encode(tenant, alerts))
+	} else {
+		err = c.postDirectly(ctx, destination, tenant, c.encode(tenant, alerts))
+		c.noteDirectPost(destination, err)
 	}
 	if err != nil {
 		c.failed.Inc()
@@ -121,6 +147,18 @@ func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []
 	}
 	c.sent.Add(float64(len(alerts)))
 	return nil
+}
+
+func (c *Client) postDirectly(ctx context.Context, destination, tenant string, alerts []postable) error {
+	status, err := c.post(ctx, destination, tenant, alerts)
+	if status == http.StatusBadRequest {
+		// Alertmanager before 0.27, and later ones in classic mode, refuse names like service.name.
+		_, err = c.post(ctx, destination, tenant, withClassicNames(alerts))
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w; %w", err, errUnknownOutcome)
+	}
+	return err
 }
 
 func (c *Client) post(ctx context.Context, destination, tenant string, alerts []postable) (status int, err error) {
@@ -142,8 +180,7 @@ func (c *Client) post(ctx context.Context, destination, tenant string, alerts []
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Tidemark")
 	request.Header.Set("X-Scope-OrgID", tenant)
-	// Errors are logged, and the user, path and query of an address may all be credentials.
-	shown := target.Scheme + "://" + target.Host
+	shown := redact(destination)
 	response, err := c.http.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		failure.URL = shown
@@ -167,31 +204,44 @@ type postable struct {
 	GeneratorURL string            `json:"generatorURL,omitempty"`
 }
 
-func (c *Client) encode(tenant string, alerts []Alert, classicNames bool) []postable {
+func (c *Client) encode(tenant string, alerts []Alert) []postable {
 	list := make([]postable, len(alerts))
 	for i, a := range alerts {
-		ls := toMap(a.Labels, classicNames)
+		ls := toMap(a.Labels)
 		// Routes trust the tenant label, so a tenant's own must not take its place.
 		if own, ok := ls["tenant"]; ok && own != tenant {
 			ls["exported_tenant"] = own
 		}
 		ls["tenant"] = tenant
 		list[i] = postable{
-			Labels: ls, Annotations: toMap(a.Annotations, classicNames), GeneratorURL: c.cfg.Link,
+			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.cfg.Link,
 			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: time.UnixMilli(a.EndsAt).UTC(),
 		}
 	}
 	return list
 }
 
-func toMap(ls series.Labels, classicNames bool) map[string]string {
+func toMap(ls series.Labels) map[string]string {
 	m := map[string]string{}
 	for name, value := range ls.All() {
-		key := string(name)
-		if classicNames {
-			key = strings.ReplaceAll(model.EscapeName(key, model.UnderscoreEscaping), ":", "_")
-		}
-		m[key] = string(value)
+		m[string(name)] = string(value)
 	}
 	return m
+}
+
+// withClassicNames replaces what Prometheus 2 did not allow in a label's name with underscores.
+func withClassicNames(alerts []postable) []postable {
+	escape := func(labels map[string]string) map[string]string {
+		escaped := map[string]string{}
+		for _, name := range slices.Sorted(maps.Keys(labels)) {
+			escaped[strings.ReplaceAll(model.EscapeName(name, model.UnderscoreEscaping), ":", "_")] = labels[name]
+		}
+		return escaped
+	}
+	alerts = slices.Clone(alerts)
+	for i := range alerts {
+		alerts[i].Labels = escape(alerts[i].Labels)
+		alerts[i].Annotations = escape(alerts[i].Annotations)
+	}
+	return alerts
 }

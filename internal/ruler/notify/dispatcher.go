@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// lifetime is how far ahead a firing alert's endsAt lies. Alertmanager resolves
-	// it then unless told again, so this is the longest outage that resolves nothing.
+	// lifetime is how far ahead a firing alert's endsAt lies. Alertmanager resolves the alert at that
+	// time unless it is sent again, so Tidemark can be down for this long without resolving anything.
 	lifetime = 6 * time.Hour
-	// repeatEvery restores an Alertmanager that has restarted, and refreshes annotations.
+	// repeatEvery is how often a firing alert is sent again, which informs an Alertmanager that has restarted and refreshes the annotations.
 	repeatEvery = time.Minute
 	batchSize   = 128
-	firstRetry  = 250 * time.Millisecond
-	// lastRetry is also how soon a change of destinations is noticed.
-	lastRetry = 5 * time.Second
+	minBackoff  = 250 * time.Millisecond
+	// maxBackoff is also how soon a change of destinations is noticed.
+	maxBackoff = 5 * time.Second
 )
 
 // A Log is the log of a partition, at its leader.
@@ -34,7 +34,7 @@ type Log interface {
 // DispatcherConfig is what a Dispatcher needs.
 type DispatcherConfig struct {
 	Client *Client
-	Ledger *rulestate.State
+	State  *rulestate.State
 	Log    Log
 	Clock  clock.Clock
 	// Now is the cluster's time, which may be behind the true time but is never ahead.
@@ -47,32 +47,33 @@ type Dispatcher struct {
 	DispatcherConfig
 	wake     chan struct{}
 	finished chan func()
-	errands  sync.WaitGroup
-	doubts   doubts
+	tasks    sync.WaitGroup
+	inFlight inFlightPages
 
-	lines map[route]*line
+	routes map[route]*routeState
 }
 
-// A route leads from a tenant to a destination. The one to no destination discards pages.
+// A route is one tenant and one of its destinations. Each tenant also has a route with an empty destination,
+// whose task is to discard the pages that are no longer needed.
 type route struct{ tenant, destination string }
 
-// A line is a route's one errand at a time, which keeps its alerts in order.
-type line struct {
-	// stopwatch belongs to the errand while there is one.
-	stopwatch
-	busy, wanted      bool
+// A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
+type routeState struct {
+	// While a task runs, only that task may use the holdTimer.
+	holdTimer
+	busy, inUse       bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
 }
 
 // NewDispatcher returns a Dispatcher that is not yet running.
 func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
-	d := &Dispatcher{DispatcherConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), lines: map[route]*line{}}
-	d.doubts = doubts{takeover: d.latest(), ledFrom: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
+	d := &Dispatcher{DispatcherConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), routes: map[route]*routeState{}}
+	d.inFlight = inFlightPages{takeover: d.latestTime(), leaderSince: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
 	return d
 }
 
-// Wake says that the ledger has news. It never blocks.
+// Wake says that the rule state has changed. It never blocks.
 func (d *Dispatcher) Wake() {
 	select {
 	case d.wake <- struct{}{}:
@@ -82,15 +83,15 @@ func (d *Dispatcher) Wake() {
 
 // Run delivers until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
-	defer d.errands.Wait()
+	defer d.tasks.Wait()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case settle := <-d.finished:
-			settle()
+		case finish := <-d.finished:
+			finish()
 		case <-d.wake:
 		case <-timer.C:
 		}
@@ -98,115 +99,116 @@ func (d *Dispatcher) Run(ctx context.Context) {
 	}
 }
 
-// dispatch starts the errands that are due, and returns when to look again.
+// dispatch starts the tasks that are due, and returns when to look again.
 func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	now := d.Now()
 	mono := d.Clock.Mono()
-	next := lastRetry
-	inDoubt := d.doubts.at(mono)
-	idle := func(r route) (*line, bool) {
-		l := d.lines[r]
-		if l == nil {
-			l = &line{repeatAt: mono + time.Duration(address(r.tenant+r.destination)%uint64(repeatEvery))}
-			d.lines[r] = l
+	next := maxBackoff
+	mayBeInFlight := d.inFlight.at(mono)
+	idle := func(r route) (*routeState, bool) {
+		state := d.routes[r]
+		if state == nil {
+			state = &routeState{repeatAt: mono + time.Duration(destinationID(r.tenant+r.destination)%uint64(repeatEvery))}
+			d.routes[r] = state
 		}
-		l.wanted = true
-		if l.retryAt > mono {
-			next = min(next, l.retryAt-mono)
+		state.inUse = true
+		if state.retryAt > mono {
+			next = min(next, state.retryAt-mono)
 		}
-		return l, !l.busy && l.retryAt <= mono
+		return state, !state.busy && state.retryAt <= mono
 	}
-	for _, tenant := range d.Ledger.Paging() {
-		pages := d.Ledger.Pages(tenant)
+	for _, tenant := range d.State.Paging() {
+		pages := d.State.Pages(tenant)
 		destinations := d.Client.Destinations(tenant)
 		for _, destination := range destinations {
 			r := route{tenant, destination}
-			l, ok := idle(r)
+			state, ok := idle(r)
 			if !ok {
 				continue
 			}
-			p := l.planFor(pages, address(destination), now, mono)
-			repeat := l.repeatAt <= mono && (len(p.repeats) > 0 || slices.ContainsFunc(p.over, inDoubt))
+			p := state.planFor(pages, destinationID(destination), now, mono)
+			repeat := state.repeatAt <= mono && (len(p.repeats) > 0 || slices.ContainsFunc(p.finished, mayBeInFlight))
 			if repeat || len(p.firing)+len(p.resolved) > 0 {
-				d.start(ctx, r, l, repeat, func() error { return d.deliver(ctx, r, l, repeat) })
+				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
 			}
 		}
-		if l, ok := idle(route{tenant: tenant}); ok {
-			if ids, lost := spent(pages, destinations, now, inDoubt); len(ids) > 0 {
-				d.start(ctx, route{tenant: tenant}, l, false, func() error { return d.discard(ctx, tenant, ids, lost) })
+		if state, ok := idle(route{tenant: tenant}); ok {
+			if ids, lost := discardable(pages, destinations, now, mayBeInFlight); len(ids) > 0 {
+				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, ids, lost) })
 			}
 		}
 	}
-	for r, l := range d.lines {
-		if !l.wanted && !l.busy {
-			delete(d.lines, r)
+	for r, state := range d.routes {
+		if !state.inUse && !state.busy {
+			delete(d.routes, r)
 		}
-		l.wanted = false
+		state.inUse = false
 	}
 	return next
 }
 
-func (d *Dispatcher) start(ctx context.Context, r route, l *line, repeat bool, errand func() error) {
-	l.busy = true
-	d.errands.Go(func() {
-		err := errand()
+func (d *Dispatcher) start(ctx context.Context, r route, state *routeState, repeat bool, task func() error) {
+	state.busy = true
+	d.tasks.Go(func() {
+		err := task()
 		select {
-		case d.finished <- func() { d.settle(r, l, repeat, err) }:
+		case d.finished <- func() { d.finish(r, state, repeat, err) }:
 		case <-ctx.Done():
 		}
 	})
 }
 
-func (d *Dispatcher) settle(r route, l *line, repeated bool, err error) {
-	l.busy = false
+func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error) {
+	state.busy = false
 	if err == nil {
-		l.backoff = 0
+		state.backoff = 0
 		if repeated {
-			l.repeatAt = d.Clock.Mono() + repeatEvery
+			state.repeatAt = d.Clock.Mono() + repeatEvery
 		}
 		return
 	}
-	if l.backoff < lastRetry && 2*l.backoff >= lastRetry {
+	if state.backoff < maxBackoff && 2*state.backoff >= maxBackoff {
 		d.Logger.Warn("alerts are not getting through to Alertmanager; still trying", "tenant", r.tenant, "error", err)
 	}
-	l.backoff = min(max(2*l.backoff, firstRetry), lastRetry)
-	l.retryAt = d.Clock.Mono() + l.backoff
+	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
+	state.retryAt = d.Clock.Mono() + state.backoff
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a
 // commit: a deposed leader would otherwise send as firing what its successor has
 // already resolved, and so page again.
-func (d *Dispatcher) deliver(ctx context.Context, r route, l *line, repeat bool) error {
+func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, repeat bool) error {
 	confirmed := d.Clock.Mono()
 	if err := d.Log.Commit(ctx); err != nil {
 		return err
 	}
-	p := l.planFor(d.Ledger.Pages(r.tenant), address(r.destination), d.Now(), d.Clock.Mono())
-	notices := slices.Concat(noticesOf(p.firing, asFiring), noticesOf(p.resolved, asResolved))
+	p := state.planFor(d.State.Pages(r.tenant), destinationID(r.destination), d.Now(), d.Clock.Mono())
+	notifications := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
 	if repeat {
-		notices = append(notices, noticesOf(p.repeats, asRepeat)...)
-		inDoubt := d.doubts.at(d.Clock.Mono())
-		for _, page := range p.over {
-			if inDoubt(page) {
-				notices = append(notices, notice{page, asResolved})
+		notifications = append(notifications, notificationsOf(p.repeats, asRepeat)...)
+		mayBeInFlight := d.inFlight.at(d.Clock.Mono())
+		for _, page := range p.finished {
+			if mayBeInFlight(page) {
+				notifications = append(notifications, notification{page, asResolved})
 			}
 		}
 	}
-	for batch := range slices.Chunk(notices, batchSize) {
-		receipt, err := d.send(ctx, r, batch, confirmed)
+	for batch := range slices.Chunk(notifications, batchSize) {
+		delivery, err := d.send(ctx, r, batch, confirmed)
 		if err != nil {
 			return err
 		}
 		confirmed = d.Clock.Mono()
-		if err := d.Log.Commit(ctx, receipt); err != nil {
+		if err := d.Log.Commit(ctx, delivery); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// A purpose says why a page is sent.
 type purpose int
 
 const (
@@ -215,46 +217,48 @@ const (
 	asRepeat
 )
 
-type notice struct {
+type notification struct {
 	*rulestate.Page
 	purpose
 }
 
-func noticesOf(pages []*rulestate.Page, p purpose) []notice {
-	notices := make([]notice, len(pages))
+func notificationsOf(pages []*rulestate.Page, p purpose) []notification {
+	notifications := make([]notification, len(pages))
 	for i, page := range pages {
-		notices[i] = notice{page, p}
+		notifications[i] = notification{page, p}
 	}
-	return notices
+	return notifications
 }
 
-// send posts one batch, unless the node was held up for long since it was last known to lead.
-func (d *Dispatcher) send(ctx context.Context, r route, batch []notice, confirmed time.Duration) (rulestate.Deliver, error) {
+// send posts one batch. Its timeout runs from when this node was last confirmed to lead, so a node
+// that has been paused since then sends nothing.
+func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, confirmed time.Duration) (rulestate.Deliver, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmed+postTimeout-d.Clock.Mono())
 	defer cancel()
-	receipt := rulestate.Deliver{Tenant: r.tenant, To: address(r.destination)}
-	now := d.latest()
+	delivery := rulestate.Deliver{Tenant: r.tenant, To: destinationID(r.destination)}
+	now := d.latestTime()
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {
 		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: max(now, n.StartsAt) + lifetime.Milliseconds()}
 		switch n.purpose {
 		case asFiring:
-			receipt.Firing = append(receipt.Firing, n.ID)
+			delivery.Firing = append(delivery.Firing, n.ID)
 		case asResolved:
 			alerts[i] = alerts[i].Resolved(n.EndsAt, now)
-			receipt.Resolved = append(receipt.Resolved, n.ID)
+			delivery.Resolved = append(delivery.Resolved, n.ID)
 		}
 	}
 	err := d.Client.Post(ctx, r.destination, r.tenant, alerts)
-	if errors.Is(err, context.DeadlineExceeded) {
-		d.doubts.add(batch, d.Clock.Mono())
+	if errors.Is(err, errUnknownOutcome) {
+		d.inFlight.add(batch, d.Clock.Mono())
 	}
-	receipt.At = d.latest()
-	return receipt, err
+	delivery.At = d.latestTime()
+	return delivery, err
 }
 
-// latest is for where a time that is too early would do harm.
-func (d *Dispatcher) latest() int64 { return max(d.Clock.Now().UnixMilli(), d.Now()) }
+// latestTime returns the later of the wall clock and the cluster's time. It is used where too early a time would
+// do harm, as it would by making Alertmanager resolve an alert or by shortening a hold.
+func (d *Dispatcher) latestTime() int64 { return max(d.Clock.Now().UnixMilli(), d.Now()) }
 
 func (d *Dispatcher) discard(ctx context.Context, tenant string, ids []uint64, lost int) error {
 	if lost > 0 {

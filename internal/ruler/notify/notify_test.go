@@ -66,7 +66,7 @@ func TestALatePageStaysFiringForAsLongAsItFired(t *testing.T) {
 		{fired: time.Minute, since: -time.Hour, wait: time.Minute},
 	} {
 		page := &rulestate.Page{ID: 1, StartsAt: 1, EndsAt: 1 + c.fired.Milliseconds(), Deliveries: []rulestate.Delivery{{To: 7, At: told}}}
-		var w stopwatch
+		var w holdTimer
 		p := w.planFor([]*rulestate.Page{page}, 7, told+c.since.Milliseconds(), 0)
 		require.Equal(t, c.wait, p.wait, "%+v", c)
 		require.Equal(t, c.wait == 0, len(p.resolved) == 1, "%+v", c)
@@ -75,8 +75,8 @@ func TestALatePageStaysFiringForAsLongAsItFired(t *testing.T) {
 }
 
 func TestTheOutboxIsBounded(t *testing.T) {
-	a := address("a")
-	b := address("b")
+	a := destinationID("a")
+	b := destinationID("b")
 	both := []string{"a", "b"}
 	pages := []*rulestate.Page{
 		{ID: 1, EndsAt: 2, Deliveries: []rulestate.Delivery{{To: a, Resolved: true}, {To: b, Resolved: true}}},
@@ -85,19 +85,19 @@ func TestTheOutboxIsBounded(t *testing.T) {
 		{ID: 4, EndsAt: 2},
 		{ID: 5},
 	}
-	sure := func(*rulestate.Page) bool { return false }
-	ids, _ := spent(pages, both, 1000, sure)
+	noneInFlight := func(*rulestate.Page) bool { return false }
+	ids, _ := discardable(pages, both, 1000, noneInFlight)
 	require.Equal(t, []uint64{1}, ids)
-	ids, _ = spent(pages, both, 2*patience.Milliseconds(), sure)
+	ids, _ = discardable(pages, both, 2*otherDestinationsTimeout.Milliseconds(), noneInFlight)
 	require.Equal(t, []uint64{2, 1}, ids, "only a page that b never heard of, and a did, may be given up")
-	ids, _ = spent(pages, nil, 1000, sure)
+	ids, _ = discardable(pages, nil, 1000, noneInFlight)
 	require.Equal(t, []uint64{4, 3, 2, 1}, ids)
 
 	pages = pages[3:]
 	for i := range uint64(maxResolved) {
 		pages = append(pages, &rulestate.Page{ID: 6 + i, EndsAt: 2})
 	}
-	ids, lost := spent(pages, both, 1000, sure)
+	ids, lost := discardable(pages, both, 1000, noneInFlight)
 	require.Equal(t, []uint64{4}, ids)
 	require.Equal(t, 1, lost)
 }

@@ -10,45 +10,45 @@ import (
 )
 
 const (
-	// maxHold is Alertmanager's default group_interval, and a little more: the
-	// longest that it sits on a new alert. One that resolves meanwhile pages nobody.
+	// maxHold is a little more than Alertmanager's default group_interval, which is the longest that it
+	// waits before it passes on a new alert. If the alert is resolved during that wait, nobody is notified.
 	maxHold = 5*time.Minute + 10*time.Second
-	// patience is how long a page that one destination has taken whole waits for
-	// the others. After that it would only page a second time.
-	patience = time.Hour
+	// otherDestinationsTimeout is how long a page that one destination has taken as firing and as resolved
+	// is kept for the destinations that have not heard of it. Sending it later would only notify someone twice.
+	otherDestinationsTimeout = time.Hour
 	// maxResolved bounds the resolved pages of a tenant in one partition. The oldest are given up.
 	maxResolved = 50_000
 )
 
-// address is how the ledger knows a destination, whose URL may hold a password.
-func address(destination string) uint64 { return xxh3.HashString(destination) }
+// destinationID identifies a destination in the rule state. Its URL is not stored there, as it may hold a password.
+func destinationID(destination string) uint64 { return xxh3.HashString(destination) }
 
 // A plan is what one destination is to be told now.
 type plan struct {
-	// firing have not been taken yet, and repeats have.
+	// firing are to be sent as firing for the first time, and resolved as resolved. repeats have been taken and still fire.
 	firing, resolved, repeats []*rulestate.Page
-	// over have been taken as resolved, and their alerts have not fired since.
-	over []*rulestate.Page
+	// finished have been taken as resolved, and their alerts have not fired since.
+	finished []*rulestate.Page
 	// wait is the time until a held resolution is due, or 0 if none is held.
 	wait time.Duration
 }
 
-// A stopwatch tells for how long, at least, a destination has had each page. It
+// A holdTimer tells for how long, at least, a destination has had each page. It
 // never reads the wall clock, as a step forwards would cut a hold short.
-type stopwatch struct {
-	// seen is when this leader first saw each page's receipt.
+type holdTimer struct {
+	// seen is when this leader first saw the record of each page's delivery.
 	seen map[uint64]time.Duration
 }
 
 // planFor looks through a tenant's pages, oldest first. now is the cluster's time.
 //
-// A page that is late is replayed: it stays firing at the destination for as long
-// as it did fire, up to maxHold. So an outage doesn't lessen its chance to reach a
-// person. It is passed over only if later pages of the same alert will wait maxHold
-// between them, so that an alert that flapped for hours is not replayed for hours.
-func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
-	before := w.seen
-	w.seen = make(map[uint64]time.Duration, len(pages))
+// After an outage, a page may be over before it is first sent. Resolving it at once would notify nobody,
+// so its resolution is held: it stays firing at the destination for as long as it really fired, up to maxHold.
+// The hold is skipped if later pages of the same alert will together be held for maxHold, so that an alert
+// that flapped for hours is not replayed for hours.
+func (h *holdTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
+	before := h.seen
+	h.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))
 	ahead := make(map[string]time.Duration, len(pages)) // for how long an alert's pages after this one are held
 	for _, page := range pages {
@@ -58,11 +58,11 @@ func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 	unfinished := map[string]bool{}
 	for _, page := range pages {
 		ahead[string(page.Labels)] -= holdOf(page)
-		receipt, taken := page.Delivery(to)
-		if receipt.Resolved && newest[string(page.Labels)] == page.ID {
-			p.over = append(p.over, page)
+		delivery, taken := page.Delivery(to)
+		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
+			p.finished = append(p.finished, page)
 		}
-		if receipt.Resolved || unfinished[string(page.Labels)] {
+		if delivery.Resolved || unfinished[string(page.Labels)] {
 			continue
 		}
 		if page.EndsAt != 0 {
@@ -76,8 +76,8 @@ func (w *stopwatch) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 		if !ok {
 			since = mono
 		}
-		w.seen[page.ID] = since
-		shown := max(mono-since, time.Duration(now-receipt.At)*time.Millisecond)
+		h.seen[page.ID] = since
+		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
 		switch hold := holdOf(page) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
@@ -95,28 +95,31 @@ func holdOf(page *rulestate.Page) time.Duration {
 	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, maxHold)
 }
 
-// spent returns the pages that can be discarded, and how many of them no destination has heard of.
-func spent(pages []*rulestate.Page, destinations []string, now int64, inDoubt func(*rulestate.Page) bool) (ids []uint64, lost int) {
+// discardable returns the pages that can be discarded, and how many of them no destination has heard of.
+func discardable(pages []*rulestate.Page, destinations []string, now int64, mayBeInFlight func(*rulestate.Page) bool) (ids []uint64, lost int) {
 	waiting := 0
 	for _, page := range slices.Backward(pages) {
 		if page.EndsAt == 0 {
 			continue
 		}
-		finished := 0
-		unaware := 0
+		var finished, untold int
 		old := false
 		for _, destination := range destinations {
-			switch receipt, taken := page.Delivery(address(destination)); {
-			case receipt.Resolved:
+			switch delivery, taken := page.Delivery(destinationID(destination)); {
+			case delivery.Resolved:
 				finished++
-				old = old || now-max(receipt.At, page.EndsAt) > patience.Milliseconds()
+				old = old || now-max(delivery.At, page.EndsAt) > otherDestinationsTimeout.Milliseconds()
 			case !taken:
-				unaware++
+				untold++
 			}
 		}
-		if (finished == len(destinations) || (old && finished+unaware == len(destinations))) && !inDoubt(page) {
+		done := finished == len(destinations) || (old && finished+untold == len(destinations))
+		if done && !mayBeInFlight(page) {
 			ids = append(ids, page.ID)
-		} else if waiting++; waiting > maxResolved {
+			continue
+		}
+		waiting++
+		if waiting > maxResolved {
 			ids = append(ids, page.ID)
 			if len(page.Deliveries) == 0 {
 				lost++
@@ -126,13 +129,13 @@ func spent(pages []*rulestate.Page, destinations []string, now int64, inDoubt fu
 	return ids, lost
 }
 
-// Waiting counts the pages of a ledger that have a destination, and of which none has heard.
-func (c *Client) Waiting(ledger *rulestate.State) (n int) {
-	for _, tenant := range ledger.Paging() {
+// Waiting counts the pages of a rule state that have a destination, and of which none has heard.
+func (c *Client) Waiting(state *rulestate.State) (n int) {
+	for _, tenant := range state.Paging() {
 		if len(c.Destinations(tenant)) == 0 {
 			continue
 		}
-		for _, page := range ledger.Pages(tenant) {
+		for _, page := range state.Pages(tenant) {
 			if len(page.Deliveries) == 0 {
 				n++
 			}

@@ -106,6 +106,7 @@ func (n *node) start() {
 		Marks: l.marks,
 		Notifier: notify.NewClient(notify.Config{
 			TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l,
+			Network: l, Nodes: func() []rpc.NodeID { return l.view.Load().members }, Clock: steady{l},
 		}),
 	})
 	n.life = l
