@@ -230,3 +230,14 @@ Those scenarios now have queries of up to 30 ms. The limit is unchanged, and the
 
 The types, faults and events of `test/sim/logs` were renamed along with `multiraft`, and nothing else in it changed. For seeds 1 to 20, the story that `-seed` prints
 is the same, line for line, at 8831bb3 and at ee3ef74, which renamed the internals and moved manifests and snapshot transfers to protobuf.
+
+## A cut link is routed round
+
+The heartbeats' tests and the simulation of alerts have networks of their own, in which a cut link stayed cut and only heartbeats went round it. The real network [now relays everything](cut-links.md), so both carry messages
+through a third node from about 2.75 s after the cut, if one reaches both ends. The simulation demands `message_relayed` where it demanded `beat_relayed`. Two cases then failed, because their fault no longer did harm:
+
+- `TestFaults`, "intake misses some leaders", demands that its controls page falsely. Its four nodes now form a line, so that no single relay joins the ends, and it makes the same demands. The old script remains as
+  "one link is cut", with no false page and, newly, no delay over 20 s.
+- The scenario in which an intake reaches no leader directly wanted it unready, as writes took no detour. It now wants it ready, and unready once it has lost its relay too.
+
+The simulation's two scenarios of a load balancer that is down had always failed. They now give the nodes `--external-url`, and the longer one also restarts a node. Two more have six tenants and no flag. A second reader has yet to judge these.
