@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -108,7 +110,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	idle := func(r route) (*routeState, bool) {
 		state := d.routes[r]
 		if state == nil {
-			state = &routeState{repeatAt: mono + time.Duration(destinationID(r.tenant+r.destination)%uint64(repeatEvery))}
+			state = &routeState{repeatAt: mono + time.Duration(xxh3.HashString(r.tenant+r.destination)%uint64(repeatEvery))}
 			d.routes[r] = state
 		}
 		state.inUse = true
@@ -126,7 +128,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			if !ok {
 				continue
 			}
-			p := state.planFor(pages, destinationID(destination), now, mono)
+			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
 			repeat := state.repeatAt <= mono && (len(p.repeats) > 0 || slices.ContainsFunc(p.finished, mayBeInFlight))
 			if repeat || len(p.firing)+len(p.resolved) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
@@ -135,7 +137,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 		if state, ok := idle(route{tenant: tenant}); ok {
-			if ids, lost := discardable(pages, destinations, now, mayBeInFlight); len(ids) > 0 {
+			if ids, lost := d.Client.discardable(pages, destinations, now, mayBeInFlight); len(ids) > 0 {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, ids, lost) })
 			}
 		}
@@ -184,7 +186,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	if err := d.Log.Commit(ctx); err != nil {
 		return err
 	}
-	p := state.planFor(d.State.Pages(r.tenant), destinationID(r.destination), d.Now(), d.Clock.Mono())
+	p := state.planFor(d.State.Pages(r.tenant), d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono())
 	notifications := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
 	if repeat {
 		notifications = append(notifications, notificationsOf(p.repeats, asRepeat)...)
@@ -235,7 +237,7 @@ func notificationsOf(pages []*rulestate.Page, p purpose) []notification {
 func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, confirmed time.Duration) (rulestate.Deliver, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmed+postTimeout-d.Clock.Mono())
 	defer cancel()
-	delivery := rulestate.Deliver{Tenant: r.tenant, To: destinationID(r.destination)}
+	delivery := rulestate.Deliver{Tenant: r.tenant, To: d.Client.destinationID(r.destination)}
 	now := d.latestTime()
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {

@@ -75,8 +75,9 @@ func TestALatePageStaysFiringForAsLongAsItFired(t *testing.T) {
 }
 
 func TestTheOutboxIsBounded(t *testing.T) {
-	a := destinationID("a")
-	b := destinationID("b")
+	c := newClient()
+	a := c.destinationID("a")
+	b := c.destinationID("b")
 	both := []string{"a", "b"}
 	pages := []*rulestate.Page{
 		{ID: 1, EndsAt: 2, Deliveries: []rulestate.Delivery{{To: a, Resolved: true}, {To: b, Resolved: true}}},
@@ -86,18 +87,18 @@ func TestTheOutboxIsBounded(t *testing.T) {
 		{ID: 5},
 	}
 	noneInFlight := func(*rulestate.Page) bool { return false }
-	ids, _ := discardable(pages, both, 1000, noneInFlight)
+	ids, _ := c.discardable(pages, both, 1000, noneInFlight)
 	require.Equal(t, []uint64{1}, ids)
-	ids, _ = discardable(pages, both, 2*otherDestinationsTimeout.Milliseconds(), noneInFlight)
+	ids, _ = c.discardable(pages, both, 2*otherDestinationsTimeout.Milliseconds(), noneInFlight)
 	require.Equal(t, []uint64{2, 1}, ids, "only a page that b never heard of, and a did, may be given up")
-	ids, _ = discardable(pages, nil, 1000, noneInFlight)
+	ids, _ = c.discardable(pages, nil, 1000, noneInFlight)
 	require.Equal(t, []uint64{4, 3, 2, 1}, ids)
 
 	pages = pages[3:]
 	for i := range uint64(maxResolved) {
 		pages = append(pages, &rulestate.Page{ID: 6 + i, EndsAt: 2})
 	}
-	ids, lost := discardable(pages, both, 1000, noneInFlight)
+	ids, lost := c.discardable(pages, both, 1000, noneInFlight)
 	require.Equal(t, []uint64{4}, ids)
 	require.Equal(t, 1, lost)
 }
@@ -111,4 +112,11 @@ func TestAnErrorNamesOnlyTheHostOfAnAlertmanager(t *testing.T) {
 		require.ErrorContains(t, err, server.URL)
 		require.NotContains(t, err.Error(), "secret")
 	}
+}
+
+func TestNodesAgreeOnAnAlertmanagerThatEachKnowsByItsOwnURL(t *testing.T) {
+	first := NewClient(Config{URLs: []string{"http://proxy-1/a", "http://proxy-1/b"}})
+	second := NewClient(Config{URLs: []string{"http://proxy-2/a", "http://proxy-2/b"}})
+	require.Equal(t, first.destinationID("http://proxy-1/b"), second.destinationID("http://proxy-2/b"))
+	require.NotEqual(t, first.destinationID("http://proxy-1/a"), second.destinationID("http://proxy-2/b"))
 }

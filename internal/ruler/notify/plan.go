@@ -21,7 +21,15 @@ const (
 )
 
 // destinationID identifies a destination in the rule state. Its URL is not stored there, as it may hold a password.
-func destinationID(destination string) uint64 { return xxh3.HashString(destination) }
+//
+// One of the cluster's Alertmanagers is known by its place in --alertmanager, counted from 1, because each node may reach it by
+// a different URL. A new leader would otherwise send as firing what its predecessor had sent as resolved.
+func (c *Client) destinationID(destination string) uint64 {
+	if i := slices.Index(c.cfg.URLs, destination); i >= 0 {
+		return uint64(i + 1)
+	}
+	return xxh3.HashString(destination)
+}
 
 // A plan is what one destination is to be told now.
 type plan struct {
@@ -96,7 +104,7 @@ func holdOf(page *rulestate.Page) time.Duration {
 }
 
 // discardable returns the pages that can be discarded, and how many of them no destination has heard of.
-func discardable(pages []*rulestate.Page, destinations []string, now int64, mayBeInFlight func(*rulestate.Page) bool) (ids []uint64, lost int) {
+func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now int64, mayBeInFlight func(*rulestate.Page) bool) (ids []uint64, lost int) {
 	waiting := 0
 	for _, page := range slices.Backward(pages) {
 		if page.EndsAt == 0 {
@@ -105,7 +113,7 @@ func discardable(pages []*rulestate.Page, destinations []string, now int64, mayB
 		var finished, untold int
 		old := false
 		for _, destination := range destinations {
-			switch delivery, taken := page.Delivery(destinationID(destination)); {
+			switch delivery, taken := page.Delivery(c.destinationID(destination)); {
 			case delivery.Resolved:
 				finished++
 				old = old || now-max(delivery.At, page.EndsAt) > otherDestinationsTimeout.Milliseconds()

@@ -167,10 +167,8 @@ func (c *Client) findRelay(ctx context.Context, candidates []rpc.NodeID, destina
 // A relayRequest asks a node to post alerts. It carries no URL, so a node calls only the addresses that it was given itself.
 type relayRequest struct {
 	Tenant string `json:"tenant"`
-	// Destination is the hash of the URL. Nodes may know the cluster's Alertmanagers by different
-	// URLs, so for one of those, Position is its place in --alertmanager, counted from 1.
+	// Destination is a destinationID.
 	Destination uint64     `json:"destination"`
-	Position    int        `json:"position,omitempty"`
 	Alerts      []postable `json:"alerts"`
 	// Deadline is when the caller gives up. After that the alerts may have been resolved, and must not be posted.
 	Deadline time.Time `json:"deadline"`
@@ -181,7 +179,7 @@ func (c *Client) postThrough(ctx context.Context, relay rpc.NodeID, destination,
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	r := relayRequest{
-		Tenant: tenant, Destination: destinationID(destination), Position: slices.Index(c.cfg.URLs, destination) + 1,
+		Tenant: tenant, Destination: c.destinationID(destination),
 		Alerts: alerts, Deadline: c.cfg.Clock.Now().Add(time.Until(deadline)),
 	}
 	if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Network, relay, rpc.Control, methodRelay, r); err != nil {
@@ -197,12 +195,10 @@ func (c *Client) serveRelay(ctx context.Context, _ rpc.NodeID, r relayRequest) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	known := slices.Concat(c.cfg.TenantURLs(r.Tenant), c.cfg.URLs)
-	if i := slices.IndexFunc(known, func(u string) bool { return destinationID(u) == r.Destination }); i >= 0 {
-		return struct{}{}, c.postDirectly(ctx, known[i], r.Tenant, r.Alerts)
+	for _, destination := range c.Destinations(r.Tenant) {
+		if c.destinationID(destination) == r.Destination {
+			return struct{}{}, c.postDirectly(ctx, destination, r.Tenant, r.Alerts)
+		}
 	}
-	if r.Position < 1 || r.Position > len(c.cfg.URLs) {
-		return struct{}{}, errors.New("it does not know that Alertmanager; give all nodes the same --alertmanager")
-	}
-	return struct{}{}, c.postDirectly(ctx, c.cfg.URLs[r.Position-1], r.Tenant, r.Alerts)
+	return struct{}{}, errors.New("it does not know that Alertmanager; give all nodes the same --alertmanager")
 }

@@ -94,7 +94,7 @@ func TestARelayPostsNeitherLateNorToAnAlertmanagerThatItDoesNotKnow(t *testing.T
 	bubble.Test(t, func(t *testing.T) {
 		clients, uplinks := newClients(t, "http://shared", "http://shared")
 		require.ErrorContains(t, clients[0].postThrough(t.Context(), 2, "http://own", "acme", make([]postable, 1)), "does not know")
-		late := relayRequest{Position: 1, Alerts: make([]postable, 1), Deadline: time.Now().Add(-time.Minute)}
+		late := relayRequest{Destination: 1, Alerts: make([]postable, 1), Deadline: time.Now().Add(-time.Minute)}
 		_, err := clients[1].serveRelay(t.Context(), 1, late)
 		require.ErrorContains(t, err, "too late")
 		require.Empty(t, uplinks[1].hosts)
