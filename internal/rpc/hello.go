@@ -13,7 +13,7 @@ import (
 )
 
 // protocolVersion covers the frames and everything that they carry.
-const protocolVersion = 2
+const protocolVersion = 3
 
 const (
 	handshakeTimeout = 3 * time.Second
