@@ -33,6 +33,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Whose connection is closed?](connections.md) | Charge each to its client, and evict only what cannot hide a write | Ceasing to accept; a limit for each address; freezing at each eviction |
 | [How are late pages caught?](measuring-page-delay.md) | Time real pages, classed by what happened to their points | A rule that fires for every window; the server's own account |
 | [Why were watermarks early on crowded cores?](crowded-cores.md) | Starved senders had not sent a request, or had missed its answer | That the server had overlooked a request |
+| [What if the load balancer is down?](load-balancer-down.md) | Probe it, and watch for most tenants falling silent | Heartbeats through it; each node by itself |
+| [What if a link is cut?](cut-links.md) | Relay connections, and posts to Alertmanager, through a third node | A detour in each protocol; moving leaders |
 | [How does a node stop unnoticed?](stopping.md) | Heartbeats end before the listener closes | The other order |
 | [How to page for a breach that is over?](paging-after-an-outage.md) | Leave it firing for as long as it really fired | Sending both notices in order |
 | [What if rules read rules?](rules-that-read-rules.md) | Wait for the recording group's progress | Holding the watermark; one partition for both |
