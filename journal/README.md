@@ -19,6 +19,8 @@ and [the fault tests that were changed after they failed](changed-fault-tests.md
 **Figures.** Most were taken on a shared machine, to choose between two designs, so trust their ratios. The ones to quote are in [the benchmarks](../docs/benchmarks.md).
 *The stand-in* is the load that `tidemark bench` makes by default: 1,000 tenants, 5 million series, 300,000 points a second, 15,000 rules and 50 queries a second. Other terms are in [Words](../docs/words.md).
 
+**Names.** Many things were [renamed](names.md) after most of these pages were written. [The key](names.md#the-key) leads from the old names to the new.
+
 **Hashes.** We commit a design that lost before we remove it, so `git show` or `git checkout` of its hash brings it back. A loser without a hash was a prototype from before
 the first commit or a quick trial, or was ruled out by argument and never built.
 
