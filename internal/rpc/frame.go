@@ -23,6 +23,8 @@ const (
 
 const headerSize = 22
 
+// A frame is one message, call or answer on a connection. Its header is encoded by hand, because every
+// point passes through one and its body must not be copied. docs/formats/rpc.md has the layout.
 type frame struct {
 	kind   frameKind
 	call   uint64

@@ -20,8 +20,10 @@ const (
 	maxHandshakeBytes = 12 << 10
 )
 
-// handshakes keeps strangers on the peer port from taking the node's file descriptors and memory.
-// When there are too many, the oldest handshake of the address that has the most is closed, so that peers still get in.
+// handshakes tracks the accepted connections that have not yet identified themselves, so that unknown
+// clients on the peer port cannot use up the node's file descriptors and memory. Refusing new connections
+// at the limit would lock real peers out. Instead, the oldest handshake of the address that has the most
+// is closed.
 type handshakes struct {
 	mu        sync.Mutex
 	pending   []*handshake // oldest first

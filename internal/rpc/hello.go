@@ -4,23 +4,26 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/codec"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/rpc/rpcpb"
 )
 
 // protocolVersion covers the frames and everything that they carry.
-const protocolVersion = 3
+const protocolVersion = 4
 
 const (
 	handshakeTimeout = 3 * time.Second
 	maxHello         = 4 << 10
 )
 
-// hello opens a connection. to is zero for Ask, and so is cluster while the caller has none.
+// hello is the caller's half of the handshake; see rpcpb.Hello. to is zero for CallAddress, and cluster is
+// zero while the caller has none.
 type hello struct {
 	cluster  uint64
 	from, to NodeID
@@ -29,26 +32,43 @@ type hello struct {
 	via, relayTo NodeID
 }
 
+// encode puts the protocol version in front of the protobuf message, so that any two releases can tell that they differ.
 func (h hello) encode() []byte {
-	b := binary.LittleEndian.AppendUint64([]byte{protocolVersion}, h.cluster)
-	b = binary.LittleEndian.AppendUint64(b, uint64(h.from))
-	b = binary.LittleEndian.AppendUint64(b, uint64(h.to))
-	b = binary.LittleEndian.AppendUint64(b, uint64(h.via))
-	b = binary.LittleEndian.AppendUint64(b, uint64(h.relayTo))
-	return codec.AppendString(b, h.address)
+	msg := &rpcpb.Hello{
+		Cluster: h.cluster,
+		From:    uint64(h.from),
+		To:      uint64(h.to),
+		Address: []byte(h.address),
+		Via:     uint64(h.via),
+		RelayTo: uint64(h.relayTo),
+	}
+	b, _ := proto.MarshalOptions{}.MarshalAppend([]byte{protocolVersion}, msg) // Only a message with strings can fail to encode.
+	return b
 }
 
 func decodeHello(b []byte) (hello, error) {
-	r := codec.NewReader(b)
-	if v := r.Byte(); v != protocolVersion {
-		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both",
-			v, protocolVersion)
+	if len(b) == 0 {
+		return hello{}, errors.New("the caller's hello is empty")
 	}
-	h := hello{cluster: r.Uint64(), from: NodeID(r.Uint64()), to: NodeID(r.Uint64()), via: NodeID(r.Uint64()), relayTo: NodeID(r.Uint64()), address: r.Text()}
-	return h, r.Finish()
+	if b[0] != protocolVersion {
+		return hello{}, fmt.Errorf("the caller speaks peer protocol %d and this node speaks %d; run the same release on both",
+			b[0], protocolVersion)
+	}
+	var msg rpcpb.Hello
+	if err := proto.Unmarshal(b[1:], &msg); err != nil {
+		return hello{}, fmt.Errorf("the caller's hello is malformed: %w", err)
+	}
+	return hello{
+		cluster: msg.Cluster,
+		from:    NodeID(msg.From),
+		to:      NodeID(msg.To),
+		address: string(msg.Address),
+		via:     NodeID(msg.Via),
+		relayTo: NodeID(msg.RelayTo),
+	}, nil
 }
 
-// dial connects to address and says hello.
+// dial connects to address and performs the handshake.
 func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -64,9 +84,9 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 	}
 	interrupt := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var answer frame
-	err = writeAlone(conn, frame{kind: kindHello, body: h.encode()})
+	err = writeHandshakeFrame(conn, frame{kind: kindHello, body: h.encode()})
 	if err == nil {
-		answer, err = readAlone(conn)
+		answer, err = readHandshakeFrame(conn)
 	}
 	switch {
 	case !interrupt():
@@ -82,25 +102,27 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 	return nil, err
 }
 
-// admit reads a caller's hello and answers it.
-func (n *Network) admit(conn net.Conn) (hello, error) {
+// acceptHello reads a caller's hello and answers it.
+func (n *Network) acceptHello(conn net.Conn) (hello, error) {
 	defer time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() }).Stop()
-	f, err := readAlone(conn)
+	f, err := readHandshakeFrame(conn)
 	if err != nil {
 		return hello{}, err
 	}
 	h, err := decodeHello(f.body)
 	if err == nil {
-		err = n.check(h)
+		err = n.checkHello(h)
 	}
 	if err != nil {
-		_ = writeAlone(conn, frame{kind: kindError, body: []byte(err.Error())})
+		_ = writeHandshakeFrame(conn, frame{kind: kindError, body: []byte(err.Error())})
 		return h, err
 	}
-	return h, writeAlone(conn, frame{kind: kindHello})
+	return h, writeHandshakeFrame(conn, frame{kind: kindHello})
 }
 
-func (n *Network) check(h hello) error {
+// checkHello returns an error unless the caller belongs to this cluster and wants this node, or is looking
+// for a cluster.
+func (n *Network) checkHello(h hello) error {
 	_, known := n.cfg.Resolve(h.from)
 	if h.to != 0 && (!known || h.cluster != n.cluster.Load()) {
 		select {
@@ -124,17 +146,19 @@ func (n *Network) check(h hello) error {
 	return nil
 }
 
-// UnknownCallers gives the addresses of nodes that have looked for a member of their cluster here,
-// and that this node does not know as members of its own. The addresses are the callers' own word.
+// UnknownCallers yields the addresses of nodes that expected a member of their cluster here, and that this
+// node does not know as members of its own. The callers report these addresses themselves, so they are
+// only hints.
 func (n *Network) UnknownCallers() <-chan string { return n.unknown }
 
-func writeAlone(conn net.Conn, f frame) error {
+func writeHandshakeFrame(conn net.Conn, f frame) error {
 	w := bufio.NewWriterSize(conn, 512)
 	f.writeTo(w)
 	return w.Flush()
 }
 
-// readAlone loses nothing to its buffer, because neither side sends more until the hello is answered.
-func readAlone(conn net.Conn) (frame, error) {
+// readHandshakeFrame reads one frame. Its buffer swallows nothing, because neither side sends more until
+// the hello is answered.
+func readHandshakeFrame(conn net.Conn) (frame, error) {
 	return readFrame(bufio.NewReaderSize(conn, 512), maxHello)
 }

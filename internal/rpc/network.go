@@ -43,19 +43,21 @@ type Network struct {
 
 	handshakes handshakes
 
-	mu        sync.RWMutex
-	handlers  map[Method]Handler
-	receivers map[Method]func(from NodeID, body []byte)
-	links     map[route]*link
-	paths     map[NodeID]*path
-	// callers keeps the addresses of members that called from another than Resolve gave.
-	callers map[NodeID]correction
+	mu          sync.RWMutex
+	handlers    map[Method]Handler
+	receivers   map[Method]func(from NodeID, body []byte)
+	clientConns map[connKey]*clientConn
+	paths       map[NodeID]*path
+	// overrides holds the addresses that members have reported for themselves, where those differ from what
+	// Resolve gives.
+	overrides map[NodeID]addressOverride
 }
 
-// A correction stands for as long as Resolve gives what it gave then, which may be nothing.
-type correction struct{ resolved, actual string }
+// An addressOverride is a peer's actual address. It applies only while Resolve still gives the address
+// that it replaced, which may be empty.
+type addressOverride struct{ resolved, actual string }
 
-// Start accepts connections until Close. Until Join, it takes only calls made with Ask.
+// Start accepts connections until Close. Until Join, it takes only calls made with CallAddress.
 func Start(cfg Config) (*Network, error) {
 	if cfg.Dial == nil {
 		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -66,13 +68,13 @@ func Start(cfg Config) (*Network, error) {
 		cfg.Wrap = func(conn net.Conn, _ NodeID) net.Conn { return conn }
 	}
 	n := &Network{
-		cfg:       cfg,
-		unknown:   make(chan string, 1),
-		handlers:  map[Method]Handler{},
-		receivers: map[Method]func(NodeID, []byte){},
-		links:     map[route]*link{},
-		paths:     map[NodeID]*path{},
-		callers:   map[NodeID]correction{},
+		cfg:         cfg,
+		unknown:     make(chan string, 1),
+		handlers:    map[Method]Handler{},
+		receivers:   map[Method]func(NodeID, []byte){},
+		clientConns: map[connKey]*clientConn{},
+		paths:       map[NodeID]*path{},
+		overrides:   map[NodeID]addressOverride{},
 	}
 	if cfg.Secret != "" {
 		var err error
@@ -123,34 +125,34 @@ func (n *Network) Send(to NodeID, connClass Class, m Method, body []byte) bool {
 		n.deliver(to, m, body)
 		return true
 	}
-	l, err := n.link(route{to, connClass})
+	l, err := n.clientConn(connKey{to, connClass})
 	return err == nil && len(body) <= MaxBody && l.out.offer(frame{kind: kindMessage, method: m, body: body})
 }
 
 // Call runs a peer's handler for m. It fails at once if the last attempt to reach the peer has just failed.
 func (n *Network) Call(ctx context.Context, to NodeID, connClass Class, m Method, body []byte) ([]byte, error) {
 	if to == n.cfg.Self {
-		answer, err := n.answer(ctx, to, m, body)
+		answer, err := n.runHandler(ctx, to, m, body)
 		if err != nil && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		return answer, err
 	}
-	l, err := n.link(route{to, connClass})
+	l, err := n.clientConn(connKey{to, connClass})
 	if err != nil {
 		return nil, err
 	}
 	return l.call(ctx, m, body)
 }
 
-// Ask calls whichever node is at address, over a connection of its own. It is
+// CallAddress calls whichever node is at address, over a connection of its own. It is
 // how a node finds its cluster, and works only for methods that start with Open.
-func (n *Network) Ask(ctx context.Context, address string, m Method, body []byte) ([]byte, error) {
-	return n.ask(ctx, n.cluster.Load(), address, m, body)
+func (n *Network) CallAddress(ctx context.Context, address string, m Method, body []byte) ([]byte, error) {
+	return n.callAddress(ctx, n.cluster.Load(), address, m, body)
 }
 
-func (n *Network) ask(ctx context.Context, cluster uint64, address string, m Method, body []byte) ([]byte, error) {
-	l := n.newLink(0)
+func (n *Network) callAddress(ctx context.Context, cluster uint64, address string, m Method, body []byte) ([]byte, error) {
+	l := n.newClientConn(0)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer l.stop(nil)
@@ -188,14 +190,14 @@ func CallJSON[Answer any](ctx context.Context, n Caller, to NodeID, connClass Cl
 	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.Call(ctx, to, connClass, m, body) })
 }
 
-// AskJSON is to Ask as CallJSON is to Call.
-func AskJSON[Answer any](ctx context.Context, n *Network, address string, m Method, request any) (Answer, error) {
-	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.Ask(ctx, address, m, body) })
+// CallAddressJSON is to CallAddress as CallJSON is to Call.
+func CallAddressJSON[Answer any](ctx context.Context, n *Network, address string, m Method, request any) (Answer, error) {
+	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.CallAddress(ctx, address, m, body) })
 }
 
-// AskAnyClusterJSON is AskJSON without naming this node's cluster, so that a node of another cluster answers too.
-func AskAnyClusterJSON[Answer any](ctx context.Context, n *Network, address string, m Method, request any) (Answer, error) {
-	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.ask(ctx, 0, address, m, body) })
+// CallAnyClusterJSON is CallAddressJSON without naming this node's cluster, so that a node of another cluster answers too.
+func CallAnyClusterJSON[Answer any](ctx context.Context, n *Network, address string, m Method, request any) (Answer, error) {
+	return exchangeJSON[Answer](request, func(body []byte) ([]byte, error) { return n.callAddress(ctx, 0, address, m, body) })
 }
 
 func exchangeJSON[Answer any](request any, exchange func([]byte) ([]byte, error)) (answer Answer, err error) {

@@ -149,9 +149,9 @@ func TestANewcomerMayCallOnlyOpenMethods(t *testing.T) {
 	host.Handle(rpc.Open+"echo", echo)
 	newcomer := wires.Start(t, rpc.Config{Self: 1})
 
-	answer, err := newcomer.Ask(t.Context(), "host", rpc.Open+"echo", []byte("hello"))
+	answer, err := newcomer.CallAddress(t.Context(), "host", rpc.Open+"echo", []byte("hello"))
 	require.NoError(t, err)
 	require.Equal(t, "hello", string(answer))
-	_, err = newcomer.Ask(t.Context(), "host", "echo", nil)
+	_, err = newcomer.CallAddress(t.Context(), "host", "echo", nil)
 	require.ErrorContains(t, err, "only for members")
 }

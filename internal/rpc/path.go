@@ -152,7 +152,7 @@ func (n *Network) checkPath(to NodeID, p *path, current NodeID, mayReturn bool) 
 		return
 	}
 	p.relay = relay
-	for r, l := range n.links {
+	for r, l := range n.clientConns {
 		if r.to == to {
 			l.stop(errRerouted)
 		}
@@ -229,9 +229,9 @@ func (n *Network) connects(ctx context.Context, to, relay NodeID, timeout time.D
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := writeAlone(conn, frame{kind: kindCall, method: methodPing}); err != nil {
+	if err := writeHandshakeFrame(conn, frame{kind: kindCall, method: methodPing}); err != nil {
 		return false
 	}
-	_, err = readAlone(conn)
+	_, err = readHandshakeFrame(conn)
 	return err == nil
 }

@@ -31,8 +31,8 @@ func (n *Network) dialTCP(ctx context.Context, address string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	giveUpSoon(conn)
-	resendSoon(conn)
+	setUserTimeout(conn)
+	setMinRetransmitTimeout(conn)
 	return conn, nil
 }
 

@@ -1,6 +1,6 @@
 // Package rpc carries calls and one-way messages between the nodes of a cluster.
 //
-// A node dials one connection for each peer and lane that it uses, so a large
+// A node dials one connection for each peer and connection class that it uses, so a large
 // answer or a file never stands in front of a vote. Frames queued while a write is
 // under way leave together in the next one.
 //
@@ -10,7 +10,7 @@
 // Invariants:
 //   - A frame reaches only the node it was meant for, in the same cluster: both
 //     identities are checked when a connection opens.
-//   - Messages sent to one peer on one lane arrive in order, or not at all.
+//   - Messages sent to one peer on one connection class arrive in order, or not at all.
 //   - Send never blocks, and Call blocks no longer than its context.
 //   - A body is never changed once it has been handed over, by either side.
 //
@@ -55,10 +55,11 @@ func (id *NodeID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Class keeps one kind of traffic from queueing behind another.
+// Class is a connection class. Each has its own connection to a peer, so that one kind of traffic never
+// queues behind another.
 type Class uint8
 
-// The lanes.
+// The connection classes.
 const (
 	Log     Class = iota // replication
 	Control              // small and urgent: probes, heartbeats, the catalog
@@ -79,9 +80,10 @@ const MaxBody = 256 << 20
 var (
 	// ErrUnreachable means that there is no connection. The call may have been carried out.
 	ErrUnreachable = errors.New("unreachable")
-	// ErrConnectionRefused comes with ErrUnreachable if the other machine refused the connection, so that the node is surely not running.
+	// ErrConnectionRefused comes with ErrUnreachable if the other machine refused the connection, which shows
+	// that the node is not running.
 	ErrConnectionRefused = errors.New("nothing listens at its address")
-	// ErrRejected, from Ask, means that the other node is of another cluster or release.
+	// ErrRejected, from CallAddress, means that the other node is of another cluster or release.
 	ErrRejected = errors.New("turned this node away")
 	// ErrBacklog means that too much is waiting to be sent to the peer. The call was not sent.
 	ErrBacklog = errors.New("too much is queued for it")

@@ -218,7 +218,7 @@ func (b *Bootstrapper) discover(ctx context.Context, addresses []string, wantPro
 	var all sync.WaitGroup
 	for i, address := range addresses {
 		all.Go(func() {
-			responses[i], errs[i] = rpc.AskJSON[discoverResponse](ctx, b.cfg.Network, address, methodDiscover, g)
+			responses[i], errs[i] = rpc.CallAddressJSON[discoverResponse](ctx, b.cfg.Network, address, methodDiscover, g)
 			if responses[i].InCluster && responses[i].Member.ID != b.cfg.Self.ID {
 				cancel()
 			}
@@ -324,7 +324,7 @@ func (b *Bootstrapper) promise(to string) bool {
 func (b *Bootstrapper) join(ctx context.Context, through string) (catalog.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	return rpc.AskJSON[catalog.Snapshot](ctx, b.cfg.Network, through, methodJoin, b.cfg.Self)
+	return rpc.CallAddressJSON[catalog.Snapshot](ctx, b.cfg.Network, through, methodJoin, b.cfg.Self)
 }
 
 func (b *Bootstrapper) serveDiscover(_ context.Context, _ rpc.NodeID, g discoverRequest) (discoverResponse, error) {

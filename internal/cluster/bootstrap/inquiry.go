@@ -85,7 +85,7 @@ func (b *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) 
 func (b *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (inquiryResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	f, err := rpc.AskAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
+	f, err := rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
 	if f.Catalog != nil && (f.Catalog.Check() != nil || !q.wants(*f.Catalog)) {
 		f.Catalog = nil
 	}

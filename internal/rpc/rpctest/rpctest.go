@@ -38,7 +38,9 @@ func (w *Network) Start(t testing.TB, cfg rpc.Config) *rpc.Network {
 	}
 	l := &listener{conns: make(chan net.Conn), closed: make(chan struct{})}
 	w.listeners.Store(cfg.Address, l)
-	cfg.Listener, cfg.Dial, cfg.Logger = l, w.dial, slog.New(slog.DiscardHandler)
+	cfg.Listener = l
+	cfg.Dial = w.dial
+	cfg.Logger = slog.New(slog.DiscardHandler)
 	network, err := rpc.Start(cfg)
 	if err != nil {
 		t.Fatal(err)

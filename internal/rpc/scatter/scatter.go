@@ -1,4 +1,4 @@
-// Package scatter asks the replicas of many things at once, and knows when to stop.
+// Package scatter does scatter-gather: it asks the replicas of many items at once, and stops when the answers are good enough.
 //
 // It is for questions that any replica may answer, and that may be asked twice: how far a
 // watermark or a rule has got, how many series a shard has. Reads of points need more, and
@@ -17,19 +17,19 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// Quality is how good the answers about one item are so far. It never goes back.
+// Quality is how good the answers about one item are so far. It never decreases.
 type Quality int
 
 const (
-	// Unknown is waited on until every replica has answered or failed.
+	// Unknown means that there is no usable answer. Run waits until every replica has answered or failed.
 	Unknown Quality = iota
-	// Known will do, if nothing better comes within Timeout.
+	// Known means that there is a usable answer. Run waits up to Timeout for a better one.
 	Known
 	// Final needs no other answer.
 	Final
 )
 
-// A Gather is one kind of question. All its functions but Ask run on Run's goroutine.
+// A Gather describes one kind of scatter-gather request. All its functions but Ask run on Run's goroutine.
 type Gather[Item, Answer any] struct {
 	// Replicas lists the nodes that can answer for an item, the likeliest first.
 	Replicas func(Item) []rpc.NodeID
@@ -39,7 +39,8 @@ type Gather[Item, Answer any] struct {
 	Quality func(Item) Quality
 
 	// Hedge, unless zero, is how long each item's first replica is the only one asked.
-	Hedge   time.Duration
+	Hedge time.Duration
+	// Timeout is how long Run waits for better answers about items that are Known.
 	Timeout time.Duration
 }
 
@@ -49,7 +50,7 @@ type reply[Item, Answer any] struct {
 	err    error
 }
 
-// Run asks about the items that are not final, until the answers will do or no more can come.
+// Run asks about the items that are not Final, until the answers are good enough or no more can come.
 func (c Gather[Item, Answer]) Run(ctx context.Context, items []Item) {
 	unfinished := c.skip(items, Final)
 	if len(unfinished) == 0 {
@@ -68,7 +69,8 @@ func (c Gather[Item, Answer]) Run(ctx context.Context, items []Item) {
 	}
 	for len(unfinished) > 0 && (timeout != nil || len(unknown) > 0) {
 		if pending == 0 && hedge != nil {
-			hedge, pending = nil, c.send(ctx, items, asked, false, replies)
+			hedge = nil
+			pending = c.send(ctx, items, asked, false, replies)
 		}
 		if pending == 0 {
 			return
@@ -80,7 +82,8 @@ func (c Gather[Item, Answer]) Run(ctx context.Context, items []Item) {
 				c.Take(r.items, r.answer)
 			}
 		case <-hedge:
-			hedge, pending = nil, pending+c.send(ctx, items, asked, false, replies)
+			hedge = nil
+			pending += c.send(ctx, items, asked, false, replies)
 		case <-timeout:
 			timeout = nil
 		case <-ctx.Done():

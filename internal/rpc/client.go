@@ -20,39 +20,42 @@ const (
 
 var errIdle = errors.New("the connection was closed as idle")
 
-type route struct {
-	to   NodeID
-	lane Class
+// connKey identifies a clientConn. A node has at most one for each peer and class.
+type connKey struct {
+	to    NodeID
+	class Class
 }
 
-// A link is the calling side of one connection, from the attempt to dial it until it fails.
-type link struct {
+// A clientConn is the calling side of one connection, from the attempt to dial it until it fails. Frames
+// may be queued while it is still dialing. It never reconnects: it is removed when it fails, and the next
+// call opens another.
+type clientConn struct {
 	to    NodeID
 	path  *path
 	relay NodeID
-	out   *outbox
+	out   *sendQueue
 	ctx   context.Context
 	stop  context.CancelCauseFunc
 	used  atomic.Bool
 
 	mu       sync.Mutex
 	lastCall uint64
-	waiting  map[uint64]chan frame
+	pending  map[uint64]chan frame
 }
 
-func (n *Network) newLink(to NodeID) *link {
-	l := &link{to: to, path: &path{}, out: newOutbox(), waiting: map[uint64]chan frame{}}
+func (n *Network) newClientConn(to NodeID) *clientConn {
+	l := &clientConn{to: to, path: &path{}, out: newSendQueue(), pending: map[uint64]chan frame{}}
 	l.ctx, l.stop = context.WithCancelCause(n.ctx)
 	return l
 }
 
-// link returns the link for r, and starts one if there is none.
-func (n *Network) link(r route) (*link, error) {
+// clientConn returns the connection for r, and starts to dial one if there is none.
+func (n *Network) clientConn(r connKey) (*clientConn, error) {
 	n.mu.RLock()
-	l := n.links[r]
+	l := n.clientConns[r]
 	n.mu.RUnlock()
 	if l == nil {
-		return n.openLink(r)
+		return n.openClientConn(r)
 	}
 	l.path.noteSent()
 	if l.ctx.Err() != nil {
@@ -67,67 +70,67 @@ func (n *Network) addressOf(id NodeID) (address string, known bool) {
 	address, known = n.cfg.Resolve(id)
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if c, ok := n.callers[id]; ok && c.resolved == address {
+	if c, ok := n.overrides[id]; ok && c.resolved == address {
 		return c.actual, true
 	}
 	return address, known
 }
 
-func (n *Network) openLink(r route) (*link, error) {
+func (n *Network) openClientConn(r connKey) (*clientConn, error) {
 	address, known := n.addressOf(r.to)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	switch {
-	case n.links[r] != nil:
-		return n.links[r], nil
+	case n.clientConns[r] != nil:
+		return n.clientConns[r], nil
 	case n.ctx.Err() != nil:
 		return nil, fmt.Errorf("node %s is %w: this node is stopping", r.to, ErrUnreachable)
 	case !known:
 		return nil, fmt.Errorf("node %s is %w: its address is not known", r.to, ErrUnreachable)
 	}
-	l := n.newLink(r.to)
+	l := n.newClientConn(r.to)
 	l.path = n.pathTo(r.to)
 	l.relay = l.path.relay
 	l.path.noteSent()
-	n.links[r] = l
+	n.clientConns[r] = l
 	n.running.Go(func() {
 		if connected := l.run(n, n.cluster.Load(), address); !connected {
 			clock.Sleep(n.ctx, redialAfter)
 		}
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		delete(n.links, r)
+		delete(n.clientConns, r)
 	})
 	return l, nil
 }
 
-// run serves the link until it fails, and reports whether it ever connected.
-func (l *link) run(n *Network, cluster uint64, address string) bool {
+// run dials, and then serves the connection until it fails. It reports whether it ever connected.
+func (l *clientConn) run(n *Network, cluster uint64, address string) bool {
 	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, via: l.relay, address: n.cfg.Address})
 	if err != nil {
 		l.stop(err)
 		return false
 	}
 	time.AfterFunc(idleAfter, l.closeIfIdle)
-	l.stop(pump(l.ctx, watchedConn{conn, l.path}, l.out, func(_ context.Context, f frame) {
-		if answer := l.forget(f.call); answer != nil {
+	l.stop(runConn(l.ctx, watchedConn{conn, l.path}, l.out, func(_ context.Context, f frame) {
+		if answer := l.takePending(f.call); answer != nil {
 			answer <- f
 		}
 	}))
 	return true
 }
 
-func (l *link) closeIfIdle() {
+func (l *clientConn) closeIfIdle() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.used.Swap(false) && len(l.waiting) == 0 {
+	if !l.used.Swap(false) && len(l.pending) == 0 {
 		l.stop(errIdle)
 	} else if l.ctx.Err() == nil {
 		time.AfterFunc(idleAfter, l.closeIfIdle)
 	}
 }
 
-func (l *link) failure() error {
+func (l *clientConn) failure() error {
 	if l.to == 0 {
 		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
 	}
@@ -137,7 +140,7 @@ func (l *link) failure() error {
 	return fmt.Errorf("node %s is %w: %v", l.to, ErrUnreachable, context.Cause(l.ctx))
 }
 
-func (l *link) call(ctx context.Context, m Method, body []byte) ([]byte, error) {
+func (l *clientConn) call(ctx context.Context, m Method, body []byte) ([]byte, error) {
 	if len(body) > MaxBody {
 		return nil, fmt.Errorf("%s: a call of %d bytes is over the limit of %d", m, len(body), MaxBody)
 	}
@@ -145,11 +148,11 @@ func (l *link) call(ctx context.Context, m Method, body []byte) ([]byte, error) 
 	l.mu.Lock()
 	l.lastCall++
 	call := l.lastCall
-	l.waiting[call] = answer
+	l.pending[call] = answer
 	l.mu.Unlock()
 
 	if !l.out.offer(frame{kind: kindCall, call: call, method: m, body: body}) {
-		l.forget(call)
+		l.takePending(call)
 		return nil, fmt.Errorf("node %s: %w", l.to, ErrBacklog)
 	}
 	select {
@@ -161,17 +164,19 @@ func (l *link) call(ctx context.Context, m Method, body []byte) ([]byte, error) 
 	case <-l.ctx.Done():
 		return nil, l.failure()
 	case <-ctx.Done():
-		if l.forget(call) != nil {
+		if l.takePending(call) != nil {
 			l.out.put(frame{kind: kindCancel, call: call})
 		}
 		return nil, ctx.Err()
 	}
 }
 
-func (l *link) forget(call uint64) chan frame {
+// takePending removes a call from those that await an answer, and returns its channel, or nil if it was
+// not there.
+func (l *clientConn) takePending(call uint64) chan frame {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	answer := l.waiting[call]
-	delete(l.waiting, call)
+	answer := l.pending[call]
+	delete(l.pending, call)
 	return answer
 }

@@ -32,11 +32,11 @@ func (n *Network) accept() {
 
 func (n *Network) serve(pending *handshake) {
 	conn := pending.Conn
-	resendSoon(conn)
+	setMinRetransmitTimeout(conn)
 	if n.tls != nil {
 		conn = tls.Server(pending, n.tls)
 	}
-	h, err := n.admit(conn)
+	h, err := n.acceptHello(conn)
 	n.handshakes.end(pending)
 	if err != nil {
 		n.cfg.Logger.Debug("turned a peer away", "address", conn.RemoteAddr(), "error", err)
@@ -51,34 +51,34 @@ func (n *Network) serve(pending *handshake) {
 		n.relay(conn, h.relayTo)
 		return
 	}
-	c := &caller{network: n, hello: h, out: newOutbox(), calls: map[uint64]context.CancelFunc{}}
-	_ = pump(n.ctx, conn, c.out, c.receive) // The calling side reports failures.
+	c := &serverConn{network: n, hello: h, out: newSendQueue(), calls: map[uint64]context.CancelFunc{}}
+	_ = runConn(n.ctx, conn, c.out, c.receive) // The calling side reports failures.
 }
 
-// noteAddress takes a member's own word for where it is. If most have moved at
-// once, there is no majority to record that until they have found each other.
+// noteAddress records the address that a member reports for itself, if it differs from the catalog's. When
+// most nodes have moved at once, the catalog cannot be updated until they have found each other this way.
 func (n *Network) noteAddress(id NodeID, actual string) {
 	resolved, _ := n.cfg.Resolve(id)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if resolved == actual {
-		delete(n.callers, id)
+		delete(n.overrides, id)
 	} else {
-		n.callers[id] = correction{resolved, actual}
+		n.overrides[id] = addressOverride{resolved, actual}
 	}
 }
 
-// A caller is the answering side of one connection.
-type caller struct {
+// A serverConn is the answering side of one connection.
+type serverConn struct {
 	network *Network
 	hello
-	out *outbox
+	out *sendQueue
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc
 }
 
-func (c *caller) receive(ctx context.Context, f frame) {
+func (c *serverConn) receive(ctx context.Context, f frame) {
 	switch {
 	case f.kind == kindCancel:
 		c.end(f.call)
@@ -91,7 +91,7 @@ func (c *caller) receive(ctx context.Context, f frame) {
 	}
 }
 
-func (c *caller) start(ctx context.Context, f frame) {
+func (c *serverConn) start(ctx context.Context, f frame) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.calls) >= maxCalls {
@@ -101,7 +101,7 @@ func (c *caller) start(ctx context.Context, f frame) {
 	ctx, c.calls[f.call] = context.WithCancel(ctx)
 	c.network.running.Go(func() {
 		defer c.end(f.call)
-		answer, err := c.network.answer(ctx, c.from, f.method, f.body)
+		answer, err := c.network.runHandler(ctx, c.from, f.method, f.body)
 		switch {
 		case ctx.Err() != nil:
 		case err != nil:
@@ -112,11 +112,11 @@ func (c *caller) start(ctx context.Context, f frame) {
 	})
 }
 
-func (c *caller) refuse(f frame, err error) {
+func (c *serverConn) refuse(f frame, err error) {
 	c.out.put(frame{kind: kindError, call: f.call, body: []byte(err.Error())})
 }
 
-func (c *caller) end(call uint64) {
+func (c *serverConn) end(call uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cancel := c.calls[call]; cancel != nil {
@@ -134,8 +134,8 @@ func (n *Network) deliver(from NodeID, m Method, body []byte) {
 	}
 }
 
-// answer runs a handler. Whatever goes wrong in it, a panic too, fails only this call.
-func (n *Network) answer(ctx context.Context, from NodeID, m Method, body []byte) (answer []byte, err error) {
+// runHandler runs the handler of a call. Whatever goes wrong in it, even a panic, fails only this call.
+func (n *Network) runHandler(ctx context.Context, from NodeID, m Method, body []byte) (answer []byte, err error) {
 	n.mu.RLock()
 	handle := n.handlers[m]
 	n.mu.RUnlock()

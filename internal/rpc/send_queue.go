@@ -11,15 +11,15 @@ import (
 const (
 	maxBacklog   = 64 << 20
 	writeTimeout = 30 * time.Second
-	// A node of a large cluster has thousands of connections, nearly all quiet. So each keeps
-	// only a small buffer, which large frames go past, and borrows one to write.
+	// A node of a large cluster has thousands of connections, nearly all of them quiet. So each keeps only a
+	// small read buffer, which large frames bypass, and takes a write buffer from a pool when it needs one.
 	readBuffer, writeBuffer = 4 << 10, 32 << 10
 )
 
 var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBuffer) }}
 
-// An outbox holds the frames that wait for one connection.
-type outbox struct {
+// A sendQueue holds the frames that wait to be written to one connection.
+type sendQueue struct {
 	wake chan struct{}
 
 	mu     sync.Mutex
@@ -27,10 +27,10 @@ type outbox struct {
 	bytes  int
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
 
 // offer queues f unless the backlog is at its limit.
-func (o *outbox) offer(f frame) bool {
+func (o *sendQueue) offer(f frame) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.bytes >= maxBacklog {
@@ -40,14 +40,15 @@ func (o *outbox) offer(f frame) bool {
 	return true
 }
 
-// put queues an answer or a cancellation. Their number is bounded by the calls that were let in.
-func (o *outbox) put(f frame) {
+// put queues an answer or a cancellation whatever the backlog. Their number is bounded by the calls that
+// were accepted.
+func (o *sendQueue) put(f frame) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.add(f)
 }
 
-func (o *outbox) add(f frame) {
+func (o *sendQueue) add(f frame) {
 	o.frames = append(o.frames, f)
 	o.bytes += headerSize + len(f.body)
 	select {
@@ -56,7 +57,7 @@ func (o *outbox) add(f frame) {
 	}
 }
 
-func (o *outbox) swap(spare []frame) []frame {
+func (o *sendQueue) swap(spare []frame) []frame {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	frames := o.frames
@@ -65,7 +66,7 @@ func (o *outbox) swap(spare []frame) []frame {
 }
 
 // drain writes frames to conn until ctx ends or a write fails.
-func (o *outbox) drain(ctx context.Context, conn net.Conn) error {
+func (o *sendQueue) drain(ctx context.Context, conn net.Conn) error {
 	var frames []frame
 	for {
 		select {
@@ -95,8 +96,8 @@ func writeFrames(conn net.Conn, frames []frame) error {
 	return w.Flush()
 }
 
-// pump runs a connection in both directions until either fails or ctx ends, and closes it.
-func pump(ctx context.Context, conn net.Conn, out *outbox, receive func(context.Context, frame)) error {
+// runConn reads and writes a connection until either direction fails or ctx ends, and then closes it.
+func runConn(ctx context.Context, conn net.Conn, out *sendQueue, receive func(context.Context, frame)) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	var writer sync.WaitGroup
