@@ -69,7 +69,12 @@ func (e *encoder) any(v any) {
 }
 
 func array[T any](e *encoder, items []T, encode func(*encoder, T)) {
-	e.raw("[")
+	sequence(e, "[", items, encode, "]")
+}
+
+// sequence writes the items of an array or an object, and sends them on as they add up.
+func sequence[T any](e *encoder, opening string, items []T, encode func(*encoder, T), closing string) {
+	e.raw(opening)
 	for i, item := range items {
 		if i > 0 {
 			e.raw(",")
@@ -82,7 +87,7 @@ func array[T any](e *encoder, items []T, encode func(*encoder, T)) {
 			}
 		}
 	}
-	e.raw("]")
+	e.raw(closing)
 }
 
 func (e *encoder) text(s string) {

@@ -26,23 +26,36 @@ func (a api) metadata(q *request) (*response, error) {
 			q.fail("limit", "%q is not a whole number", text)
 		}
 	}
+	o := q.options()
 	if q.err != nil {
 		return nil, q.err
 	}
-	found := a.Metadata.Lookup(q.ctx, q.tenant, q.Form.Get("metric"))
+	metric := q.Form.Get("metric")
+	memory := int64(len(metric))
+	if metric == "" {
+		// The descriptions are held as a replica sent them, and decoded.
+		memory = 2 * metadata.MaxTenantBytes
+	}
+	var found metadata.Answer
+	err := a.Engine.Admit(q.ctx, q.tenant, o, memory, func(ctx context.Context) { found = a.Metadata.Lookup(ctx, q.tenant, metric) })
+	if err != nil {
+		return nil, err
+	}
 	r := &response{coverage: &query.Coverage{
 		Complete: found.Complete, Missing: found.Missing, Watermark: a.Watermark(q.ctx, q.tenant),
 	}}
 	all := found.Descriptions
+	slices.SortFunc(all, func(a, b model.Metadata) int { return bytes.Compare(a.Metric, b.Metric) })
 	if limit > 0 && len(all) > limit {
-		slices.SortFunc(all, func(a, b model.Metadata) int { return bytes.Compare(a.Metric, b.Metric) })
 		all = all[:limit]
 		r.warnings = []string{truncated}
 	}
-	byMetric := object{}
-	for _, d := range all {
-		byMetric[string(d.Metric)] = []object{{"type": d.Type.String(), "help": string(d.Help), "unit": string(d.Unit)}}
-	}
-	r.data = value(byMetric)
+	r.data = func(e *encoder) { sequence(e, "{", all, (*encoder).description, "}") }
 	return r, nil
+}
+
+func (e *encoder) description(d model.Metadata) {
+	e.text(string(d.Metric))
+	e.raw(":")
+	e.any([]object{{"type": d.Type.String(), "help": string(d.Help), "unit": string(d.Unit)}})
 }

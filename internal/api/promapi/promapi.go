@@ -30,6 +30,7 @@ type Engine interface {
 	LabelNames(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[string], error)
 	LabelValues(ctx context.Context, tenant, name string, s query.Search, o query.Options) (*query.List[string], error)
 	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Cardinality, error)
+	Admit(ctx context.Context, tenant string, o query.Options, bytes int64, f func(context.Context)) error
 }
 
 // Config configures the routes.
