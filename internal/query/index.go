@@ -124,27 +124,46 @@ type Cardinality struct {
 // Cardinality counts a tenant's series and labels, with at most rows in each table.
 func (e *Engine) Cardinality(ctx context.Context, tenant string, rows int, o Options) (*Cardinality, error) {
 	c := &Cardinality{}
-	var parts []shard.Cardinality
 	var err error
 	c.Coverage, _, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
 		results, err := r.fetch(ctx, []scan.Task{{Kind: scan.Cardinality, MinT: math.MinInt64, MaxT: math.MaxInt64}})
 		if err != nil {
 			return err
 		}
-		for _, result := range results[0] {
-			var part shard.Cardinality
-			if err := json.Unmarshal(result, &part); err != nil {
-				return failure{ErrUnavailable, err}
+		return r.onCore(ctx, 0, func(ctx context.Context) error {
+			// The tables are decoded, merged and written out again.
+			const growth = 4
+			parts := make([]shard.Cardinality, len(results[0]))
+			for i, result := range results[0] {
+				if err := cmp.Or(r.lease.Grow(growth*int64(len(result))), ctx.Err()); err != nil {
+					return err
+				}
+				if err := json.Unmarshal(result, &parts[i]); err != nil {
+					return failure{ErrUnavailable, err}
+				}
 			}
-			parts = append(parts, part)
-		}
-		return nil
+			c.merge(parts, rows)
+			return nil
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
-	c.merge(parts, rows)
 	return c, nil
+}
+
+// Admit runs f, which reads something other than series, as one of the tenant's queries that takes so many bytes.
+func (e *Engine) Admit(ctx context.Context, tenant string, o Options, bytes int64, f func(context.Context)) error {
+	_, _, err := e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
+		r.fetched = true // The caller finds the answer's coverage.
+		if err := r.lease.Grow(bytes); err != nil {
+			return err
+		}
+		r.leaveAdmission()
+		f(ctx)
+		return ctx.Err()
+	})
+	return err
 }
 
 func (c *Cardinality) merge(parts []shard.Cardinality, rows int) {

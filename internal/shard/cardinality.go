@@ -37,6 +37,11 @@ type Cardinality struct {
 const (
 	cardinalityRows = 1000
 	growthPeriod    = 5 * time.Minute
+
+	// What counting takes for each series, for each label name besides its text, and for each value in a sketch.
+	bytesPerCountedSeries = 16
+	bytesPerLabelName     = 256
+	bytesPerSketchedValue = 16
 )
 
 // growth remembers a shard's serial number at the start of the last two periods.
@@ -55,9 +60,12 @@ func (g *growth) advance(now int64, serial uint64) {
 	}
 }
 
-// Cardinality describes a tenant's known series in the given partitions.
-func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition) (Cardinality, error) {
-	f, err := s.match(ctx, Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64})
+// Cardinality describes a tenant's known series in the given partitions. If hold
+// is not nil, it is told of the bytes that the tables take, and may forbid them.
+func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, hold func(bytes int) error) (Cardinality, error) {
+	sel := Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64, Hold: hold}
+	sel.Room = func(series int) error { return sel.hold(bytesPerCountedSeries * series) }
+	f, err := s.match(ctx, sel)
 	if err != nil {
 		return Cardinality{}, err
 	}
@@ -89,10 +97,10 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []mod
 		}
 		total += len(docs)
 	}
-	return summarize(ctx, total, all, recent)
+	return summarize(ctx, total, all, recent, sel.hold)
 }
 
-func summarize(ctx context.Context, total int, all, recent *index.LabelCounter) (Cardinality, error) {
+func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, hold func(int) error) (Cardinality, error) {
 	type label struct {
 		values, bytes, newValues int
 		sample, newSample        Sketch
@@ -102,35 +110,43 @@ func summarize(ctx context.Context, total int, all, recent *index.LabelCounter) 
 	var text []byte
 	c := Cardinality{Series: total, ValueSketches: map[string]Sketch{}, NewValueSketches: map[string]Sketch{}}
 	err := all.Each(ctx, recent, func(name, value []byte, count, newCount int) error {
+		grown := 0
 		l := byName[string(name)]
 		if l == nil {
+			grown += bytesPerLabelName + len(name)
 			l = &label{}
 			byName[string(name)] = l
 		}
 		c.Pairs++
 		l.values++
 		l.bytes += len(value)
+		if l.values <= sketchSize {
+			grown += bytesPerSketchedValue
+		}
 		l.sample.add(value)
 		if newCount == count {
 			l.newValues++
 			l.newSample.add(value)
 		}
 		text = append(append(append(text[:0], name...), '='), value...)
-		pairs.offer(text, count)
+		grown += pairs.offer(text, count)
 		c.PairSketch.add(text)
 		if string(name) == model.MetricName {
-			metrics.offer(value, count)
-			newMetrics.offer(value, newCount)
+			grown += metrics.offer(value, count)
+			grown += newMetrics.offer(value, newCount)
 		}
-		return nil
+		return hold(grown)
 	})
 	if err != nil {
 		return Cardinality{}, err
 	}
 	for name, l := range byName {
-		values.offer([]byte(name), l.values)
-		bytes.offer([]byte(name), l.bytes)
-		newValues.offer([]byte(name), l.newValues)
+		grown := values.offer([]byte(name), l.values)
+		grown += bytes.offer([]byte(name), l.bytes)
+		grown += newValues.offer([]byte(name), l.newValues)
+		if err := cmp.Or(hold(grown), ctx.Err()); err != nil {
+			return Cardinality{}, err
+		}
 	}
 	c.SeriesByMetric = metrics.top()
 	c.SeriesByPair = pairs.top()
@@ -151,14 +167,16 @@ type ranking struct {
 	floor int
 }
 
-func (r *ranking) offer(name []byte, count int) {
+// offer returns the bytes that it took.
+func (r *ranking) offer(name []byte, count int) int {
 	if count <= r.floor {
-		return
+		return 0
 	}
 	r.rows = append(r.rows, Count{string(name), count})
 	if len(r.rows) == 2*cardinalityRows {
 		r.floor = r.top()[cardinalityRows-1].Count
 	}
+	return len(name)
 }
 
 func (r *ranking) top() []Count {

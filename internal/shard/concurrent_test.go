@@ -68,7 +68,7 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 						}
 					}
 				}
-				_, err = store.Cardinality(t.Context(), "a", sel.Partitions)
+				_, err = store.Cardinality(t.Context(), "a", sel.Partitions, nil)
 				assert.NoError(t, err)
 			}
 		})

@@ -18,6 +18,8 @@ type Samples struct {
 	T          []int64
 	V          []float64
 	Histograms []model.Histogram
+	// Room, if set, is told how many bytes a large series has come to take as it is read, and may forbid it.
+	Room func(bytes int) error
 }
 
 // A reader holds the buffers for one Read. A goroutine that reads series after series
@@ -28,6 +30,7 @@ type reader struct {
 	ends           []int
 	cursors        []table.Cursor
 	key            chunkfile.Key
+	meter          chunk.Meter
 }
 
 // Read replaces the contents of into with the points that series i has in the span.
@@ -36,13 +39,15 @@ func (set *Set) Read(i int, into *Samples) error { return set.ReadFrom(i, math.M
 // ReadFrom is Read for the part of the span that begins at minT.
 func (set *Set) ReadFrom(i int, minT int64, into *Samples) error {
 	r := set.store.readers.Get().(*reader)
-	defer set.store.readers.Put(r)
+	defer set.store.putReader(r)
+	r.meter = chunk.Meter{Room: into.Room}
 	f := set.f
 	l := set.latest(i)
 	p := &r.points
 	p.T = into.T[:0]
 	p.V = into.V[:0]
 	p.H = nil
+	p.Meter = &r.meter
 	minT = max(minT, f.shards[l.part].minT)
 	err := r.readIncarnations(f, l, minT)
 	if err != nil {
@@ -58,6 +63,25 @@ func (set *Set) ReadFrom(i int, minT int64, into *Samples) error {
 	into.take(p)
 	*p = chunk.Points{}
 	return err
+}
+
+// maxPooledPoints keeps the buffers of the largest series out of the pools, where no query accounts for them.
+const maxPooledPoints = 256 << 10
+
+func (s *Store) putReader(r *reader) {
+	r.meter = chunk.Meter{}
+	if cap(r.recent.T) <= maxPooledPoints && cap(r.streams) <= chunk.LargeRead {
+		s.readers.Put(r)
+	}
+}
+
+// Trim readies s for a pool.
+func (s *Samples) Trim() {
+	s.Room = nil
+	clear(s.Histograms[:cap(s.Histograms)])
+	if cap(s.T)+cap(s.Histograms) > maxPooledPoints {
+		*s = Samples{}
+	}
 }
 
 func (s *Samples) take(p *chunk.Points) {
@@ -103,6 +127,8 @@ func (r *reader) readIncarnations(f *finder, l *incarnation, from int64) error {
 		if err == nil {
 			r.points.Add(&r.recent, 0, r.recent.Len())
 			return nil
+		} else if _, refused := errors.AsType[chunk.Refusal](err); refused {
+			return err
 		} else if !errors.Is(err, fs.ErrClosed) {
 			return p.reportDamage(err)
 		}
@@ -125,6 +151,9 @@ func (r *reader) readHeads(sh *Shard, l *incarnation) ([]file, error) {
 	sh.mu.RUnlock()
 	if closed {
 		return nil, notOpen(sh.partition)
+	}
+	if err := r.meterHeads(); err != nil {
+		return nil, err
 	}
 	r.recent.Reset()
 	start := 0
@@ -155,4 +184,13 @@ func (r *reader) readChunkFiles(list []file, tenant uint32, l *incarnation, minT
 		}
 	}
 	return nil
+}
+
+// meterHeads accounts for decoding r.streams, unless they are too short to matter. A histogram is copied out of them.
+func (r *reader) meterHeads() error {
+	const shortStreams = 16 << 10
+	if len(r.streams) <= shortStreams {
+		return nil
+	}
+	return r.meter.Add(head.Count(r.streams), 2*len(r.streams))
 }

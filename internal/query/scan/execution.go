@@ -40,6 +40,8 @@ type execution struct {
 	regexSize       int // of the matchers compiled so far, until it is over regex.Small
 	series          int64
 	points, results atomic.Int64
+	// buffers are what each worker has paid for reading large series. Each task uses them again.
+	buffers []*seriesBuffer
 }
 
 // begin returns an execution, and the context for its work.
@@ -155,6 +157,35 @@ func (c *cursor) points() (*shard.Samples, error) {
 	return &c.samples, err
 }
 
+// A seriesBuffer is the memory for one series at a time, which grows to that of the largest.
+type seriesBuffer struct {
+	lease *budget.Lease
+	paid  int
+	// room is the method value of grow, which is kept so that a turn need not allocate one.
+	room func(bytes int) error
+}
+
+func (b *seriesBuffer) grow(bytes int) error {
+	if bytes <= b.paid {
+		return nil
+	}
+	err := b.lease.Grow(int64(bytes - b.paid))
+	if err == nil {
+		b.paid = bytes
+	}
+	return err
+}
+
+// buffer returns that of a task's nth worker.
+func (x *execution) buffer(n int) *seriesBuffer {
+	if n == len(x.buffers) {
+		b := &seriesBuffer{lease: x.lease}
+		b.room = b.grow
+		x.buffers = append(x.buffers, b)
+	}
+	return x.buffers[n]
+}
+
 // setScan is the state that the workers on one set of series share.
 type setScan struct {
 	*execution
@@ -175,7 +206,7 @@ func visitSeries[V visitor](ctx context.Context, x *execution, t *Task, newVisit
 		}
 	}()
 	visitors := []V{newVisitor()}
-	first := worker{setScan: s, visitor: visitors[0], end: math.MaxInt}
+	first := worker{setScan: s, visitor: visitors[0], buffer: x.buffer(0), end: math.MaxInt}
 	err := x.turn(ctx, func(ctx context.Context) error {
 		if err := s.open(ctx, t); err != nil {
 			return err
@@ -194,8 +225,9 @@ func visitSeries[V visitor](ctx context.Context, x *execution, t *Task, newVisit
 	// Each worker has a table to fill and merge, so n of them take about n + turns/n.
 	for range min(x.cfg.Cores.Count(), int(math.Sqrt(float64(turns)))) - 1 {
 		v := newVisitor()
+		w := &worker{setScan: s, visitor: v, buffer: x.buffer(len(visitors))}
 		visitors = append(visitors, v)
-		group.Go(func() error { return (&worker{setScan: s, visitor: v}).run(ctx) })
+		group.Go(func() error { return w.run(ctx) })
 	}
 	group.Go(func() error { return first.run(ctx) })
 	return visitors, group.Wait()
@@ -228,6 +260,7 @@ func (s *setScan) open(ctx context.Context, t *Task) error {
 type worker struct {
 	*setScan
 	visitor    visitor
+	buffer     *seriesBuffer
 	at, end    int // the series it has claimed and not yet visited
 	prefetched int
 	finished   bool
@@ -246,8 +279,10 @@ func (w *worker) run(ctx context.Context) error {
 func (w *worker) work(ctx context.Context, allowed int) error {
 	c := cursors.Get().(*cursor)
 	c.set, c.read = w.set, 0
+	c.samples.Room = w.buffer.room
 	defer func() {
 		c.set = nil
+		c.samples.Trim()
 		cursors.Put(c)
 	}()
 	for effort := 0; effort+c.read < allowed; w.at++ {

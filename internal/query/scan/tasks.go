@@ -146,7 +146,7 @@ func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
 		case LabelValues:
 			list, err = x.cfg.Store.LabelValues(ctx, selection, t.Label)
 		default:
-			cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions)
+			cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, selection.Hold)
 			if err == nil {
 				result, err = json.Marshal(cardinality)
 			}

@@ -12,6 +12,8 @@ type Points struct {
 	// H is empty while there are only floats. Otherwise it is as long as T, and is
 	// not nil where the point is a histogram. The bytes are never changed or reused.
 	H [][]byte
+	// Meter, if set, is told by readers of what they decode into the points.
+	Meter *Meter
 }
 
 // Len counts the points.

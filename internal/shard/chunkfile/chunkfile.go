@@ -72,8 +72,16 @@ func Read(p *chunk.Points, c *table.Cursor, file *table.Table, key []byte, minT,
 	for ok := c.Seek(key); ok && bytes.Equal(c.Key(), key); ok = c.Next() {
 		s := chunk.Summarize(c.Value(), file.Epoch())
 		if s.MinT <= maxT && s.MaxT >= minT {
+			known := len(p.H)
 			if err := chunk.Decode(p, c.Value(), file.Epoch()); err != nil {
 				c.Fail(err)
+			}
+			histogramBytes := 0
+			for _, h := range p.H[min(known, len(p.H)):] {
+				histogramBytes += len(h)
+			}
+			if err := p.Meter.Add(int(s.Points), histogramBytes); err != nil {
+				return err
 			}
 		}
 		if s.MaxT >= maxT {

@@ -231,3 +231,26 @@ func (h *Head) Free() {
 	h.streams = nil
 	h.arena.Free(h.pool)
 }
+
+// Count returns the number of points in a stream, without decoding them.
+func Count(stream []byte) (points int) {
+	var tag, size uint64
+	for i := 0; i < len(stream); {
+		tag, i = uvarint(stream, i)
+		switch tag & 3 {
+		case nextDecimal:
+			_, i = uvarint(stream, i)
+		case rawFloat:
+			i += 8
+		case escape:
+			_, i = uvarint(stream, i)
+			if tag != histogram {
+				continue
+			}
+			size, i = uvarint(stream, i)
+			i += int(size)
+		}
+		points++
+	}
+	return points
+}
