@@ -263,6 +263,23 @@ func TestTightMemoryStopsOnlyTheCulpritsNewSeries(t *testing.T) {
 	})
 }
 
+func TestAFewSeriesWithLongLabelsMakeACulpritToo(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("long", func(s *tenant.Settings) { s.Partitions = 1 })
+		long := hosts("up", 0, 65, time.Now(), 1)
+		for i := range long {
+			for n := range 60 {
+				long[i].Labels = append(long[i].Labels, prompb.Label{Name: fmt.Sprint("l", n), Value: strings.Repeat("x", 4000)})
+			}
+		}
+		c.post("long", long[:64]).is(t, 204, "")
+		c.used.Store(memory / 10 * 8)
+		time.Sleep(time.Second)
+		c.post("long", long[64:]).is(t, 503, "tenant long is creating the most series")
+		c.post("neighbour", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+	})
+}
+
 func TestIdleSeriesStopCounting(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 20 })

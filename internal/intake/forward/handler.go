@@ -247,6 +247,9 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		unknown = replica.Shard().Unknown(p.Tenant, p.Series, nil)
 	}
 	fresh := len(unknown)
+	if refusal := h.mayStoreLabels(p, unknown); refusal != nil {
+		return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: refusal.Detail}
+	}
 	unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil })
 	if len(unknown) > 0 {
 		if refusal := h.cfg.MemoryLimiter.MayCreate(p.Tenant, len(unknown)); refusal != nil {
@@ -264,6 +267,18 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		h.countLate(replica, p)
 	}
 	return admittedBatch{tenant: p.Tenant, newSeries: fresh, memory: permit}, nil
+}
+
+// mayStoreLabels judges new series again once their labels have come, if those are far longer than usual. The first time, only their number was known.
+func (h *AppendHandler) mayStoreLabels(p *batch.Batch, unknown []int) *limits.Refusal {
+	further := 0
+	for _, i := range unknown {
+		further += len(p.Series[i].Labels) / limits.BytesPerSeries
+	}
+	if further == 0 {
+		return nil
+	}
+	return h.cfg.MemoryLimiter.MayCreate(p.Tenant, further)
 }
 
 func throttled(tenant string, replica *partition.Replica) *Ack {

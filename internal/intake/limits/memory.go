@@ -21,8 +21,8 @@ const (
 	// Replicas create this many series in a few tens of milliseconds, for which readers of their logs wait.
 	maxSeriesInCreation = 16 << 10
 
-	// What a series costs, for judging whether a tenant's growth matters.
-	bytesPerSeries = 1000
+	// BytesPerSeries is what a series costs, for judging whether a tenant's growth matters.
+	BytesPerSeries = 1000
 	growthHalfLife = time.Minute
 )
 
@@ -119,12 +119,12 @@ func (m *MemoryLimiter) MayCreate(tenant string, series int) *Refusal {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	growth := m.growth[tenant] + float64(series)
-	bytes := float64(series * bytesPerSeries)
+	bytes := float64(series * BytesPerSeries)
 	m.growth[tenant] = growth
 	m.most = max(m.most, growth)
 	// The tighter it gets, the less it takes to be a culprit: many tenants may be growing at once.
 	foreseen := m.pressure() + (m.promised+bytes)/float64(m.limit)
-	culprit := growth >= m.most/2*math.Pow(leeway(m.pressure()), 4) && growth*bytesPerSeries >= float64(m.limit)/100
+	culprit := growth >= m.most/2*math.Pow(leeway(m.pressure()), 4) && growth*BytesPerSeries >= float64(m.limit)/100
 	switch {
 	case foreseen >= tight && culprit:
 		return m.refusal("tenant " + tenant + " is creating the most series")
