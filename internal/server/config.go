@@ -155,7 +155,7 @@ func (c Config) listenForPeers(http net.Addr) (net.Listener, error) {
 // member returns the node's entry for the catalog, without its ID.
 func (c Config) member(http, peers net.Addr) catalog.Member {
 	hostname, _ := os.Hostname()
-	m := catalog.Member{Peer: cmp.Or(c.Advertise, reachable(peers, hostname)), Zone: c.Zone, Roles: c.Roles}
+	m := catalog.Member{Peer: cmp.Or(c.Advertise, reachable(peers, hostname)), Zone: c.Zone, Roles: c.Roles, Memory: c.MemoryBytes}
 	host, _, _ := net.SplitHostPort(m.Peer)
 	if loopback(m.Peer) {
 		host = hostname

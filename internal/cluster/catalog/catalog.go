@@ -78,6 +78,8 @@ type Member struct {
 	Zone  string     `json:"zone,omitempty"`
 	Roles []Role     `json:"roles"`
 	State State      `json:"state"`
+	// Memory is its --memory, in bytes.
+	Memory int64 `json:"memory,omitempty"`
 	// Joined is when it became a member, in Unix milliseconds by the clock of the node that let it in.
 	Joined int64 `json:"joined,omitempty"`
 }

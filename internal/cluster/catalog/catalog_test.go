@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -115,6 +116,45 @@ func TestATenantsGroupsShareOneBudgetOfMemory(t *testing.T) {
 	requireRefused(t, s, sized("small", 31), "over its max_rule_bytes of 100")
 	require.NoError(t, s.apply(configure("a", `{"max_rule_bytes": 10}`)))
 	require.NoError(t, s.apply(sized("large", 60)), "a tenant over its limit can shrink a group")
+}
+
+func TestAllTenantsRulesTogetherFitEachNode(t *testing.T) {
+	const memory = 1000
+	s := testState(t)
+	for _, m := range s.members {
+		m.Memory = memory
+		require.NoError(t, s.apply(Change{Join: &m}))
+	}
+	group := func(tenant string, number, bytes int) Change {
+		return Change{PutGroup: &RuleGroup{Tenant: tenant, Namespace: "n", Name: fmt.Sprint(number), YAML: fmt.Append(nil, bytes), Bytes: bytes}}
+	}
+	for _, tenant := range []string{"a", "b", "c", "d"} {
+		require.NoError(t, s.apply(configure(tenant, `{}`)))
+		for number := range 100 {
+			_ = s.apply(group(tenant, number, 10)) // Most are refused.
+		}
+	}
+	for _, m := range s.members {
+		held := 0
+		for p, groups := range s.groupsByOwner {
+			for _, g := range groups {
+				if slices.Contains(s.Placements[multiraft.Group(p)].Voters, m.ID) {
+					held += g.Bytes
+				}
+			}
+		}
+		require.Less(t, held, memory/5*2)
+	}
+	requireRefused(t, s, group("a", 100, 10), "share of that node's --memory")
+	require.NoError(t, s.apply(group("a", 0, 9)), "a group can always shrink")
+	require.NoError(t, s.apply(configure("newcomer", `{}`)))
+	require.NoError(t, s.apply(group("newcomer", 0, 5)))
+
+	restored, err := newState(s.Snapshot)
+	require.NoError(t, err)
+	require.Equal(t, s.ruleBytes, restored.ruleBytes)
+	require.NoError(t, s.apply(Change{DeleteGroups: &DeleteGroups{Tenant: "a"}}))
+	require.NoError(t, s.apply(group("a", 0, 80)))
 }
 
 func TestAGroupThatIsReplacedOftenIsNotKeptEachTime(t *testing.T) {

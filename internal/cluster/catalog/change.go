@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -328,6 +329,14 @@ func (s *state) putGroup(g RuleGroup) error {
 	if err := checkRuleLimits(t, others, old, &g); err != nil {
 		return err
 	}
+	growth := g.Bytes
+	if exists {
+		growth -= old.Bytes
+	}
+	if err := s.checkRuleMemory(&g, others, growth); err != nil {
+		return err
+	}
+	s.ruleBytes[g.Owner] += growth
 	g.Revision = s.Version
 	s.RulesVersion = s.Version
 	s.RuleGroups[g.Tenant] = slices.Insert(others, i, &g)
@@ -358,6 +367,35 @@ func checkRuleLimits(t *tenant.Tenant, others []*RuleGroup, old, g *RuleGroup) e
 	return nil
 }
 
+// checkRuleMemory refuses a group for which one of the nodes that may come to evaluate it has no room. Rules get two
+// fifths of a node's memory. A tenant may hold as much of that as it leaves free, so there is always room for another's.
+func (s *state) checkRuleMemory(g *RuleGroup, others []*RuleGroup, growth int) error {
+	if growth <= 0 {
+		return nil
+	}
+	for _, id := range s.Placements[multiraft.Group(g.Owner)].Voters {
+		m := s.Members[id]
+		holds := func(p model.Partition) bool { return slices.Contains(s.Placements[multiraft.Group(p)].Voters, id) }
+		free := int(m.Memory/5*2) - growth
+		for p, bytes := range s.ruleBytes {
+			if holds(p) {
+				free -= bytes
+			}
+		}
+		held := g.Bytes
+		for _, other := range others {
+			if holds(other.Owner) {
+				held += other.Bytes
+			}
+		}
+		if m.Memory > 0 && held > free {
+			return invalid("the rules of tenant %s would take %d bytes once parsed on node %s, which is over the tenant's share of that node's --memory, "+
+				"whatever its max_rule_bytes. Delete groups, shorten their regular expressions and labels, or ask an administrator for more memory", g.Tenant, held, id)
+		}
+	}
+	return nil
+}
+
 func (s *state) deleteGroups(c DeleteGroups) {
 	var kept []*RuleGroup
 	for _, g := range s.RuleGroups[c.Tenant] {
@@ -366,6 +404,7 @@ func (s *state) deleteGroups(c DeleteGroups) {
 			continue
 		}
 		s.groupsByOwner[g.Owner] = without(s.groupsByOwner[g.Owner], g)
+		s.ruleBytes[g.Owner] -= g.Bytes
 		s.RulesVersion = s.Version
 	}
 	s.RuleGroups[c.Tenant] = kept

@@ -102,6 +102,8 @@ type state struct {
 	members         []Member
 	tenants         map[string]*tenant.Tenant
 	groupsByOwner   map[model.Partition][]*RuleGroup
+	// ruleBytes is the sum of the Bytes of each partition's groups.
+	ruleBytes map[model.Partition]int
 }
 
 // CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
@@ -123,6 +125,7 @@ func newState(from Snapshot) (*state, error) {
 		return nil, fmt.Errorf("reading the catalog: %w", err)
 	}
 	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, groupsByOwner: map[model.Partition][]*RuleGroup{}}
+	s.ruleBytes = map[model.Partition]int{}
 	s.indexMembers()
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		if err := s.setTenant(id, s.Tenants[id]); err != nil {
@@ -130,6 +133,7 @@ func newState(from Snapshot) (*state, error) {
 		}
 		for _, g := range s.RuleGroups[id] {
 			s.groupsByOwner[g.Owner] = append(s.groupsByOwner[g.Owner], g)
+			s.ruleBytes[g.Owner] += g.Bytes
 		}
 	}
 	return s, nil
