@@ -35,25 +35,31 @@ func TestFloods(t *testing.T) {
 
 func floods() []flood {
 	slowPattern := `{v=~"` + strings.Repeat("(?:a?[ab]?){1000}", 30) + `"}`
+	lingering := "- {alert: A, expr: 'host * 0 + time()', keep_firing_for: 1d, labels: {v: '{{ $value }}'}}\n"
 	deepSum := strings.Repeat("a+", 2400) + "a"
 	all := []flood{
 		{name: "nothing", tenants: 1},
-		{name: "long names", usual: true, tenants: 6, clients: 60, next: anyOf(ask("query", "query", longName), ask("query", "query", longJoin))},
+		{name: "long names", tenants: 6, clients: 60, next: anyOf(ask("query", "query", longName), ask("query", "query", longJoin))},
 		{name: "slow patterns", tenants: 6, clients: 60, prepare: longValues, next: anyOf(ask("query", "query", slowPattern), ask("series", "match[]", slowPattern))},
 		{name: "slow queries", tenants: 12, clients: 120, next: anyOf(ask("query", "query", endless))},
 		{name: "syntax trees", tenants: 6, clients: 300, next: anyOf(unread(ask("parse_query", "query", deepSum)))},
 		{name: "quoted errors", tenants: 6, clients: 120, next: anyOf(ask("query", "time", strings.Repeat("\x00", 300_000)), unread(ask("labels", "start", strings.Repeat("<", 300_000))))},
-		{name: "metadata", tenants: 2, clients: 120, prepare: longHelp, next: anyOf(ask("metadata"))},
+		{name: "metadata", usual: true, tenants: 2, clients: 120, prepare: longHelp, next: anyOf(ask("metadata"))},
 		{name: "label names", tenants: 3, clients: 120, prepare: manyNames, next: anyOf(ask("status/tsdb"))},
 		{name: "label lists", tenants: 3, clients: 120, prepare: manyNames, next: anyOf(ask("labels"), unread(ask("series", "match[]", "names")))},
-		{name: "one dense series", tenants: 1, clients: 30, prepare: denseSeries, next: anyOf(ask("query", "query", "sum(count_over_time(dense[1d]))"), ask("query", "query", "dense[1d]"))},
+		{name: "one dense series", usual: true, tenants: 1, clients: 30, prepare: denseSeries, next: anyOf(ask("query", "query", "sum(count_over_time(dense[1d]))"), ask("query", "query", "dense[1d]"))},
 		{name: "bombs", tenants: 6, clients: 200, next: anyOf(bombs()...)},
 		{name: "histograms", tenants: 6, clients: 60, next: anyOf(largeHistograms())},
 		{name: "long labels", tenants: 6, clients: 30, next: longLabels},
 		{name: "invalid groups", tenants: 6, clients: 64, next: anyOf(putGroup("name: g\nrules: {" + strings.Repeat("abc,", 240_000) + "}"))},
-		{name: "heavy groups", tenants: 6, clients: 12, next: heavyGroup},
+		{name: "heavy groups", usual: true, tenants: 6, clients: 12, next: heavyGroup},
 		{name: "costly rules", tenants: 6, prepare: groupsOf(4, "1s", "- {alert: A, expr: '"+longName+"'}\n- {alert: B, expr: '"+endless+"'}\n")},
 		{name: "frequent rules", tenants: 6, prepare: groupsOf(20, "100ms", strings.Repeat("- {alert: A, expr: 'vector(time())', labels: {v: '{{ $value }}'}}\n", 50))},
+		{name: "many tenants' slow rules", tenants: 16, prepare: groupsOf(3, "1s", "- {alert: A, expr: '"+endless+"'}\n")},
+		{name: "lingering alerts", tenants: 6, prepare: func() []request { return append(manyHosts(), groupsOf(8, "1s", lingering)()...) }},
+		{name: "rule churn", tenants: 6, clients: 60, next: smallGroup},
+		{name: "new series", tenants: 6, clients: 30, next: newSeries},
+		{name: "late points", tenants: 6, clients: 30, next: latePoints},
 		{name: "watermarks", tenants: 6, clients: 600, next: anyOf(request{method: "GET", path: "/api/v1/watermark"}, request{method: "GET", path: "/api/v1/alerts"})},
 	}
 	return append(all, flood{name: "random", tenants: 6, clients: 60, prepare: longValues, next: mutationsOf(all)})
@@ -211,4 +217,30 @@ func groupsOf(count int, interval, rules string) func() []request {
 		}
 		return all
 	}
+}
+
+func smallGroup(r *rand.Rand) request {
+	return putGroup(fmt.Sprintf("name: g%d\ninterval: 1s\nrules:\n- {record: r%d, expr: 'count({__name__=~\"r.+\"})'}\n", r.IntN(1000), r.IntN(1000)))
+}
+
+func newSeries(r *rand.Rand) request {
+	var w prompb.WriteRequest
+	for range 2000 {
+		w.Timeseries = append(w.Timeseries, pointOf("host", prompb.Label{Name: "id", Value: fmt.Sprint(r.Int64())}))
+	}
+	return writeOf(w)
+}
+
+func manyHosts() []request { return []request{newSeries(rand.New(rand.NewPCG(1, 1)))} }
+
+// latePoints writes one series in no order, or reads it.
+func latePoints(r *rand.Rand) request {
+	if r.IntN(2) == 0 {
+		return ask("query", "query", "count_over_time(late[1d])")
+	}
+	s := pointOf("late")
+	for range 20_000 {
+		s.Samples = append(s.Samples, prompb.Sample{Timestamp: s.Samples[0].Timestamp - r.Int64N(3_000_000), Value: r.Float64()})
+	}
+	return writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{s}})
 }

@@ -28,6 +28,7 @@ var (
 	floodNames = flag.String("flood.names", "", "a regular expression for the floods of TestFloods; by default, a few that once filled a node")
 	floodFor   = flag.Duration("flood.for", 3*time.Second, "how long each flood lasts")
 	floodWait  = flag.Duration("flood.wait", waitLimit, "how long the honest tenant waits for an answer or a page")
+	floodRule  = flag.String("flood.rule", "breach", "the expression of the honest tenant's alert")
 	floodSeed  = flag.Uint64("flood.seed", 1, "the seed of the floods' random choices")
 )
 
@@ -89,7 +90,7 @@ func startSiege(t *testing.T, binary string) *siege {
 	base := s.nodes[0].URL
 	s.honest = issue(t, base, "honest", "write", "read", "rules").Token
 	decode[any](t, call("PUT", base+"/admin/tenants/honest", `{"lateness_seconds": 1}`, bearer(adminToken)...))
-	group := "name: g\ninterval: 1s\nrules:\n- {alert: Honest, expr: breach}\n"
+	group := "name: g\ninterval: 1s\nrules:\n- {alert: Honest, expr: '" + *floodRule + "'}\n"
 	decode[any](t, call("POST", base+"/prometheus/config/v1/rules/n", group, bearer(s.honest)...))
 	return s
 }
