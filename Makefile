@@ -22,6 +22,7 @@ test: build raced
 ## test-e2e: with the real programs that Tidemark works with.
 test-e2e: tools raced
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -timeout 30m ./test/e2e
+	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -run InS3 ./test/cluster
 
 ## test-sim: the log, and the way from agent to page, under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500

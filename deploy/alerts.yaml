@@ -111,6 +111,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has a replica that cannot apply its log."}
 
+      - alert: TidemarkHistoryNotSealed
+        expr: tidemark_shard_unsealed_periods > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not been able to move old points into blocks for an hour."}
+
       - alert: TidemarkDataDamaged
         expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_raft_damaged_replicas > 0
         labels: {severity: warning}

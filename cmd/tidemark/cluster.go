@@ -12,6 +12,7 @@ import (
 
 func clusterCommand() *cobra.Command {
 	var cfg localcluster.Config
+	var bucket string
 	cmd := &cobra.Command{
 		Use:   "cluster [flags] [-- flags for each node]",
 		Short: "Run a cluster on this machine, each node a process",
@@ -30,6 +31,9 @@ addresses, process id and command. A node that dies is not restarted; its comman
 				return err
 			}
 			cfg.Binary = self
+			if bucket != "" {
+				args = append([]string{"--bucket", bucket}, args...)
+			}
 			cfg.Args = func(int) []string { return args }
 			cfg.Output = cmd.ErrOrStderr()
 			cluster, err := localcluster.Start(cmd.Context(), cfg)
@@ -53,5 +57,6 @@ addresses, process id and command. A node that dies is not restarted; its comman
 	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
 	f.StringVar(&cfg.ExternalURL, "external-url", "", "the load balancer's `URL`, by which senders and people reach the cluster")
+	f.StringVar(&bucket, "bucket", "", bucketUsage)
 	return cmd
 }

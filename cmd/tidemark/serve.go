@@ -10,9 +10,11 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/cli"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/server"
+	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 const minMemory = 128 << 20
@@ -20,7 +22,7 @@ const minMemory = 128 << 20
 func serveCommand() *cobra.Command {
 	cfg := server.Config{Release: cli.Version()}
 	var roles []string
-	var memory, level string
+	var memory, cache, level string
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -36,6 +38,10 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 				cfg.Roles = append(cfg.Roles, catalog.Role(role))
 			}
 			cfg.MemoryBytes, err = memoryLimit(memory)
+			if err != nil {
+				return err
+			}
+			cfg.CacheBytes, err = cacheLimit(cache)
 			if err != nil {
 				return err
 			}
@@ -61,6 +67,10 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 	f.StringVar(&cfg.Zone, "zone", "", "this node's failure zone; a partition's replicas are kept in different ones")
 	f.StringSliceVar(&roles, "roles", []string{"intake", "storage", "query"}, "the work that this node does")
 	f.StringVar(&memory, "memory", "", "the most memory to use, a `size` such as 8GiB (default: 80% of what there is)")
+	f.StringVar(&cfg.Bucket, "bucket", "", bucketUsage)
+	f.StringVar(&cache, "cache-size", "", "the most disk for blocks read from the bucket, a `size` (default: a tenth of what is free)")
+	f.DurationVar(&cfg.BlockDuration, "block-duration", block.DefaultDuration,
+		"how often points are sealed into blocks; shorten it only to test")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
 	f.StringVar(&cfg.ExternalURL, "external-url", "", "the load balancer's `URL`, by which senders and people reach the cluster")
 	f.DurationVar(&cfg.DeadAfter, "dead-after", 10*time.Minute,
@@ -89,6 +99,19 @@ func memoryLimit(flag string) (int64, error) {
 	bytes, err := humanize.ParseBytes(flag)
 	if err != nil || bytes < minMemory || bytes > math.MaxInt64 {
 		return 0, fmt.Errorf("--memory must be a size of at least 128MiB, such as 8GiB, not %q", flag)
+	}
+	return int64(bytes), nil
+}
+
+const bucketUsage = "the `URL` where sealed blocks live, s3://BUCKET/PREFIX or file:///PATH (default: on the replicas' disks)"
+
+func cacheLimit(flag string) (int64, error) {
+	if flag == "" {
+		return 0, nil
+	}
+	bytes, err := humanize.ParseBytes(flag)
+	if err != nil || bytes < blockstore.MinCacheBytes || bytes > math.MaxInt64 {
+		return 0, fmt.Errorf("--cache-size must be a size of at least 64MiB, such as 100GiB, not %q", flag)
 	}
 	return int64(bytes), nil
 }

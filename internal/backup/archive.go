@@ -18,8 +18,8 @@ const (
 	filePrefix = "files/"
 )
 
-// WriteArchive writes a snapshot and its files as a tar archive.
-func WriteArchive(w io.Writer, snapshot multiraft.Snapshot, dir vfs.FS) error {
+// WriteArchive writes a snapshot and its files as a tar archive, and with them the blocks that are only in the bucket.
+func WriteArchive(w io.Writer, snapshot multiraft.Snapshot, dir vfs.FS, blocks ...RemoteBlock) error {
 	archive := tar.NewWriter(w)
 	add := func(name string, r io.ReaderAt, size int64) error {
 		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: size}); err != nil {
@@ -44,7 +44,23 @@ func WriteArchive(w io.Writer, snapshot multiraft.Snapshot, dir vfs.FS) error {
 			return err
 		}
 	}
+	for _, b := range blocks {
+		err := archive.WriteHeader(&tar.Header{Name: filePrefix + b.Name, Mode: 0o644, Size: b.Size})
+		if err == nil {
+			err = b.Copy(archive)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return archive.Close()
+}
+
+// A RemoteBlock is a block that a snapshot needs and that is not among its files.
+type RemoteBlock struct {
+	Name string
+	Size int64
+	Copy func(io.Writer) error
 }
 
 // readArchive unpacks what WriteArchive wrote into dir.

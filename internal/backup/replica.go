@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -43,7 +44,12 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string) (*tem
 	if err != nil {
 		return nil, permanentError{err}
 	}
-	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{})}
+	// The archive has every block, so the block store needs no bucket.
+	blocks, err := blockstore.New(blockstore.Config{FS: vfs.Sub(vfs.OS(folder), "cache")})
+	if err != nil {
+		return nil, permanentError{errors.Join(err, os.RemoveAll(folder))}
+	}
+	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks})}
 	sum := sha256.New()
 	snapshot, err := readArchive(io.TeeReader(archive, sum), vfs.OS(folder))
 	if err == nil {
@@ -78,7 +84,7 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		defer set.Close()
 		var samples shard.Samples
 		for i := range set.Len() {
-			if err := set.Read(i, &samples); err != nil {
+			if err := set.Read(ctx, i, &samples); err != nil {
 				return err
 			}
 			if err := visit(set.Labels(i, nil), &samples); err != nil {

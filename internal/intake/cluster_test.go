@@ -279,7 +279,7 @@ func (c *cluster) stored(id string) map[string][]float64 {
 		require.NoError(c.t, err)
 		for i := range set.Len() {
 			var samples shard.Samples
-			require.NoError(c.t, set.Read(i, &samples))
+			require.NoError(c.t, set.Read(c.t.Context(), i, &samples))
 			for _, at := range samples.T {
 				require.Equal(c.t, p, t.Layout.Route(set.ID(i), at))
 			}

@@ -21,7 +21,7 @@ import (
 
 // FormatVersion is the first byte of every entry and of the snapshot. The data folder has a version of its own, but
 // a snapshot also leaves that folder in a backup, and must then still be recognized as another release's.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // The kinds of entry.
 const (
@@ -31,6 +31,8 @@ const (
 	kindFence
 	kindForget
 	kindMetadata
+	kindCut
+	kindBlocks
 )
 
 // Replica is one node's copy of a partition.
@@ -158,6 +160,10 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyForget(in.Rest())
 	case kindMetadata:
 		err = r.metadata.Apply(in.Rest())
+	case kindCut:
+		err = r.applyCut(in.Rest())
+	case kindBlocks:
+		err = r.applyBlocks(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}

@@ -70,7 +70,7 @@ type read struct {
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
 	// damaged are the partitions whose only replica has met a damaged file.
-	damaged []model.Partition
+	damaged map[model.Partition][]rpc.NodeID // the replicas that cannot read each
 }
 
 func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
@@ -326,19 +326,22 @@ func (r *read) recheck(ctx context.Context, partitions []model.Partition) (_ *ti
 	}
 }
 
+// isDamaged reports whether every replica of a partition has said that it cannot read it, so that there is none to wait for.
 func (r *read) isDamaged(p model.Partition) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.Contains(r.damaged, p)
+	return len(r.damaged[p]) > 0 && len(r.damaged[p]) >= len(r.cfg.Catalog.Replicas(p))
 }
 
-// noteDamage remembers the partitions that have no other replica to wait for.
-func (r *read) noteDamage(partitions []model.Partition) {
+func (r *read) noteDamage(node rpc.NodeID, partitions []model.Partition) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.damaged == nil {
+		r.damaged = map[model.Partition][]rpc.NodeID{}
+	}
 	for _, p := range partitions {
-		if len(r.cfg.Catalog.Replicas(p)) == 1 {
-			r.mu.Lock()
-			r.damaged = append(r.damaged, p)
-			r.mu.Unlock()
+		if !slices.Contains(r.damaged[p], node) {
+			r.damaged[p] = append(r.damaged[p], node)
 		}
 	}
 }
@@ -413,7 +416,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	stats.Bytes = len(body)
 	stats.Work = reply.Work
 	if len(reply.Refused) > 0 {
-		r.noteDamage(reply.Damaged)
+		r.noteDamage(c.Node, reply.Damaged)
 		stats.Outcome = fmt.Sprintf("refused %d partitions", len(reply.Refused))
 	}
 	if reply.Err != nil {

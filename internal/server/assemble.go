@@ -21,10 +21,13 @@ import (
 	"github.com/harborlight/tidemark/internal/api/ui"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/compactor"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/model"
@@ -63,8 +66,12 @@ func (n *node) assemble() error {
 }
 
 func (n *node) assembleStorage() (*shard.Store, error) {
+	blocks, err := n.assembleBlocks()
+	if err != nil {
+		return nil, err
+	}
 	store := shard.New(shard.Config{
-		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.env.clock,
+		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.env.clock, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
 		Retention: func(id string) time.Duration {
 			if t, ok := n.catalog.Tenant(id); ok {
 				return t.Settings.Retention()
@@ -105,7 +112,36 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	catalogReplica.Serve(n.network, n.host)
 	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
+	n.tasks = append(n.tasks, compactor.New(compactor.Config{
+		Replicas: n.replicas, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
+	}).Run)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks)...)
 	return store, nil
+}
+
+func (n *node) assembleBlocks() (*blockstore.Store, error) {
+	cfg := blockstore.Config{
+		FS: n.dir.Cache(), Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
+		Network: n.network, Metrics: n.metrics,
+		Replicas: func(p model.Partition) []rpc.NodeID { return n.catalog.Holders(multiraft.Group(p)) },
+	}
+	if n.cfg.Bucket != "" {
+		b, err := bucket.Open(n.cfg.Bucket)
+		if err != nil {
+			return nil, fmt.Errorf("--bucket: %w", err)
+		}
+		cfg.Bucket = b
+	}
+	blocks, err := blockstore.New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		<-ctx.Done()
+		blocks.Close()
+		return nil
+	})
+	return blocks, nil
 }
 
 func (n *node) assembleWatermarks() *heartbeat.Watermarks {
@@ -250,7 +286,6 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 	n.tasks = append(n.tasks, replicaBalancer.Run)
 	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network)...)
 	n.routes = append(n.routes, ui.Routes()...)
-	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host)...)
 	n.routes = append(n.routes, api.Diagnostics(n.metrics)...)
 	n.routes = append(n.routes, n.env.routes(n)...)
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -38,6 +39,9 @@ type Config struct {
 	Alertmanagers                       []string
 	ExternalURL                         string
 	DeadAfter                           time.Duration
+	Bucket                              string
+	CacheBytes                          int64
+	BlockDuration                       time.Duration
 	AdminToken, ClusterSecret           string
 	TLSCert, TLSKey                     string
 	Insecure                            bool
@@ -56,6 +60,8 @@ func (c Config) check() error {
 		return errors.New("--expect must not be negative")
 	case c.DeadAfter < time.Second:
 		return errors.New("--dead-after must be at least 1s")
+	case c.BlockDuration < time.Second:
+		return errors.New("--block-duration must be at least 1s")
 	case len(c.Roles) == 0:
 		return errors.New("--roles must name at least one of intake, storage and query")
 	}
@@ -71,6 +77,11 @@ func (c Config) check() error {
 	}
 	if u, err := url.Parse(c.ExternalURL); c.ExternalURL != "" && (err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme)) {
 		return fmt.Errorf("--external-url must be the load balancer's address, such as https://tidemark.example, not %q", c.ExternalURL)
+	}
+	if c.Bucket != "" {
+		if _, err := bucket.Open(c.Bucket); err != nil {
+			return fmt.Errorf("--bucket: %w", err)
+		}
 	}
 	byFlag := map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join}
 	for flag, addresses := range byFlag {

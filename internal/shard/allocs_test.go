@@ -38,7 +38,7 @@ func TestTheHotPathsDoNotAllocate(t *testing.T) {
 	require.LessOrEqual(t, testing.AllocsPerRun(50, func() {
 		set, err := store.Select(t.Context(), sel)
 		for i := 0; err == nil && i < set.Len(); i++ {
-			buf, err = set.Labels(i, buf), set.Read(i, &samples)
+			buf, err = set.Labels(i, buf), set.Read(t.Context(), i, &samples)
 		}
 		if err != nil || set.Len() != 20 || len(samples.T) != 52 {
 			t.Fatal(err, len(samples.T))

@@ -66,6 +66,9 @@ func newNode(tb testing.TB, cfg Config, f *fleet.Fleet, partitions int, dir vfs.
 	n := &node{tb: tb, fleet: f, shards: make([]*nodeShard, partitions)}
 	n.now.Store(start)
 	cfg.Clock = n
+	if cfg.Blocks == nil {
+		cfg.Blocks, _ = newBlockStore(tb, dir, nil)
+	}
 	n.cfg, n.store = cfg, New(cfg)
 	for p := 0; p < partitions; p += 2 {
 		require.NoError(tb, dir.MkdirAll(fmt.Sprint(p)))
@@ -172,6 +175,7 @@ func (n *node) endRound() {
 	n.eachShard(func(p int, sh *nodeShard) {
 		if (p/2+n.round)%roundsPerSnapshot == 0 {
 			sh.Forget(now - idleTime)
+			compactNow(n.tb, sh.Shard, now)
 			sh.state, _ = snapshotNow(n.tb, sh.Shard)
 		}
 	})
@@ -231,7 +235,7 @@ func BenchmarkNode(b *testing.B) {
 		for name, bytes := range map[string]int64{"head": st.HeadBytes, "index": st.IndexBytes, "series-table": st.SeriesTableBytes, "label-file": st.LabelBytes} {
 			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
 		}
-		b.ReportMetric(float64(st.PointBytes+st.LabelBytes)/float64(st.DiskPoints), "disk-B/point")
+		b.ReportMetric(float64(st.PointBytes+st.LabelBytes+st.BlockBytes)/float64(st.DiskPoints), "disk-B/point")
 		b.ReportMetric(n.snapshoting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
 	})
 	b.Run("append", n.benchmarkAppend)
@@ -330,7 +334,7 @@ func (n *node) benchmarkQuery(b *testing.B, selections []Selection, read bool) {
 			if j%PrefetchBatch == 0 {
 				set.Prefetch(j)
 			}
-			buf, err = set.Labels(j, buf), set.Read(j, &samples)
+			buf, err = set.Labels(j, buf), set.Read(b.Context(), j, &samples)
 		}
 		if err != nil {
 			b.Fatal(err)

@@ -94,7 +94,7 @@ func TestAReadFailsOnceItsShardIsClosed(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotOpen)
 
 	openShard(t, store, 0, vfstest.NewMemory(), nil).Append("a", Origin{}, []model.Series{point("a", start, 2, "__name__", "up", "other", "series")})
-	require.ErrorIs(t, set.Read(0, &Samples{}), ErrNotOpen)
+	require.ErrorIs(t, set.Read(t.Context(), 0, &Samples{}), ErrNotOpen)
 	require.Equal(t, `{__name__="up"}`, set.Labels(0, nil).String())
 }
 

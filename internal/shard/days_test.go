@@ -23,7 +23,7 @@ var (
 // Every host is a container that incarnations for half an hour, so all series are new 48 times a day.
 func TestMemoryAndDiskLevelOff(t *testing.T) {
 	world := fleet.New(fleet.Config{Seed: 1, Tenants: 3, Hosts: 10 * *churnHosts, Lifetime: 30 * time.Minute})
-	n := newNode(t, Config{Retention: func(string) time.Duration { return *churnKeep }}, world, 2, unsynced{vfs.OS(t.TempDir())})
+	n := newNode(t, Config{BlockDuration: min(time.Hour, *churnKeep/48), Retention: func(string) time.Duration { return *churnKeep }}, world, 2, unsynced{vfs.OS(t.TempDir())})
 	n.hosts = slices.DeleteFunc(n.hosts, func(h nodeHost) bool { return !h.Churns })
 	type peak struct{ series, files, memory, disk int64 }
 	peaks := make([]peak, *churnDays)
@@ -33,7 +33,7 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 			n.run(30 * time.Minute)
 			st := n.store.Stats()
 			p.series, p.files = max(p.series, int64(st.Series)), max(p.files, int64(st.Files))
-			p.memory, p.disk = max(p.memory, st.SeriesTableBytes+st.HeadBytes+st.IndexBytes), max(p.disk, st.PointBytes+st.LabelBytes)
+			p.memory, p.disk = max(p.memory, st.SeriesTableBytes+st.HeadBytes+st.IndexBytes), max(p.disk, st.PointBytes+st.LabelBytes+st.BlockBytes)
 		}
 		written := testutil.ToFloat64(n.store.metrics.writtenBytes.WithLabelValues(chunkFiles.String()))
 		t.Logf("day %2d: at most %+v; so far %d series and %.0f bytes of blocks written; resident %.0f MiB", day+1, *p, n.shards[0].serial, written, residentBytes()/(1<<20))

@@ -50,16 +50,16 @@ type file struct {
 	damaged bool
 }
 
-// A provenance says which snapshots a file's contents come from.
+// A provenance says which part of the log a file's contents come from.
 type provenance struct {
-	since, until int64  // the shard's clock at the first and the last
-	serial       uint64 // the shard's newest series at the last
+	period uint64 // of a chunk file's points; for other files, the one in which they were written
+	serial uint64 // no series in the file has a higher one
 }
 
 func newFile(t *table.Table, v provenance) file {
 	f := file{Table: t, provenance: v, minT: math.MaxInt64, maxT: math.MinInt64}
 	for _, e := range t.Extents() {
-		f.items = f.items + e.Items
+		f.items += e.Items
 		f.minT = min(f.minT, e.MinT)
 		f.maxT = max(f.maxT, e.MaxT)
 	}
@@ -77,4 +77,15 @@ func (fs *files) holds(t *table.Table) bool {
 		}
 	}
 	return false
+}
+
+// ofPeriods returns the files of the periods from first to last, which are neighbours.
+func ofPeriods(list []file, first, last uint64) []file {
+	for len(list) > 0 && list[0].period < first {
+		list = list[1:]
+	}
+	for len(list) > 0 && list[len(list)-1].period > last {
+		list = list[:len(list)-1]
+	}
+	return list
 }

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -37,7 +35,7 @@ func (sel *Selection) hold(bytes int) error {
 	return sel.Hold(bytes)
 }
 
-// A finder finds the series of one Selection, in memory and in index files. Its buffers
+// A finder finds the series of one Selection, in memory and on disk. Its buffers
 // are reused from query to query.
 type finder struct {
 	sel        Selection
@@ -47,7 +45,7 @@ type finder struct {
 	search     index.Search
 	diskSearch diskindex.Search
 	refs       []index.Ref
-	// matchers are the Selection's, for an index files.
+	// matchers are the Selection's, for the on-disk indexes.
 	matchers []regex.Matcher
 	selected
 }
@@ -113,7 +111,7 @@ func (s *Store) release(f *finder) {
 }
 
 // searchMemory calls visit, under the shard's lock, for each matching series of the
-// ith part that is in memory and has lived in the span, until it returns false.
+// ith shard that is in memory and has lived in the span, until it returns false.
 func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.Doc, slot uint32, rec *seriestable.Record) bool) error {
 	p := &f.shards[i]
 	during := seriestable.Between(p.minT, f.sel.MaxT)
@@ -139,32 +137,61 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 	return nil
 }
 
-// searchDisk must follow searchMemory, so that it has whatever left memory in
-// the meantime. It may therefore visit a series again. It fails if the shard is closed.
+// searchDisk must follow searchMemory, so that it has whatever left memory in the
+// meantime. It may visit an incarnation again, and once for each block that has points
+// of it, with its lifetime there. It fails if the shard is closed.
 func (f *finder) searchDisk(ctx context.Context, i int, visit func(diskindex.Series) error) error {
 	p := &f.shards[i]
+	var missed misses
+	searched := map[*sealedBlock]bool{}
 	for p.evictedMaxT.Load() >= p.minT {
-		p.mu.RLock()
-		closed := p.closed
-		t := p.tenants[f.sel.Tenant]
-		list := p.files[indexFiles]
-		p.mu.RUnlock()
-		if closed {
-			return notOpen(p.partition)
+		again, err := p.settle(ctx, &missed, f.searchDiskOnce(ctx, p, &missed, searched, visit))
+		if !again {
+			return err
 		}
-		if t == nil {
-			return nil
+	}
+	return nil
+}
+
+func (f *finder) searchDiskOnce(
+	ctx context.Context, p *selectedShard, missed *misses, searched map[*sealedBlock]bool, visit func(diskindex.Series) error,
+) error {
+	var t tenant
+	p.mu.RLock()
+	closed := p.closed
+	known := p.tenants[f.sel.Tenant]
+	if known != nil {
+		t = *known
+	}
+	files := p.files[indexFiles]
+	served := p.served
+	p.mu.RUnlock()
+	if closed {
+		return notOpen(p.partition)
+	}
+	if known == nil {
+		return nil
+	}
+	p.tenant = t.number
+	q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.matchers}
+	for _, b := range served.blocks {
+		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] {
+			continue
 		}
-		p.tenant = t.number
-		q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.matchers}
-		var err error
-		for j := 0; j < len(list) && err == nil; j++ {
-			if list[j].overlaps(t.number, p.minT, f.sel.MaxT) {
-				err = f.diskSearch.Find(ctx, list[j].Table, q, visit)
+		index, err := b.open()
+		if err == nil {
+			err = f.diskSearch.Find(ctx, index, q, visit)
+		}
+		searched[b] = err == nil
+		if err := missed.note(p.Shard, served, b, err); err != nil {
+			return err
+		}
+	}
+	for i := 0; i < len(files) && !missed.retry; i++ {
+		if files[i].overlaps(t.number, p.minT, f.sel.MaxT) {
+			if err := f.diskSearch.Find(ctx, files[i].Table, q, visit); err != nil {
+				return err
 			}
-		}
-		if !errors.Is(err, fs.ErrClosed) {
-			return p.reportDamage(err)
 		}
 	}
 	return nil

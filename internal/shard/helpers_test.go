@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -10,7 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -35,7 +39,7 @@ func query(t testing.TB, s *Store, sel Selection) (answer, error) {
 		l := set.Labels(i, nil)
 		assert.True(t, idOf(sel.Tenant, l) == set.ID(i) && !seen[set.ID(i)], "%s has the wrong ID, or comes twice", l)
 		seen[set.ID(i)] = true
-		if err := set.Read(i, &samples); err != nil {
+		if err := set.Read(t.Context(), i, &samples); err != nil {
 			return nil, err
 		}
 		points := map[int64]string{}
@@ -93,4 +97,34 @@ func everything(tenant string, pairs ...string) Selection {
 		sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchEqual, pair[0], pair[1]))
 	}
 	return sel
+}
+
+func decodeList(t testing.TB, encoded []byte) *block.List {
+	list, err := block.DecodeList(encoded)
+	require.NoError(t, err)
+	return list
+}
+
+// newBlockStore returns a block store on the same file system as dir, and a folder beside it for a replica.
+func newBlockStore(t testing.TB, root vfs.FS, b bucket.Bucket) (*blockstore.Store, vfs.FS) {
+	blocks, err := blockstore.New(blockstore.Config{FS: vfs.Sub(root, "cache"), Bucket: b})
+	require.NoError(t, err)
+	t.Cleanup(blocks.Close)
+	require.NoError(t, root.MkdirAll("replica"))
+	return blocks, vfs.Sub(root, "replica")
+}
+
+// compactNow does what the compactor does for a partition's only replica.
+func compactNow(t testing.TB, sh *Shard, now int64) {
+	if period, due := sh.CutDue(now); due {
+		sh.Cut(period)
+	}
+	for progress := true; progress; {
+		var err error
+		progress, err = sh.Compact(t.Context(), now, func(_ context.Context, list []byte) error {
+			sh.Publish(decodeList(t, list))
+			return nil
+		})
+		assert.NoError(t, err)
+	}
 }

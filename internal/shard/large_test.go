@@ -31,14 +31,14 @@ func TestALargeSeriesIsReadOnlyWithPermission(t *testing.T) {
 			set, err := store.Select(t.Context(), everything("a"))
 			require.NoError(t, err)
 			samples := Samples{Room: func(int) error { return errNoRoom }}
-			require.ErrorIs(t, set.Read(0, &samples), errNoRoom, place)
+			require.ErrorIs(t, set.Read(t.Context(), 0, &samples), errNoRoom, place)
 
 			granted := 0
 			samples.Room = func(bytes int) error {
 				granted = bytes
 				return nil
 			}
-			require.NoError(t, set.Read(0, &samples))
+			require.NoError(t, set.Read(t.Context(), 0, &samples))
 			require.Len(t, samples.T, len(series.Points))
 			require.Greater(t, granted, 16*len(samples.T)+20_000*len(series.Histograms), place)
 			set.Close()

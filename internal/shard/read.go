@@ -1,14 +1,14 @@
 package shard
 
 import (
-	"errors"
-	"io/fs"
+	"context"
 	"math"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/head"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -29,15 +29,22 @@ type reader struct {
 	streams        []byte
 	ends           []int
 	cursors        []table.Cursor
+	used           int // of the cursors, by the incarnation being read
+	tenant         uint32
+	serial         uint64
 	key            chunkfile.Key
 	meter          chunk.Meter
+	missed         misses
 }
 
 // Read replaces the contents of into with the points that series i has in the span.
-func (set *Set) Read(i int, into *Samples) error { return set.ReadFrom(i, math.MinInt64, into) }
+// It may wait for the bucket; see Yielder.
+func (set *Set) Read(ctx context.Context, i int, into *Samples) error {
+	return set.ReadFrom(ctx, i, math.MinInt64, into)
+}
 
 // ReadFrom is Read for the part of the span that begins at minT.
-func (set *Set) ReadFrom(i int, minT int64, into *Samples) error {
+func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) error {
 	r := set.store.readers.Get().(*reader)
 	defer set.store.putReader(r)
 	r.meter = chunk.Meter{Room: into.Room}
@@ -49,7 +56,7 @@ func (set *Set) ReadFrom(i int, minT int64, into *Samples) error {
 	p.H = nil
 	p.Meter = &r.meter
 	minT = max(minT, f.shards[l.part].minT)
-	err := r.readIncarnations(f, l, minT)
+	err := r.readSeries(ctx, f, l, minT)
 	if err != nil {
 		p.T = p.T[:0]
 		p.V = p.V[:0]
@@ -102,58 +109,73 @@ func (s *Samples) take(p *chunk.Points) {
 	}
 }
 
-// readIncarnations appends the points of an incarnation and those before it, in the order of the log.
-func (r *reader) readIncarnations(f *finder, l *incarnation, from int64) error {
+// readSeries fills r.points with the points of an incarnation and those before it, in the order of the log.
+func (r *reader) readSeries(ctx context.Context, f *finder, l *incarnation, minT int64) error {
+	for {
+		again, err := f.shards[l.part].settle(ctx, &r.missed, r.readIncarnations(f, l, minT))
+		if !again {
+			return err
+		}
+		r.points.Reset()
+		r.meter = chunk.Meter{Room: r.meter.Room}
+	}
+}
+
+func (r *reader) readIncarnations(f *finder, l *incarnation, minT int64) error {
 	if l.earlier >= 0 {
-		if err := r.readIncarnations(f, &f.incarnations[l.earlier], from); err != nil {
+		if err := r.readIncarnations(f, &f.incarnations[l.earlier], minT); err != nil {
 			return err
 		}
 	}
 	p := &f.shards[l.part]
-	for start := r.points.Len(); ; r.points.Keep(0, start) {
-		list, err := r.readHeads(p.Shard, l)
-		if err != nil {
-			return err
-		}
-		minT, maxT := from, f.sel.MaxT
-		if f.sel.Latest {
-			for _, t := range r.recent.T {
-				if t <= maxT {
-					minT = max(minT, t)
-				}
+	files, served, err := r.readHeads(p.Shard, l.slot, l.key, allPeriods)
+	if err != nil {
+		return err
+	}
+	maxT := f.sel.MaxT
+	if f.sel.Latest {
+		for _, t := range r.recent.T {
+			if t <= maxT {
+				minT = max(minT, t)
 			}
 		}
-		err = r.readChunkFiles(list, p.tenant, l, minT, maxT)
-		if err == nil {
-			r.points.Add(&r.recent, 0, r.recent.Len())
-			return nil
-		} else if _, refused := errors.AsType[chunk.Refusal](err); refused {
-			return err
-		} else if !errors.Is(err, fs.ErrClosed) {
-			return p.reportDamage(err)
-		}
 	}
+	r.begin(p.tenant, l.key)
+	if err := r.readBlocks(p.Shard, served, l.lifetime, minT, maxT); err != nil {
+		return err
+	}
+	if err := r.readChunkFiles(&r.points, files, minT, maxT); err != nil {
+		return err
+	}
+	r.points.Add(&r.recent, 0, r.recent.Len())
+	return nil
 }
 
-// readHeads fills r.recent, and returns the chunk files that had all else at that moment.
-func (r *reader) readHeads(sh *Shard, l *incarnation) ([]file, error) {
+const allPeriods = math.MaxUint64
+
+// readHeads fills r.recent from the periods that are not sealed, up to the given one. It
+// returns the chunk files and the blocks that had all other points at that moment.
+func (r *reader) readHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeriod uint64) ([]file, *history, error) {
 	r.streams = r.streams[:0]
 	r.ends = r.ends[:0]
 	sh.mu.RLock()
 	closed := sh.closed
-	list := sh.files[chunkFiles]
-	if sh.table.HasKey(l.slot, l.key) {
+	files := sh.files[chunkFiles]
+	served := sh.served
+	if sh.table.HasKey(slot, key) {
 		for _, g := range sh.heads {
-			r.streams = g.Stream(r.streams, l.slot)
-			r.ends = append(r.ends, len(r.streams))
+			if g.period > served.Sealed && g.period <= lastPeriod {
+				r.streams = g.Stream(r.streams, slot)
+				r.ends = append(r.ends, len(r.streams))
+			}
 		}
 	}
 	sh.mu.RUnlock()
 	if closed {
-		return nil, notOpen(sh.partition)
+		return nil, nil, notOpen(sh.partition)
 	}
 	if err := r.meterHeads(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	r.recent.Reset()
 	start := 0
@@ -161,25 +183,62 @@ func (r *reader) readHeads(sh *Shard, l *incarnation) ([]file, error) {
 		head.Decode(&r.recent, r.streams[start:end])
 		start = end
 	}
-	return list, nil
+	return ofPeriods(files, served.Sealed+1, lastPeriod), served, nil
 }
 
-func (r *reader) readChunkFiles(list []file, tenant uint32, l *incarnation, minT, maxT int64) error {
-	r.key = chunkfile.KeyOf(tenant, l.key)
-	used := 0
+// begin turns the reader to an incarnation.
+func (r *reader) begin(tenant uint32, key seriestable.Key) {
+	r.tenant = tenant
+	r.serial = key.Serial()
+	r.key = chunkfile.KeyOf(tenant, key)
+	r.used = 0
+}
+
+// nextCursor hands out the cursors in turn, so that each table gets the one that it had for the series before.
+func (r *reader) nextCursor() *table.Cursor {
+	r.used++
+	if r.used > len(r.cursors) {
+		r.cursors = append(r.cursors, table.Cursor{})
+	}
+	return &r.cursors[r.used-1]
+}
+
+// readBlocks goes on past a block that is not in the cache, and notes it in r.missed.
+func (r *reader) readBlocks(sh *Shard, served *history, lifetime seriestable.Lifetime, minT, maxT int64) error {
+	first, last := lifetime.Bounds()
+	for _, b := range served.blocks {
+		if !b.Overlaps(r.tenant, minT, maxT) {
+			continue
+		}
+		cursor := r.nextCursor()
+		if b.MaxT < first || b.MinT > last {
+			continue
+		}
+		t, err := b.open()
+		if err == nil {
+			err = chunkfile.Read(&r.points, cursor, t, r.key[:], minT, maxT)
+		}
+		if err != nil {
+			err = r.missed.note(sh, served, b, err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *reader) readChunkFiles(into *chunk.Points, list []file, minT, maxT int64) error {
 	for i := range list {
 		f := &list[i]
-		if !f.overlaps(tenant, minT, maxT) {
+		if !f.overlaps(r.tenant, minT, maxT) {
 			continue
 		}
-		used++
-		if used > len(r.cursors) {
-			r.cursors = append(r.cursors, table.Cursor{})
-		}
-		if f.serial < l.key.Serial() {
+		cursor := r.nextCursor()
+		if f.serial < r.serial {
 			continue
 		}
-		if err := chunkfile.Read(&r.points, &r.cursors[used-1], f.Table, r.key[:], minT, maxT); err != nil {
+		if err := chunkfile.Read(into, cursor, f.Table, r.key[:], minT, maxT); err != nil {
 			return err
 		}
 	}

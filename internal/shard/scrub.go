@@ -1,35 +1,77 @@
 package shard
 
-import "slices"
+import (
+	"context"
+	"slices"
+	"time"
 
-// A scrubber verifies a shard's files in turn, a few pages at each snapshot, so
-// that damage is found while the other replicas can still repair it.
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A scrubber verifies files in turn, a few pages at a time, so that damage is found while
+// the other replicas can still repair it.
 type scrubber struct {
 	position int
 	name     string
 	key      []byte
 }
 
-const scrubBytes = 2 << 20
+// snapshotScrubBytes is how much of the replica's own files each snapshot verifies.
+const snapshotScrubBytes = 256 << 10
 
-func (s *scrubber) step(fs *files) error {
-	list := slices.Concat(fs[:]...)
-	budget := int64(scrubBytes)
-	for range list {
-		s.position %= len(list)
-		f := list[s.position]
-		if f.Name() != s.name {
-			s.name, s.key = f.Name(), nil
+// step reads about budget bytes of n tables, and returns the position of any that fails.
+func (s *scrubber) step(n int, open func(i int) (*table.Table, error), budget int64) (failed int, err error) {
+	for range n {
+		s.position %= n
+		i := s.position
+		t, err := open(i)
+		if err != nil {
+			s.position++
+			return i, err
 		}
-		next, read, err := f.Verify(s.key, budget)
+		if t.Name() != s.name {
+			s.name = t.Name()
+			s.key = nil
+		}
+		next, read, err := t.Verify(s.key, budget)
 		s.key = next
 		if next == nil {
 			s.position++
 		}
 		budget -= read
 		if budget <= 0 || err != nil {
-			return err
+			return i, err
 		}
+	}
+	return 0, nil
+}
+
+func (c *snapshot) scrubFiles() {
+	list := slices.Concat(c.next[:]...)
+	_, err := c.sh.fileScrubber.step(len(list), func(i int) (*table.Table, error) { return list[i].Table, nil }, snapshotScrubBytes)
+	_ = c.sh.reportDamage(err)
+}
+
+// scrubCycle is how long it takes to verify all the blocks on a replica's disk, however many there are.
+const scrubCycle = 7 * 24 * time.Hour
+
+// ScrubBlocks verifies as much of the local blocks as is due in the given time.
+func (sh *Shard) ScrubBlocks(ctx context.Context, elapsed time.Duration) error {
+	_, end := sh.beginCompaction(ctx)
+	defer end()
+	_, served := sh.lists()
+	var local []*sealedBlock
+	var size int64
+	for _, b := range served.blocks {
+		if b.bytes.IsLocal() {
+			local = append(local, b)
+			size += b.Size
+		}
+	}
+	budget := 1 + int64(float64(size)*elapsed.Seconds()/scrubCycle.Seconds())
+	failed, err := sh.blockScrubber.step(len(local), func(i int) (*table.Table, error) { return local[i].open() }, budget)
+	if err != nil {
+		return sh.reportDamage(sh.explain(served, local[failed], err))
 	}
 	return nil
 }

@@ -32,13 +32,15 @@ type selected struct {
 
 // A incarnation is a series from its first point until it was forgotten. Most have one.
 type incarnation struct {
-	id      model.SeriesID
-	key     seriestable.Key
-	at      int    // its Doc or, if it has a size, where its labels are
-	size    uint32 // of an evicted incarnation's labels
-	slot    uint32
-	part    int32
-	earlier int32 // the series' incarnation before, or -1
+	id       model.SeriesID
+	key      seriestable.Key
+	lifetime seriestable.Lifetime // covers at least its points in the span
+	at       int                  // its Doc or, if it has a size, where its labels are
+	size     uint32               // of an evicted incarnation's labels
+	slot     uint32
+	inMemory bool
+	part     int32
+	earlier  int32 // the series' incarnation before, or -1
 }
 
 // Select finds series. It fails, and never answers short, if a partition is not open
@@ -77,7 +79,9 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	}
 	err := f.searchMemory(ctx, part, func(doc index.Doc, slot uint32, rec *seriestable.Record) bool {
 		i := int32(len(f.incarnations))
-		f.incarnations = append(f.incarnations, incarnation{id: rec.ID, key: rec.Key, at: int(doc), slot: slot, part: int32(part), earlier: -1})
+		f.incarnations = append(f.incarnations, incarnation{
+			id: rec.ID, key: rec.Key, lifetime: rec.Lifetime, at: int(doc), slot: slot, inMemory: true, part: int32(part), earlier: -1,
+		})
 		if rec.Forgotten {
 			f.link(i)
 		} else {
@@ -89,7 +93,7 @@ func (f *finder) collect(ctx context.Context, part int) error {
 		return err
 	}
 	err = f.searchDisk(ctx, part, func(s diskindex.Series) error {
-		l := incarnation{id: s.ID, key: s.Key, part: int32(part), earlier: -1}
+		l := incarnation{id: s.ID, key: s.Key, lifetime: s.Lifetime, part: int32(part), earlier: -1}
 		if other, ok := f.latestByID[s.ID]; ok {
 			l.at = f.incarnations[other].at
 			l.size = f.incarnations[other].size
@@ -102,7 +106,9 @@ func (f *finder) collect(ctx context.Context, part int) error {
 			f.labels = append(f.labels, s.Labels...)
 		}
 		f.incarnations = append(f.incarnations, l)
-		f.link(int32(len(f.incarnations) - 1))
+		if last := len(f.incarnations) - 1; !f.link(int32(last)) {
+			f.incarnations = f.incarnations[:last]
+		}
 		if !withinLimit() {
 			return ErrTooManySeries
 		}
@@ -120,7 +126,8 @@ func (f *finder) collect(ctx context.Context, part int) error {
 }
 
 // link puts an incarnation among those of its series, by age, unless it is there already.
-func (f *selected) link(i int32) {
+// It reports whether it did. If not, the one that is there takes over its lifetime and its place in memory.
+func (f *selected) link(i int32) bool {
 	l := &f.incarnations[i]
 	latest, ok := f.latestByID[l.id]
 	if !ok {
@@ -130,13 +137,21 @@ func (f *selected) link(i int32) {
 	for *next >= 0 && f.incarnations[*next].key.Serial() > l.key.Serial() {
 		next = &f.incarnations[*next].earlier
 	}
-	if *next < 0 || f.incarnations[*next].key != l.key {
-		l.earlier, *next = *next, i
+	if *next >= 0 && f.incarnations[*next].key == l.key {
+		same := &f.incarnations[*next]
+		same.lifetime = same.lifetime.Union(l.lifetime)
+		if l.inMemory {
+			same.slot = l.slot
+		}
+		return false
 	}
+	l.earlier = *next
+	*next = i
 	if f.latestByID == nil {
 		f.latestByID = map[model.SeriesID]int32{}
 	}
 	f.latestByID[l.id] = latest
+	return true
 }
 
 // join makes one series of the known ones from start on and their earlier incarnations.

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
@@ -32,11 +34,19 @@ type Shard struct {
 	warned    atomic.Bool
 	newSeries []index.Entry // Append's buffer of new series, for the index
 	unsaved   int64
-	captures  int
+	// unsavedBeforeCut is the part of unsaved that is in the heads of earlier periods.
+	unsavedBeforeCut int64
+	captures         int
+	policy           block.Policy
+	blocks           *blockstore.Partition
 
-	writing     sync.Mutex // held by a snapshot's write
-	lastWritten int        // the latest capture whose write has begun
-	scrub       scrubber
+	writing      sync.Mutex // held by a snapshot's write
+	lastWritten  int        // the latest capture whose write has begun
+	fileScrubber scrubber
+
+	compacting    sync.Mutex // held while blocks are built, adopted or verified
+	adopting      *history   // holds on to the blocks of a list that may soon be served
+	blockScrubber scrubber
 
 	mu              sync.RWMutex
 	closed          bool
@@ -47,6 +57,10 @@ type Shard struct {
 	heads           []*generation // oldest first; only the last is written
 	files           *files
 	growth          growth
+	period          period // the open one
+	logged          *block.List
+	served          *history
+	captured        *history // holds on to the served blocks from a capture until its write
 }
 
 type tenant struct {
@@ -55,11 +69,15 @@ type tenant struct {
 	index  *index.Index
 	known  int
 	newest int64
+	// sealedMaxT is the end of the latest series that is neither in memory nor in an index
+	// file. Only a query that reaches back to it has to search the indexes of blocks.
+	sealedMaxT int64
 }
 
-// A generation is a head with the points that were appended between two captures.
+// A generation is a head with the points that were appended between two captures or cuts.
 type generation struct {
 	*head.Head
+	period uint64
 	points []uint64 // by tenant's number
 }
 
@@ -74,7 +92,12 @@ func (g *generation) count(tenant uint32, points uint64) {
 }
 
 func newShard(s *Store, p model.Partition, dir vfs.FS) *Shard {
-	sh := &Shard{store: s, partition: p, dir: dir, tenants: map[string]*tenant{}, table: seriestable.New(&s.pool), files: &files{}}
+	none := &history{List: &block.List{}}
+	sh := &Shard{
+		store: s, partition: p, dir: dir, policy: policyOf(p, s.cfg.BlockDuration),
+		tenants: map[string]*tenant{}, table: seriestable.New(&s.pool), files: &files{},
+		period: period{number: 1}, logged: none.List, served: none, captured: none, adopting: none,
+	}
 	sh.lifetime, sh.cancel = context.WithCancel(context.Background())
 	sh.evictedMaxT.Store(math.MinInt64)
 	sh.newGeneration()
@@ -87,17 +110,20 @@ func (sh *Shard) setFiles(fs *files) {
 	for _, f := range fs[indexFiles] {
 		evictedMaxT = max(evictedMaxT, f.maxT)
 	}
+	for _, t := range sh.tenantsByNumber {
+		evictedMaxT = max(evictedMaxT, t.sealedMaxT)
+	}
 	sh.files = fs
 	sh.evictedMaxT.Store(evictedMaxT)
 }
 
 func (sh *Shard) newGeneration() {
-	sh.heads = append(sh.heads, &generation{Head: head.New(&sh.store.pool)})
+	sh.heads = append(sh.heads, &generation{Head: head.New(&sh.store.pool), period: sh.period.number})
 }
 
 func (sh *Shard) addTenant(name string, newest int64) *tenant {
 	name = strings.Clone(name)
-	t := &tenant{name: name, number: uint32(len(sh.tenantsByNumber)), index: sh.store.indexOf(name), newest: newest}
+	t := &tenant{name: name, number: uint32(len(sh.tenantsByNumber)), index: sh.store.indexOf(name), newest: newest, sealedMaxT: math.MinInt64}
 	sh.tenants[name] = t
 	sh.tenantsByNumber = append(sh.tenantsByNumber, t)
 	return t
@@ -165,10 +191,11 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
+			sh.period.count(uint64(points), maxT, from.At)
 		}
 		rec.Note(from.Via, at)
 	}
-	sh.unsaved = max(0, g.PointBytes()-int64(sh.table.Len())*firstPointsBytes)
+	sh.unsaved = sh.unsavedBeforeCut + max(0, g.PointBytes()-int64(sh.table.Len())*firstPointsBytes)
 	return next, unknown
 }
 
@@ -314,7 +341,7 @@ func (sh *Shard) Unsaved() int64 { return sh.unsaved }
 type Usage struct {
 	Series int    // known
 	Points uint64 // a retried point may count twice until it is merged
-	Bytes  int64  // on disk
+	Bytes  int64  // in files and blocks
 }
 
 // Usage reports on every tenant that holds anything.
@@ -322,17 +349,29 @@ func (sh *Shard) Usage() map[string]Usage {
 	sh.mu.RLock()
 	tenants := sh.tenantsByNumber
 	files := sh.files
+	served := sh.served
 	byNumber := make([]Usage, len(tenants))
 	for number, t := range tenants {
 		byNumber[number].Series = t.known
 	}
 	for _, g := range sh.heads {
 		for number, points := range g.points {
-			byNumber[number].Points += points
+			if g.period > served.Sealed {
+				byNumber[number].Points += points
+			}
 		}
 	}
 	sh.mu.RUnlock()
+	for _, m := range served.Blocks {
+		for _, s := range m.Tenants {
+			byNumber[s.Tenant].Bytes += s.Bytes
+			byNumber[s.Tenant].Points += s.Points
+		}
+	}
 	for kind, f := range files.all() {
+		if kind == chunkFiles && f.period <= served.Sealed {
+			continue
+		}
 		for _, e := range f.Extents() {
 			byNumber[e.Tenant].Bytes += int64(e.Bytes)
 			if kind == chunkFiles {
@@ -354,6 +393,8 @@ func (sh *Shard) Usage() map[string]Usage {
 func (sh *Shard) Close() {
 	sh.closing.Do(func() {
 		sh.cancel()
+		sh.compacting.Lock()
+		defer sh.compacting.Unlock()
 		sh.writing.Lock()
 		defer sh.writing.Unlock()
 		sh.mu.Lock()
@@ -369,7 +410,13 @@ func (sh *Shard) Close() {
 		sh.tenantsByNumber = nil
 		sh.heads = nil
 		sh.files = &files{}
+		held := []*history{sh.served, sh.captured, sh.adopting}
+		sh.served = &history{List: &block.List{}}
+		sh.captured = sh.served
 		sh.mu.Unlock()
+		for _, h := range held {
+			h.release()
+		}
 		for _, f := range open.all() {
 			f.Close()
 		}
@@ -393,14 +440,15 @@ func (sh *Shard) reportDamage(err error) error {
 			"partition", sh.partition, "error", err)
 	}
 	sh.store.cfg.Damaged(sh.partition, err)
-	return &Damage{Partition: sh.partition, err: err}
+	return &Unreadable{Partition: sh.partition, err: err}
 }
 
-// Damage is an ErrDamaged that says whose file it is.
-type Damage struct {
+// Unreadable says that this replica cannot answer a read, because a file is damaged or a
+// block is out of reach. Another replica may be able to.
+type Unreadable struct {
 	Partition model.Partition
 	err       error
 }
 
-func (d *Damage) Error() string { return fmt.Sprintf("partition %d: %v", d.Partition, d.err) }
-func (d *Damage) Unwrap() error { return d.err }
+func (d *Unreadable) Error() string { return fmt.Sprintf("partition %d: %v", d.Partition, d.err) }
+func (d *Unreadable) Unwrap() error { return d.err }

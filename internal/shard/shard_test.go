@@ -126,12 +126,14 @@ func TestSnapshotsThatKeepFailingLoseNothingAndTakeNoMemory(t *testing.T) {
 func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	clock := &fixedClock{}
 	retention := map[string]time.Duration{"short": 24 * time.Hour, "long": 10 * 24 * time.Hour}
-	store := New(Config{Clock: clock, Retention: func(tenant string) time.Duration { return retention[tenant] }})
-	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	store := New(Config{Clock: clock, Blocks: blocks, Retention: func(tenant string) time.Duration { return retention[tenant] }})
+	sh := openShard(t, store, 0, dir, nil)
 	for clock.now = start; clock.now < start+20*day; clock.now += hour {
 		write(sh, "short", "up", 0, 1, clock.now)
 		write(sh, "long", "up", 0, 20, clock.now)
 		write(sh, "unknown", "up", 0, 1, clock.now)
+		compactNow(t, sh, clock.now)
 		snapshotNow(t, sh)
 	}
 	require.Equal(t, 25, countPoints(t, store, everything("short")))
@@ -142,6 +144,7 @@ func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	require.Less(t, usage["long"].Points, uint64(20*24*14))
 
 	clock.now += 1000 * day
+	compactNow(t, sh, clock.now)
 	snapshotNow(t, sh)
 	require.Equal(t, 20*241, countPoints(t, store, everything("long")), "a jump of the wall clock expired points")
 }
@@ -184,7 +187,7 @@ func TestMergesGoOnPastADamagedChunkFile(t *testing.T) {
 		write(sh, "a", "up", 0, 100, start+hour+i)
 		_, names = snapshotNow(t, sh)
 	}
-	require.Less(t, len(names), 12)
+	require.Less(t, len(names), 2*maxChunkFiles)
 	recent := everything("a")
 	recent.MinT = start + hour
 	require.Equal(t, 4000, countPoints(t, store, recent))

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/head"
@@ -25,6 +27,10 @@ type snapshot struct {
 	tenants []tenant
 	series  []capturedSeries
 	heads   []*generation
+	period  period
+	logged  *block.List
+	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
+	served *history
 
 	next    files
 	created []*table.Table
@@ -40,17 +46,24 @@ type capturedSeries struct {
 // Capture begins a snapshot: it starts a new head and copies the series table. The
 // function that it returns does the rest, beside further appends, and gives the
 // state to Open with and the files that go with it. If it fails it may be called again,
-// until that of a later Capture has been.
+// until the next Capture.
 func (sh *Shard) Capture() (write func() (state []byte, files []string, err error)) {
 	sh.captures++
 	c := &snapshot{sh: sh, number: sh.captures, clock: sh.clock.Load()}
 	sh.mu.Lock()
+	c.period = sh.period
+	c.logged = sh.logged
+	c.served = sh.acquire(sh.served.List)
+	superseded := sh.captured
+	sh.captured = c.served
 	if !sh.closed {
 		c.heads = slices.Clone(sh.heads)
 		sh.newGeneration()
 		sh.unsaved = 0
+		sh.unsavedBeforeCut = 0
 	}
 	sh.mu.Unlock()
+	superseded.release()
 
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
@@ -79,7 +92,10 @@ func (c *snapshot) write() (state []byte, names []string, err error) {
 		return nil, nil, notOpen(sh.partition)
 	}
 	err = c.writeFiles()
-	if err == nil && len(c.created) > 0 {
+	if err == nil {
+		names, err = c.keepBlocks()
+	}
+	if err == nil && len(c.created)+len(names) > 0 {
 		err = sh.dir.SyncDir(".")
 	}
 	if err != nil {
@@ -92,7 +108,7 @@ func (c *snapshot) write() (state []byte, names []string, err error) {
 		names = append(names, f.Name())
 	}
 	c.install()
-	_ = sh.reportDamage(sh.scrub.step(&c.next))
+	c.scrubFiles()
 	sh.store.metrics.snapshotSeconds.Observe((sh.store.cfg.Clock.Mono() - began).Seconds())
 	return state, names, nil
 }
@@ -107,6 +123,11 @@ func (c *snapshot) begin() bool {
 	for kind, list := range sh.files {
 		c.next[kind] = slices.Clone(list)
 	}
+	if !sh.closed {
+		for i := range c.tenants {
+			c.tenants[i].sealedMaxT = sh.tenantsByNumber[i].sealedMaxT
+		}
+	}
 	c.created = nil
 	return !sh.closed
 }
@@ -118,6 +139,7 @@ func (c *snapshot) writeFiles() error {
 		}
 		return cmp.Compare(a.Key.Serial(), b.Key.Serial())
 	})
+	c.dropSealedFiles()
 	c.chooseEvictions()
 	if err := c.writeLabels(); err != nil {
 		return err
@@ -126,18 +148,56 @@ func (c *snapshot) writeFiles() error {
 	if err := c.writeIndexFiles(byKey); err != nil {
 		return err
 	}
-	before := len(c.next[chunkFiles])
-	if err := c.writeChunkFile(byKey); err != nil {
-		return err
+	for rest := c.heads; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && rest[n].period == rest[0].period {
+			n++
+		}
+		if err := c.writeChunkFile(byKey, rest[:n]); err != nil {
+			return err
+		}
+		rest = rest[n:]
 	}
-	c.compact(len(c.next[chunkFiles]) == before)
+	c.mergeFiles()
 	return c.sh.lifetime.Err()
+}
+
+// dropSealedFiles leaves out the files that the served blocks have replaced. An index file
+// stays while it is recent, because it is much smaller than the indexes of the blocks.
+func (c *snapshot) dropSealedFiles() {
+	c.next[chunkFiles] = ofPeriods(c.next[chunkFiles], c.served.Sealed+1, math.MaxUint64)
+	c.next[indexFiles] = slices.DeleteFunc(c.next[indexFiles], func(f file) bool {
+		if f.period > c.served.Sealed || c.sh.policy.IsRecent(f.maxT, c.clock) {
+			return false
+		}
+		for _, e := range f.Extents() {
+			t := &c.tenants[e.Tenant]
+			t.sealedMaxT = max(t.sealedMaxT, e.MaxT)
+		}
+		return true
+	})
+}
+
+// keepBlocks makes the blocks that the replica must keep files of the snapshot, and returns
+// their names. They then survive a restart, and travel with the snapshot to a new replica.
+func (c *snapshot) keepBlocks() (names []string, err error) {
+	for _, b := range c.served.blocks {
+		if !c.sh.mustKeep(c.served.List, b.Meta) || (c.served.InBucket && !b.bytes.IsLocal()) {
+			b.bytes.DropLocal()
+			continue
+		}
+		if err := b.bytes.MoveTo(c.sh.dir); err != nil {
+			return nil, err
+		}
+		names = append(names, b.Name)
+	}
+	return names, nil
 }
 
 // byKey returns the captured series in the order of chunk files and index files.
 func (c *snapshot) byKey() []*capturedSeries {
 	// Sorting words is several times faster than sorting through pointers. A word is a
-	// member's key, with its position in place of its serial number, which has the same order.
+	// series' key, with its position in place of its serial number, which has the same order.
 	const positionBits = 48
 	sorted := make([]*capturedSeries, 0, len(c.series))
 	var words []uint64
@@ -176,22 +236,24 @@ func (c *snapshot) create(kind fileKind, v provenance, fill func(*table.Writer) 
 
 // add writes a file of what is new in this snapshot.
 func (c *snapshot) add(kind fileKind, fill func(*table.Writer) error) error {
-	created, err := c.create(kind, provenance{c.clock, c.clock, c.serial}, fill)
+	created, err := c.create(kind, provenance{c.period.number, c.serial}, fill)
 	c.next[kind] = append(c.next[kind], created...)
 	return err
 }
 
-func (c *snapshot) writeChunkFile(captured []*capturedSeries) error {
-	if !slices.ContainsFunc(c.heads, func(g *generation) bool { return g.PointBytes() > 0 }) {
+// writeChunkFile writes the heads of one period, unless it has been sealed already.
+func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*generation) error {
+	period := heads[0].period
+	if period <= c.served.Sealed || !slices.ContainsFunc(heads, func(g *generation) bool { return g.PointBytes() > 0 }) {
 		return nil
 	}
-	return c.add(chunkFiles, func(t *table.Writer) error {
+	created, err := c.create(chunkFiles, provenance{period, c.serial}, func(t *table.Writer) error {
 		w := chunkfile.NewWriter(t)
 		var points chunk.Points
 		var stream []byte
 		for _, m := range captured {
 			points.Reset()
-			for _, g := range c.heads {
+			for _, g := range heads {
 				stream = g.Stream(stream[:0], m.slot)
 				head.Decode(&points, stream)
 			}
@@ -201,6 +263,8 @@ func (c *snapshot) writeChunkFile(captured []*capturedSeries) error {
 		}
 		return nil
 	})
+	c.next[chunkFiles] = append(c.next[chunkFiles], created...)
+	return err
 }
 
 // discard removes the files that this snapshot created and that are not kept.
@@ -216,7 +280,7 @@ func (c *snapshot) discard(kept *files) {
 // mergeHeads keeps snapshots that fail again and again from leaving a head each.
 func (c *snapshot) mergeHeads() {
 	n := len(c.heads)
-	if n < 2 || c.heads[n-2].PointBytes() > maxHeadBytes {
+	if n < 2 || c.heads[n-2].period != c.heads[n-1].period || c.heads[n-2].PointBytes() > maxHeadBytes {
 		return
 	}
 	earlier := c.heads[n-2]
@@ -237,9 +301,19 @@ func (c *snapshot) install() {
 	sh, next := c.sh, c.next
 	sh.mu.Lock()
 	old := sh.files
+	for i, t := range c.tenants {
+		sh.tenantsByNumber[i].sealedMaxT = t.sealedMaxT
+	}
 	sh.setFiles(&next)
 	sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
+	held := sh.captured == c.served
+	if held {
+		sh.captured = &history{}
+	}
 	sh.mu.Unlock()
+	if held {
+		c.served.release()
+	}
 	for _, g := range c.heads {
 		g.Free()
 	}

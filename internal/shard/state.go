@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,43 +9,64 @@ import (
 	"io/fs"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/shardpb"
 	"github.com/harborlight/tidemark/internal/shard/table"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A snapshot's state names its files, and holds what changes about a series with
-// every write, in about five bytes. The layout is in docs/formats/shard.md.
+// A snapshot's state is a header in protobuf, and then a record for each series in memory.
+// The records change with every write, so they are encoded by hand, in about five bytes each.
+// The layout is in docs/formats/shard.md.
 const (
 	stateVersion = 3
 	roamings     = seriestable.MaxRoaming + 1
 )
 
-// appendState needs the captured series in order of tenant and serial number.
-func (c *snapshot) appendState(b []byte) []byte {
-	b = binary.AppendUvarint(binary.AppendVarint(append(b, stateVersion), c.clock), c.serial)
-	for _, list := range c.next {
-		b = codec.AppendCount(b, len(list))
-		for _, f := range list {
-			b = binary.LittleEndian.AppendUint32(codec.AppendString(b, f.Name()), f.Sum())
-			b = binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint(b, f.since), f.until), f.serial)
-		}
+func (c *snapshot) header() *shardpb.Header {
+	h := &shardpb.Header{
+		Clock: c.clock, Serial: c.serial, ServedBlocks: c.served.Encode(),
+		OpenPeriod: &shardpb.Period{
+			Number: c.period.number, OpenedAt: c.period.openedAt, Points: c.period.points,
+			BackfilledPoints: c.period.backfilledPoints, BackfilledAt: c.period.backfilledAt,
+		},
 	}
-	counts := make([]int, len(c.tenants))
+	if c.logged.Version != c.served.Version {
+		h.LoggedBlocks = c.logged.Encode()
+	}
+	for kind, f := range c.next.all() {
+		list := filesIn(h)[kind]
+		*list = append(*list, &shardpb.File{Name: f.Name(), FooterChecksum: f.Sum(), Period: f.period, Serial: f.serial})
+	}
+	for _, t := range c.tenants {
+		h.Tenants = append(h.Tenants, &shardpb.Tenant{Name: []byte(t.name), Newest: t.newest, SealedSeriesMaxTime: t.sealedMaxT})
+	}
 	for i := range c.series {
 		if m := &c.series[i]; !m.evicting {
-			counts[m.Tenant]++
+			h.Tenants[m.Tenant].Series++
 		}
 	}
-	b = codec.AppendCount(b, len(c.tenants))
+	return h
+}
+
+func filesIn(h *shardpb.Header) [fileKinds]*[]*shardpb.File {
+	return [...]*[]*shardpb.File{chunkFiles: &h.ChunkFiles, indexFiles: &h.IndexFiles, labelFiles: &h.LabelFiles}
+}
+
+// appendState needs the captured series in order of tenant and serial number.
+func (c *snapshot) appendState(b []byte) []byte {
+	header, _ := proto.Marshal(c.header()) // It fails only on a string that is not UTF-8, and file names are ASCII.
+	b = codec.AppendBytes(append(b, stateVersion), header)
 	captured := c.series
 	vias := map[uint32]int{}
 	var last seriestable.Record
 	for _, t := range c.tenants {
-		b = codec.AppendCount(binary.AppendVarint(codec.AppendString(b, t.name), t.newest), counts[t.number])
 		for last.Key = 0; len(captured) > 0 && captured[0].Tenant == t.number; captured = captured[1:] {
 			if captured[0].evicting {
 				continue
@@ -75,6 +97,7 @@ func (c *snapshot) appendState(b []byte) []byte {
 // A restorer fills a new shard, which nobody else can see yet.
 type restorer struct {
 	*Shard
+	header  *shardpb.Header
 	state   *codec.Reader
 	cursors []table.Cursor // by label file
 	vias    []uint32
@@ -91,22 +114,47 @@ func CheckSnapshot(dir vfs.FS, state []byte) error {
 	return err
 }
 
-// restoreFiles reads a state as far as its tenants, and opens the files that it names.
-func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
+// decodeState returns a state's header, and a reader of the records that follow it.
+func decodeState(state []byte) (*shardpb.Header, *codec.Reader, error) {
 	n := len(state) - 4
 	if n < 0 || crc32.ChecksumIEEE(state[:n]) != binary.LittleEndian.Uint32(state[n:]) {
-		return nil, fmt.Errorf("%w: the snapshot's state fails its checksum", ErrDamaged)
+		return nil, nil, fmt.Errorf("%w: the snapshot's state fails its checksum", ErrDamaged)
 	}
-	r := &restorer{Shard: sh, state: codec.NewReader(state[:n])}
-	r.state.Version(stateVersion)
-	clock := r.state.Varint()
-	sh.serial = r.state.Uvarint()
-	sh.growth = growth{older: sh.serial, newer: sh.serial}
-	sh.advance(clock)
-	if err := r.openFiles(); err != nil {
+	r := codec.NewReader(state[:n])
+	r.Version(stateVersion)
+	header := &shardpb.Header{}
+	if err := codec.UnmarshalStrict(r.Bytes(), header); err != nil {
+		return nil, nil, cmp.Or(r.Err(), err)
+	}
+	return header, r, r.Err()
+}
+
+// SnapshotBlocks returns the blocks that a snapshot's state needs. Those that are in the bucket may not be among its files.
+func SnapshotBlocks(state []byte) (*block.List, error) {
+	header, _, err := decodeState(state)
+	if err != nil {
 		return nil, err
 	}
-	return r, r.state.Err()
+	return block.DecodeList(header.ServedBlocks)
+}
+
+// restoreFiles reads a state's header, and opens the replica's own files.
+func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
+	header, records, err := decodeState(state)
+	if err != nil {
+		return nil, err
+	}
+	sh.serial = header.Serial
+	sh.growth = growth{older: sh.serial, newer: sh.serial}
+	sh.advance(header.Clock)
+	p := header.OpenPeriod
+	sh.period = period{
+		number: p.GetNumber(), openedAt: p.GetOpenedAt(), points: p.GetPoints(),
+		backfilledPoints: p.GetBackfilledPoints(), backfilledAt: p.GetBackfilledAt(),
+	}
+	sh.heads[0].period = sh.period.number
+	r := &restorer{Shard: sh, header: header, state: records}
+	return r, r.openFiles()
 }
 
 func (sh *Shard) restore(state []byte) error {
@@ -114,39 +162,71 @@ func (sh *Shard) restore(state []byte) error {
 	if err != nil {
 		return err
 	}
-	for range r.state.Count(3) {
-		if err := r.readTenant(); err != nil {
+	for _, t := range r.header.Tenants {
+		if err := r.readTenant(t); err != nil {
 			return err
 		}
 	}
+	sh.setFiles(sh.files)
 	for _, f := range sh.files.all() {
 		if slices.ContainsFunc(f.Extents(), func(e table.Extent) bool { return int(e.Tenant) >= len(sh.tenantsByNumber) }) {
 			return f.Damaged(errors.New("it has rows of an unknown tenant"))
 		}
 	}
-	return r.state.Finish()
+	if err := r.state.Finish(); err != nil {
+		return err
+	}
+	return r.restoreBlocks()
+}
+
+// restoreBlocks opens no block, so that a restart takes no longer with more history.
+func (r *restorer) restoreBlocks() error {
+	served, err := block.DecodeList(r.header.ServedBlocks)
+	if err != nil {
+		return err
+	}
+	logged := served
+	if len(r.header.LoggedBlocks) > 0 {
+		logged, err = block.DecodeList(r.header.LoggedBlocks)
+		if err != nil {
+			return err
+		}
+	}
+	switch {
+	case !r.describes(served) || !r.describes(logged):
+		return errors.New("the snapshot's blocks are of unknown periods or tenants")
+	case r.blocks == nil && len(served.Blocks) > 0:
+		return errors.New("the snapshot has blocks, and there is no block store to read them")
+	}
+	r.logged = logged
+	r.served = r.acquire(served)
+	names, err := r.dir.List(".")
+	if err != nil {
+		return err
+	}
+	for _, b := range r.served.blocks {
+		if _, found := slices.BinarySearch(names, b.Name); found {
+			b.bytes.UseFile(r.dir)
+		} else if !served.InBucket {
+			return fmt.Errorf("%w: block %s is missing", ErrDamaged, b.Name)
+		}
+	}
+	return nil
 }
 
 func (r *restorer) openFiles() error {
-	for kind := range r.files {
-		for range r.state.Count(8) {
-			name := r.state.Text()
-			sum := r.state.Uint32()
-			v := provenance{r.state.Varint(), r.state.Varint(), r.state.Uvarint()}
-			if !fs.ValidPath(name) {
-				r.state.Fail("file name %q", name)
+	for kind, list := range filesIn(r.header) {
+		for _, f := range *list {
+			if !fs.ValidPath(f.Name) {
+				return fmt.Errorf("%w: the snapshot names the file %q", ErrDamaged, f.Name)
 			}
-			if r.state.Err() != nil {
-				return r.state.Err()
-			}
-			t, err := table.Open(r.dir, name, sum)
+			t, err := table.Open(r.dir, f.Name, f.FooterChecksum)
 			if err != nil {
 				return err
 			}
-			r.files[kind] = append(r.files[kind], newFile(t, v))
+			r.files[kind] = append(r.files[kind], newFile(t, provenance{f.Period, f.Serial}))
 		}
 	}
-	r.setFiles(r.files)
 	r.cursors = make([]table.Cursor, len(r.files[labelFiles]))
 	for i, f := range r.files[labelFiles] {
 		r.cursors[i].Use(f.Table)
@@ -154,15 +234,15 @@ func (r *restorer) openFiles() error {
 	return nil
 }
 
-func (r *restorer) readTenant() error {
-	name := r.state.Text()
-	newest := r.state.Varint()
-	count := r.state.Count(5)
+func (r *restorer) readTenant(header *shardpb.Tenant) error {
+	name := string(header.Name)
+	count := header.Series
 	if r.tenants[name] != nil {
 		r.state.Fail("tenant %q twice", name)
 		return r.state.Err()
 	}
-	t := r.addTenant(name, newest)
+	t := r.addTenant(name, header.Newest)
+	t.sealedMaxT = header.SealedSeriesMaxTime
 	var serial uint64
 	var buf [12]byte
 	for i := range count {

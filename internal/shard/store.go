@@ -1,21 +1,24 @@
 // Package shard stores the points of a node's partitions and finds them again.
 //
 // A [Shard] holds one partition. In memory it has a table of its series, and a head with
-// the points appended since the last snapshot. Everything else is in immutable files. The
-// [Store] holds a node's shards, and one label index for each tenant across all of them.
+// the points appended since the last snapshot. The rest of the last hour is in files of the
+// replica's own, and everything older is in blocks that all replicas share. The [Store] holds
+// a node's shards, and one label index for each tenant across all of them.
 //
-//	log ─▶ Append ─▶ series table, index ──snapshot─▶ label files, index files
-//	             └─▶ head ─────────────────snapshot─▶ chunk files ─▶ merged ─▶ expired
+//	log ─▶ Append ─▶ series table, index ──snapshot─▶ label files, index files ─┐
+//	             └─▶ head ─────────────────snapshot─▶ chunk files ──────────────┴─seal─▶ blocks ─▶ merged ─▶ expired
 //
 // A series is known while it is being written. When it has been idle for a while the log
 // tells the shard to forget it, and a later snapshot evicts it from memory to an index file.
-// If it is written again it becomes a new incarnation, with a new key.
+// If it is written again it becomes a new incarnation, with a new key. Keys and tenants'
+// numbers follow from the log, so they mean the same in every replica's files and in blocks.
 //
 // Writes are in shard.go. A read finds the matching incarnations (find.go), groups them into
-// series (select.go), and gathers each series' points from files and heads (read.go).
+// series (select.go), and gathers each series' points from blocks, files and heads (read.go).
 // A snapshot (snapshot.go) writes a chunk file, a label file (labelfile.go), an index file of
-// the series that it evicts (evict.go) and its state (state.go). It then merges and expires
-// files (compact.go), and checks a few pages for damage (scrub.go).
+// the series that it evicts (evict.go) and its state (state.go). The log is cut into periods
+// (period.go). The leader seals each into blocks, and later merges those (seal.go, build.go),
+// and every replica adopts the list of blocks that it finds in the log (history.go).
 //
 // What callers may rely on:
 //   - Which series a shard knows, and so Append's result, Census, Residents, LastWritten and Newest, depend
@@ -25,7 +28,7 @@
 //     and the later point is dropped when the two meet, in a read or a merge.
 //   - A read sees every point appended before it began, or fails. It never returns
 //     bytes that did not pass a checksum.
-//   - Append touches no file. Files are made only by a snapshot's write.
+//   - Append touches no file. Only a snapshot's write puts files in the replica's folder.
 //
 // Locks are held for a few hundred series at most, and never across the disk.
 // A shard's lock and an index's are never held together.
@@ -44,8 +47,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/slab"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -71,6 +76,10 @@ type Config struct {
 	Retention func(tenant string) time.Duration
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
+	// Blocks is needed to build or read blocks.
+	Blocks *blockstore.Store
+	// BlockDuration is the length of a period, and scales the windows into which blocks are merged.
+	BlockDuration time.Duration
 }
 
 // Store holds the shards of one node. It is safe for concurrent use.
@@ -100,6 +109,9 @@ func New(cfg Config) *Store {
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(model.Partition, error) {}
 	}
+	if cfg.BlockDuration == 0 {
+		cfg.BlockDuration = block.DefaultDuration
+	}
 	s := &Store{cfg: cfg, indexes: map[string]*index.Index{}}
 	s.finders.New = func() any { return new(finder) }
 	s.readers.New = func() any { return new(reader) }
@@ -118,6 +130,9 @@ func (s *Store) Open(p model.Partition, dir vfs.FS, state []byte) (*Shard, error
 		old.Close()
 	}
 	sh := newShard(s, p, dir)
+	if s.cfg.Blocks != nil {
+		sh.blocks = s.cfg.Blocks.Open(p)
+	}
 	if len(state) > 0 {
 		if err := sh.restore(state); err != nil {
 			sh.Close()
@@ -174,8 +189,12 @@ type Stats struct {
 	Series                                  int // in memory, known or lately forgotten
 	SeriesTableBytes, HeadBytes, IndexBytes int64
 	Files                                   int
-	PointBytes, LabelBytes                  int64 // on disk; labels are those of known and evicted series
-	DiskPoints                              uint64
+	PointBytes, LabelBytes                  int64  // on disk; labels are those of known and evicted series
+	DiskPoints                              uint64 // in files and blocks
+	Blocks                                  int
+	BlockBytes, LocalBlockBytes             int64
+	// UnsealedPeriods is the most periods that have ended in any shard and that it does not yet read from blocks.
+	UnsealedPeriods uint64
 }
 
 // Stats adds up all shards and indexes.
@@ -195,16 +214,34 @@ func (s *Store) Stats() (st Stats) {
 			st.HeadBytes += g.Bytes()
 		}
 		files := sh.files
+		served := sh.served
+		st.UnsealedPeriods = max(st.UnsealedPeriods, sh.period.number-1-served.Sealed)
 		sh.mu.RUnlock()
+		st.addBlocks(served)
 		for kind, f := range files.all() {
 			st.Files++
 			if kind == chunkFiles {
 				st.PointBytes += f.Size()
-				st.DiskPoints += f.items
+				if f.period > served.Sealed {
+					st.DiskPoints += f.items
+				}
 			} else {
 				st.LabelBytes += f.Size()
 			}
 		}
 	}
 	return st
+}
+
+func (st *Stats) addBlocks(h *history) {
+	for _, b := range h.blocks {
+		st.Blocks++
+		st.BlockBytes += b.Size
+		if b.bytes.IsLocal() {
+			st.LocalBlockBytes += b.Size
+		}
+		for _, s := range b.Tenants {
+			st.DiskPoints += s.Points
+		}
+	}
 }

@@ -134,3 +134,20 @@ func (s sub) MkdirAll(dir string) error              { return s.fs.MkdirAll(s.at
 func (s sub) List(dir string) ([]string, error)      { return s.fs.List(s.at(dir)) }
 func (s sub) SyncDir(dir string) error               { return s.fs.SyncDir(s.at(dir)) }
 func (s sub) Free() (int64, error)                   { return s.fs.Free() }
+
+// Move renames a file from one folder to another. Both must have been made by Sub from the same FS.
+func Move(from FS, oldName string, to FS, newName string) error {
+	fromRoot, oldName := resolve(from, oldName)
+	toRoot, newName := resolve(to, newName)
+	if fromRoot != toRoot {
+		return errors.New("cannot move " + oldName + " to another file system")
+	}
+	return fromRoot.Rename(oldName, newName)
+}
+
+func resolve(fsys FS, name string) (root FS, path string) {
+	if s, ok := fsys.(sub); ok {
+		return resolve(s.fs, s.at(name))
+	}
+	return fsys, name
+}

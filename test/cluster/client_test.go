@@ -84,15 +84,19 @@ type feed struct {
 
 const feedSeries = 100
 
-func (f *feed) send(base string, at int64) answer {
+func (f *feed) send(base string, times ...int64) answer {
 	series := make([]prompb.TimeSeries, feedSeries)
 	for i := range series {
 		series[i].Labels = []prompb.Label{{Name: "__name__", Value: "cpu.load"}, {Name: "host", Value: strconv.Itoa(i)}}
-		series[i].Samples = []prompb.Sample{{Timestamp: at, Value: float64(at % 1000)}}
+		for _, at := range times {
+			series[i].Samples = append(series[i].Samples, prompb.Sample{Timestamp: at, Value: float64(at % 1000)})
+		}
 	}
 	a := post(base, remoteWrite(series...), "X-Scope-OrgID", f.tenant)
-	if a.status/100 == 2 && !slices.Contains(f.acked, at) {
-		f.acked = append(f.acked, at)
+	for _, at := range times {
+		if a.status/100 == 2 && !slices.Contains(f.acked, at) {
+			f.acked = append(f.acked, at)
+		}
 	}
 	return a
 }

@@ -5,14 +5,19 @@ package backupapi
 
 import (
 	"context"
+	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/backup"
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -23,8 +28,8 @@ const (
 )
 
 // Routes returns the endpoints under /admin/backup.
-func Routes(c *catalog.Catalog, host *multiraft.Host) []rest.Route {
-	s := server{c, host}
+func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store) []rest.Route {
+	s := server{c, host, blocks}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
@@ -34,6 +39,7 @@ func Routes(c *catalog.Catalog, host *multiraft.Host) []rest.Route {
 type server struct {
 	catalog *catalog.Catalog
 	host    *multiraft.Host
+	blocks  *blockstore.Store
 }
 
 func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
@@ -50,23 +56,43 @@ func (s server) partition(w http.ResponseWriter, r *http.Request, _ string) {
 	p, err := strconv.Atoi(r.PathValue("id"))
 	if err != nil || p < 0 || p >= s.catalog.Cluster().Partitions {
 		rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
-	} else if err := export(w, r, s.host, multiraft.Group(p)); err != nil {
+	} else if err := s.export(w, r, multiraft.Group(p)); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
 	}
 }
 
-func export(w http.ResponseWriter, r *http.Request, host *multiraft.Host, g multiraft.Group) error {
+func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group) error {
 	ctx, cancel := context.WithTimeout(r.Context(), barrierWithin)
 	defer cancel()
-	if _, err := host.Barrier(ctx, g); err != nil {
+	if _, err := s.host.Barrier(ctx, g); err != nil {
 		return err
 	}
-	return host.Export(r.Context(), g, func(cp multiraft.Snapshot, dir vfs.FS) error {
+	return s.host.Export(r.Context(), g, func(cp multiraft.Snapshot, dir vfs.FS) error {
+		remote, err := s.remoteBlocks(r.Context(), model.Partition(g), cp)
+		if err != nil {
+			return err
+		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
 		w.Header().Set("Content-Type", "application/x-tar")
-		if backup.WriteArchive(w, cp, dir) != nil {
+		if backup.WriteArchive(w, cp, dir, remote...) != nil {
 			panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
 		}
 		return nil
 	})
+}
+
+func (s server) remoteBlocks(ctx context.Context, p model.Partition, snapshot multiraft.Snapshot) ([]backup.RemoteBlock, error) {
+	list, err := partition.SnapshotBlocks(snapshot.State)
+	if err != nil {
+		return nil, err
+	}
+	var remote []backup.RemoteBlock
+	for _, m := range list.Blocks {
+		if !slices.Contains(snapshot.Files, m.Name) {
+			remote = append(remote, backup.RemoteBlock{Name: m.Name, Size: m.Size, Copy: func(w io.Writer) error {
+				return s.blocks.CopyFromBucket(ctx, p, m.Ref, w)
+			}})
+		}
+	}
+	return remote, nil
 }

@@ -129,7 +129,7 @@ func incomplete(c *query.Coverage) string {
 		list += fmt.Sprintf(" and %d more", len(c.Missing)-named)
 	}
 	lack := "no working majority of replicas"
-	const unreadable = "no replica that can be read (a file is damaged, or all are far behind)"
+	const unreadable = "no replica that can be read (a file is damaged, the bucket is not answering, or all are far behind)"
 	if len(c.Unreadable) == len(c.Missing) {
 		lack = unreadable
 	} else if len(c.Unreadable) > 0 {

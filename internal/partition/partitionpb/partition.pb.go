@@ -140,6 +140,52 @@ func (x *ForgetEntry) GetBefore() int64 {
 	return 0
 }
 
+// A CutEntry ends a period: the stretch of the log whose points are sealed into blocks together.
+type CutEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry does nothing unless this period is the open one.
+	Period        uint64 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutEntry) Reset() {
+	*x = CutEntry{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutEntry) ProtoMessage() {}
+
+func (x *CutEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutEntry.ProtoReflect.Descriptor instead.
+func (*CutEntry) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CutEntry) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
 // A Fence rejects reads and writes that assume a smaller shard size and reach `from` or a later timestamp.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -153,7 +199,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[2]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +211,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[2]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +224,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{2}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fence) GetTenant() string {
@@ -218,7 +264,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +276,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +289,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -295,7 +341,9 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\n" +
 	"not_before\x18\x04 \x01(\x03R\tnotBefore\"%\n" +
 	"\vForgetEntry\x12\x16\n" +
-	"\x06before\x18\x01 \x01(\x03R\x06before\"R\n" +
+	"\x06before\x18\x01 \x01(\x03R\x06before\"\"\n" +
+	"\bCutEntry\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\x04R\x06period\"R\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -320,15 +368,16 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*FenceEntry)(nil),  // 0: tidemark.partition.FenceEntry
 	(*ForgetEntry)(nil), // 1: tidemark.partition.ForgetEntry
-	(*Fence)(nil),       // 2: tidemark.partition.Fence
-	(*Snapshot)(nil),    // 3: tidemark.partition.Snapshot
+	(*CutEntry)(nil),    // 2: tidemark.partition.CutEntry
+	(*Fence)(nil),       // 3: tidemark.partition.Fence
+	(*Snapshot)(nil),    // 4: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
-	2, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
+	3, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -347,7 +396,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,8 +84,8 @@ func (x *execution) countForDoubts(ctx context.Context) (selected int64, err err
 	return selected, err
 }
 
-func (x *execution) appendDoubt(dst []byte, c *cursor) ([]byte, error) {
-	mark, awaited, err := Judge(x.Outlook, c.set, c.index, &c.samples)
+func (x *execution) appendDoubt(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+	mark, awaited, err := Judge(ctx, x.Outlook, c.set, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
 	if err != nil || mark >= x.Outlook.Limit {
 		return dst, err
@@ -95,8 +95,8 @@ func (x *execution) appendDoubt(dst []byte, c *cursor) ([]byte, error) {
 }
 
 // Judge is watermark.Outlook.Series for one series of a set, which must reach back as far as watermark.History asks. It overwrites the buffer.
-func Judge(o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
-	if err := set.ReadFrom(i, o.Tenant-watermark.History, buffer); err != nil {
+func Judge(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
+	if err := set.ReadFrom(ctx, i, o.Tenant-watermark.History, buffer); err != nil {
 		return 0, false, err
 	}
 	// This comes second, so that it tells of every write whose points were read.

@@ -97,6 +97,11 @@ type yieldingContext struct {
 
 func (p yieldingContext) Err() error { return p.turn.Pause() }
 
+// Yield implements shard.Yielder. The next Err waits for a core again.
+func (p yieldingContext) Yield() { p.turn.End() }
+
+var _ shard.Yielder = yieldingContext{}
+
 // reserveResult accounts for n more bytes of results, which are held twice while the reply is put together.
 func (x *execution) reserveResult(n int) error {
 	if x.results.Add(int64(n)) > maxResults {
@@ -151,8 +156,8 @@ func (c *cursor) labels() model.Labels {
 	return c.buffer
 }
 
-func (c *cursor) points() (*shard.Samples, error) {
-	err := c.set.Read(c.index, &c.samples)
+func (c *cursor) points(ctx context.Context) (*shard.Samples, error) {
+	err := c.set.Read(ctx, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
 	return &c.samples, err
 }

@@ -112,7 +112,7 @@ func (f *pipelineScan) newVisitor() *pipelineVisitor {
 }
 
 func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
-	samples, err := c.points()
+	samples, err := c.points(ctx)
 	if err != nil {
 		return 0, err
 	}

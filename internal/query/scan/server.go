@@ -61,7 +61,7 @@ func (s *Server) Serve(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, 
 	behind := s.cfg.Clock.Mono() - began
 	for {
 		answer, err := s.read(ctx, q, partitions, replicas, reply, behind)
-		damage, ok := errors.AsType[*shard.Damage](err)
+		damage, ok := errors.AsType[*shard.Unreadable](err)
 		if !ok || !slices.Contains(partitions, damage.Partition) {
 			return answer, err
 		}

@@ -66,11 +66,11 @@ func (s *resultBuffer) appendTo(result pieces) pieces {
 type collector struct {
 	resultBuffer
 	x      *execution
-	append func(dst []byte, c *cursor) ([]byte, error)
+	append func(ctx context.Context, dst []byte, c *cursor) ([]byte, error)
 }
 
-func (v *collector) visit(_ context.Context, c *cursor) (effort int, err error) {
-	piece, err := v.append(v.next(), c)
+func (v *collector) visit(ctx context.Context, c *cursor) (effort int, err error) {
+	piece, err := v.append(ctx, v.next(), c)
 	if err != nil {
 		return 0, err
 	}
@@ -78,7 +78,7 @@ func (v *collector) visit(_ context.Context, c *cursor) (effort int, err error) 
 	return n / raw.BytesPerPoint, v.x.reserveResult(n)
 }
 
-func (x *execution) collect(ctx context.Context, t *Task, f func([]byte, *cursor) ([]byte, error)) (result pieces, err error) {
+func (x *execution) collect(ctx context.Context, t *Task, f func(context.Context, []byte, *cursor) ([]byte, error)) (result pieces, err error) {
 	collectors, err := visitSeries(ctx, x, t, func() *collector { return &collector{x: x, append: f} })
 	for _, v := range collectors {
 		result = v.appendTo(result)
@@ -94,8 +94,8 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 	const leadIn = 5 * 60 * 1000
 	floatsOnly := true
 	selected := x.series
-	appendPoints := func(dst []byte, c *cursor) ([]byte, error) {
-		samples, err := c.points()
+	appendPoints := func(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+		samples, err := c.points(ctx)
 		if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
 			return dst, err
 		}
@@ -115,14 +115,14 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 }
 
 // seriesLister lists the series that have points in the task's range.
-func seriesLister(t *Task) func([]byte, *cursor) ([]byte, error) {
+func seriesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error) {
 	var listed atomic.Int64
-	return func(dst []byte, c *cursor) ([]byte, error) {
+	return func(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
 		if t.Limit > 0 && listed.Load() >= int64(t.Limit) {
 			return dst, nil
 		}
 		if t.MinT > math.MinInt64 || t.MaxT < math.MaxInt64 {
-			samples, err := c.points()
+			samples, err := c.points(ctx)
 			if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
 				return dst, err
 			}

@@ -34,6 +34,7 @@ const (
 	lostFile       = nodeDir + "/lost"
 	wroteAloneFile = nodeDir + "/wrote-alone"
 	displacedFile  = nodeDir + "/displaced"
+	cacheDir       = "cache"
 	discardedDir   = "discarded"
 )
 
@@ -43,7 +44,7 @@ const (
 //
 // It is the first byte of both the identity and the catalog, under their checksums, so damage to one
 // file neither hides the version nor passes for another.
-const FormatVersion = 10
+const FormatVersion = 11
 
 // ErrDamaged says that one of this package's files has failed its checksum, or is missing.
 var ErrDamaged = errors.New("damaged")
@@ -103,6 +104,9 @@ func (d Dir) Identity() (rpc.NodeID, error) {
 
 // Logs returns the folder of the replicated logs.
 func (d Dir) Logs() (vfs.FS, error) { return vfs.Sub(d.FS, logDir), d.FS.MkdirAll(logDir) }
+
+// Cache returns the folder for blocks and pieces of blocks that are not needed after a restart.
+func (d Dir) Cache() vfs.FS { return vfs.Sub(d.FS, cacheDir) }
 
 // HasLogs reports whether Logs has been called under the present identity.
 func (d Dir) HasLogs() bool {

@@ -19,11 +19,11 @@ import (
 func Format() table.Format { return table.Format{PageBytes: 4 << 10} }
 
 // A Key is a series' place in any chunk file of its shard.
-type Key [12]byte
+type Key [13]byte
 
 // KeyOf returns the place of a series.
 func KeyOf(tenant uint32, series seriestable.Key) (k Key) {
-	binary.BigEndian.AppendUint64(table.AppendTenant(k[:0], tenant), uint64(series))
+	binary.BigEndian.AppendUint64(append(table.AppendTenant(k[:0], tenant), table.ChunkRow), uint64(series))
 	return k
 }
 

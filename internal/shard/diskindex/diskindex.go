@@ -1,9 +1,9 @@
-// Package diskindex is the index, on disk, of the series that a shard has forgotten.
+// Package diskindex finds series by their labels in a table. It is the index of a block, and
+// of the index files that list the series that a shard has evicted from memory.
 //
-// A series is written here once, when it leaves memory, so the series that live on
-// cost an index file nothing. A file is a table with two kinds of row for each
-// tenant: one for each series, and one for each label of each series. Keys put
-// the series of a metric together, both among the series and under each label.
+// There are two kinds of row for each tenant: one for each series, and a posting for each
+// label of each series. Keys put the series of a metric together, both among the series and
+// under each label.
 package diskindex
 
 import (
@@ -18,16 +18,10 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// After the tenant, a row's key has one of these, and ends with the series' key.
-const (
-	seriesRow  = 0
-	postingRow = 1 // the label comes between
-)
-
 // Format is a compromise between the size of a file and the cost of one look-up.
 func Format() table.Format { return table.Format{PageBytes: 8 << 10, Compress: true} }
 
-// A Series is one incarnation of a series, now over.
+// A Series is one incarnation of a series.
 type Series struct {
 	Key      seriestable.Key
 	ID       model.SeriesID
@@ -54,7 +48,7 @@ func (w *Writer) Add(tenant uint32, s Series) {
 		w.Flush()
 		w.tenant = tenant
 	}
-	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), seriesRow), s.Key)
+	w.key = appendKey(append(table.AppendTenant(w.key[:0], tenant), table.SeriesRow), s.Key)
 	v := model.AppendID(w.value[:0], s.ID)
 	v = binary.AppendVarint(binary.AppendVarint(v, int64(s.Lifetime.First)), int64(s.Lifetime.Last))
 	w.value = append(v, s.Labels...)
@@ -77,7 +71,7 @@ func (w *Writer) Add(tenant uint32, s Series) {
 // Flush must follow the last Add.
 func (w *Writer) Flush() {
 	for _, pair := range slices.Sorted(maps.Keys(w.postings)) {
-		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), postingRow), pair...)
+		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), table.PostingRow), pair...)
 		for _, key := range *w.postings[pair] {
 			w.key = appendKey(prefix, key)
 			w.table.Add(w.key, nil)

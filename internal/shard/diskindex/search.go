@@ -50,7 +50,7 @@ func (s *Search) Find(ctx context.Context, file *table.Table, q Query, found fun
 		return err
 	}
 	c := &s.cursor
-	prefix := append(table.AppendTenant(s.key[:0], q.Tenant), seriesRow)
+	prefix := append(table.AppendTenant(s.key[:0], q.Tenant), table.SeriesRow)
 	if narrowed {
 		for _, key := range s.keys {
 			s.key = appendKey(prefix, key)
@@ -157,7 +157,7 @@ func (s *Search) narrow(ctx context.Context, q Query) (narrowed bool, err error)
 
 // readPostings appends to s.others the series of the metric that have a label.
 func (s *Search) readPostings(tenant uint32, name, value string) {
-	prefix := model.AppendLabel(append(table.AppendTenant(s.key[:0], tenant), postingRow), name, value)
+	prefix := model.AppendLabel(append(table.AppendTenant(s.key[:0], tenant), table.PostingRow), name, value)
 	s.key = appendKey(prefix, s.lowest)
 	for s.cursor.Seek(s.key); ; s.cursor.Next() {
 		key, ok := s.under(prefix)
@@ -171,7 +171,7 @@ func (s *Search) readPostings(tenant uint32, name, value string) {
 // tryValues lists in s.keys the series that have a label that m accepts.
 func (s *Search) tryValues(ctx context.Context, tenant uint32, m *regex.Matcher) error {
 	s.keys = s.keys[:0]
-	s.key = codec.AppendString(append(table.AppendTenant(s.key[:0], tenant), postingRow), m.Name)
+	s.key = codec.AppendString(append(table.AppendTenant(s.key[:0], tenant), table.PostingRow), m.Name)
 	c := &s.cursor
 	var last []byte
 	var accepted bool

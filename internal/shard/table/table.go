@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -41,6 +42,14 @@ func checksum(data []byte, offset int64) uint32 {
 func AppendTenant(dst []byte, tenant uint32) []byte {
 	return binary.BigEndian.AppendUint32(dst, tenant)
 }
+
+// In chunk files, index files and blocks, the byte after a key's tenant says what kind of row it is.
+const (
+	ChunkRow byte = iota
+	SeriesRow
+	PostingRow
+	TenantNameRow
+)
 
 // An Extent is one tenant's part of a table.
 type Extent struct {
@@ -93,7 +102,8 @@ func (d *directory) search(key []byte) int {
 // which reads may fail with fs.ErrClosed.
 type Table struct {
 	name     string
-	file     vfs.File
+	file     io.ReaderAt
+	closer   io.Closer // nil if the caller owns the file
 	size     int64
 	sum      uint32
 	epoch    int64
@@ -104,29 +114,38 @@ type Table struct {
 
 // Open opens a file that must have the given Sum.
 func Open(dir vfs.FS, name string, sum uint32) (*Table, error) {
-	t := &Table{name: name, sum: sum}
-	var err error
-	t.file, err = dir.Open(name)
+	file, err := dir.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, t.Damaged(err)
+		return nil, (&Table{name: name}).Damaged(err)
 	} else if err != nil {
 		return nil, err
 	}
-	t.size, err = t.file.Size()
+	var t *Table
+	size, err := file.Size()
 	if err == nil {
-		err = t.Damaged(t.readFooter())
+		t, err = OpenReader(name, file, size, sum)
 	}
 	if err != nil {
-		t.Close()
+		_ = file.Close()
+		return nil, err
+	}
+	t.closer = file
+	return t, nil
+}
+
+// OpenReader is Open for a file that the caller owns. The table needs no Close.
+func OpenReader(name string, file io.ReaderAt, size int64, sum uint32) (*Table, error) {
+	t := &Table{name: name, file: file, size: size, sum: sum}
+	if err := t.Damaged(t.readFooter()); err != nil {
 		return nil, err
 	}
 	return t, nil
 }
 
 // Damaged turns a failure to read or decode the table into an ErrDamaged that names it.
-// Another release's format is not damage.
+// Another release's format is not damage, and nor is a block that is out of reach.
 func (t *Table) Damaged(err error) error {
-	if err == nil || errors.Is(err, fs.ErrClosed) {
+	if err == nil || errors.Is(err, fs.ErrClosed) || errors.Is(err, blockstore.ErrUnavailable) {
 		return err
 	}
 	if errors.Is(err, codec.ErrVersion) {
@@ -219,4 +238,4 @@ func (t *Table) Overlaps(tenant uint32, minT, maxT int64) bool {
 }
 
 // Close closes the file.
-func (t *Table) Close() { _ = t.file.Close() }
+func (t *Table) Close() { _ = t.closer.Close() }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math"
 
 	"github.com/klauspost/compress/s2"
@@ -30,10 +31,11 @@ type Format struct {
 
 // A Writer makes a table. Its first error sticks, and Finish returns it.
 type Writer struct {
-	dir      vfs.FS
+	dir      vfs.FS // nil unless the Writer has created the file
 	name     string
-	format   Format
 	file     vfs.File
+	format   Format
+	dest     Destination
 	out      *bufio.Writer
 	err      error
 	offset   int64
@@ -53,8 +55,32 @@ func Create(dir vfs.FS, name string, format Format) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{dir: dir, name: name, format: format, file: file, out: bufio.NewWriterSize(file, 128<<10)}, nil
+	w := NewWriter(file, format)
+	w.dir = dir
+	w.name = name
+	w.file = file
+	return w, nil
 }
+
+// A Destination takes the bytes of a table.
+type Destination interface {
+	io.Writer
+	Sync() error
+}
+
+// NewWriter begins a table in a file that the caller owns. It is completed by End, and not by Finish.
+func NewWriter(dest Destination, format Format) *Writer {
+	return &Writer{format: format, dest: dest, out: bufio.NewWriterSize(dest, 128<<10)}
+}
+
+// SetFormat ends the page, and uses another format for the pages that follow.
+func (w *Writer) SetFormat(format Format) {
+	w.endPage()
+	w.format = format
+}
+
+// Offset is the size of the pages that have been ended.
+func (w *Writer) Offset() int64 { return w.offset }
 
 // SetEpoch sets what Table.Epoch will return.
 func (w *Writer) SetEpoch(t int64) { w.epoch = t }
@@ -72,7 +98,7 @@ func (w *Writer) Add(key, value []byte) {
 // Extend adds to the extent of the last row's tenant.
 func (w *Writer) Extend(items uint64, minT, maxT int64) {
 	e := &w.extents[len(w.extents)-1]
-	e.Items = e.Items + items
+	e.Items += items
 	e.MinT = min(e.MinT, minT)
 	e.MaxT = max(e.MaxT, maxT)
 }
@@ -137,7 +163,7 @@ func (w *Writer) sync() {
 		w.err = w.out.Flush()
 	}
 	if w.err == nil {
-		w.err = w.file.Sync()
+		w.err = w.dest.Sync()
 	}
 	w.synced = w.offset
 }
@@ -149,6 +175,21 @@ func (w *Writer) Finish() (*Table, error) {
 		w.Abort()
 		return nil, nil
 	}
+	sum, _ := w.End() // Its error sticks.
+	w.sync()
+	var t *Table
+	err := errors.Join(w.err, w.file.Close())
+	if err == nil {
+		t, err = Open(w.dir, w.name, sum)
+	}
+	if err != nil {
+		_ = w.dir.Remove(w.name)
+	}
+	return t, err
+}
+
+// End writes the directory and the footer, and returns the table's Sum. It does not sync.
+func (w *Writer) End() (uint32, error) {
 	w.endPage()
 	twoLevel := len(w.pages.entries) > maxRootEntries
 	if twoLevel {
@@ -166,16 +207,10 @@ func (w *Writer) Finish() (*Table, error) {
 	sum := checksum(footer, w.offset)
 	footer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(footer, uint32(len(footer))), sum)
 	w.write(append(footer, magic...))
-	w.sync()
-	var t *Table
-	err := errors.Join(w.err, w.file.Close())
-	if err == nil {
-		t, err = Open(w.dir, w.name, sum)
+	if w.err == nil {
+		w.err = w.out.Flush()
 	}
-	if err != nil {
-		_ = w.dir.Remove(w.name)
-	}
-	return t, err
+	return sum, w.err
 }
 
 func (w *Writer) footer(twoLevel bool) []byte {

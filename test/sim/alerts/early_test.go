@@ -50,7 +50,7 @@ func (t *team) doubts(sources []*replica, matchers []*labels.Matcher, o *waterma
 		})
 		t.w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
-			mark, awaited, err := scan.Judge(o, set, i, &samples)
+			mark, awaited, err := scan.Judge(context.Background(), o, set, i, &samples)
 			t.w.Require(err == nil, "query: %v", err)
 			if mark < o.Limit {
 				doubts = append(doubts, query.Doubt{Labels: set.Labels(i, nil), Watermark: mark, Awaited: awaited})

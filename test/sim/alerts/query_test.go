@@ -77,7 +77,7 @@ func (t *team) read(sources []*replica, matchers []*labels.Matcher, from, to int
 		set, err := r.store.Select(r.ctx, shard.Selection{Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: from, MaxT: to})
 		w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
-			err := set.Read(i, &samples)
+			err := set.Read(context.Background(), i, &samples)
 			w.Require(err == nil, "query: %v", err)
 			key := string(set.Labels(i, nil))
 			for j, at := range samples.T {

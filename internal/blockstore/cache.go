@@ -1,0 +1,185 @@
+package blockstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	// pieceBytes is about what a bucket sends in the time that it takes to begin an answer.
+	pieceBytes = 1 << 20
+	maxFetches = 64
+	// MinCacheBytes is the smallest cache.
+	MinCacheBytes = maxFetches * pieceBytes
+
+	// A reader waits for maxWait. Once one has waited in vain, the others wait only for
+	// stalledWait, so that queries do not pile up behind a bucket that hangs.
+	maxWait     = 3 * time.Second
+	stalledWait = 250 * time.Millisecond
+)
+
+type pieceID struct {
+	block *Block
+	index int64
+}
+
+func (id pieceID) bounds() (offset, length int64) {
+	offset = id.index * pieceBytes
+	return offset, min(pieceBytes, id.block.Size-offset)
+}
+
+// A Miss is the error of a read that needs a piece that is not in the cache. It matches ErrUnavailable.
+type Miss struct{ piece pieceID }
+
+func (m *Miss) Error() string { return "block " + m.piece.block.Name + " is not in the cache" }
+func (m *Miss) Unwrap() error { return ErrUnavailable }
+
+// readAcross fills p from the pieces that it spans.
+func (b *Block) readAcross(p []byte, offset int64, read func(id pieceID, p []byte, offset int64) error) (int, error) {
+	for done := 0; done < len(p); {
+		at := offset + int64(done)
+		if at < 0 || at >= b.Size {
+			return done, io.EOF
+		}
+		id := pieceID{b, at / pieceBytes}
+		start, length := id.bounds()
+		n := int(min(int64(len(p)-done), start+length-at))
+		if err := read(id, p[done:done+n], at-start); err != nil {
+			return done, err
+		}
+		done += n
+	}
+	return len(p), nil
+}
+
+func (b *Block) readPieces(p []byte, offset int64) (int, error) {
+	return b.readAcross(p, offset, func(id pieceID, p []byte, offset int64) error {
+		f, ok := b.store.pieces.Get(id)
+		if !ok {
+			return &Miss{id}
+		}
+		n, err := f.ReadAt(p, offset)
+		switch {
+		case n == len(p):
+			return nil
+		case f.discarded.Load():
+			return &Miss{id}
+		}
+		b.store.pieces.Remove(id)
+		return fmt.Errorf("%w: reading the cache: %v", ErrUnavailable, err)
+	})
+}
+
+// DropPieces empties the cache of this block, so that pieces that have turned out to be damaged are fetched again.
+func (b *Block) DropPieces() {
+	for i := int64(0); i*pieceBytes < b.Size; i++ {
+		b.store.pieces.Remove(pieceID{b, i})
+	}
+}
+
+func (s *Store) evictPiece(id pieceID, f *file) {
+	_, length := id.bounds()
+	s.metrics.cacheBytes.Sub(float64(length))
+	f.discard()
+}
+
+// A fetch is one piece on its way from the bucket. It outlasts the readers that wait for it.
+type fetch struct {
+	done chan struct{}
+	err  error
+}
+
+// Fetch brings the pieces that some reads have missed into the cache, all at once. It fails
+// with ErrUnavailable if the bucket fails, or sends none of them for a few seconds.
+func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
+	wait := maxWait
+	if s.stalled.Load() {
+		wait = stalledWait
+	}
+	timeout := time.NewTimer(wait)
+	defer timeout.Stop()
+	var pending []*fetch
+	for len(misses) > 0 || len(pending) > 0 {
+		// A nil channel disables its case.
+		var start chan struct{}
+		var done chan struct{}
+		if len(misses) > 0 {
+			start = s.fetches
+		}
+		if len(pending) > 0 {
+			done = pending[0].done
+		}
+		select {
+		case start <- struct{}{}:
+			pending = append(pending, s.startFetch(misses[0].piece))
+			misses = misses[1:]
+		case <-done:
+			if err := pending[0].err; err != nil {
+				return fmt.Errorf("%w: %v", ErrUnavailable, err)
+			}
+			pending = pending[1:]
+			timeout.Reset(maxWait)
+		case <-timeout.C:
+			s.stalled.Store(true)
+			return fmt.Errorf("%w: the bucket is not answering", ErrUnavailable)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// startFetch takes over an element of s.fetches. If the piece is on its way already, it returns that fetch.
+func (s *Store) startFetch(id pieceID) *fetch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.fetching[id]; f != nil {
+		<-s.fetches
+		return f
+	}
+	f := &fetch{done: make(chan struct{})}
+	s.fetching[id] = f
+	go func() {
+		f.err = s.fetchPiece(id)
+		s.mu.Lock()
+		delete(s.fetching, id)
+		s.mu.Unlock()
+		<-s.fetches
+		close(f.done)
+	}()
+	return f
+}
+
+func (s *Store) fetchPiece(id pieceID) error {
+	if s.pieces.Contains(id) {
+		return nil
+	}
+	began := time.Now()
+	offset, length := id.bounds()
+	data, err := id.block.readBucket(s.running, offset, length)
+	if err != nil {
+		return err
+	}
+	if time.Since(began) < maxWait {
+		s.stalled.Store(false)
+	}
+	f := s.newFile(id.block.Name)
+	out, err := f.dir.Create(f.name)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(data)
+	if err := errors.Join(err, out.Close()); err != nil {
+		f.discard()
+		return err
+	}
+	s.metrics.cacheBytes.Add(float64(length))
+	s.pieces.Add(id, f)
+	if id.block.released.Load() {
+		s.pieces.Remove(id)
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+// Package blockstore keeps the bytes of sealed blocks, and finds them by name: on this
+// node's disk, on another replica, or in the bucket. It knows nothing of their contents.
+//
+// A [Block] is read either from a whole local copy or, when it has none, in pieces that
+// are fetched from the bucket into a cache on disk. Reading never waits for the network.
+// It returns a [Miss] instead, so that the caller can gather the misses of many blocks,
+// give up its core, and fetch them all at once.
+//
+// Invariants:
+//   - A name stands for one content for ever.
+//   - A whole copy is used only after its hash has been checked, and an upload has
+//     succeeded only after the object has been read back and checked. Pieces are left to
+//     the checksums of the pages in them.
+//   - Nothing in the store's own folder is needed after a restart. A copy that must
+//     survive one is moved into its replica's snapshot with [Block.MoveTo].
+//   - The number of open files and the size of the cache are bounded.
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// ErrUnavailable says that a block cannot be read just now. It says nothing against this node's own files.
+var ErrUnavailable = errors.New("a block is unavailable")
+
+var errNoBucket = errors.New("it is in a bucket, and this node was started without --bucket")
+
+// A Ref identifies a block's bytes.
+type Ref struct {
+	Name string
+	Size int64
+	Hash xxh3.Uint128
+}
+
+// Config configures a Store.
+type Config struct {
+	// FS is a folder of the store's own, on the same file system as the replicas' folders. It is emptied at the start.
+	FS vfs.FS
+
+	// The rest is optional.
+	Bucket bucket.Bucket
+	// Cluster keeps this cluster's objects apart from those of others that share the bucket.
+	Cluster      uint64
+	Network      rpc.Caller
+	Replicas     func(model.Partition) []rpc.NodeID
+	CacheBytes   int64 // the default is a tenth of the free space
+	MaxOpenFiles int
+	Metrics      prometheus.Registerer
+}
+
+const defaultMaxOpenFiles = 2048
+
+// Store holds the blocks of one node. It is safe for concurrent use.
+type Store struct {
+	cfg     Config
+	metrics *metrics
+	running context.Context // ends at Close
+	stop    context.CancelFunc
+	open    *lru.Cache[*file, vfs.File]
+	pieces  *lru.Cache[pieceID, *file]
+	files   atomic.Uint64 // counts the files made, to give each its own name
+	fetches chan struct{} // has an element for each piece being fetched
+	// stalled is set from when a reader gives up on the bucket until a piece next arrives in time.
+	stalled atomic.Bool
+
+	mu         sync.Mutex
+	partitions map[model.Partition]*Partition
+	fetching   map[pieceID]*fetch
+}
+
+// New returns a Store with no blocks.
+func New(cfg Config) (*Store, error) {
+	if err := errors.Join(cfg.FS.RemoveAll("."), cfg.FS.MkdirAll(".")); err != nil {
+		return nil, fmt.Errorf("emptying the block cache: %w", err)
+	}
+	free, err := cfg.FS.Free()
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		cfg:        cfg,
+		fetches:    make(chan struct{}, maxFetches),
+		partitions: map[model.Partition]*Partition{},
+		fetching:   map[pieceID]*fetch{},
+	}
+	s.open, err = lru.NewWithEvict(cmp.Or(cfg.MaxOpenFiles, defaultMaxOpenFiles), func(_ *file, f vfs.File) { _ = f.Close() })
+	if err != nil {
+		return nil, err
+	}
+	s.pieces, err = lru.NewWithEvict(int(max(MinCacheBytes, cmp.Or(cfg.CacheBytes, free/10))/pieceBytes), s.evictPiece)
+	if err != nil {
+		return nil, err
+	}
+	s.running, s.stop = context.WithCancel(context.Background())
+	s.metrics = newMetrics(cfg.Metrics, s)
+	if cfg.Network != nil {
+		cfg.Network.Handle(methodRead, s.serveRead)
+	}
+	return s, nil
+}
+
+// Close abandons the pieces that are being fetched.
+func (s *Store) Close() { s.stop() }
+
+// HasBucket reports whether the store was given a bucket.
+func (s *Store) HasBucket() bool { return s.cfg.Bucket != nil }
+
+// Partition holds the blocks of one replica.
+type Partition struct {
+	store *Store
+	id    model.Partition
+
+	mu     sync.Mutex
+	blocks map[string]*Block
+}
+
+// Open begins afresh with a partition's blocks. Other nodes are served from the latest Partition that was opened.
+func (s *Store) Open(id model.Partition) *Partition {
+	p := &Partition{store: s, id: id, blocks: map[string]*Block{}}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.partitions[id] = p
+	return p
+}
+
+// Acquire returns a block, which must be released once. It does no I/O.
+func (p *Partition) Acquire(ref Ref) *Block {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	b := p.blocks[ref.Name]
+	if b == nil {
+		b = &Block{Ref: ref, partition: p, store: p.store}
+		p.blocks[ref.Name] = b
+	}
+	b.users++
+	return b
+}

@@ -1,0 +1,268 @@
+package blockstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const (
+	methodRead rpc.Method = "blocks.read"
+
+	// Whole blocks are copied in ranges of transferBytes, and each request has requestTimeout.
+	transferBytes  = 4 << 20
+	requestTimeout = 20 * time.Second
+)
+
+// A source returns exactly the range of a block that it is asked for.
+type source func(ctx context.Context, offset, length int64) ([]byte, error)
+
+// folder is where the partition's objects are in the bucket.
+func (p *Partition) folder() string { return fmt.Sprintf("%016x/%04d", p.store.cfg.Cluster, p.id) }
+
+func (b *Block) readBucket(ctx context.Context, offset, length int64) ([]byte, error) {
+	s := b.store
+	if !s.HasBucket() {
+		return nil, errNoBucket
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	data := make([]byte, length)
+	body, err := s.cfg.Bucket.Get(ctx, path.Join(b.partition.folder(), b.Name), offset, length)
+	if err == nil {
+		_, err = io.ReadFull(body, data)
+		_ = body.Close()
+	}
+	if s.metrics.request("get", err) != nil {
+		return nil, err
+	}
+	s.metrics.transferredBytes.WithLabelValues("from_bucket").Add(float64(length))
+	return data, nil
+}
+
+func (b *Block) peer(id rpc.NodeID) source {
+	return func(ctx context.Context, offset, length int64) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		request := binary.AppendUvarint(nil, uint64(b.partition.id))
+		request = codec.AppendVarints(codec.AppendString(request, b.Name), offset, length)
+		data, err := b.store.cfg.Network.Call(ctx, id, rpc.Bulk, methodRead, request)
+		if err == nil && int64(len(data)) != length {
+			err = io.ErrUnexpectedEOF
+		}
+		if err != nil {
+			return nil, fmt.Errorf("node %v: %w", id, err)
+		}
+		b.store.metrics.transferredBytes.WithLabelValues("from_peer").Add(float64(length))
+		return data, nil
+	}
+}
+
+func (s *Store) serveRead(_ context.Context, _ rpc.NodeID, request []byte) ([]byte, error) {
+	r := codec.NewReader(request)
+	partition := model.Partition(r.Uvarint())
+	name := r.Text()
+	offset := r.Varint()
+	length := r.Varint()
+	if r.Finish() != nil || offset < 0 || length < 0 || length > transferBytes {
+		return nil, errors.New("malformed request for a block")
+	}
+	b := s.find(partition, name)
+	if b == nil || !b.IsLocal() {
+		return nil, errors.New("it has no copy")
+	}
+	data := make([]byte, length)
+	if n, err := b.ReadAt(data, offset); n < len(data) {
+		return nil, err
+	}
+	return data, nil
+}
+
+func (s *Store) find(id model.Partition, name string) *Block {
+	s.mu.Lock()
+	p := s.partitions[id]
+	s.mu.Unlock()
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.blocks[name]
+}
+
+// copyFrom writes all of the block to w, and then checks its hash.
+func (b *Block) copyFrom(ctx context.Context, from source, w io.Writer) error {
+	hash := xxh3.New()
+	for offset := int64(0); offset < b.Size; offset += transferBytes {
+		data, err := from(ctx, offset, min(transferBytes, b.Size-offset))
+		if err != nil {
+			return err
+		}
+		_, _ = hash.Write(data)
+		if _, err := w.Write(data); err != nil {
+			return err
+		}
+	}
+	if hash.Sum128() != b.Hash {
+		b.store.metrics.damagedCopies.Inc()
+		return errors.New("a copy has the wrong hash")
+	}
+	return nil
+}
+
+// Download makes a local copy unless there is one. It tries the other replicas, and then the bucket.
+func (b *Block) Download(ctx context.Context) error {
+	if b.IsLocal() {
+		return nil
+	}
+	var failures []error
+	for _, from := range b.sources() {
+		w, err := b.partition.Create(b.Name)
+		if err != nil {
+			return err
+		}
+		if err := b.copyFrom(ctx, from, syncingWriter{w}); err != nil {
+			w.Abort()
+			failures = append(failures, err)
+			continue
+		}
+		if err := w.close(); err != nil {
+			return err
+		}
+		b.setLocal(w.file)
+		return nil
+	}
+	return fmt.Errorf("%w: no other replica could send %s: %v", ErrUnavailable, b.Name, errors.Join(failures...))
+}
+
+// syncingWriter syncs every range, so that one large sync does not hold up the write-ahead log's.
+type syncingWriter struct{ *Writer }
+
+func (w syncingWriter) Write(p []byte) (int, error) {
+	n, err := w.Writer.Write(p)
+	if err == nil && n == transferBytes {
+		err = w.Sync()
+	}
+	return n, err
+}
+
+func (b *Block) sources() []source {
+	var sources []source
+	if cfg := &b.store.cfg; cfg.Network != nil {
+		for _, id := range cfg.Replicas(b.partition.id) {
+			if id != cfg.Network.Self() {
+				sources = append(sources, b.peer(id))
+			}
+		}
+	}
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	if b.store.HasBucket() {
+		sources = append(sources, b.readBucket)
+	}
+	return sources
+}
+
+// Upload stores the local copy in the bucket, and reads it back to check it.
+func (b *Block) Upload(ctx context.Context) error {
+	s := b.store
+	if !s.HasBucket() {
+		return errNoBucket
+	}
+	const slowestBytesPerSecond = 1 << 20
+	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(b.Size/slowestBytesPerSecond)*time.Second)
+	defer cancel()
+	err := s.cfg.Bucket.Put(putCtx, path.Join(b.partition.folder(), b.Name), io.NewSectionReader(b, 0, b.Size), b.Size)
+	if s.metrics.request("put", err) != nil {
+		return fmt.Errorf("uploading %s: %w", b.Name, err)
+	}
+	s.metrics.transferredBytes.WithLabelValues("to_bucket").Add(float64(b.Size))
+	if err := b.copyFrom(ctx, b.readBucket, io.Discard); err != nil {
+		return fmt.Errorf("reading %s back from the bucket: %w", b.Name, err)
+	}
+	return nil
+}
+
+// CopyFromBucket writes a block to w, and fails at the end if its hash was wrong.
+func (s *Store) CopyFromBucket(ctx context.Context, id model.Partition, ref Ref, w io.Writer) error {
+	b := &Block{Ref: ref, store: s, partition: &Partition{store: s, id: id}}
+	return b.copyFrom(ctx, b.readBucket, w)
+}
+
+// Stream returns a reader for one goroutine that goes through most of the block. It waits
+// for the bucket and bypasses the cache, so that a merge does not push out what queries use.
+func (b *Block) Stream(ctx context.Context) io.ReaderAt { return &stream{ctx: ctx, block: b} }
+
+type stream struct {
+	ctx    context.Context
+	block  *Block
+	recent []streamedPiece // the most recently used is last
+}
+
+type streamedPiece struct {
+	id   pieceID
+	data []byte
+}
+
+// streamPieces is enough for a reader that moves between a block's directory, index and points.
+const streamPieces = 4
+
+func (s *stream) ReadAt(p []byte, offset int64) (int, error) {
+	if s.block.IsLocal() {
+		n, err := s.block.ReadAt(p, offset)
+		if _, missed := errors.AsType[*Miss](err); !missed {
+			return n, err
+		}
+	}
+	return s.block.readAcross(p, offset, s.readPiece)
+}
+
+func (s *stream) readPiece(id pieceID, p []byte, offset int64) error {
+	piece := streamedPiece{id: id}
+	if i := slices.IndexFunc(s.recent, func(p streamedPiece) bool { return p.id == id }); i >= 0 {
+		piece = s.recent[i]
+		s.recent = slices.Delete(s.recent, i, i+1)
+	} else {
+		start, length := id.bounds()
+		data, err := s.block.readBucket(s.ctx, start, length)
+		if err != nil {
+			return fmt.Errorf("%w: %v", ErrUnavailable, err)
+		}
+		piece.data = data
+	}
+	if len(s.recent) == streamPieces {
+		s.recent = slices.Delete(s.recent, 0, 1)
+	}
+	s.recent = append(s.recent, piece)
+	copy(p, piece.data[offset:])
+	return nil
+}
+
+// Objects lists the names that the partition has in the bucket.
+func (p *Partition) Objects(ctx context.Context) ([]string, error) {
+	if !p.store.HasBucket() {
+		return nil, errNoBucket
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	names, err := p.store.cfg.Bucket.List(ctx, p.folder())
+	return names, p.store.metrics.request("list", err)
+}
+
+// DeleteObject deletes one of the names that Objects has returned.
+func (p *Partition) DeleteObject(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return p.store.metrics.request("delete", p.store.cfg.Bucket.Delete(ctx, path.Join(p.folder(), name)))
+}

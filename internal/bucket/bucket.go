@@ -1,0 +1,39 @@
+// Package bucket is a small client for object storage: an S3 bucket, or a folder that stands in for one.
+//
+// Invariants:
+//   - An object appears whole or not at all, and is durable once Put has returned.
+//   - A missing object gives an error that matches fs.ErrNotExist.
+package bucket
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+)
+
+// A Bucket stores objects under slash-separated names. It is safe for concurrent use.
+type Bucket interface {
+	// Put stores an object of the given size, in place of any of that name.
+	Put(ctx context.Context, name string, r io.Reader, size int64) error
+	// Get reads length bytes of an object, starting at offset. The length must be positive.
+	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
+	// List returns the names, without the folder, of the objects directly in a folder.
+	List(ctx context.Context, folder string) ([]string, error)
+	// Delete removes an object, and succeeds if there is none.
+	Delete(ctx context.Context, name string) error
+}
+
+// Open returns the bucket at s3://bucket/prefix or file:///path. It does not contact
+// an S3 server, so that a node can start while its bucket is down.
+func Open(address string) (Bucket, error) {
+	u, err := url.Parse(address)
+	switch {
+	case err == nil && u.Scheme == "s3" && u.Host != "":
+		return openS3(u.Host, strings.Trim(u.Path, "/"))
+	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
+		return openFolder(u.Path)
+	}
+	return nil, fmt.Errorf("%q is not a bucket; give s3://BUCKET/PREFIX or file:///ABSOLUTE/PATH", address)
+}

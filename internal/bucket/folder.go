@@ -1,0 +1,77 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// InFolder returns a bucket whose objects are the files of a folder.
+func InFolder(root vfs.FS) Bucket { return folder{root} }
+
+type folder struct{ root vfs.FS }
+
+func openFolder(path string) (Bucket, error) {
+	root := vfs.OS(path)
+	if err := root.MkdirAll("."); err != nil {
+		return nil, fmt.Errorf("making the bucket's folder: %w", err)
+	}
+	return InFolder(root), nil
+}
+
+func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) error {
+	// A folder that has gone, as an unmounted one does, must not be made again with only the new objects in it.
+	if _, err := f.root.List("."); err != nil {
+		return err
+	}
+	if err := f.root.MkdirAll(path.Dir(name)); err != nil {
+		return err
+	}
+	temp := name + ".tmp"
+	file, err := f.root.Create(temp)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyN(file, r, size)
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = f.root.Rename(temp, name)
+	}
+	if err != nil {
+		_ = f.root.Remove(temp)
+		return err
+	}
+	return f.root.SyncDir(path.Dir(name))
+}
+
+func (f folder) Get(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	file, err := f.root.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+func (f folder) List(_ context.Context, folder string) ([]string, error) {
+	names, err := f.root.List(folder)
+	return names, ignoreMissing(err)
+}
+
+func (f folder) Delete(_ context.Context, name string) error {
+	return ignoreMissing(f.root.Remove(name))
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,49 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// ProposeCut proposes to end a period, so that it can be sealed.
+func (r *Replica) ProposeCut(period uint64) {
+	if entry, err := encodeEntry(kindCut, &partitionpb.CutEntry{Period: period}); err == nil {
+		r.propose(entry, func(any, error) {})
+	}
+}
+
+func (r *Replica) applyCut(body []byte) error {
+	var e partitionpb.CutEntry
+	if err := codec.UnmarshalStrict(body, &e); err != nil {
+		return err
+	}
+	r.shard.Cut(e.Period)
+	return nil
+}
+
+// ProposeBlocks proposes an encoded block.List, and waits until it is applied. A list that is not the next version does nothing.
+func (r *Replica) ProposeBlocks(ctx context.Context, list []byte) error {
+	_, err := r.proposeAndWait(ctx, append(newEntry(kindBlocks, len(list)), list...))
+	return err
+}
+
+func (r *Replica) applyBlocks(body []byte) error {
+	list, err := block.DecodeList(body)
+	if err == nil {
+		r.shard.Publish(list)
+	}
+	return err
+}
+
+// SnapshotBlocks returns the blocks that a snapshot's state needs. Those that are in the bucket may not be among its files.
+func SnapshotBlocks(state []byte) (*block.List, error) {
+	shardState, err := new(Replica).restoreAllButShard(state)
+	if err != nil || shardState == nil {
+		return &block.List{}, err
+	}
+	return shard.SnapshotBlocks(shardState)
+}

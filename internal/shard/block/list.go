@@ -1,0 +1,153 @@
+// Package block defines the sealed blocks of a partition: their layout, the list that names
+// them, and the policy by which they are merged and expired. It does no I/O of its own.
+//
+// A block is one immutable table with the points of one window of time and an index of
+// their series. It is built once, by the partition's leader, and has the same name and bytes
+// everywhere. docs/formats/block.md gives the layout.
+//
+// Invariants:
+//   - A List is in the order of the log. Where two blocks have a point of one series at one
+//     time, the earlier block's stands.
+//   - A List names only blocks of the version before it, or blocks whose names carry its
+//     own version. [List.Garbage] depends on this.
+package block
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/shard/block/blockpb"
+)
+
+// Meta describes a block well enough to decide, without opening it, whether to read, merge or drop it.
+type Meta struct {
+	blockstore.Ref
+	FooterChecksum uint32
+	MinT, MaxT     int64
+	// Retention is what its tenants had when it was built. Tenants share a block only
+	// with others of the same retention, so that it expires whole.
+	Retention time.Duration
+	Tenants   []Share // in order of number
+}
+
+// A Share is one tenant's part of a block.
+type Share struct {
+	Tenant uint32
+	Bytes  int64
+	Points uint64
+}
+
+// Overlaps reports whether the block may have points of a tenant in [minT, maxT].
+func (m *Meta) Overlaps(tenant uint32, minT, maxT int64) bool {
+	if m.MinT > maxT || m.MaxT < minT {
+		return false
+	}
+	_, found := slices.BinarySearchFunc(m.Tenants, tenant, func(s Share, tenant uint32) int { return cmp.Compare(s.Tenant, tenant) })
+	return found
+}
+
+// A List is all the blocks of a partition. Once it has been published it never changes.
+type List struct {
+	// ID is chosen with the first version. A partition that is reset gets another, and so leaves its old blocks alone.
+	ID      uint64
+	Version uint64
+	// Sealed is the last period whose points are in the blocks.
+	Sealed uint64
+	// InBucket says that every block is in the bucket. Otherwise every replica keeps every block.
+	InBucket bool
+	Blocks   []*Meta
+}
+
+// MayFollow reports whether the log accepts l after previous.
+func (l *List) MayFollow(previous *List) bool {
+	return l.Version == previous.Version+1 && (l.InBucket || !previous.InBucket)
+}
+
+const namePrefix = "%016x-%010d-"
+
+var validName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9]{10,20}-[0-9a-f]{16}\.block$`)
+
+// NewName returns a name for a block that is built for this version of the list.
+func (l *List) NewName() string {
+	return fmt.Sprintf(namePrefix+"%016x.block", l.ID, l.Version, rand.Uint64())
+}
+
+// Garbage returns those of the bucket's objects that neither l nor any later list can name.
+// It is safe to ask any list that the log has accepted, however old: a block that is being
+// uploaded for a later version has that version in its name.
+//
+// It fails if one of l's blocks is not among the objects. Either l is out of date, or the
+// partition has been recovered from an old replica and the others may be all that is left.
+func (l *List) Garbage(objects []string) ([]string, error) {
+	unseen := map[string]bool{}
+	for _, m := range l.Blocks {
+		unseen[m.Name] = true
+	}
+	var garbage []string
+	for _, name := range objects {
+		var id, version uint64
+		_, err := fmt.Sscanf(name, namePrefix, &id, &version)
+		if !unseen[name] && err == nil && id == l.ID && version <= l.Version {
+			garbage = append(garbage, name)
+		}
+		delete(unseen, name)
+	}
+	for name := range unseen {
+		return nil, fmt.Errorf("the bucket lacks %d of the partition's blocks, such as %s", len(unseen), name)
+	}
+	return garbage, nil
+}
+
+// Encode returns the list as a blockpb.List.
+func (l *List) Encode() []byte {
+	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, InBucket: l.InBucket}
+	for _, m := range l.Blocks {
+		b := &blockpb.Block{
+			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
+			MinTime: m.MinT, MaxTime: m.MaxT, RetentionNanoseconds: int64(m.Retention),
+		}
+		for _, s := range m.Tenants {
+			b.Tenants = append(b.Tenants, s.Tenant)
+			b.TenantBytes = append(b.TenantBytes, s.Bytes)
+			b.TenantPoints = append(b.TenantPoints, s.Points)
+		}
+		message.Blocks = append(message.Blocks, b)
+	}
+	data, _ := proto.Marshal(message) // It fails only on a string that is not UTF-8, and names are ASCII.
+	return data
+}
+
+// DecodeList is the inverse of Encode.
+func DecodeList(data []byte) (*List, error) {
+	var message blockpb.List
+	if err := codec.UnmarshalStrict(data, &message); err != nil {
+		return nil, fmt.Errorf("reading a list of blocks: %w", err)
+	}
+	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, InBucket: message.InBucket}
+	for _, b := range message.Blocks {
+		n := len(b.Tenants)
+		if !validName.MatchString(b.Name) || b.Size <= 0 || len(b.TenantBytes) != n || len(b.TenantPoints) != n || !slices.IsSorted(b.Tenants) {
+			return nil, errors.New("a list of blocks describes a malformed block")
+		}
+		m := &Meta{
+			Ref:            blockstore.Ref{Name: b.Name, Size: b.Size, Hash: xxh3.Uint128{Hi: b.HashHigh, Lo: b.HashLow}},
+			FooterChecksum: b.FooterChecksum, MinT: b.MinTime, MaxT: b.MaxTime,
+			Retention: time.Duration(b.RetentionNanoseconds), Tenants: make([]Share, n),
+		}
+		for i := range n {
+			m.Tenants[i] = Share{Tenant: b.Tenants[i], Bytes: b.TenantBytes[i], Points: b.TenantPoints[i]}
+		}
+		l.Blocks = append(l.Blocks, m)
+	}
+	return l, nil
+}

@@ -1,0 +1,95 @@
+package block
+
+import (
+	"math"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/chunkfile"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A Writer builds one block, a tenant at a time in order of number. It must end with Finish or Abort.
+type Writer struct {
+	out    *blockstore.Writer
+	table  *table.Writer
+	chunks *chunkfile.Writer
+	meta   Meta
+
+	// These describe the tenant that is being written.
+	start  int64
+	points uint64
+	series []indexEntry
+}
+
+type indexEntry struct {
+	series   *diskindex.Series
+	lifetime seriestable.Lifetime
+}
+
+// NewWriter begins a block for the tenants of one retention.
+func NewWriter(out *blockstore.Writer, retention time.Duration) *Writer {
+	t := table.NewWriter(out, chunkfile.Format())
+	return &Writer{
+		out: out, table: t, chunks: chunkfile.NewWriter(t),
+		meta: Meta{MinT: math.MaxInt64, MaxT: math.MinInt64, Retention: retention},
+	}
+}
+
+// Add writes a series' points, which are normalized and not empty. A tenant's series
+// come in order of key. The Writer keeps s until EndTenant.
+func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) error {
+	key := chunkfile.KeyOf(tenant, s.Key)
+	w.chunks.Add(key[:], points)
+	minT, maxT := points.T[0], points.T[points.Len()-1]
+	w.meta.MinT = min(w.meta.MinT, minT)
+	w.meta.MaxT = max(w.meta.MaxT, maxT)
+	w.points += uint64(points.Len())
+	w.series = append(w.series, indexEntry{s, seriestable.Between(minT, maxT)})
+	return w.table.Err()
+}
+
+// EndTenant writes the index of the series that have been added since it was last called, if there are any.
+func (w *Writer) EndTenant(tenant uint32, name string) {
+	if len(w.series) == 0 {
+		return
+	}
+	w.table.SetFormat(diskindex.Format())
+	index := diskindex.NewWriter(w.table)
+	for _, e := range w.series {
+		s := *e.series
+		s.Lifetime = e.lifetime
+		index.Add(tenant, s)
+	}
+	index.Flush()
+	w.table.Add(append(table.AppendTenant(nil, tenant), table.TenantNameRow), []byte(name))
+	w.table.SetFormat(chunkfile.Format())
+
+	w.meta.Tenants = append(w.meta.Tenants, Share{Tenant: tenant, Bytes: w.table.Offset() - w.start, Points: w.points})
+	w.start = w.table.Offset()
+	w.points = 0
+	w.series = nil
+}
+
+// Finish completes the block. The caller must release it.
+func (w *Writer) Finish() (*Meta, *blockstore.Block, error) {
+	sum, err := w.table.End()
+	if err != nil {
+		w.out.Abort()
+		return nil, nil, err
+	}
+	b, err := w.out.Finish()
+	if err != nil {
+		return nil, nil, err
+	}
+	meta := w.meta
+	meta.Ref = b.Ref
+	meta.FooterChecksum = sum
+	return &meta, b, nil
+}
+
+// Abort deletes what has been written.
+func (w *Writer) Abort() { w.out.Abort() }

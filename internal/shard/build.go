@@ -1,0 +1,277 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+	"github.com/harborlight/tidemark/internal/shard/chunkfile"
+	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A source is what blocks are built from: a period when sealing, and other blocks when merging.
+type source interface {
+	// list adds a tenant's series, in any order and perhaps more than once.
+	list(ctx context.Context, t *tenant, into *seriesList) error
+	// read appends a series' points from minT on, in the order of the log. Series are read in order of key.
+	read(ctx context.Context, t *tenant, s *listedSeries, minT int64, into *chunk.Points) error
+}
+
+// A seriesList holds one tenant's series while its part of some blocks is written.
+type seriesList struct {
+	series    []listedSeries
+	positions map[seriestable.Key]int
+}
+
+type listedSeries struct {
+	diskindex.Series
+	slot uint32 // in the series table, if it is still there
+}
+
+func (l *seriesList) add(s diskindex.Series, slot uint32) {
+	if i, ok := l.positions[s.Key]; ok {
+		l.series[i].Lifetime = l.series[i].Lifetime.Union(s.Lifetime)
+		return
+	}
+	s.Labels = slices.Clone(s.Labels)
+	l.positions[s.Key] = len(l.series)
+	l.series = append(l.series, listedSeries{s, slot})
+}
+
+// addFrom adds all that an on-disk index has of a tenant.
+func (l *seriesList) addFrom(ctx context.Context, index *table.Table, tenant uint32) error {
+	all := diskindex.Query{Tenant: tenant, During: seriestable.Between(math.MinInt64, math.MaxInt64)}
+	return new(diskindex.Search).Find(ctx, index, all, func(s diskindex.Series) error {
+		l.add(s, 0)
+		return ctx.Err()
+	})
+}
+
+// build writes the unexpired points of a source to new blocks, one for each retention and
+// window. The result must be released.
+func (c *compaction) build(from source) (*history, error) {
+	if err := c.checkBucket(); err != nil {
+		return nil, err
+	}
+	byRetention := map[time.Duration][]*tenant{}
+	for _, t := range c.tenants {
+		retention := c.retentions[t.number].Duration
+		byRetention[retention] = append(byRetention[retention], t)
+	}
+	built := &history{List: &block.List{}}
+	for _, retention := range slices.Sorted(maps.Keys(byRetention)) {
+		b := builder{compaction: c, from: from, retention: retention, writers: map[block.Window]*block.Writer{}}
+		if err := b.run(byRetention[retention], built); err != nil {
+			built.release()
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(built.Blocks, func(a, b *block.Meta) int { return cmp.Compare(a.MinT, b.MinT) })
+	return built, nil
+}
+
+// A builder writes the blocks of one retention in a single pass, with a writer open for each window.
+type builder struct {
+	*compaction
+	from         source
+	retention    time.Duration
+	writers      map[block.Window]*block.Writer
+	points, part chunk.Points
+}
+
+func (b *builder) run(tenants []*tenant, into *history) error {
+	defer func() {
+		for _, w := range b.writers {
+			w.Abort()
+		}
+	}()
+	for _, t := range tenants {
+		if err := b.addTenant(t); err != nil {
+			return err
+		}
+	}
+	for window, w := range b.writers {
+		delete(b.writers, window)
+		meta, bytes, err := w.Finish()
+		if err != nil {
+			return err
+		}
+		into.Blocks = append(into.Blocks, meta)
+		into.blocks = append(into.blocks, &sealedBlock{Meta: meta, bytes: bytes})
+		b.store.metrics.writtenBytes.WithLabelValues("block").Add(float64(meta.Size))
+	}
+	return nil
+}
+
+func (b *builder) addTenant(t *tenant) error {
+	list := seriesList{positions: map[seriestable.Key]int{}}
+	if err := b.from.list(b.ctx, t, &list); err != nil {
+		return err
+	}
+	slices.SortFunc(list.series, func(x, y listedSeries) int { return cmp.Compare(x.Key, y.Key) })
+	cutoff := b.retentions[t.number].Cutoff
+	for i := range list.series {
+		s := &list.series[i]
+		b.points.Reset()
+		if err := cmp.Or(b.ctx.Err(), b.from.read(b.ctx, t, s, cutoff, &b.points)); err != nil {
+			return err
+		}
+		b.points.Normalize()
+		b.points.Clip(cutoff, math.MaxInt64)
+		if err := b.addSeries(t, &s.Series); err != nil {
+			return err
+		}
+	}
+	for _, w := range b.writers {
+		w.EndTenant(t.number, t.name)
+	}
+	return nil
+}
+
+// addSeries divides b.points among the windows.
+func (b *builder) addSeries(t *tenant, s *diskindex.Series) error {
+	for from := 0; from < b.points.Len(); {
+		window := b.policy.WindowOf(b.points.T[from], b.now, b.retention)
+		to := from + window.Count(b.points.T[from:])
+		w := b.writers[window]
+		if w == nil {
+			out, err := b.blocks.Create(b.next.NewName())
+			if err != nil {
+				return err
+			}
+			w = block.NewWriter(out, b.retention)
+			b.writers[window] = w
+		}
+		b.part.Reset()
+		b.part.Add(&b.points, from, to)
+		if err := w.Add(t.number, s, &b.part); err != nil {
+			return err
+		}
+		from = to
+	}
+	return nil
+}
+
+// A periodSource reads a period that has ended. Snapshots may move its points from heads to
+// files, and its series from memory to index files, so it reads them as a query does.
+type periodSource struct {
+	*Shard
+	period uint64
+	reader reader
+}
+
+func (p *periodSource) list(ctx context.Context, t *tenant, into *seriesList) error {
+	p.listMemory(t, into)
+	for {
+		p.mu.RLock()
+		closed := p.closed
+		files := p.files[indexFiles]
+		p.mu.RUnlock()
+		if closed {
+			return notOpen(p.partition)
+		}
+		var err error
+		for _, f := range files {
+			if err == nil && f.period >= p.period && f.overlaps(t.number, math.MinInt64, math.MaxInt64) {
+				err = into.addFrom(ctx, f.Table, t.number)
+			}
+		}
+		if !errors.Is(err, fs.ErrClosed) {
+			return err
+		}
+	}
+}
+
+func (p *periodSource) listMemory(t *tenant, into *seriesList) {
+	view := t.index.View()
+	defer view.Close()
+	docs := view.Owned(nil, p.partition)
+	var labels []byte
+	for i, ref := range view.Refs(nil, docs) {
+		var rec seriestable.Record
+		p.mu.RLock()
+		if p.table.HasKey(ref.Slot, ref.Key) {
+			rec = *p.table.Get(ref.Slot)
+		}
+		p.mu.RUnlock()
+		if rec.Key != 0 {
+			labels = view.Labels(labels[:0], docs[i])
+			into.add(diskindex.Series{Key: rec.Key, ID: rec.ID, Lifetime: rec.Lifetime, Labels: labels}, ref.Slot)
+		}
+	}
+}
+
+func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT int64, into *chunk.Points) error {
+	r := &p.reader
+	for {
+		files, _, err := r.readHeads(p.Shard, s.slot, s.Key, p.period)
+		if err != nil {
+			return err
+		}
+		r.begin(t.number, s.Key)
+		into.Reset()
+		err = r.readChunkFiles(into, files, minT, math.MaxInt64)
+		if !errors.Is(err, fs.ErrClosed) {
+			into.Add(&r.recent, 0, r.recent.Len())
+			return err
+		}
+	}
+}
+
+// A blockSource reads some of the served blocks from beginning to end.
+type blockSource struct {
+	*compaction
+	inputs  []*sealedBlock
+	tables  []*table.Table // each is opened when it is first needed
+	cursors []table.Cursor
+}
+
+func (c *compaction) blockSource(inputs []*block.Meta) source {
+	s := &blockSource{compaction: c, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs))}
+	for _, m := range inputs {
+		s.inputs = append(s.inputs, c.served.blocks[slices.Index(c.served.Blocks, m)])
+	}
+	return s
+}
+
+func (s *blockSource) list(ctx context.Context, t *tenant, into *seriesList) error {
+	for i, b := range s.inputs {
+		if !b.Overlaps(t.number, s.retentions[t.number].Cutoff, math.MaxInt64) {
+			continue
+		}
+		var err error
+		if s.tables[i] == nil {
+			s.tables[i], err = table.OpenReader(b.Name, b.bytes.Stream(ctx), b.Size, b.FooterChecksum)
+		}
+		if err == nil {
+			err = into.addFrom(ctx, s.tables[i], t.number)
+		}
+		if err != nil {
+			return s.explain(s.served, b, err)
+		}
+	}
+	return nil
+}
+
+func (s *blockSource) read(_ context.Context, t *tenant, series *listedSeries, minT int64, into *chunk.Points) error {
+	key := chunkfile.KeyOf(t.number, series.Key)
+	first, last := series.Lifetime.Bounds()
+	for i, b := range s.inputs {
+		if !b.Overlaps(t.number, max(minT, first), last) {
+			continue
+		}
+		if err := chunkfile.Read(into, &s.cursors[i], s.tables[i], key[:], minT, math.MaxInt64); err != nil {
+			return s.explain(s.served, b, err)
+		}
+	}
+	return nil
+}

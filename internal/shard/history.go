@@ -1,0 +1,225 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"weak"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/table"
+)
+
+// A history is a list of blocks, with access to their bytes. It never changes.
+//
+// A shard has two lists. The logged one is the latest in the log, and the same on all
+// replicas. The served one is what reads use. The shard adopts the logged list only once it
+// holds the blocks that it must keep, and drops its own files of a period only once the served
+// list has sealed it. A replica and the bucket are therefore always complete between them,
+// whatever happens to the node that built a block.
+type history struct {
+	*block.List
+	blocks []*sealedBlock // one for each of List.Blocks
+}
+
+type sealedBlock struct {
+	*block.Meta
+	bytes *blockstore.Block
+	// footer is weak, so that a block takes memory only while queries use it.
+	footer atomic.Pointer[weak.Pointer[table.Table]]
+}
+
+// acquire returns a history, which must be released. It does no I/O.
+func (sh *Shard) acquire(list *block.List) *history {
+	h := &history{List: list}
+	for _, m := range list.Blocks {
+		h.blocks = append(h.blocks, &sealedBlock{Meta: m, bytes: sh.blocks.Acquire(m.Ref)})
+	}
+	return h
+}
+
+func (h *history) release() {
+	for _, b := range h.blocks {
+		b.bytes.Release()
+	}
+}
+
+// open reads the block's footer, unless that is still in memory.
+func (b *sealedBlock) open() (*table.Table, error) {
+	if cached := b.footer.Load(); cached != nil {
+		if t := cached.Value(); t != nil {
+			return t, nil
+		}
+	}
+	t, err := table.OpenReader(b.Name, b.bytes, b.Size, b.FooterChecksum)
+	if err != nil {
+		return nil, err
+	}
+	b.footer.Store(new(weak.Make(t)))
+	return t, nil
+}
+
+// explain interprets an error from reading one of h's blocks. Damage to a block that is in
+// the bucket is no reason to repair the replica: the bad copy is dropped, and fetched again.
+func (sh *Shard) explain(h *history, b *sealedBlock, err error) error {
+	if !h.InBucket || !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	sh.store.metrics.damage.Inc()
+	b.bytes.DropLocal()
+	b.bytes.DropPieces()
+	return fmt.Errorf("%w: %v", blockstore.ErrUnavailable, err)
+}
+
+// Publish takes a list of blocks from the log, and reports whether it is the next version. Like Append, it follows the log.
+func (sh *Shard) Publish(list *block.List) bool {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if sh.closed || !list.MayFollow(sh.logged) || !sh.describes(list) {
+		return false
+	}
+	sh.logged = list
+	return true
+}
+
+// describes reports whether a list speaks only of periods and tenants that the shard has had. It needs the lock.
+func (sh *Shard) describes(list *block.List) bool {
+	return list.Sealed < sh.period.number && !slices.ContainsFunc(list.Blocks, func(m *block.Meta) bool {
+		return len(m.Tenants) == 0 || int(m.Tenants[len(m.Tenants)-1].Tenant) >= len(sh.tenantsByNumber)
+	})
+}
+
+// lists returns the logged list and the served one.
+func (sh *Shard) lists() (*block.List, *history) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.logged, sh.served
+}
+
+func (sh *Shard) mustKeep(list *block.List, m *block.Meta) bool {
+	return !list.InBucket || sh.policy.IsRecent(m.MaxT, sh.clock.Load())
+}
+
+// AdoptionDue reports whether Adopt has anything to do.
+func (sh *Shard) AdoptionDue() bool {
+	logged, served := sh.lists()
+	return logged.Version != served.Version || slices.ContainsFunc(served.blocks, func(b *sealedBlock) bool {
+		return sh.mustKeep(served.List, b.Meta) && !b.bytes.IsLocal()
+	})
+}
+
+// Adopt downloads the blocks of the logged list that this replica must keep, and then reads from that list.
+func (sh *Shard) Adopt(ctx context.Context) error {
+	ctx, end := sh.beginCompaction(ctx)
+	defer end()
+	return sh.adopt(ctx)
+}
+
+// beginCompaction waits for the one goroutine that may change the served list, and returns a context that ends at Close.
+func (sh *Shard) beginCompaction(ctx context.Context) (_ context.Context, end func()) {
+	sh.compacting.Lock()
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(sh.lifetime, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+		sh.compacting.Unlock()
+	}
+}
+
+func (sh *Shard) adopt(ctx context.Context) error {
+	logged, served := sh.lists()
+	if sh.lifetime.Err() != nil {
+		return notOpen(sh.partition)
+	}
+	if logged.Sealed < served.Sealed {
+		// A leader that could not get a block has gone back to an older list, and will seal these periods again.
+		return nil
+	}
+	// What has been downloaded is kept for the next attempt.
+	next := sh.acquire(logged)
+	sh.adopting.release()
+	sh.adopting = next
+	for _, b := range next.blocks {
+		if sh.mustKeep(logged, b.Meta) {
+			if err := b.bytes.Download(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	sh.adopting = &history{}
+	sh.mu.Lock()
+	sh.served = next
+	sh.mu.Unlock()
+	served.release()
+	for _, b := range next.blocks {
+		if !sh.mustKeep(logged, b.Meta) {
+			b.bytes.DropLocal()
+		}
+	}
+	return nil
+}
+
+// A Yielder is a context that holds a share of the processors. A read calls Yield before it
+// waits for the bucket, and Err afterwards, which may take the share back.
+type Yielder interface {
+	context.Context
+	Yield()
+}
+
+// misses gathers what a read needs from the bucket, so that it waits once for all blocks and not once for each.
+type misses struct {
+	pieces []*blockstore.Miss
+	// damaged are the blocks whose copies here this read has dropped. Each gets one more try, since the bucket may have a good one.
+	damaged []*sealedBlock
+	retry   bool
+}
+
+// note takes the error of reading a block, and returns it unless another attempt may do better.
+func (m *misses) note(sh *Shard, h *history, b *sealedBlock, err error) error {
+	miss, missed := errors.AsType[*blockstore.Miss](err)
+	damaged := h.InBucket && errors.Is(err, ErrDamaged)
+	err = sh.explain(h, b, err)
+	switch {
+	case missed:
+		m.pieces = append(m.pieces, miss)
+	case damaged && !slices.Contains(m.damaged, b):
+		m.damaged = append(m.damaged, b)
+	default:
+		return err
+	}
+	m.retry = true
+	return nil
+}
+
+// settle ends one attempt at a read, and reports whether another must follow: because
+// a file was replaced meanwhile, or because pieces of blocks have now been fetched.
+func (sh *Shard) settle(ctx context.Context, missed *misses, err error) (again bool, _ error) {
+	attempt := *missed
+	*missed = misses{}
+	if err == nil && attempt.retry {
+		if y, ok := ctx.(Yielder); ok {
+			y.Yield()
+		}
+		err = sh.store.cfg.Blocks.Fetch(ctx, attempt.pieces)
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err == nil {
+			missed.damaged = attempt.damaged
+			return true, nil
+		}
+	}
+	switch {
+	case errors.Is(err, fs.ErrClosed):
+		return true, nil
+	case errors.Is(err, blockstore.ErrUnavailable):
+		sh.store.metrics.unavailable.Inc()
+		return false, &Unreadable{Partition: sh.partition, err: err}
+	}
+	return false, sh.reportDamage(err)
+}

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// A period is the stretch of the log between two cuts. Replicas take their snapshots at
+// different entries, so their files differ. But no head or chunk file mixes periods, and so
+// all replicas agree on which of their points a block of some periods replaces.
+type period struct {
+	number   uint64 // from 1
+	openedAt int64  // the clock at its first point
+	points   uint64
+	// backfilledPoints counts the points that were older than backfillAge when they came.
+	backfilledPoints uint64
+	backfilledAt     int64
+}
+
+const (
+	// maxPeriodPoints bounds a replica's own files, and the work of sealing them, to about 256 MB a period.
+	maxPeriodPoints = 128 << 20
+
+	// A period that is largely backfill is cut as soon as the backfill pauses, so that old points do not wait for the hour.
+	backfillAge       = 3 * time.Hour
+	backfillPause     = 15 * time.Second
+	minBackfillPoints = 1000
+)
+
+// count notes some points of one series, which end at maxT.
+func (p *period) count(points uint64, maxT, now int64) {
+	p.points += points
+	if p.openedAt == 0 {
+		p.openedAt = now
+	}
+	if maxT < now-backfillAge.Milliseconds() {
+		p.backfilledPoints += points
+		p.backfilledAt = now
+	}
+}
+
+// CutDue returns the open period, and reports whether it should end. The time is the partition's clock.
+func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	p := &sh.period
+	backfilled := p.backfilledPoints >= max(minBackfillPoints, p.points/4) && now-p.backfilledAt >= backfillPause.Milliseconds()
+	expired := p.openedAt != 0 && sh.policy.CutBetween(p.openedAt, now)
+	return p.number, expired || backfilled || p.points >= maxPeriodPoints
+}
+
+// Cut ends a period, unless it has ended already. Like Append, it follows the log.
+func (sh *Shard) Cut(number uint64) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if !sh.closed && number == sh.period.number {
+		sh.cut()
+	}
+}
+
+// cut needs the lock.
+func (sh *Shard) cut() {
+	sh.period = period{number: sh.period.number + 1}
+	sh.unsavedBeforeCut = sh.unsaved
+	sh.newGeneration()
+}
+
+func policyOf(p model.Partition, duration time.Duration) block.Policy {
+	// The multiplier is odd, so that neighbouring partitions get phases that are far apart and none repeats.
+	return block.Policy{Duration: duration, Phase: float64(uint16(p)*40503) / (1 << 16)}
+}

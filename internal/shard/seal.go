@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// A Proposer writes an encoded list of blocks to the partition's log, and returns once this replica has applied it.
+type Proposer func(ctx context.Context, list []byte) error
+
+// A compaction is one attempt to publish the next version of the list.
+type compaction struct {
+	*Shard
+	ctx     context.Context
+	propose Proposer
+	now     int64
+
+	served     *history
+	closed     uint64 // the last period that has ended
+	tenants    []*tenant
+	retentions []block.Retention // by tenant's number
+	next       *block.List
+}
+
+// SealDue reports whether a period has ended that the log has no blocks for.
+func (sh *Shard) SealDue() bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.logged.Sealed+1 < sh.period.number
+}
+
+// Compact takes one step toward the blocks that the partition should have, and reports
+// whether there was one to take. It is for the leader, but is safe on any replica, since the
+// log accepts only one list for each version. The time is the partition's clock.
+//
+// It reads only immutable data and takes no part in snapshots, so however long it runs it holds up no write.
+func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (progress bool, err error) {
+	ctx, end := sh.beginCompaction(ctx)
+	defer end()
+	if sh.AdoptionDue() {
+		err = sh.adopt(ctx)
+	}
+	c, logged := sh.newCompaction(ctx, now, propose)
+	behind := logged.Version != c.served.Version
+	switch {
+	case sh.lifetime.Err() != nil:
+		return false, notOpen(sh.partition)
+	case behind && err == nil && logged.Sealed >= c.served.Sealed:
+		return true, nil // Another version has just been applied.
+	case behind && logged.InBucket:
+		return false, err
+	case behind:
+		// Nobody can send a block of the logged list, as when its builder has died. The served list is complete too.
+		err = c.publish(nil)
+	default:
+		progress, err = c.step()
+		if !progress {
+			return false, sh.reportDamage(err)
+		}
+	}
+	return err == nil, sh.reportDamage(err)
+}
+
+func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer) (*compaction, *block.List) {
+	sh.mu.RLock()
+	logged := sh.logged
+	c := &compaction{
+		Shard: sh, ctx: ctx, propose: propose, now: now,
+		served: sh.served, closed: sh.period.number - 1, tenants: sh.tenantsByNumber,
+	}
+	sh.mu.RUnlock()
+	wall := sh.store.cfg.Clock.Now().UnixMilli()
+	for _, t := range c.tenants {
+		retention := sh.store.cfg.Retention(t.name)
+		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: retentionCutoff(retention, sh.clock.Load(), wall)})
+	}
+	c.next = new(*c.served.List)
+	c.next.ID = logged.ID
+	c.next.Version = logged.Version + 1
+	if logged.Version == 0 {
+		c.next.ID = rand.Uint64()
+		c.next.InBucket = sh.store.cfg.Blocks.HasBucket()
+	}
+	return c, logged
+}
+
+// step does the most urgent thing that is to be done. It reports false if there is nothing.
+func (c *compaction) step() (bool, error) {
+	if left := block.Unexpired(c.next.Blocks, c.retentions); len(left) < len(c.next.Blocks) {
+		c.next.Blocks = left
+		return true, c.publish(nil)
+	}
+	if c.next.Sealed < c.closed {
+		return true, c.seal()
+	}
+	// One damaged block must not keep the other windows from being merged.
+	var failures []error
+	for _, inputs := range c.policy.Plan(c.next.Blocks, c.now, c.retentions) {
+		built, err := c.build(c.blockSource(inputs))
+		if err == nil {
+			defer built.release()
+			c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
+			return true, c.publish(built)
+		}
+		failures = append(failures, err)
+		if errors.Is(err, errBucketUnusable) || c.ctx.Err() != nil {
+			break
+		}
+	}
+	if len(failures) == 0 && !c.next.InBucket && c.store.cfg.Blocks.HasBucket() {
+		// The cluster has been given a bucket. Every period that has ended is sealed in this
+		// list, so no replica is ahead of it, and all will be able to adopt the next.
+		c.next.InBucket = true
+		return true, c.publish(c.served)
+	}
+	return false, errors.Join(failures...)
+}
+
+// seal builds the blocks of the oldest period that has none.
+func (c *compaction) seal() error {
+	c.next.Sealed++
+	built, err := c.build(&periodSource{Shard: c.Shard, period: c.next.Sealed})
+	if err != nil {
+		return err
+	}
+	defer built.release()
+	c.next.Blocks = slices.Concat(c.next.Blocks, built.Blocks)
+	return c.publish(built)
+}
+
+var errBucketUnusable = errors.New("the bucket cannot be used")
+
+// checkBucket saves building a block that could not be uploaded. It also keeps a node that
+// has been given the wrong bucket from sealing points into a place where no other looks.
+func (c *compaction) checkBucket() error {
+	if !c.next.InBucket {
+		return nil
+	}
+	objects, err := c.blocks.Objects(c.ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %v", errBucketUnusable, err)
+	}
+	present := func(m *block.Meta) bool { return slices.Contains(objects, m.Name) }
+	if len(c.next.Blocks) > 0 && !slices.ContainsFunc(c.next.Blocks, present) {
+		return fmt.Errorf("%w: it has none of the partition's blocks; check this node's --bucket", errBucketUnusable)
+	}
+	return nil
+}
+
+// publish makes the new blocks safe, if there are any, and then proposes c.next.
+func (c *compaction) publish(built *history) error {
+	if built != nil && c.next.InBucket {
+		for _, b := range built.blocks {
+			if err := b.bytes.Upload(c.ctx); err != nil {
+				return err
+			}
+		}
+	}
+	// If the outcome is unknown the entry may still be applied, and the other replicas will ask for these blocks.
+	proposed := c.acquire(c.next)
+	c.adopting.release()
+	c.adopting = proposed
+	if err := c.propose(c.ctx, c.next.Encode()); err != nil {
+		return err
+	}
+	return c.adopt(c.ctx)
+}
+
+// Garbage lists the partition's objects in the bucket that no list will name again.
+func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
+	logged, _ := sh.lists()
+	if !logged.InBucket {
+		return nil, nil
+	}
+	objects, err := sh.blocks.Objects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return logged.Garbage(objects)
+}
+
+// DeleteGarbage deletes one of the objects that Garbage has listed.
+func (sh *Shard) DeleteGarbage(ctx context.Context, name string) error {
+	return sh.blocks.DeleteObject(ctx, name)
+}
