@@ -89,13 +89,14 @@ func (c Config) relays() (relays []relay) {
 }
 
 // prometheusCommand keeps the default timers, divided by the speed. Four shards let a host's series drift apart.
+// Their number is fixed, because Prometheus drops what it can't send within a minute of changing it, and the checker needs every point.
 func (c Config) prometheusCommand(dir, address, tap string, speed time.Duration) ([]string, error) {
 	config := fmt.Sprintf(`
 remote_write:
 - url: %s
   remote_timeout: %dms
   metadata_config: {send: false}
-  queue_config: {min_shards: 4, batch_send_deadline: %dms, max_backoff: %[3]dms}
+  queue_config: {min_shards: 4, max_shards: 4, batch_send_deadline: %dms, max_backoff: %[3]dms}
 `, tap, (30 * time.Second / speed).Milliseconds(), (5 * time.Second / speed).Milliseconds())
 	argv := []string{c.Prometheus, "--config.file", dir + ".yml", "--storage.tsdb.path", dir, "--web.listen-address", address, "--web.enable-remote-write-receiver"}
 	return argv, os.WriteFile(dir+".yml", []byte(config), 0o644)
