@@ -122,7 +122,9 @@ func (s *Scheduler) followClocks() {
 	setBack := false
 	for _, r := range s.cfg.Replicas() {
 		p, t := r.ID(), r.Clock()
-		clocks[p], newest, setBack = t, max(newest, t), setBack || (t != 0 && t < s.clocks[p])
+		clocks[p] = t
+		newest = max(newest, t)
+		setBack = setBack || (t != 0 && t < s.clocks[p])
 	}
 	s.clocks = clocks
 	s.time.observe(newest, setBack)

@@ -1,11 +1,8 @@
 package rulestate
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
-
-	"github.com/harborlight/tidemark/internal/codec"
 )
 
 // While a tenant's watermark is held, the windows of a group wait, but the series of most alerts are complete.
@@ -131,22 +128,4 @@ func (r Rule) Current() map[string]Alert {
 		}
 	}
 	return alerts
-}
-
-func (e Early) appendTo(b []byte) []byte {
-	b = codec.AppendUvarints(append(b, opEarly), e.Group, e.Revision)
-	b = appendKey(binary.AppendVarint(b, e.Expect), e.Rule)
-	return codec.AppendList(b, e.Transitions, appendTransition)
-}
-
-func readEarly(r *codec.Reader) Early {
-	return Early{Group: r.Uvarint(), Revision: r.Uvarint(), Expect: r.Varint(), Rule: readKey(r), Transitions: codec.ReadList(r, readTransition)}
-}
-
-func appendTransition(b []byte, t Transition) []byte {
-	return binary.AppendVarint(appendAlert(b, t.Alert), t.Window)
-}
-
-func readTransition(r *codec.Reader) Transition {
-	return Transition{Alert: readAlert(r), Window: r.Varint()}
 }

@@ -1,170 +1,163 @@
 package rulestate
 
 import (
-	"bytes"
-	"encoding/binary"
+	"fmt"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-)
-
-const entryVersion = 2
-
-const (
-	opDefine = iota + 1
-	opAdvance
-	opRemove
-	opDeliver
-	opDiscard
-	opRewind
-	opEarly
+	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
 // Entry encodes a log entry. One without operations changes nothing, and is
 // committed only if its proposer still leads.
-func Entry(ops ...Op) []byte { return Append([]byte{entryVersion}, ops...) }
+func Entry(ops ...Op) []byte { return Append(nil, ops...) }
 
 // Append adds operations to an entry. Each takes effect, or not, on its own.
 func Append(entry []byte, ops ...Op) []byte {
-	for _, op := range ops {
-		entry = op.appendTo(entry)
-	}
-	return entry
+	return codec.AppendProto(entry, &rulestatepb.Entry{Ops: codec.Convert(ops, Op.toProto)})
 }
 
-// CheckEntry returns the error that State.Apply would return for an entry.
+// CheckEntry returns the error for which Apply would refuse an entry.
 func CheckEntry(entry []byte) error {
 	_, err := decodeEntry(entry)
 	return err
 }
 
 func decodeEntry(entry []byte) ([]Op, error) {
-	r := codec.NewReader(entry)
-	r.Version(entryVersion)
-	var ops []Op
-	for r.Err() == nil && r.Len() > 0 {
-		switch kind := r.Byte(); kind {
-		case opDefine:
-			ops = append(ops, readDefine(r))
-		case opAdvance:
-			ops = append(ops, readAdvance(r))
-		case opEarly:
-			ops = append(ops, readEarly(r))
-		case opRemove:
-			ops = append(ops, Remove{Group: r.Uvarint(), Catalog: r.Uvarint(), Expect: r.Varint()})
-		case opDeliver:
-			ops = append(ops, Deliver{Tenant: r.Text(), To: r.Uint64(), At: r.Varint(), Firing: readIDs(r), Resolved: readIDs(r)})
-		case opDiscard:
-			ops = append(ops, Discard{Tenant: r.Text(), Pages: readIDs(r)})
-		case opRewind:
-			ops = append(ops, Rewind{Group: r.Uvarint(), At: r.Varint(), Expect: r.Varint(), Next: r.Varint()})
-		default:
-			r.Fail("unknown rule operation %d", kind)
+	var m rulestatepb.Entry
+	if err := codec.UnmarshalStrict(entry, &m); err != nil {
+		return nil, err
+	}
+	var d decoder
+	ops := codec.Convert(m.Ops, d.op)
+	return ops, d.err
+}
+
+// A decoder converts messages, and remembers if one was not valid.
+type decoder struct{ err error }
+
+func (d *decoder) op(op *rulestatepb.Op) Op {
+	switch op := op.Op.(type) {
+	case *rulestatepb.Op_Define:
+		m := op.Define
+		return Define{
+			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
+			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }),
 		}
+	case *rulestatepb.Op_Advance:
+		m := op.Advance
+		return Advance{
+			Group: m.Group, Revision: m.Group + m.RevisionsSince, Window: m.Window, Next: m.Window + m.Interval,
+			Unborn: m.Skipped, Changes: codec.Convert(m.Changes, d.change),
+		}
+	case *rulestatepb.Op_Early:
+		m := op.Early
+		return Early{Group: m.Group, Revision: m.Revision, Expect: m.Expect, Rule: RuleKey(m.Rule), Transitions: codec.Convert(m.Transitions, d.transition)}
+	case *rulestatepb.Op_Rewind:
+		m := op.Rewind
+		return Rewind{Group: m.Group, At: m.At, Expect: m.Expect, Next: m.Next}
+	case *rulestatepb.Op_Remove:
+		m := op.Remove
+		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect}
+	case *rulestatepb.Op_Deliver:
+		m := op.Deliver
+		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved}
+	case *rulestatepb.Op_Discard:
+		return Discard{Tenant: op.Discard.Tenant, Pages: op.Discard.Pages}
 	}
-	return ops, r.Finish()
+	d.err = fmt.Errorf("a rule operation of an unknown kind was %w", codec.ErrVersion)
+	return nil
 }
 
-func (d Define) appendTo(b []byte) []byte {
-	b = codec.AppendUvarints(append(b, opDefine), d.Group, d.Catalog, d.Revision)
-	b = codec.AppendString(b, d.Tenant)
-	b = codec.AppendVarints(b, d.At, d.Expect, d.Next, d.Delay)
-	return codec.AppendList(b, d.Rules, appendKey)
+func (d Define) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Define{Define: &rulestatepb.Define{
+		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
+		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }),
+	}}}
 }
 
-func readDefine(r *codec.Reader) Define {
-	return Define{
-		Group: r.Uvarint(), Catalog: r.Uvarint(), Revision: r.Uvarint(), Tenant: r.Text(),
-		At: r.Varint(), Expect: r.Varint(), Next: r.Varint(), Delay: r.Varint(),
-		Rules: codec.ReadList(r, readKey),
+func (a Advance) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Advance{Advance: &rulestatepb.Advance{
+		Group: a.Group, RevisionsSince: a.Revision - a.Group, Window: a.Window, Interval: a.Next - a.Window,
+		Skipped: a.Unborn, Changes: codec.Convert(a.Changes, Change.toProto),
+	}}}
+}
+
+func (e Early) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Early{Early: &rulestatepb.Early{
+		Group: e.Group, Revision: e.Revision, Expect: e.Expect, Rule: uint64(e.Rule), Transitions: codec.Convert(e.Transitions, Transition.toProto),
+	}}}
+}
+
+func (r Rewind) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Rewind{Rewind: &rulestatepb.Rewind{Group: r.Group, At: r.At, Expect: r.Expect, Next: r.Next}}}
+}
+
+func (r Remove) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Remove{Remove: &rulestatepb.Remove{Group: r.Group, Catalog: r.Catalog, Expect: r.Expect}}}
+}
+
+func (d Deliver) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Deliver{Deliver: &rulestatepb.Deliver{
+		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved,
+	}}}
+}
+
+func (d Discard) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Discard{Discard: &rulestatepb.Discard{Tenant: d.Tenant, Pages: d.Pages}}}
+}
+
+func (c Change) toProto() *rulestatepb.Change {
+	bytesOf := func(ls model.Labels) []byte { return ls }
+	return &rulestatepb.Change{
+		Rule: uint64(c.Rule), Error: []byte(c.Error), Gap: c.Gap.toProto(), Put: codec.Convert(c.Put, Alert.toProto),
+		Drop: codec.Convert(c.Drop, bytesOf), Appeared: codec.Convert(c.Appeared, bytesOf), Vanished: codec.Convert(c.Vanished, bytesOf),
 	}
 }
 
-func (a Advance) appendTo(b []byte) []byte {
-	b = codec.AppendUvarints(append(b, opAdvance), a.Group, a.Revision-a.Group)
-	b = codec.AppendVarints(b, a.Window, a.Next-a.Window)
-	b = codec.AppendBool(b, a.Unborn)
-	return codec.AppendList(b, a.Changes, appendChange)
-}
-
-func readAdvance(r *codec.Reader) Advance {
-	a := Advance{
-		Group: r.Uvarint(), Revision: r.Uvarint(), Window: r.Varint(), Next: r.Varint(),
-		Unborn: r.Bool(), Changes: codec.ReadList(r, readChange),
-	}
-	a.Revision += a.Group
-	a.Next += a.Window
-	return a
-}
-
-func appendChange(b []byte, c Change) []byte {
-	b = codec.AppendString(appendKey(b, c.Rule), c.Error)
-	b = appendGap(b, c.Gap)
-	b = codec.AppendList(b, c.Put, appendAlert)
-	b = codec.AppendList(b, c.Drop, appendLabels)
-	b = codec.AppendList(b, c.Appeared, appendLabels)
-	return codec.AppendList(b, c.Vanished, appendLabels)
-}
-
-func readChange(r *codec.Reader) Change {
+func (d *decoder) change(m *rulestatepb.Change) Change {
 	return Change{
-		Rule: readKey(r), Error: r.Text(), Gap: readGap(r),
-		Put: codec.ReadList(r, readAlert), Drop: codec.ReadList(r, readLabels),
-		Appeared: codec.ReadList(r, readLabels), Vanished: codec.ReadList(r, readLabels),
+		Rule: RuleKey(m.Rule), Error: string(m.Error), Gap: gapFromProto(m.Gap), Put: codec.Convert(m.Put, d.alert),
+		Drop: codec.Convert(m.Drop, d.labels), Appeared: codec.Convert(m.Appeared, d.labels), Vanished: codec.Convert(m.Vanished, d.labels),
 	}
 }
 
-func appendGap(b []byte, g Gap) []byte { return codec.AppendVarints(b, g.From, g.To, g.Cause) }
-
-func readGap(r *codec.Reader) Gap { return Gap{From: r.Varint(), To: r.Varint(), Cause: r.Varint()} }
-
-func (r Remove) appendTo(b []byte) []byte {
-	return binary.AppendVarint(codec.AppendUvarints(append(b, opRemove), r.Group, r.Catalog), r.Expect)
-}
-
-func (r Rewind) appendTo(b []byte) []byte {
-	return codec.AppendVarints(codec.AppendUvarints(append(b, opRewind), r.Group), r.At, r.Expect, r.Next)
-}
-
-func (d Deliver) appendTo(b []byte) []byte {
-	b = codec.AppendString(append(b, opDeliver), d.Tenant)
-	b = binary.AppendVarint(binary.LittleEndian.AppendUint64(b, d.To), d.At)
-	return codec.AppendList(codec.AppendList(b, d.Firing, binary.AppendUvarint), d.Resolved, binary.AppendUvarint)
-}
-
-func (d Discard) appendTo(b []byte) []byte {
-	return codec.AppendList(codec.AppendString(append(b, opDiscard), d.Tenant), d.Pages, binary.AppendUvarint)
-}
-
-const minAlertSize = 13
-
-func appendAlert(b []byte, a Alert) []byte {
-	b = appendLabels(appendLabels(b, a.Labels), a.Annotations)
-	return codec.AppendVarints(codec.AppendFloat(b, a.Value), a.ActiveAt, a.FiredAt, a.KeptSince)
-}
-
-func readAlert(r *codec.Reader) Alert {
-	return Alert{
-		Labels: readLabels(r), Annotations: readLabels(r), Value: r.Float(),
-		ActiveAt: r.Varint(), FiredAt: r.Varint(), KeptSince: r.Varint(),
-	}
-}
-
-func appendLabels(b []byte, ls model.Labels) []byte { return codec.AppendBytes(b, ls) }
-
-func readLabels(r *codec.Reader) model.Labels {
-	ls := model.Labels(r.Bytes())
-	if len(ls) == 0 {
+func (g Gap) toProto() *rulestatepb.Gap {
+	if g == (Gap{}) {
 		return nil
 	}
-	if !ls.Valid() {
-		r.Fail("labels are not in the canonical encoding")
-	}
-	return bytes.Clone(ls)
+	return &rulestatepb.Gap{From: g.From, To: g.To, Cause: g.Cause}
 }
 
-func appendKey(b []byte, k RuleKey) []byte { return binary.LittleEndian.AppendUint64(b, uint64(k)) }
+func gapFromProto(m *rulestatepb.Gap) Gap {
+	return Gap{From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause()}
+}
 
-func readKey(r *codec.Reader) RuleKey { return RuleKey(r.Uint64()) }
+func (a Alert) toProto() *rulestatepb.Alert {
+	return &rulestatepb.Alert{Labels: a.Labels, Annotations: a.Annotations, Value: a.Value, ActiveAt: a.ActiveAt, FiredAt: a.FiredAt, KeptSince: a.KeptSince}
+}
 
-func readIDs(r *codec.Reader) []uint64 { return codec.ReadList(r, (*codec.Reader).Uvarint) }
+func (d *decoder) alert(m *rulestatepb.Alert) Alert {
+	return Alert{
+		Labels: d.labels(m.GetLabels()), Annotations: d.labels(m.GetAnnotations()), Value: m.GetValue(),
+		ActiveAt: m.GetActiveAt(), FiredAt: m.GetFiredAt(), KeptSince: m.GetKeptSince(),
+	}
+}
+
+func (t Transition) toProto() *rulestatepb.Transition {
+	return &rulestatepb.Transition{Alert: t.Alert.toProto(), Window: t.Window}
+}
+
+func (d *decoder) transition(m *rulestatepb.Transition) Transition {
+	return Transition{Alert: d.alert(m.Alert), Window: m.Window}
+}
+
+func (d *decoder) labels(encoded []byte) model.Labels {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if !model.Labels(encoded).Valid() {
+		d.err = fmt.Errorf("%w: labels are not in the canonical encoding", codec.ErrMalformed)
+	}
+	return encoded
+}

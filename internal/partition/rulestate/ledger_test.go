@@ -92,7 +92,7 @@ func TestAMalformedEntryChangesNothing(t *testing.T) {
 func TestAQuietWindowIsSmall(t *testing.T) {
 	const now = 1_800_000_000_000
 	quiet := Advance{Group: 400_000, Revision: 400_000, Window: now, Next: now + 30_000}
-	require.Len(t, Append(nil, quiet), 16)
+	require.Len(t, Append(nil, quiet), 19)
 }
 
 func FuzzApply(f *testing.F) {

@@ -7,11 +7,12 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
 // An Op is one change to a ledger: a Define, Advance, Early, Rewind, Remove, Deliver or Discard.
 type Op interface {
-	appendTo(dst []byte) []byte
+	toProto() *rulestatepb.Op
 	apply(l *State) bool
 }
 
@@ -180,7 +181,9 @@ func (w Rewind) apply(l *State) bool {
 		return false
 	}
 	g := *old
-	g.Next, g.Last, g.Rules = w.Next, min(g.Last, w.At-1), slices.Clone(g.Rules)
+	g.Next = w.Next
+	g.Last = min(g.Last, w.At-1)
+	g.Rules = slices.Clone(g.Rules)
 	if g.First > g.Last {
 		g.First, g.Last = 0, 0
 	}

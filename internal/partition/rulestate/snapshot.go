@@ -2,116 +2,118 @@ package rulestate
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-const snapshotVersion = 3
-
-// Snapshot encodes the whole ledger. Equal ledgers give equal bytes.
+// Snapshot encodes the whole state. Equal states give equal bytes.
 func (l *State) Snapshot() []byte {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	b := codec.AppendUvarints([]byte{snapshotVersion}, l.removedAt, l.outbox.lastID)
-	b = codec.AppendMap(b, l.groups, appendGroup)
-	return codec.AppendMap(b, l.outbox.pages, func(b []byte, tenant string, pages map[uint64]*Page) []byte {
-		return codec.AppendMap(codec.AppendString(b, tenant), pages, appendPage)
-	})
+	m := &rulestatepb.Snapshot{RemovedAt: l.removedAt, LastPage: l.outbox.lastID, Groups: codec.ConvertMap(l.groups, groupToProto)}
+	for _, tenant := range slices.Sorted(maps.Keys(l.outbox.pages)) {
+		m.Pages = append(m.Pages, codec.ConvertMap(l.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
+	}
+	return codec.AppendProto(nil, m)
 }
 
-// Restore returns the ledger that Snapshot encoded. An empty snapshot is an empty ledger.
+// Restore returns the state that Snapshot encoded.
 func Restore(snapshot []byte) (*State, error) {
+	var m rulestatepb.Snapshot
+	if err := codec.UnmarshalStrict(snapshot, &m); err != nil {
+		return nil, fmt.Errorf("rule state: %w", err)
+	}
 	l := New()
-	if len(snapshot) == 0 {
-		return l, nil
+	l.removedAt = m.RemovedAt
+	l.outbox.lastID = m.LastPage
+	var d decoder
+	for _, g := range m.Groups {
+		l.groups[g.Id] = d.group(g)
 	}
-	r := codec.NewReader(snapshot)
-	r.Version(snapshotVersion)
-	l.removedAt, l.outbox.lastID = r.Uvarint(), r.Uvarint()
-	for _, g := range codec.ReadList(r, readGroup) {
-		l.groups[g.ID] = g
+	for _, p := range m.Pages {
+		l.outbox.put(p.Tenant, d.page(p))
 	}
-	for range r.Count(2) {
-		tenant := r.Text()
-		for _, p := range codec.ReadList(r, readPage) {
-			l.outbox.put(tenant, p)
-		}
-	}
-	if err := r.Finish(); err != nil {
-		return nil, fmt.Errorf("rule ledger: %w", err)
+	if d.err != nil {
+		return nil, fmt.Errorf("rule state: %w", d.err)
 	}
 	return l, nil
 }
 
-func appendGroup(b []byte, id uint64, g *Group) []byte {
-	b = codec.AppendString(codec.AppendUvarints(b, id, g.Revision), g.Tenant)
-	return codec.AppendList(codec.AppendVarints(b, g.First, g.Last, g.Next, g.Delay), g.Rules, appendRule)
+func groupToProto(id uint64, g *Group) *rulestatepb.Group {
+	return &rulestatepb.Group{
+		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
+		Rules: codec.Convert(g.Rules, Rule.toProto),
+	}
 }
 
-func readGroup(r *codec.Reader) *Group {
+func (d *decoder) group(m *rulestatepb.Group) *Group {
 	g := &Group{
-		ID: r.Uvarint(), Revision: r.Uvarint(), Tenant: r.Text(),
-		First: r.Varint(), Last: r.Varint(), Next: r.Varint(), Delay: r.Varint(),
-		Rules: codec.ReadList(r, readRule),
+		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
+		Rules: codec.Convert(m.Rules, d.rule),
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {
-		r.Fail("the rules of group %d are out of order", g.ID)
+		d.err = fmt.Errorf("%w: the rules of group %d are out of order", codec.ErrMalformed, g.ID)
 	}
 	return g
 }
 
 func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
 
-func appendRule(b []byte, r Rule) []byte {
-	b = binary.AppendVarint(appendKey(b, r.Key), r.Since)
-	b = codec.AppendString(codec.AppendBool(b, r.Retired), r.Error)
-	b = appendGap(b, r.Gap)
-	b = codec.AppendMap(b, r.Alerts, func(b []byte, _ string, a Alert) []byte {
-		return binary.AppendUvarint(appendAlert(b, a), a.page)
-	})
-	b = codec.AppendMap(b, r.Early, func(b []byte, _ string, t Transition) []byte {
-		return binary.AppendUvarint(appendTransition(b, t), t.page)
-	})
-	return codec.AppendMap(b, r.Outputs, func(b []byte, ls string, _ struct{}) []byte { return codec.AppendString(b, ls) })
-}
-
-func readRule(r *codec.Reader) Rule {
-	rule := Rule{Key: readKey(r), Since: r.Varint(), Retired: r.Bool(), Error: r.Text(), Gap: readGap(r)}
-	if n := r.Count(minAlertSize + 1); n > 0 {
-		rule.Alerts = make(map[string]Alert, n)
-		for range n {
-			a := readAlert(r)
-			a.page = r.Uvarint()
-			rule.Alerts[string(a.Labels)] = a
-		}
-	}
-	if n := r.Count(minAlertSize + 2); n > 0 {
-		rule.Early = make(map[string]Transition, n)
-		for range n {
-			t := readTransition(r)
-			t.page = r.Uvarint()
-			rule.Early[string(t.Labels)] = t
-		}
-	}
-	rule.Outputs = changeOutputs(nil, Change{Appeared: codec.ReadList(r, readLabels)})
-	return rule
-}
-
-func appendPage(b []byte, id uint64, p *Page) []byte {
-	b = appendLabels(appendLabels(binary.AppendUvarint(b, id), p.Labels), p.Annotations)
-	return codec.AppendList(codec.AppendVarints(b, p.StartsAt, p.EndsAt), p.Deliveries, func(b []byte, r Delivery) []byte {
-		return codec.AppendBool(binary.AppendVarint(binary.LittleEndian.AppendUint64(b, r.To), r.At), r.Resolved)
-	})
-}
-
-func readPage(r *codec.Reader) *Page {
-	return &Page{
-		ID: r.Uvarint(), Labels: readLabels(r), Annotations: readLabels(r), StartsAt: r.Varint(), EndsAt: r.Varint(),
-		Deliveries: codec.ReadList(r, func(r *codec.Reader) Delivery {
-			return Delivery{To: r.Uint64(), At: r.Varint(), Resolved: r.Bool()}
+func (r Rule) toProto() *rulestatepb.Rule {
+	return &rulestatepb.Rule{
+		Key: uint64(r.Key), Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
+		Alerts: codec.ConvertMap(r.Alerts, func(_ string, a Alert) *rulestatepb.Alert {
+			m := a.toProto()
+			m.Page = a.page
+			return m
 		}),
+		Early: codec.ConvertMap(r.Early, func(_ string, t Transition) *rulestatepb.Transition {
+			m := t.toProto()
+			m.Alert.Page = t.page
+			return m
+		}),
+		Outputs: codec.ConvertMap(r.Outputs, func(ls string, _ struct{}) []byte { return []byte(ls) }),
+	}
+}
+
+func (d *decoder) rule(m *rulestatepb.Rule) Rule {
+	r := Rule{Key: RuleKey(m.Key), Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
+	if len(m.Alerts) > 0 {
+		r.Alerts = make(map[string]Alert, len(m.Alerts))
+	}
+	for _, encoded := range m.Alerts {
+		a := d.alert(encoded)
+		a.page = encoded.Page
+		r.Alerts[string(a.Labels)] = a
+	}
+	if len(m.Early) > 0 {
+		r.Early = make(map[string]Transition, len(m.Early))
+	}
+	for _, encoded := range m.Early {
+		t := d.transition(encoded)
+		t.page = encoded.Alert.GetPage()
+		r.Early[string(t.Labels)] = t
+	}
+	r.Outputs = changeOutputs(nil, Change{Appeared: codec.Convert(m.Outputs, d.labels)})
+	return r
+}
+
+func (p *Page) toProto(tenant string) *rulestatepb.Page {
+	return &rulestatepb.Page{
+		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
+		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
+			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved}
+		}),
+	}
+}
+
+func (d *decoder) page(m *rulestatepb.Page) *Page {
+	return &Page{
+		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
+		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery { return Delivery{To: m.To, At: m.At, Resolved: m.Resolved} }),
 	}
 }
