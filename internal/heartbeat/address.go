@@ -9,10 +9,10 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// address splits a beat among the nodes. All replicas get it, so that a new
+// splitByNode splits a heartbeat among the nodes. All replicas get it, so that a new
 // leader has it already. But holds go only to a node known to lead, and to the
-// others the beat does not vouch for a partition that has any.
-func address(beat watermark.Heartbeat, holds []posting, leads map[rpc.NodeID]partitionSet, partitions int, placement Placement) map[rpc.NodeID]*message {
+// others the heartbeat is not complete for a partition that has any.
+func splitByNode(hb watermark.Heartbeat, holds []pendingHold, leads map[rpc.NodeID]partitionSet, partitions int, placement Placement) map[rpc.NodeID]*message {
 	var held partitionSet
 	var everywhere []watermark.Hold
 	for _, h := range holds {
@@ -29,7 +29,7 @@ func address(beat watermark.Heartbeat, holds []posting, leads map[rpc.NodeID]par
 		for _, id := range placement.Replicas(p) {
 			m := messages[id]
 			if m == nil {
-				m = &message{Heartbeat: beat}
+				m = &message{Heartbeat: hb}
 				if leads[id] != nil {
 					m.Holds = slices.Clone(everywhere)
 					m.targets = make([][]model.Partition, len(everywhere))
@@ -40,7 +40,7 @@ func address(beat watermark.Heartbeat, holds []posting, leads map[rpc.NodeID]par
 				leaders[p] = append(leaders[p], m)
 			}
 			if leads[id].has(p) || (!held.has(p) && everywhere == nil) {
-				m.vouches.add(p)
+				m.complete.add(p)
 			}
 		}
 	}
@@ -61,13 +61,13 @@ func address(beat watermark.Heartbeat, holds []posting, leads map[rpc.NodeID]par
 	return messages
 }
 
-// spareFollowers drops the messages to nodes that only follow, in partitions whose leader has committed the
-// last beat. When one fails, the next beat but one goes to all its replicas, about as soon as they have elected another.
-func spareFollowers(messages map[rpc.NodeID]*message, leads map[rpc.NodeID]partitionSet, abreast partitionSet, partitions int, placement Placement) {
+// skipFollowers drops the messages to nodes that only follow, in partitions whose leader has committed the
+// last heartbeat. When one fails, the next heartbeat but one goes to all its replicas, about as soon as they have elected another.
+func skipFollowers(messages map[rpc.NodeID]*message, leads map[rpc.NodeID]partitionSet, upToDate partitionSet, partitions int, placement Placement) {
 	needed := map[rpc.NodeID]bool{}
 	for p := range model.Partition(partitions) {
 		replicas := placement.Replicas(p)
-		led := abreast.has(p) && slices.ContainsFunc(replicas, func(id rpc.NodeID) bool { return leads[id].has(p) })
+		led := upToDate.has(p) && slices.ContainsFunc(replicas, func(id rpc.NodeID) bool { return leads[id].has(p) })
 		for _, id := range replicas {
 			if !led || leads[id].has(p) {
 				needed[id] = true

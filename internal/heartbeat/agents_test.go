@@ -70,7 +70,7 @@ type agent struct {
 type request struct {
 	points        []int64
 	via           *node // nil while backing off
-	beacon        *heartbeat.Sender
+	heartbeats    *heartbeat.Sender
 	watch         *heartbeat.Request
 	sent, retryAt time.Time
 	backoff       time.Duration
@@ -101,7 +101,7 @@ func newFleet(c *cluster, seed uint64, tenants, largest int) *fleet {
 
 func (f *fleet) step() {
 	now := time.Now()
-	f.healthy = append(f.healthy, slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.running() || !n.beacon.Ready() }))
+	f.healthy = append(f.healthy, slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return !n.running() || !n.sender.Ready() }))
 	f.healthy = f.healthy[max(len(f.healthy)-int(healthCheckAge/step), 0):]
 	for n, found := range f.abandoned {
 		if !n.paused {
@@ -155,12 +155,12 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 		r.sent = now
 		r.watch = nil
 		if r.via != nil {
-			r.beacon = r.via.beacon
+			r.heartbeats = r.via.sender
 		}
 	}
 	first := a.tenant == f.tenants[0]
 	switch n := r.via; {
-	case n == nil, n.down, n.draining, n.beacon != r.beacon, f.offline && first:
+	case n == nil, n.down, n.draining, n.sender != r.heartbeats, f.offline && first:
 	case n.paused && now.Sub(r.sent) < a.timeout:
 		return false
 	case n.paused:
@@ -194,7 +194,7 @@ func (f *fleet) advance(a *agent, r *request, now time.Time) bool {
 
 func (r *request) begin(a *agent) *heartbeat.Request {
 	if r.watch == nil {
-		r.watch = new(r.beacon.Begin(a.tenant, "the balancer"))
+		r.watch = new(r.heartbeats.Begin(a.tenant, "the balancer"))
 		r.watch.Covers(batchOf(a.name, r.points...), r.points[0], r.points[len(r.points)-1])
 	}
 	return r.watch

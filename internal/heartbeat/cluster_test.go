@@ -57,8 +57,8 @@ type node struct {
 	buffered []func()
 
 	handlers map[rpc.Method]rpc.Handler
-	beacon   *heartbeat.Sender
-	recorder *heartbeat.Proposer
+	sender   *heartbeat.Sender
+	proposer *heartbeat.Proposer
 	marks    *heartbeat.Watermarks
 	halt     context.CancelFunc
 }
@@ -207,9 +207,9 @@ func (n *node) start() {
 	n.handlers = map[rpc.Method]rpc.Handler{}
 	n.down = false
 	n.draining = false
-	n.recorder = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n})
+	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n})
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n})
-	n.beacon = heartbeat.NewSender(heartbeat.SenderConfig{
+	n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
 		CatchUp: n.catchUp,
 	})
@@ -226,9 +226,9 @@ func (n *node) resume() {
 	n.paused = false
 	ctx, cancel := context.WithCancel(context.Background())
 	n.halt = cancel
-	go n.recorder.Run(ctx)
+	go n.proposer.Run(ctx)
 	if n.intake {
-		go n.beacon.Run(ctx)
+		go n.sender.Run(ctx)
 	}
 	for _, call := range n.buffered {
 		n.yield(func() { go call() })
@@ -252,7 +252,7 @@ func (n *node) kill() {
 // leave says goodbye. The node is to be killed a few seconds later.
 func (n *node) leave() {
 	n.draining = true
-	n.yield(func() { go n.beacon.Goodbye(context.Background()) })
+	n.yield(func() { go n.sender.Goodbye(context.Background()) })
 }
 
 func (n *node) Now() time.Time      { return time.Now().Add(time.Duration(n.skew.Load())) }
@@ -341,8 +341,12 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 // A shard is a partition's series. They have no IDs, so none is ever a witness.
 type shard []*stored
 
-func (sh shard) Census(via uint32, since int64) map[string]int    { return sh.count(via, since, true) }
-func (sh shard) Residents(via uint32, since int64) map[string]int { return sh.count(via, since, false) }
+func (sh shard) CountSeries(via uint32, since int64) map[string]int {
+	return sh.count(via, since, true)
+}
+func (sh shard) CountStickySeries(via uint32, since int64) map[string]int {
+	return sh.count(via, since, false)
+}
 func (sh shard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 
 func (sh shard) count(via uint32, since int64, roamers bool) map[string]int {

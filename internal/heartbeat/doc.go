@@ -1,26 +1,28 @@
-// Package heartbeat connects intakes, partitions and readers of watermarks.
+// Package heartbeat carries what intakes know about writes to the partitions, whose watermarks depend on it.
+// Read package watermark first.
 //
-// The Sender at each intake watches write requests, and sends every node that
-// holds a replica one beat a second. The Proposer at each node turns the beats
-// into one log entry a second for each partition that it leads. Watermarks reads the
-// resulting watermarks from any node.
+// It has three parts:
+//   - The Sender, at each intake, is told of every write request (request.go). It turns those that fail or are slow
+//     into holds (tracker.go), and once a second sends a heartbeat with them to every node that has a replica.
+//   - The Proposer, at each node, turns the heartbeats into one log entry a second for each partition that the node
+//     leads (leader.go), and tells each intake what has been committed.
+//   - Watermarks reads the resulting watermarks from any node.
 //
 // Invariants:
-//   - A beat vouches only for requests that were acknowledged; the others are
-//     under its holds. So a query begun after a watermark was seen holds all that
-//     the watermark vouches for, whichever replica it was read from.
-//   - A beat's time is taken first, and its holds once every request that had
-//     reached the machine by then has been read.
-//   - A beat vouches for a partition only if it carries every hold that the
-//     partition is not known to have committed. Any beat may therefore be lost.
-//   - Whenever an intake may have missed senders without a record, its next beat
-//     belongs to a new run, which partitions treat as a loss.
-//   - A beat that cannot reach a node goes through another, so an intake that is cut
-//     off from only some leaders still holds their partitions. If it reaches none of
-//     a partition's majority, the cluster may have split, and its beats say so.
-//   - Within a run, an intake's time advances with its monotonic clock.
-//   - A leader counts an intake's silence in ticks that it has committed, never in
-//     time, so its own troubles cost no intake its place.
+//   - A heartbeat says that every request which the intake has seen is either acknowledged or under one of its holds. So
+//     a query begun after a watermark was read sees all points up to it, whichever replica it was read from.
+//   - A heartbeat's time is taken first. Its holds are taken once every request that had reached the machine by
+//     then has been read.
+//   - A heartbeat counts for a partition only if it is complete: it carries every hold that the partition is not known
+//     to have committed. Any heartbeat may therefore be lost.
+//   - Whenever an intake may have missed senders without a record, its next heartbeat belongs to a new epoch, which
+//     partitions treat as a loss.
+//   - A heartbeat that cannot reach a node goes through another, so an intake that is cut off from only some leaders
+//     still holds their partitions. If it reaches none of a partition's majority, the cluster may have split, and its
+//     heartbeats say so.
+//   - Within an epoch, an intake's time advances with its monotonic clock.
+//   - A leader counts an intake's silence in ticks that it has committed, never in time. So a leader that is slow
+//     itself takes no intake for lost.
 //
 // docs/formats/watermark.md describes the bytes.
 package heartbeat

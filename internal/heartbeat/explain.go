@@ -32,21 +32,21 @@ type Cause struct {
 	Partition model.Partition
 }
 
-// An account is one replica's watermark for a tenant, with its causes.
-type account struct {
+// An explanation is one replica's watermark for a tenant, with its causes.
+type explanation struct {
 	Partition model.Partition
 	Reading   reading
 	Leader    rpc.NodeID
 	Causes    []watermark.Cause
 }
 
-func accountOf(replica Replica, terms watermark.Terms) account {
+func explanationOf(replica Replica, terms watermark.Terms) explanation {
 	state := replica.Watermark()
-	return account{replica.ID(), reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}, replica.Status().Leader, state.ExplainOn(terms)}
+	return explanation{replica.ID(), reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}, replica.Status().Leader, state.ExplainFor(terms)}
 }
 
 // causes adds what a replica cannot know of itself: that its log has stopped.
-func (a account) causes(now int64) []watermark.Cause {
+func (a explanation) causes(now int64) []watermark.Cause {
 	if now-a.Reading.Tick <= stalled {
 		return a.Causes
 	}
@@ -65,16 +65,16 @@ func (a account) causes(now int64) []watermark.Cause {
 
 // Explain returns a tenant's watermark and what keeps it behind, the strictest
 // cause first. It asks every replica, so that all nodes give the same answer.
-func (m *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
-	mark, causes := m.Preview(ctx, t)
-	return m.raise(t.ID, mark), causes
+func (w *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
+	mark, causes := w.Preview(ctx, t)
+	return w.raise(t.ID, mark), causes
 }
 
 // Preview is Explain for a tenant that does not exist yet. Its answer binds no later one.
-func (m *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
-	best := m.accounts(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
+func (w *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
+	best := w.explanations(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
 	mark := int64(math.MaxInt64)
-	now := m.cfg.Clock.Now().UnixMilli()
+	now := w.cfg.Clock.Now().UnixMilli()
 	var causes []Cause
 	for _, p := range t.Layout.Partitions() {
 		a := best[p]
@@ -89,8 +89,8 @@ func (m *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Ca
 
 // CaughtUp returns the cluster's time if nothing holds a tenant, and every series that a roll call
 // would wait for has had a point stored since the given time. Otherwise it returns zero.
-func (m *Watermarks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64) (at int64) {
-	if mark, causes := m.Preview(ctx, t); len(causes) == 0 && mark >= since+watermark.Recent {
+func (w *Watermarks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64) (at int64) {
+	if mark, causes := w.Preview(ctx, t); len(causes) == 0 && mark >= since+watermark.Recent {
 		return mark + watermark.TermsOf(t).Lateness
 	}
 	return 0
@@ -124,16 +124,16 @@ func distinct(causes []Cause) []Cause {
 	})
 }
 
-// accounts returns the most advanced replica's account of each partition.
-func (m *Watermarks) accounts(ctx context.Context, q question) map[model.Partition]account {
+// explanations returns the most advanced replica's account of each partition.
+func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Partition]explanation {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	best := map[model.Partition]account{}
-	scatter.Gather[model.Partition, []account]{
-		Replicas: m.cfg.Placement.Replicas,
-		Ask:      askAbout[[]account](m.cfg.Network, methodExplain, q.Terms),
-		Take: func(_ []model.Partition, accounts []account) {
-			for _, a := range accounts {
+	best := map[model.Partition]explanation{}
+	scatter.Gather[model.Partition, []explanation]{
+		Replicas: w.cfg.Placement.Replicas,
+		Ask:      askAbout[[]explanation](w.cfg.Network, methodExplain, q.Terms),
+		Take: func(_ []model.Partition, explanations []explanation) {
+			for _, a := range explanations {
 				if a.Reading.after(best[a.Partition].Reading) {
 					best[a.Partition] = a
 				}
@@ -157,14 +157,14 @@ func askAbout[Answer any](n Network, method rpc.Method, terms watermark.Terms) f
 }
 
 // each calls f for every replica here that the questions name.
-func (m *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
+func (w *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return err
 	}
 	for _, q := range questions {
 		for _, p := range q.Partitions {
-			if replica, ok := m.cfg.Replicas.Get(p); ok {
+			if replica, ok := w.cfg.Replicas.Get(p); ok {
 				f(replica, q.Terms)
 			}
 		}
@@ -172,17 +172,17 @@ func (m *Watermarks) each(body []byte, f func(Replica, watermark.Terms)) error {
 	return nil
 }
 
-func (m *Watermarks) serveExplain(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var accounts []account
-	if err := m.each(body, func(r Replica, terms watermark.Terms) { accounts = append(accounts, accountOf(r, terms)) }); err != nil {
+func (w *Watermarks) serveExplain(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var explanations []explanation
+	if err := w.each(body, func(r Replica, terms watermark.Terms) { explanations = append(explanations, explanationOf(r, terms)) }); err != nil {
 		return nil, err
 	}
-	return json.Marshal(accounts)
+	return json.Marshal(explanations)
 }
 
 // Release lets go of the holds, freezes and roll calls that now keep a tenant's
 // watermark behind. What happens afterwards holds it again.
-func (m *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
+func (w *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
 	left := map[model.Partition]bool{}
@@ -190,8 +190,8 @@ func (m *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 		left[p] = true
 	}
 	release := scatter.Gather[model.Partition, []model.Partition]{
-		Replicas: m.cfg.Placement.Replicas,
-		Ask:      askAbout[[]model.Partition](m.cfg.Network, methodRelease, watermark.TermsOf(t)),
+		Replicas: w.cfg.Placement.Replicas,
+		Ask:      askAbout[[]model.Partition](w.cfg.Network, methodRelease, watermark.TermsOf(t)),
 		Take: func(_, released []model.Partition) {
 			for _, p := range released {
 				delete(left, p)
@@ -213,13 +213,13 @@ func (m *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 }
 
 // serveRelease answers with the partitions that have committed the release.
-func (m *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+func (w *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	outcomes := map[model.Partition]chan error{}
-	err := m.each(body, func(r Replica, terms watermark.Terms) {
+	err := w.each(body, func(r Replica, terms watermark.Terms) {
 		if r.Status().Leading {
 			outcome := make(chan error, 1)
 			outcomes[r.ID()] = outcome
-			r.ProposeWatermark(watermark.Release(terms.Tenant, m.cfg.Clock.Now().UnixMilli()), func(_ any, err error) { outcome <- err })
+			r.ProposeWatermark(watermark.Release(terms.Tenant, w.cfg.Clock.Now().UnixMilli()), func(_ any, err error) { outcome <- err })
 		}
 	})
 	if err != nil {
@@ -248,18 +248,18 @@ func (m *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte
 // Delay returns how far a tenant's watermark is behind its lateness, and the
 // strictest cause, in those of its partitions that this node leads or sees
 // without a leader. It makes no call. The cause has no Reason if nothing holds it.
-func (m *Watermarks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) {
+func (w *Watermarks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) {
 	terms := watermark.TermsOf(t)
-	now := m.cfg.Clock.Now().UnixMilli()
+	now := w.cfg.Clock.Now().UnixMilli()
 	var worst Replica
 	lowest := now - terms.Lateness
 	for _, p := range t.Layout.Partitions() {
-		replica, ok := m.cfg.Replicas.Get(p)
+		replica, ok := w.cfg.Replicas.Get(p)
 		if !ok {
 			continue
 		}
-		if mark := replica.Watermark().MarkOn(terms); mark != 0 && mark < lowest {
-			if leader := replica.Status().Leader; leader == 0 || leader == m.cfg.Network.Self() {
+		if mark := replica.Watermark().MarkFor(terms); mark != 0 && mark < lowest {
+			if leader := replica.Status().Leader; leader == 0 || leader == w.cfg.Network.Self() {
 				worst, lowest = replica, mark
 			}
 		}
@@ -267,7 +267,7 @@ func (m *Watermarks) Delay(t *tenant.Tenant) (delay time.Duration, cause Cause) 
 	if worst == nil {
 		return 0, Cause{}
 	}
-	if causes := accountOf(worst, terms).causes(now); len(causes) > 0 {
+	if causes := explanationOf(worst, terms).causes(now); len(causes) > 0 {
 		cause = Cause{causes[0], worst.ID()}
 	}
 	return time.Duration(now-terms.Lateness-lowest) * time.Millisecond, cause

@@ -57,11 +57,11 @@ func (p policy) mark(c *cluster, t *tenant.Tenant) int64 {
 		case heartbeats:
 			mark = min(mark, part.state.Clock()-terms.Lateness)
 		case holds:
-			mark = min(mark, part.unaware.MarkOn(watermark.Terms{Tenant: t.ID, Lateness: terms.Lateness}))
+			mark = min(mark, part.unaware.MarkFor(watermark.Terms{Tenant: t.ID, Lateness: terms.Lateness}))
 		case freeze:
-			mark = min(mark, part.unaware.MarkOn(terms))
+			mark = min(mark, part.unaware.MarkFor(terms))
 		default:
-			mark = min(mark, part.state.MarkOn(terms))
+			mark = min(mark, part.state.MarkFor(terms))
 		}
 	}
 	return mark
@@ -144,12 +144,12 @@ func (w *trial) watch(i int) {
 	}
 }
 
-// allowOnlyBacklogs requires every watermark to be as in good health, but for ten seconds after a beat whose
+// allowOnlyBacklogs requires every watermark to be as in good health, but for ten seconds after a heartbeat whose
 // points were not all too late. Then it may be just short of the oldest, or stay where it was if that is further on.
 func (w *trial) allowOnlyBacklogs() {
 	type arrival struct {
-		beat, floor int64
-		inTime      bool
+		second, floor int64
+		inTime        bool
 	}
 	arrivals := map[*tenant.Tenant][]arrival{}
 	w.onAccepted = func(t *tenant.Tenant, point int64) {
@@ -157,10 +157,10 @@ func (w *trial) allowOnlyBacklogs() {
 		arrivals[t] = append(arrivals[t], arrival{time.Now().Unix() + 1, max(point-1, mark), point > mark})
 	}
 	w.floor = func(t *tenant.Tenant) int64 {
-		arrivals[t] = slices.DeleteFunc(arrivals[t], func(a arrival) bool { return a.beat+10 <= time.Now().Unix() })
+		arrivals[t] = slices.DeleteFunc(arrivals[t], func(a arrival) bool { return a.second+10 <= time.Now().Unix() })
 		floor := time.Now().Add(-healthy).UnixMilli()
 		for _, a := range arrivals[t] {
-			if slices.ContainsFunc(arrivals[t], func(b arrival) bool { return b.inTime && b.beat == a.beat }) {
+			if slices.ContainsFunc(arrivals[t], func(b arrival) bool { return b.inTime && b.second == a.second }) {
 				floor = min(floor, a.floor)
 			}
 		}
@@ -447,7 +447,7 @@ func clockFaults() []fault {
 			w.nodes[0].skew.Store(int64(10 * time.Minute))
 			w.crash(w.nodes[0], sec)
 			w.pass(20 * sec)
-			require.False(w.t, w.nodes[0].beacon.Ready())
+			require.False(w.t, w.nodes[0].sender.Ready())
 		}},
 		{name: "all down, one back 10 min ahead", needs: freeze, script: func(w *trial) {
 			w.nodes[0].skew.Store(int64(10 * time.Minute))

@@ -25,80 +25,80 @@ var (
 // Accepted, Refused, Abandoned, Rejected or Superseded; only the first such call counts. The zero
 // Request does nothing, as befits a backfill.
 type Request struct {
-	beacon *Sender
-	flight *flight
+	sender *Sender
+	active *activeRequest
 	began  int64
 }
 
 // Begin reports a write as soon as its headers have been read. From then until
 // it ends, no watermark passes its points.
-func (b *Sender) Begin(t *tenant.Tenant, sender string) Request {
-	return b.begin(&flight{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender})
+func (s *Sender) Begin(t *tenant.Tenant, sender string) Request {
+	return s.begin(&activeRequest{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: sender})
 }
 
-// BeginStranger is Begin for a tenant whose settings and partitions have yet to be found out.
+// BeginUnidentified is Begin for a tenant whose settings and partitions have yet to be found out.
 // Identify must come before anything but the request's end.
-func (b *Sender) BeginStranger(tenantID, sender string) Request {
-	return b.begin(&flight{terms: watermark.Terms{Tenant: tenantID, Horizon: b.cfg.Template().RetryHorizon().Milliseconds()}, sender: sender})
+func (s *Sender) BeginUnidentified(tenantID, sender string) Request {
+	return s.begin(&activeRequest{terms: watermark.Terms{Tenant: tenantID, Horizon: s.cfg.Template().RetryHorizon().Milliseconds()}, sender: sender})
 }
 
-func (b *Sender) begin(f *flight) Request {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	f.began = b.now()
-	f.arrived = min(f.began, b.vouched+min(second, f.terms.Lateness/2))
+func (s *Sender) begin(f *activeRequest) Request {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f.began = s.now()
+	f.arrived = min(f.began, s.lastSent+min(second, f.terms.Lateness/2))
 	f.upload.Key = uint64(f.began)
-	b.book.flights[f] = struct{}{}
-	return Request{b, f, f.began}
+	s.tracker.active[f] = struct{}{}
+	return Request{s, f, f.began}
 }
 
-// Announces gives the length that the request's headers promise, if they do. It helps to recognise a retry.
-func (r Request) Announces(length int64) {
-	if r.beacon == nil || length <= 0 {
+// SetLength gives the length that the request's headers promise, if they do. It helps to recognise a retry.
+func (r Request) SetLength(length int64) {
+	if r.sender == nil || length <= 0 {
 		return
 	}
-	r.beacon.mu.Lock()
-	defer r.beacon.mu.Unlock()
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
 	// A retry comes from the same host, but another port.
-	host := r.flight.sender
+	host := r.active.sender
 	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
 		host = withoutPort
 	}
-	r.flight.upload = watermark.Upload{Key: xxh3.HashStringSeed(host, uint64(length)), Length: length}
+	r.active.upload = watermark.Upload{Key: xxh3.HashStringSeed(host, uint64(length)), Length: length}
 }
 
 // Again watches a request that has been reported as refused once more, for as long as its answer is held back.
 func (r Request) Again() {
-	if r.beacon == nil {
+	if r.sender == nil {
 		return
 	}
-	r.beacon.mu.Lock()
-	defer r.beacon.mu.Unlock()
-	r.beacon.book.flights[r.flight] = struct{}{}
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.sender.tracker.active[r.active] = struct{}{}
 }
 
-// Identify gives a stranger's request its tenant.
+// Identify gives an unidentified request its tenant.
 func (r Request) Identify(t *tenant.Tenant) {
-	if r.beacon == nil {
+	if r.sender == nil {
 		return
 	}
-	r.beacon.mu.Lock()
-	defer r.beacon.mu.Unlock()
-	r.flight.terms, r.flight.partitions = watermark.TermsOf(t), t.Layout.Partitions()
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.terms, r.active.partitions = watermark.TermsOf(t), t.Layout.Partitions()
 }
 
 // Covers gives the request's valid series, with their labels, and the range of their timestamps.
 func (r Request) Covers(batch []model.Series, oldest, newest int64) {
-	if r.beacon == nil || oldest > newest {
+	if r.sender == nil || oldest > newest {
 		return
 	}
-	b, f := r.beacon, r.flight
+	s, f := r.sender, r.active
 	var first, last []watermark.Stream
 	var witness model.SeriesID
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
 		stream, labels := streamOf(batch, newest-lateness, newest)
 		last = []watermark.Stream{{ID: stream, Age: r.began - newest}}
-		witness = model.NewHasher(b.cfg.Seed, f.terms.Tenant).ID(labels)
+		witness = model.NewHasher(s.cfg.Seed, f.terms.Tenant).ID(labels)
 		first = last
 		if oldest < newest-lateness {
 			// The same series may be at both ends, and each end has an age of its own.
@@ -107,18 +107,18 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 		}
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	f.upload.Key = key
 	if f.upload.Length == 0 {
 		f.upload.Key = 0 // Nothing would show that a retry is whole.
 	}
-	f.covered, f.coveredAt = true, b.now()
+	f.covered, f.coveredAt = true, s.now()
 	f.oldest = oldest
 	f.newest = newest
 	f.first, f.last = first, last
 	f.witness = witness
-	b.time.witness(newest, b.mono())
+	s.time.vote(newest, s.mono())
 }
 
 // streamOf returns the least hash of the series that have a point between two times, and that series.
@@ -138,11 +138,11 @@ func streamOf(batch []model.Series, from, to int64) (stream uint32, labels model
 // Await returns nil once all the tenant's partitions wait for this intake's
 // heartbeats. Until then its holds protect nothing, so no point may be written.
 func (r Request) Await(ctx context.Context) error {
-	if r.beacon == nil {
+	if r.sender == nil {
 		return nil
 	}
 	for {
-		changed, missing, err := r.beacon.awaited(r.flight.partitions)
+		changed, missing, err := r.sender.awaited(r.active.partitions)
 		if changed == nil {
 			return err
 		}
@@ -155,57 +155,57 @@ func (r Request) Await(ctx context.Context) error {
 }
 
 // awaited returns a channel if the answer is "not yet".
-func (b *Sender) awaited(partitions []model.Partition) (changed <-chan struct{}, missing model.Partition, err error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.goodbye != 0 {
+func (s *Sender) awaited(partitions []model.Partition) (changed <-chan struct{}, missing model.Partition, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.goodbye != 0 {
 		return nil, 0, errLeaving
 	}
-	i := slices.IndexFunc(partitions, func(p model.Partition) bool { return !b.waitedFor[p] })
+	i := slices.IndexFunc(partitions, func(p model.Partition) bool { return !s.waitedFor[p] })
 	switch {
-	case b.skew == 0 && b.heard && b.unanswered > unheard/second:
+	case s.skew == 0 && s.heard && s.unanswered > unheardTimeout/second:
 		// No partition could be told that the request is waiting here, so it must not wait.
 		return nil, 0, errCutOff
 	case i < 0:
 		return nil, 0, nil
-	case b.skew != 0:
-		return nil, 0, fmt.Errorf("this intake is out of service: its clock is off by %s; set it right", (time.Duration(b.skew) * time.Millisecond).Round(time.Second))
+	case s.skew != 0:
+		return nil, 0, fmt.Errorf("this intake is out of service: its clock is off by %s; set it right", (time.Duration(s.skew) * time.Millisecond).Round(time.Second))
 	}
-	return b.changed, partitions[i], nil
+	return s.changed, partitions[i], nil
 }
 
 // Accepted reports that every point was acknowledged, and the sender is being told so.
 func (r Request) Accepted() {
-	r.end(func(b *book, now int64) {
-		b.accept(r.flight, now)
-		if r.flight.covered && r.flight.upload.Key != 0 {
-			b.retries.accept(r.flight.upload, now)
+	r.end(func(tr *tracker, now int64) {
+		tr.accept(r.active, now)
+		if r.active.covered && r.active.upload.Key != 0 {
+			tr.retries.accept(r.active.upload, now)
 		}
 	})
 }
 
 // Superseded reports that the same write is now watched by another Request, since its tenant has been widened.
 func (r Request) Superseded() {
-	r.end(func(b *book, now int64) { b.accept(r.flight, now) })
+	r.end(func(tr *tracker, now int64) { tr.accept(r.active, now) })
 }
 
 // LeavesOut names the new series of the request that a limit refused, when all its others were stored. Call it before Refused.
 func (r Request) LeavesOut(newSeries watermark.Patterns) {
-	if r.beacon == nil {
+	if r.sender == nil {
 		return
 	}
-	r.beacon.mu.Lock()
-	defer r.beacon.mu.Unlock()
-	r.flight.newSeries = newSeries
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.newSeries = newSeries
 }
 
 // Refused reports that the request got a 503, and will be sent again.
 func (r Request) Refused(reason, detail string) {
-	r.end(func(b *book, now int64) {
-		if len(r.flight.newSeries) > 0 || r.spannedPause(now) {
-			b.fail(r.flight, reason, detail, now)
+	r.end(func(tr *tracker, now int64) {
+		if len(r.active.newSeries) > 0 || r.spannedPause(now) {
+			tr.fail(r.active, reason, detail, now)
 		} else {
-			b.refuse(r.flight, reason, detail, now)
+			tr.refuse(r.active, reason, detail, now)
 		}
 	})
 }
@@ -213,11 +213,11 @@ func (r Request) Refused(reason, detail string) {
 // Abandoned reports that the sender went away before it had an answer. That is the sender's own
 // failure, unless the intake had the whole request and kept it waiting.
 func (r Request) Abandoned(reason, detail string) {
-	r.end(func(b *book, now int64) {
-		if f := r.flight; f.covered && now-f.coveredAt > slowAnswer && !r.spannedPause(now) {
-			b.refuse(f, reason, detail, now)
+	r.end(func(tr *tracker, now int64) {
+		if f := r.active; f.covered && now-f.coveredAt > slowAnswer && !r.spannedPause(now) {
+			tr.refuse(f, reason, detail, now)
 		} else {
-			b.fail(f, reason, detail, now)
+			tr.fail(f, reason, detail, now)
 		}
 	})
 }
@@ -225,22 +225,22 @@ func (r Request) Abandoned(reason, detail string) {
 // spannedPause reports whether the intake stood still while it had the request. The partitions have recorded that
 // as a loss, which covers every other sender, so the request's failure need hold only at its own points.
 func (r Request) spannedPause(now int64) bool {
-	return r.flight.arrived < r.beacon.woke || r.beacon.asleep(now)
+	return r.active.arrived < r.sender.woke || r.sender.wasPaused(now)
 }
 
 // Rejected reports a 4xx. The request will not come again, but if it had valid
 // points, more of their backlog may.
 func (r Request) Rejected() { r.Accepted() }
 
-func (r Request) end(outcome func(b *book, now int64)) {
-	b := r.beacon
-	if b == nil {
+func (r Request) end(outcome func(t *tracker, now int64)) {
+	s := r.sender
+	if s == nil {
 		return
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if _, ok := b.book.flights[r.flight]; ok {
-		delete(b.book.flights, r.flight)
-		outcome(b.book, b.now())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.tracker.active[r.active]; ok {
+		delete(s.tracker.active, r.active)
+		outcome(s.tracker, s.now())
 	}
 }

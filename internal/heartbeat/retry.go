@@ -12,12 +12,12 @@ import (
 
 // A request that failed is no trouble once its retry has been stored. The retry may come through any intake, and
 // usually before the partitions know of the failure. So each intake remembers the requests that it has just accepted,
-// the leaders' receipts list those that they await, and the intake's next heartbeat reports the ones in both.
+// the leaders' acks list those that they await, and the intake's next heartbeat reports the ones in both.
 
 const (
-	// acceptedMemory is long enough for a failure's hold to reach a leader, and for that leader's receipt to come back.
+	// acceptedMemory is long enough for a failure's hold to reach a leader, and for that leader's ack to come back.
 	acceptedMemory = 4 * second
-	// maxAwaited bounds the requests that one receipt lists. The troubles of the others run out in time.
+	// maxAwaited bounds the requests that one ack lists. The troubles of the others run out in time.
 	maxAwaited = 1024
 )
 
@@ -70,7 +70,7 @@ func (r *retries) await(keys []uint64) {
 	}
 }
 
-// stored returns the accepted requests that receipts have listed since the last call.
+// stored returns the accepted requests that acks have listed since the last call.
 func (r *retries) stored(now int64) (uploads []watermark.Upload) {
 	r.age(now)
 	if len(r.awaited) == 0 {

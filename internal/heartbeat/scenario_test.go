@@ -23,7 +23,7 @@ import (
 //	open N [AGE [NEWEST]]          a request stays in flight, until "accept" or "refuse"
 //	host NAME                      whose series the next requests carry
 //	every 1s for 20s LINE          repeat a line
-//	refuse [N], stranger N         a 503; one before the tenant is known
+//	refuse [N], unidentified N         a 503; one before the tenant is known
 //	miss N                         node N turns away it knows not whom
 //	starve N, read N               requests lie unread at node N, and no longer do
 //	kill N, start N, pause N, resume N, isolate N, notice N, stall, recover, clock N +10m
@@ -102,10 +102,10 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		s.open = s.begin(n, args)
 	case "refuse":
 		s.begin(n, nil).Refused("max_series", "2000000 of 2000000 series")
-	case "stranger":
-		n.beacon.BeginStranger(s.acme.ID, "10.0.0.7").Refused("unavailable", "the catalog is down")
+	case "unidentified":
+		n.sender.BeginUnidentified(s.acme.ID, "10.0.0.7").Refused("unavailable", "the catalog is down")
 	case "miss":
-		n.beacon.Missed("it closed a connection")
+		n.sender.Missed("it closed a connection")
 	case "starve", "read":
 		n.unread.Store(verb == "starve")
 	case "cut", "mend":
@@ -115,7 +115,7 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 	case "isolate":
 		n.isolate(true)
 	case "notice":
-		n.beacon.GiveNotice()
+		n.sender.MarkLeaving()
 	case "kill":
 		n.kill()
 	case "start":
@@ -133,7 +133,7 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 		s.printf("release: %v", err)
 	case "ready":
 		r := s.begin(n, nil)
-		s.printf("ready: %t; a write: %v", n.beacon.Ready(), r.Await(expired()))
+		s.printf("ready: %t; a write: %v", n.sender.Ready(), r.Await(expired()))
 		r.Rejected()
 	case "mark":
 		s.mark(n)
@@ -143,7 +143,7 @@ func (s *scenario) playOn(n *node, verb string, args []string) {
 }
 
 func (s *scenario) begin(n *node, ages []string) heartbeat.Request {
-	r := n.beacon.Begin(s.acme, "10.0.0.7")
+	r := n.sender.Begin(s.acme, "10.0.0.7")
 	if len(ages) > 0 {
 		oldest, newest := time.Now().Add(-s.duration(ages[0])).UnixMilli(), time.Now().Add(-s.duration(ages[len(ages)-1])).UnixMilli()
 		r.Covers(batchOf(s.host, oldest, newest), oldest, newest)

@@ -12,24 +12,24 @@ import (
 // If it may still be running, the cluster may have split, and the partitions on this side must be told so.
 
 // noteOutcome takes the outcome of sending a heartbeat to a node.
-func (b *Sender) noteOutcome(to rpc.NodeID, err error) {
+func (s *Sender) noteOutcome(to rpc.NodeID, err error) {
 	if err != nil && !errors.Is(err, rpc.ErrConnectionRefused) {
-		b.silent[to] = true
+		s.silent[to] = true
 	} else {
-		delete(b.silent, to)
+		delete(s.silent, to)
 	}
 }
 
 // beyondReach returns the nodes that may be running, but answer by no route.
-func (b *Sender) beyondReach() map[rpc.NodeID]bool {
-	far := maps.Clone(b.silent)
-	maps.DeleteFunc(far, func(id rpc.NodeID, _ bool) bool { return b.listeners[id] != nil })
+func (s *Sender) beyondReach() map[rpc.NodeID]bool {
+	far := maps.Clone(s.silent)
+	maps.DeleteFunc(far, func(id rpc.NodeID, _ bool) bool { return s.peers[id] != nil })
 	return far
 }
 
 // mayBeSplit reports whether those could be a majority of a partition, which would keep the intakes among them
 // ready. Half will do, since a partition that is moving has a replica too many.
-func mayBeSplit(beyondReach map[rpc.NodeID]bool, abreast partitionSet, partitions int, placement Placement) bool {
+func mayBeSplit(beyondReach map[rpc.NodeID]bool, upToDate partitionSet, partitions int, placement Placement) bool {
 	if len(beyondReach) == 0 {
 		return false
 	}
@@ -41,7 +41,7 @@ func mayBeSplit(beyondReach map[rpc.NodeID]bool, abreast partitionSet, partition
 				far++
 			}
 		}
-		if 2*far >= len(replicas) && !abreast.has(p) {
+		if 2*far >= len(replicas) && !upToDate.has(p) {
 			return true
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// A partition that is down strikes nobody off, so only the intake can tell it that senders were missed.
+// A partition that is down misses nobody off, so only the intake can tell it that senders were missed.
 func TestAnOutageFreezesThoughTheIntakeWasNotYetReady(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 8, func(c *cluster) { c.nodes[1].intake, c.nodes[2].intake = false, false })
@@ -21,7 +21,7 @@ func TestAnOutageFreezesThoughTheIntakeWasNotYetReady(t *testing.T) {
 		c.run(3 * sec)
 		in, known := home.state.Intake(only.id)
 		require.True(t, known && !in.Away, "the tenant's partition waits for the intake")
-		require.False(t, only.beacon.Ready(), "the stalled one does not")
+		require.False(t, only.sender.Ready(), "the stalled one does not")
 
 		began := time.Now().UnixMilli()
 		for _, p := range c.partitions {
@@ -32,7 +32,7 @@ func TestAnOutageFreezesThoughTheIntakeWasNotYetReady(t *testing.T) {
 			p.stalled = false
 		}
 		c.run(20 * sec)
-		require.True(t, only.beacon.Ready())
+		require.True(t, only.sender.Ready())
 		require.Less(t, home.state.Mark(acme), began, "the watermark passed what senders could not deliver")
 	})
 }

@@ -2,21 +2,20 @@ package heartbeat
 
 import (
 	"cmp"
-	"encoding/binary"
+	"fmt"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/heartbeat/heartbeatpb"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
-	methodBeat    rpc.Method = "heartbeat.beat"
+	methodSend    rpc.Method = "heartbeat.send"
 	methodMarks   rpc.Method = "heartbeat.marks"
 	methodExplain rpc.Method = "heartbeat.explain"
 	methodRelease rpc.Method = "heartbeat.release"
-
-	wireVersion = 4
 )
 
 // partitionSet is a bitmap.
@@ -33,70 +32,88 @@ func (s *partitionSet) add(p model.Partition) {
 	(*s)[p/8] |= 1 << (p % 8)
 }
 
-// A message is one beat, as sent to one node.
+// A message is one heartbeat, as sent to one node.
 type message struct {
 	watermark.Heartbeat
-	// vouches are the partitions for which no hold has been left out.
-	vouches partitionSet
+	// complete are the partitions for which no hold has been left out.
+	complete partitionSet
 	// targets are the partitions of each hold. None means all.
 	targets [][]model.Partition
 }
 
 func (m *message) encode() []byte {
-	b := codec.AppendBytes(m.Append([]byte{wireVersion}), m.vouches)
-	for _, partitions := range m.targets {
-		b = model.AppendPartitions(b, partitions)
-	}
-	return b
+	targets := codec.Convert(m.targets, func(partitions []model.Partition) *heartbeatpb.Targets {
+		return &heartbeatpb.Targets{Partitions: partitionsToProto(partitions)}
+	})
+	return codec.AppendProto(nil, &heartbeatpb.Message{Heartbeat: m.ToProto(), Complete: m.complete, Targets: targets})
 }
 
 func decodeMessage(body []byte) (*message, error) {
-	r := codec.NewReader(body)
-	r.Version(wireVersion)
-	m := &message{Heartbeat: watermark.ReadBeat(r), vouches: r.Bytes()}
-	for range m.Holds {
-		m.targets = append(m.targets, model.ReadPartitions(r))
+	var m heartbeatpb.Message
+	if err := codec.UnmarshalStrict(body, &m); err != nil {
+		return nil, err
 	}
-	return m, r.Finish()
+	hb, err := watermark.HeartbeatFromProto(m.Heartbeat)
+	if err != nil {
+		return nil, err
+	}
+	if len(m.Targets) != len(hb.Holds) {
+		return nil, fmt.Errorf("%w: a heartbeat has %d holds and targets for %d", codec.ErrMalformed, len(hb.Holds), len(m.Targets))
+	}
+	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
+	return &message{Heartbeat: hb, complete: m.Complete, targets: targets}, nil
 }
 
-// A receipt answers a message.
-type receipt struct {
+func partitionsToProto(partitions []model.Partition) []uint32 {
+	return codec.Convert(partitions, func(p model.Partition) uint32 { return uint32(p) })
+}
+
+func partitionsFromProto(partitions []uint32) []model.Partition {
+	return codec.Convert(partitions, func(p uint32) model.Partition { return model.Partition(p) })
+}
+
+// An ack answers a message.
+type ack struct {
 	// skew, unless it is zero, is how far the intake's clock is ahead of the
-	// cluster's. Its beats are being ignored.
+	// cluster's. Its heartbeats are being ignored.
 	skew int64
 	// released is the time of the latest release in the partitions that the node leads.
 	released int64
 	// awaited are the keys of failed requests whose retries those partitions await.
 	awaited []uint64
-	led     []standing
+	led     []partitionAck
 }
 
-// standing is what a partition has committed of an intake's present run.
-type standing struct {
+// partitionAck is what a partition has committed of an intake's present epoch.
+type partitionAck struct {
 	partition model.Partition
-	at        int64 // of the last beat, or zero
+	at        int64 // of the last heartbeat, or zero
 	awaited   bool
 }
 
-func (rc *receipt) encode(beatAt int64) []byte {
-	b := binary.AppendVarint(binary.AppendVarint([]byte{wireVersion}, rc.skew), rc.released)
-	b = codec.AppendList(b, rc.awaited, binary.AppendUvarint)
-	b = codec.AppendCount(b, len(rc.led))
-	for _, s := range rc.led {
-		b = codec.AppendBool(binary.AppendVarint(binary.AppendUvarint(b, uint64(s.partition)), beatAt-s.at), s.awaited)
+func (a *ack) encode(sentAt int64) []byte {
+	m := &heartbeatpb.Ack{Skew: a.skew, Released: a.released, AwaitedRetries: a.awaited}
+	for _, p := range a.led {
+		m.Partitions = append(m.Partitions, uint32(p.partition))
+		m.Behind = append(m.Behind, sentAt-p.at)
+		m.Awaited = append(m.Awaited, p.awaited)
 	}
-	return b
+	return codec.AppendProto(nil, m)
 }
 
-func decodeReceipt(body []byte, beatAt int64) (*receipt, error) {
-	r := codec.NewReader(body)
-	r.Version(wireVersion)
-	rc := &receipt{skew: r.Varint(), released: r.Varint(), awaited: codec.ReadList(r, (*codec.Reader).Uvarint)}
-	for range r.Count(3) {
-		rc.led = append(rc.led, standing{model.ReadPartition(r), beatAt - r.Varint(), r.Bool()})
+func decodeAck(body []byte, sentAt int64) (*ack, error) {
+	var m heartbeatpb.Ack
+	if err := codec.UnmarshalStrict(body, &m); err != nil {
+		return nil, err
 	}
-	return rc, r.Finish()
+	if len(m.Behind) != len(m.Partitions) || len(m.Awaited) != len(m.Partitions) {
+		return nil, fmt.Errorf("%w: the lists of a heartbeat's ack differ in length", codec.ErrMalformed)
+	}
+	a := &ack{skew: m.Skew, released: m.Released, awaited: append([]uint64(nil), m.AwaitedRetries...)}
+	for i, p := range m.Partitions {
+		a.led = append(a.led, partitionAck{partition: model.Partition(p), at: sentAt - m.Behind[i], awaited: m.Awaited[i]})
+	}
+	return a, nil
 }
 
 // A question asks a node about one tenant in some of its partitions.
@@ -106,21 +123,19 @@ type question struct {
 }
 
 func encodeQuestions(questions []question) []byte {
-	b := codec.AppendCount([]byte{wireVersion}, len(questions))
-	for _, q := range questions {
-		b = model.AppendPartitions(q.Append(b), q.Partitions)
-	}
-	return b
+	return codec.AppendProto(nil, &heartbeatpb.Questions{Questions: codec.Convert(questions, func(q question) *heartbeatpb.Question {
+		return &heartbeatpb.Question{Terms: q.ToProto(), Partitions: partitionsToProto(q.Partitions)}
+	})})
 }
 
 func decodeQuestions(body []byte) ([]question, error) {
-	r := codec.NewReader(body)
-	r.Version(wireVersion)
-	var questions []question
-	for range r.Count(4) {
-		questions = append(questions, question{watermark.ReadTerms(r), model.ReadPartitions(r)})
+	var m heartbeatpb.Questions
+	if err := codec.UnmarshalStrict(body, &m); err != nil {
+		return nil, err
 	}
-	return questions, r.Finish()
+	return codec.Convert(m.Questions, func(q *heartbeatpb.Question) question {
+		return question{Terms: watermark.TermsFromProto(q.Terms), Partitions: partitionsFromProto(q.Partitions)}
+	}), nil
 }
 
 // A reading is one replica's outlook for one tenant, and the time of its last
@@ -136,20 +151,23 @@ func (r reading) after(other reading) bool {
 }
 
 func encodeReadings(readings []reading) []byte {
-	b := codec.AppendCount([]byte{wireVersion}, len(readings))
-	for _, r := range readings {
-		b = binary.AppendVarint(r.Append(b), r.Tick-r.Limit)
-	}
-	return b
+	return codec.AppendProto(nil, &heartbeatpb.Readings{Readings: codec.Convert(readings, func(r reading) *heartbeatpb.Reading {
+		return &heartbeatpb.Reading{Outlook: r.Append(nil), Tick: r.Tick}
+	})})
 }
 
 func decodeReadings(body []byte) ([]reading, error) {
-	r := codec.NewReader(body)
-	r.Version(wireVersion)
-	readings := make([]reading, r.Count(2))
-	for i := range readings {
-		outlook := watermark.ReadOutlook(r)
-		readings[i] = reading{Outlook: outlook, Tick: outlook.Limit + r.Varint()}
+	var m heartbeatpb.Readings
+	if err := codec.UnmarshalStrict(body, &m); err != nil {
+		return nil, err
 	}
-	return readings, r.Finish()
+	readings := make([]reading, len(m.Readings))
+	for i, encoded := range m.Readings {
+		r := codec.NewReader(encoded.Outlook)
+		readings[i] = reading{Outlook: watermark.ReadOutlook(r), Tick: encoded.Tick}
+		if err := r.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	return readings, nil
 }

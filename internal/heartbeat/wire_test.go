@@ -30,19 +30,19 @@ func fuzzCodec[T any](f *testing.F, sample T, encode func(T) []byte, decode func
 func FuzzMessage(f *testing.F) {
 	terms := watermark.Terms{Tenant: "acme", Lateness: 15_000, Horizon: 90_000}
 	fuzzCodec(f, &message{
-		Heartbeat: watermark.Heartbeat{Intake: 7, Run: 1000, At: 50_000, Name: "http://node", Goodbye: true, Holds: []watermark.Hold{
+		Heartbeat: watermark.Heartbeat{Intake: 7, Epoch: 1000, At: 50_000, Name: "http://node", Goodbye: true, Holds: []watermark.Hold{
 			{Terms: terms, Kind: watermark.Refused, Seen: 49_500, Until: 140_000, Sender: "10.0.0.7", Reason: "overload", Detail: "memory"},
 			{Terms: terms, Kind: watermark.Backlog, From: 20_000, To: 30_000, Seen: 49_900, Until: 59_900, Sender: "10.0.0.7"},
 		}},
-		vouches: partitionSet{0xff, 1},
-		targets: [][]model.Partition{nil, {3, 8}},
+		complete: partitionSet{0xff, 1},
+		targets:  [][]model.Partition{nil, {3, 8}},
 	}, (*message).encode, decodeMessage)
 }
 
 func FuzzReceipt(f *testing.F) {
-	fuzzCodec(f, &receipt{skew: -6000, released: 40_000, led: []standing{{3, 49_000, true}, {500, 0, false}}},
-		func(r *receipt) []byte { return r.encode(50_000) },
-		func(body []byte) (*receipt, error) { return decodeReceipt(body, 50_000) })
+	fuzzCodec(f, &ack{skew: -6000, released: 40_000, led: []partitionAck{{3, 49_000, true}, {500, 0, false}}},
+		func(r *ack) []byte { return r.encode(50_000) },
+		func(body []byte) (*ack, error) { return decodeAck(body, 50_000) })
 }
 
 func FuzzQuestions(f *testing.F) {
@@ -64,12 +64,12 @@ func (l loop) Call(ctx context.Context, _ rpc.NodeID, _ rpc.Class, m rpc.Method,
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add((&message{Heartbeat: watermark.Heartbeat{Intake: 7, Run: 1, At: 2}}).encode())
+	f.Add((&message{Heartbeat: watermark.Heartbeat{Intake: 7, Epoch: 1, At: 2}}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		r := NewProposer(ProposerConfig{Network: loop{}, Clock: clock.System()})
 		close(r.next.done)
 		if answer, err := r.receive(t.Context(), 7, body); err == nil {
-			_, err = decodeReceipt(answer, 0)
+			_, err = decodeAck(answer, 0)
 			require.NoError(t, err)
 		}
 	})

@@ -132,8 +132,8 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 		return nil
 	}
 	if !r.Backfill {
-		r.watch = in.heartbeats.BeginStranger(r.Tenant, r.Sender)
-		r.watch.Announces(r.Length)
+		r.watch = in.heartbeats.BeginUnidentified(r.Tenant, r.Sender)
+		r.watch.SetLength(r.Length)
 	}
 	r.seen(ctx)
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
@@ -152,7 +152,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
-		r.watch.Announces(r.Length)
+		r.watch.SetLength(r.Length)
 	}
 }
 

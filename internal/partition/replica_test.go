@@ -65,7 +65,7 @@ func (s *solo) write(t testing.TB, batches ...[]byte) (failed []BatchError) {
 }
 
 func (s *solo) tick(now int64) {
-	tick := watermark.Tick{Now: now, Beats: []watermark.Heartbeat{{Intake: 9, Run: 1, At: now}}}
+	tick := watermark.Tick{Now: now, Heartbeats: []watermark.Heartbeat{{Intake: 9, Epoch: 1, At: now}}}
 	s.ProposeWatermark(tick.Encode(), func(any, error) {})
 }
 
@@ -82,7 +82,7 @@ func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s := empty(t)
 	s.tick(1_000_000)
 	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
-	require.Equal(t, map[string]int{"team": 1}, s.Shard().Census(9, 1_000_000))
+	require.Equal(t, map[string]int{"team": 1}, s.Shard().CountSeries(9, 1_000_000))
 
 	s.ProposeForget(2_000_000, func(any, error) {})
 	require.Equal(t, []BatchError{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))
@@ -145,8 +145,8 @@ func TestAnEntryThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
 		"another version":            {[]byte{99, kindForget, 0}, codec.ErrVersion},
 		"another kind":               {newEntry(99, 0), codec.ErrVersion},
 		"a batch of another version": {append(newEntry(kindWrite, 0), 0, 0, 0, 0, 1, 99), codec.ErrVersion},
-		"a tick of another version":  {append(newEntry(kindWatermark, 0), 99), codec.ErrVersion},
-		"rules of another version":   {append(newEntry(kindRules, 0), 99), codec.ErrVersion},
+		"a tick with a new field":    {append(newEntry(kindWatermark, 0), 15<<3, 1), codec.ErrVersion},
+		"rules with a new field":     {append(newEntry(kindRules, 0), 15<<3, 1), codec.ErrVersion},
 		"metadata with a new field":  {append(newEntry(kindMetadata, 0), 15<<3, 1), codec.ErrVersion},
 		"a short fence":              {append(newEntry(kindFence, 0), 1<<3|2, 4), codec.ErrMalformed},
 		"a fence with a new field":   {append(newEntry(kindFence, 0), 15<<3, 1), codec.ErrVersion},

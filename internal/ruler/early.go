@@ -36,19 +36,19 @@ func (w *earlyWork) wanted(o *watermark.Outlook, now time.Duration) bool {
 func (w *earlyWork) retryDue(now time.Duration) bool { return w.retryAt != 0 && now >= w.retryAt }
 
 // wakeEarly starts a step for each waiting job that could page ahead of the tenant's watermark.
-func (l *lane) wakeEarly(now time.Duration) {
+func (l *tenantQueue) wakeEarly(now time.Duration) {
 	if !l.outlook.Held() {
 		return
 	}
 	var woken []*job
-	for _, j := range l.queue {
+	for _, j := range l.due {
 		if j.due >= l.outlook.Tenant && j.due < l.outlook.Limit && j.work.early.wanted(&l.outlook, now) {
 			woken = append(woken, j)
 		}
 	}
 	for _, j := range woken {
-		l.withdraw(j)
-		l.enqueue(j, atOnce)
+		l.remove(j)
+		l.enqueue(j, immediately)
 	}
 }
 
@@ -57,7 +57,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	work := &s.work.early
 	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{
-		Group: s.work.group, State: state, Graph: s.book.graph(), External: &s.cfg.ExternalURL,
+		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: &s.cfg.ExternalURL,
 		Outlook: s.outlook, Wait: s.wait(), Retry: work.retryDue(began),
 	}
 	if err := pass.Run(ctx, earlyStore{s}, &work.progress); err != nil && ctx.Err() == nil {

@@ -20,16 +20,16 @@ const (
 	progressTimeout = 2 * time.Second
 )
 
-// progress is one replica's word on a group. It is committed, but a follower's may be old.
+// progress is one replica's answer about a group. It is committed, but a follower's may be old.
 type progress struct {
-	ID       uint64 `json:"id"`
-	Revision uint64 `json:"revision,omitempty"`
-	First    int64  `json:"first,omitempty"`
-	Last     int64  `json:"last,omitempty"`
-	Next     int64  `json:"next,omitempty"`
-	Delay    int64  `json:"delay,omitempty"`
-	Leading  bool   `json:"leading,omitempty"`
-	Note     note   `json:"note,omitzero"`
+	ID       uint64       `json:"id"`
+	Revision uint64       `json:"revision,omitempty"`
+	First    int64        `json:"first,omitempty"`
+	Last     int64        `json:"last,omitempty"`
+	Next     int64        `json:"next,omitempty"`
+	Delay    int64        `json:"delay,omitempty"`
+	Leading  bool         `json:"leading,omitempty"`
+	Leader   leaderStatus `json:"note,omitzero"`
 	// Gaps are as of Next.
 	Gaps map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
@@ -64,8 +64,8 @@ type progressRequest struct {
 	Rules  bool                         `json:"rules,omitempty"`
 }
 
-func (s *Scheduler) localProgress(home model.Partition, id uint64) (progress, bool) {
-	r := (*s.held.Load())[home]
+func (s *Scheduler) localProgress(owner model.Partition, id uint64) (progress, bool) {
+	r := (*s.replicas.Load())[owner]
 	if r == nil {
 		return progress{}, false
 	}
@@ -80,10 +80,10 @@ func progressOf(id uint64, g *rulestate.Group) progress {
 }
 
 func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progressRequest) (answer []progress, _ error) {
-	held := *s.held.Load()
+	held := *s.replicas.Load()
 	var groups []*rulestate.Group
-	for home, ids := range request.Groups {
-		r := held[home]
+	for owner, ids := range request.Groups {
+		r := held[owner]
 		if r == nil {
 			continue
 		}
@@ -93,7 +93,7 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 			p := progressOf(id, g)
 			p.Leading = leading
 			if leading {
-				p.Note = s.noteOf(id)
+				p.Leader = s.leaderStatusOf(id)
 			}
 			answer = append(answer, p)
 			groups = append(groups, g)
@@ -126,12 +126,12 @@ func (p *poll) add(answer progress) {
 	p.best.confirmed = p.answers > len(p.replicas)/2
 }
 
-// standing needs a majority beside the leader, who may be deposed without knowing it.
-func (p *poll) standing() scatter.Quality {
+// quality needs a majority beside the leader, who may be deposed without knowing it.
+func (p *poll) quality() scatter.Quality {
 	return scatter.QualityOf(p.answers > 0, p.led && p.best.confirmed)
 }
 
-// gather asks every replica of the groups' homes, and keeps the furthest answer
+// gather asks every replica of the groups' owner partitions, and keeps the furthest answer
 // for each group. A group that none answers for is left out.
 func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
@@ -158,7 +158,7 @@ func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, wi
 				}
 			}
 		},
-		Quality: (*poll).standing,
+		Quality: (*poll).quality,
 		Timeout: leaderGrace,
 	}.Run(ctx, slices.Collect(maps.Values(polls)))
 	return best

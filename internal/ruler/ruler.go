@@ -1,8 +1,8 @@
 // Package ruler evaluates rule groups behind the watermark.
 //
-// Each node's Scheduler works for the groups whose home partition the node leads.
+// Each node's Scheduler works for the groups whose owner partition the node leads.
 // It remembers nothing that matters: every step starts from the partition's
-// ledger and ends as an entry in its log, so a new leader simply carries on.
+// rule state and ends as an entry in its log, so a new leader simply carries on.
 //
 // A window is evaluated only when
 //   - all earlier windows of its group are committed,
@@ -12,7 +12,7 @@
 //
 // Until then it waits, for as long as it takes, and says why. While it waits for the watermark, an early
 // pass (early.go) pages for those of the group's alerts whose own series are complete. Any replica of the
-// home partition raises TidemarkAlertsDelayed when a wait grows long.
+// owner partition raises TidemarkAlertsDelayed when a wait grows long.
 package ruler
 
 import (

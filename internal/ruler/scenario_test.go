@@ -111,10 +111,10 @@ func (w *world) send(script string) {
 	}
 }
 
-func (w *world) load(text string, home int) {
+func (w *world) load(text string, owner int) {
 	g, err := rules.Parse([]byte(text))
 	require.NoError(w.t, err)
-	w.put(g.Name, text, model.Partition(home))
+	w.put(g.Name, text, model.Partition(owner))
 }
 
 // runTo stops half a tick after the second, so that no command races with a scheduler.

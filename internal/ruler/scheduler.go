@@ -31,31 +31,31 @@ const (
 type Scheduler struct {
 	cfg     Config
 	metrics *metrics
-	reader  reader
+	parser  groupParser
 	tasks   sync.WaitGroup
 	// events run on the loop, which alone uses the fields after it.
-	events  chan func()
-	homes   map[model.Partition]*home
-	lanes   map[string]*lane
-	turns   []*lane
-	running int
-	groups  int
-	// clocks are the replicas' at the last tick, and era counts the times that one went back.
-	clocks map[model.Partition]int64
-	era    int
+	events   chan func()
+	owned    map[model.Partition]*ownerPartition
+	tenants  map[string]*tenantQueue
+	runnable []*tenantQueue
+	running  int
+	groups   int
+	// clocks are the replicas' at the last tick, and clockResets counts the times that one went back.
+	clocks      map[model.Partition]int64
+	clockResets int
 
-	held  atomic.Pointer[map[model.Partition]Replica]
-	time  clusterTime
-	notes sync.Map // group ID → *note
+	replicas       atomic.Pointer[map[model.Partition]Replica]
+	time           clusterTime
+	leaderStatuses sync.Map // group ID → *leaderStatus
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
 func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
-		cfg: cfg, metrics: newMetrics(cfg.Metrics), reader: newReader(), events: make(chan func(), maxRunning),
-		homes: map[model.Partition]*home{}, lanes: map[string]*lane{}, time: clusterTime{clock: cfg.Clock},
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), parser: newGroupParser(), events: make(chan func(), maxRunning),
+		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, time: clusterTime{clock: cfg.Clock},
 	}
-	s.held.Store(&map[model.Partition]Replica{})
+	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
 	return s
 }
@@ -98,20 +98,20 @@ func (s *Scheduler) followLeadership(ctx context.Context) {
 	for _, r := range s.cfg.Replicas() {
 		held[r.ID()] = r
 		status := r.Status()
-		h := s.homes[r.ID()]
+		h := s.owned[r.ID()]
 		if h != nil && (!status.Leading || status.Term != h.term || r.Rules() != h.Rules()) {
-			s.resign(h)
+			s.stepDown(h)
 		}
-		if status.Leading && s.homes[r.ID()] == nil {
+		if status.Leading && s.owned[r.ID()] == nil {
 			s.lead(ctx, r, status.Term)
 		}
 	}
-	for p, h := range s.homes {
+	for p, h := range s.owned {
 		if held[p] == nil {
-			s.resign(h)
+			s.stepDown(h)
 		}
 	}
-	s.held.Store(&held)
+	s.replicas.Store(&held)
 }
 
 // followClocks keeps the cluster's time. When a partition's clock is set back, all
@@ -131,47 +131,47 @@ func (s *Scheduler) followClocks() {
 	if !setBack {
 		return
 	}
-	s.era++
-	for _, l := range s.lanes {
+	s.clockResets++
+	for _, l := range s.tenants {
 		l.outlook = watermark.Outlook{}
-		l.book = nil
+		l.groups = nil
 	}
-	for _, h := range s.homes {
+	for _, h := range s.owned {
 		for _, j := range h.jobs {
-			if j.lane.withdraw(j) {
-				j.lane.enqueue(j, atOnce)
+			if j.queue.remove(j) {
+				j.queue.enqueue(j, immediately)
 			}
 		}
 	}
 }
 
 func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
-	h := &home{Replica: r, term: term, jobs: map[uint64]*job{}}
-	h.ctx, h.resign = context.WithCancel(ctx)
+	h := &ownerPartition{Replica: r, term: term, jobs: map[uint64]*job{}}
+	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
 	})
 	s.tasks.Go(func() { h.dispatcher.Run(h.ctx) })
-	s.homes[r.ID()] = h
+	s.owned[r.ID()] = h
 }
 
-func (s *Scheduler) resign(h *home) {
-	h.resign()
+func (s *Scheduler) stepDown(h *ownerPartition) {
+	h.cancel()
 	for _, j := range h.jobs {
-		s.dismiss(j)
+		s.dropJob(j)
 	}
-	delete(s.homes, h.ID())
+	delete(s.owned, h.ID())
 }
 
-// followCatalog gives every home a job for each group that the catalog or its ledger knows.
+// followCatalog gives every owned partition a job for each group that the catalog or its rule state knows.
 func (s *Scheduler) followCatalog() {
 	version := s.cfg.Catalog.RulesVersion()
-	for p, h := range s.homes {
+	for p, h := range s.owned {
 		if h.listed && h.rulesVersion == version {
 			continue
 		}
 		sources := s.cfg.Catalog.RuleGroupsAt(p)
-		// The ledger trusts that the list and the version belong together.
+		// The rule state trusts that the list and the version belong together.
 		for v := s.cfg.Catalog.RulesVersion(); v != version; v = s.cfg.Catalog.RulesVersion() {
 			version, sources = v, s.cfg.Catalog.RuleGroupsAt(p)
 		}
@@ -182,7 +182,7 @@ func (s *Scheduler) followCatalog() {
 		}
 		for id, j := range h.jobs {
 			if j.listedAt != version {
-				s.assign(h, id, j.lane.tenant, nil)
+				s.assign(h, id, j.queue.tenant, nil)
 			}
 		}
 		for _, g := range h.Rules().Groups() {
@@ -195,49 +195,49 @@ func (s *Scheduler) followCatalog() {
 }
 
 // assign gives a group's job its definition, which is nil once the group is deleted.
-func (s *Scheduler) assign(h *home, id uint64, tenant string, source *catalog.RuleGroup) {
+func (s *Scheduler) assign(h *ownerPartition, id uint64, tenant string, source *catalog.RuleGroup) {
 	j := h.jobs[id]
 	if j == nil {
-		if s.lanes[tenant] == nil {
-			s.lanes[tenant] = &lane{tenant: tenant}
+		if s.tenants[tenant] == nil {
+			s.tenants[tenant] = &tenantQueue{tenant: tenant}
 		}
-		j = &job{id: id, home: h, lane: s.lanes[tenant], source: source}
+		j = &job{id: id, owner: h, queue: s.tenants[tenant], source: source}
 		h.jobs[id] = j
-		j.lane.jobs++
+		j.queue.jobs++
 		s.groups++
-		j.lane.enqueue(j, atOnce)
+		j.queue.enqueue(j, immediately)
 	}
 	j.listedAt = h.rulesVersion
 	if j.source != source {
 		j.source = source
-		if j.lane.withdraw(j) {
-			j.lane.enqueue(j, atOnce)
+		if j.queue.remove(j) {
+			j.queue.enqueue(j, immediately)
 		}
 	}
 }
 
-func (s *Scheduler) dismiss(j *job) {
-	j.dismissed = true
-	j.lane.withdraw(j)
-	j.lane.jobs--
+func (s *Scheduler) dropJob(j *job) {
+	j.dropped = true
+	j.queue.remove(j)
+	j.queue.jobs--
 	s.groups--
-	delete(j.home.jobs, j.id)
-	s.notes.Delete(j.id)
+	delete(j.owner.jobs, j.id)
+	s.leaderStatuses.Delete(j.id)
 }
 
 // followWatermarks looks at the earliest window of each tenant, and asks the
-// cluster about those that the home partition's own watermark has passed.
+// cluster about those that the owner partition's own watermark has passed.
 func (s *Scheduler) followWatermarks(ctx context.Context) {
 	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
-	var healthy, troubled []*lane
+	var healthy, unreachable []*tenantQueue
 	now := s.cfg.Clock.Mono()
-	for id, l := range s.lanes {
+	for id, l := range s.tenants {
 		if l.jobs == 0 && l.running == 0 {
-			delete(s.lanes, id)
+			delete(s.tenants, id)
 			continue
 		}
-		l.rouse(now)
-		s.offer(l)
+		l.endBackoffs(now)
+		s.markRunnable(l)
 		j := l.earliest()
 		if j == nil || l.asking || j.due < l.outlook.Tenant {
 			continue
@@ -247,108 +247,108 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 			continue
 		}
 		// A tenant that is held is asked about each time that the clock moves, for its early passes.
-		clock := j.home.Clock()
+		clock := j.owner.Clock()
 		held := clock != l.askedAt && clock-t.Settings.Lateness().Milliseconds() > j.due
-		if !held && j.home.Mark(t) <= j.due {
+		if !held && j.owner.Mark(t) <= j.due {
 			continue
 		}
 		l.askedAt = clock
 		l.asking, l.known = true, t
-		if l.troubled {
-			troubled = append(troubled, l)
+		if l.unreachable {
+			unreachable = append(unreachable, l)
 		} else {
 			healthy = append(healthy, l)
 		}
 	}
-	s.ask(ctx, healthy)
-	s.ask(ctx, troubled)
+	s.fetchOutlooks(ctx, healthy)
+	s.fetchOutlooks(ctx, unreachable)
 }
 
-func (s *Scheduler) ask(ctx context.Context, lanes []*lane) {
-	if len(lanes) == 0 {
+func (s *Scheduler) fetchOutlooks(ctx context.Context, queues []*tenantQueue) {
+	if len(queues) == 0 {
 		return
 	}
-	tenants := make([]*tenant.Tenant, len(lanes))
-	for i, l := range lanes {
+	tenants := make([]*tenant.Tenant, len(queues))
+	for i, l := range queues {
 		tenants[i] = l.known
 	}
-	era := s.era
+	clockResets := s.clockResets
 	s.background(ctx, func() func() {
 		ctx, cancel := context.WithTimeout(ctx, markTimeout)
 		defer cancel()
 		outlooks := s.cfg.Marks.Outlooks(ctx, tenants)
 		return func() {
-			for i, l := range lanes {
+			for i, l := range queues {
 				l.asking = false
-				l.troubled = outlooks[i].Tenant == 0
-				if era == s.era {
-					l.learn(outlooks[i], s.cfg.Clock.Mono())
+				l.unreachable = outlooks[i].Tenant == 0
+				if clockResets == s.clockResets {
+					l.setOutlook(outlooks[i], s.cfg.Clock.Mono())
 				}
-				s.offer(l)
+				s.markRunnable(l)
 			}
 		}
 	})
 }
 
-// offer gives a tenant that has work a place in the round.
-func (s *Scheduler) offer(l *lane) {
-	if !l.inTurn && l.ready() {
-		l.inTurn = true
-		s.turns = append(s.turns, l)
+// markRunnable gives a tenant that has work a place in the round.
+func (s *Scheduler) markRunnable(l *tenantQueue) {
+	if !l.runnable && l.ready() {
+		l.runnable = true
+		s.runnable = append(s.runnable, l)
 	}
 }
 
 // dispatch starts one group of each tenant in turn, so that one tenant's backlog
 // doesn't stand before another's fresh window.
 func (s *Scheduler) dispatch(ctx context.Context) {
-	for s.running < maxRunning && len(s.turns) > 0 {
-		l := s.turns[0]
-		s.turns = s.turns[1:]
-		l.inTurn = false
+	for s.running < maxRunning && len(s.runnable) > 0 {
+		l := s.runnable[0]
+		s.runnable = s.runnable[1:]
+		l.runnable = false
 		if l.ready() {
 			s.start(ctx, l.earliest())
-			s.offer(l)
+			s.markRunnable(l)
 		}
 	}
 }
 
 func (s *Scheduler) start(ctx context.Context, j *job) {
-	l := j.lane
-	l.withdraw(j)
+	l := j.queue
+	l.remove(j)
 	l.running++
 	s.running++
 	st := &step{
-		Scheduler: s, id: j.id, home: j.home, work: &j.work, source: j.source, tenantID: l.tenant,
-		rulesVersion: j.home.rulesVersion, outlook: l.outlook, era: s.era, book: l.bookAt(s.cfg.Catalog, s.reader),
+		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, source: j.source, tenantID: l.tenant,
+		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.parser),
 	}
-	pause := l.pause(j, s.cfg.Clock.Mono())
+	pause := l.startDelay(j, s.cfg.Clock.Mono())
 	s.background(ctx, func() func() {
 		time.Sleep(pause)
-		due, err := st.take(j.home.ctx)
+		due, err := st.run(j.owner.ctx)
 		return func() { s.finish(j, st, due, err) }
 	})
 }
 
 func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
-	l := j.lane
+	l := j.queue
 	l.running--
 	s.running--
 	switch {
-	case j.dismissed:
-	case j.source != st.source, st.era != s.era:
-		l.enqueue(j, atOnce)
+	case j.dropped:
+	case j.source != st.source, st.clockResets != s.clockResets:
+		l.enqueue(j, immediately)
 	case err != nil:
 		s.noteWait(j.id, err)
 		j.backoff = min(max(2*j.backoff, firstRetry), lastRetry)
-		l.rest(j, s.cfg.Clock.Mono()+j.backoff)
+		l.backOff(j, s.cfg.Clock.Mono()+j.backoff)
 	case j.source == nil:
-		s.dismiss(j)
+		s.dropJob(j)
 	default:
-		s.notes.Store(j.id, &note{Took: j.work.took})
+		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took})
 		j.backoff = 0
 		l.enqueue(j, due)
 	}
-	s.offer(l)
+	s.markRunnable(l)
 }
 
 // Now is this node's time, or the cluster's if this node's is behind it.

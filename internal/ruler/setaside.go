@@ -110,16 +110,16 @@ func (w *watchdog) announceSetAside(ctx context.Context) {
 	before := w.notices
 	w.notices = map[uint64]*setAsideNotice{}
 	var posts errgroup.Group
-	posts.SetLimit(maxInquiries)
+	posts.SetLimit(maxChecks)
 	send := func(n *setAsideNotice, a notify.Alert) {
 		posts.Go(func() error {
 			w.post(ctx, n.tenant, a) // If it is lost, it is repeated or lapses.
 			return nil
 		})
 	}
-	for home, r := range *w.held.Load() {
+	for owner, r := range *w.replicas.Load() {
 		leading := r.Status().Leading
-		for _, source := range w.cfg.Catalog.RuleGroupsAt(home) {
+		for _, source := range w.cfg.Catalog.RuleGroupsAt(owner) {
 			n := before[source.Created]
 			if !leading && n == nil {
 				continue

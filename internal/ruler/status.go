@@ -16,7 +16,7 @@ import (
 // slack is how long after its lateness a healthy window may take before it is said to wait.
 const slack = 5 * time.Second
 
-// GroupStatus is how far a group has got, by the word of its home partition.
+// GroupStatus is how far a group has got, according to its owner partition.
 type GroupStatus struct {
 	Source *catalog.RuleGroup
 	// Known is false if no replica answered. Only Source and Wait are set then.
@@ -68,8 +68,8 @@ func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, wi
 			continue
 		}
 		g := GroupStatus{
-			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Note.Took,
-			Behind: behind(source, p, now), Wait: p.Note.Wait, Rules: ruleStatuses(p),
+			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Leader.Took,
+			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p),
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, cause := explain(); {

@@ -18,8 +18,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// gestation bounds how long a new group puts off its first window for its feeders' sake.
-const gestation = 10 * time.Minute
+// maxFirstWindowDelay bounds how long a new group puts off its first window for the sake of its dependencies.
+const maxFirstWindowDelay = 10 * time.Minute
 
 // farAhead is how far in the future a rule must have been added for the date to have been wrong.
 const farAhead = time.Minute
@@ -35,26 +35,26 @@ type work struct {
 	took time.Duration
 }
 
-// A step brings one group's ledger one operation closer to the catalog and the watermark.
+// A step brings one group's rule state one operation closer to the catalog and the watermark.
 type step struct {
 	*Scheduler
 	id           uint64
-	home         *home
+	owner        *ownerPartition
 	work         *work
 	source       *catalog.RuleGroup
 	tenantID     string
-	book         *book
+	tenantGroups *tenantGroups
 	rulesVersion uint64
 	outlook      watermark.Outlook
-	era          int
+	clockResets  int
 
 	tenant *tenant.Tenant
 	view   *query.View
 	wrote  bool
 }
 
-// take returns the time that the watermark must pass before the next step, or why this one must be tried again.
-func (s *step) take(ctx context.Context) (due int64, err error) {
+// run returns the time that the watermark must pass before the next step, or why this one must be tried again.
+func (s *step) run(ctx context.Context) (due int64, err error) {
 	var ok bool
 	s.tenant, ok = s.cfg.Catalog.Tenant(s.tenantID)
 	if !ok {
@@ -64,21 +64,21 @@ func (s *step) take(ctx context.Context) (due int64, err error) {
 		return 0, s.remove(ctx)
 	}
 	if s.work.revision != s.source.Revision {
-		g, err := s.reader.parse(s.source)
+		g, err := s.parser.parse(s.source)
 		if err != nil {
 			return 0, waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
 		}
 		*s.work = work{group: g, revision: s.source.Revision}
 	}
-	s.book.offer(s.source, s.work.group)
+	s.tenantGroups.shareParsed(s.source, s.work.group)
 
 	switch state := s.state(); {
 	case state != nil && s.inFuture(state):
-		at := s.home.Clock()
+		at := s.owner.Clock()
 		err = s.commit(ctx, rulestate.Rewind{Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, s.work.group.WindowFrom(s.id, at))})
 		if err == nil {
 			s.work.early = earlyWork{}
-			return atOnce, nil
+			return immediately, nil
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
@@ -97,12 +97,12 @@ func (s *step) take(ctx context.Context) (due int64, err error) {
 	return s.due(state), nil
 }
 
-func (s *step) state() *rulestate.Group { return s.home.Rules().Group(s.id) }
+func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.id) }
 
 // inFuture reports whether a group has run with a date that has since been set back.
 // Nothing else puts a window that was evaluated ahead of its own partition's clock.
 func (s *step) inFuture(state *rulestate.Group) bool {
-	clock := s.home.Clock()
+	clock := s.owner.Clock()
 	limit := s.Now() + farAhead.Milliseconds()
 	return clock != 0 && (state.Last > clock || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
 }
@@ -120,8 +120,8 @@ func (s *step) wait() int64 {
 }
 
 func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
-	if err := s.home.Commit(ctx, ops...); err != nil {
-		return waitf(WaitLog, "partition %d: %v", s.home.ID(), err)
+	if err := s.owner.Commit(ctx, ops...); err != nil {
+		return waitf(WaitLog, "partition %d: %v", s.owner.ID(), err)
 	}
 	return nil
 }
@@ -155,7 +155,7 @@ func (s *step) remove(ctx context.Context) error {
 	if err := rules.EndAlerts(ctx, s, state, nil); err != nil {
 		return err
 	}
-	if err := rules.EndOutputs(ctx, s, state, s.book.graph(), s.time.now()); err != nil {
+	if err := rules.EndOutputs(ctx, s, state, s.tenantGroups.graph(), s.time.now()); err != nil {
 		return err
 	}
 	if err := s.commit(ctx, rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next}); err != nil {
@@ -168,22 +168,22 @@ func (s *step) remove(ctx context.Context) error {
 }
 
 func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
-	if e := s.book.entries[s.id]; e == nil || e.source.Revision != state.Revision {
+	if e := s.tenantGroups.entries[s.id]; e == nil || e.source.Revision != state.Revision {
 		return waitf(WaitCatalog, "the group has just been changed")
 	}
 	g := s.work.group
-	if unborn, err := s.awaitFeeders(ctx, state); err != nil {
+	if skip, err := s.awaitDependencies(ctx, state); err != nil {
 		return err
-	} else if unborn {
+	} else if skip {
 		return s.commit(ctx, rulestate.Advance{
-			Group: s.id, Revision: state.Revision, Window: state.Next, Next: state.Next + g.Interval.Milliseconds(), Unborn: true,
+			Group: s.id, Revision: state.Revision, Window: state.Next, Next: state.Next + g.Interval.Milliseconds(), Skipped: true,
 		})
 	}
 
 	if !s.work.window.Follows(state) {
-		s.work.window = rules.NewWindow(g, state, s.book.graph(), &s.cfg.ExternalURL)
+		s.work.window = rules.NewWindow(g, state, s.tenantGroups.graph(), &s.cfg.ExternalURL)
 	}
-	s.work.window.SetFeederGaps(s.book.feederGaps(s.id))
+	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
 	began := s.cfg.Clock.Mono()
 	op, err := s.work.window.Run(ctx, s)
 	if err != nil {
@@ -210,15 +210,15 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	return nil
 }
 
-// awaitFeeders fails while a group that feeds this one owes it a window. Otherwise
-// it reports whether the window comes before a feeder had recorded anything.
-func (s *step) awaitFeeders(ctx context.Context, state *rulestate.Group) (unborn bool, err error) {
-	graph := s.book.graph()
+// awaitDependencies fails while a group that feeds this one owes it a window. Otherwise
+// it reports whether the window comes before a dependency had recorded anything.
+func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (skip bool, err error) {
+	graph := s.tenantGroups.graph()
 	window := state.Next
 	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
 	owing := func() (sources []*catalog.RuleGroup) {
-		for _, f := range graph.Feeders(s.id) {
-			e := s.book.entries[f.ID]
+		for _, f := range graph.Dependencies(s.id) {
+			e := s.tenantGroups.entries[f.ID]
 			if _, next := e.progress(); graph.Waits(s.id, window, horizon, f.ID, next) {
 				sources = append(sources, e.source)
 			}
@@ -227,23 +227,23 @@ func (s *step) awaitFeeders(ctx context.Context, state *rulestate.Group) (unborn
 	}
 	for _, source := range owing() {
 		if p, ok := s.localProgress(source.Owner, source.Created); ok {
-			s.book.entries[p.ID].learn(p)
+			s.tenantGroups.entries[p.ID].noteProgress(p)
 		}
 	}
 	if sources := owing(); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {
-			s.book.entries[id].learn(p)
+			s.tenantGroups.entries[id].noteProgress(p)
 		}
 	}
 	if sources := owing(); len(sources) > 0 {
-		return false, waitf(WaitFeeder, "group %s/%s has yet to write what this one reads", sources[0].Namespace, sources[0].Name)
+		return false, waitf(WaitDependency, "group %s/%s has yet to write what this one reads", sources[0].Namespace, sources[0].Name)
 	}
 
-	if state.First != 0 || window-s.source.CreatedAt > gestation.Milliseconds() {
+	if state.First != 0 || window-s.source.CreatedAt > maxFirstWindowDelay.Milliseconds() {
 		return false, nil
 	}
-	for _, f := range graph.Feeders(s.id) {
-		if first, _ := s.book.entries[f.ID].progress(); graph.Precedes(s.id, window, f, first) {
+	for _, f := range graph.Dependencies(s.id) {
+		if first, _ := s.tenantGroups.entries[f.ID].progress(); graph.Precedes(s.id, window, f, first) {
 			return true, nil
 		}
 	}
@@ -288,13 +288,13 @@ func (s *step) Write(ctx context.Context, batch []model.Series, priority func(mo
 
 // The reasons for which a group waits.
 const (
-	WaitWatermark = "watermark" // more data may be on its way
-	WaitFeeder    = "feeder"    // for another group's recording rules or ALERTS
-	WaitQuery     = "query"     // a query was refused or incomplete
-	WaitWrite     = "write"     // the group's output was not acknowledged
-	WaitLog       = "log"       // the home partition takes no entries
-	WaitCatalog   = "catalog"   // for the group's definition
-	WaitTurn      = "turn"      // behind other windows
+	WaitWatermark  = "watermark"  // more data may be on its way
+	WaitDependency = "dependency" // for another group's recording rules or ALERTS
+	WaitQuery      = "query"      // a query was refused or incomplete
+	WaitWrite      = "write"      // the group's output was not acknowledged
+	WaitLog        = "log"        // the owner partition takes no entries
+	WaitCatalog    = "catalog"    // for the group's definition
+	WaitTurn       = "turn"       // behind other windows
 )
 
 // A Wait says what a group's next window is waiting for.
@@ -309,24 +309,24 @@ func waitf(reason, format string, args ...any) *Wait {
 	return &Wait{Reason: reason, Detail: fmt.Sprintf(format, args...)}
 }
 
-// A note is what only a group's leader knows of it.
-type note struct {
+// A leaderStatus is what only a group's leader knows of it.
+type leaderStatus struct {
 	Took time.Duration `json:"took,omitempty"`
 	Wait *Wait         `json:"wait,omitempty"`
 }
 
-func (s *Scheduler) noteOf(id uint64) note {
-	if n, ok := s.notes.Load(id); ok {
-		return *n.(*note)
+func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
+	if n, ok := s.leaderStatuses.Load(id); ok {
+		return *n.(*leaderStatus)
 	}
-	return note{}
+	return leaderStatus{}
 }
 
 func (s *Scheduler) noteWait(id uint64, err error) {
-	n := s.noteOf(id)
+	n := s.leaderStatusOf(id)
 	if !errors.As(err, &n.Wait) {
 		n.Wait = waitf(WaitQuery, "%v", err)
 	}
 	s.metrics.waits.WithLabelValues(n.Wait.Reason).Inc()
-	s.notes.Store(id, &n)
+	s.leaderStatuses.Store(id, &n)
 }

@@ -19,11 +19,11 @@ const (
 	// tooLong is the wait, beyond the tenant's lateness, that raises the alert.
 	tooLong    = 5 * time.Minute
 	watchEvery = 5 * time.Second
-	// The alert has no ledger, as it must be sent when no log works. Every replica
+	// The alert has no rule state, as it must be sent when no log works. Every replica
 	// that sees the delay repeats it, and it lapses if they all fall silent.
 	delayedRepeat   = 30 * time.Second
 	delayedLifetime = 10 * time.Minute
-	maxInquiries    = 64
+	maxChecks       = 64
 )
 
 // The watchdog raises TidemarkAlertsDelayed for the groups of every replica that this node holds.
@@ -62,15 +62,15 @@ func (w *watchdog) watch(ctx context.Context) {
 			w.raised[id] = &raised{lookedAt: mono - delayedRepeat}
 		}
 	}
-	var inquiries errgroup.Group
-	inquiries.SetLimit(maxInquiries)
+	var checks errgroup.Group
+	checks.SetLimit(maxChecks)
 	for id, r := range w.raised {
 		if mono-r.lookedAt >= delayedRepeat || !suspects[id] {
 			r.lookedAt = mono
-			inquiries.Go(func() error { w.inquire(ctx, id, r); return nil })
+			checks.Go(func() error { w.checkTenant(ctx, id, r); return nil })
 		}
 	}
-	_ = inquiries.Wait() // none fails
+	_ = checks.Wait() // none fails
 	for id, r := range w.raised {
 		if r.over && !suspects[id] {
 			delete(w.raised, id)
@@ -84,9 +84,9 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 	now := w.time.now()
 	oldest := time.Duration(0)
 	waiting := 0
-	for home, r := range *w.held.Load() {
+	for owner, r := range *w.replicas.Load() {
 		leading := r.Status().Leading
-		for _, source := range w.cfg.Catalog.RuleGroupsAt(home) {
+		for _, source := range w.cfg.Catalog.RuleGroupsAt(owner) {
 			age := behind(source, progressOf(source.Created, r.Rules().Group(source.Created)), now)
 			if age > tooLong {
 				t, ok := w.cfg.Catalog.Tenant(source.Tenant)
@@ -105,9 +105,9 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 	return suspects
 }
 
-// inquire judges by all of a tenant's groups and all their replicas, so that a
+// checkTenant judges by all of a tenant's groups and all their replicas, so that a
 // replica that merely lags raises nothing, and none resolves what another still sees.
-func (w *watchdog) inquire(ctx context.Context, id string, r *raised) {
+func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 	t, ok := w.cfg.Catalog.Tenant(id)
 	if !ok {
 		return

@@ -84,7 +84,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 	for i, network := range rpctest.New(t, nodes) {
 		w.nodes[i] = &node{network: network, clock: steppedClock{Clock: clock.System()}}
 		for p := range partitions {
-			w.nodes[i].replicas[p] = &fakeReplica{w: w, node: i, id: model.Partition(p), ledger: rulestate.New()}
+			w.nodes[i].replicas[p] = &fakeReplica{w: w, node: i, id: model.Partition(p), state: rulestate.New()}
 			w.logs[p].leader, w.logs[p].term = p, 1
 		}
 	}
@@ -124,15 +124,15 @@ func (w *world) start(i int) {
 	n.stop = func() { cancel(); running.Wait() }
 }
 
-// restart gives a node a new scheduler, and ledgers restored from snapshots.
+// restart gives a node a new scheduler, and rule states restored from snapshots.
 func (w *world) restart(i int) {
 	n := w.nodes[i]
 	n.stop()
 	w.mu.Lock()
 	for p, r := range n.replicas {
-		ledger, err := rulestate.Restore(r.ledger.Snapshot())
+		state, err := rulestate.Restore(r.state.Snapshot())
 		require.NoError(w.t, err)
-		n.replicas[p] = &fakeReplica{w: w, node: i, id: r.id, ledger: ledger, missed: r.missed, deposed: r.deposed}
+		n.replicas[p] = &fakeReplica{w: w, node: i, id: r.id, state: state, missed: r.missed, deposed: r.deposed}
 	}
 	w.mu.Unlock()
 	w.start(i)
@@ -146,7 +146,7 @@ func (w *world) elect(p, leader int, unaware bool) {
 	for i, n := range w.nodes {
 		r := n.replicas[p]
 		for _, entry := range r.missed {
-			r.ledger.Apply(entry)
+			r.state.Apply(entry)
 		}
 		r.missed, r.deposed = nil, 0
 		if unaware && i == w.logs[p].leader && i != leader {
@@ -219,13 +219,13 @@ func (w *world) Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cau
 	return w.mark(), []heartbeat.Cause{{Partition: 1, Cause: watermark.Cause{Reason: "refused", Detail: "no majority"}}}
 }
 
-func (w *world) put(name, text string, home model.Partition) {
+func (w *world) put(name, text string, owner model.Partition) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.version++
 	now := time.Now().UnixMilli() + w.ahead.Load()
 	g := &catalog.RuleGroup{
-		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: []byte(text), Owner: home,
+		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: []byte(text), Owner: owner,
 		Created: w.version, Revision: w.version, CreatedAt: now, UpdatedAt: now,
 	}
 	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
@@ -265,17 +265,17 @@ func (w *world) RulesVersion() uint64 {
 }
 
 type fakeReplica struct {
-	w      *world
-	node   int
-	id     model.Partition
-	ledger *rulestate.State
+	w     *world
+	node  int
+	id    model.Partition
+	state *rulestate.State
 	// deposed is the term that the replica still believes it leads, and missed what it has not heard since.
 	deposed uint64
 	missed  [][]byte
 }
 
 func (r *fakeReplica) ID() model.Partition       { return r.id }
-func (r *fakeReplica) Rules() *rulestate.State   { return r.ledger }
+func (r *fakeReplica) Rules() *rulestate.State   { return r.state }
 func (r *fakeReplica) Mark(*tenant.Tenant) int64 { return r.w.mark() }
 func (r *fakeReplica) Clock() int64              { return r.w.arrived() + r.w.ahead.Load() }
 
@@ -303,7 +303,7 @@ func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
 		if other := n.replicas[r.id]; other.deposed != 0 || (w.failing["cut"] && other.node == nodes-1) {
 			other.missed = append(other.missed, entry)
 		} else {
-			result = other.ledger.Apply(entry)
+			result = other.state.Apply(entry)
 		}
 	}
 	if w.failing["acks"] && rand.N(2) == 0 {

@@ -128,7 +128,7 @@ func (n *node) shutDown(ctx context.Context) {
 		do(ctx)
 	}
 	if n.sender != nil {
-		n.sender.GiveNotice()
+		n.sender.MarkLeaving()
 	}
 	n.stopping.Store(true)
 	n.listener.DisableKeepAlives()
@@ -144,8 +144,8 @@ func (n *node) shutDown(ctx context.Context) {
 	if n.sender != nil {
 		// A heartbeat claims that no sender was turned away, so heartbeats must stop before the listener closes.
 		n.sender.Drain(draining)
-		n.sender.Hush()
-		within(heartbeat.LongestHush, shutdown)
+		n.sender.Suspend()
+		within(heartbeat.MaxSuspension, shutdown)
 		within(goodbyeTimeout, n.sender.Goodbye)
 	}
 	shutdown(draining)

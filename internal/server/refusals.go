@@ -33,7 +33,7 @@ func (n *node) holdFor(id, sender, why string) {
 	if t, known := n.catalog.Tenant(id); known {
 		n.sender.Begin(t, sender).Refused(limits.Unavailable, why)
 	} else if tenant.CheckID(id) == nil {
-		n.sender.BeginStranger(id, sender).Refused(limits.Unavailable, why)
+		n.sender.BeginUnidentified(id, sender).Refused(limits.Unavailable, why)
 	}
 }
 

@@ -293,8 +293,8 @@ func (s *simulation) check() {
 	}
 
 	r, since := s.replicas[sel.Partitions[0]], s.now-s.rng.Int64N(200_000)
-	require.Equal(s.t, r.reference.census(1<<28, since, true), r.Census(1<<28, since))
-	require.Equal(s.t, r.reference.census(1<<28, since, false), r.Residents(1<<28, since))
+	require.Equal(s.t, r.reference.census(1<<28, since, true), r.CountSeries(1<<28, since))
+	require.Equal(s.t, r.reference.census(1<<28, since, false), r.CountStickySeries(1<<28, since))
 	active, newest := r.reference.tenant(sel.Tenant)
 	require.Equal(s.t, active, r.Active(sel.Tenant))
 	require.Equal(s.t, newest, r.Newest(sel.Tenant))

@@ -270,11 +270,13 @@ func (sh *Shard) Forget(before int64) {
 	}
 }
 
-// Census counts, by tenant, the known series last written through via in the second of since or later.
-func (sh *Shard) Census(via uint32, since int64) map[string]int { return sh.census(via, since, true) }
+// CountSeries counts, by tenant, the known series last written through via in the second of since or later.
+func (sh *Shard) CountSeries(via uint32, since int64) map[string]int {
+	return sh.census(via, since, true)
+}
 
-// Residents is Census without the series that are in the habit of changing intakes.
-func (sh *Shard) Residents(via uint32, since int64) map[string]int {
+// CountStickySeries is CountSeries without the series that are in the habit of changing intakes.
+func (sh *Shard) CountStickySeries(via uint32, since int64) map[string]int {
 	return sh.census(via, since, false)
 }
 

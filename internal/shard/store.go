@@ -21,7 +21,7 @@
 // and every replica adopts the list of blocks that it finds in the log (history.go).
 //
 // What callers may rely on:
-//   - Which series a shard knows, and so Append's result, Census, Residents, LastWritten and Newest, depend
+//   - Which series a shard knows, and so Append's result, CountSeries, CountStickySeries, LastWritten and Newest, depend
 //     only on the calls to Append and Forget, never on when snapshots were taken.
 //   - Of two points of a series with one timestamp, reads give the one appended first.
 //     Append does not look for the other: heads and chunk files keep the order of the log,

@@ -1,18 +1,23 @@
-// Package watermark derives, from one partition's log, the time before which no
-// more of a tenant's data is known to be on its way.
+// Package watermark derives, from one partition's log, the time before which no more of a tenant's data is known to
+// be on its way. Rules are evaluated only up to that time, so that missing data never pages anybody.
 //
-// The partition's clock is the oldest heartbeat among the intakes on its roster.
-// In good health every watermark is that clock less the tenant's lateness. It is
-// kept behind by the spans of time whose points may have been turned away:
+// Every intake sends a heartbeat each second, and the partition's leader writes them to the log as a Tick. The
+// partition's clock is the oldest heartbeat among the intakes that it knows. In good health every watermark is that
+// clock less the tenant's lateness.
 //
-//   - a trouble (trouble.go), which comes of a hold: an intake's report of a request
-//     that was refused or abandoned, has no answer yet, or was accepted late;
-//   - a loss (loss.go) of an intake, which may have turned senders away unrecorded. It
-//     stays open while senders that know no other address are silent (rollcall.go).
+// That is not enough once a write has failed, because its sender will send the same points again, perhaps a minute
+// later. So the State remembers the spans of time whose points may have been turned away, until their senders have had
+// time to retry. There are two sources of them:
 //
-// The tenant's watermark stops at the earliest of them. A series' own watermark stops
-// only where it lacks a point in one. Nothing is stored for that: a reader takes the
-// tenant's Outlook, and works it out from the series' timestamps (outlook.go).
+//   - An intake reports a request that was refused or abandoned, has no answer yet, or was accepted late. The report
+//     is a Hold, and what the State keeps of it is a trouble (trouble.go).
+//   - An intake falls silent or restarts, and so may have turned senders away without a record. That is a loss
+//     (loss.go). It freezes every tenant for a retry horizon, and for longer while senders that know no other
+//     intake stay silent (rollcall.go).
+//
+// The tenant's watermark stops at the earliest of these spans. The watermark of one series stops only where that
+// series lacks a point within one. Nothing is stored for that: a reader takes the tenant's Outlook, and compares it with
+// the series' timestamps (outlook.go).
 //
 // Invariants:
 //   - A State is a function of the entries applied to it and of its Shard, which
@@ -21,7 +26,7 @@
 //     the watermark never goes back. The one exception is a clock found to have
 //     run far ahead of every intake: see State.rewind.
 //   - Whatever keeps the watermark back expires by the partition's clock, is
-//     named by Explain, and yields to a release.
+//     named by Explain, and ends when an operator releases the tenant.
 //
 // docs/formats/watermark.md describes the bytes.
 package watermark

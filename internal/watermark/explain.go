@@ -45,10 +45,10 @@ type Cause struct {
 }
 
 // Explain returns what keeps the tenant's watermark behind, the strictest cause first.
-func (s *State) Explain(t *tenant.Tenant) []Cause { return s.ExplainOn(TermsOf(t)) }
+func (s *State) Explain(t *tenant.Tenant) []Cause { return s.ExplainFor(TermsOf(t)) }
 
-// ExplainOn is Explain for a tenant known only by its terms.
-func (s *State) ExplainOn(t Terms) []Cause {
+// ExplainFor is Explain for a tenant known only by its terms.
+func (s *State) ExplainFor(t Terms) []Cause {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	free := s.Clock() - t.Lateness
@@ -59,7 +59,7 @@ func (s *State) ExplainOn(t Terms) []Cause {
 		}
 	}
 	causes = append(causes, s.explainLosses(t)...)
-	for _, in := range s.roster {
+	for _, in := range s.intakes {
 		if !in.Away && s.now-in.At > overdue {
 			detail := fmt.Sprintf("the last heartbeat of %s is %s old: it is slow, cut off, or its clock is behind", describe(in.ID, in.Name), span(s.now-in.At))
 			causes = append(causes, Cause{Reason: ReasonIntakeBehind, Since: in.At, Detail: detail, Intake: in.ID, Ceiling: in.At - t.Lateness})
@@ -84,7 +84,7 @@ func strictestOfEachKind(troubles []trouble, t Terms) []trouble {
 func (s *State) explainTrouble(p trouble, mark int64) Cause {
 	intake := describe(p.intake, "")
 	if i, ok := s.find(p.intake); ok {
-		intake = describe(p.intake, s.roster[i].Name)
+		intake = describe(p.intake, s.intakes[i].Name)
 	}
 	c := Cause{Since: p.since, Sender: p.sender, Intake: p.intake, Ceiling: mark}
 	switch p.kind {
@@ -130,14 +130,14 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		saidGoodbye:  intake + " was stopped",
 		nobodyServed: "no intake was in service",
 		unreachable:  "the load balancer seemed to be down",
-	}[l.manner]
-	if l.manner == unreachable {
+	}[l.kind]
+	if l.kind == unreachable {
 		c.Reason = ReasonLoadBalancer
 	}
-	if l.manner == silent && l.frozen > l.at && l.back == 0 {
+	if l.kind == silent && l.frozen > l.at && l.back == 0 {
 		what += " with others, and may be serving beyond a split"
 	}
-	end := l.thaw(t)
+	end := l.freezeEnd(t)
 	if r := l.rolls[t.Tenant]; r != nil && r.holds(t, clock) {
 		if !l.freezes(t, clock) {
 			c.Reason = ReasonRollCall
@@ -149,7 +149,7 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		}
 		end = min(r.tail+t.Horizon, r.early)
 		if l.freezes(t, clock) {
-			end = max(end, l.thaw(t))
+			end = max(end, l.freezeEnd(t))
 		}
 	}
 	c.Detail = what + "; senders that it may have turned away are awaited"

@@ -13,19 +13,19 @@ const (
 	longestChain = 10 * minute
 	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
 	lastRefusal = 14 * second
-	// A roomyHorizon has that much to spare over the backoff of any common sender.
-	roomyHorizon = 90 * second
+	// A ampleHorizon has that much to spare over the backoff of any common sender.
+	ampleHorizon = 90 * second
 	// firstRetries is how long senders take to get past a failure that lasted only a moment.
 	firstRetries = 25 * second
-	// balancerNotice is how long after its loss a load balancer may still send requests to an intake.
-	balancerNotice = 8 * second
+	// loadBalancerDelay is how long after its loss a load balancer may still send requests to an intake.
+	loadBalancerDelay = 8 * second
 )
 
-// manner is how service was lost.
-type manner uint8
+// lossKind is how service was lost.
+type lossKind uint8
 
 const (
-	silent manner = iota
+	silent lossKind = iota
 	restarted
 	saidGoodbye
 	nobodyServed // not one intake's loss, but the end of a time without any
@@ -39,7 +39,7 @@ const (
 type loss struct {
 	intake rpc.NodeID
 	name   string
-	manner manner
+	kind   lossKind
 	// total says that no intake was left, so that nobody who was waiting out an
 	// earlier loss could have got through since.
 	total bool
@@ -68,17 +68,17 @@ func (l *loss) ceiling(tenant string) ceiling {
 }
 
 func (l *loss) freezes(t Terms, clock int64) bool {
-	return l.manner != saidGoodbye && clock < l.thaw(t)
+	return l.kind != saidGoodbye && clock < l.freezeEnd(t)
 }
 
-// thaw is when the freeze ends. A silent intake may be alive and cut off. Then it
+// freezeEnd is when the freeze ends. A silent intake may be alive and cut off. Then it
 // keeps senders waiting before it refuses them, and their horizon starts only then.
-func (l *loss) thaw(t Terms) int64 {
+func (l *loss) freezeEnd(t Terms) int64 {
 	switch {
 	case t.Horizon == 0:
 		return l.at
-	case l.manner == silent && l.back == 0:
-		return l.frozen + max(t.Horizon, min(t.Horizon+lastRefusal, roomyHorizon))
+	case l.kind == silent && l.back == 0:
+		return l.frozen + max(t.Horizon, min(t.Horizon+lastRefusal, ampleHorizon))
 	}
 	return l.frozen + t.Horizon
 }
@@ -104,7 +104,7 @@ func (l *loss) outlook(t Terms, clock int64, outageFollowed bool) Outlook {
 	if r := l.rolls[t.Tenant]; r != nil {
 		end = max(end, min(r.tail, clock))
 	}
-	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Span{{From: mark + 1, To: end + balancerNotice}}}
+	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Span{{From: mark + 1, To: end + loadBalancerDelay}}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
 	inherits := mark < l.clock-t.Lateness
 	if l.back != 0 && !l.total && !outageFollowed && !inherits && clock >= l.retriedBy(l.clock) {
@@ -133,28 +133,28 @@ func (s *State) lossesHolding(t Terms) iter.Seq[*loss] {
 	}
 }
 
-// depart takes an intake off the list of those that the clock waits for.
-func (s *State) depart(in *Intake, how manner, shard Shard) {
+// markAway takes an intake off the list of those that the clock waits for.
+func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	if in.Away {
 		return
 	}
 	in.Away = true
-	s.version++
+	s.intakesVersion++
 	if s.Clock() == 0 {
 		return
 	}
-	succeeded := how == silent && s.succeeded(in)
-	if !succeeded {
+	replaced := how == silent && s.isReplaced(in)
+	if !replaced {
 		s.reopenRolls(in, how, shard)
 	}
-	l := s.record(how)
+	l := s.recordLoss(how)
 	l.intake = in.ID
 	l.name = in.Name
 	// For an intake that is back already, the freeze lasts as long as a roll call would.
-	if succeeded {
+	if replaced {
 		l.back = s.now
 	} else if how != restarted {
-		l.open(headcount{all: shard.Census, awaited: shard.Residents}, s.refused)
+		l.open(seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}, s.refused)
 	}
 }
 
@@ -162,7 +162,7 @@ func (s *State) depart(in *Intake, how manner, shard Shard) {
 // senders that a load balancer sends there. A freeze that may have ended for some tenant is left alone.
 func (s *State) prolongFreezes() {
 	for _, l := range s.losses {
-		if l.manner == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+longestCall {
+		if l.kind == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+longestCall {
 			l.frozen = s.now
 			l.last = max(l.last, s.now)
 		}
@@ -172,18 +172,18 @@ func (s *State) prolongFreezes() {
 // recordUnreachable starts a freeze, or prolongs the one that the same outage has started.
 func (s *State) recordUnreachable() {
 	for _, l := range slices.Backward(s.losses) {
-		if l.manner == unreachable && s.Clock() < l.frozen+lastRefusal {
+		if l.kind == unreachable && s.Clock() < l.frozen+lastRefusal {
 			l.frozen = s.now
 			l.last = s.now
 			return
 		}
 	}
-	s.record(unreachable)
+	s.recordLoss(unreachable)
 }
 
-// succeeded reports whether another intake has taken this one's name since its last beat, as a wiped node does.
-func (s *State) succeeded(in *Intake) bool {
-	return in.Name != "" && slices.ContainsFunc(s.roster, func(other Intake) bool {
+// isReplaced reports whether another intake has taken this one's name since its last heartbeat, as a wiped node does.
+func (s *State) isReplaced(in *Intake) bool {
+	return in.Name != "" && slices.ContainsFunc(s.intakes, func(other Intake) bool {
 		return !other.Away && other.Name == in.Name && other.Joined >= in.At
 	})
 }
@@ -195,22 +195,22 @@ func (s *State) refused(tenant string) bool {
 // recordOutage starts a freeze when service resumes, however cleanly it ended.
 func (s *State) recordOutage() {
 	if n := len(s.losses); n > 0 {
-		if l := s.losses[n-1]; l.total && l.manner != saidGoodbye && l.at == s.now {
+		if l := s.losses[n-1]; l.total && l.kind != saidGoodbye && l.at == s.now {
 			return
 		}
 	}
-	s.record(nobodyServed)
+	s.recordLoss(nobodyServed)
 }
 
-func (s *State) record(how manner) *loss {
-	l := &loss{manner: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
+func (s *State) recordLoss(how lossKind) *loss {
+	l := &loss{kind: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
 	for id, troubles := range s.troubles {
 		c := unlimited()
 		for _, t := range troubles {
 			if l.total {
 				c = c.lower(t.from)
 			} else {
-				c = c.lower(t.bequest(l.clock))
+				c = c.lower(t.passedOn(l.clock))
 			}
 		}
 		l.held[id] = c

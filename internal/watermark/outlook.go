@@ -230,11 +230,12 @@ func shortestInterval(times []int64) int64 {
 }
 
 // Append appends the outlook, in a few bytes if nothing holds the tenant.
+// It is encoded by hand because it travels in the requests of scans, which are.
 func (o *Outlook) Append(b []byte) []byte {
 	b = codec.AppendVarints(b, o.Limit, o.Lateness, o.Horizon, o.Limit-o.Unseen, o.Limit-o.Tenant, o.Recorded)
 	b = codec.AppendString(b, o.Refusal)
 	b = codec.AppendList(b, o.Refused, func(b []byte, r Refusal) []byte {
-		return binary.AppendVarint(appendPattern(b, r.Pattern), o.Limit-r.Watermark)
+		return binary.AppendVarint(codec.AppendBytes(b, r.Pattern), o.Limit-r.Watermark)
 	})
 	appendSpan := func(b []byte, s Span) []byte { return codec.AppendVarints(b, o.Limit-s.From, s.To-s.From) }
 	return codec.AppendList(codec.AppendList(b, o.Troubles, appendSpan), o.Stalls, appendSpan)
@@ -248,7 +249,12 @@ func ReadOutlook(r *codec.Reader) Outlook {
 	o.Recorded = r.Varint()
 	o.Refusal = r.Text()
 	o.Refused = codec.ReadList(r, func(r *codec.Reader) Refusal {
-		return Refusal{Pattern: readPattern(r), Watermark: o.Limit - r.Varint()}
+		var d decoder
+		pattern := d.pattern(r.Bytes())
+		if d.err != nil {
+			r.Fail("%v", d.err)
+		}
+		return Refusal{Pattern: pattern, Watermark: o.Limit - r.Varint()}
 	})
 	readSpan := func(r *codec.Reader) Span {
 		from := o.Limit - r.Varint()

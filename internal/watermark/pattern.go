@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -14,7 +13,7 @@ const (
 	maxPatternBytes = 256
 )
 
-// Patterns describe any number of series in little room. Each is the labels that the series of one metric
+// Patterns describe any number of series in few bytes. Each is the labels that the series of one metric
 // have in common, and matches every series that has those. With too many metrics there is one pattern for all.
 type Patterns []model.Labels
 
@@ -69,14 +68,4 @@ func common(a, b model.Labels) model.Labels {
 		}
 	}
 	return shared
-}
-
-func appendPattern(b []byte, p model.Labels) []byte { return codec.AppendBytes(b, p) }
-
-func readPattern(r *codec.Reader) model.Labels {
-	p := append(model.Labels{}, r.Bytes()...)
-	if len(p) > 0 && !p.Valid() {
-		r.Fail("a pattern that is not in the canonical encoding of labels")
-	}
-	return p
 }

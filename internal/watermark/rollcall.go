@@ -56,22 +56,22 @@ func (r *roll) cutShort(clock int64) bool { return clock/second >= r.early/secon
 
 func (c *rollCall) calling() bool { return c.unanswered > 0 }
 
-// A headcount counts series in the partition's shard. awaited counts only those that a roll waits for.
-type headcount struct {
+// A seriesCounter counts series in the partition's shard. awaited counts only those that a roll waits for.
+type seriesCounter struct {
 	all, awaited func(via uint32, since int64) map[string]int
 }
 
-// headcountFor waits for roaming series too while a second intake is lost, which may be the other address that their senders know.
-func (s *State) headcountFor(l *loss, shard Shard) headcount {
+// counterFor waits for roaming series too while a second intake is lost, which may be the other address that their senders know.
+func (s *State) counterFor(l *loss, shard Shard) seriesCounter {
 	for _, other := range s.losses {
 		if other != l && other.intake != 0 && other.intake != l.intake && other.back == 0 && other.at > l.at-longestCall {
-			return headcount{all: shard.Census, awaited: shard.Census}
+			return seriesCounter{all: shard.CountSeries, awaited: shard.CountSeries}
 		}
 	}
-	return headcount{all: shard.Census, awaited: shard.Residents}
+	return seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}
 }
 
-func (l *loss) open(count headcount, refused func(tenant string) bool) {
+func (l *loss) open(count seriesCounter, refused func(tenant string) bool) {
 	l.rolls = map[string]*roll{}
 	add := func(tenant string, series int, stale bool) {
 		if series > 0 {
@@ -95,9 +95,9 @@ func (l *loss) open(count headcount, refused func(tenant string) bool) {
 	l.deadline = l.at + longestCall
 }
 
-// call counts who is still missing. A census reads every series of the partition, so calls grow rarer as the hope of an answer fades.
-func (l *loss) call(now int64, count headcount) {
-	if l.manner == saidGoodbye && !l.moved {
+// call counts who is still missing. A count reads every series of the partition, so calls grow rarer as the hope of an answer fades.
+func (l *loss) call(now int64, count seriesCounter) {
+	if l.kind == saidGoodbye && !l.moved {
 		// Fewer series are awaited than were on the roll if some roam, or have moved since.
 		awaited := count.awaited(uint32(l.intake), l.clock-Recent)
 		for tenant, r := range l.rolls {
@@ -122,7 +122,7 @@ func (l *loss) call(now int64, count headcount) {
 			// Behind a load balancer, series that are still silent have most likely ended.
 			answered = r.missing <= 0 || l.moved
 		}
-		if answered && l.manner == saidGoodbye {
+		if answered && l.kind == saidGoodbye {
 			r.early = max(l.retriedBy(l.at), l.at+(now-l.at)*3/2)
 		}
 		if answered || now >= l.deadline {
@@ -133,7 +133,7 @@ func (l *loss) call(now int64, count headcount) {
 }
 
 // missingSince counts the awaited series that came through the intake at or after a time, and have not been written since its loss.
-func (l *loss) missingSince(since int64, count headcount) map[string]int {
+func (l *loss) missingSince(since int64, count seriesCounter) map[string]int {
 	missing := count.awaited(uint32(l.intake), since)
 	if l.back != 0 {
 		for tenant, n := range count.awaited(uint32(l.intake), (l.clock/second+1)*second) {
@@ -150,8 +150,8 @@ func (l *loss) finish(r *roll, now int64) {
 	l.unanswered--
 }
 
-// welcome notes that the intake is back, so that its senders need one more retry at most.
-func (l *loss) welcome(now int64, count headcount) {
+// markReturned notes that the intake is back, so that its senders need one more retry at most.
+func (l *loss) markReturned(now int64, count seriesCounter) {
 	if l.calling() {
 		l.call(now, count)
 	}
@@ -160,7 +160,7 @@ func (l *loss) welcome(now int64, count headcount) {
 	for _, r := range l.rolls {
 		switch {
 		case r.done:
-		case l.manner == saidGoodbye:
+		case l.kind == saidGoodbye:
 			r.tail = min(r.tail, now)
 		default:
 			l.finish(r, now)
@@ -170,7 +170,7 @@ func (l *loss) welcome(now int64, count headcount) {
 
 // reopenRolls is for an intake that is lost once more. Senders that know only its
 // address may not have delivered all that they owed at an earlier loss.
-func (s *State) reopenRolls(in *Intake, how manner, shard Shard) {
+func (s *State) reopenRolls(in *Intake, how lossKind, shard Shard) {
 	var previous int64
 	for _, l := range slices.Backward(s.losses) {
 		if !l.concerns(in) {
@@ -179,20 +179,20 @@ func (s *State) reopenRolls(in *Intake, how manner, shard Shard) {
 		// A roll that the previous loss did not reopen has been answered.
 		previous = max(previous, l.at)
 		if l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
-			l.reopen(s.now, s.Clock(), how != restarted, s.headcountFor(l, shard))
+			l.reopen(s.now, s.Clock(), how != restarted, s.counterFor(l, shard))
 		}
 	}
 }
 
 // reopen is for the tenants whose series have not turned up. If the intake now stays away, it is also
 // for those whose series turned up only there, since older requests may still have been backing off.
-func (l *loss) reopen(now, clock int64, away bool, count headcount) {
+func (l *loss) reopen(now, clock int64, away bool, count seriesCounter) {
 	missing := l.missingSince(l.clock-Recent, count)
 	back := l.back
 	stayed := count.awaited(uint32(l.intake), l.clock-Recent)
 	for tenant, series := range count.all(uint32(l.intake), l.clock-Recent) {
 		r := l.rolls[tenant]
-		if r == nil && l.manner != saidGoodbye {
+		if r == nil && l.kind != saidGoodbye {
 			r = &roll{series: series, done: true, tail: l.at, early: never}
 		}
 		if r == nil || r.cutShort(clock) {
@@ -216,8 +216,8 @@ func (l *loss) reopen(now, clock int64, away bool, count headcount) {
 		l.nextCall = now + second
 		l.deadline = min(now+longestCall, l.at+longestRecall)
 	}
-	if l.back == 0 && l.manner == silent {
-		l.manner = restarted // Its freeze is not to grow again.
+	if l.back == 0 && l.kind == silent {
+		l.kind = restarted // Its freeze is not to grow again.
 	}
 }
 

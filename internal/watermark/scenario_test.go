@@ -23,14 +23,14 @@ const zero = 1_800_000_000 * second
 // and 3, and a tenant with 15 s of lateness and a horizon of 90 s, and plays one
 // line after another. Times are seconds from the start.
 //
-//	wait S              one tick a second, with a beat from each running intake
+//	wait S              one tick a second, with a heartbeat from each running intake
 //	gap S               time passes without a tick
 //	start I [NAME]      also restarts; lose I, goodbye I, return I
 //	unready I, ready I  I has yet to tell load balancers to come, and does; notice I sends them away
-//	split I, whole I    I's beats say that the cluster may have split, and no longer do
+//	split I, whole I    I's heartbeats say that the cluster may have split, and no longer do
 //	write I FROM TO     series FROM to TO come through intake I
 //	roam I FROM TO      the same, as one of many intakes that they take in turn
-//	refuse I            a refusal goes into I's next beat
+//	refuse I            a refusal goes into I's next heartbeat
 //	late I FROM TO      so does a hold of 10 s on points between two times
 //	lag I AT N          and one on points at a time, with series N as its witness
 //	deny I AT           a refusal of a request that was decoded, with points from that time
@@ -101,7 +101,7 @@ func (s *scenario) play(words []string) {
 	case "gap":
 		s.now += n[0] * second
 	case "start":
-		s.intakes[id] = &Heartbeat{Intake: id, Run: s.now, Name: strings.Join(words[2:], "")}
+		s.intakes[id] = &Heartbeat{Intake: id, Epoch: s.now, Name: strings.Join(words[2:], "")}
 	case "lose":
 		s.lost, s.idle[id] = append(s.lost, id), s.intakes[id]
 		delete(s.intakes, id)
@@ -161,7 +161,7 @@ func (s *scenario) tick() {
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
 		b := s.intakes[id]
 		b.At = s.now
-		tick.Beats = append(tick.Beats, *b)
+		tick.Heartbeats = append(tick.Heartbeats, *b)
 		b.Holds, b.Stored = nil, nil
 		if b.Goodbye {
 			delete(s.intakes, id)
@@ -174,28 +174,30 @@ func (s *scenario) tick() {
 func (s *scenario) apply(entry []byte) {
 	twin, err := Restore(s.state.Snapshot())
 	require.NoError(s.t, err)
-	before := s.state.MarkOn(s.terms)
+	before := s.state.MarkFor(s.terms)
 	require.Nil(s.t, s.state.Apply(entry, s))
 	require.Nil(s.t, twin.Apply(entry, s))
 	require.Equal(s.t, s.state.Snapshot(), twin.Snapshot())
-	require.Equal(s.t, s.state.ExplainOn(s.terms), twin.ExplainOn(s.terms))
+	require.Equal(s.t, s.state.ExplainFor(s.terms), twin.ExplainFor(s.terms))
 
-	mark := s.state.MarkOn(s.terms)
+	mark := s.state.MarkFor(s.terms)
 	require.GreaterOrEqual(s.t, mark, before, "the watermark went back")
 	outlook := s.state.Outlook(s.terms)
 	require.Equal(s.t, mark, outlook.Tenant)
 	require.True(s.t, outlook.Tenant <= outlook.Unseen && outlook.Unseen <= outlook.Limit, "%+v", outlook)
 	if mark < s.now-s.terms.Lateness-noticeable {
-		causes := s.state.ExplainOn(s.terms)
+		causes := s.state.ExplainFor(s.terms)
 		require.NotEmpty(s.t, causes, "a delay without a cause")
 		require.Equal(s.t, mark, causes[0].Ceiling)
 	}
 	s.log = append(s.log, entry)
 }
 
-func (s *scenario) Census(via uint32, since int64) map[string]int { return s.count(via, since, true) }
+func (s *scenario) CountSeries(via uint32, since int64) map[string]int {
+	return s.count(via, since, true)
+}
 
-func (s *scenario) Residents(via uint32, since int64) map[string]int {
+func (s *scenario) CountStickySeries(via uint32, since int64) map[string]int {
 	return s.count(via, since, false)
 }
 
@@ -232,8 +234,8 @@ func (s *scenario) outlook() {
 }
 
 func (s *scenario) mark() {
-	fmt.Fprintf(&s.out, "%4.0f watermark %.0f\n", relative(s.now), relative(s.state.MarkOn(s.terms)))
-	for _, c := range s.state.ExplainOn(s.terms) {
+	fmt.Fprintf(&s.out, "%4.0f watermark %.0f\n", relative(s.now), relative(s.state.MarkFor(s.terms)))
+	for _, c := range s.state.ExplainFor(s.terms) {
 		fmt.Fprintf(&s.out, "       %s: %s\n", c.Reason, strings.ReplaceAll(c.Detail, "000000000000000", ""))
 	}
 }

@@ -1,143 +1,140 @@
 package watermark
 
 import (
-	"encoding/binary"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
 )
-
-const snapshotVersion = 5
 
 // Snapshot returns the whole state. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	b := codec.AppendVarints([]byte{snapshotVersion}, s.Clock(), s.now, int64(s.version))
-	b = codec.AppendList(b, s.roster, appendIntake)
-	b = appendByTenant(b, s.troubles, func(b []byte, troubles []trouble) []byte { return codec.AppendList(b, troubles, appendTrouble) })
-	b = codec.AppendList(b, s.losses, appendLoss)
-	b = appendByTenant(b, s.releases, binary.AppendVarint)
-	return appendByTenant(b, s.laggards, appendLaggards)
+	m := &watermarkpb.Snapshot{
+		Clock: s.Clock(), Now: s.now, IntakesVersion: s.intakesVersion,
+		Intakes:  codec.Convert(s.intakes, Intake.toProto),
+		Losses:   codec.Convert(s.losses, (*loss).toProto),
+		Releases: codec.ConvertMap(s.releases, releaseToProto),
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(s.troubles)) {
+		for _, t := range s.troubles[tenant] {
+			m.Troubles = append(m.Troubles, t.toProto(tenant))
+		}
+	}
+	for _, tenant := range slices.Sorted(maps.Keys(s.lateStreams)) {
+		streams := codec.ConvertMap(s.lateStreams[tenant], func(id uint32, l lateStream) *watermarkpb.LateStream {
+			return &watermarkpb.LateStream{Tenant: []byte(tenant), Id: id, Usual: l.usual, Candidate: l.candidate, Since: l.since, Seen: l.seen}
+		})
+		m.LateStreams = append(m.LateStreams, streams...)
+	}
+	return codec.AppendProto(nil, m)
 }
 
 // Restore is the inverse of Snapshot.
 func Restore(snapshot []byte) (*State, error) {
-	r := codec.NewReader(snapshot)
-	r.Version(snapshotVersion)
-	s := &State{}
-	s.clock.Store(r.Varint())
-	s.now, s.version = r.Varint(), uint64(r.Varint())
-	s.roster = codec.ReadList(r, readIntake)
-	s.troubles = readByTenant(r, func(r *codec.Reader) []trouble { return codec.ReadList(r, readTrouble) })
-	s.losses = codec.ReadList(r, readLoss)
-	s.releases = readByTenant(r, (*codec.Reader).Varint)
-	s.laggards = readByTenant(r, readLaggards)
-	if err := r.Finish(); err != nil {
+	var m watermarkpb.Snapshot
+	if err := codec.UnmarshalStrict(snapshot, &m); err != nil {
 		return nil, fmt.Errorf("watermark snapshot: %w", err)
+	}
+	var d decoder
+	s := New()
+	s.clock.Store(m.Clock)
+	s.now = m.Now
+	s.intakesVersion = m.IntakesVersion
+	s.intakes = codec.Convert(m.Intakes, intakeFromProto)
+	s.losses = codec.Convert(m.Losses, d.loss)
+	for _, t := range m.Troubles {
+		s.troubles[string(t.Tenant)] = append(s.troubles[string(t.Tenant)], d.trouble(t))
+	}
+	for _, r := range m.Releases {
+		s.releases[string(r.Tenant)] = r.At
+	}
+	for _, l := range m.LateStreams {
+		s.putLateStream(string(l.Tenant), l.Id, lateStream{usual: l.Usual, candidate: l.Candidate, since: l.Since, seen: l.Seen})
+	}
+	if d.err != nil {
+		return nil, fmt.Errorf("watermark snapshot: %w", d.err)
 	}
 	return s, nil
 }
 
-func appendIntake(b []byte, in Intake) []byte {
-	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(in.ID)), in.Name)
-	b = codec.AppendVarints(b, in.Run, in.Joined, in.At)
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, in.Away), in.Unready), in.Leaving)
+func (in Intake) toProto() *watermarkpb.Intake {
+	return &watermarkpb.Intake{
+		Id: uint64(in.ID), Name: []byte(in.Name), Epoch: in.Epoch, Joined: in.Joined, At: in.At,
+		Away: in.Away, Unready: in.Unready, Leaving: in.Leaving,
+	}
 }
 
-func readIntake(r *codec.Reader) Intake {
+func intakeFromProto(m *watermarkpb.Intake) Intake {
 	return Intake{
-		ID: rpc.NodeID(r.Uint64()), Name: r.Text(), Run: r.Varint(), Joined: r.Varint(), At: r.Varint(),
-		Away: r.Bool(), Unready: r.Bool(), Leaving: r.Bool(),
+		ID: rpc.NodeID(m.Id), Name: string(m.Name), Epoch: m.Epoch, Joined: m.Joined, At: m.At,
+		Away: m.Away, Unready: m.Unready, Leaving: m.Leaving,
 	}
 }
 
-func appendCeiling(b []byte, c ceiling) []byte { return codec.AppendVarints(b, c.mark, c.clock) }
-
-func readCeiling(r *codec.Reader) ceiling { return ceiling{r.Varint(), r.Varint()} }
-
-func appendTrouble(b []byte, p trouble) []byte {
-	b = appendCeiling(appendCeiling(append(b, byte(p.kind)), p.from), p.own)
-	b = codec.AppendBool(codec.AppendVarints(b, p.to, p.since, p.until), p.unread)
-	b = codec.AppendList(appendUpload(b, p.upload), p.newSeries, appendPattern)
-	b = binary.AppendVarint(appendWitness(b, p.witness.id, p.witness.longest), p.witness.placed)
-	b = binary.LittleEndian.AppendUint64(b, uint64(p.intake))
-	return codec.AppendString(codec.AppendString(codec.AppendString(b, p.sender), p.reason), p.detail)
+func (c ceiling) toProto() *watermarkpb.Ceiling {
+	return &watermarkpb.Ceiling{Mark: c.mark, Clock: c.clock}
 }
 
-func readTrouble(r *codec.Reader) trouble {
+func ceilingFromProto(m *watermarkpb.Ceiling) ceiling {
+	return ceiling{mark: m.GetMark(), clock: m.GetClock()}
+}
+
+func (t trouble) toProto(tenant string) *watermarkpb.Trouble {
+	return &watermarkpb.Trouble{
+		Tenant: []byte(tenant), Kind: uint32(t.kind), From: t.from.toProto(), Own: t.own.toProto(), To: t.to, Since: t.since, Until: t.until,
+		Unread: t.unread, Upload: t.upload.toProto(), NewSeries: t.newSeries.toProto(), Witness: t.witness.toProto(),
+		Intake: uint64(t.intake), Sender: []byte(t.sender), Reason: []byte(t.reason), Detail: []byte(t.detail),
+	}
+}
+
+func (d *decoder) trouble(m *watermarkpb.Trouble) trouble {
 	return trouble{
-		kind: readKind(r), from: readCeiling(r), own: readCeiling(r), to: r.Varint(), since: r.Varint(), until: r.Varint(),
-		unread: r.Bool(), upload: readUpload(r), newSeries: codec.ReadList(r, readPattern), witness: readPlacedWitness(r),
-		intake: rpc.NodeID(r.Uint64()), sender: r.Text(), reason: r.Text(), detail: r.Text(),
+		kind: d.kind(m.Kind), from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), to: m.To, since: m.Since, until: m.Until,
+		unread: m.Unread, upload: uploadFromProto(m.Upload), newSeries: codec.Convert(m.NewSeries, d.pattern), witness: witnessFromProto(m.Witness),
+		intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail),
 	}
 }
 
-func readPlacedWitness(r *codec.Reader) (w witness) {
-	w.id, w.longest = readWitness(r)
-	w.placed = r.Varint()
-	return w
+func (l *loss) toProto() *watermarkpb.Loss {
+	return &watermarkpb.Loss{
+		Intake: uint64(l.intake), Name: []byte(l.name), Kind: uint32(l.kind), Total: l.total,
+		Clock: l.clock, At: l.at, Frozen: l.frozen, Back: l.back, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, Moved: l.moved,
+		Held: codec.ConvertMap(l.held, func(tenant string, c ceiling) *watermarkpb.Held {
+			return &watermarkpb.Held{Tenant: []byte(tenant), Ceiling: c.toProto()}
+		}),
+		Rolls: codec.ConvertMap(l.rolls, func(tenant string, r *roll) *watermarkpb.Roll {
+			return &watermarkpb.Roll{
+				Tenant: []byte(tenant), Series: int64(r.series), Missing: int64(r.missing),
+				Tail: r.tail, Early: r.early, Gap: r.gap, Stale: r.stale, Done: r.done,
+			}
+		}),
+	}
 }
 
-func appendLoss(b []byte, l *loss) []byte {
-	b = codec.AppendString(binary.LittleEndian.AppendUint64(b, uint64(l.intake)), l.name)
-	b = codec.AppendBool(append(b, byte(l.manner)), l.total)
-	b = codec.AppendBool(codec.AppendVarints(b, l.clock, l.at, l.frozen, l.back, l.last, l.nextCall, l.deadline), l.moved)
-	return appendByTenant(appendByTenant(b, l.held, appendCeiling), l.rolls, appendRoll)
-}
-
-func readLoss(r *codec.Reader) *loss {
+func (d *decoder) loss(m *watermarkpb.Loss) *loss {
+	if m.Kind > uint32(unreachable) {
+		d.fail("a loss of unknown kind %d", m.Kind)
+	}
 	l := &loss{
-		intake: rpc.NodeID(r.Uint64()), name: r.Text(), manner: manner(r.Byte()), total: r.Bool(),
-		clock: r.Varint(), at: r.Varint(), frozen: r.Varint(), back: r.Varint(), last: r.Varint(),
+		intake: rpc.NodeID(m.Intake), name: string(m.Name), kind: lossKind(m.Kind), total: m.Total,
+		clock: m.Clock, at: m.At, frozen: m.Frozen, back: m.Back, last: m.Last, held: map[string]ceiling{},
+		rollCall: rollCall{rolls: map[string]*roll{}, nextCall: m.NextCall, deadline: m.Deadline, moved: m.Moved},
 	}
-	if l.manner > unreachable {
-		r.Fail("loss of unknown manner %d", l.manner)
+	for _, h := range m.Held {
+		l.held[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
 	}
-	l.nextCall, l.deadline, l.moved = r.Varint(), r.Varint(), r.Bool()
-	l.held, l.rolls = readByTenant(r, readCeiling), readByTenant(r, readRoll)
-	for _, roll := range l.rolls {
-		if !roll.done {
+	for _, r := range m.Rolls {
+		l.rolls[string(r.Tenant)] = &roll{series: int(r.Series), missing: int(r.Missing), tail: r.Tail, early: r.Early, gap: r.Gap, stale: r.Stale, done: r.Done}
+	}
+	for _, r := range l.rolls {
+		if !r.done {
 			l.unanswered++
 		}
 	}
 	return l
-}
-
-func appendRoll(b []byte, r *roll) []byte {
-	b = codec.AppendVarints(b, int64(r.series), int64(r.missing), r.tail, r.early, r.gap)
-	return codec.AppendBool(codec.AppendBool(b, r.stale), r.done)
-}
-
-func readRoll(r *codec.Reader) *roll {
-	return &roll{series: int(r.Varint()), missing: int(r.Varint()), tail: r.Varint(), early: r.Varint(), gap: r.Varint(), stale: r.Bool(), done: r.Bool()}
-}
-
-func appendLaggards(b []byte, known map[uint32]laggard) []byte {
-	return codec.AppendMap(b, known, func(b []byte, id uint32, l laggard) []byte {
-		return codec.AppendVarints(appendStream(b, Stream{id, l.usual}), l.trial, l.since, l.seen)
-	})
-}
-
-func readLaggards(r *codec.Reader) map[uint32]laggard {
-	known := map[uint32]laggard{}
-	for n := r.Count(5); n > 0 && r.Err() == nil; n-- {
-		s := readStream(r)
-		known[s.ID] = laggard{usual: s.Age, trial: r.Varint(), since: r.Varint(), seen: r.Varint()}
-	}
-	return known
-}
-
-func appendByTenant[T any](b []byte, m map[string]T, appendOne func([]byte, T) []byte) []byte {
-	return codec.AppendMap(b, m, func(b []byte, id string, v T) []byte { return appendOne(codec.AppendString(b, id), v) })
-}
-
-func readByTenant[T any](r *codec.Reader, readOne func(*codec.Reader) T) map[string]T {
-	m := map[string]T{}
-	for n := r.Count(2); n > 0 && r.Err() == nil; n-- {
-		id := r.Text()
-		m[id] = readOne(r)
-	}
-	return m
 }

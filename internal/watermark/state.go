@@ -14,32 +14,32 @@ import (
 )
 
 const (
-	// outage is the shortest break in service that counts as one. Intakes let a
+	// minOutage is the shortest break in service that counts as one. Intakes let a
 	// request wait about this long, so a shorter one has refused nobody.
-	outage = 10 * second
-	// memory is how long losses, releases and departed intakes are remembered,
+	minOutage = 10 * second
+	// retention is how long losses, releases and departed intakes are remembered,
 	// and so the longest freeze, whatever a tenant's retry horizon.
-	memory = 60 * minute
-	// runaway is how far the clock must be ahead of everyone to be set back.
-	runaway = minute
+	retention = 60 * minute
+	// maxClockLead is how far the clock must be ahead of everyone to be set back.
+	maxClockLead = minute
 )
 
 // Shard is what a State asks of its partition's series. The answers follow from the log, and times are on the partition's clock.
 type Shard interface {
-	// Census counts, for each tenant, the series that were last written through an intake (the low bits of its ID) at or after a time.
-	Census(via uint32, since int64) map[string]int
-	// Residents is Census without the series that are in the habit of changing intakes.
-	Residents(via uint32, since int64) map[string]int
+	// CountSeries counts, for each tenant, the series that were last written through an intake (the low bits of its ID) at or after a time.
+	CountSeries(via uint32, since int64) map[string]int
+	// CountStickySeries is CountSeries without the series that are in the habit of changing intakes.
+	CountStickySeries(via uint32, since int64) map[string]int
 	// LastWritten returns the start of the second in which a series was last written, if the partition knows it.
 	LastWritten(tenant string, id model.SeriesID) (at int64, known bool)
 }
 
-// Intake is one line of a partition's roster.
+// Intake is what a partition knows of one intake.
 type Intake struct {
-	ID   rpc.NodeID
-	Name string
-	Run  int64
-	// Joined and At are the times of its first and its last beat since it was last away.
+	ID    rpc.NodeID
+	Name  string
+	Epoch int64
+	// Joined and At are the times of its first and its last heartbeat since it was last away.
 	Joined, At int64
 	// Away says that the partition no longer waits for it.
 	Away bool
@@ -52,19 +52,19 @@ type Intake struct {
 type State struct {
 	clock atomic.Int64 // written under mu
 
-	mu       sync.RWMutex
-	now      int64                // of the last tick
-	roster   []Intake             // by ID
-	version  uint64               // of the roster; changes when an intake comes or goes
-	troubles map[string][]trouble // by tenant
-	losses   []*loss              // oldest first
-	releases map[string]int64
-	laggards map[string]map[uint32]laggard // by tenant and stream
+	mu             sync.RWMutex
+	now            int64                // of the last tick
+	intakes        []Intake             // by ID
+	intakesVersion uint64               // changes when an intake comes or goes
+	troubles       map[string][]trouble // by tenant
+	losses         []*loss              // oldest first
+	releases       map[string]int64
+	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
 }
 
 // New returns the state of a partition that has heard nothing yet.
 func New() *State {
-	return &State{troubles: map[string][]trouble{}, releases: map[string]int64{}, laggards: map[string]map[uint32]laggard{}}
+	return &State{troubles: map[string][]trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{}}
 }
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
@@ -78,11 +78,11 @@ func (s *State) LastTick() int64 {
 }
 
 // Mark returns the tenant's watermark in this partition, or zero before the
-// first heartbeat. It vouches for points up to and including that time.
-func (s *State) Mark(t *tenant.Tenant) int64 { return s.MarkOn(TermsOf(t)) }
+// first heartbeat. All points are there up to and including that time.
+func (s *State) Mark(t *tenant.Tenant) int64 { return s.MarkFor(TermsOf(t)) }
 
-// MarkOn is Mark for a tenant known only by its terms.
-func (s *State) MarkOn(t Terms) int64 {
+// MarkFor is Mark for a tenant known only by its terms.
+func (s *State) MarkFor(t Terms) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return max(s.ceiling(t).watermark(t), 0)
@@ -99,25 +99,25 @@ func (s *State) ceiling(t Terms) ceiling {
 	return c
 }
 
-// Roster appends the intakes that the partition knows to dst, and returns the roster's version.
-func (s *State) Roster(dst []Intake) ([]Intake, uint64) {
+// Intakes appends the intakes that the partition knows to dst, and returns the version of that list.
+func (s *State) Intakes(dst []Intake) ([]Intake, uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return append(dst, s.roster...), s.version
+	return append(dst, s.intakes...), s.intakesVersion
 }
 
-// Intake returns one line of the roster.
+// Intake returns what the partition knows of one intake.
 func (s *State) Intake(id rpc.NodeID) (Intake, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if i, ok := s.find(id); ok {
-		return s.roster[i], true
+		return s.intakes[i], true
 	}
 	return Intake{}, false
 }
 
 func (s *State) find(id rpc.NodeID) (int, bool) {
-	return slices.BinarySearchFunc(s.roster, id, func(in Intake, id rpc.NodeID) int { return cmp.Compare(in.ID, id) })
+	return slices.BinarySearchFunc(s.intakes, id, func(in Intake, id rpc.NodeID) int { return cmp.Compare(in.ID, id) })
 }
 
 // Apply takes the next entry of the log. It returns nil, or the error for which
@@ -125,150 +125,151 @@ func (s *State) find(id rpc.NodeID) (int, bool) {
 func (s *State) Apply(entry []byte, shard Shard) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isRelease(entry) {
-		id, at, err := decodeRelease(entry)
-		if err != nil {
-			return err
-		}
-		delete(s.troubles, id)
-		s.releases[id] = min(max(at, s.now), s.now+second) // A wrong clock must not void holds to come.
-		return nil
-	}
-	t, err := DecodeTick(entry)
+	tick, release, err := decodeEntry(entry)
 	if err != nil {
 		return err
 	}
-	s.tick(t, shard)
+	if release != nil {
+		tenant := string(release.Tenant)
+		delete(s.troubles, tenant)
+		s.releases[tenant] = min(max(release.At, s.now), s.now+second) // A wrong clock must not void holds to come.
+		return nil
+	}
+	s.tick(tick, shard)
 	return nil
 }
 
 // tick places holds first and records losses next, so that both take their
 // ceilings from where things stood before the clock moves.
 func (s *State) tick(t *Tick, shard Shard) {
-	beats := slices.DeleteFunc(t.Beats, s.alreadyHeard)
+	heartbeats := slices.DeleteFunc(t.Heartbeats, s.isDuplicate)
 	before := s.now
 	served := s.anyInService()
 	s.now = max(t.Now, t.All)
-	if !s.anyPresent() || s.now-before > outage {
+	if !s.anyPresent() || s.now-before > minOutage {
 		s.pauseRollCalls(s.now - before)
 	}
-	if s.Clock() == 0 && len(beats) > 0 {
-		first := slices.MinFunc(beats, func(a, b Heartbeat) int { return cmp.Compare(a.At, b.At) })
+	if s.Clock() == 0 && len(heartbeats) > 0 {
+		first := slices.MinFunc(heartbeats, func(a, b Heartbeat) int { return cmp.Compare(a.At, b.At) })
 		s.clock.Store(min(first.At, t.Now))
 	}
-	for _, b := range beats {
-		for _, h := range b.Holds {
-			s.place(h, b.Intake)
+	for _, hb := range heartbeats {
+		for _, h := range hb.Holds {
+			s.addHold(h, hb.Intake)
 		}
 	}
-	for _, b := range beats {
-		s.settle(b.Stored)
+	for _, hb := range heartbeats {
+		s.endRetried(hb.Stored)
 	}
-	if t.All != 0 && t.Roster == s.version {
-		for i := range s.roster {
-			if in := &s.roster[i]; !in.Away {
+	if t.All != 0 && t.IntakesVersion == s.intakesVersion {
+		for i := range s.intakes {
+			if in := &s.intakes[i]; !in.Away {
 				in.At = max(in.At, t.All)
 			}
 		}
 	}
 	for _, id := range t.Lost {
-		s.depart(s.enrol(id), silent, shard)
+		s.markAway(s.findOrAdd(id), silent, shard)
 	}
-	for _, b := range beats {
-		s.hear(b, shard)
+	for _, hb := range heartbeats {
+		s.applyHeartbeat(hb, shard)
 	}
 	if !served && s.anyInService() && s.anyLeaving() {
 		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
 	}
-	if slices.ContainsFunc(beats, func(b Heartbeat) bool { return b.Split }) {
+	if slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Split }) {
 		s.prolongFreezes()
 	}
-	if slices.ContainsFunc(beats, func(b Heartbeat) bool { return b.Unreachable }) {
+	if slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Unreachable }) {
 		s.recordUnreachable()
 	}
 	for _, l := range s.losses {
 		if l.calling() && s.now >= l.nextCall {
-			l.call(s.now, s.headcountFor(l, shard))
+			l.call(s.now, s.counterFor(l, shard))
 		}
 	}
 	s.awaitBacklogs(shard)
 	s.advance(t.Now)
-	s.forget()
+	s.expire()
 	if s.now/minute != before/minute {
-		s.forgetLaggards()
+		s.expireLateStreams()
 	}
 }
 
-func (s *State) alreadyHeard(b Heartbeat) bool {
-	i, ok := s.find(b.Intake)
-	return ok && s.roster[i].Run == b.Run && b.At <= s.roster[i].At
+func (s *State) isDuplicate(hb Heartbeat) bool {
+	i, ok := s.find(hb.Intake)
+	return ok && s.intakes[i].Epoch == hb.Epoch && hb.At <= s.intakes[i].At
 }
 
 func (s *State) anyPresent() bool {
-	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away })
+	return slices.ContainsFunc(s.intakes, func(in Intake) bool { return !in.Away })
 }
 
 func (s *State) anyInService() bool {
-	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && !in.Unready && !in.Leaving })
+	return slices.ContainsFunc(s.intakes, func(in Intake) bool { return !in.Away && !in.Unready && !in.Leaving })
 }
 
 func (s *State) anyLeaving() bool {
-	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && in.Leaving })
+	return slices.ContainsFunc(s.intakes, func(in Intake) bool { return !in.Away && in.Leaving })
 }
 
 // anySurvivor reports whether some intake has been in service ever since the time on the clock.
 func (s *State) anySurvivor() bool {
-	return slices.ContainsFunc(s.roster, func(in Intake) bool { return !in.Away && in.Joined <= s.Clock() })
+	return slices.ContainsFunc(s.intakes, func(in Intake) bool { return !in.Away && in.Joined <= s.Clock() })
 }
 
-// enrol returns an intake's line of the roster, adding one if need be.
-func (s *State) enrol(id rpc.NodeID) *Intake {
+// findOrAdd returns an intake's record, adding one if need be.
+func (s *State) findOrAdd(id rpc.NodeID) *Intake {
 	i, ok := s.find(id)
 	if !ok {
-		s.roster = slices.Insert(s.roster, i, Intake{ID: id, At: s.now})
-		s.version++
+		s.intakes = slices.Insert(s.intakes, i, Intake{ID: id, At: s.now})
+		s.intakesVersion++
 	}
-	return &s.roster[i]
+	return &s.intakes[i]
 }
 
-func (s *State) hear(b Heartbeat, shard Shard) {
-	_, known := s.find(b.Intake)
-	in := s.enrol(b.Intake)
+func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
+	_, known := s.find(hb.Intake)
+	in := s.findOrAdd(hb.Intake)
 	switch {
 	case !known:
 		in.Away = true
-	case in.Run != b.Run && b.Goodbye:
-		s.depart(in, silent, shard) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
-	case in.Run != b.Run:
-		s.depart(in, restarted, shard)
+	case in.Epoch != hb.Epoch && hb.Goodbye:
+		s.markAway(in, silent, shard) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
+	case in.Epoch != hb.Epoch:
+		s.markAway(in, restarted, shard)
 	}
-	in.Run, in.At, in.Name, in.Unready, in.Leaving = b.Run, b.At, cmp.Or(b.Name, in.Name), b.Unready, b.Leaving
+	in.Epoch = hb.Epoch
+	in.At = hb.At
+	in.Name = cmp.Or(hb.Name, in.Name)
+	in.Unready = hb.Unready
+	in.Leaving = hb.Leaving
 	switch {
-	case b.Goodbye:
-		s.depart(in, saidGoodbye, shard)
+	case hb.Goodbye:
+		s.markAway(in, saidGoodbye, shard)
 	case in.Away:
-		s.arrive(in, shard)
+		s.markPresent(in, shard)
 	}
 }
 
-func (s *State) arrive(in *Intake, shard Shard) {
-	if !s.anySurvivor() && s.now-s.Clock() > outage {
+func (s *State) markPresent(in *Intake, shard Shard) {
+	if !s.anySurvivor() && s.now-s.Clock() > minOutage {
 		s.recordOutage()
 	}
 	for _, l := range s.losses {
 		if l.back == 0 && l.concerns(in) {
-			l.welcome(s.now, s.headcountFor(l, shard))
+			l.markReturned(s.now, s.counterFor(l, shard))
 		}
 	}
 	in.Away = false
 	in.Joined = in.At
-	s.version++
+	s.intakesVersion++
 }
 
 func (s *State) advance(limit int64) {
 	oldest := int64(math.MaxInt64)
 	newest := int64(math.MinInt64)
-	for _, in := range s.roster {
+	for _, in := range s.intakes {
 		if !in.Away {
 			oldest = min(oldest, in.At)
 			newest = max(newest, in.At)
@@ -276,7 +277,7 @@ func (s *State) advance(limit int64) {
 	}
 	switch {
 	case !s.anyInService():
-	case max(newest, limit) < s.Clock()-runaway:
+	case max(newest, limit) < s.Clock()-maxClockLead:
 		s.rewind(min(oldest, limit))
 	default:
 		s.clock.Store(max(s.Clock(), min(oldest, limit)))
@@ -291,11 +292,11 @@ func (s *State) rewind(to int64) {
 	s.losses = nil
 	clear(s.troubles)
 	clear(s.releases)
-	clear(s.laggards)
+	clear(s.lateStreams)
 	s.recordOutage()
 }
 
-func (s *State) forget() {
+func (s *State) expire() {
 	clock := s.Clock()
 	for id, troubles := range s.troubles {
 		s.troubles[id] = slices.DeleteFunc(troubles, func(t trouble) bool { return t.until <= clock })
@@ -303,9 +304,9 @@ func (s *State) forget() {
 			delete(s.troubles, id)
 		}
 	}
-	old := clock - memory
+	old := clock - retention
 	s.losses = slices.DeleteFunc(s.losses, func(l *loss) bool { return !l.calling() && l.last < old })
-	s.roster = slices.DeleteFunc(s.roster, func(in Intake) bool { return in.Away && in.At < old })
+	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
 	maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
 		return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
 	})

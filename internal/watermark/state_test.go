@@ -30,7 +30,7 @@ func TestRandomHistories(t *testing.T) {
 			s.playAll(line, fmt.Sprint("wait ", 1+random.IntN(2)))
 		}
 		s.playAll("start 1", "start 2", "start 3", "wait 91")
-		require.Equal(t, s.now-s.terms.Lateness, s.state.MarkOn(s.terms), "seed %d", seed)
+		require.Equal(t, s.now-s.terms.Lateness, s.state.MarkFor(s.terms), "seed %d", seed)
 	}
 }
 
@@ -48,18 +48,18 @@ func TestTroublesAreBounded(t *testing.T) {
 	}
 	s.playAll("wait 29")
 	require.LessOrEqual(t, len(s.state.troubles["acme"]), maxTroubles)
-	require.Less(t, s.state.MarkOn(s.terms), int64(zero+91), "the last holds must survive being merged")
+	require.Less(t, s.state.MarkFor(s.terms), int64(zero+91), "the last holds must survive being merged")
 }
 
 func TestAllSpeaksOnlyForTheRosterThatTheLeaderSaw(t *testing.T) {
 	s := newScenario(t)
-	_, version := s.state.Roster(nil)
+	_, version := s.state.Intakes(nil)
 	s.playAll("start 4", "wait 1")
-	stale := Tick{Now: s.now + second, All: s.now + second, Roster: version}
+	stale := Tick{Now: s.now + second, All: s.now + second, IntakesVersion: version}
 	s.apply(stale.Encode())
 	require.Equal(t, s.now, s.state.Clock())
 
-	_, stale.Roster = s.state.Roster(nil)
+	_, stale.IntakesVersion = s.state.Intakes(nil)
 	s.apply(stale.Encode())
 	require.Equal(t, s.now+second, s.state.Clock())
 }
@@ -67,7 +67,7 @@ func TestAllSpeaksOnlyForTheRosterThatTheLeaderSaw(t *testing.T) {
 func TestClockGoesNoFurtherThanTheLeaderAllows(t *testing.T) {
 	s := New()
 	for now := int64(zero); now < zero+5*second; now += second {
-		tick := Tick{Now: now, Beats: []Heartbeat{{Intake: 1, Run: 1, At: now + 10*minute}}}
+		tick := Tick{Now: now, Heartbeats: []Heartbeat{{Intake: 1, Epoch: 1, At: now + 10*minute}}}
 		s.Apply(tick.Encode(), nil)
 		require.Equal(t, now, s.Clock())
 	}
@@ -91,7 +91,7 @@ func FuzzApply(f *testing.F) {
 		if state.Apply(entry, s) != nil {
 			require.Equal(t, snapshot, state.Snapshot(), "a malformed entry must change nothing")
 		}
-		state.ExplainOn(s.terms)
+		state.ExplainFor(s.terms)
 		_, err = Restore(state.Snapshot())
 		require.NoError(t, err)
 	})
@@ -103,7 +103,7 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, snapshot []byte) {
 		if state, err := Restore(snapshot); err == nil {
 			for _, entry := range s.log {
-				state.ExplainOn(s.terms)
+				state.ExplainFor(s.terms)
 				state.Apply(entry, s)
 			}
 		}
@@ -113,6 +113,6 @@ func FuzzRestore(f *testing.F) {
 func BenchmarkMark(b *testing.B) {
 	s := eventful(b)
 	for b.Loop() {
-		s.state.MarkOn(s.terms)
+		s.state.MarkFor(s.terms)
 	}
 }

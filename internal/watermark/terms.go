@@ -1,10 +1,8 @@
 package watermark
 
 import (
-	"encoding/binary"
 	"math"
 
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -26,14 +24,6 @@ type Terms struct {
 func TermsOf(t *tenant.Tenant) Terms {
 	return Terms{t.ID, t.Settings.Lateness().Milliseconds(), t.Settings.RetryHorizon().Milliseconds()}
 }
-
-// Append appends the terms.
-func (t Terms) Append(b []byte) []byte {
-	return binary.AppendVarint(binary.AppendVarint(codec.AppendString(b, t.Tenant), t.Lateness), t.Horizon)
-}
-
-// ReadTerms reads what Terms.Append wrote.
-func ReadTerms(r *codec.Reader) Terms { return Terms{r.Text(), r.Varint(), r.Varint()} }
 
 // A ceiling is how far a watermark may go: no further than mark, nor than it
 // could have gone when the partition's clock read clock.

@@ -50,7 +50,7 @@ func (s *State) Needs(h Hold) bool {
 		return true
 	}
 	prolongs := func(old trouble) bool { return old.isRetriedBy(h) && old.until < h.Until }
-	return (ok && slices.ContainsFunc(s.troubles[h.Tenant], prolongs)) || s.teaches(&h, s.ceiling(h.Terms).watermark(h.Terms))
+	return (ok && slices.ContainsFunc(s.troubles[h.Tenant], prolongs)) || s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
 // LastRelease returns the time of the latest release of any tenant, or zero.
@@ -72,7 +72,7 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 	mark := stands.watermark(h.Terms)
 	// Points behind the watermark hold nothing, or a slow clock would stop alerts. A
 	// failure is different: whatever its points, the sender's later ones wait behind it.
-	if (h.Kind == InFlight || h.Kind == Backlog) && (h.To <= mark || s.excused(&h, mark)) {
+	if (h.Kind == InFlight || h.Kind == Backlog) && (h.To <= mark || s.isUsuallyLate(&h, mark)) {
 		return trouble{}, false
 	}
 	own := markCeiling(max(h.From-1, mark))
@@ -109,7 +109,7 @@ func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 	c := unlimited()
 	for _, t := range s.troubles[terms.Tenant] {
 		if slices.Contains(kinds, t.kind) {
-			c = c.lower(t.bequest(s.Clock()))
+			c = c.lower(t.passedOn(s.Clock()))
 		}
 	}
 	for l := range s.lossesHolding(terms) {
@@ -118,8 +118,8 @@ func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 	return c
 }
 
-// bequest is what a trouble passes on to a later one: all of its own span, and of what it inherited only the last reachBack.
-func (t trouble) bequest(clock int64) ceiling {
+// passedOn is what a trouble passes on to a later one: all of its own span, and of what it inherited only the last reachBack.
+func (t trouble) passedOn(clock int64) ceiling {
 	return t.own.lower(t.from.notBefore(clock - reachBack))
 }
 
@@ -147,9 +147,9 @@ func (s *State) Awaited(keys []uint64) []uint64 {
 	return keys
 }
 
-// settle ends the troubles of requests whose retries have been stored. If a retry
+// endRetried ends the troubles of requests whose retries have been stored. If a retry
 // came late, its intake has placed a hold for the backlog that may follow it.
-func (s *State) settle(stored []Upload) {
+func (s *State) endRetried(stored []Upload) {
 	for _, u := range stored {
 		for tenant, troubles := range s.troubles {
 			s.troubles[tenant] = slices.DeleteFunc(troubles, func(t trouble) bool { return u.Key != 0 && t.isEndedBy(u) })
@@ -166,8 +166,8 @@ func (t trouble) isCoveredBy(other trouble) bool {
 	return stricter && wider && sameRequest && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
 }
 
-func (s *State) place(h Hold, intake rpc.NodeID) {
-	s.learn(&h, s.ceiling(h.Terms).watermark(h.Terms))
+func (s *State) addHold(h Hold, intake rpc.NodeID) {
+	s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 	t, ok := s.troubleFor(h)
 	if !ok {
 		return
@@ -222,7 +222,8 @@ func mergeNearest(troubles []trouble) []trouble {
 	nearest := 0
 	least := int64(math.MaxInt64)
 	for i := range len(troubles) - 1 {
-		if a, b := troubles[i], troubles[i+1]; a.kind == b.kind && b.to-a.to < least {
+		a, b := troubles[i], troubles[i+1]
+		if a.kind == b.kind && b.to-a.to < least {
 			nearest, least = i, b.to-a.to
 		}
 	}

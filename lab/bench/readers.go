@@ -114,7 +114,7 @@ func (r *run) audit(ctx context.Context, t *fleet.Tenant, k panel.Expectation) {
 	if at <= k.Origin {
 		return
 	}
-	p := panel.Census(t, "node_cpu_seconds_total", at-k.Origin+1)
+	p := panel.CountSeries(t, "node_cpu_seconds_total", at-k.Origin+1)
 	steps := panel.Range{Start: at, End: at, Step: 1000}
 	began := time.Now()
 	answer, _, err := r.system.query(ctx, t, p.Query(), steps, time.Minute)

@@ -154,9 +154,9 @@ func tenantPanel(sc scope, rng *rand.Rand) Panel {
 	return sc.pick(rng, exprs...)
 }
 
-// Census returns a panel that counts the points of one of a tenant's metrics in the last
+// CountSeries returns a panel that counts the points of one of a tenant's metrics in the last
 // window milliseconds. One point lost or stored twice changes its answer.
-func Census(t *fleet.Tenant, metric string, window int64) Panel {
+func CountSeries(t *fleet.Tenant, metric string, window int64) Panel {
 	sc := scope{tenant: t, hosts: t.Hosts}
 	return Panel{Tenant: t, hosts: len(t.Hosts), expr: aggregate{"sum", "zone", sc.over("count_over_time", metric, window)}}
 }

@@ -61,7 +61,7 @@ func TestCheck(t *testing.T) {
 	board, rng := panel.NewGenerator(f), rand.New(rand.NewPCG(1, 2))
 
 	t.Run("agrees with Prometheus", func(t *testing.T) {
-		panels := []panel.Panel{panel.Census(f.Tenants[0], "up", 200_001)}
+		panels := []panel.Panel{panel.CountSeries(f.Tenants[0], "up", 200_001)}
 		for class, n := range []int{150, 40, 15, 1, 1} {
 			for range n {
 				panels = append(panels, board.Draw(panel.Classes()[class], rng))

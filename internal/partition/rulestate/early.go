@@ -30,8 +30,8 @@ type Early struct {
 	Transitions []Transition
 }
 
-func (e Early) apply(l *State) bool {
-	old := l.groups[e.Group]
+func (e Early) apply(s *State) bool {
+	old := s.groups[e.Group]
 	if old == nil || old.Revision != e.Revision || old.Next != e.Expect {
 		return false
 	}
@@ -46,10 +46,10 @@ func (e Early) apply(l *State) bool {
 	r.Alerts = cloneOrMake(r.Alerts)
 	for _, t := range e.Transitions {
 		if t.Window >= g.Next && r.IsNews(t) {
-			l.recordEarly(g.Tenant, r, t)
+			s.recordEarly(g.Tenant, r, t)
 		}
 	}
-	l.groups[g.ID] = &g
+	s.groups[g.ID] = &g
 	return true
 }
 
@@ -63,7 +63,7 @@ func cloneOrMake[V any](m map[string]V) map[string]V {
 func (r Rule) IsNews(t Transition) bool { return t.Window > r.Early[string(t.Labels)].Window }
 
 // recordEarly moves the alert's page, if it has one, to the transition, and then opens or resolves it.
-func (l *State) recordEarly(tenant string, r *Rule, t Transition) {
+func (s *State) recordEarly(tenant string, r *Rule, t Transition) {
 	key := string(t.Labels)
 	t.page = r.Early[key].page
 	if a, ok := r.Alerts[key]; ok && a.page != 0 {
@@ -71,26 +71,26 @@ func (l *State) recordEarly(tenant string, r *Rule, t Transition) {
 		a.page = 0
 		r.Alerts[key] = a
 	}
-	t.page = l.settlePage(tenant, t.page, t.Alert, t.Window)
+	t.page = s.settlePage(tenant, t.page, t.Alert, t.Window)
 	r.Early[key] = t
 }
 
 // settlePage makes an alert's page, or 0 if it has none, agree with its state. It returns the page that is left open.
-func (l *State) settlePage(tenant string, page uint64, a Alert, window int64) uint64 {
+func (s *State) settlePage(tenant string, page uint64, a Alert, window int64) uint64 {
 	switch {
 	case !a.Firing():
-		l.outbox.resolve(tenant, page, window)
+		s.outbox.resolve(tenant, page, window)
 		return 0
 	case page == 0:
-		return l.outbox.open(tenant, a)
+		return s.outbox.open(tenant, a)
 	}
-	l.outbox.annotate(tenant, page, a.Annotations)
+	s.outbox.annotate(tenant, page, a.Annotations)
 	return page
 }
 
 // adopt ends the early transitions up to a window, and gives their pages to the rule's alerts.
 // If the two disagree, the group's own evaluation is the better informed, and prevails.
-func (l *State) adopt(g *Group, r *Rule, through int64) {
+func (s *State) adopt(g *Group, r *Rule, through int64) {
 	var due []string
 	for key, t := range r.Early {
 		if t.Window <= through {
@@ -106,7 +106,7 @@ func (l *State) adopt(g *Group, r *Rule, through int64) {
 	r.Alerts = cloneOrMake(r.Alerts)
 	for _, key := range due {
 		a, active := r.Alerts[key]
-		a.page = l.settlePage(g.Tenant, r.Early[key].page, a, g.Last)
+		a.page = s.settlePage(g.Tenant, r.Early[key].page, a, g.Last)
 		if active {
 			r.Alerts[key] = a
 		}

@@ -48,7 +48,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		m := op.Advance
 		return Advance{
 			Group: m.Group, Revision: m.Group + m.RevisionsSince, Window: m.Window, Next: m.Window + m.Interval,
-			Unborn: m.Skipped, Changes: codec.Convert(m.Changes, d.change),
+			Skipped: m.Skipped, Changes: codec.Convert(m.Changes, d.change),
 		}
 	case *rulestatepb.Op_Early:
 		m := op.Early
@@ -79,7 +79,7 @@ func (d Define) toProto() *rulestatepb.Op {
 func (a Advance) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Advance{Advance: &rulestatepb.Advance{
 		Group: a.Group, RevisionsSince: a.Revision - a.Group, Window: a.Window, Interval: a.Next - a.Window,
-		Skipped: a.Unborn, Changes: codec.Convert(a.Changes, Change.toProto),
+		Skipped: a.Skipped, Changes: codec.Convert(a.Changes, Change.toProto),
 	}}}
 }
 

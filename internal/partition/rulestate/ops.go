@@ -10,10 +10,10 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-// An Op is one change to a ledger: a Define, Advance, Early, Rewind, Remove, Deliver or Discard.
+// An Op is one change to a rule state: a Define, Advance, Early, Rewind, Remove, Deliver or Discard.
 type Op interface {
 	toProto() *rulestatepb.Op
-	apply(l *State) bool
+	apply(s *State) bool
 }
 
 // Define creates a group, or moves it to a newer revision. Rules that it names
@@ -32,11 +32,11 @@ type Define struct {
 	Rules       []RuleKey
 }
 
-func (d Define) apply(l *State) bool {
+func (d Define) apply(s *State) bool {
 	g := Group{ID: d.Group, Tenant: d.Tenant}
-	if old := l.groups[d.Group]; old != nil {
+	if old := s.groups[d.Group]; old != nil {
 		g = *old
-	} else if d.Catalog < l.removedAt {
+	} else if d.Catalog < s.removedAt {
 		return false
 	}
 	if g.Next != d.Expect || d.Revision <= g.Revision || d.Next <= g.Last {
@@ -55,7 +55,7 @@ func (d Define) apply(l *State) bool {
 		if _, kept := slices.BinarySearch(keys, r.Key); kept {
 			continue
 		}
-		l.resolveAll(&g, r)
+		s.resolveAll(&g, r)
 		if len(r.Outputs) > 0 {
 			rules = append(rules, Rule{Key: r.Key, Retired: true, Outputs: r.Outputs})
 		}
@@ -65,7 +65,7 @@ func (d Define) apply(l *State) bool {
 	g.Next = d.Next
 	g.Delay = d.Delay
 	g.Rules = rules
-	l.groups[g.ID] = &g
+	s.groups[g.ID] = &g
 	return true
 }
 
@@ -75,9 +75,9 @@ type Advance struct {
 	Revision uint64
 	Window   int64
 	Next     int64
-	// Unborn marks a window that was passed over because what the group reads
+	// Skipped marks a window that was passed over because what the group reads
 	// was not being recorded yet.
-	Unborn bool
+	Skipped bool
 	// Changes name only the rules whose state differs from the last window's.
 	Changes []Change
 }
@@ -95,14 +95,14 @@ type Change struct {
 	Gap Gap
 }
 
-func (a Advance) apply(l *State) bool {
-	old := l.groups[a.Group]
+func (a Advance) apply(s *State) bool {
+	old := s.groups[a.Group]
 	if old == nil || old.Revision != a.Revision || old.Next != a.Window || a.Next <= a.Window {
 		return false
 	}
 	g := *old
 	g.Next = a.Next
-	if !a.Unborn {
+	if !a.Skipped {
 		g.Last = a.Window
 		if g.First == 0 {
 			g.First = a.Window
@@ -115,20 +115,20 @@ func (a Advance) apply(l *State) bool {
 				r := &g.Rules[i]
 				r.Error = c.Error
 				r.Gap = cmp.Or(c.Gap, r.Gap)
-				r.Alerts = l.changeAlerts(&g, r, c)
+				r.Alerts = s.changeAlerts(&g, r, c)
 				r.Outputs = changeOutputs(r.Outputs, c)
 			}
 		}
 		for i := range g.Rules {
-			l.adopt(&g, &g.Rules[i], a.Window)
+			s.adopt(&g, &g.Rules[i], a.Window)
 		}
 		g.Rules = slices.DeleteFunc(g.Rules, func(r Rule) bool { return r.Retired && len(r.Outputs) == 0 })
 	}
-	l.groups[g.ID] = &g
+	s.groups[g.ID] = &g
 	return true
 }
 
-func (l *State) changeAlerts(g *Group, r *Rule, c Change) map[string]Alert {
+func (s *State) changeAlerts(g *Group, r *Rule, c Change) map[string]Alert {
 	old := r.Alerts
 	if len(c.Put)+len(c.Drop) == 0 {
 		return old
@@ -136,12 +136,12 @@ func (l *State) changeAlerts(g *Group, r *Rule, c Change) map[string]Alert {
 	alerts := make(map[string]Alert, len(old)+len(c.Put))
 	maps.Copy(alerts, old)
 	for _, ls := range c.Drop {
-		l.outbox.resolve(g.Tenant, alerts[string(ls)].page, g.Last)
+		s.outbox.resolve(g.Tenant, alerts[string(ls)].page, g.Last)
 		delete(alerts, string(ls))
 	}
 	for _, a := range c.Put {
 		if _, early := r.Early[string(a.Labels)]; !early {
-			a.page = l.settlePage(g.Tenant, alerts[string(a.Labels)].page, a, g.Last)
+			a.page = s.settlePage(g.Tenant, alerts[string(a.Labels)].page, a, g.Last)
 		}
 		alerts[string(a.Labels)] = a
 	}
@@ -175,8 +175,8 @@ type Rewind struct {
 	Expect, Next int64
 }
 
-func (w Rewind) apply(l *State) bool {
-	old := l.groups[w.Group]
+func (w Rewind) apply(s *State) bool {
+	old := s.groups[w.Group]
 	if old == nil || old.Next != w.Expect {
 		return false
 	}
@@ -189,7 +189,7 @@ func (w Rewind) apply(l *State) bool {
 	}
 	for i := range g.Rules {
 		r := &g.Rules[i]
-		l.adopt(&g, r, math.MaxInt64)
+		s.adopt(&g, r, math.MaxInt64)
 		if r.Gap.To > w.At {
 			r.Gap = Gap{}
 		}
@@ -202,9 +202,9 @@ func (w Rewind) apply(l *State) bool {
 				c.Put = append(c.Put, a)
 			}
 		}
-		r.Since, r.Alerts = min(r.Since, w.At), l.changeAlerts(&g, r, c)
+		r.Since, r.Alerts = min(r.Since, w.At), s.changeAlerts(&g, r, c)
 	}
-	l.groups[g.ID] = &g
+	s.groups[g.ID] = &g
 	return true
 }
 
@@ -217,24 +217,24 @@ type Remove struct {
 	Expect int64
 }
 
-func (r Remove) apply(l *State) bool {
-	g := l.groups[r.Group]
+func (r Remove) apply(s *State) bool {
+	g := s.groups[r.Group]
 	if g == nil || g.Next != r.Expect || r.Catalog <= g.Revision {
 		return false
 	}
 	for _, rule := range g.Rules {
-		l.resolveAll(g, rule)
+		s.resolveAll(g, rule)
 	}
-	delete(l.groups, g.ID)
-	l.removedAt = max(l.removedAt, r.Catalog)
+	delete(s.groups, g.ID)
+	s.removedAt = max(s.removedAt, r.Catalog)
 	return true
 }
 
-func (l *State) resolveAll(g *Group, r Rule) {
+func (s *State) resolveAll(g *Group, r Rule) {
 	for _, a := range r.Alerts {
-		l.outbox.resolve(g.Tenant, a.page, g.Last)
+		s.outbox.resolve(g.Tenant, a.page, g.Last)
 	}
 	for _, t := range r.Early {
-		l.outbox.resolve(g.Tenant, t.page, g.Last)
+		s.outbox.resolve(g.Tenant, t.page, g.Last)
 	}
 }

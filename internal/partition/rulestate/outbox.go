@@ -39,26 +39,26 @@ func (p *Page) Delivery(to uint64) (Delivery, bool) {
 }
 
 // Pages returns a tenant's pages, oldest first.
-func (l *State) Pages(tenant string) []*Page {
-	l.mu.RLock()
-	pages := slices.Collect(maps.Values(l.outbox.pages[tenant]))
-	l.mu.RUnlock()
+func (s *State) Pages(tenant string) []*Page {
+	s.mu.RLock()
+	pages := slices.Collect(maps.Values(s.outbox.pages[tenant]))
+	s.mu.RUnlock()
 	slices.SortFunc(pages, func(a, b *Page) int { return cmp.Compare(a.ID, b.ID) })
 	return pages
 }
 
 // Paging returns the tenants that have pages, in order.
-func (l *State) Paging() []string {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return slices.Sorted(maps.Keys(l.outbox.pages))
+func (s *State) Paging() []string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Sorted(maps.Keys(s.outbox.pages))
 }
 
-// News counts the pages opened and resolved since this ledger was made or restored.
-func (l *State) News() uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.outbox.news
+// PageChanges counts the pages opened and resolved since this rule state was made or restored.
+func (s *State) PageChanges() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.outbox.news
 }
 
 type outbox struct {
@@ -109,16 +109,16 @@ type Deliver struct {
 	Firing, Resolved []uint64
 }
 
-func (d Deliver) apply(l *State) bool {
+func (d Deliver) apply(s *State) bool {
 	for _, id := range d.Firing {
-		l.outbox.edit(d.Tenant, id, func(p *Page) {
+		s.outbox.edit(d.Tenant, id, func(p *Page) {
 			if _, ok := p.Delivery(d.To); !ok {
 				p.Deliveries = append(slices.Clip(p.Deliveries), Delivery{To: d.To, At: d.At})
 			}
 		})
 	}
 	for _, id := range d.Resolved {
-		l.outbox.edit(d.Tenant, id, func(p *Page) {
+		s.outbox.edit(d.Tenant, id, func(p *Page) {
 			p.Deliveries = slices.Clone(p.Deliveries)
 			for i, r := range p.Deliveries {
 				p.Deliveries[i].Resolved = r.Resolved || (r.To == d.To && p.EndsAt != 0)
@@ -134,15 +134,15 @@ type Discard struct {
 	Pages  []uint64
 }
 
-func (d Discard) apply(l *State) bool {
-	pages := l.outbox.pages[d.Tenant]
+func (d Discard) apply(s *State) bool {
+	pages := s.outbox.pages[d.Tenant]
 	for _, id := range d.Pages {
 		if p := pages[id]; p != nil && p.EndsAt != 0 {
 			delete(pages, id)
 		}
 	}
 	if len(pages) == 0 {
-		delete(l.outbox.pages, d.Tenant)
+		delete(s.outbox.pages, d.Tenant)
 	}
 	return true
 }

@@ -11,12 +11,12 @@ import (
 )
 
 // Snapshot encodes the whole state. Equal states give equal bytes.
-func (l *State) Snapshot() []byte {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	m := &rulestatepb.Snapshot{RemovedAt: l.removedAt, LastPage: l.outbox.lastID, Groups: codec.ConvertMap(l.groups, groupToProto)}
-	for _, tenant := range slices.Sorted(maps.Keys(l.outbox.pages)) {
-		m.Pages = append(m.Pages, codec.ConvertMap(l.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
+func (s *State) Snapshot() []byte {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, groupToProto)}
+	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
+		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
 	}
 	return codec.AppendProto(nil, m)
 }
@@ -27,20 +27,20 @@ func Restore(snapshot []byte) (*State, error) {
 	if err := codec.UnmarshalStrict(snapshot, &m); err != nil {
 		return nil, fmt.Errorf("rule state: %w", err)
 	}
-	l := New()
-	l.removedAt = m.RemovedAt
-	l.outbox.lastID = m.LastPage
+	s := New()
+	s.removedAt = m.RemovedAt
+	s.outbox.lastID = m.LastPage
 	var d decoder
 	for _, g := range m.Groups {
-		l.groups[g.Id] = d.group(g)
+		s.groups[g.Id] = d.group(g)
 	}
 	for _, p := range m.Pages {
-		l.outbox.put(p.Tenant, d.page(p))
+		s.outbox.put(p.Tenant, d.page(p))
 	}
 	if d.err != nil {
 		return nil, fmt.Errorf("rule state: %w", d.err)
 	}
-	return l, nil
+	return s, nil
 }
 
 func groupToProto(id uint64, g *Group) *rulestatepb.Group {

@@ -9,10 +9,10 @@ const (
 	outputOverhead = 48
 )
 
-// Bytes estimates the memory of an alert in a ledger, where its labels are also its key.
+// Bytes estimates the memory of an alert in a rule state, where its labels are also its key.
 func (a Alert) Bytes() int { return alertOverhead + 2*len(a.Labels) + len(a.Annotations) }
 
-// OutputBytes estimates the memory of a recorded series in a ledger, given the length of its labels.
+// OutputBytes estimates the memory of a recorded series in a rule state, given the length of its labels.
 func OutputBytes(labelBytes int) int { return outputOverhead + labelBytes }
 
 // Bytes estimates the memory of a rule's alerts and recorded series.
@@ -29,7 +29,7 @@ func (r Rule) Bytes() (n int) {
 	return n
 }
 
-// A Usage is the memory that one tenant takes in a ledger.
+// A Usage is the memory that one tenant takes in a rule state.
 type Usage struct {
 	// Total counts its rules and its resolved pages.
 	Total int
@@ -38,18 +38,18 @@ type Usage struct {
 }
 
 // Usage adds up a tenant's state, in time proportional to its size.
-func (l *State) Usage(tenant string) Usage {
+func (s *State) Usage(tenant string) Usage {
 	u := Usage{Resolved: map[string]int{}}
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	for _, g := range l.groups {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, g := range s.groups {
 		if g.Tenant == tenant {
 			for _, r := range g.Rules {
 				u.Total += r.Bytes()
 			}
 		}
 	}
-	for _, p := range l.outbox.pages[tenant] {
+	for _, p := range s.outbox.pages[tenant] {
 		if p.EndsAt != 0 {
 			size := pageOverhead + len(p.Labels) + len(p.Annotations)
 			u.Total += size

@@ -6,11 +6,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/common/model"
+	prommodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -24,7 +24,7 @@ func (r *Rule) breaches(ctx context.Context, vector promql.Vector, e *expander) 
 	total := 0
 	for _, s := range vector {
 		builder.Reset(s.Metric)
-		builder.Del(model.MetricNameLabel)
+		builder.Del(prommodel.MetricNameLabel)
 		for _, f := range r.labels {
 			text := e.expand(ctx, f, s)
 			total += len(text)
@@ -33,11 +33,11 @@ func (r *Rule) breaches(ctx context.Context, vector promql.Vector, e *expander) 
 			}
 			builder.Set(f.name, text)
 		}
-		builder.Set(model.AlertNameLabel, r.Name)
-		a := rulestate.Alert{Labels: series.FromPrometheus(builder.Labels()), Value: s.F, ActiveAt: e.at}
+		builder.Set(prommodel.AlertNameLabel, r.Name)
+		a := rulestate.Alert{Labels: model.FromPrometheus(builder.Labels()), Value: s.F, ActiveAt: e.at}
 		for _, f := range r.annotations {
 			if text := e.expand(ctx, f, s); text != "" && len(a.Annotations) <= maxResultBytes {
-				a.Annotations = series.AppendLabel(a.Annotations, f.name, text)
+				a.Annotations = model.AppendLabel(a.Annotations, f.name, text)
 			}
 		}
 		total += itemBytes + len(a.Labels) + len(a.Annotations)
@@ -108,11 +108,11 @@ func State(a rulestate.Alert) string {
 	return "pending"
 }
 
-func stateSeries(a rulestate.Alert) series.Labels {
+func stateSeries(a rulestate.Alert) model.Labels {
 	b := labels.NewBuilder(a.Labels.Prometheus())
-	return series.FromPrometheus(b.Set(model.MetricNameLabel, alertsMetric).Set("alertstate", State(a)).Labels())
+	return model.FromPrometheus(b.Set(prommodel.MetricNameLabel, alertsMetric).Set("alertstate", State(a)).Labels())
 }
 
-func forStateSeries(a rulestate.Alert) series.Labels {
-	return series.FromPrometheus(labels.NewBuilder(a.Labels.Prometheus()).Set(model.MetricNameLabel, forStateMetric).Labels())
+func forStateSeries(a rulestate.Alert) model.Labels {
+	return model.FromPrometheus(labels.NewBuilder(a.Labels.Prometheus()).Set(prommodel.MetricNameLabel, forStateMetric).Labels())
 }

@@ -83,7 +83,7 @@ func (e *EarlyPass) lastBehind(mark int64) int64 {
 // left to the group's own windows, which will report the error. Run returns the last of those errors.
 func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyProgress) (failure error) {
 	// The first windows of a new group may be passed over, if what it reads was not being recorded yet.
-	if e.Group.Pinned >= e.Outlook.Tenant || (e.State.First == 0 && len(e.Graph.Feeders(e.State.ID)) > 0) {
+	if e.Group.Pinned >= e.Outlook.Tenant || (e.State.First == 0 && len(e.Graph.Dependencies(e.State.ID)) > 0) {
 		return nil
 	}
 	if progress.rules == nil {
@@ -150,7 +150,7 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 	if !e.Graph.isRead(r) || readFirst[r.Name] || readFirst[""] {
 		return false
 	}
-	return !slices.ContainsFunc(e.Graph.Feeders(e.State.ID), func(f Dependency) bool { return e.Graph.inOneCircle(e.State.ID, f.ID) })
+	return !slices.ContainsFunc(e.Graph.Dependencies(e.State.ID), func(f Dependency) bool { return e.Graph.inSameCycle(e.State.ID, f.ID) })
 }
 
 func (e *EarlyPass) runRule(ctx context.Context, store EarlyStore, r *Rule, o *watermark.Outlook, p *ruleProgress) error {

@@ -64,8 +64,8 @@ func (s selector) sees(name string, recording bool) bool {
 	return s.seesAlerts() && s.admits(model.AlertNameLabel, name)
 }
 
-// SetFeederGaps tells the window of the gaps in the other groups whose output it may read.
-func (w *Window) SetFeederGaps(short []ShortOutput) { w.feederGaps = short }
+// SetDependencyGaps tells the window of the gaps in the other groups whose output it may read.
+func (w *Window) SetDependencyGaps(short []ShortOutput) { w.dependencyGaps = short }
 
 // noteGap adds this window to a rule's gap. cause is the latest window in which series were left out.
 func (w *Window) noteGap(r *Rule, cause int64) {
@@ -90,7 +90,7 @@ func (w *Window) checkInputs(r *Rule) error {
 			worst = o
 		}
 	}
-	for _, o := range w.feederGaps {
+	for _, o := range w.dependencyGaps {
 		consider(o)
 	}
 	for writer, gap := range w.gaps {

@@ -140,7 +140,7 @@ type Dependency struct {
 	Named bool
 }
 
-// cachedPerGroup bounds the feeders that a Graph remembers. If every group reads every other, their number is quadratic.
+// cachedPerGroup bounds the dependencies that a Graph remembers. If every group reads every other, their number is quadratic.
 const cachedPerGroup = 128
 
 // A Graph tells which of a tenant's groups feed which. It is safe for concurrent use.
@@ -151,18 +151,18 @@ type Graph struct {
 	readByName map[string]bool
 	broadReads []selector
 
-	mu      sync.Mutex
-	feeders map[uint64][]Dependency
-	// cached counts the entries of feeders.
+	mu           sync.Mutex
+	dependencies map[uint64][]Dependency
+	// cached counts the entries of dependencies.
 	cached int
 
 	circlesMu sync.Mutex
-	circles   circles
+	cycles    cycles
 }
 
 // NewGraph indexes the groups, which are keyed by ID.
 func NewGraph(flows map[uint64]Flow) *Graph {
-	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, feeders: map[uint64][]Dependency{}}
+	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, dependencies: map[uint64][]Dependency{}}
 	g.readByName = map[string]bool{}
 	for id, f := range flows {
 		for _, s := range f.reads {
@@ -190,22 +190,22 @@ func (g *Graph) isRead(r *Rule) bool {
 	return slices.ContainsFunc(g.broadReads, func(s selector) bool { return s.sees(r.Name, r.Recording) })
 }
 
-// Feeders returns the other groups whose output a group may read, in order of ID.
-func (g *Graph) Feeders(id uint64) []Dependency {
+// Dependencies returns the other groups whose output a group may read, in order of ID.
+func (g *Graph) Dependencies(id uint64) []Dependency {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	feeders, ok := g.feeders[id]
+	dependencies, ok := g.dependencies[id]
 	if !ok {
-		feeders = g.findFeeders(id)
-		if g.cached+len(feeders) <= cachedPerGroup*len(g.flows) {
-			g.feeders[id] = feeders
-			g.cached += len(feeders)
+		dependencies = g.findDependencies(id)
+		if g.cached+len(dependencies) <= cachedPerGroup*len(g.flows) {
+			g.dependencies[id] = dependencies
+			g.cached += len(dependencies)
 		}
 	}
-	return feeders
+	return dependencies
 }
 
-func (g *Graph) findFeeders(reader uint64) (feeders []Dependency) {
+func (g *Graph) findDependencies(reader uint64) (dependencies []Dependency) {
 	named := map[uint64]bool{}
 	var allowance regex.Allowance
 	scan := func(writers map[string][]uint64, s selector, label string) {
@@ -233,9 +233,9 @@ func (g *Graph) findFeeders(reader uint64) (feeders []Dependency) {
 	}
 	delete(named, reader)
 	for _, id := range slices.Sorted(maps.Keys(named)) {
-		feeders = append(feeders, Dependency{ID: id, Named: named[id]})
+		dependencies = append(dependencies, Dependency{ID: id, Named: named[id]})
 	}
-	return feeders
+	return dependencies
 }
 
 // mayAdmit takes a matcher that is too slow to try to match. The reader then waits for a group that it may not need.
@@ -251,26 +251,26 @@ func mayAdmit(allowance *regex.Allowance, matchers []regex.Matcher, label, value
 	return true
 }
 
-// inOneCircle reports whether the output of each of two groups reaches the other, directly or not.
-func (g *Graph) inOneCircle(a, b uint64) bool {
+// inSameCycle reports whether the output of each of two groups reaches the other, directly or not.
+func (g *Graph) inSameCycle(a, b uint64) bool {
 	g.circlesMu.Lock()
 	defer g.circlesMu.Unlock()
-	return g.circles.of(g, a) == g.circles.of(g, b)
+	return g.cycles.of(g, a) == g.cycles.of(g, b)
 }
 
-// circles finds the strongly connected components of a Graph by Tarjan's algorithm, as far as they are asked for.
-type circles struct {
+// cycles finds the strongly connected components of a Graph by Tarjan's algorithm, as far as they are asked for.
+type cycles struct {
 	visits map[uint64]*visit
 	stack  []*visit
 }
 
 type visit struct {
-	// low is the earliest visit that this one is known to reach. Once it is done, low names its circle.
+	// low is the earliest visit that this one is known to reach. Once it is done, low names its cycle.
 	low  int
 	done bool
 }
 
-func (c *circles) of(g *Graph, id uint64) int {
+func (c *cycles) of(g *Graph, id uint64) int {
 	if v := c.visits[id]; v != nil {
 		return v.low
 	}
@@ -282,15 +282,15 @@ func (c *circles) of(g *Graph, id uint64) int {
 	v := &visit{low: order}
 	c.visits[id] = v
 	c.stack = append(c.stack, v)
-	feeders := g.Feeders(id)
-	for i := 0; i < len(feeders); i++ {
-		feeder := feeders[i].ID
-		if c.visits[feeder] == nil {
-			c.of(g, feeder)
+	dependencies := g.Dependencies(id)
+	for i := 0; i < len(dependencies); i++ {
+		dependency := dependencies[i].ID
+		if c.visits[dependency] == nil {
+			c.of(g, dependency)
 			// The list is not held during the descent, since a list for each level would be quadratic too.
-			feeders = g.Feeders(id)
+			dependencies = g.Dependencies(id)
 		}
-		if w := c.visits[feeder]; !w.done {
+		if w := c.visits[dependency]; !w.done {
 			v.low = min(v.low, w.low)
 		}
 	}
@@ -304,27 +304,27 @@ func (c *circles) of(g *Graph, id uint64) int {
 }
 
 // Waits reports whether a reader's window, which reads data up to horizon, must
-// wait for the next window of one of its feeders.
+// wait for the next window of one of its dependencies.
 //
 // Groups that feed each other take turns by window and then by ID. That is a
-// total order, and a circle of waits could only be among such groups, so there is none.
-func (g *Graph) Waits(reader uint64, window, horizon int64, feeder uint64, next int64) bool {
+// total order, and a cycle of waits could only be among such groups, so there is none.
+func (g *Graph) Waits(reader uint64, window, horizon int64, dependency uint64, next int64) bool {
 	switch {
 	case next > horizon:
 		return false
-	case next < window, next == window && feeder < reader:
+	case next < window, next == window && dependency < reader:
 		return true
 	default:
-		return !g.inOneCircle(reader, feeder)
+		return !g.inSameCycle(reader, dependency)
 	}
 }
 
 // lookback is how long a query sees a series' last point.
 const lookback = 5 * time.Minute
 
-// Precedes reports whether a new reader's window comes before a feeder had
-// recorded anything, first being the feeder's first window or 0. Evaluating it
+// Precedes reports whether a new reader's window comes before a dependency had
+// recorded anything, first being the dependency's first window or 0. Evaluating it
 // would find the series absent only because the two groups' phases differ.
 func (g *Graph) Precedes(reader uint64, window int64, f Dependency, first int64) bool {
-	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.inOneCircle(reader, f.ID)
+	return f.Named && (first == 0 || first > window) && g.flows[f.ID].Interval <= lookback && !g.inSameCycle(reader, f.ID)
 }

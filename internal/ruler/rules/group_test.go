@@ -66,10 +66,10 @@ func TestAPatternTooSlowToTryIsTakenToMatch(t *testing.T) {
 		1: mustParse(t, "{record: "+strings.Repeat("a", 1000)+", expr: up}").Flow(),
 		9: mustParse(t, `{alert: Reader, expr: '{__name__=~"`+strings.Repeat("(?:a?[ab]?){1000}", 30)+`[cd]"}'}`).Flow(),
 	}
-	require.Equal(t, []Dependency{{ID: 1}}, NewGraph(flows).Feeders(9))
+	require.Equal(t, []Dependency{{ID: 1}}, NewGraph(flows).Dependencies(9))
 }
 
-func TestFeeders(t *testing.T) {
+func TestDependencies(t *testing.T) {
 	writers := map[uint64]Flow{
 		1: mustParse(t, "{record: job.total, expr: up}").Flow(),
 		2: mustParse(t, "{alert: Down, expr: up}").Flow(),
@@ -86,7 +86,7 @@ func TestFeeders(t *testing.T) {
 		`{host="a"}`:                             {{ID: 1}, {ID: 2}, {ID: 3}},
 	} {
 		writers[9] = mustParse(t, "{alert: Reader, expr: '"+expr+"'}").Flow()
-		require.Equal(t, want, NewGraph(writers).Feeders(9), expr)
+		require.Equal(t, want, NewGraph(writers).Dependencies(9), expr)
 	}
 }
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
+	prommodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -58,11 +58,11 @@ func (f labelFilter) within(names ...string) labelFilter {
 }
 
 // project returns the labels that are in the set, as a key for a map.
-func (f labelFilter) project(ls series.Labels) string {
-	var kept series.Labels
+func (f labelFilter) project(ls model.Labels) string {
+	var kept model.Labels
 	for name, value := range ls.All() {
 		if f.has(string(name)) {
-			kept = series.AppendLabel(kept, name, value)
+			kept = model.AppendLabel(kept, name, value)
 		}
 	}
 	return string(kept)
@@ -77,12 +77,12 @@ type influence struct {
 	exposure exposure
 }
 
-func (in influence) selects(ls series.Labels) bool {
+func (in influence) selects(ls model.Labels) bool {
 	return !slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return string(ls.Get(m.Name)) != m.Value })
 }
 
 // couldReach reports whether a series that has never been seen, and has the labels of a pattern and any others, could change an output.
-func (in influence) couldReach(pattern, output series.Labels) bool {
+func (in influence) couldReach(pattern, output model.Labels) bool {
 	for name, value := range pattern.All() {
 		excludes := func(m *labels.Matcher) bool { return m.Name == string(name) && m.Value != string(value) }
 		if slices.ContainsFunc(in.equal, excludes) || (in.kept.has(string(name)) && !bytes.Equal(output.Get(string(name)), value)) {
@@ -116,7 +116,7 @@ type analysis struct {
 // analyse needs the rule's labels to have been compiled.
 func analyse(r *Rule, expr parser.Expr) analysis {
 	var a analysis
-	replaced := []string{model.MetricNameLabel, model.AlertNameLabel}
+	replaced := []string{prommodel.MetricNameLabel, prommodel.AlertNameLabel}
 	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
 	a.walk(expr, influence{kept: labelFilter{names: replaced}})
 	if slices.ContainsFunc(r.labels, func(f field) bool { return strings.Contains(f.program, "query") }) {
@@ -211,9 +211,9 @@ func (a *analysis) walkCall(n *parser.Call, in influence) {
 	case "label_replace", "label_join":
 		in.kept = a.withoutNamed(in.kept, n.Args[1])
 	case "histogram_quantile", "histogram_fraction":
-		in.kept = in.kept.without(model.BucketLabel)
+		in.kept = in.kept.without(prommodel.BucketLabel)
 	case "histogram_quantiles":
-		in.kept = a.withoutNamed(in.kept.without(model.BucketLabel), n.Args[1])
+		in.kept = a.withoutNamed(in.kept.without(prommodel.BucketLabel), n.Args[1])
 	case "info", "start", "end", "range", "step":
 		a.opaque = true
 	}
@@ -270,7 +270,7 @@ func (a analysis) watermarks(o *watermark.Outlook, doubts []query.Doubt) outputW
 }
 
 // of takes the labels of an alert or of a recorded series.
-func (w outputWatermarks) of(output series.Labels) int64 {
+func (w outputWatermarks) of(output model.Labels) int64 {
 	mark := w.unseenBound(w.outlook, func(label string) bool { return len(output.Get(label)) > 0 })
 	for i, in := range w.influences {
 		if doubt, ok := w.doubts[i][in.kept.project(output)]; ok {

@@ -124,7 +124,7 @@ func fitOutputs(c *rulestate.Change, reserve reserver) (forgotten int) {
 	return forgotten
 }
 
-// stateError tells the tenant of alerts or series that the ledger had no room for.
+// stateError tells the tenant of alerts or series that the rule state had no room for.
 func (r *Rule) stateError(n int) string {
 	switch {
 	case n == 0:

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/common/model"
+	prommodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
@@ -18,8 +18,8 @@ import (
 // a later rule of the group reads them.
 type output struct {
 	at      int64
-	points  []series.Series
-	markers []series.Labels
+	points  []model.Series
+	markers []model.Labels
 	names   map[string]struct{}
 	// bytes is roughly the size of the points and markers.
 	bytes int
@@ -30,9 +30,9 @@ type output struct {
 	leftOut map[*Rule]int
 }
 
-func (o *output) note(ls series.Labels) {
+func (o *output) note(ls model.Labels) {
 	o.bytes += itemBytes + len(ls)
-	name := ls.Get(model.MetricNameLabel)
+	name := ls.Get(prommodel.MetricNameLabel)
 	if _, ok := o.names[string(name)]; !ok {
 		if o.names == nil {
 			o.names = map[string]struct{}{}
@@ -41,18 +41,18 @@ func (o *output) note(ls series.Labels) {
 	}
 }
 
-func (o *output) sample(ls series.Labels, s promql.Sample) {
-	point := series.Series{Labels: ls}
+func (o *output) sample(ls model.Labels, s promql.Sample) {
+	point := model.Series{Labels: ls}
 	if s.H != nil {
-		point.Histograms = []series.Histogram{{T: o.at, Data: series.AppendHistogram(nil, s.H)}}
+		point.Histograms = []model.Histogram{{T: o.at, Data: model.AppendHistogram(nil, s.H)}}
 	} else {
-		point.Points = []series.Point{{T: o.at, V: s.F}}
+		point.Points = []model.Point{{T: o.at, V: s.F}}
 	}
 	o.points = append(o.points, point)
 	o.note(ls)
 }
 
-func (o *output) stale(ls series.Labels) {
+func (o *output) stale(ls model.Labels) {
 	o.markers = append(o.markers, ls)
 	o.note(ls)
 }
@@ -87,7 +87,7 @@ func (o *output) visibleTo(s selector) bool {
 }
 
 // batch returns the points, and the markers of the series that no rule has a point for.
-func (o *output) batch() []series.Series {
+func (o *output) batch() []model.Series {
 	batch := slices.Clone(o.points)
 	if len(o.markers) == 0 {
 		return batch
@@ -98,7 +98,7 @@ func (o *output) batch() []series.Series {
 	}
 	for _, ls := range o.markers {
 		if !alive[string(ls)] {
-			batch = append(batch, series.Series{Labels: ls, Points: []series.Point{{T: o.at, V: math.Float64frombits(value.StaleNaN)}}})
+			batch = append(batch, model.Series{Labels: ls, Points: []model.Point{{T: o.at, V: math.Float64frombits(value.StaleNaN)}}})
 		}
 	}
 	return batch
@@ -111,7 +111,7 @@ func (o *output) flush(ctx context.Context, store Store) error {
 	// Only new series are asked about, and most windows have none.
 	writerOf := sync.OnceValue(o.indexWriters)
 	priorities := map[*Rule]Priority{nil: Expendable}
-	leftOut, err := store.Write(ctx, o.batch(), func(ls series.Labels) Priority {
+	leftOut, err := store.Write(ctx, o.batch(), func(ls model.Labels) Priority {
 		r := writerOf()[string(ls)]
 		if _, known := priorities[r]; !known {
 			priorities[r] = r.priority(o.graph)
@@ -168,8 +168,8 @@ func EndOutputs(ctx context.Context, store Store, state *rulestate.Group, graph 
 // leave a gap until the new group's first window.
 func (o *output) retire(group uint64, r rulestate.Rule, graph *Graph) {
 	for key := range r.Outputs {
-		ls := series.Labels(key)
-		recorders := graph.records[string(ls.Get(model.MetricNameLabel))]
+		ls := model.Labels(key)
+		recorders := graph.records[string(ls.Get(prommodel.MetricNameLabel))]
 		if !slices.ContainsFunc(recorders, func(id uint64) bool { return id != group }) {
 			o.stale(ls)
 		}

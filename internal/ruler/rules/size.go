@@ -8,7 +8,7 @@ import (
 const (
 	// maxGroupBytes bounds the memory of one parsed group. Parsing stops there, so it bounds the work too.
 	maxGroupBytes = 32 << 20
-	// groupOverhead and ruleOverhead stand for what the catalog, the scheduler and the ledger keep beside the parsed group.
+	// groupOverhead and ruleOverhead stand for what the catalog, the scheduler and the rule state keep beside the parsed group.
 	groupOverhead = 4 << 10
 	ruleOverhead  = 128
 	// textCopies sets the least that a group is charged, even if it is all comments. Every node has the text,

@@ -166,7 +166,7 @@ func TestGroupsThatAllFeedEachOtherTakeBoundedMemory(t *testing.T) {
 	before := liveHeap()
 	g := NewGraph(flows)
 	for id := range uint64(groups) {
-		require.Len(t, g.Feeders(id), groups-1)
+		require.Len(t, g.Dependencies(id), groups-1)
 		require.False(t, g.Waits(id, 100, 200, (id+1)%groups, 150))
 	}
 	require.Less(t, int(liveHeap().HeapAlloc)-int(before.HeapAlloc), groups*groupOverhead*2)

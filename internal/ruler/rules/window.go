@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/common/model"
+	prommodel "github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -39,7 +39,7 @@ type Store interface {
 	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
 	// Write returns once the points are acknowledged, but for those of the new
 	// series that the tenant has no room for.
-	Write(ctx context.Context, batch []series.Series, priority func(series.Labels) Priority) (leftOut []series.Labels, _ error)
+	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
 	// Reserve returns how many of the bytes a rule may add to its state, in the window that follows the group's.
 	Reserve(group *rulestate.Group, r *Rule, bytes int) int
 }
@@ -76,8 +76,8 @@ type Window struct {
 	changes []rulestate.Change
 	logged  int
 	// gaps are those of the group's own rules, with what this window has added.
-	gaps       map[*Rule]rulestate.Gap
-	feederGaps []ShortOutput
+	gaps           map[*Rule]rulestate.Gap
+	dependencyGaps []ShortOutput
 }
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
@@ -119,7 +119,7 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 	if err := w.flush(ctx, store); err != nil {
 		return rulestate.Advance{}, err
 	}
-	w.blame()
+	w.reportLeftOut()
 	w.keepGaps()
 	return rulestate.Advance{
 		Group: w.state.ID, Revision: w.state.Revision, Changes: w.changes,
@@ -161,9 +161,9 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	return nil
 }
 
-// blame gives an error to each rule of which series were left out.
+// reportLeftOut gives an error to each rule of which series were left out.
 // Its other series are stored, since a gap in them could page.
-func (w *Window) blame() {
+func (w *Window) reportLeftOut() {
 	if len(w.out.leftOut) == 0 {
 		return
 	}
@@ -200,7 +200,7 @@ func size(c rulestate.Change) (n int) {
 	for _, a := range c.Put {
 		n += itemBytes + len(a.Labels) + len(a.Annotations)
 	}
-	for _, list := range [][]series.Labels{c.Drop, c.Appeared, c.Vanished} {
+	for _, list := range [][]model.Labels{c.Drop, c.Appeared, c.Vanished} {
 		for _, ls := range list {
 			n += itemBytes + len(ls)
 		}
@@ -268,9 +268,9 @@ func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) 
 	total := 0
 	for _, s := range vector {
 		builder.Reset(s.Metric)
-		builder.Set(model.MetricNameLabel, r.Name)
+		builder.Set(prommodel.MetricNameLabel, r.Name)
 		r.Labels.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
-		ls := series.FromPrometheus(builder.Labels())
+		ls := model.FromPrometheus(builder.Labels())
 		if _, twice := outputs[string(ls)]; twice {
 			return rulestate.Change{}, faultf("vector contains metrics with the same labelset after applying rule labels")
 		}
@@ -289,10 +289,10 @@ func (r *Rule) record(vector promql.Vector, before rulestate.Rule, out *output) 
 }
 
 // missing returns, in order, the label sets that are keys of a and not of b.
-func missing[V any](a, b map[string]V) (keys []series.Labels) {
+func missing[V any](a, b map[string]V) (keys []model.Labels) {
 	for key := range a {
 		if _, ok := b[key]; !ok {
-			keys = append(keys, series.Labels(key))
+			keys = append(keys, model.Labels(key))
 		}
 	}
 	slices.SortFunc(keys, slices.Compare)

@@ -79,7 +79,7 @@ func (l *life) accept(r *request) {
 		if now, _ := l.Tenant(r.id); t == nil || now.Layout.ShardSize() > t.Layout.ShardSize() {
 			old := watch
 			t, watch = now, l.beacon.Begin(now, "the balancer")
-			watch.Announces(r.length())
+			watch.SetLength(r.length())
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
 			old.Superseded()
 		}
@@ -121,7 +121,7 @@ func (l *life) acceptPart(r *request) {
 	w := l.w
 	t, _ := l.Tenant(r.id)
 	watch := l.beacon.Begin(t, "the balancer")
-	watch.Announces(r.length())
+	watch.SetLength(r.length())
 	l.after(w.UpTo(sec), func() {
 		if !w.bodiesLost {
 			first := r.series()[:1]

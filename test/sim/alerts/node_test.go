@@ -178,12 +178,12 @@ func (l *life) leave(then func()) {
 		return
 	}
 	l.stopping = true
-	l.beacon.GiveNotice()
+	l.beacon.MarkLeaving()
 	l.after(3*sec, func() {
 		l.block("drain", 12*sec, l.beacon.Drain, func() {
-			l.beacon.Hush()
+			l.beacon.Suspend()
 			l.closed = true
-			l.after(l.w.UpTo(heartbeat.LongestHush), func() {
+			l.after(l.w.UpTo(heartbeat.MaxSuspension), func() {
 				l.block("goodbye", 3*sec, l.beacon.Goodbye, func() {
 					l.w.Reached["goodbye"]++
 					l.kill(false)

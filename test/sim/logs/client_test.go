@@ -197,11 +197,11 @@ func (w *world) sendPoint(g *group) {
 
 // sendTick acts as an intake, which vouches for all that has been acknowledged.
 func (w *world) sendTick(g *group) {
-	beat := watermark.Heartbeat{Intake: 1, Run: epoch, At: w.clock()}
+	beat := watermark.Heartbeat{Intake: 1, Epoch: epoch, At: w.clock()}
 	if len(g.unsent) > 0 {
 		beat.At = min(beat.At, int64(g.unsent[0])-1)
 	}
-	tick := watermark.Tick{Now: w.clock(), Beats: []watermark.Heartbeat{beat}}
+	tick := watermark.Tick{Now: w.clock(), Heartbeats: []watermark.Heartbeat{beat}}
 	w.propose(w.someLeader(g), g, kindTick, tick.Encode(), func() {})
 }
 
@@ -214,7 +214,7 @@ func (w *world) evaluate(g *group) {
 	m := l.machines[g.id]
 	var op rulestate.Op = rulestate.Define{Group: 1, Tenant: terms.Tenant, Catalog: 1, Revision: 1, At: 1, Next: epoch}
 	if rules := m.rules.Group(1); rules != nil {
-		if m.marks.MarkOn(terms) < rules.Next {
+		if m.marks.MarkFor(terms) < rules.Next {
 			return
 		}
 		op = rulestate.Advance{Group: 1, Revision: 1, Window: rules.Next, Next: rules.Next + window}

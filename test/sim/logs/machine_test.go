@@ -94,7 +94,7 @@ func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 	r := codec.NewReader(entry)
 	kind, number := r.Byte(), r.Uint64()
 	m.index, m.chain = index, xxh3.HashSeed(entry, m.chain)
-	switch before := m.marks.MarkOn(terms); kind {
+	switch before := m.marks.MarkFor(terms); kind {
 	case kindPoint:
 		if at := r.Uint64(); !slices.Contains(m.points, at) {
 			w.Require(int64(at) > before, "watermark: the point at %d reaches group %d behind its watermark %d", at, g.id, before)
@@ -102,7 +102,7 @@ func (m *machine) Apply(index uint64, entry []byte) (any, error) {
 		}
 	case kindTick:
 		m.marks.Apply(r.Rest(), noSeries{})
-		w.Require(m.marks.MarkOn(terms) >= before, "watermark: it goes back in group %d", g.id)
+		w.Require(m.marks.MarkFor(terms) >= before, "watermark: it goes back in group %d", g.id)
 		m.chain = xxh3.HashSeed(m.marks.Snapshot(), m.chain)
 	case kindRules:
 		if slices.Equal(m.rules.Apply(r.Rest()).([]bool), []bool{true}) {
@@ -161,6 +161,6 @@ func (m *machine) Close() {
 // noSeries is the shard of a partition that has none.
 type noSeries struct{}
 
-func (noSeries) Census(uint32, int64) map[string]int              { return nil }
-func (noSeries) Residents(uint32, int64) map[string]int           { return nil }
+func (noSeries) CountSeries(uint32, int64) map[string]int         { return nil }
+func (noSeries) CountStickySeries(uint32, int64) map[string]int   { return nil }
 func (noSeries) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }

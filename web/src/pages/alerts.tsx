@@ -43,7 +43,7 @@ const urgency = (g: Group) => Math.min(...g.rules.map((r) => states.indexOf(stat
 
 const awaited: Record<string, string> = {
   watermark: "the watermark",
-  feeder: "another group",
+  dependency: "another group",
   query: "a whole answer",
   write: "its output to be stored",
   log: "its partition",

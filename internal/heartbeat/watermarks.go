@@ -46,15 +46,15 @@ type peak struct{ mark, offset int64 }
 
 // NewWatermarks returns a Watermarks, which also answers other nodes.
 func NewWatermarks(cfg WatermarksConfig) *Watermarks {
-	m := &Watermarks{cfg: cfg, highest: map[string]peak{}}
-	cfg.Network.Handle(methodMarks, m.serveMarks)
-	cfg.Network.Handle(methodExplain, m.serveExplain)
-	cfg.Network.Handle(methodRelease, m.serveRelease)
-	return m
+	w := &Watermarks{cfg: cfg, highest: map[string]peak{}}
+	cfg.Network.Handle(methodMarks, w.serveMarks)
+	cfg.Network.Handle(methodExplain, w.serveExplain)
+	cfg.Network.Handle(methodRelease, w.serveRelease)
+	return w
 }
 
-func (m *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
-	replica, ok := m.cfg.Replicas.Get(p)
+func (w *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
+	replica, ok := w.cfg.Replicas.Get(p)
 	if !ok {
 		return reading{}
 	}
@@ -62,7 +62,7 @@ func (m *Watermarks) read(p model.Partition, terms watermark.Terms) reading {
 	return reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}
 }
 
-func (m *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+func (w *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 	questions, err := decodeQuestions(body)
 	if err != nil {
 		return nil, err
@@ -70,7 +70,7 @@ func (m *Watermarks) serveMarks(_ context.Context, _ rpc.NodeID, body []byte) ([
 	var readings []reading
 	for _, q := range questions {
 		for _, p := range q.Partitions {
-			readings = append(readings, m.read(p, q.Terms))
+			readings = append(readings, w.read(p, q.Terms))
 		}
 	}
 	return encodeReadings(readings), nil
@@ -85,15 +85,15 @@ type slot struct {
 
 // Outlooks returns each tenant's outlook over all its partitions. The tenant's watermark in it is never
 // less than this node has returned before under the same date, and is zero if it is not known.
-func (m *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
+func (w *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
 	var slots []slot
 	for _, t := range tenants {
 		terms := watermark.TermsOf(t)
 		for _, p := range t.Layout.Partitions() {
-			slots = append(slots, slot{terms: terms, partition: p, reading: m.read(p, terms)})
+			slots = append(slots, slot{terms: terms, partition: p, reading: w.read(p, terms)})
 		}
 	}
-	m.improve(ctx, slots)
+	w.improve(ctx, slots)
 	outlooks := make([]watermark.Outlook, len(tenants))
 	for i, t := range tenants {
 		n := len(t.Layout.Partitions())
@@ -101,7 +101,7 @@ func (m *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []w
 		for _, s := range slots[1:n] {
 			o = o.Merge(s.Outlook)
 		}
-		o.Tenant = m.raise(t.ID, o.Tenant)
+		o.Tenant = w.raise(t.ID, o.Tenant)
 		o.Unseen = max(o.Unseen, o.Tenant)
 		o.Limit = max(o.Limit, o.Tenant)
 		outlooks[i] = o
@@ -113,23 +113,23 @@ func (m *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []w
 // raise keeps a watermark from going back when its readings come from other
 // replicas than last time, or its tenant's lateness has grown. A mark from
 // the future, or from before the wall clock was set back, may be of a wrong date, and binds nothing.
-func (m *Watermarks) raise(tenant string, mark int64) int64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	now := m.cfg.Clock.Now().UnixMilli()
-	offset := now - m.cfg.Clock.Mono().Milliseconds()
-	switch highest := m.highest[tenant]; {
+func (w *Watermarks) raise(tenant string, mark int64) int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.cfg.Clock.Now().UnixMilli()
+	offset := now - w.cfg.Clock.Mono().Milliseconds()
+	switch highest := w.highest[tenant]; {
 	case highest.mark > mark && offset > highest.offset-tolerance:
 		return highest.mark
 	case mark < now+tolerance:
-		m.highest[tenant] = peak{mark, offset}
+		w.highest[tenant] = peak{mark, offset}
 	}
 	return mark
 }
 
 // improve asks other replicas about the slots for which this node has no recent reading.
-func (m *Watermarks) improve(ctx context.Context, slots []slot) {
-	recent := m.cfg.Clock.Now().UnixMilli() - current
+func (w *Watermarks) improve(ctx context.Context, slots []slot) {
+	recent := w.cfg.Clock.Now().UnixMilli() - current
 	var stale []*slot
 	for i := range slots {
 		if slots[i].Tick < recent {
@@ -143,9 +143,9 @@ func (m *Watermarks) improve(ctx context.Context, slots []slot) {
 	defer cancel()
 	scatter.Gather[*slot, []reading]{
 		Replicas: func(s *slot) []rpc.NodeID {
-			return slices.DeleteFunc(slices.Clone(m.cfg.Placement.Replicas(s.partition)), func(id rpc.NodeID) bool { return id == m.cfg.Network.Self() })
+			return slices.DeleteFunc(slices.Clone(w.cfg.Placement.Replicas(s.partition)), func(id rpc.NodeID) bool { return id == w.cfg.Network.Self() })
 		},
-		Ask: m.askReadings,
+		Ask: w.askReadings,
 		Take: func(asked []*slot, readings []reading) {
 			for i, s := range asked {
 				if readings[i].after(s.reading) {
@@ -159,7 +159,7 @@ func (m *Watermarks) improve(ctx context.Context, slots []slot) {
 }
 
 // askReadings returns one reading for each slot.
-func (m *Watermarks) askReadings(ctx context.Context, node rpc.NodeID, slots []*slot) ([]reading, error) {
+func (w *Watermarks) askReadings(ctx context.Context, node rpc.NodeID, slots []*slot) ([]reading, error) {
 	var questions []question
 	for _, s := range slots {
 		if n := len(questions); n == 0 || questions[n-1].Terms != s.terms {
@@ -168,7 +168,7 @@ func (m *Watermarks) askReadings(ctx context.Context, node rpc.NodeID, slots []*
 		q := &questions[len(questions)-1]
 		q.Partitions = append(q.Partitions, s.partition)
 	}
-	body, err := m.cfg.Network.Call(ctx, node, rpc.Control, methodMarks, encodeQuestions(questions))
+	body, err := w.cfg.Network.Call(ctx, node, rpc.Control, methodMarks, encodeQuestions(questions))
 	if err != nil {
 		return nil, err
 	}

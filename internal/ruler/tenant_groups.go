@@ -10,17 +10,17 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
-// A book is all of a tenant's groups, wherever they are evaluated, at one version
+// A tenantGroups is all of a tenant's groups, wherever they are evaluated, at one version
 // of the catalog. Nothing is parsed until the graph is asked for.
-type book struct {
+type tenantGroups struct {
 	rulesVersion uint64
 	sources      []*catalog.RuleGroup
-	entries      map[uint64]*entry
+	entries      map[uint64]*groupEntry
 	graph        func() *rules.Graph
 }
 
-// An entry is one revision of a group. Books share it.
-type entry struct {
+// A groupEntry is one revision of a group. It is shared by every version of the catalog that has it.
+type groupEntry struct {
 	source *catalog.RuleGroup
 
 	flowKnown sync.Once
@@ -28,34 +28,34 @@ type entry struct {
 
 	mu sync.Mutex
 	// first and next are the most that is known of the group's progress. They never go back:
-	// after a wrong date the whole book is dropped.
+	// after a wrong date all the entries are dropped.
 	first, next int64
 	// gaps are as of next.
 	gaps map[rulestate.RuleKey]rulestate.Gap
 }
 
-// bookAt returns the tenant's book as the catalog has it now.
-func (l *lane) bookAt(c Catalog, r reader) *book {
+// groupsAt returns the tenant's groups as the catalog has them now.
+func (l *tenantQueue) groupsAt(c Catalog, r groupParser) *tenantGroups {
 	version := c.RulesVersion()
-	if l.book != nil && l.book.rulesVersion == version {
-		return l.book
+	if l.groups != nil && l.groups.rulesVersion == version {
+		return l.groups
 	}
-	if sources := c.RuleGroups(l.tenant); l.book == nil || !slices.Equal(sources, l.book.sources) {
-		l.book = newBook(sources, l.book, r)
+	if sources := c.RuleGroups(l.tenant); l.groups == nil || !slices.Equal(sources, l.groups.sources) {
+		l.groups = newTenantGroups(sources, l.groups, r)
 	}
-	l.book.rulesVersion = version
-	return l.book
+	l.groups.rulesVersion = version
+	return l.groups
 }
 
-func newBook(sources []*catalog.RuleGroup, previous *book, r reader) *book {
-	b := &book{sources: sources, entries: make(map[uint64]*entry, len(sources))}
+func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, r groupParser) *tenantGroups {
+	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources))}
 	for _, source := range sources {
-		var e *entry
+		var e *groupEntry
 		if previous != nil {
 			e = previous.entries[source.Created]
 		}
 		if e == nil || e.source.Revision != source.Revision {
-			e = &entry{source: source}
+			e = &groupEntry{source: source}
 		}
 		b.entries[source.Created] = e
 	}
@@ -70,20 +70,20 @@ func newBook(sources []*catalog.RuleGroup, previous *book, r reader) *book {
 	return b
 }
 
-// offer spares the graph the parsing of a group that its own job has parsed.
-func (b *book) offer(source *catalog.RuleGroup, g *rules.Group) {
+// shareParsed spares the graph the parsing of a group that its own job has parsed.
+func (b *tenantGroups) shareParsed(source *catalog.RuleGroup, g *rules.Group) {
 	if e := b.entries[source.Created]; e != nil && e.source.Revision == source.Revision {
 		e.flowKnown.Do(func() { e.flow = g.Flow() })
 	}
 }
 
-// A reader parses groups, on half the processors at most. A node that comes to lead thousands
+// A groupParser parses groups, on half the processors at most. A node that comes to lead thousands
 // of groups at once would otherwise leave none for its logs.
-type reader chan struct{}
+type groupParser chan struct{}
 
-func newReader() reader { return make(reader, max(1, runtime.GOMAXPROCS(0)/2)) }
+func newGroupParser() groupParser { return make(groupParser, max(1, runtime.GOMAXPROCS(0)/2)) }
 
-func (r reader) parse(source *catalog.RuleGroup) (*rules.Group, error) {
+func (r groupParser) parse(source *catalog.RuleGroup) (*rules.Group, error) {
 	r <- struct{}{}
 	defer func() { <-r }()
 	// Without this the turn would pass from one parse to the next, ahead of all other work.
@@ -92,7 +92,7 @@ func (r reader) parse(source *catalog.RuleGroup) (*rules.Group, error) {
 }
 
 // flowOf is empty for a group that can't be parsed. That group itself waits, and says why.
-func (r reader) flowOf(source *catalog.RuleGroup) rules.Flow {
+func (r groupParser) flowOf(source *catalog.RuleGroup) rules.Flow {
 	g, err := r.parse(source)
 	if err != nil {
 		return rules.Flow{}
@@ -100,9 +100,9 @@ func (r reader) flowOf(source *catalog.RuleGroup) rules.Flow {
 	return g.Flow()
 }
 
-// learn takes note of a replica's word, unless that is about an older revision,
+// noteProgress takes note of a replica's answer, unless that is about an older revision,
 // whose windows may be further apart.
-func (e *entry) learn(p progress) {
+func (e *groupEntry) noteProgress(p progress) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if p.Revision >= e.source.Revision {
@@ -114,15 +114,15 @@ func (e *entry) learn(p progress) {
 	}
 }
 
-func (e *entry) progress() (first, next int64) {
+func (e *groupEntry) progress() (first, next int64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.first, e.next
 }
 
-// feederGaps returns what is known of the gaps in the groups that feed one.
-func (b *book) feederGaps(id uint64) (short []rules.ShortOutput) {
-	for _, f := range b.graph().Feeders(id) {
+// dependencyGaps returns what is known of the gaps in the groups that feed one.
+func (b *tenantGroups) dependencyGaps(id uint64) (short []rules.ShortOutput) {
+	for _, f := range b.graph().Dependencies(id) {
 		e := b.entries[f.ID]
 		e.mu.Lock()
 		gaps := e.gaps

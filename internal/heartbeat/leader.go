@@ -9,30 +9,30 @@ import (
 )
 
 const (
-	// An intake is lost at lostAt strikes. A tick without its beat gives it two,
-	// or one if it is beating but has yet to learn who leads.
-	lostAt = 8
-	// graceRounds is how many rounds a leader waits for intakes that the roster does not make it wait for.
+	// An intake is lost at maxMisses misses. A tick without its heartbeat gives it two,
+	// or one if it is sending but has yet to learn who leads.
+	maxMisses = 8
+	// graceRounds is how many rounds a leader waits for intakes that the partition does not wait for yet.
 	graceRounds = 5
 	// absence is how long a partition must have been down for an intake to have
 	// come and refused senders without any replica hearing of it.
 	absence = 10 * second
-	// abreast is how far the oldest beat may trail before each is written out, so that the log shows whose it is.
-	abreast = 2500
+	// maxTrail is how far the oldest heartbeat may trail before each is written out, so that the log shows whose it is.
+	maxTrail = 2500
 )
 
-// An arrival is the latest beat that a node has from one intake.
+// An arrival is the latest heartbeat that a node has from one intake.
 type arrival struct {
-	beat       watermark.Heartbeat // without its holds
-	vouches    partitionSet
+	heartbeat  watermark.Heartbeat // without its holds
+	complete   partitionSet
 	holds      map[model.Partition][]watermark.Hold
 	everywhere []watermark.Hold
 	received   int64 // monotonic
 }
 
 func newArrival(m *message, mono int64) *arrival {
-	a := &arrival{beat: m.Heartbeat, vouches: m.vouches, holds: map[model.Partition][]watermark.Hold{}, received: mono}
-	a.beat.Holds = nil
+	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono}
+	a.heartbeat.Holds = nil
 	for i, h := range m.Holds {
 		if m.targets[i] == nil {
 			a.everywhere = append(a.everywhere, h)
@@ -53,106 +53,106 @@ type round struct {
 	absent []rpc.NodeID
 }
 
-// A docket is a leader's memory, for one term of one partition. It is pure.
-type docket struct {
+// A leaderState is a leader's memory, for one term of one partition. It is pure.
+type leaderState struct {
 	partition model.Partition
 	term      uint64
 	busy      bool // a tick has been proposed, and its outcome is not known
 	waited    int  // rounds in a row without a tick
-	attended  map[rpc.NodeID]attendance
+	liveness  map[rpc.NodeID]liveness
 }
 
-type attendance struct {
-	at      int64 // of the last beat written
-	strikes int
+type liveness struct {
+	at     int64 // of the last heartbeat written
+	misses int
 }
 
 // plan returns the partition's next tick, or nil if it is too early for one,
 // and the attendance that will hold once the tick is committed.
-func (d *docket) plan(r *round, state *watermark.State) (*watermark.Tick, map[rpc.NodeID]attendance) {
-	roster, version := state.Roster(nil)
-	line := func(id rpc.NodeID) (watermark.Intake, bool) {
-		i := slices.IndexFunc(roster, func(in watermark.Intake) bool { return in.ID == id })
+func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, map[rpc.NodeID]liveness) {
+	intakes, version := state.Intakes(nil)
+	intakeOf := func(id rpc.NodeID) (watermark.Intake, bool) {
+		i := slices.IndexFunc(intakes, func(in watermark.Intake) bool { return in.ID == id })
 		if i < 0 {
 			return watermark.Intake{Away: true}, false
 		}
-		return roster[i], true
+		return intakes[i], true
 	}
 	returning := r.now-state.LastTick() > absence
 	unawaited := slices.ContainsFunc(r.senders, func(id rpc.NodeID) bool {
-		in, _ := line(id)
-		return in.Away && !r.arrivals[id].vouches.has(d.partition)
+		in, _ := intakeOf(id)
+		return in.Away && !r.arrivals[id].complete.has(l.partition)
 	})
-	if d.waited < graceRounds && (unawaited || (returning && len(r.absent) > 0)) {
-		d.waited++
+	if l.waited < graceRounds && (unawaited || (returning && len(r.absent) > 0)) {
+		l.waited++
 		return nil, nil
 	}
 	if !unawaited {
-		d.waited = 0
+		l.waited = 0
 	}
 
-	tick := &watermark.Tick{Now: r.now, Roster: version}
-	attended := d.callRoster(r, roster, tick)
+	tick := &watermark.Tick{Now: r.now, IntakesVersion: version}
+	live := l.checkIntakes(r, intakes, tick)
 	for _, id := range r.absent {
-		if _, known := line(id); returning && !known && state.Clock() != 0 {
+		if _, known := intakeOf(id); returning && !known && state.Clock() != 0 {
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
-		if !a.vouches.has(d.partition) || slices.Contains(tick.Lost, id) {
+		if !a.complete.has(l.partition) || slices.Contains(tick.Lost, id) {
 			continue
 		}
-		beat := a.beat
-		beat.Holds = needed(state, refusals, a.holds[d.partition], a.everywhere)
-		beat.Stored = awaited(state, beat.Stored)
-		in, _ := line(id)
-		if in.Name == beat.Name {
-			beat.Name = ""
+		hb := a.heartbeat
+		hb.Holds = needed(state, refusals, a.holds[l.partition], a.everywhere)
+		hb.Stored = awaited(state, hb.Stored)
+		in, _ := intakeOf(id)
+		if in.Name == hb.Name {
+			hb.Name = ""
 		}
-		changed := in.Away || in.Run != beat.Run || in.Unready != beat.Unready
-		if tick.All == 0 || changed || beat.Leaving || beat.Goodbye || beat.Split || beat.Unreachable || len(beat.Holds)+len(beat.Stored) > 0 {
-			tick.Beats = append(tick.Beats, beat)
+		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready
+		if tick.All == 0 || changed || hb.Leaving || hb.Goodbye || hb.Split || hb.Unreachable || len(hb.Holds)+len(hb.Stored) > 0 {
+			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
 	}
-	return tick, attended
+	return tick, live
 }
 
-// callRoster sets the tick's All and Lost.
-func (d *docket) callRoster(r *round, roster []watermark.Intake, tick *watermark.Tick) map[rpc.NodeID]attendance {
-	attended := make(map[rpc.NodeID]attendance, len(roster))
+// checkIntakes sets the tick's All and Lost.
+func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *watermark.Tick) map[rpc.NodeID]liveness {
+	live := make(map[rpc.NodeID]liveness, len(intakes))
 	everyone := true
-	for _, in := range roster {
+	for _, in := range intakes {
 		if in.Away {
 			continue
 		}
 		a := r.arrivals[in.ID]
-		record := d.attended[in.ID]
-		vouches := a != nil && a.vouches.has(d.partition)
+		record := l.liveness[in.ID]
+		complete := a != nil && a.complete.has(l.partition)
 		switch {
-		case vouches && a.beat.At != record.at:
-			record = attendance{at: a.beat.At}
-		case a != nil && !vouches:
-			record.strikes++
+		case complete && a.heartbeat.At != record.at:
+			record = liveness{at: a.heartbeat.At}
+		case a != nil && !complete:
+			record.misses++
 		default:
-			record.strikes += 2
+			record.misses += 2
 		}
-		attended[in.ID] = record
-		if record.strikes >= lostAt {
+		live[in.ID] = record
+		if record.misses >= maxMisses {
 			tick.Lost = append(tick.Lost, in.ID)
 		}
 		switch {
-		case !vouches || a.beat.Run != in.Run:
+		case !complete || a.heartbeat.Epoch != in.Epoch:
 			everyone = false
-		case tick.All == 0 || a.beat.At < tick.All:
-			tick.All = a.beat.At
+		case tick.All == 0 || a.heartbeat.At < tick.All:
+			tick.All = a.heartbeat.At
 		}
 	}
-	if !everyone || r.now-tick.All > abreast {
+	if !everyone || r.now-tick.All > maxTrail {
 		tick.All = 0
 	}
-	return attended
+	return live
 }
 
 // awaited leaves out the requests that the partition is not waiting for.

@@ -15,14 +15,14 @@ const entryBytes = 256 << 10
 // linger lets the operations that one event has set off share an entry, whichever comes first.
 const linger = 100 * time.Microsecond
 
-// A home is a partition during one term of this node's leadership.
-type home struct {
+// An ownerPartition is a partition during one term of this node's leadership.
+type ownerPartition struct {
 	Replica
 	term       uint64
 	ctx        context.Context
-	resign     context.CancelFunc
+	cancel     context.CancelFunc
 	dispatcher *notify.Dispatcher
-	room       stateRoom
+	quota      stateQuota
 
 	// Only the scheduler's loop uses these.
 	jobs         map[uint64]*job
@@ -31,10 +31,10 @@ type home struct {
 
 	mu sync.Mutex
 	// queue holds the entries to propose, one at a time. It is bounded, as each
-	// job and each of the dispatcher's errands waits for its one operation.
-	queue     []*proposal
-	proposing bool
-	news      uint64
+	// job and each of the dispatcher's deliveries waits for its one operation.
+	queue       []*proposal
+	proposing   bool
+	pageChanges uint64
 }
 
 type proposal struct {
@@ -44,9 +44,9 @@ type proposal struct {
 }
 
 // Commit returns nil once the operations have been through the log. Whether they
-// took effect is for the ledger to say. All that arrive while an entry is under
+// took effect is for the rule state to say. All that arrive while an entry is under
 // way share the next.
-func (h *home) Commit(ctx context.Context, ops ...rulestate.Op) error {
+func (h *ownerPartition) Commit(ctx context.Context, ops ...rulestate.Op) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func (h *home) Commit(ctx context.Context, ops ...rulestate.Op) error {
 	}
 }
 
-func (h *home) propose() {
+func (h *ownerPartition) propose() {
 	for p := h.nextProposal(); p != nil; p = h.nextProposal() {
 		h.ProposeRules(p.entry, func(result any, err error) {
 			p.err = err
@@ -87,13 +87,13 @@ func (h *home) propose() {
 	}
 }
 
-func (h *home) nextProposal() *proposal {
+func (h *ownerPartition) nextProposal() *proposal {
 	time.Sleep(linger)
-	news := h.Rules().News()
+	pageChanges := h.Rules().PageChanges()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if news != h.news {
-		h.news = news
+	if pageChanges != h.pageChanges {
+		h.pageChanges = pageChanges
 		h.dispatcher.Wake()
 	}
 	if len(h.queue) == 0 {

@@ -15,10 +15,10 @@ const (
 	slewDivisor = 100
 )
 
-// steady is an intake's time: the wall clock at its start, plus monotonic time.
+// steadyClock is an intake's time: the wall clock at its start, plus monotonic time.
 // A step of the wall clock therefore moves no watermark, until it proves to have
 // been a correction.
-type steady struct {
+type steadyClock struct {
 	offset   int64 // time less monotonic time
 	followed int64 // monotonic time of the last follow
 
@@ -27,12 +27,12 @@ type steady struct {
 	forWall, forSteady int   // senders' timestamps that were nearer to each
 }
 
-func (s *steady) at(mono int64) int64 { return mono + s.offset }
+func (s *steadyClock) at(mono int64) int64 { return mono + s.offset }
 
-func (s *steady) adopt(wall, mono int64) { *s = steady{offset: wall - mono, followed: mono} }
+func (s *steadyClock) adopt(wall, mono int64) { *s = steadyClock{offset: wall - mono, followed: mono} }
 
-// witness takes the newest timestamp of a request as a vote on what time it is.
-func (s *steady) witness(timestamp, mono int64) {
+// vote takes the newest timestamp of a request as a vote on what time it is.
+func (s *steadyClock) vote(timestamp, mono int64) {
 	switch ahead := timestamp - s.at(mono); {
 	case s.step == 0:
 	case abs(ahead-s.step) < abs(ahead):
@@ -44,12 +44,12 @@ func (s *steady) witness(timestamp, mono int64) {
 
 // follow moves towards the wall clock, and reports whether it did so by a jump.
 // outvoted says that the cluster disagrees with this intake's time.
-func (s *steady) follow(wall, mono int64, outvoted bool) (jumped bool) {
+func (s *steadyClock) follow(wall, mono int64, outvoted bool) (jumped bool) {
 	ahead := wall - s.at(mono)
 	limit := (mono - s.followed) / slewDivisor
 	s.followed = mono
 	if abs(ahead) <= tolerance {
-		s.offset = s.offset + min(max(ahead, -limit), limit)
+		s.offset += min(max(ahead, -limit), limit)
 		s.step = 0
 		return false
 	}

@@ -21,10 +21,10 @@ var (
 	deliver = Deliver{Tenant: "acme", To: 7, At: 120, Firing: []uint64{1}}
 )
 
-func ledgerAfter(t testing.TB, ops ...Op) *State {
-	l := New()
-	require.NotContains(t, l.Apply(Entry(ops...)), false)
-	return l
+func stateAfter(t testing.TB, ops ...Op) *State {
+	s := New()
+	require.NotContains(t, s.Apply(Entry(ops...)), false)
+	return s
 }
 
 func TestAChangeFromAnotherStateIsRefused(t *testing.T) {
@@ -44,49 +44,49 @@ func TestAChangeFromAnotherStateIsRefused(t *testing.T) {
 		"a removal that missed a window": {[]Op{define, fire}, Remove{Group: 5, Catalog: 6, Expect: 100}},
 		"a removal by an old catalog":    {[]Op{define}, Remove{Group: 5, Catalog: 4, Expect: 100}},
 	} {
-		l := ledgerAfter(t, c.before...)
-		before := l.Snapshot()
-		require.Equal(t, []bool{false}, l.Apply(Entry(c.op)), name)
-		require.Equal(t, before, l.Snapshot(), name)
+		s := stateAfter(t, c.before...)
+		before := s.Snapshot()
+		require.Equal(t, []bool{false}, s.Apply(Entry(c.op)), name)
+		require.Equal(t, before, s.Snapshot(), name)
 	}
 }
 
 func TestAPageOutlivesItsGroupUntilDiscarded(t *testing.T) {
-	l := ledgerAfter(t, define, fire, deliver, Discard{Tenant: "acme", Pages: []uint64{1}})
-	firing := l.Pages("acme")
+	s := stateAfter(t, define, fire, deliver, Discard{Tenant: "acme", Pages: []uint64{1}})
+	firing := s.Pages("acme")
 	require.Len(t, firing, 1, "a page that fires can't be discarded")
 
-	l.Apply(Entry(Remove{Group: 5, Catalog: 6, Expect: 130}, Deliver{Tenant: "acme", To: 7, At: 150, Firing: []uint64{1}, Resolved: []uint64{1}}))
-	require.Nil(t, l.Group(5))
-	page := l.Pages("acme")[0]
+	s.Apply(Entry(Remove{Group: 5, Catalog: 6, Expect: 130}, Deliver{Tenant: "acme", To: 7, At: 150, Firing: []uint64{1}, Resolved: []uint64{1}}))
+	require.Nil(t, s.Group(5))
+	page := s.Pages("acme")[0]
 	require.Equal(t, int64(101), page.EndsAt)
 	require.Equal(t, []Delivery{{To: 7, At: 120, Resolved: true}}, page.Deliveries)
 	require.Zero(t, firing[0].EndsAt, "what was handed out has changed")
 	require.False(t, firing[0].Deliveries[0].Resolved, "what was handed out has changed")
 
-	l.Apply(Entry(Discard{Tenant: "acme", Pages: []uint64{1}}))
-	require.Empty(t, l.Paging())
+	s.Apply(Entry(Discard{Tenant: "acme", Pages: []uint64{1}}))
+	require.Empty(t, s.Paging())
 }
 
 func TestARestoredLedgerCarriesOnAlike(t *testing.T) {
-	l := ledgerAfter(t, define, fire, deliver)
-	restored, err := Restore(l.Snapshot())
+	s := stateAfter(t, define, fire, deliver)
+	restored, err := Restore(s.Snapshot())
 	require.NoError(t, err)
-	require.Equal(t, l.Group(5), restored.Group(5))
+	require.Equal(t, s.Group(5), restored.Group(5))
 
 	again := fire
 	again.Window, again.Next = 160, 190
-	for _, ledger := range []*State{l, restored} {
+	for _, ledger := range []*State{s, restored} {
 		ledger.Apply(Entry(resolve, again))
 	}
 	require.Len(t, restored.Pages("acme"), 2)
-	require.Equal(t, l.Pages("acme"), restored.Pages("acme"))
+	require.Equal(t, s.Pages("acme"), restored.Pages("acme"))
 }
 
 func TestAMalformedEntryChangesNothing(t *testing.T) {
-	l, entry := New(), Entry(define, fire)
-	require.Error(t, l.Apply(entry[:len(entry)-1]).(error))
-	require.Empty(t, l.Groups())
+	s, entry := New(), Entry(define, fire)
+	require.Error(t, s.Apply(entry[:len(entry)-1]).(error))
+	require.Empty(t, s.Groups())
 }
 
 func TestAQuietWindowIsSmall(t *testing.T) {
@@ -99,20 +99,20 @@ func FuzzApply(f *testing.F) {
 	f.Add(Entry(resolve, deliver, Rewind{Group: 5, At: 90, Expect: 160, Next: 100}, Discard{Tenant: "acme", Pages: []uint64{1}}, Remove{Group: 5, Catalog: 9, Expect: 160}))
 	f.Add(Entry(Define{Group: 5, Revision: 6, Expect: 130, Next: 130, Rules: []RuleKey{3}}, fire))
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		l := ledgerAfter(t, define, fire)
-		l.Apply(entry)
-		restored, err := Restore(l.Snapshot())
+		s := stateAfter(t, define, fire)
+		s.Apply(entry)
+		restored, err := Restore(s.Snapshot())
 		require.NoError(t, err)
-		require.Equal(t, l.Snapshot(), restored.Snapshot())
+		require.Equal(t, s.Snapshot(), restored.Snapshot())
 	})
 }
 
 func FuzzRestore(f *testing.F) {
-	f.Add(ledgerAfter(f, define, fire, deliver).Snapshot())
+	f.Add(stateAfter(f, define, fire, deliver).Snapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		if l, err := Restore(snapshot); err == nil {
-			l.Apply(Entry(resolve, deliver))
-			_, err = Restore(l.Snapshot())
+		if s, err := Restore(snapshot); err == nil {
+			s.Apply(Entry(resolve, deliver))
+			_, err = Restore(s.Snapshot())
 			require.NoError(t, err)
 		}
 	})

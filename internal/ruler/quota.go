@@ -10,17 +10,17 @@ import (
 // smallRuleBytes is the state that a rule may have for as long as its tenant has any room: some dozens of alerts.
 const smallRuleBytes = 32 << 10
 
-// stateRoom divides max_alert_state_bytes among the rules of each tenant on one partition. The zero value is ready.
+// stateQuota divides max_alert_state_bytes among the rules of each tenant on one partition. The zero value is ready.
 //
-// It remembers what it has granted to windows that are not in the ledger yet, so that
+// It remembers what it has granted to windows that are not in the rule state yet, so that
 // groups which are evaluated at the same time are not each given the same room.
-type stateRoom struct {
+type stateQuota struct {
 	mu      sync.Mutex
-	tenants map[string]*tenantRoom
+	tenants map[string]*tenantQuota
 }
 
-type tenantRoom struct {
-	// usage is the ledger's. It is read again when a window first asks for room.
+type tenantQuota struct {
+	// usage is the rule state's. It is read again when a window first asks for room.
 	usage rulestate.Usage
 	// grants lapse once their window is no longer its group's next. granted is their sum.
 	grants  map[windowID]map[rulestate.RuleKey]int
@@ -35,20 +35,20 @@ type windowID struct {
 func nextWindow(g *rulestate.Group) windowID { return windowID{g.ID, g.Revision, g.Next} }
 
 // reserve returns how many of the wanted bytes a rule may add to its state in its group's next window.
-func (s *stateRoom) reserve(ledger *rulestate.State, group *rulestate.Group, r *rules.Rule, wanted, limit int) int {
+func (s *stateQuota) reserve(state *rulestate.State, group *rulestate.Group, r *rules.Rule, wanted, limit int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.tenants == nil {
-		s.tenants = map[string]*tenantRoom{}
+		s.tenants = map[string]*tenantQuota{}
 	}
 	t := s.tenants[group.Tenant]
 	if t == nil {
-		t = &tenantRoom{grants: map[windowID]map[rulestate.RuleKey]int{}}
+		t = &tenantQuota{grants: map[windowID]map[rulestate.RuleKey]int{}}
 		s.tenants[group.Tenant] = t
 	}
 	window := nextWindow(group)
 	if t.grants[window] == nil {
-		t.refresh(ledger, group.Tenant)
+		t.refresh(state, group.Tenant)
 		t.grants[window] = map[rulestate.RuleKey]int{}
 	}
 	// A rule that is evaluated again for the same window gives back what it had.
@@ -60,10 +60,10 @@ func (s *stateRoom) reserve(ledger *rulestate.State, group *rulestate.Group, r *
 	return granted
 }
 
-// refresh drops grants before it reads the ledger, so that a window committed in between is counted twice rather than never.
-func (t *tenantRoom) refresh(ledger *rulestate.State, tenant string) {
+// refresh drops grants before it reads the rule state, so that a window committed in between is counted twice rather than never.
+func (t *tenantQuota) refresh(state *rulestate.State, tenant string) {
 	for window, byRule := range t.grants {
-		if g := ledger.Group(window.group); g != nil && nextWindow(g) == window {
+		if g := state.Group(window.group); g != nil && nextWindow(g) == window {
 			continue
 		}
 		for _, granted := range byRule {
@@ -71,7 +71,7 @@ func (t *tenantRoom) refresh(ledger *rulestate.State, tenant string) {
 		}
 		delete(t.grants, window)
 	}
-	t.usage = ledger.Usage(tenant)
+	t.usage = state.Usage(tenant)
 }
 
 // shareOf returns by how much a rule that holds so many bytes may grow. It may hold no more than
@@ -89,5 +89,5 @@ func (s *step) Reserve(group *rulestate.Group, r *rules.Rule, bytes int) int {
 	if limit == 0 {
 		return bytes
 	}
-	return s.home.room.reserve(s.home.Rules(), group, r, bytes, limit)
+	return s.owner.quota.reserve(s.owner.Rules(), group, r, bytes, limit)
 }

@@ -31,19 +31,19 @@ const (
 	// keepExpired covers the distance between this clock and a partition's.
 	keepExpired = 2 * tolerance
 
-	maxStrangers = 256  // refused tenants whose partitions are unknown
-	maxStreams   = 1024 // named by one hold
-	maxKeyed     = 1024 // holds of one beat that keep their keys
-	maxText      = 300
+	maxUnidentified = 256  // refused tenants whose partitions are unknown
+	maxStreams      = 1024 // named by one hold
+	maxKeyed        = 1024 // holds of one heartbeat that keep their keys
+	maxText         = 300
 )
 
-// A flight is a request that has no answer yet.
-type flight struct {
+// An activeRequest is a request that has no answer yet.
+type activeRequest struct {
 	terms      watermark.Terms
 	partitions []model.Partition // none while its tenant is looked up
 	sender     string
 	began      int64
-	// arrived is earlier if beats are late: it may have lain unread since the last.
+	// arrived is earlier if heartbeats are late: it may have lain unread since the last.
 	arrived int64
 
 	// upload identifies the request across its tries, as far as it has been read.
@@ -60,17 +60,17 @@ type flight struct {
 	witness model.SeriesID
 }
 
-// A posting is a hold on its way to a tenant's partitions.
-type posting struct {
+// A pendingHold is a hold on its way to a tenant's partitions.
+type pendingHold struct {
 	watermark.Hold
 	partitions []model.Partition // none means all
-	// first is the time of the first beat to carry it, or zero. A partition has it
-	// once it has committed a beat at least as late.
+	// first is the time of the first heartbeat to carry it, or zero. A partition has it
+	// once it has committed a heartbeat at least as late.
 	first int64
 }
 
 type refusal struct {
-	posting
+	pendingHold
 	last, described int64
 	delivered       bool
 }
@@ -86,17 +86,19 @@ type spanKey struct {
 	upload  watermark.Upload
 }
 
-type spans map[spanKey]*posting
+type spans map[spanKey]*pendingHold
 
-func (s spans) add(f *flight, h watermark.Hold, now int64) {
+func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 	if (h.Unread || h.Kind == watermark.Failed) && len(s) < maxKeyed {
 		h.Upload = f.upload
 	}
 	key := spanKey{tenant: f.terms.Tenant, age: bits.Len64(uint64(max(now-h.To, 0) / second)), kind: h.Kind, unread: h.Unread, limited: h.NewSeries != nil, upload: h.Upload}
 	p := s[key]
 	if p == nil {
-		h.Terms, h.Sender, h.Streams = f.terms, clip(f.sender), slices.Clip(h.Streams)
-		s[key] = &posting{Hold: h, partitions: f.partitions}
+		h.Terms = f.terms
+		h.Sender = clip(f.sender)
+		h.Streams = slices.Clip(h.Streams)
+		s[key] = &pendingHold{Hold: h, partitions: f.partitions}
 		return
 	}
 	if p.Streams == nil || h.Streams == nil || len(p.Streams) >= maxStreams {
@@ -115,21 +117,21 @@ func (s spans) add(f *flight, h watermark.Hold, now int64) {
 	p.NewSeries = p.NewSeries.With(h.NewSeries...)
 }
 
-// A book turns what happens to an intake's requests into holds, and keeps each
+// A tracker turns what happens to an intake's requests into holds, and keeps each
 // until its partitions have committed it. It is pure, and not safe for concurrent use.
-type book struct {
-	flights   map[*flight]struct{}
-	refusals  map[string]*refusal
-	strangers int
-	late      spans      // since the last beat
-	backlog   []*posting // from earlier beats
-	committed []int64    // by partition, the time of the last beat
-	released  int64
-	retries   retries
+type tracker struct {
+	active       map[*activeRequest]struct{}
+	refusals     map[string]*refusal
+	unidentified int
+	late         spans          // since the last heartbeat
+	backlog      []*pendingHold // from earlier heartbeats
+	committed    []int64        // by partition, the time of the last heartbeat
+	released     int64
+	retries      retries
 }
 
-func newBook(partitions int) *book {
-	return &book{flights: map[*flight]struct{}{}, refusals: map[string]*refusal{}, late: spans{}, committed: make([]int64, partitions)}
+func newTracker(partitions int) *tracker {
+	return &tracker{active: map[*activeRequest]struct{}{}, refusals: map[string]*refusal{}, late: spans{}, committed: make([]int64, partitions)}
 }
 
 // accept holds the watermark for as long again as the request was late, up to
@@ -142,7 +144,7 @@ func newBook(partitions int) *book {
 //
 // An oldest point far from the newest has a hold of its own, since a relay mixes
 // one sender's backlog with the fresh points of others.
-func (b *book) accept(f *flight, now int64) {
+func (tr *tracker) accept(f *activeRequest, now int64) {
 	if !f.covered {
 		return
 	}
@@ -159,7 +161,7 @@ func (b *book) accept(f *flight, now int64) {
 			h.Longest = now + min(3*(now-t), f.terms.Horizon/2)
 		}
 		if t <= h.Until-f.terms.Lateness && h.Until > now {
-			b.late.add(f, h, now)
+			tr.late.add(f, h, now)
 		}
 	}
 	hold(f.newest, f.last)
@@ -171,25 +173,25 @@ func (b *book) accept(f *flight, now int64) {
 // fail is for a request that failed for a reason of its own. It holds only at the request's own points, so that
 // other senders' alerts go on. The sender's series stop either at its oldest point, or at its newest if the series that
 // were known got stored. Those in its other requests stop soon after, once its queue is full.
-func (b *book) fail(f *flight, reason, detail string, now int64) {
+func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
 	h := watermark.Hold{Kind: watermark.Failed, Seen: now, Until: horizonFrom(now, f.terms, failureSteps), Reason: reason, Detail: clip(detail)}
 	h.NewSeries = f.newSeries
 	if !f.covered {
 		h.From = f.arrived - f.terms.Lateness
 		h.To = now
 		h.Unread = true
-		b.late.add(f, h, now)
+		tr.late.add(f, h, now)
 		return
 	}
 	h.From = f.newest
 	h.To = f.newest + f.terms.Lateness
 	if f.oldest < f.newest-f.terms.Lateness {
-		b.late.add(f, h, now)
+		tr.late.add(f, h, now)
 		h.To = f.oldest + f.terms.Lateness
 	}
 	// A point from the future must not keep the hold away from the present, where the sender's other series stop.
 	h.From = min(f.oldest, now)
-	b.late.add(f, h, now)
+	tr.late.add(f, h, now)
 }
 
 // horizonFrom returns the end of the retry horizon, rounded up to one of so many steps on a phase of the tenant's own.
@@ -200,17 +202,17 @@ func horizonFrom(now int64, t watermark.Terms, steps int64) int64 {
 }
 
 // refuse is for a request that Tidemark could not take. It holds from the request's oldest point until now.
-func (b *book) refuse(f *flight, reason, detail string, now int64) {
-	r := b.refusals[f.terms.Tenant]
+func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
+	r := tr.refusals[f.terms.Tenant]
 	if r == nil {
-		if f.partitions == nil && b.strangers >= maxStrangers {
+		if f.partitions == nil && tr.unidentified >= maxUnidentified {
 			return
 		}
 		r = &refusal{}
-		b.refusals[f.terms.Tenant] = r
+		tr.refusals[f.terms.Tenant] = r
 	}
 	if f.partitions == nil && r.last == 0 {
-		b.strangers++
+		tr.unidentified++
 	}
 	r.last = now
 	until := horizonFrom(now, f.terms, refusalSteps)
@@ -218,7 +220,7 @@ func (b *book) refuse(f *flight, reason, detail string, now int64) {
 	if f.covered {
 		from = min(f.oldest, now)
 	}
-	pending := r.Seen > b.released && (until <= r.Until || !r.delivered)
+	pending := r.Seen > tr.released && (until <= r.Until || !r.delivered)
 	if pending && until <= r.Until && (r.Unread || (f.covered && from >= r.From)) {
 		return
 	}
@@ -227,11 +229,14 @@ func (b *book) refuse(f *flight, reason, detail string, now int64) {
 	}
 	r.From = min(r.From, from)
 	r.Unread = r.Unread || !f.covered
-	if reason != r.Reason || now-r.described >= redescribe || r.Seen <= b.released {
+	if reason != r.Reason || now-r.described >= redescribe || r.Seen <= tr.released {
 		r.Detail = clip(detail)
 		r.described = now
 	}
-	r.Terms, r.Sender, r.Reason, r.partitions = f.terms, clip(f.sender), reason, f.partitions
+	r.Terms = f.terms
+	r.Sender = clip(f.sender)
+	r.Reason = reason
+	r.partitions = f.partitions
 	r.Seen = now
 	r.Until = max(until, r.Until)
 	r.first = 0
@@ -240,12 +245,12 @@ func (b *book) refuse(f *flight, reason, detail string, now int64) {
 
 // release sends again the refusals that came after a release, but were taken
 // to be covered by a hold that it may have voided.
-func (b *book) release(at int64) {
-	if at <= b.released {
+func (tr *tracker) release(at int64) {
+	if at <= tr.released {
 		return
 	}
-	b.released = at
-	for _, r := range b.refusals {
+	tr.released = at
+	for _, r := range tr.refusals {
 		if r.Seen <= at && r.last > at {
 			r.Seen = r.last
 			r.described = 0
@@ -255,54 +260,54 @@ func (b *book) release(at int64) {
 	}
 }
 
-// holds returns what a beat at this time must carry, each hold with the partitions that still lack it.
-func (b *book) holds(now int64) []posting {
-	var due []posting
-	post := func(p *posting) (delivered bool) {
+// holds returns what a heartbeat at this time must carry, each hold with the partitions that still lack it.
+func (tr *tracker) holds(now int64) []pendingHold {
+	var due []pendingHold
+	post := func(p *pendingHold) (delivered bool) {
 		if p.first == 0 {
 			p.first = now
 		}
-		lacking, delivered := b.lacking(p)
+		lacking, delivered := tr.lacking(p)
 		if !delivered {
-			due = append(due, posting{Hold: p.Hold, partitions: lacking})
+			due = append(due, pendingHold{Hold: p.Hold, partitions: lacking})
 		}
 		return delivered
 	}
-	b.strangers = 0
-	for id, r := range b.refusals {
+	tr.unidentified = 0
+	for id, r := range tr.refusals {
 		if r.Until < now-keepExpired {
-			delete(b.refusals, id)
+			delete(tr.refusals, id)
 			continue
 		}
 		if r.partitions == nil {
-			b.strangers++
+			tr.unidentified++
 		}
-		if !r.delivered && post(&r.posting) {
+		if !r.delivered && post(&r.pendingHold) {
 			r.delivered, r.Detail = true, ""
 		}
 	}
-	for _, p := range b.late {
-		if !b.standsStill(p) {
-			b.backlog = append(b.backlog, p)
+	for _, p := range tr.late {
+		if !tr.coveredByRefusal(p) {
+			tr.backlog = append(tr.backlog, p)
 		}
 	}
-	clear(b.late)
-	b.backlog = slices.DeleteFunc(b.backlog, func(p *posting) bool { return p.Until < now-keepExpired || post(p) })
-	for _, p := range b.inFlight(now) {
-		if !b.standsStill(p) {
+	clear(tr.late)
+	tr.backlog = slices.DeleteFunc(tr.backlog, func(p *pendingHold) bool { return p.Until < now-keepExpired || post(p) })
+	for _, p := range tr.inFlight(now) {
+		if !tr.coveredByRefusal(p) {
 			due = append(due, *p)
 		}
 	}
-	return append(due, b.lookUps(now)...)
+	return append(due, tr.lookUps(now)...)
 }
 
-// lookUps returns holds, until this intake's next beat, for the tenants that it has yet to find.
+// lookUps returns holds, until this intake's next heartbeat, for the tenants that it has yet to find.
 // One may have rules and any lateness, and only a refusal's hold does without knowing that.
-func (b *book) lookUps(now int64) (due []posting) {
-	for f := range b.flights {
-		same := func(p posting) bool { return p.Tenant == f.terms.Tenant }
-		if f.partitions == nil && now-f.began >= quickLookUp && len(due) < maxStrangers && !slices.ContainsFunc(due, same) {
-			due = append(due, posting{Hold: watermark.Hold{
+func (tr *tracker) lookUps(now int64) (due []pendingHold) {
+	for f := range tr.active {
+		same := func(p pendingHold) bool { return p.Tenant == f.terms.Tenant }
+		if f.partitions == nil && now-f.began >= quickLookUp && len(due) < maxUnidentified && !slices.ContainsFunc(due, same) {
+			due = append(due, pendingHold{Hold: watermark.Hold{
 				Terms: f.terms, Kind: watermark.Refused, From: f.began, Unread: true, Seen: f.began, Until: now + 1,
 				Sender: clip(f.sender), Reason: "unavailable", Detail: "the catalog is slow to find its tenant",
 			}})
@@ -312,36 +317,36 @@ func (b *book) lookUps(now int64) (due []posting) {
 }
 
 // mayBeRetry reports whether a request came while a refusal of its tenant held.
-func (b *book) mayBeRetry(f *flight) bool {
-	r := b.refusals[f.terms.Tenant]
+func (tr *tracker) mayBeRetry(f *activeRequest) bool {
+	r := tr.refusals[f.terms.Tenant]
 	return r != nil && r.Until > f.arrived
 }
 
-// standsStill reports whether a refusal holds all of the tenant's points, for longer than p would hold some.
-func (b *book) standsStill(p *posting) bool {
-	r := b.refusals[p.Tenant]
-	return r != nil && r.Unread && r.Until >= max(p.Until, p.Longest) && r.Seen > b.released
+// coveredByRefusal reports whether a refusal holds all of the tenant's points, for longer than p would hold some.
+func (tr *tracker) coveredByRefusal(p *pendingHold) bool {
+	r := tr.refusals[p.Tenant]
+	return r != nil && r.Unread && r.Until >= max(p.Until, p.Longest) && r.Seen > tr.released
 }
 
-func (b *book) lacking(p *posting) (partitions []model.Partition, none bool) {
+func (tr *tracker) lacking(p *pendingHold) (partitions []model.Partition, none bool) {
 	if p.partitions == nil {
-		return nil, slices.Min(b.committed) >= p.first
+		return nil, slices.Min(tr.committed) >= p.first
 	}
 	for _, id := range p.partitions {
-		if b.committed[id] < p.first {
+		if tr.committed[id] < p.first {
 			partitions = append(partitions, id)
 		}
 	}
 	return partitions, partitions == nil
 }
 
-// inFlight returns holds that last until this intake's next beat. Only a stuck
+// inFlight returns holds that last until this intake's next heartbeat. Only a stuck
 // request holds for all the time between its oldest and newest point: a busy
 // relay with one ancient series would otherwise stop the watermark for good.
 // A request that has yet to be read may be a retry, and the partition knows best of what.
-func (b *book) inFlight(now int64) spans {
+func (tr *tracker) inFlight(now int64) spans {
 	s := spans{}
-	for f := range b.flights {
+	for f := range tr.active {
 		if f.partitions == nil {
 			continue
 		}
@@ -356,7 +361,7 @@ func (b *book) inFlight(now int64) spans {
 			newest = f.newest
 		}
 		timely := min(max(f.arrived-f.terms.Lateness+1, oldest), newest)
-		if !f.covered && (now-f.began >= stuck || b.mayBeRetry(f)) {
+		if !f.covered && (now-f.began >= stuck || tr.mayBeRetry(f)) {
 			s.add(f, watermark.Hold{Kind: watermark.InFlight, From: timely, To: now, Unread: true, Seen: f.began, Until: now + 1}, now)
 			continue
 		}

@@ -13,7 +13,7 @@
 //   - A group that was removed is never brought back by a leader whose catalog is older.
 //   - Groups and pages are immutable once handed out; a change replaces them.
 //
-// docs/formats/rule-ledger.md describes the entries and the snapshot.
+// docs/formats/rule-state.md describes the entries and the snapshot.
 package rulestate
 
 import (
@@ -123,38 +123,38 @@ type State struct {
 	outbox    outbox
 }
 
-// New returns an empty ledger.
+// New returns an empty rule state.
 func New() *State {
 	return &State{groups: map[uint64]*Group{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
 }
 
 // Group returns the state of a group, or nil.
-func (l *State) Group(id uint64) *Group {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.groups[id]
+func (s *State) Group(id uint64) *Group {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.groups[id]
 }
 
 // Groups returns every group, in no order.
-func (l *State) Groups() []*Group {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return slices.Collect(maps.Values(l.groups))
+func (s *State) Groups() []*Group {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Collect(maps.Values(s.groups))
 }
 
 // Apply applies one log entry, and keeps no part of it. The result is a []bool
 // that tells for each of the entry's operations whether it took effect, or an
 // error if the entry is malformed and none did.
-func (l *State) Apply(entry []byte) any {
+func (s *State) Apply(entry []byte) any {
 	ops, err := decodeEntry(entry)
 	if err != nil {
 		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	applied := make([]bool, len(ops))
 	for i, op := range ops {
-		applied[i] = op.apply(l)
+		applied[i] = op.apply(s)
 	}
 	return applied
 }

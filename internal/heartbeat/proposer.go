@@ -1,0 +1,253 @@
+package heartbeat
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// tickPhase is how long after the intakes send their heartbeats all leaders write their ticks.
+	tickPhase = 100
+	// fresh is how long a heartbeat is used after it has arrived.
+	fresh = 2500
+	// commitWait is how long acks wait for a round's ticks to be committed.
+	commitWait = 600 * time.Millisecond
+)
+
+// ProposerConfig is what a Proposer needs.
+type ProposerConfig struct {
+	Replicas Replicas
+	// Intakes lists the members that have the intake role and have not been removed.
+	Intakes func() []rpc.NodeID
+	Network Network
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Proposer writes the intakes' heartbeats into the logs of the partitions that its node leads.
+type Proposer struct {
+	cfg         ProposerConfig
+	loggedBytes prometheus.Counter
+
+	mu       sync.Mutex
+	arrivals map[rpc.NodeID]*arrival
+	offsets  map[rpc.NodeID]clockOffset
+	skews    map[rpc.NodeID]int64 // of the intakes whose heartbeats are ignored
+	leaders  map[model.Partition]*leaderState
+	next     *roundResult
+	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
+}
+
+// A clockOffset is an intake's time less this node's monotonic time. Within an epoch
+// it hardly changes, so a heartbeat that gives a far lower one was long on its way.
+type clockOffset struct{ epoch, offset int64 }
+
+// A roundResult is what a round left behind, for the acks of the heartbeats that it used.
+type roundResult struct {
+	done     chan struct{}
+	led      []Replica
+	released int64
+	awaited  []uint64
+}
+
+// NewProposer returns a Proposer that takes heartbeats at once, and writes them during Run.
+func NewProposer(cfg ProposerConfig) *Proposer {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
+	p.loggedBytes = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
+	})
+	cfg.Network.Handle(methodSend, p.receive)
+	return p
+}
+
+func (p *Proposer) mono() int64 { return p.cfg.Clock.Mono().Milliseconds() }
+
+// receive answers after the next round, when it can say that the heartbeat is committed.
+func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	m, err := decodeMessage(body)
+	if err != nil {
+		return nil, err
+	}
+	from := m.Intake
+	a := newArrival(m, p.mono())
+	p.mu.Lock()
+	if last := p.arrivals[from]; last == nil || last.heartbeat.Epoch != m.Epoch || last.heartbeat.At < m.At {
+		p.arrivals[from] = a
+		offset := m.At - a.received
+		if last := p.offsets[from]; last.epoch != m.Epoch || offset > last.offset-tolerance {
+			p.offsets[from] = clockOffset{m.Epoch, offset}
+		}
+	}
+	next := p.next
+	p.mu.Unlock()
+
+	select {
+	case <-next.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	p.mu.Lock()
+	answer := ack{skew: p.skews[from], released: next.released, awaited: next.awaited}
+	p.mu.Unlock()
+	for _, replica := range next.led {
+		s := partitionAck{partition: replica.ID()}
+		if in, _ := replica.Watermark().Intake(from); in.Epoch == m.Epoch {
+			s.at = in.At
+			s.awaited = !in.Away
+		}
+		answer.led = append(answer.led, s)
+	}
+	return answer.encode(m.At), nil
+}
+
+// Run writes one tick a second to every partition that this node leads, until
+// ctx ends. All nodes do so at the same moment, so that the ticks share an fsync.
+func (p *Proposer) Run(ctx context.Context) error {
+	now := p.cfg.Clock.Now().UnixMilli()
+	for clock.Sleep(ctx, untilPhase(now, tickPhase)) {
+		began := p.mono()
+		now = p.runRound(ctx)
+		now += p.mono() - began
+	}
+	return nil
+}
+
+// runRound runs one round, and returns the cluster's time at its start.
+func (p *Proposer) runRound(ctx context.Context) int64 {
+	members := p.cfg.Intakes()
+	p.mu.Lock()
+	round := p.beginRound(members)
+	result := p.next
+	p.next = &roundResult{done: make(chan struct{})}
+	p.mu.Unlock()
+	defer close(result.done)
+
+	leaders := map[model.Partition]*leaderState{}
+	for _, replica := range p.cfg.Replicas.All() {
+		if status := replica.Status(); status.Leading {
+			d := p.leaders[replica.ID()]
+			if d == nil || d.term != status.Term {
+				d = &leaderState{partition: replica.ID(), term: status.Term}
+			}
+			leaders[d.partition] = d
+			result.led = append(result.led, replica)
+			result.released = max(result.released, replica.Watermark().LastRelease())
+		}
+	}
+	p.leaders = leaders
+
+	finished := make(chan struct{}, len(leaders))
+	proposed := 0
+	lost := map[rpc.NodeID]int{}
+	for _, replica := range result.led {
+		if tick := p.propose(replica, leaders[replica.ID()], round, finished); tick != nil {
+			proposed++
+			for _, id := range tick.Lost {
+				lost[id]++
+			}
+		}
+	}
+	for id, partitions := range lost {
+		p.cfg.Logger.Warn("an intake has fallen silent, so watermarks freeze", "intake", id, "partitions", partitions)
+	}
+	wait, cancel := context.WithTimeout(ctx, commitWait)
+	defer cancel()
+	for ; proposed > 0 && wait.Err() == nil; proposed-- {
+		select {
+		case <-finished:
+		case <-wait.Done():
+		}
+	}
+	result.awaited = awaitedBy(result.led)
+	return round.now
+}
+
+func awaitedBy(led []Replica) (keys []uint64) {
+	for _, replica := range led {
+		keys = replica.Watermark().Awaited(keys)
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), maxAwaited)]
+}
+
+// propose keeps one tick at most under way, so a stalled log counts against no intake.
+func (p *Proposer) propose(replica Replica, d *leaderState, round *round, finished chan<- struct{}) *watermark.Tick {
+	p.mu.Lock()
+	busy := d.busy
+	p.mu.Unlock()
+	if busy {
+		return nil
+	}
+	tick, live := d.plan(round, replica.Watermark())
+	if tick == nil {
+		return nil
+	}
+	entry := tick.Encode()
+	p.loggedBytes.Add(float64(len(entry)))
+	d.busy = true
+	replica.ProposeWatermark(entry, func(_ any, err error) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		d.busy = false
+		if err == nil {
+			d.liveness = live
+		}
+		finished <- struct{}{}
+	})
+	return tick
+}
+
+// beginRound finds the cluster's time, which is the median of the clocks that this
+// node hears, and sets aside the heartbeats that a majority of them contradict.
+func (p *Proposer) beginRound(members []rpc.NodeID) *round {
+	mono := p.mono()
+	maps.DeleteFunc(p.arrivals, func(_ rpc.NodeID, a *arrival) bool { return mono-a.received > fresh })
+	maps.DeleteFunc(p.offsets, func(id rpc.NodeID, _ clockOffset) bool { return p.arrivals[id] == nil && !slices.Contains(members, id) })
+	var clocks []int64
+	for id := range p.arrivals {
+		clocks = append(clocks, mono+p.offsets[id].offset)
+	}
+	if len(clocks) == 0 && p.offset != 0 {
+		clocks = append(clocks, mono+p.offset) // Nobody could contradict a step of the wall clock.
+	} else if p.arrivals[p.cfg.Network.Self()] == nil {
+		clocks = append(clocks, p.cfg.Clock.Now().UnixMilli())
+	}
+	slices.Sort(clocks)
+	round := &round{now: clocks[(len(clocks)-1)/2], arrivals: maps.Clone(p.arrivals)}
+	if len(p.arrivals) > 0 {
+		p.offset = round.now - mono
+	}
+	voices := len(clocks)
+	agreeing := len(slices.DeleteFunc(clocks, func(t int64) bool { return abs(t-round.now) > tolerance }))
+
+	p.skews = map[rpc.NodeID]int64{}
+	for id, a := range p.arrivals {
+		if skew := a.heartbeat.At + mono - a.received - round.now; abs(skew) > tolerance && 2*agreeing > voices {
+			p.skews[id] = skew
+			delete(round.arrivals, id)
+		}
+	}
+	round.senders = slices.Sorted(maps.Keys(round.arrivals))
+	for _, id := range members {
+		if p.arrivals[id] == nil {
+			round.absent = append(round.absent, id)
+		}
+	}
+	return round
+}

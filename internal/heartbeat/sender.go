@@ -1,0 +1,473 @@
+package heartbeat
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+const (
+	// longPause is the gap between two heartbeats in which a sender may have given up
+	// unseen. The least patient of them wait five seconds.
+	longPause = 4500
+	// unheardTimeout is how long an intake stays ready when no partition commits its heartbeats.
+	unheardTimeout = 6 * second
+	// readyTimeout is how long a starting or returning intake waits for the last partitions before it is ready without them.
+	readyTimeout = 5 * second
+
+	// missedEvery is how often senders that are turned away unidentified start a new epoch.
+	missedEvery = 3 * second
+
+	// manyPeers is the number of nodes from which sending to them all is most of what an idle intake does.
+	manyPeers = 100
+
+	// catchUpWithin keeps the age of a heartbeat within the tolerance for clocks.
+	catchUpWithin  = 3 * time.Second
+	sendTimeout    = 2500 * time.Millisecond
+	goodbyeTimeout = 2500 * time.Millisecond
+)
+
+// MaxSuspension is how long a stopping intake may be silent. With the time since its last heartbeat, it is well short of a loss.
+const MaxSuspension = 1200 * time.Millisecond
+
+// SenderConfig is what a Sender needs.
+type SenderConfig struct {
+	// Name is the URL at which senders reach this intake.
+	Name       string
+	Partitions int
+	// Seed is the cluster's, for hashing series.
+	Seed      uint64
+	Placement Placement
+	// Template gives the settings to assume for a tenant that cannot be looked up. Nil means the defaults.
+	Template func() tenant.Settings
+	// CatchUp waits until Begin has been called for every write that has reached
+	// the machine, or reports false. Nil means that requests never lie unread.
+	CatchUp func(context.Context) bool
+	// Unreachable reports whether senders seem unable to reach the cluster. Nil means that they always can.
+	Unreachable func() bool
+	Network     Network
+	Clock       clock.Clock
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// A Sender is an intake's source of heartbeats. It is safe for concurrent use.
+type Sender struct {
+	cfg       SenderConfig
+	wake      chan struct{}
+	sentBytes prometheus.Counter
+	epochs    prometheus.Counter
+
+	mu                 sync.Mutex
+	time               steadyClock
+	tracker            *tracker
+	epoch, last        int64 // the time of the epoch's first heartbeat, and of its last
+	lastSent, woke     int64 // the time of the last heartbeat that was sent, and of the last to end a long silence
+	goodbye            int64 // the time from which heartbeats say so, or zero
+	leaving, suspended bool
+	missed             string // how senders were turned away unidentified in this epoch
+	peers              map[rpc.NodeID]*peer
+	silent             map[rpc.NodeID]bool // nodes whose last call failed, though they may be running
+	waitedFor          []bool              // by partition
+	skew               int64               // how far most nodes say this clock is ahead, or zero
+	// firstHeard and lastHeard are when any partition was seen to commit a heartbeat, since the intake last went unheard, in monotonic time.
+	firstHeard, lastHeard int64
+	heard, inTouch, ready bool
+	unanswered            int // heartbeats since then
+	changed               chan struct{}
+}
+
+// A peer is a node that holds replicas, as of its last ack.
+type peer struct {
+	answered int64 // the time of the heartbeat
+	leads    partitionSet
+	skew     int64
+}
+
+// NewSender returns a Sender that is silent until Run.
+func NewSender(cfg SenderConfig) *Sender {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Template == nil {
+		cfg.Template = tenant.Defaults
+	}
+	if cfg.CatchUp == nil {
+		cfg.CatchUp = func(context.Context) bool { return true }
+	}
+	s := &Sender{
+		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
+		tracker: newTracker(cfg.Partitions), peers: map[rpc.NodeID]*peer{}, silent: map[rpc.NodeID]bool{},
+		waitedFor: make([]bool, cfg.Partitions),
+	}
+	s.time.adopt(cfg.Clock.Now().UnixMilli(), s.mono())
+	metrics := promauto.With(cfg.Metrics)
+	s.sentBytes = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_heartbeat_sent_bytes_total", Help: "Bytes of heartbeats that this intake has sent.",
+	})
+	s.epochs = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tidemark_heartbeat_interruptions_total", Help: "Times that this intake may have missed senders, each of which freezes watermarks.",
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_heartbeat_missing_partitions", Help: "Partitions that do not wait for this intake, whose tenants it cannot serve.",
+	}, s.missingPartitions)
+	return s
+}
+
+func (s *Sender) missingPartitions() (n float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, ok := range s.waitedFor {
+		if !ok {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Sender) mono() int64 { return s.cfg.Clock.Mono().Milliseconds() }
+func (s *Sender) now() int64  { return s.time.at(s.mono()) }
+
+// Now returns the intake's time, which a step of the wall clock does not move.
+func (s *Sender) Now() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.UnixMilli(s.now())
+}
+
+// Ready reports whether a load balancer should send writes here.
+func (s *Sender) Ready() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ready && s.goodbye == 0
+}
+
+// Run sends a heartbeat at the start of every second, as all intakes do, until ctx ends.
+func (s *Sender) Run(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for {
+		if hb, ok := s.next(); ok && s.catchUp(ctx) {
+			for to, m := range s.complete(hb) {
+				calls.Go(func() { s.send(ctx, to, m) })
+			}
+		}
+		select {
+		case <-time.After(untilPhase(s.Now().UnixMilli(), 0)):
+		case <-s.wake:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// catchUp comes between a heartbeat's time and its holds. An intake that cannot read
+// its requests sends no heartbeat, and so fares like one that is cut off.
+func (s *Sender) catchUp(ctx context.Context) bool {
+	within, cancel := context.WithTimeout(ctx, catchUpWithin)
+	defer cancel()
+	if s.cfg.CatchUp(within) {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unanswered += int(catchUpWithin / time.Second)
+	if s.ready && ctx.Err() == nil {
+		s.cfg.Logger.Warn("requests lie unread, so this intake sends no heartbeat; it lacks processor time or file descriptors")
+	}
+	return false
+}
+
+// untilPhase returns the time until a clock next reads phase past a whole
+// second. A timer that fires a little early does not get a second turn.
+func untilPhase(now, phase int64) time.Duration {
+	const early = 50
+	return time.Duration(second+early-(now+early-phase+second)%second) * time.Millisecond
+}
+
+// Missed reports that a sender was turned away before its tenant was known, and
+// says how. Watermarks freeze, as they do when an intake restarts.
+func (s *Sender) Missed(how string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.missed = how
+}
+
+// MarkLeaving reports that load balancers are being told to stay away. If that goes for every intake, watermarks stand still.
+func (s *Sender) MarkLeaving() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leaving = true
+}
+
+// Drain waits for the end of the requests that are in flight now, or of ctx.
+func (s *Sender) Drain(ctx context.Context) {
+	s.mu.Lock()
+	waiting := slices.Collect(maps.Keys(s.tracker.active))
+	s.mu.Unlock()
+	for len(waiting) > 0 && clock.Sleep(ctx, 20*time.Millisecond) {
+		s.mu.Lock()
+		waiting = slices.DeleteFunc(waiting, func(f *activeRequest) bool {
+			_, flying := s.tracker.active[f]
+			return !flying
+		})
+		s.mu.Unlock()
+	}
+}
+
+// Suspend stops the heartbeats, and so the watermarks, until Goodbye. Call it before senders
+// can no longer connect. Unless Goodbye follows within MaxSuspension, the intake is taken for lost.
+func (s *Sender) Suspend() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.suspended = true
+}
+
+// Goodbye tells the partitions that this intake is stopping and has turned
+// nobody away, so that they need not freeze. Requests still in flight count as
+// refused. Call it while Run still runs. It waits briefly for the partitions to commit it.
+func (s *Sender) Goodbye(ctx context.Context) {
+	s.mu.Lock()
+	if s.goodbye == 0 {
+		s.goodbye = s.last + 1
+		for f := range s.tracker.active {
+			s.tracker.refuse(f, "shutdown", "the intake stopped before it could answer", s.now())
+		}
+		s.notifyChanged()
+	}
+	s.mu.Unlock()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	ctx, cancel := context.WithTimeout(ctx, goodbyeTimeout)
+	defer cancel()
+	for {
+		s.mu.Lock()
+		done := slices.Min(s.tracker.committed) >= s.goodbye && !slices.Contains(s.waitedFor, true)
+		changed := s.changed
+		s.mu.Unlock()
+		if done {
+			return
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Sender) notifyChanged() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// next returns the next heartbeat, without its holds, unless the intake has fallen silent.
+func (s *Sender) next() (watermark.Heartbeat, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.suspended && s.goodbye == 0 {
+		return watermark.Heartbeat{}, false
+	}
+	s.checkContinuity()
+	s.unanswered++
+	return watermark.Heartbeat{
+		Intake: s.cfg.Network.Self(), Epoch: s.epoch, At: s.last, Name: s.cfg.Name,
+		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0,
+		Unreachable: s.cfg.Unreachable != nil && s.cfg.Unreachable(),
+	}, true
+}
+
+// complete returns a heartbeat's message for every node that holds a replica.
+func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
+	s.mu.Lock()
+	if s.wasPaused(hb.At) {
+		s.woke = hb.At
+	}
+	if s.missed != "" && hb.At-s.epoch >= missedEvery {
+		s.startEpoch(s.missed) // Not before now, as it may have been a request for which this heartbeat has waited.
+		s.missed, hb.Epoch = "", s.epoch
+	}
+	s.lastSent = hb.At
+	holds := s.tracker.holds(hb.At)
+	hb.Stored = s.tracker.retries.stored(hb.At)
+	leads := make(map[rpc.NodeID]partitionSet, len(s.peers))
+	for id, node := range s.peers {
+		leads[id] = node.leads
+	}
+	var upToDate partitionSet
+	for p, at := range s.tracker.committed {
+		if hb.At-at < 3*second/2 {
+			upToDate.add(model.Partition(p))
+		}
+	}
+	beyondReach := s.beyondReach()
+	s.mu.Unlock()
+	hb.Split = mayBeSplit(beyondReach, upToDate, s.cfg.Partitions, s.cfg.Placement)
+	messages := splitByNode(hb, holds, leads, s.cfg.Partitions, s.cfg.Placement)
+	if len(messages) > manyPeers && !hb.Goodbye {
+		skipFollowers(messages, leads, upToDate, s.cfg.Partitions, s.cfg.Placement)
+	}
+	return messages
+}
+
+func (s *Sender) wasPaused(now int64) bool { return s.lastSent != 0 && now-s.lastSent > longPause }
+
+// checkContinuity sets the time of the next heartbeat, and starts a new epoch if
+// senders may have been missed since the last.
+func (s *Sender) checkContinuity() {
+	mono := s.mono()
+	wasStepped := s.time.step != 0
+	gap := mono - s.time.followed
+	lostTouch := s.checkTouch(mono)
+	var why string
+	switch jumped := s.time.follow(s.cfg.Clock.Now().UnixMilli(), mono, s.skew != 0); {
+	case jumped:
+		why = "its clock was set"
+		s.forgetOldTime()
+	case gap > longPause:
+		why = "it was paused"
+	case lostTouch:
+		why = "no partition records its heartbeats"
+	case s.time.step != 0 && !wasStepped:
+		s.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(s.time.step)*time.Millisecond)
+	}
+	s.last = max(s.now(), s.last+1)
+	if s.epoch == 0 {
+		s.epoch = s.last
+	} else if why != "" {
+		s.startEpoch(why)
+	}
+}
+
+// startEpoch starts a new epoch with the latest heartbeat.
+func (s *Sender) startEpoch(why string) {
+	s.cfg.Logger.Warn("this intake may have missed senders, so watermarks will freeze", "because", why)
+	s.epochs.Inc()
+	s.epoch = s.last
+}
+
+// forgetOldTime drops what was stamped before the clock jumped. The freeze that follows stands in for it.
+func (s *Sender) forgetOldTime() {
+	active := s.tracker.active
+	s.tracker = newTracker(s.cfg.Partitions)
+	s.last = 0
+	s.lastSent = 0
+	s.woke = 0
+	s.skew = 0
+	s.tracker.active = active
+	for f := range active {
+		f.began, f.arrived = s.now(), s.now()
+	}
+	clear(s.peers)
+}
+
+// checkTouch has an intake that goes unheard start over, and reports whether it just has. The partitions stop waiting
+// for it, and if one link that is back for a moment made it ready, it would attract senders that nothing holds for.
+func (s *Sender) checkTouch(mono int64) (lost bool) {
+	if s.inTouch && mono-s.lastHeard < unheardTimeout {
+		return false
+	}
+	lost = s.inTouch
+	s.inTouch = false
+	s.ready = false
+	clear(s.waitedFor)
+	return lost
+}
+
+func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	body := m.encode()
+	s.sentBytes.Add(float64(len(body)))
+	answer, err := s.cfg.Network.Call(ctx, to, rpc.Control, methodSend, body)
+	var reply *ack
+	if err == nil {
+		reply, err = decodeAck(answer, m.At)
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteOutcome(to, err)
+	node := s.peers[to]
+	switch {
+	case m.Epoch != s.epoch, node != nil && (node.answered > m.At || (node.answered == m.At && err != nil)):
+	case err != nil:
+		delete(s.peers, to)
+	default:
+		s.peers[to] = s.applyAck(reply, m.At)
+		if reply.skew != 0 || s.skew != 0 {
+			s.checkSkew()
+		}
+		s.notifyChanged()
+	}
+}
+
+func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
+	node := &peer{answered: sentAt}
+	if s.now()-sentAt <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
+		node.skew = reply.skew
+	}
+	mono := s.mono()
+	progress := false
+	for _, p := range reply.led {
+		if int(p.partition) >= len(s.waitedFor) {
+			continue
+		}
+		node.leads.add(p.partition)
+		// A deposed leader that has not noticed knows only of older heartbeats.
+		if committed := &s.tracker.committed[p.partition]; p.at != 0 && p.at >= *committed {
+			progress = progress || p.at > *committed
+			*committed = p.at
+			s.waitedFor[p.partition] = p.awaited
+		}
+	}
+	if progress {
+		if !s.inTouch {
+			s.heard = true
+			s.inTouch = true
+			s.firstHeard = mono
+		}
+		s.lastHeard = mono
+		s.unanswered = 0
+		s.ready = s.ready || mono-s.firstHeard >= readyTimeout || !slices.Contains(s.waitedFor, false)
+	}
+	s.tracker.release(reply.released)
+	s.tracker.retries.await(reply.awaited)
+	return node
+}
+
+func (s *Sender) checkSkew() {
+	var skew int64
+	voters, against := 0, 0
+	for id, node := range s.peers {
+		if node.answered < s.last-unheardTimeout {
+			delete(s.peers, id)
+			continue
+		}
+		voters++
+		if node.skew != 0 {
+			against++
+			skew = node.skew
+		}
+	}
+	if 2*against <= voters {
+		skew = 0
+	}
+	if skew != 0 && s.skew == 0 {
+		s.cfg.Logger.Error("this intake's clock disagrees with the cluster's; it takes no writes until the clock is set right", "ahead", time.Duration(skew)*time.Millisecond)
+	}
+	s.skew = skew
+}

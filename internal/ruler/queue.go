@@ -1,0 +1,142 @@
+package ruler
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// immediately is the due of work that waits for no watermark.
+const immediately = math.MinInt64
+
+// watermarkStep is how far a healthy watermark moves at a time.
+const watermarkStep = time.Second
+
+// A job is a group that this node looks after. It is in its tenant's queue, backing off, or under way.
+type job struct {
+	id    uint64
+	owner *ownerPartition
+	queue *tenantQueue
+	// source is nil for a group that has been deleted.
+	source   *catalog.RuleGroup
+	listedAt uint64
+	dropped  bool
+
+	// due is the time that the tenant's watermark must pass.
+	due     int64
+	queued  bool
+	index   int
+	backoff time.Duration
+
+	// work belongs to the step under way.
+	work work
+}
+
+// A tenantQueue is one tenant's jobs on this node, earliest first. They share a
+// watermark, so a tick has to look only at the first.
+type tenantQueue struct {
+	tenant     string
+	known      *tenant.Tenant
+	due        jobQueue
+	backingOff map[*job]time.Duration
+	groups     *tenantGroups
+
+	jobs, running int
+	// outlook is the latest that the whole cluster has confirmed.
+	outlook watermark.Outlook
+	// askedAt is the owner partition's clock when it was last asked for.
+	askedAt                       int64
+	advancedAt                    time.Duration
+	asking, unreachable, runnable bool
+}
+
+func (l *tenantQueue) earliest() *job {
+	if len(l.due) == 0 {
+		return nil
+	}
+	return l.due[0]
+}
+
+func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
+	if o.Tenant < l.outlook.Tenant {
+		return
+	}
+	if o.Tenant > l.outlook.Tenant {
+		l.advancedAt = now
+	}
+	l.outlook = o
+	l.wakeEarly(now)
+}
+
+func (l *tenantQueue) ready() bool {
+	return len(l.due) > 0 && l.due[0].due < l.outlook.Tenant && l.running < maxRunningPerTenant
+}
+
+// startDelay spreads the windows of the watermark's latest step over the time until
+// the next. Started together, they would stand in the way of dashboards.
+func (l *tenantQueue) startDelay(j *job, now time.Duration) time.Duration {
+	if j.due <= l.outlook.Tenant-watermarkStep.Milliseconds() {
+		return 0
+	}
+	return l.advancedAt + watermarkStep - time.Duration(l.outlook.Tenant-j.due)*time.Millisecond - now
+}
+
+func (l *tenantQueue) enqueue(j *job, due int64) {
+	j.due, j.queued = due, true
+	heap.Push(&l.due, j)
+}
+
+// remove takes a job out of the queue. It reports false for one that is under way.
+func (l *tenantQueue) remove(j *job) bool {
+	if j.queued {
+		j.queued = false
+		heap.Remove(&l.due, j.index)
+		return true
+	}
+	_, backingOff := l.backingOff[j]
+	delete(l.backingOff, j)
+	return backingOff
+}
+
+func (l *tenantQueue) backOff(j *job, until time.Duration) {
+	if l.backingOff == nil {
+		l.backingOff = map[*job]time.Duration{}
+	}
+	l.backingOff[j] = until
+}
+
+func (l *tenantQueue) endBackoffs(now time.Duration) {
+	for j, until := range l.backingOff {
+		if until <= now {
+			delete(l.backingOff, j)
+			l.enqueue(j, j.due)
+		}
+	}
+}
+
+type jobQueue []*job
+
+func (q jobQueue) Len() int           { return len(q) }
+func (q jobQueue) Less(i, j int) bool { return q[i].due < q[j].due }
+
+func (q jobQueue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *jobQueue) Push(x any) {
+	j := x.(*job)
+	j.index = len(*q)
+	*q = append(*q, j)
+}
+
+func (q *jobQueue) Pop() any {
+	last := len(*q) - 1
+	j := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return j
+}

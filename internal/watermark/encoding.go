@@ -1,0 +1,206 @@
+package watermark
+
+import (
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
+)
+
+// Encode returns the log entry.
+func (t *Tick) Encode() []byte {
+	m := &watermarkpb.Tick{
+		Now:        t.Now,
+		Heartbeats: codec.Convert(t.Heartbeats, Heartbeat.ToProto),
+		Lost:       codec.Convert(t.Lost, func(id rpc.NodeID) uint64 { return uint64(id) }),
+	}
+	if t.All != 0 {
+		m.AllWithin = new(t.Now - t.All)
+		m.IntakesVersion = t.IntakesVersion
+	}
+	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Tick{Tick: m}})
+}
+
+// Release returns the log entry that lets go of all that held a tenant's watermark at the given time.
+func Release(tenant string, at int64) []byte {
+	return codec.AppendProto(nil, &watermarkpb.Entry{Entry: &watermarkpb.Entry_Release{Release: releaseToProto(tenant, at)}})
+}
+
+func releaseToProto(tenant string, at int64) *watermarkpb.Release {
+	return &watermarkpb.Release{Tenant: []byte(tenant), At: at}
+}
+
+// CheckEntry returns the error that State.Apply would return for an entry.
+func CheckEntry(entry []byte) error {
+	_, _, err := decodeEntry(entry)
+	return err
+}
+
+// decodeEntry returns either a tick or a release.
+func decodeEntry(entry []byte) (*Tick, *watermarkpb.Release, error) {
+	var m watermarkpb.Entry
+	if err := codec.UnmarshalStrict(entry, &m); err != nil {
+		return nil, nil, err
+	}
+	if m.GetTick() == nil && m.GetRelease() == nil {
+		return nil, nil, fmt.Errorf("%w: the watermark entry is empty", codec.ErrMalformed)
+	}
+	if release := m.GetRelease(); release != nil {
+		return nil, release, nil
+	}
+	var d decoder
+	tick := d.tick(m.GetTick())
+	return tick, nil, d.err
+}
+
+// A decoder converts messages, and remembers if one was not valid.
+type decoder struct{ err error }
+
+func (d *decoder) fail(format string, args ...any) {
+	d.err = fmt.Errorf("%w: %s", codec.ErrMalformed, fmt.Sprintf(format, args...))
+}
+
+func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
+	t := &Tick{
+		Now:        m.Now,
+		Heartbeats: codec.Convert(m.Heartbeats, d.heartbeat),
+		Lost:       codec.Convert(m.Lost, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
+	}
+	if m.AllWithin != nil {
+		t.All = m.Now - *m.AllWithin
+		t.IntakesVersion = m.IntakesVersion
+	}
+	return t
+}
+
+// ToProto returns the heartbeat's message.
+func (hb Heartbeat) ToProto() *watermarkpb.Heartbeat {
+	m := &watermarkpb.Heartbeat{
+		Intake: uint64(hb.Intake), At: hb.At, EpochAge: hb.At - hb.Epoch, Name: []byte(hb.Name),
+		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split, Unreachable: hb.Unreachable,
+		Stored: codec.Convert(hb.Stored, Upload.toProto),
+	}
+	numbers := map[string]uint32{}
+	number := func(text string) uint32 {
+		if text != "" && numbers[text] == 0 {
+			m.Texts = append(m.Texts, []byte(text))
+			numbers[text] = uint32(len(m.Texts))
+		}
+		return numbers[text]
+	}
+	for _, h := range hb.Holds {
+		hold := &watermarkpb.Hold{
+			Terms: h.Terms.ToProto(), Kind: uint32(h.Kind), Seen: h.Seen - hb.At, Until: h.Until - hb.At, From: h.From - h.Seen, Unread: h.Unread,
+			Sender: number(h.Sender), Reason: number(h.Reason), Detail: number(h.Detail),
+		}
+		if h.Kind != Refused {
+			hold.To = h.To - h.From
+			hold.Upload = h.Upload.toProto()
+			hold.Streams = codec.Convert(h.Streams, func(s Stream) *watermarkpb.Stream { return &watermarkpb.Stream{Id: s.ID, Age: s.Age} })
+			hold.NewSeries = h.NewSeries.toProto()
+			hold.Witness = witness{id: h.Witness, longest: h.Longest}.toProto()
+		}
+		m.Holds = append(m.Holds, hold)
+	}
+	return m
+}
+
+// HeartbeatFromProto is the inverse of Heartbeat.ToProto.
+func HeartbeatFromProto(m *watermarkpb.Heartbeat) (Heartbeat, error) {
+	if m == nil {
+		return Heartbeat{}, fmt.Errorf("%w: the heartbeat is missing", codec.ErrMalformed)
+	}
+	var d decoder
+	hb := d.heartbeat(m)
+	return hb, d.err
+}
+
+func (d *decoder) heartbeat(m *watermarkpb.Heartbeat) Heartbeat {
+	hb := Heartbeat{
+		Intake: rpc.NodeID(m.Intake), At: m.At, Epoch: m.At - m.EpochAge, Name: string(m.Name),
+		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split, Unreachable: m.Unreachable,
+		Stored: codec.Convert(m.Stored, uploadFromProto),
+	}
+	texts := []string{""}
+	for _, text := range m.Texts {
+		texts = append(texts, string(text))
+	}
+	for _, hold := range m.Holds {
+		if last := max(hold.Sender, hold.Reason, hold.Detail); last >= uint32(len(texts)) {
+			d.fail("a hold names text %d of %d", last, len(m.Texts))
+			break
+		}
+		h := Hold{
+			Terms: TermsFromProto(hold.Terms), Kind: d.kind(hold.Kind), Seen: m.At + hold.Seen, Until: m.At + hold.Until, Unread: hold.Unread,
+			Sender: texts[hold.Sender], Reason: texts[hold.Reason], Detail: texts[hold.Detail],
+		}
+		h.From = h.Seen + hold.From
+		if h.Kind != Refused {
+			h.To = h.From + hold.To
+			h.Upload = uploadFromProto(hold.Upload)
+			h.Streams = codec.Convert(hold.Streams, func(s *watermarkpb.Stream) Stream { return Stream{ID: s.Id, Age: s.Age} })
+			h.NewSeries = codec.Convert(hold.NewSeries, d.pattern)
+			w := witnessFromProto(hold.Witness)
+			h.Witness = w.id
+			h.Longest = w.longest
+		}
+		hb.Holds = append(hb.Holds, h)
+	}
+	return hb
+}
+
+// ToProto returns the terms' message.
+func (t Terms) ToProto() *watermarkpb.Terms {
+	return &watermarkpb.Terms{Tenant: []byte(t.Tenant), Lateness: t.Lateness, Horizon: t.Horizon}
+}
+
+// TermsFromProto is the inverse of Terms.ToProto.
+func TermsFromProto(m *watermarkpb.Terms) Terms {
+	return Terms{Tenant: string(m.GetTenant()), Lateness: m.GetLateness(), Horizon: m.GetHorizon()}
+}
+
+func (d *decoder) kind(kind uint32) Kind {
+	if kind > uint32(Failed) {
+		d.fail("a hold of unknown kind %d", kind)
+	}
+	return Kind(kind)
+}
+
+func (u Upload) toProto() *watermarkpb.Upload {
+	if u == (Upload{}) {
+		return nil
+	}
+	return &watermarkpb.Upload{Key: u.Key, Length: u.Length}
+}
+
+func uploadFromProto(m *watermarkpb.Upload) Upload {
+	return Upload{Key: m.GetKey(), Length: m.GetLength()}
+}
+
+func (w witness) toProto() *watermarkpb.Witness {
+	if w.longest == 0 {
+		return nil
+	}
+	return &watermarkpb.Witness{IdHigh: w.id.Hi, IdLow: w.id.Lo, Longest: w.longest, Placed: w.placed}
+}
+
+func witnessFromProto(m *watermarkpb.Witness) witness {
+	if m.GetLongest() == 0 {
+		return witness{}
+	}
+	return witness{id: model.SeriesID{Hi: m.IdHigh, Lo: m.IdLow}, longest: m.Longest, placed: m.Placed}
+}
+
+func (ps Patterns) toProto() [][]byte {
+	return codec.Convert(ps, func(p model.Labels) []byte { return p })
+}
+
+func (d *decoder) pattern(encoded []byte) model.Labels {
+	p := append(model.Labels{}, encoded...)
+	if len(p) > 0 && !p.Valid() {
+		d.fail("a pattern that is not in the canonical encoding of labels")
+	}
+	return p
+}

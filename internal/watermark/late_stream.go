@@ -1,0 +1,118 @@
+package watermark
+
+import "maps"
+
+const (
+	// maxLateStreams bounds the streams that are remembered for one tenant. Others hold as any backlog does.
+	maxLateStreams = 4096
+	// lateStreamRetention is how long a stream is remembered after it was last seen late, unless its tenant is held.
+	lateStreamRetention = 3 * minute
+)
+
+// A Stream stands for the series that one sender sends together, and says how old their points were on arrival.
+type Stream struct {
+	ID  uint32
+	Age int64
+}
+
+// A lateStream is a stream that has come behind the watermark. If it keeps coming
+// at one age, its clock is slow or its path long: a backlog would gain. Such
+// points hold nothing in good health, so they hold nothing after an outage
+// either, or the watermark would never get past them. At any other age they do.
+type lateStream struct {
+	usual            int64 // the age that has proved steady, or zero
+	candidate, since int64 // another age at which it has been coming, or zero, and since when
+	seen             int64 // to within a minute
+}
+
+// sameAge allows for the time that a sender spends filling a batch.
+func (t Terms) sameAge(age, known int64) bool {
+	return known != 0 && max(age-known, known-age) <= t.Lateness/3
+}
+
+// behind errs towards no, since a hold is seen no earlier than any of its streams.
+func (h *Hold) behind(s Stream, mark int64) bool { return h.Seen-s.Age <= mark }
+
+// isUsuallyLate reports whether all of a hold's points are as late as usual, or too late already.
+func (s *State) isUsuallyLate(h *Hold, mark int64) bool {
+	known := s.lateStreams[h.Tenant]
+	for _, stream := range h.Streams {
+		if !h.sameAge(stream.Age, known[stream.ID].usual) && !h.behind(stream, mark) {
+			return false
+		}
+	}
+	return len(h.Streams) > 0
+}
+
+// observeStream returns what a sighting makes of a stream's record, and whether that is news.
+// Only points behind the watermark give a stream an age, so a backlog that was waited for never gets one.
+func (s *State) observeStream(h *Hold, stream Stream, mark int64) (lateStream, bool) {
+	known := s.lateStreams[h.Tenant]
+	was, ok := known[stream.ID]
+	l := was
+	switch {
+	case h.Kind != Backlog, !ok && len(known) >= maxLateStreams:
+		return was, false
+	case h.sameAge(stream.Age, l.usual):
+	case !h.behind(stream, mark):
+		return was, false
+	case !h.sameAge(stream.Age, l.candidate):
+		l.candidate = stream.Age
+		l.since = h.Seen
+	case h.Seen-l.since >= max(h.Lateness*3/2, second):
+		l.usual = l.candidate
+		l.candidate = 0
+		l.since = 0
+	}
+	if l == was && h.Seen-l.seen < minute {
+		return was, false
+	}
+	l.seen = h.Seen
+	return l, true
+}
+
+func (s *State) changesLateStreams(h *Hold, mark int64) bool {
+	for _, stream := range h.Streams {
+		if _, changed := s.observeStream(h, stream, mark); changed {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) recordLateStreams(h *Hold, mark int64) {
+	for _, stream := range h.Streams {
+		if l, changed := s.observeStream(h, stream, mark); changed {
+			s.putLateStream(h.Tenant, stream.ID, l)
+		}
+	}
+}
+
+func (s *State) putLateStream(tenant string, id uint32, l lateStream) {
+	if s.lateStreams[tenant] == nil {
+		s.lateStreams[tenant] = map[uint32]lateStream{}
+	}
+	s.lateStreams[tenant][id] = l
+}
+
+// expireLateStreams spares those that an outage may have kept away, or given a backlog.
+func (s *State) expireLateStreams() {
+	clock := s.Clock()
+	lastLoss := int64(0)
+	for _, l := range s.losses {
+		lastLoss = max(lastLoss, l.last)
+		if l.calling() {
+			lastLoss = clock
+		}
+	}
+	for id, known := range s.lateStreams {
+		old := clock - lateStreamRetention
+		if len(s.troubles[id]) > 0 || lastLoss > old {
+			old = clock - retention
+		}
+		maps.DeleteFunc(known, func(_ uint32, l lateStream) bool { return l.seen < old })
+		if len(known) == 0 {
+			delete(s.lateStreams, id)
+		}
+	}
+}
