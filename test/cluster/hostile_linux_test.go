@@ -116,8 +116,8 @@ func (n *target) log(t require.TestingT) string {
 var (
 	longName = `count(last_over_time(count_values("` + strings.Repeat("x", 100_000) + `", vector(time()))[1d:1s]))`
 	longJoin = `count(last_over_time(label_join(count_values("v", vector(time())), "j", "` + strings.Repeat("x", 200_000) + `", "v", "v")[1d:1s]))`
-	// endless takes minutes and little memory.
-	endless = `max_over_time(mad_over_time(vector(time())[50s:1ms])[50s:1ms])`
+	// endless takes hours and little memory.
+	endless = `max_over_time(mad_over_time(vector(time())[100s:1ms])[100s:1ms])`
 )
 
 func TestQueriesThatWouldFillANodeAreRefused(t *testing.T) {
