@@ -213,7 +213,10 @@ func (s *siege) endure(t *testing.T, f flood) {
 
 	var tokens []string
 	for i := range f.tenants {
-		tokens = append(tokens, issue(t, s.nodes[0].URL, fmt.Sprint("hostile", i), "write", "read", "rules").Token)
+		tenant := fmt.Sprint("hostile", i)
+		tokens = append(tokens, issue(t, s.nodes[0].URL, tenant, "write", "read", "rules").Token)
+		// With the usual lateness, its rules would not run before the flood was over.
+		decode[any](t, call("PUT", s.nodes[0].URL+"/admin/tenants/"+tenant, `{"lateness_seconds": 1}`, bearer(adminToken)...))
 	}
 	if f.prepare != nil {
 		for i, r := range f.prepare() {
