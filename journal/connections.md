@@ -42,7 +42,7 @@ A full accept queue is a real trade-off, because the kernel may then be dropping
 If many tenants did, it is overloaded and sends no heartbeat, as before. If one did, that tenant is held. If strangers did, nothing is.
 
 **Still open.** During such floods a new connection waited for up to 2.5 s, and one of 28 requests timed out after 5 s. With TLS, 3,000 reconnecting clients with long headers still used up the processors and froze the watermarks;
-that was measured before long headers were slowed, but on a node of that size TLS hides them until they are refused anyway. Both need a limit on the rate of connections in front of the node.
+that was measured before long headers were slowed, but on a node of that size TLS hides them until they are refused anyway. Both need a limit on the rate of connections in front of the node, though [handshakes from one address](second-attack.md#handshakes) have since been limited.
 
 ## Writes that were larger than they counted
 

@@ -36,6 +36,7 @@ type conn struct {
 	stalled   atomic.Bool  // it waits for its client to take an answer
 	oversized atomic.Bool  // its headers are too large to be a write's
 	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
+	written   atomic.Bool  // something has been sent on it
 	// justAnswered says that it has not waited for its client since it last answered.
 	justAnswered atomic.Bool
 
@@ -102,6 +103,7 @@ func (c *conn) largestWriteCharge() int64 {
 // Write charges the connection for as long as the kernel has no room for p.
 func (c *conn) Write(p []byte) (int, error) {
 	c.since.Store(int64(c.listener.now()))
+	c.written.Store(true)
 	sent := 0
 	// Whatever fails here fails again below, where it is reported.
 	_ = c.raw.Write(func(fd uintptr) bool {
@@ -198,6 +200,9 @@ func (c *conn) Close() error {
 		delete(c.listener.conns, c)
 		c.listener.count(c.tenant, -1)
 		c.listener.open.Add(-1)
+		if c.secure {
+			c.listener.noteClosed(c)
+		}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package conntrack
 import (
 	"cmp"
 	"math"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -47,6 +48,8 @@ type Limits struct {
 	Bytes       func() int64
 	// Grace is how long a new connection has to send its request before it may be evicted.
 	Grace time.Duration
+	// Handshakes is how many TLS handshakes a second an address gets once it has wasted too many. 0 is no limit.
+	Handshakes int
 }
 
 // LimitsFor gives clients what the node's open files leave of three quarters of its file descriptors,
@@ -59,6 +62,8 @@ func LimitsFor(memory int64, free func() int64, files func() int) Limits {
 		Connections: func() int { return max(descriptors-files(), descriptors/6) },
 		Bytes:       func() int64 { return min(max(free(), memory/32), memory/3) },
 		Grace:       250 * time.Millisecond,
+		// A handshake and the longest headers take a few milliseconds, so this is a fraction of the processors.
+		Handshakes: 50 * runtime.GOMAXPROCS(0),
 	}
 }
 

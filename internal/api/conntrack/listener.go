@@ -49,7 +49,8 @@ type Listener struct {
 	*net.TCPListener
 	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
 	AcceptFailed func(how string)
-	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
+	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away,
+	// or that uses an address whose TLS connections have been turned away.
 	Overflowed func(tenant string)
 
 	fd      int32
@@ -76,6 +77,7 @@ type Listener struct {
 	// accepted counts the connections since the last round began, and opened counts those of them that each tenant has used.
 	accepted int
 	opened   map[string]int
+	wasteful map[string]*wasteful // by address
 }
 
 // Listen opens a TCP port.
@@ -86,7 +88,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 	}
 	in := &Listener{
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
-		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
+		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{}, wasteful: map[string]*wasteful{},
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
@@ -170,6 +172,11 @@ func (in *Listener) Close() error {
 // time of the call has been Seen or answered. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	for in.readAll(ctx) {
+		for tenant := range in.tenantsTurnedAway() {
+			if in.Overflowed != nil {
+				in.Overflowed(tenant)
+			}
+		}
 		if !in.backlogHigh.Load() || in.closed.Load() || in.blameOverflow() {
 			return true
 		}

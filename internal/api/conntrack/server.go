@@ -16,6 +16,9 @@ func ConfigureServer(server *http.Server) {
 		c := unwrap(accepted)
 		c.secure = accepted != net.Conn(c)
 		c.awaitRequest()
+		if c.secure && !c.listener.admitHandshake(c) {
+			_ = c.Close()
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		c.cancel.Store(&cancel)
 		return context.WithValue(ctx, key{}, c)

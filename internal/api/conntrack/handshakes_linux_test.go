@@ -1,0 +1,61 @@
+package conntrack
+
+import (
+	"bufio"
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnAddressThatWastesHandshakesIsTurnedAwayAndItsTenantsAreHeld(t *testing.T) {
+	limits := limitsOf(10_000, 1<<30)
+	limits.Handshakes = 1
+	in := listenWithin(t, limits)
+	var held []string
+	in.Overflowed = func(tenant string) { held = append(held, tenant) }
+	server := &httptest.Server{Listener: in, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0)}}
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Identify(w, r, r.URL.Path[1:]) })
+	ConfigureServer(server.Config)
+	server.StartTLS()
+	defer server.Close()
+
+	dial := func(from string) (net.Conn, error) {
+		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
+		return tls.DialWithDialer(dialer, "tcp", in.Addr().String(), &tls.Config{InsecureSkipVerify: true})
+	}
+	connect := func(from, tenant string) {
+		c, err := dial(from)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+		_, err = io.WriteString(c, "GET /"+tenant+" HTTP/1.1\r\nHost: tidemark\r\n\r\n")
+		require.NoError(t, err)
+		_, err = http.ReadResponse(bufio.NewReader(c), nil)
+		require.NoError(t, err)
+	}
+	const shared, other = "127.0.0.1", "127.0.0.2"
+	for range 20 {
+		connect(shared, "behind-the-same-balancer")
+	}
+
+	turnedAway := false
+	for i := 0; i < 1000 && !turnedAway; i++ {
+		c, err := dial(shared)
+		turnedAway = err != nil
+		if err == nil {
+			_ = c.Close()
+		}
+	}
+	require.True(t, turnedAway)
+	for range 20 {
+		connect(other, "elsewhere")
+	}
+	require.True(t, catchesUp(t, in, time.Minute))
+	require.Equal(t, []string{"behind-the-same-balancer"}, held)
+}
