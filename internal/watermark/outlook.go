@@ -41,7 +41,7 @@ type Outlook struct {
 	// Troubles are the spans in which a point that is missing is still awaited. They are in order, and do not touch.
 	Troubles []Span
 	// Stalls are troubles in which only a series that has been silent ever since is awaited. They come of requests
-	// of which all the known series were stored, so that nothing is missing but what waits in the sender's queue.
+	// of which all the known series were stored, however late, so that nothing is missing but what waits in the sender's queue.
 	Stalls []Span
 	// Refused describes series that have never been seen because a limit refused them. Their watermarks may be before Unseen.
 	Refused []Refusal

@@ -255,11 +255,9 @@ func (t trouble) outlook(terms Terms, limit int64) Outlook {
 	if t.kind == Refused || t.kind == Failed {
 		o.Refusal = t.sender + " (" + t.reason + ")"
 	}
-	// A backlog that is further behind than that shows in its own series, so it need not put others in doubt.
-	if t.kind == Backlog && t.to < limit-terms.Horizon {
-		o.Troubles = nil
-	}
-	if len(t.newSeries) > 0 {
+	// A backlog that is further behind than that has left no holes in other senders' series, and nor has a request
+	// of which all the known series were stored. But their senders may be backing off, with later points in the queue.
+	if (t.kind == Backlog && t.to < limit-terms.Horizon) || len(t.newSeries) > 0 {
 		o.Troubles, o.Stalls = nil, o.Troubles
 	}
 	for _, pattern := range t.newSeries {
