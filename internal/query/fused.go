@@ -29,10 +29,14 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.
 		}
 		p.points.Store(r.stats.Points)
 	}
-	rows, warnings, err := r.finishPlan(ctx, p.plan, g, results)
+	out, err := r.finishPlan(ctx, p.plan, g, s.lookback, results)
 	if err != nil {
 		return nil, nil, err
 	}
+	if out.Gathered {
+		r.stats.Path = Gathered
+	}
+	rows := out.Rows
 	var value parser.Value
 	err = r.onCore(ctx, 0, func(ctx context.Context) (err error) {
 		if err := r.reserveLabels(rows); err != nil {
@@ -45,7 +49,7 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.
 		}
 		return err
 	})
-	return value, warnings, err
+	return value, out.Annotations, err
 }
 
 // onCore runs this node's own part of the query in turns with other tenants' work.
@@ -119,20 +123,53 @@ func tasksOf(p *plan.Plan, g kernel.Grid, lookback time.Duration) []scan.Task {
 	scans := p.Scans(g, lookback)
 	tasks := make([]scan.Task, len(scans))
 	for i := range scans {
-		s := &scans[i]
-		tasks[i] = scan.Task{Kind: scan.Pipeline, Matchers: s.Matchers, Pipeline: &s.Pipeline}
-		tasks[i].MinT, tasks[i].MaxT = s.Pipeline.Window.Span(s.Pipeline.Grid)
+		tasks[i] = taskOf(&scans[i])
 	}
 	return tasks
 }
 
-func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, results [][][]byte) (rows []kernel.Row, warnings annotations.Annotations, err error) {
+func taskOf(s *plan.Scan) scan.Task {
+	t := scan.Task{Kind: scan.Pipeline, Matchers: s.Matchers, Pipeline: &s.Pipeline, DeferAbove: s.DeferAbove}
+	t.MinT, t.MaxT = s.Pipeline.Span(s.Pipeline.Grid)
+	return t
+}
+
+// coordinator implements plan.Coordinator.
+type coordinator struct{ *read }
+
+func (c coordinator) Grow(bytes int64) error        { return c.lease.Grow(bytes) }
+func (c coordinator) ReserveResult(bytes int) error { return c.lease.Grow(int64(bytes)) }
+
+func (c coordinator) Rescan(ctx context.Context, s plan.Scan, selected int) ([][]byte, error) {
+	// The same series must not count against the tenant's limit twice.
+	c.stats.Series = max(0, c.stats.Series-int64(selected))
+	var results [][][]byte
+	err := scan.OffCore(ctx, func(ctx context.Context) (err error) {
+		results, err = c.fetch(ctx, []scan.Task{taskOf(&s)})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+func (coordinator) Workers(ctx context.Context, milliseconds int) int {
+	return scan.Workers(ctx, milliseconds)
+}
+
+func (coordinator) Parallel(ctx context.Context, workers, milliseconds int, f func(context.Context, int) error) error {
+	return scan.Parallel(ctx, workers, milliseconds, f)
+}
+
+// finishPlan evaluates a plan, given the results of its scans.
+func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, lookback time.Duration, results [][][]byte) (out plan.Output, err error) {
 	turns := 0
 	if p.RegexSize() > regex.Small {
 		turns = scan.UninterruptedTurns
 	}
 	err = r.onCore(ctx, turns, func(ctx context.Context) (err error) {
-		rows, warnings, err = p.Evaluate(ctx, plan.Input{Grid: g, Results: results, Grow: r.lease.Grow})
+		out, err = p.Evaluate(ctx, plan.Input{Grid: g, Lookback: lookback, Results: results, Coordinator: coordinator{r}})
 		return err
 	})
 	switch {
@@ -141,5 +178,5 @@ func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, resu
 	case errors.Is(err, codec.ErrMalformed):
 		err = failure{ErrUnavailable, err}
 	}
-	return rows, warnings, err
+	return out, err
 }

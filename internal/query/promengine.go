@@ -120,12 +120,12 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 			results = results[1:]
 			continue
 		}
-		rows, warnings, err := r.finishPlan(ctx, s.Plan, s.Grid, results[:s.Plan.Leaves()])
+		out, err := r.finishPlan(ctx, s.Plan, s.Grid, lookback, results[:s.Plan.Leaves()])
 		if err != nil {
 			return nil, nil, err
 		}
-		data[i].Rows = rows
-		all.Merge(warnings)
+		data[i].Rows = out.Rows
+		all.Merge(out.Annotations)
 		results = results[s.Plan.Leaves():]
 	}
 	return data, all, nil

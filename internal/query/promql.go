@@ -100,7 +100,7 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
 		defer func() { a.selectors = r.selectors }()
 		r.stats.Path = Fused
-		if p.plan != nil {
+		if p.plan != nil && p.plan.Fits(s.grid()) {
 			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)
 		} else {
 			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, true)

@@ -118,9 +118,10 @@ type Path string
 
 // The paths, fastest first.
 const (
-	Fused Path = "fused" // by kernels alone, as far as possible on the nodes
-	Mixed Path = "mixed" // in part so, and the rest by Prometheus's engine
-	Raw   Path = "raw"   // by Prometheus's engine, from all the points
+	Fused    Path = "fused"    // by the nodes that hold the series, so that the coordinator combined only groups
+	Gathered Path = "gathered" // without Prometheus's engine, but single series were combined on the coordinator
+	Mixed    Path = "mixed"    // in part like those, and the rest by Prometheus's engine
+	Raw      Path = "raw"      // by Prometheus's engine, from all the points
 )
 
 // Stats say where a query's time went.

@@ -31,7 +31,7 @@ func TestRandomQueriesMatchPrometheus(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
 			t.Parallel()
 			answered := compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.resharded, 600)
-			for _, path := range []query.Path{query.Fused, query.Mixed, query.Raw} {
+			for _, path := range []query.Path{query.Fused, query.Gathered, query.Mixed, query.Raw} {
 				require.Positive(t, answered[path], "no answer came by the %s path", path)
 			}
 		})
@@ -48,7 +48,7 @@ func FuzzQueriesMatchPrometheus(f *testing.F) {
 // compareRandomly counts the answers that were not empty, by their path.
 func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, queries int) map[query.Path]int {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
-	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, resharded)})
+	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, resharded), DeferAbove: int(1-seed%2) * 2})
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
 	if resharded > 0 {
 		cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: resharded})
@@ -222,11 +222,16 @@ func (d dice) vector(depth int) string {
 		return fmt.Sprintf("histogram_quantile(%s, %s)", d.of("0", "0.5", "0.99", "1.5"), d.of(
 			"rate(latency_bucket[5m])", "max by (le, Zone) (latency_bucket)", "(sum by (le) (rate(latency_bucket[5m])))", "sum(rate(native[5m]))"))
 	case 10:
-		return fmt.Sprintf("%s((%s)[%s] %s)", d.of("max_over_time", "count_over_time"), inner, d.of("5m:", "3m:20s", "10s:1m"), d.of("", "offset 70s"))
+		function := d.of("max_over_time", "count_over_time", "absent_over_time")
+		if d.IntN(3) == 0 {
+			function = d.of("rate", "irate", "delta", "changes", "deriv", "avg_over_time", "first_over_time", "last_over_time")
+			inner = exact
+		}
+		return fmt.Sprintf("%s((%s)[%s] %s)", function, inner, d.of("5m:", "3m:20s", "10s:1m"), d.of("", "", "offset 70s", "offset -20s"))
 	case 11:
 		return fmt.Sprintf("(%s) %s %s (%s)", inner, d.of("and", "or", "unless"), d.of("", "on (host)", "on ()", "ignoring (code, le)"), d.vector(depth-1))
 	case 12:
-		return d.join(exact)
+		return d.join(d.of(exact, exact, "("+d.join(exact)+")"))
 	case 13:
 		return fmt.Sprintf("quantile %s (%s, %s)", grouping, d.of("0", "0.5", "0.9", "1", "-1"), inner)
 	case 14:

@@ -39,14 +39,15 @@ func (e *Engine) View(ctx context.Context, id string, at time.Time, upcoming []*
 	}
 	v.tenant, v.readIndexes = t, readIndexes
 
+	grid := span{start: at, end: at}.grid()
 	var chosen []*Prepared
 	var tasks []scan.Task
 	var points int64
 	for _, p := range upcoming {
-		if last := p.points.Load(); p.plan != nil && last < maxPrefetchPoints/2-points {
+		if last := p.points.Load(); p.plan != nil && p.plan.Fits(grid) && last < maxPrefetchPoints/2-points {
 			chosen = append(chosen, p)
 			points += last
-			tasks = append(tasks, tasksOf(p.plan, span{start: at, end: at}.grid(), defaultLookback)...)
+			tasks = append(tasks, tasksOf(p.plan, grid, defaultLookback)...)
 		}
 	}
 	if len(chosen) < 2 {

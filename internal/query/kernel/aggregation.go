@@ -24,7 +24,7 @@ func (g Grouping) Append(dst, l model.Labels) model.Labels {
 		return dst
 	}
 	for name, _, rest, ok := l.Next(); ok; name, _, rest, ok = l.Next() {
-		if g.names(name) != g.Without {
+		if g.Picks(name) {
 			dst = append(dst, l[:len(l)-len(rest)]...)
 		}
 		l = rest
@@ -32,13 +32,14 @@ func (g Grouping) Append(dst, l model.Labels) model.Labels {
 	return dst
 }
 
-func (g Grouping) names(name []byte) bool {
+// Picks reports whether the grouping keeps a label.
+func (g Grouping) Picks(name []byte) bool {
 	for _, n := range g.Labels {
 		if n == string(name) {
-			return true
+			return !g.Without
 		}
 	}
-	return g.Without && schema.IsMetadataLabel(string(name))
+	return g.Without && !schema.IsMetadataLabel(string(name))
 }
 
 // Aggregation is one of PromQL's aggregations. With no Op it keeps every row as it is.
@@ -65,7 +66,8 @@ type Aggregator interface {
 	AppendTo(ctx context.Context, dst []byte) ([]byte, error)
 	// Merge takes the next entry of another aggregator's encoding.
 	Merge(r *codec.Reader) error
-	// Rows returns the result, in order of labels. An instant topk or bottomk is in order of rank.
+	// Rows returns the result. Groups are in order of labels, an instant topk or bottomk is in order
+	// of rank, and rows that were only kept are in the order in which they came.
 	Rows(ctx context.Context) ([]Row, error)
 	// Size is about the bytes held.
 	Size() int64
@@ -119,7 +121,7 @@ func (t *list) Merge(r *codec.Reader) error {
 	return r.Err()
 }
 
-func (t *list) Rows(ctx context.Context) ([]Row, error) { return Sorted(ctx, t.rows) }
+func (t *list) Rows(context.Context) ([]Row, error) { return t.rows, nil }
 
 func (t *list) Size() int64 { return t.size }
 

@@ -37,6 +37,9 @@ type Grid struct {
 // At is the time of step i.
 func (g Grid) At(i int) int64 { return g.Start + int64(i)*g.Step }
 
+// Valid reports whether a row can have so many steps.
+func (g Grid) Valid() bool { return g.Count > 0 && g.Count <= MaxSteps }
+
 // Absent stands in a row where a series has no value. It is Prometheus's
 // staleness marker, which means the same, and which no arithmetic produces.
 func Absent() float64 { return math.Float64frombits(value.StaleNaN) }
@@ -65,4 +68,16 @@ func Fill(row []float64, v float64) {
 	for i := range row {
 		row[i] = v
 	}
+}
+
+// Overlay copies values into a row, and reports whether it had none at their steps.
+func Overlay(row, values []float64) (apart bool) {
+	apart = true
+	for i, v := range values {
+		if Present(v) {
+			apart = apart && !Present(row[i])
+			row[i] = v
+		}
+	}
+	return apart
 }

@@ -37,15 +37,15 @@ func counter(random *rand.Rand, jitter int64) (t []int64, v []float64) {
 	return t, v
 }
 
-func pipeline(function, aggregation string) *kernel.Pipeline {
-	return &kernel.Pipeline{Grid: hour, Window: kernel.Window{Func: function, Range: 300_000}, Aggregation: kernel.Aggregation{Op: aggregation}}
+func evaluator(function string) *kernel.WindowEvaluator {
+	return kernel.NewWindowEvaluator(kernel.Window{Func: function, Range: 300_000}, hour)
 }
 
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 	random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
 	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: 5 * time.Minute}}
 	for _, name := range functions {
-		slider := kernel.NewWindowEvaluator(pipeline(name, "sum"))
+		window := evaluator(name)
 		for round := range 40 {
 			times, values := counter(random, int64(round%2*5000))
 			for i := 0; round%3 == 0 && i < len(values); i++ {
@@ -54,16 +54,16 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 			if round%5 == 0 {
 				values[random.IntN(len(values))] = []float64{math.NaN(), math.Inf(1), 1e30, -3}[round/5%4]
 			}
-			_, err := slider.Evaluate(times, values, row)
+			_, err := window.Evaluate(times, values, row)
 			require.NoError(t, err)
 			for step, got := range row {
-				var window promql.Series
+				var series promql.Series
 				for i, at := range times {
 					if at > hour.At(step)-300_000 && at <= hour.At(step) {
-						window.Floats = append(window.Floats, promql.FPoint{T: at, F: values[i]})
+						series.Floats = append(series.Floats, promql.FPoint{T: at, F: values[i]})
 					}
 				}
-				out, _ := promql.FunctionCalls[name](nil, promql.Matrix{window}, args, &promql.EvalNodeHelper{Ts: hour.At(step)})
+				out, _ := promql.FunctionCalls[name](nil, promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: hour.At(step)})
 				want := out[0].F
 				if got != want && !(math.IsNaN(got) && math.IsNaN(want)) {
 					t.Fatalf("%s, round %d, step %d: want %v, got %v", name, round, step, want, got)
@@ -170,9 +170,9 @@ func TestASeriesCostsNoAllocation(t *testing.T) {
 	labels, row := model.FromStrings("host", "a", "region", "b"), make([]float64, hour.Count)
 	table := kernel.NewAggregator(kernel.Aggregation{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"region"}}}, hour.Count)
 	for _, name := range functions {
-		slider := kernel.NewWindowEvaluator(pipeline(name, "sum"))
+		window := evaluator(name)
 		require.Zero(t, testing.AllocsPerRun(10, func() {
-			_, _ = slider.Evaluate(times, values, row)
+			_, _ = window.Evaluate(times, values, row)
 			_ = kernel.Op{Func: "*", Arg: 8}.Apply(t.Context(), hour, row)
 			_ = table.Add(labels, row)
 		}), name)
@@ -214,9 +214,9 @@ func BenchmarkSeries(b *testing.B) {
 						times[i][j] += int64(i) * 58
 					}
 				}
-				slider, table := kernel.NewWindowEvaluator(pipeline(name, "sum")), kernel.NewAggregator(kernel.Aggregation{Op: "sum"}, hour.Count)
+				window, table := evaluator(name), kernel.NewAggregator(kernel.Aggregation{Op: "sum"}, hour.Count)
 				for i := uint8(0); b.Loop(); i++ {
-					_, _ = slider.Evaluate(times[i], values[i], row)
+					_, _ = window.Evaluate(times[i], values[i], row)
 					_ = table.Add(nil, row)
 				}
 			})

@@ -27,6 +27,19 @@ func SplitMetric(l, metric, rest model.Labels) (_, _ model.Labels) {
 	}
 }
 
+// HasMetric reports whether any of the labels describes a metric.
+func HasMetric(l model.Labels) bool {
+	for name := range l.All() {
+		if string(name) > "__z" {
+			break
+		}
+		if schema.IsMetadataLabel(string(name)) {
+			return true
+		}
+	}
+	return false
+}
+
 // maxMetrics is more than an answer has room to name in its annotations.
 const maxMetrics = 32
 
@@ -34,11 +47,28 @@ const maxMetrics = 32
 // coordinator needs it for annotations, and to tell whether dropping the names may have made two series alike.
 type Metrics []model.Labels
 
+func (m Metrics) lacks(metric model.Labels) bool {
+	return len(m) < maxMetrics && !slices.ContainsFunc(m, func(l model.Labels) bool { return bytes.Equal(l, metric) })
+}
+
 // Add copies a metric, if it is new and there is room.
 func (m *Metrics) Add(metric model.Labels) {
-	if len(*m) < maxMetrics && !slices.ContainsFunc(*m, func(l model.Labels) bool { return bytes.Equal(l, metric) }) {
+	if m.lacks(metric) {
 		*m = append(*m, slices.Clone(metric))
 	}
+}
+
+// Union returns the metrics of both lists, as far as there is room. It changes neither.
+func (m Metrics) Union(other Metrics) Metrics {
+	if len(m) == 0 {
+		return other
+	}
+	for _, metric := range other {
+		if m.lacks(metric) {
+			m = append(slices.Clip(m), metric)
+		}
+	}
+	return m
 }
 
 // AppendTo appends what Read reads.
@@ -50,9 +80,11 @@ func (m Metrics) AppendTo(dst []byte) []byte {
 	return dst
 }
 
-// Read adds another list's metrics.
+// Read adds another list's metrics, which stay parts of the reader's bytes.
 func (m *Metrics) Read(r *codec.Reader) {
 	for range r.Count(1) {
-		m.Add(r.Bytes())
+		if metric := r.Bytes(); m.lacks(metric) {
+			*m = append(*m, metric)
+		}
 	}
 }

@@ -18,14 +18,19 @@ type Op struct {
 	Bool bool
 }
 
-// Negate is the Func of the unary minus.
-const Negate = "negate"
+// The Funcs that have no name in PromQL.
+const (
+	// Negate is the unary minus.
+	Negate = "negate"
+	// Exists turns every value into 1, and keeps the metric's name. Such a row is a few bytes when it is encoded.
+	Exists = "exists"
+)
 
 // Valid reports whether the op can be applied.
 func (o Op) Valid() bool { return arithmetic(o.Func) != nil || comparison(o.Func) != nil }
 
-// KeepsName reports whether the op only filters.
-func (o Op) KeepsName() bool { return !o.Bool && comparison(o.Func) != nil }
+// KeepsName reports whether rows still have their metric's name after the op.
+func (o Op) KeepsName() bool { return o.Func == Exists || (!o.Bool && comparison(o.Func) != nil) }
 
 // stepsPerCheck are computed between two calls of a context's Err. One remainder can take 20 microseconds.
 const stepsPerCheck = 256
@@ -64,7 +69,11 @@ func (o Op) Pair(ctx context.Context, dst, left, right []float64) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		for i := from; i < min(from+stepsPerCheck, len(left)); i++ {
+		to := min(from+stepsPerCheck, len(left))
+		if pairQuickly(o.Func, dst[from:to], left[from:to], right[from:to]) {
+			continue
+		}
+		for i := from; i < to; i++ {
 			a, b := left[i], right[i]
 			dst[i] = Absent()
 			if Present(a) && Present(b) {
@@ -73,6 +82,32 @@ func (o Op) Pair(ctx context.Context, dst, left, right []float64) error {
 		}
 	}
 	return nil
+}
+
+// pairQuickly is Pair for the two operators that most joins use, without a call for each step. It is false for any other.
+func pairQuickly(operator string, dst, left, right []float64) bool {
+	left, right = left[:len(dst)], right[:len(dst)]
+	switch operator {
+	case "*":
+		for i, a := range left {
+			dst[i] = paired(a*right[i], a, right[i])
+		}
+	case "/":
+		for i, a := range left {
+			dst[i] = paired(a/right[i], a, right[i])
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// paired returns v, which was computed from a and b, unless one of them is absent. Absent is a NaN, so v is then a NaN too.
+func paired(v, a, b float64) float64 {
+	if !math.IsNaN(v) || (Present(a) && Present(b)) {
+		return v
+	}
+	return Absent()
 }
 
 // Of applies the op to one number.
@@ -119,6 +154,8 @@ func arithmetic(name string) func(a, b float64) float64 {
 		return math.Max
 	case "clamp_max":
 		return math.Min
+	case Exists:
+		return func(_, _ float64) float64 { return 1 }
 	case "round":
 		return func(a, nearest float64) float64 { return math.Floor(a*(1/nearest)+0.5) / (1 / nearest) }
 	}

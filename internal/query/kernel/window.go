@@ -99,9 +99,9 @@ type WindowEvaluator struct {
 // bounds are the points of one step's window, as a slice's are.
 type bounds struct{ lo, hi int32 }
 
-// NewWindowEvaluator returns a WindowEvaluator for the window of a valid pipeline.
-func NewWindowEvaluator(p *Pipeline) *WindowEvaluator {
-	return &WindowEvaluator{window: p.Window, grid: p.Grid, loop: p.Window.loop(), bounds: make([]bounds, p.Grid.Count)}
+// NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
+func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
+	return &WindowEvaluator{window: w, grid: g, loop: w.loop()}
 }
 
 // Evaluate fills row from a series' points, which it may change. It returns the
@@ -154,6 +154,9 @@ func (s *WindowEvaluator) findBounds() {
 	lo := 0
 	hi := 0
 	end := s.grid.Start - s.window.Offset
+	if s.bounds == nil {
+		s.bounds = make([]bounds, s.grid.Count)
+	}
 	all := s.bounds
 	width := s.window.Range
 	step := s.grid.Step

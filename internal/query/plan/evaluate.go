@@ -3,45 +3,64 @@ package plan
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
+	"time"
 
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
 
 // ErrSameLabels is PromQL's error for two series that an expression has made alike.
 var ErrSameLabels = errors.New("vector cannot contain metrics with the same labelset")
 
-// Input is what the nodes did for a plan's Scans.
+// Input is what an evaluation starts from.
 type Input struct {
-	Grid kernel.Grid
-	// Results has, for each scan, the result of each node.
-	Results [][][]byte
-	// Grow is told of the memory that the evaluation takes, and may refuse it.
-	Grow func(bytes int64) error
+	Grid     kernel.Grid
+	Lookback time.Duration
+	// Results has, for each of the plan's Scans, the result of each node.
+	Results     [][][]byte
+	Coordinator Coordinator
 }
 
-// Evaluate returns the expression's value, in which no row is empty. It calls ctx.Err
-// at least once for each row that a part of the plan takes, and stops at its first error.
-func (p *Plan) Evaluate(ctx context.Context, in Input) ([]kernel.Row, annotations.Annotations, error) {
-	e := &evaluation{Input: in, ctx: ctx}
+// Coordinator is the node that evaluates a plan. Each context is Evaluate's.
+type Coordinator interface {
+	pipeline.Memory
+	// Rescan returns each node's result for a scan that replaces an earlier one, which selected so many series.
+	Rescan(ctx context.Context, s Scan, selected int) ([][]byte, error)
+	// Workers returns between how many cores to divide work of so many milliseconds.
+	Workers(ctx context.Context, milliseconds int) int
+	// Parallel calls f once for each worker, all at the same time.
+	Parallel(ctx context.Context, workers, milliseconds int, f func(ctx context.Context, worker int) error) error
+}
+
+// Output is the value of an expression.
+type Output struct {
+	// Rows has no empty row.
+	Rows        []kernel.Row
+	Annotations annotations.Annotations
+	// Gathered says that single series, and not just groups of them, had to be sent to the coordinator and combined there.
+	Gathered bool
+}
+
+// Evaluate calls ctx.Err at least once for each row that a part of the plan takes, and stops at its first error.
+func (p *Plan) Evaluate(ctx context.Context, in Input) (_ Output, err error) {
+	e := &evaluation{Input: in, ctx: ctx, root: p.root}
 	if err := e.grow(p.regexSize * regex.BytesPerStep); err != nil {
-		return nil, nil, err
+		return Output{}, err
 	}
-	rows, err := p.root.evaluate(e)
-	return rows, e.annotations, err
+	e.out.Rows, err = p.root.evaluate(e)
+	return e.out, err
 }
 
+// evaluation is the state of one Evaluate. Its Grid is that of the subquery that is being evaluated, if any.
 type evaluation struct {
 	Input
-	ctx         context.Context
-	annotations annotations.Annotations
+	ctx  context.Context
+	root node
+	out  Output
 }
 
 // node is a part of a plan. Its rows are the caller's to change.
@@ -49,7 +68,7 @@ type node interface {
 	evaluate(e *evaluation) ([]kernel.Row, error)
 }
 
-// take runs f, which adds to a table, and accounts for the growth.
+// take runs f, which adds to an aggregator, and accounts for the growth.
 func (e *evaluation) take(t kernel.Aggregator, f func() error) error {
 	before := t.Size()
 	if err := f(); err != nil {
@@ -63,80 +82,7 @@ func (e *evaluation) grow(bytes int) error {
 	if err := e.ctx.Err(); err != nil {
 		return err
 	}
-	return e.Grow(int64(bytes))
-}
-
-type leaf struct {
-	Scan
-	number    int
-	oneMetric bool // the selector names one metric
-	position  posrange.PositionRange
-	fixedTime *int64 // the time of its @
-}
-
-// grid is the steps that the nodes compute. With @ they are all alike, so one will do.
-func (l *leaf) grid(g kernel.Grid) kernel.Grid {
-	if l.fixedTime != nil {
-		g.Start, g.Count = *l.fixedTime, 1
-	}
-	return g
-}
-
-// canPushDown reports whether the nodes can do more. Once series of several metrics have
-// lost their names, they must meet here to see whether any two are now alike.
-func (l *leaf) canPushDown() bool {
-	return l.Pipeline.Aggregation.Op == "" && (l.oneMetric || l.Pipeline.KeepsName())
-}
-
-func (l *leaf) evaluate(e *evaluation) ([]kernel.Row, error) {
-	table := kernel.NewAggregator(l.Pipeline.Aggregation, l.grid(e.Grid).Count)
-	var metrics kernel.Metrics
-	for _, result := range e.Results[l.number] {
-		r := codec.NewReader(result)
-		for metrics.Read(r); r.Len() > 0; {
-			if err := e.take(table, func() error { return table.Merge(r) }); err != nil {
-				return nil, err
-			}
-		}
-		if err := r.Err(); err != nil {
-			return nil, err
-		}
-	}
-	if f := l.Pipeline.Window.Func; f == "rate" || f == "increase" {
-		for _, metric := range metrics {
-			if name := string(metric.Get(model.MetricName)); !namedAsCounter(name) {
-				e.annotations.Add(annotations.NewPossibleNonCounterInfo(name, l.position))
-			}
-		}
-	}
-	if l.oneMetric && len(metrics) > 1 {
-		// One name, but with different types or units, which were dropped too.
-		return nil, kernel.ErrNeedsEngine
-	}
-	rows, err := table.Rows(e.ctx)
-	if err != nil {
-		return nil, err
-	}
-	rows, err = e.distinct(rows)
-	if err != nil || l.fixedTime == nil {
-		return rows, err
-	}
-	return rows, e.repeat(rows)
-}
-
-// repeat gives rows of one value that value at every step.
-func (e *evaluation) repeat(rows []kernel.Row) error {
-	for i, r := range rows {
-		if err := e.grow(8 * e.Grid.Count); err != nil {
-			return err
-		}
-		rows[i].Values = slices.Repeat(r.Values, e.Grid.Count)
-	}
-	return nil
-}
-
-func namedAsCounter(name string) bool {
-	return name == "" || slices.ContainsFunc([]string{"_total", "_sum", "_count", "_bucket"}, func(s string) bool { return strings.HasSuffix(name, s) })
+	return e.Coordinator.Grow(int64(bytes))
 }
 
 // distinct drops empty rows and joins those with the same labels, which must not overlap.
@@ -156,25 +102,14 @@ func (e *evaluation) distinct(rows []kernel.Row) ([]kernel.Row, error) {
 		if first, ok := seen[string(r.Labels)]; !ok {
 			seen[string(r.Labels)] = r.Values
 			kept = append(kept, r)
-		} else if !overlay(first, r.Values) {
+		} else if !kernel.Overlay(first, r.Values) {
 			return nil, ErrSameLabels
 		}
 	}
 	return kept, nil
 }
 
-// overlay copies values into a row, and reports whether it had none at their steps.
-func overlay(row, values []float64) (apart bool) {
-	apart = true
-	for i, v := range values {
-		if kernel.Present(v) {
-			apart = apart && !kernel.Present(row[i])
-			row[i] = v
-		}
-	}
-	return apart
-}
-
+// scalarOperation is an Op on rows that have been merged.
 type scalarOperation struct {
 	op kernel.Op
 	to node
@@ -196,6 +131,7 @@ func (a *scalarOperation) evaluate(e *evaluation) ([]kernel.Row, error) {
 	return e.distinct(rows)
 }
 
+// aggregation is an aggregation of rows that have been merged.
 type aggregation struct {
 	spec kernel.Aggregation
 	of   node

@@ -1,18 +1,21 @@
-// Package plan splits a PromQL expression between the nodes that hold the
-// series and the node that was asked.
+// Package plan splits a PromQL expression between the nodes that hold the series and the coordinator.
 //
-// Each selector becomes a leaf: a kernel.Pipeline that takes with it as much of
-// the expression above it as can be done one series, or one node, at a time. What
-// is left, such as a join or a quantile, is evaluated here
-// on the merged rows.
+// A plan is a tree. Each selector starts a chain, which takes in as much of the expression above it as can be done
+// one series at a time: windows, subqueries, operators with a number, joins, and at the end an aggregation. The nodes
+// run a chain as a pipeline, as far as its first join.
 //
-// An expression that has no plan is left to Prometheus's engine, and FindSubplans finds
-// the parts of it that have. A series may come in several rows, from
-// several nodes, as long as only one of them has a value at any step.
+// A join needs its other side first, so there are two ways to go on. If the chain has many series and the other side
+// is small, the other side is broadcast to the nodes in a second round of calls, and they run the whole chain.
+// Otherwise the chain's rows are gathered, and the coordinator runs the rest of it on all its cores.
+//
+// What does not fit in a chain, such as a quantile, is computed on the merged rows. An expression that has no plan at
+// all is left to Prometheus's engine, and FindSubplans finds the parts of it that have one.
 package plan
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,12 +24,13 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
 
 // Plan evaluates one expression whose value is a vector. It is immutable.
 type Plan struct {
 	root   node
-	leaves []*leaf
+	leaves []*chain // those that start at a selector
 	// regexSize is that of the patterns of label_replace, which each evaluation compiles.
 	regexSize int
 }
@@ -41,10 +45,12 @@ func New(expr parser.Expr) *Plan {
 	return p
 }
 
-// Scan is what the nodes are to do for one leaf.
+// Scan is work for the nodes.
 type Scan struct {
 	Matchers []*labels.Matcher
-	Pipeline kernel.Pipeline
+	Pipeline pipeline.Pipeline
+	// DeferAbove, unless 0, asks a node that has more series than this only to count them.
+	DeferAbove int
 }
 
 // Leaves counts the plan's scans.
@@ -53,15 +59,23 @@ func (p *Plan) Leaves() int { return len(p.leaves) }
 // RegexSize is the size, as package regex counts it, of the patterns that Evaluate compiles.
 func (p *Plan) RegexSize() int { return p.regexSize }
 
-// Scans lists the leaves' work for an evaluation.
+// Fits reports whether the plan can be evaluated on a grid. It cannot if a subquery would have no steps, or too many.
+func (p *Plan) Fits(g kernel.Grid) bool {
+	for _, c := range p.leaves {
+		whole := c.pipeline
+		whole.Grid = c.selector.grid(g)
+		if _, ok := whole.InputGrid(); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// Scans lists the first round of work for the nodes, on a grid that the plan Fits.
 func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 	scans := make([]Scan, len(p.leaves))
-	for i, l := range p.leaves {
-		scans[i] = l.Scan
-		scans[i].Pipeline.Grid = l.grid(g)
-		if w := &scans[i].Pipeline.Window; w.LooksBack() {
-			w.Range = lookback.Milliseconds()
-		}
+	for i, c := range p.leaves {
+		scans[i] = c.firstScan(c.selector.grid(g), lookback)
 	}
 	return scans
 }
@@ -103,31 +117,69 @@ func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Exp
 	if s.OriginalOffset%time.Millisecond != 0 {
 		return nil
 	}
-	l := &leaf{Scan: Scan{Matchers: s.LabelMatchers, Pipeline: kernel.Pipeline{Window: w}}, number: len(p.leaves), position: at.PositionRange(), fixedTime: s.Timestamp}
-	for _, m := range s.LabelMatchers {
-		l.oneMetric = l.oneMetric || (m.Name == model.MetricName && m.Type == labels.MatchEqual)
+	c := &chain{
+		selector: &selector{matchers: s.LabelMatchers, number: len(p.leaves), fixedTime: s.Timestamp},
+		pipeline: pipeline.Pipeline{Window: w}, hasNames: true,
 	}
-	p.leaves = append(p.leaves, l)
-	return l
+	c.oneMetric = slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool {
+		return m.Name == model.MetricName && m.Type == labels.MatchEqual && m.Value != ""
+	})
+	c.noteWindow(w, at.PositionRange())
+	p.leaves = append(p.leaves, c)
+	return c
 }
 
+// window compiles a function of a range, which is either a selector or a subquery.
 func (p *Plan) window(name string, args parser.Expressions) node {
 	w := kernel.Window{Func: name}
-	var matrix *parser.MatrixSelector
+	var over parser.Expr
 	for _, arg := range args {
-		if m, ok := unwrapParens(arg).(*parser.MatrixSelector); ok {
-			matrix = m
+		if arg.Type() == parser.ValueTypeMatrix {
+			over = unwrapParens(arg)
 		} else if v, ok := constant(arg); ok {
 			w.Args = append(w.Args, v)
 		} else {
 			return nil
 		}
 	}
-	if matrix == nil || matrix.RangeExpr != nil || matrix.Range%time.Millisecond != 0 {
+	switch e := over.(type) {
+	case *parser.MatrixSelector:
+		if e.RangeExpr == nil && e.Range%time.Millisecond == 0 {
+			w.Range = e.Range.Milliseconds()
+			return p.selector(e.VectorSelector.(*parser.VectorSelector), w, e)
+		}
+	case *parser.SubqueryExpr:
+		return p.subquery(e, w)
+	}
+	return nil
+}
+
+func (p *Plan) subquery(e *parser.SubqueryExpr, w kernel.Window) node {
+	if e.Timestamp != nil || e.StartOrEnd != 0 || e.RangeExpr != nil || e.StepExpr != nil || e.OriginalOffsetExpr != nil || !w.Valid() {
 		return nil
 	}
-	w.Range = matrix.Range.Milliseconds()
-	return p.selector(matrix.VectorSelector.(*parser.VectorSelector), w, matrix)
+	if e.Range%time.Millisecond != 0 || e.Step%time.Millisecond != 0 || e.OriginalOffset%time.Millisecond != 0 {
+		return nil
+	}
+	w.Range = e.Range.Milliseconds()
+	w.Offset = e.OriginalOffset.Milliseconds()
+	s := &pipeline.Subquery{Window: w, Step: cmp.Or(e.Step, SubqueryStep).Milliseconds()}
+	firstLeaf := len(p.leaves)
+	inner := p.compile(e.Expr)
+	if inner == nil {
+		return nil
+	}
+	c, ok := inner.(*chain)
+	// A subquery needs each series whole. It is so on its node, and once the coordinator has merged the rows.
+	if !ok || !c.varies() || c.selector == nil || c.firstJoin() < len(c.pipeline.Stages) {
+		c = &chain{source: &merged{inner}, hasNames: true}
+		for _, leaf := range p.leaves[firstLeaf:] {
+			leaf.selector.within = append(leaf.selector.within, s)
+		}
+	}
+	c.pipeline.Stages = append(c.pipeline.Stages, pipeline.Stage{Subquery: s})
+	c.noteWindow(w, e.PositionRange())
+	return c
 }
 
 func (p *Plan) call(e *parser.Call) node {
@@ -203,14 +255,25 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 
 func (p *Plan) betweenVectors(e *parser.BinaryExpr, op kernel.Op) node {
 	m := e.VectorMatching
-	sides := operands{left: p.compile(e.LHS), right: p.compile(e.RHS), on: kernel.Grouping{Without: !m.On, Labels: m.MatchingLabels}}
-	switch {
-	case sides.left == nil || sides.right == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil:
+	left := p.compile(e.LHS)
+	right := p.compile(e.RHS)
+	if left == nil || right == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
 		return nil
-	case e.Op.IsSetOperator():
-		return &setOperation{sides, e.Op}
 	}
-	return &join{operands: sides, op: op, card: m.Card, include: kernel.Grouping{Labels: m.Include}}
+	on := kernel.Grouping{Without: !m.On, Labels: m.MatchingLabels}
+	switch {
+	case e.Op == parser.LOR:
+		return &chain{source: &union{left: left, right: right, on: on}, hasNames: true}
+	case e.Op == parser.LAND:
+		return join(left, pipeline.Join{Kind: pipeline.And, On: on}, existence(right))
+	case e.Op == parser.LUNLESS:
+		return join(left, pipeline.Join{Kind: pipeline.Unless, On: on}, existence(right))
+	case m.Card == parser.CardOneToMany:
+		return join(right, pipeline.Join{Kind: pipeline.OneToMany, Op: op, On: on, Include: m.Include}, left)
+	case m.Card == parser.CardManyToOne:
+		return join(left, pipeline.Join{Kind: pipeline.ManyToOne, Op: op, On: on, Include: m.Include}, right)
+	}
+	return join(left, pipeline.Join{Kind: pipeline.OneToOne, Op: op, On: on}, right)
 }
 
 func (p *Plan) aggregation(e *parser.AggregateExpr) node {
@@ -232,29 +295,6 @@ func (p *Plan) aggregation(e *parser.AggregateExpr) node {
 		return nil
 	}
 	return aggregate(p.compile(e.Expr), f)
-}
-
-// apply and aggregate give the work to the nodes if they can.
-func apply(n node, op kernel.Op) node {
-	if l, ok := n.(*leaf); ok && l.canPushDown() && !(op.Time && l.fixedTime != nil) {
-		l.Pipeline.Ops = append(l.Pipeline.Ops, op)
-		return l
-	}
-	if n == nil {
-		return nil
-	}
-	return &scalarOperation{op, n}
-}
-
-func aggregate(n node, f kernel.Aggregation) node {
-	if l, ok := n.(*leaf); ok && l.canPushDown() {
-		l.Pipeline.Aggregation = f
-		return l
-	}
-	if n == nil {
-		return nil
-	}
-	return &aggregation{f, n}
 }
 
 // absence labels its result with what the argument's matchers, if any, say for certain.

@@ -74,7 +74,7 @@ func (q *bucketQuantile) evaluate(e *evaluation) ([]kernel.Row, error) {
 		le := string(r.Labels.Get(labels.BucketLabel))
 		bound, err := strconv.ParseFloat(le, 64)
 		if err != nil || math.IsNaN(bound) {
-			e.annotations.Add(annotations.NewBadBucketLabelWarning("", le, q.position))
+			e.out.Annotations.Add(annotations.NewBadBucketLabelWarning("", le, q.position))
 			continue
 		}
 		key := string(without(r.Labels, labels.BucketLabel))
@@ -119,7 +119,7 @@ func (q *bucketQuantile) of(e *evaluation, buckets []bucket) ([]float64, error) 
 		v, forced, _, lowest, highest, drop := promql.BucketQuantile(q.q, present)
 		row[i] = v
 		if forced {
-			e.annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.position, e.Grid.At(i), lowest, highest, drop))
+			e.out.Annotations.Add(annotations.NewHistogramQuantileForcedMonotonicityInfo("", q.position, e.Grid.At(i), lowest, highest, drop))
 		}
 	}
 	return row, nil

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
 
 // SubqueryStep is the step of a subquery that gives none.
@@ -18,10 +19,10 @@ const SubqueryStep = time.Minute
 //
 // A lone selector is left alone, because functions such as timestamp read its points and not just its value.
 func FindSubplans(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Expr, p *Plan, g kernel.Grid)) {
-	if _, lone := unwrapParens(*expr).(*parser.VectorSelector); lone || g.Count < 1 || g.Count > kernel.MaxSteps {
+	if _, lone := unwrapParens(*expr).(*parser.VectorSelector); lone || !g.Valid() {
 		return
 	}
-	if p := New(*expr); p != nil {
+	if p := New(*expr); p != nil && p.Fits(g) {
 		replace(expr, p, g)
 		return
 	}
@@ -44,12 +45,8 @@ func FindSubplans(expr *parser.Expr, g kernel.Grid, replace func(part *parser.Ex
 		}
 	case *parser.SubqueryExpr:
 		if step := cmp.Or(e.Step, SubqueryStep).Milliseconds(); e.Timestamp == nil && step > 0 {
-			last := g.At(g.Count-1) - e.OriginalOffset.Milliseconds()
-			before := g.Start - e.OriginalOffset.Milliseconds() - e.Range.Milliseconds()
-			first := before - (before%step+step)%step + step
-			if first <= last {
-				FindSubplans(&e.Expr, kernel.Grid{Start: first, Step: step, Count: int((last-first)/step) + 1}, replace)
-			}
+			s := pipeline.Subquery{Window: kernel.Window{Range: e.Range.Milliseconds(), Offset: e.OriginalOffset.Milliseconds()}, Step: step}
+			FindSubplans(&e.Expr, s.InnerGrid(g), replace)
 		}
 	}
 }

@@ -144,6 +144,16 @@ type link struct{ node *Node }
 func (l link) Self() rpc.NodeID { return l.node.ID() }
 
 func (l link) Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
+	if limit := l.node.cluster.cfg.DeferAbove; limit > 0 && m == scan.Method {
+		q, err := scan.DecodeRequest(body)
+		if err != nil {
+			return nil, err
+		}
+		for i := range q.Tasks {
+			q.Tasks[i].DeferAbove = min(q.Tasks[i].DeferAbove, limit)
+		}
+		body = q.Encode()
+	}
 	return l.node.network.Call(ctx, to, connClass, m, body)
 }
 

@@ -36,6 +36,8 @@ type Config struct {
 	Nodes, Partitions int
 	// Memory is each engine's; 0 is its default.
 	Memory int64
+	// DeferAbove, if set, replaces the number of series from which a node defers a join, so that a few series are enough.
+	DeferAbove int
 	// Clock, if set, is each engine's.
 	Clock clock.Clock
 }

@@ -23,7 +23,7 @@ func RegexTooLarge() error {
 func (x *execution) compile(ctx context.Context, t *Task) error {
 	compiled := make([]*labels.Matcher, len(t.Matchers))
 	for i, m := range t.Matchers {
-		build := func(context.Context) (err error) {
+		build := func() (err error) {
 			compiled[i], err = labels.NewMatcher(m.Type, m.Name, m.Value)
 			return err
 		}
@@ -32,7 +32,7 @@ func (x *execution) compile(ctx context.Context, t *Task) error {
 		}
 		var err error
 		if m.Type < labels.MatchRegexp || x.regexSize <= regex.Small {
-			err = build(ctx)
+			err = build()
 		} else {
 			err = x.compileLarge(ctx, m.Value, build)
 		}
@@ -45,9 +45,8 @@ func (x *execution) compile(ctx context.Context, t *Task) error {
 }
 
 // compileLarge runs build once the node has the memory for the pattern, and a core that no small query needs.
-func (x *execution) compileLarge(ctx context.Context, pattern string, build func(context.Context) error) error {
-	x.job.Expect(UninterruptedTurns)
-	return x.turn(ctx, func(ctx context.Context) error {
+func (x *execution) compileLarge(ctx context.Context, pattern string, build func() error) error {
+	return Parallel(ctx, 1, UninterruptedTurns, func(ctx context.Context, _ int) error {
 		size := regex.MatcherSize(pattern, MaxRegexSize)
 		if size > MaxRegexSize {
 			return RegexTooLarge()
@@ -58,6 +57,6 @@ func (x *execution) compileLarge(ctx context.Context, pattern string, build func
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return build(ctx)
+		return build()
 	})
 }

@@ -69,19 +69,16 @@ func (x *execution) findDoubts(ctx context.Context) (doubts pieces, judged int64
 	return doubts, x.series, nil
 }
 
-func (x *execution) countForDoubts(ctx context.Context) (selected int64, err error) {
-	err = x.turn(ctx, func(ctx context.Context) error {
-		for i := range x.Tasks {
-			set, err := x.cfg.Store.Select(ctx, x.selection(x.doubtTask(&x.Tasks[i])))
-			if err != nil {
-				return err
-			}
-			selected += int64(set.Len())
-			set.Close()
+func (x *execution) countForDoubts(ctx context.Context) (selected int64, _ error) {
+	for i := range x.Tasks {
+		set, err := x.cfg.Store.Select(ctx, x.selection(x.doubtTask(&x.Tasks[i])))
+		if err != nil {
+			return 0, err
 		}
-		return nil
-	})
-	return selected, err
+		selected += int64(set.Len())
+		set.Close()
+	}
+	return selected, nil
 }
 
 func (x *execution) appendDoubt(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {

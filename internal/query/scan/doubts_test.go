@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -27,7 +28,7 @@ func BenchmarkDoubts(b *testing.B) {
 	}
 	outlook := &watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Span{{From: held + 1, To: limit}}}
 	for _, windows := range []int{1, 3} {
-		pipeline := &kernel.Pipeline{
+		pipeline := &pipeline.Pipeline{
 			Grid: kernel.Grid{Start: held + 1, Step: 30_000, Count: windows}, Window: kernel.Window{Func: "rate", Range: 300_000}, Aggregation: kernel.Aggregation{Op: "sum"},
 		}
 		task := Task{Kind: Pipeline, Pipeline: pipeline, Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "m")}}

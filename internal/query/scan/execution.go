@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
@@ -21,7 +18,7 @@ import (
 const (
 	// Effort is counted in points read. A turn on a core is about turnEffort.
 	turnEffort = 30_000
-	// A task's first turn is short, to learn soon whether it could use more cores.
+	// After firstEffort, a task looks at whether it could use more cores.
 	firstEffort  = turnEffort / 4
 	seriesEffort = 50
 
@@ -58,52 +55,11 @@ func (x *execution) end() Work {
 	return Work{Series: x.series, Points: x.points.Load(), Queued: queued, Busy: busy}
 }
 
-// UninterruptedTurns is what to expect of work that cannot pause. It makes
-// the job count as large, and small jobs do not wait for large ones.
-const UninterruptedTurns = 8
+// Grow accounts for working memory.
+func (x *execution) Grow(bytes int64) error { return x.lease.Grow(bytes) }
 
-// OnCore runs the coordinator's own work for a query, in turns with all other queries. It expects
-// so many turns, or a small job if that is 0. Calling Err of f's context gives up the core when that is due.
-func (s *Server) OnCore(ctx context.Context, q Request, turns int, f func(context.Context) error) error {
-	ctx, x := s.begin(ctx, &q, nil, nil)
-	defer x.end()
-	if turns > 0 {
-		x.job.Expect(turns)
-	}
-	return x.turn(ctx, f)
-}
-
-// turn runs f on a core, with a yieldingContext. A bug that it meets fails the query and not the node.
-func (x *execution) turn(ctx context.Context, f func(context.Context) error) (err error) {
-	turn, err := x.job.Begin(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() {
-		turn.End()
-		if r := recover(); r != nil {
-			err = fmt.Errorf("unexpected error: %v", r)
-		}
-	}()
-	return f(yieldingContext{ctx, turn})
-}
-
-// yieldingContext gives up the core when a turn is over. The store and the kernels call Err every few
-// microseconds, with no lock held, so Err is where that happens. It is for one goroutine.
-type yieldingContext struct {
-	context.Context
-	turn *budget.Turn
-}
-
-func (p yieldingContext) Err() error { return p.turn.Pause() }
-
-// Yield implements shard.Yielder. The next Err waits for a core again.
-func (p yieldingContext) Yield() { p.turn.End() }
-
-var _ shard.Yielder = yieldingContext{}
-
-// reserveResult accounts for n more bytes of results, which are held twice while the reply is put together.
-func (x *execution) reserveResult(n int) error {
+// ReserveResult accounts for n more bytes of results, which are held twice while the reply is put together.
+func (x *execution) ReserveResult(n int) error {
 	if x.results.Add(int64(n)) > maxResults {
 		return budget.Exceeded(budget.QueryMemory, "one node would have to send over %d MiB; select fewer series, aggregate, or use a shorter range", maxResults>>20)
 	}
@@ -129,7 +85,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
 		Hold:   func(bytes int) error { return x.lease.Grow(int64(bytes)) },
-		Latest: t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.Grid.Count == 1 && t.Pipeline.Window.LooksBack()),
+		Latest: t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
 	}
 }
 
@@ -200,66 +156,60 @@ type setScan struct {
 	next  atomic.Int64
 }
 
-// visitSeries shows every selected series to exactly one of the visitors that it returns. It starts with one
-// visitor on the caller's goroutine, which is all that most tasks need. Work that outlasts the first turn is
-// shared between several cores.
-func visitSeries[V visitor](ctx context.Context, x *execution, t *Task, newVisitor func() V) ([]V, error) {
-	s := &setScan{execution: x}
-	defer func() {
-		if s.set != nil {
-			s.set.Close()
-		}
-	}()
-	visitors := []V{newVisitor()}
-	first := worker{setScan: s, visitor: visitors[0], buffer: x.buffer(0), end: math.MaxInt}
-	err := x.turn(ctx, func(ctx context.Context) error {
-		if err := s.open(ctx, t); err != nil {
-			return err
-		}
-		return first.work(ctx, firstEffort)
-	})
-	if err != nil || first.finished {
-		return visitors, err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	s.claim = first.at * (turnEffort / firstEffort)
-	first.end = first.at
-	s.next.Store(int64(first.at))
-	turns := s.set.Len() / s.claim
-	x.job.Expect(turns)
-	// Each worker has a table to fill and merge, so n of them take about n + turns/n.
-	for range min(x.cfg.Cores.Count(), int(math.Sqrt(float64(turns)))) - 1 {
-		v := newVisitor()
-		w := &worker{setScan: s, visitor: v, buffer: x.buffer(len(visitors))}
-		visitors = append(visitors, v)
-		group.Go(func() error { return w.run(ctx) })
-	}
-	group.Go(func() error { return first.run(ctx) })
-	return visitors, group.Wait()
-}
-
-func (s *setScan) open(ctx context.Context, t *Task) error {
-	selection := s.selection(t)
-	selection.MaxSeries = int(s.MaxSeries)
-	const bytesPerSelected = 64
-	var paid int
-	selection.Room = func(matched int) error {
-		paid = min(matched, cmp.Or(selection.MaxSeries, matched))
-		return s.lease.Grow(bytesPerSelected * int64(paid))
-	}
-	set, err := s.cfg.Store.Select(ctx, selection)
-	if errors.Is(err, shard.ErrTooManySeries) {
-		return TooManySeries(s.MaxSeries)
-	}
+// visitSeries shows every series of a set to exactly one visitor. It starts with one visitor on the caller's core,
+// which is all that most tasks need. Work that outlasts firstEffort is shared between several cores.
+func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor func() (visitor, error)) error {
+	v, err := newVisitor()
 	if err != nil {
 		return err
 	}
-	s.set = set
-	s.series += int64(set.Len())
-	if s.MaxSeries > 0 && s.series > s.MaxSeries {
-		return TooManySeries(s.MaxSeries)
+	s := &setScan{execution: x, set: set}
+	first := &worker{setScan: s, visitor: v, buffer: x.buffer(0), end: math.MaxInt}
+	if err := first.work(ctx, firstEffort); err != nil || first.finished {
+		return err
 	}
-	return s.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
+	s.claim = first.at * (turnEffort / firstEffort)
+	first.end = first.at
+	s.next.Store(int64(first.at))
+	turns := set.Len() / s.claim
+	workers := []*worker{first}
+	for range Workers(ctx, turns) - 1 {
+		v, err := newVisitor()
+		if err != nil {
+			return err
+		}
+		workers = append(workers, &worker{setScan: s, visitor: v, buffer: x.buffer(len(workers))})
+	}
+	return Parallel(ctx, len(workers), turns, func(ctx context.Context, i int) error { return workers[i].run(ctx) })
+}
+
+// selectSeries returns a task's series, once they have been counted against the limits.
+func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
+	selection := x.selection(t)
+	selection.MaxSeries = int(x.MaxSeries)
+	const bytesPerSelected = 64
+	var paid int
+	selection.Room = func(matched int) error {
+		paid = min(matched, cmp.Or(int(x.MaxSeries), matched))
+		return x.lease.Grow(bytesPerSelected * int64(paid))
+	}
+	set, err := x.cfg.Store.Select(ctx, selection)
+	if errors.Is(err, shard.ErrTooManySeries) {
+		return nil, TooManySeries(x.MaxSeries)
+	}
+	if err != nil {
+		return nil, err
+	}
+	x.series += int64(set.Len())
+	err = x.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
+	if x.MaxSeries > 0 && x.series > x.MaxSeries {
+		err = TooManySeries(x.MaxSeries)
+	}
+	if err != nil {
+		set.Close()
+		return nil, err
+	}
+	return set, nil
 }
 
 type worker struct {
@@ -271,13 +221,11 @@ type worker struct {
 	finished   bool
 }
 
-func (w *worker) run(ctx context.Context) error {
-	return w.turn(ctx, func(ctx context.Context) (err error) {
-		for err == nil && !w.finished {
-			err = w.work(ctx, turnEffort)
-		}
-		return err
-	})
+func (w *worker) run(ctx context.Context) (err error) {
+	for err == nil && !w.finished {
+		err = w.work(ctx, turnEffort)
+	}
+	return err
 }
 
 // work visits series until it has spent so much effort.

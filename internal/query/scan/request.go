@@ -18,7 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
-	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -62,7 +62,7 @@ const (
 	LabelNames              // a list of names
 	LabelValues             // a list of values
 	Cardinality             // a shard.Cardinality in JSON
-	Pipeline                // a kernel.Metrics and a kernel.Aggregator
+	Pipeline                // a pipeline.Result
 	kinds
 )
 
@@ -75,8 +75,10 @@ type Task struct {
 	Limit      int    // of a list's length; 0 is none
 
 	// For a Pipeline:
-	Pipeline *kernel.Pipeline
+	Pipeline *pipeline.Pipeline
 	Split    SplitSteps
+	// DeferAbove, unless 0, is the most series to read. A node that finds more only counts them.
+	DeferAbove int
 }
 
 // Results is the number of results that a reply must have.
@@ -111,7 +113,7 @@ func (q *Request) Encode() []byte {
 			b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
 		}
 		if t.Kind == Pipeline {
-			b = codec.AppendCount(codec.AppendCount(kernel.AppendPipeline(b, t.Pipeline), t.Split.From), t.Split.To)
+			b = codec.AppendUvarints(pipeline.Append(b, t.Pipeline), uint64(t.Split.From), uint64(t.Split.To), uint64(t.DeferAbove))
 		}
 	}
 	return b
@@ -158,7 +160,9 @@ func readTask(r *codec.Reader) Task {
 		t.Matchers[i] = &labels.Matcher{Type: kind, Name: name, Value: value}
 	}
 	if t.Kind == Pipeline {
-		t.Pipeline, t.Split = kernel.ReadPipeline(r), SplitSteps{int(natural(r)), int(natural(r))}
+		t.Pipeline = pipeline.Read(r)
+		t.Split = SplitSteps{int(natural(r)), int(natural(r))}
+		t.DeferAbove = int(natural(r))
 		if t.Split.From > t.Split.To || t.Split.To > t.Pipeline.Grid.Count {
 			r.Fail("split steps outside their pipeline")
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -64,9 +65,9 @@ func newNode(t testing.TB, count int) *node {
 func aggregating(f kernel.Aggregation) *Request {
 	return &Request{Tenant: "t", Sources: []Source{{Partition: 0}, {Partition: 1}}, Tasks: []Task{{
 		Kind: Pipeline, MaxT: steps * 1000, Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "half", "0|1")},
-		Pipeline: &kernel.Pipeline{
+		Pipeline: &pipeline.Pipeline{
 			Grid: kernel.Grid{Step: 1000, Count: steps}, Window: kernel.Window{Range: 1000},
-			Ops: []kernel.Op{{Func: "+", Arg: 1}}, Aggregation: f,
+			Stages: []pipeline.Stage{{Op: kernel.Op{Func: "+", Arg: 1}}}, Aggregation: f,
 		},
 	}}}
 }
@@ -92,8 +93,10 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 		require.Equal(t, []model.Partition{1}, reply.Refused)
 		require.EqualValues(t, count*steps, reply.Work.Points)
 
-		r, table := codec.NewReader(reply.Results[0]), kernel.NewAggregator(c.aggregation, steps)
-		for new(kernel.Metrics).Read(r); r.Len() > 0; {
+		result, err := pipeline.DecodeResult(reply.Results[0])
+		require.NoError(t, err)
+		table := kernel.NewAggregator(c.aggregation, steps)
+		for r := codec.NewReader(result.Entries[0]); r.Len() > 0; {
 			require.NoError(t, table.Merge(r))
 		}
 		rows, err := table.Rows(t.Context())

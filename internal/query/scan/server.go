@@ -114,13 +114,18 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	return reply.encode(results), nil
 }
 
-func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) ([]pieces, error) {
+func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) (results []pieces, err error) {
 	ctx, x := s.begin(ctx, q, partitions, lease)
 	defer func() { reply.Work = x.end() }()
+	run := x.run
 	if q.Outlook != nil {
-		return x.runWithDoubts(ctx)
+		run = x.runWithDoubts
 	}
-	return x.run(ctx)
+	err = x.turn(ctx, func(ctx context.Context) (err error) {
+		results, err = run(ctx)
+		return err
+	})
+	return results, err
 }
 
 // await returns the partitions whose replicas have caught up in time, and refuses the others.

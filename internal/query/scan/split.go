@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -28,10 +29,9 @@ func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
 		return Task{}, false
 	}
 	g := t.Pipeline.Grid
-	w := t.Pipeline.Window
 	points = Task{Kind: Points, Matchers: t.Matchers}
 	for i := range g.Count {
-		if minT, maxT := w.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(minT, maxT) {
+		if minT, maxT := t.Pipeline.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(minT, maxT) {
 			if !ok {
 				ok = true
 				t.Split.From = i
@@ -44,14 +44,13 @@ func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
 	return points, ok
 }
 
-// mask clears either the split steps of a row or all the others.
-func (s SplitSteps) mask(row []float64, keepSplit bool) {
-	if keepSplit {
-		kernel.Fill(row[:s.From], kernel.Absent())
-		kernel.Fill(row[s.To:], kernel.Absent())
-	} else {
-		kernel.Fill(row[s.From:s.To], kernel.Absent())
-	}
+// clear clears the split steps of a row.
+func (s SplitSteps) clear(row []float64) { kernel.Fill(row[s.From:s.To], kernel.Absent()) }
+
+// clearOthers clears all other steps.
+func (s SplitSteps) clearOthers(row []float64) {
+	kernel.Fill(row[:s.From], kernel.Absent())
+	kernel.Fill(row[s.To:], kernel.Absent())
 }
 
 // EvaluateSplit runs a task's pipeline on the points of its split steps. The result is merged like that of one
@@ -59,31 +58,40 @@ func (s SplitSteps) mask(row []float64, keepSplit bool) {
 func (s *Server) EvaluateSplit(ctx context.Context, q Request, lease *budget.Lease, t *Task, points [][]byte) ([]byte, error) {
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
+	var result pieces
+	err := x.turn(ctx, func(ctx context.Context) (err error) {
+		result, err = x.evaluateSplit(ctx, t, points)
+		return err
+	})
+	return bytes.Join(result, nil), err
+}
+
+func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte) (pieces, error) {
 	joined, err := raw.Join(points)
 	if err != nil {
 		return nil, err
 	}
-	f := &pipelineScan{execution: x, Pipeline: t.Pipeline, split: t.Split, onlySplit: true}
-	w := f.newVisitor()
-	var it chunkenc.Iterator
-	var samples shard.Samples
-	err = x.turn(ctx, func(ctx context.Context) error {
-		for _, whole := range joined {
-			it = whole.Iterator(it)
-			if err := cmp.Or(ctx.Err(), readFloats(it, &samples)); err != nil {
-				return err
-			}
-			if _, err := w.take(ctx, &samples, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	run, err := pipeline.NewRun(ctx, t.Pipeline, x)
 	if err != nil {
 		return nil, err
 	}
-	result, err := f.result(ctx, []*pipelineVisitor{w})
-	return bytes.Join(result, nil), err
+	run.Mask = t.Split.clearOthers
+	w, err := run.NewWorker()
+	if err != nil {
+		return nil, err
+	}
+	var it chunkenc.Iterator
+	var samples shard.Samples
+	for _, whole := range joined {
+		it = whole.Iterator(it)
+		if err := cmp.Or(ctx.Err(), readFloats(it, &samples)); err != nil {
+			return nil, err
+		}
+		if _, err := w.AddPoints(ctx, samples.T, samples.V, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
+			return nil, err
+		}
+	}
+	return run.Finish(ctx, len(joined))
 }
 
 func readFloats(it chunkenc.Iterator, into *shard.Samples) error {

@@ -9,13 +9,15 @@ import (
 	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 )
 
+// run does the tasks one after the other, on a core.
 func (x *execution) run(ctx context.Context) ([]pieces, error) {
 	results := make([]pieces, len(x.Tasks))
 	for i, task := range x.Tasks {
-		err := x.compile(ctx, &task)
+		err := cmp.Or(ctx.Err(), x.compile(ctx, &task))
 		if err != nil {
 			return nil, err
 		}
@@ -26,6 +28,8 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 			results[i], err = x.runPipeline(ctx, t)
 		case Series:
 			results[i], err = x.collect(ctx, t, seriesLister(t))
+		case Cardinality:
+			results[i], err = x.cardinality(ctx)
 		default:
 			results[i], err = x.fromIndex(ctx, t)
 		}
@@ -36,52 +40,36 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 	return results, nil
 }
 
-// resultBuffer gathers a result in pieces, so that a large one is not copied as it grows.
-type resultBuffer struct {
-	full  pieces
-	piece []byte
-}
-
-// next returns what to append to, and add takes it back and says by how much it grew.
-func (s *resultBuffer) next() []byte {
-	const pieceSize = 128 << 10
-	if len(s.piece) > pieceSize {
-		s.full = append(s.full, s.piece)
-		s.piece = make([]byte, 0, pieceSize+pieceSize/8)
-	}
-	return s.piece
-}
-
-func (s *resultBuffer) add(piece []byte) (n int) {
-	n = len(piece) - len(s.piece)
-	s.piece = piece
-	return n
-}
-
-func (s *resultBuffer) appendTo(result pieces) pieces {
-	return append(append(result, s.full...), s.piece)
-}
-
 // collector is a visitor whose result is some bytes for each series.
 type collector struct {
-	resultBuffer
+	pipeline.Buffer
 	x      *execution
 	append func(ctx context.Context, dst []byte, c *cursor) ([]byte, error)
 }
 
 func (v *collector) visit(ctx context.Context, c *cursor) (effort int, err error) {
-	piece, err := v.append(ctx, v.next(), c)
+	piece, err := v.append(ctx, v.Next(), c)
 	if err != nil {
 		return 0, err
 	}
-	n := v.add(piece)
-	return n / raw.BytesPerPoint, v.x.reserveResult(n)
+	n := v.Add(piece)
+	return n / raw.BytesPerPoint, v.x.ReserveResult(n)
 }
 
 func (x *execution) collect(ctx context.Context, t *Task, f func(context.Context, []byte, *cursor) ([]byte, error)) (result pieces, err error) {
-	collectors, err := visitSeries(ctx, x, t, func() *collector { return &collector{x: x, append: f} })
+	set, err := x.selectSeries(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	defer set.Close()
+	var collectors []*collector
+	err = x.visitSeries(ctx, set, func() (visitor, error) {
+		v := &collector{x: x, append: f}
+		collectors = append(collectors, v)
+		return v, nil
+	})
 	for _, v := range collectors {
-		result = v.appendTo(result)
+		result = v.AppendTo(result)
 	}
 	return result, err
 }
@@ -133,39 +121,38 @@ func seriesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 }
 
 // fromIndex runs a task that reads no points.
-func (x *execution) fromIndex(ctx context.Context, t *Task) (pieces, error) {
+func (x *execution) fromIndex(ctx context.Context, t *Task) (_ pieces, err error) {
 	const bytesPerMatched = 16
+	var list []string
+	selection := x.selection(t)
+	selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
+	if t.Kind == LabelNames {
+		list, err = x.cfg.Store.LabelNames(ctx, selection)
+	} else {
+		list, err = x.cfg.Store.LabelValues(ctx, selection, t.Label)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if t.Limit > 0 {
+		list = list[:min(len(list), t.Limit)]
+	}
 	var result []byte
-	err := x.turn(ctx, func(ctx context.Context) (err error) {
-		var list []string
-		selection := x.selection(t)
-		selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
-		switch t.Kind {
-		case LabelNames:
-			list, err = x.cfg.Store.LabelNames(ctx, selection)
-		case LabelValues:
-			list, err = x.cfg.Store.LabelValues(ctx, selection, t.Label)
-		default:
-			cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, selection.Hold)
-			if err == nil {
-				result, err = json.Marshal(cardinality)
-			}
-			return cmp.Or(err, x.reserveResult(len(result)))
+	for _, item := range list {
+		before := len(result)
+		result = codec.AppendString(result, item)
+		if err := cmp.Or(x.ReserveResult(len(result)-before), ctx.Err()); err != nil {
+			return nil, err
 		}
-		if err != nil {
-			return err
-		}
-		if t.Limit > 0 {
-			list = list[:min(len(list), t.Limit)]
-		}
-		for _, item := range list {
-			before := len(result)
-			result = codec.AppendString(result, item)
-			if err := cmp.Or(x.reserveResult(len(result)-before), ctx.Err()); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return pieces{result}, err
+	}
+	return pieces{result}, nil
+}
+
+func (x *execution) cardinality(ctx context.Context) (pieces, error) {
+	cardinality, err := x.cfg.Store.Cardinality(ctx, x.Tenant, x.partitions, func(bytes int) error { return x.Grow(int64(bytes)) })
+	if err != nil {
+		return nil, err
+	}
+	result, err := json.Marshal(cardinality)
+	return pieces{result}, cmp.Or(err, x.ReserveResult(len(result)))
 }

@@ -1,0 +1,141 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/util/teststorage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// kubernetes has, for each pod, a kube_pod_info and three containers with a counter and two gauges. One pod
+// in ten moves to another node after half an hour.
+func kubernetes(pods int, interval int64) (all []model.Series) {
+	random := rand.New(rand.NewPCG(5, 0))
+	add := func(from, to int64, value func() float64, pairs ...string) {
+		s := model.Series{Labels: model.FromStrings(pairs...)}
+		for at := from + random.Int64N(interval); at < to; at += interval {
+			s.Points = append(s.Points, model.Point{T: epoch + at, V: value()})
+		}
+		s.Points = append(s.Points, model.Point{T: epoch + to, V: kernel.Absent()})
+		all = append(all, s)
+	}
+	for i := range pods {
+		pod := []string{"namespace", fmt.Sprint("ns", i%7), "pod", fmt.Sprint("pod-", i), model.MetricName}
+		one := func() float64 { return 1 }
+		moves := int64(hour)
+		if i%10 == 0 {
+			moves = hour / 2
+			add(moves, hour, one, append(pod, "kube_pod_info", "node", "spare")...)
+		}
+		add(0, moves, one, append(pod, "kube_pod_info", "node", fmt.Sprint("node", i%20))...)
+		for _, container := range []string{"app", "proxy", "logs"} {
+			total := 1e6
+			add(0, hour, func() float64 { total += float64(random.IntN(100)); return total }, append(pod, "cpu_total", "container", container)...)
+			add(0, hour, func() float64 { return float64(random.IntN(1000)) }, append(pod, "used", "container", container)...)
+			add(0, hour, func() float64 { return float64(1000 + random.IntN(9)) }, append(pod, "size", "container", container)...)
+		}
+	}
+	return all
+}
+
+// dashboardExpressions are shapes from public dashboards, and the path that each should take if it has many series.
+var dashboardExpressions = []struct {
+	name, expr string
+	path       query.Path
+}{
+	{"sum", `sum by (namespace) (rate(cpu_total[5m]))`, query.Fused},
+	{"ratio of sums", `sum by (namespace) (used) / sum by (namespace) (size)`, query.Fused},
+	{"info", `sum by (node) (rate(cpu_total[5m]) * on (namespace, pod) group_left (node) kube_pod_info)`, query.Fused},
+	{"info on the left", `max by (node) (kube_pod_info * on (namespace, pod) group_right (node) used)`, query.Fused},
+	{"info by topk", `sum by (node) (used * on (pod) group_left (node) topk by (pod) (1, max by (pod, node) (kube_pod_info)))`, query.Fused},
+	{"and", `sum by (namespace) (rate(cpu_total[5m]) and on (pod) kube_pod_info{node=~"node1.*"})`, query.Fused},
+	{"unless", `count(used unless size{container="logs"})`, query.Fused},
+	{"subquery", `sum by (namespace) (max_over_time(rate(cpu_total[5m])[10m:1m]))`, query.Fused},
+	{"subquery of a sum", `avg_over_time(sum(rate(cpu_total[5m]))[10m:1m])`, query.Fused},
+	{"ratio", `sum by (namespace) (used / size)`, query.Gathered},
+	{"filtered ratio", `count((size - used) / size < 0.1)`, query.Gathered},
+	{"or", `sum(used > 500 or size)`, query.Gathered},
+	{"quantile", `quantile(0.5, used)`, query.Gathered},
+}
+
+func TestLargeJoinsAndSubqueriesEndOnTheNodes(t *testing.T) {
+	t.Parallel()
+	const pods = 450
+	cluster := querytest.New(t, querytest.Config{Nodes: 4, Partitions: 16})
+	// A series that is counted in one round and read in the next counts once.
+	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions, s.MaxQuerySeries = 16, 9*pods })
+	reference := teststorage.New(t)
+	appender := reference.Appender(t.Context())
+	fleet := kubernetes(pods, 30_000)
+	for _, s := range fleet {
+		for _, p := range s.Points {
+			_, err := appender.Append(0, s.Labels.Prometheus(), p.T, p.V)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, appender.Commit())
+	cluster.Write("t", fleet...)
+
+	engine := defaultEngine()
+	for _, c := range dashboardExpressions {
+		q := question{expr: c.expr, start: time.UnixMilli(epoch), end: time.UnixMilli(epoch + hour - 30_000), step: 30 * time.Second}
+		got, path := q.askCluster(t, cluster.Nodes[0], "t")
+		require.NoError(t, got.Err, c.expr)
+		require.Equal(t, c.path, path, c.expr)
+		require.NotEmpty(t, bitsOf(got), c.expr)
+		require.Equal(t, bitsOf(q.askPrometheus(t.Context(), engine, reference)), bitsOf(got), c.expr)
+
+		// At one step the series are few enough bytes to be gathered, and the bits are the same.
+		instant, _ := question{expr: c.expr, start: q.end}.askCluster(t, cluster.Nodes[1], "t")
+		require.Subset(t, bitsOf(got), bitsOf(instant), c.expr)
+	}
+
+	// The two series that PromQL complains of are on different nodes, and a sum would hide them.
+	for _, expr := range []string{
+		`sum(used * on (pod) kube_pod_info)`,
+		`sum(used * on (pod) group_left (container) kube_pod_info)`,
+		`sum(used * on (namespace) group_left (node) kube_pod_info)`,
+	} {
+		q := question{expr: expr, start: time.UnixMilli(epoch + hour/4), end: time.UnixMilli(epoch + hour*3/4), step: 5 * time.Second}
+		got, _ := q.askCluster(t, cluster.Nodes[0], "t")
+		require.ErrorIs(t, got.Err, query.ErrExecution, expr)
+	}
+}
+
+// BenchmarkDashboards asks three nodes for an hour of 21,000 series, at 241 steps.
+func BenchmarkDashboards(b *testing.B) {
+	cluster := querytest.New(b, querytest.Config{Nodes: 3, Partitions: 12})
+	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 12 })
+	cluster.Write("t", kubernetes(7000, 15_000)...)
+	for _, c := range dashboardExpressions {
+		b.Run(c.name, func(b *testing.B) {
+			q := question{expr: c.expr, start: time.UnixMilli(epoch), end: time.UnixMilli(epoch + hour), step: 15 * time.Second}
+			defer reportProcessorTime(b)()
+			for b.Loop() {
+				_, err := q.askOnce(b.Context(), cluster.Nodes[0], "t")
+				require.NoError(b, err)
+			}
+		})
+	}
+}
+
+// reportProcessorTime reports the whole process's time on all cores, until the function that it returns is called.
+func reportProcessorTime(b *testing.B) func() {
+	used := func() int64 {
+		var usage syscall.Rusage
+		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	before := used()
+	return func() { b.ReportMetric(float64(used()-before)/float64(b.N), "cpu-ns/op") }
+}

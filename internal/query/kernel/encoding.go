@@ -1,0 +1,103 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// EncodedRow is a row whose values are still in the form in which they travel. That is
+// far smaller than the row if they seldom change, and it need not be copied out of a reply.
+type EncodedRow struct {
+	Labels model.Labels
+	Column []byte
+}
+
+// Encode returns the row with its values encoded.
+func (r Row) Encode() EncodedRow {
+	return EncodedRow{Labels: r.Labels, Column: appendColumn(nil, r.Values)}
+}
+
+// ReadRow reads what AppendRow wrote, for a row of so many steps. It checks the column without decoding it.
+func ReadRow(r *codec.Reader, steps int) EncodedRow {
+	l := r.Bytes()
+	column := *r
+	for steps > 0 {
+		n, repeats := readRunHeader(r, steps)
+		if n == 0 {
+			return EncodedRow{}
+		}
+		steps -= n
+		if repeats {
+			n = 1
+		}
+		r.Take(8 * n)
+	}
+	return EncodedRow{Labels: l, Column: column.Take(column.Len() - r.Len())}
+}
+
+// Decode fills a row that has the length given to ReadRow.
+func (e EncodedRow) Decode(row []float64) { readColumn(codec.NewReader(e.Column), row) }
+
+// AppendRow appends an entry of an Aggregator that keeps every row.
+func AppendRow(dst []byte, l model.Labels, row []float64) []byte {
+	return appendColumn(codec.AppendBytes(dst, l), row)
+}
+
+// appendColumn writes runs: each a length, and either so many values or one that repeats.
+func appendColumn(dst []byte, column []float64) []byte {
+	const worthRepeating = 3
+	dst = slices.Grow(dst, 8*len(column)+8)
+	written := 0
+	literal := func(end int) {
+		if end > written {
+			dst = codec.AppendCount(dst, (end-written)<<1)
+			for _, v := range column[written:end] {
+				dst = codec.AppendFloat(dst, v)
+			}
+		}
+	}
+	for i, n := 0, 0; i < len(column); i += n {
+		for n = 1; i+n < len(column) && math.Float64bits(column[i+n]) == math.Float64bits(column[i]); {
+			n++
+		}
+		if n >= worthRepeating {
+			literal(i)
+			dst = codec.AppendFloat(codec.AppendCount(dst, n<<1|1), column[i])
+			written = i + n
+		}
+	}
+	literal(len(column))
+	return dst
+}
+
+// readRunHeader returns the length of a run, or 0 if it is malformed.
+func readRunHeader(r *codec.Reader, stepsLeft int) (n int, repeats bool) {
+	header := r.Uvarint()
+	if header < 2 || header>>1 > uint64(stepsLeft) {
+		r.Fail("a run of %d values where %d are left", header>>1, stepsLeft)
+		return 0, false
+	}
+	return int(header >> 1), header&1 == 1
+}
+
+func readColumn(r *codec.Reader, column []float64) {
+	for len(column) > 0 {
+		n, repeats := readRunHeader(r, len(column))
+		if n == 0 {
+			return
+		}
+		run := column[:n]
+		column = column[n:]
+		if repeats {
+			Fill(run, r.Float())
+		} else if b := r.Take(8 * n); b != nil {
+			for i := range run {
+				run[i] = math.Float64frombits(binary.LittleEndian.Uint64(b[8*i:]))
+			}
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package pipeline
+
+import (
+	"encoding/binary"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+)
+
+// Pipelines are encoded by hand because every evaluation of every rule sends one to several nodes, and because they
+// can carry rows. docs/formats/query.md describes the bytes.
+
+// The first byte of a stage.
+const (
+	opStage = iota
+	subqueryStage
+	joinStage
+)
+
+// Append appends what Read reads.
+func Append(dst []byte, p *Pipeline) []byte {
+	dst = codec.AppendVarints(dst, p.Grid.Start, p.Grid.Step, int64(p.Grid.Count))
+	dst = codec.AppendList(appendWindow(dst, p.Window), p.Stages, appendStage)
+	dst = binary.AppendVarint(codec.AppendString(dst, p.Aggregation.Op), int64(p.Aggregation.K))
+	return appendGrouping(dst, p.Aggregation.Grouping)
+}
+
+// Read reads a pipeline, and fails the reader unless it can be run.
+func Read(r *codec.Reader) *Pipeline {
+	const minStageBytes = 6
+	p := &Pipeline{Grid: kernel.Grid{Start: r.Varint(), Step: r.Varint(), Count: int(r.Varint())}, Window: readWindow(r)}
+	p.Stages = make([]Stage, r.Count(minStageBytes))
+	joined := false
+	for i := range p.Stages {
+		p.Stages[i] = readStage(r, p.Grid.Count)
+		joined = joined || p.Stages[i].Join != nil
+		if joined && p.Stages[i].Subquery != nil {
+			r.Fail("a subquery after a join")
+		}
+	}
+	p.Aggregation = kernel.Aggregation{Op: r.Text(), K: int(r.Varint()), Grouping: readGrouping(r)}
+	if r.Err() != nil {
+		return p
+	}
+	if _, ok := p.InputGrid(); !ok || !p.Aggregation.Valid() {
+		r.Fail("a pipeline that this build cannot run")
+	}
+	return p
+}
+
+func appendStage(dst []byte, s Stage) []byte {
+	switch {
+	case s.Subquery != nil:
+		return binary.AppendVarint(appendWindow(append(dst, subqueryStage), s.Subquery.Window), s.Subquery.Step)
+	case s.Join != nil:
+		return appendJoin(append(dst, joinStage), s.Join)
+	}
+	return appendOp(append(dst, opStage), s.Op)
+}
+
+func readStage(r *codec.Reader, steps int) (s Stage) {
+	valid := false
+	switch r.Byte() {
+	case opStage:
+		s.Op = readOp(r)
+		valid = s.Op.Valid()
+	case subqueryStage:
+		s.Subquery = &Subquery{Window: readWindow(r), Step: r.Varint()}
+		valid = s.Subquery.Step > 0
+	case joinStage:
+		s.Join = readJoin(r, steps)
+		valid = s.Join.Kind < joinKinds && (s.Join.filters() || s.Join.Op.Valid())
+	}
+	if !valid {
+		r.Fail("a stage that this build cannot run")
+	}
+	return s
+}
+
+func appendJoin(dst []byte, j *Join) []byte {
+	dst = appendGrouping(appendOp(append(dst, byte(j.Kind)), j.Op), j.On)
+	dst = codec.AppendList(dst, j.Include, codec.AppendString)
+	var kept model.Labels
+	return codec.AppendList(dst, j.Partners, func(dst []byte, p kernel.EncodedRow) []byte {
+		kept = j.appendPartnerLabels(kept[:0], p.Labels)
+		return append(codec.AppendBytes(dst, kept), p.Column...)
+	})
+}
+
+func readJoin(r *codec.Reader, steps int) *Join {
+	const minRowBytes = 10
+	j := &Join{Kind: JoinKind(r.Byte()), Op: readOp(r), On: readGrouping(r), Include: codec.ReadList(r, (*codec.Reader).Text)}
+	j.Partners = make([]kernel.EncodedRow, r.Count(minRowBytes))
+	for i := range j.Partners {
+		j.Partners[i] = kernel.ReadRow(r, steps)
+	}
+	return j
+}
+
+func appendOp(dst []byte, o kernel.Op) []byte {
+	dst = codec.AppendFloat(codec.AppendString(dst, o.Func), o.Arg)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, o.Time), o.Swap), o.Bool)
+}
+
+func readOp(r *codec.Reader) kernel.Op {
+	return kernel.Op{Func: r.Text(), Arg: r.Float(), Time: r.Bool(), Swap: r.Bool(), Bool: r.Bool()}
+}
+
+func appendWindow(dst []byte, w kernel.Window) []byte {
+	return codec.AppendList(codec.AppendString(codec.AppendVarints(dst, w.Range, w.Offset), w.Func), w.Args, codec.AppendFloat)
+}
+
+func readWindow(r *codec.Reader) kernel.Window {
+	w := kernel.Window{Range: r.Varint(), Offset: r.Varint(), Func: r.Text(), Args: codec.ReadList(r, (*codec.Reader).Float)}
+	if !w.Valid() {
+		r.Fail("a window that this build cannot run")
+	}
+	return w
+}
+
+func appendGrouping(dst []byte, g kernel.Grouping) []byte {
+	return codec.AppendList(codec.AppendBool(dst, g.Without), g.Labels, codec.AppendString)
+}
+
+func readGrouping(r *codec.Reader) kernel.Grouping {
+	return kernel.Grouping{Without: r.Bool(), Labels: codec.ReadList(r, (*codec.Reader).Text)}
+}
