@@ -49,14 +49,16 @@ func AppendRow(dst []byte, l model.Labels, row []float64) []byte {
 
 // appendColumn writes runs: each a length, and either so many values or one that repeats.
 func appendColumn(dst []byte, column []float64) []byte {
-	const worthRepeating = 3
-	dst = slices.Grow(dst, 8*len(column)+8)
+	// A shorter run would save a few bytes, but each run costs the reader a step that depends on the one before.
+	const worthRepeating = 8
 	written := 0
 	literal := func(end int) {
 		if end > written {
 			dst = codec.AppendCount(dst, (end-written)<<1)
-			for _, v := range column[written:end] {
-				dst = codec.AppendFloat(dst, v)
+			at := len(dst)
+			dst = slices.Grow(dst, 8*(end-written))[:at+8*(end-written)]
+			for i, v := range column[written:end] {
+				binary.LittleEndian.PutUint64(dst[at+8*i:], math.Float64bits(v))
 			}
 		}
 	}

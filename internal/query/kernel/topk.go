@@ -19,15 +19,21 @@ type topK struct {
 	k, steps int
 	sign     float64
 
-	heaps  map[string][][]candidate // by group and step; the worst comes first
-	labels []model.Labels           // of every series that was ever a candidate
-	size   int64
-	key    model.Labels
-	row    []float64
+	// A group is in one of these two. It needs no heaps until it has more than k series, and many never have,
+	// such as those of the common topk by (pod) (1, kube_pod_info).
+	unranked map[string][]Row
+	heaps    map[string][][]candidate // by group and step; the worst comes first
+	labels   []model.Labels           // of every series that was ever a candidate
+	size     int64
+	key      model.Labels
+	row      []float64
 }
 
 // bytesPerCandidate allows for a candidate, for its rankedValue at the end, and for the spare room of their slices.
 const bytesPerCandidate = 64
+
+// maxUnranked bounds the work of giving a group its heaps, which cannot pause.
+const maxUnranked = 16
 
 type candidate struct {
 	score  float64 // the value times the sign
@@ -35,7 +41,7 @@ type candidate struct {
 }
 
 func newTopK(f Aggregation, steps int) *topK {
-	t := &topK{Grouping: f.Grouping, k: f.K, steps: steps, sign: 1, heaps: map[string][][]candidate{}}
+	t := &topK{Grouping: f.Grouping, k: f.K, steps: steps, sign: 1, unranked: map[string][]Row{}, heaps: map[string][][]candidate{}}
 	if f.Op == "bottomk" {
 		t.sign = -1
 	}
@@ -53,11 +59,30 @@ func (t *topK) compare(a, b candidate) int {
 func (t *topK) Add(l model.Labels, row []float64) error {
 	t.key = t.Append(t.key[:0], l)
 	heaps, ok := t.heaps[string(t.key)]
-	if !ok {
-		heaps = make([][]candidate, t.steps)
-		t.heaps[string(t.key)] = heaps
-		t.size += int64(entryOverhead + len(t.key) + 24*t.steps)
+	if ok {
+		t.rank(heaps, l, row)
+		return nil
 	}
+	// At a single step the result is in order of rank, so even a small group is ranked.
+	earlier := t.unranked[string(t.key)]
+	if t.steps > 1 && len(earlier) < min(t.k, maxUnranked) {
+		t.unranked[string(t.key)] = append(earlier, Row{slices.Clone(l), slices.Clone(row)})
+		t.size += int64(2*entryOverhead + len(t.key) + len(l) + 8*t.steps)
+		return nil
+	}
+	delete(t.unranked, string(t.key))
+	heaps = make([][]candidate, t.steps)
+	t.heaps[string(t.key)] = heaps
+	t.size += int64(entryOverhead + len(t.key) + 24*t.steps)
+	for _, r := range earlier {
+		t.rank(heaps, r.Labels, r.Values)
+	}
+	t.rank(heaps, l, row)
+	return nil
+}
+
+// rank offers a series to its group's heap at each step.
+func (t *topK) rank(heaps [][]candidate, l model.Labels, row []float64) {
 	number := len(t.labels)
 	placed := false
 	t.labels = append(t.labels, l)
@@ -89,7 +114,6 @@ func (t *topK) Add(l model.Labels, row []float64) error {
 	} else {
 		t.labels = t.labels[:number]
 	}
-	return nil
 }
 
 func (t *topK) push(heap []candidate, p candidate) []candidate {
@@ -120,7 +144,7 @@ type rankedValue struct {
 	value float64
 }
 
-// rankedValues returns each series' ranked values, and the series that have any in the order of Rows.
+// rankedValues returns each series' ranked values, and the series that have any. At a single step those are in order of rank.
 func (t *topK) rankedValues(ctx context.Context) (ranked [][]rankedValue, order []int, _ error) {
 	ranked = make([][]rankedValue, len(t.labels))
 	keys := slices.Collect(maps.Keys(t.heaps))
@@ -145,10 +169,7 @@ func (t *topK) rankedValues(ctx context.Context) (ranked [][]rankedValue, order 
 			}
 		}
 	}
-	if t.steps == 1 {
-		return ranked, order, nil
-	}
-	return ranked, order, ctxsort.Func(ctx, order, func(a, b int) int { return t.labels[a].Compare(t.labels[b]) })
+	return ranked, order, nil
 }
 
 // winners yields each series that is among the best at some step, in a row that it reuses.
@@ -167,6 +188,14 @@ func (t *topK) winners(ctx context.Context, yield func(model.Labels, []float64))
 			row[s.step] = s.value
 		}
 		yield(t.labels[number], row)
+	}
+	for _, group := range t.unranked {
+		for _, r := range group {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			yield(r.Labels, r.Values)
+		}
 	}
 	return nil
 }
@@ -192,7 +221,10 @@ func (t *topK) Merge(r *codec.Reader) error {
 
 func (t *topK) Rows(ctx context.Context) (rows []Row, err error) {
 	err = t.winners(ctx, func(l model.Labels, row []float64) { rows = append(rows, Row{l, slices.Clone(row)}) })
-	return rows, err
+	if err != nil || t.steps == 1 {
+		return rows, err
+	}
+	return Sorted(ctx, rows)
 }
 
 func (t *topK) Size() int64 { return t.size }

@@ -42,7 +42,7 @@ func (w *Worker) noteMatch(hash uint64, a, b []float64) error {
 			w.matches = codec.AppendCount(codec.AppendCount(w.matches, from), i)
 		}
 	}
-	return w.run.memory.ReserveResult(len(w.matches) - before)
+	return w.noteResult(len(w.matches) - before)
 }
 
 // checkMatches returns kernel.ErrNeedsEngine if any two of the results' matches overlap.

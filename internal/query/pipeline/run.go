@@ -74,6 +74,8 @@ type Worker struct {
 	// maskAt is the stage before which the run's Mask applies.
 	maskAt int
 	effort int
+	// unreserved is the bytes of the result of which the run's Memory has yet to be told.
+	unreserved int
 
 	nameless, metric, key model.Labels
 
@@ -210,11 +212,22 @@ func (w *Worker) subquery(ctx context.Context, s *stageState, row []float64) ([]
 	return s.row, cmp.Or(err, ctx.Err())
 }
 
+// noteResult accounts for more bytes of the result. It does so in batches, because the workers share the account.
+func (w *Worker) noteResult(bytes int) error {
+	const batchBytes = 32 << 10
+	w.unreserved += bytes
+	if w.unreserved < batchBytes {
+		return nil
+	}
+	bytes, w.unreserved = w.unreserved, 0
+	return w.run.memory.ReserveResult(bytes)
+}
+
 func (w *Worker) addToResult(l model.Labels, row []float64) error {
 	r := w.run
 	a := w.aggregator
 	if a == nil {
-		return r.memory.ReserveResult(w.rows.Add(kernel.AppendRow(w.rows.Next(), l, row)))
+		return w.noteResult(w.rows.Add(kernel.AppendRow(w.rows.Next(), l, row)))
 	}
 	if r.shared != nil && a.Size() > ownSize {
 		w.key = r.Aggregation.Append(w.key[:0], l)
@@ -240,6 +253,9 @@ func (r *Run) Finish(ctx context.Context, selected int) ([][]byte, error) {
 	var matches []byte
 	pieces := make([][]byte, 1, 2)
 	for _, w := range r.workers {
+		if err := r.memory.ReserveResult(w.unreserved); err != nil {
+			return nil, err
+		}
 		metrics = metrics.Union(w.metrics)
 		matches = append(matches, w.matches...)
 		pieces = w.rows.AppendTo(pieces)
