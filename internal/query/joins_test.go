@@ -62,6 +62,7 @@ var dashboardExpressions = []struct {
 	{"unless", `count(used unless size{container="logs"})`, query.Fused},
 	{"subquery", `sum by (namespace) (max_over_time(rate(cpu_total[5m])[10m:1m]))`, query.Fused},
 	{"subquery of a sum", `avg_over_time(sum(rate(cpu_total[5m]))[10m:1m])`, query.Fused},
+	{"costly subquery", `stddev_over_time(count(kube_pod_info{node="spare"})[15m:100ms]) >= bool 0`, query.Mixed},
 	{"ratio", `sum by (namespace) (used / size)`, query.Gathered},
 	{"filtered ratio", `count((size - used) / size < 0.1)`, query.Gathered},
 	{"or", `sum(used > 500 or size)`, query.Gathered},

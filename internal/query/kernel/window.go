@@ -44,6 +44,20 @@ func (w Window) extrapolates() bool {
 	return w.Func == "rate" || w.Func == "increase" || w.Func == "delta"
 }
 
+// Affordable reports whether a series with so many points in each of so many windows should stay within maxEffort.
+func (w Window) Affordable(points, windows int64) bool {
+	effortPerPoint := int64(2)
+	switch w.Func {
+	case Latest, "last_over_time", "irate", "count_over_time", "present_over_time", "min_over_time", "max_over_time", "changes", "resets":
+		return true // These do not go through each window.
+	case "sum_over_time", "avg_over_time", "rate", "increase", "delta":
+		effortPerPoint = 1
+	case "quantile_over_time":
+		effortPerPoint = 8
+	}
+	return effortPerPoint*points+1 <= maxEffort/windows
+}
+
 // Valid reports whether a WindowEvaluator can run the window.
 func (w Window) Valid() bool {
 	if w.Func == Latest {

@@ -56,11 +56,12 @@ type Subquery struct {
 	Step int64
 }
 
-// InnerGrid returns the steps at which the subquery needs its row, for a result on the given grid. There may be none.
+// InnerGrid returns the steps at which the subquery needs its row, for a result on a valid grid. They are not
+// Valid if there are none, or so many that the subquery is better left to Prometheus's engine.
 func (s *Subquery) InnerGrid(g kernel.Grid) kernel.Grid {
 	minT, maxT := s.Window.Span(g)
 	first := minT + (s.Step-minT%s.Step)%s.Step
-	if first > maxT {
+	if first > maxT || !s.Window.Affordable(s.Window.Range/s.Step+1, int64(g.Count)) {
 		return kernel.Grid{Start: first, Step: s.Step}
 	}
 	return kernel.Grid{Start: first, Step: s.Step, Count: int(min((maxT-first)/s.Step, kernel.MaxSteps)) + 1}

@@ -26,7 +26,7 @@ import (
 // Method is the call that takes a Request and answers with a Reply.
 const Method rpc.Method = "query.scan"
 
-const wireVersion = 4
+const wireVersion = 5
 
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
