@@ -28,6 +28,7 @@ test-e2e: tools raced
 SEEDS ?= 500
 test-sim:
 	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
+	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,half-of-the-tenants-die,link-cut,alertmanager-unreachable
 
 ## test-faults: a fixed set of runs of tidemark-lab verify.
 test-faults:

@@ -1,8 +1,8 @@
 package server
 
 import (
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -24,23 +24,22 @@ func (n *node) detours() (detours []statuspoll.Detour) {
 	return detours
 }
 
-// reachesAnyMajority reports whether some partition has a majority of replicas that this node can reach.
-// Without one, every answer that it gave would be marked incomplete.
+// reachesAnyMajority reports whether some partition has a majority of replicas that this node can reach. Without one, every answer
+// that it gave would be marked incomplete. It goes by a sample, since each node that it asks about is pinged.
 func (n *node) reachesAnyMajority() bool {
-	reachable := map[rpc.NodeID]bool{}
-	for _, m := range n.catalog.Members() {
-		reachable[m.ID] = m.Has(catalog.Storage) && n.network.Reachable(m.ID)
-	}
-	for g, p := range n.catalog.Placements() {
-		count := 0
-		for _, id := range p.Holders() {
-			if reachable[id] {
-				count++
+	const sample = 8
+	partitions := n.catalog.Cluster().Partitions
+	first := int(uint64(n.self.ID) % uint64(partitions))
+	found := false
+	for i := range min(sample, partitions) {
+		replicas := n.catalog.Replicas(model.Partition((first + i) % partitions))
+		reachable := 0
+		for _, id := range replicas {
+			if n.network.Reachable(id) {
+				reachable++
 			}
 		}
-		if g != catalog.Group && 2*count > len(p.Voters) {
-			return true
-		}
+		found = found || 2*reachable > len(replicas)
 	}
-	return false
+	return found
 }
