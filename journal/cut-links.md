@@ -44,4 +44,4 @@ Seconds from a window's end to its page. Good health gives 16 to 17.
 | Fault | Simulation, one seed, p50/p99/max | Three real nodes behind HAProxy, six pages |
 |---|---|---|
 | A link is cut | 16.6/16.6/16.7 | 16.2 to 16.3. No write failed, and every node had taken one 2.5 s after the cut. Before, one end took none in 5 minutes. |
-| Packets to Alertmanager are dropped | 16.6/26.7/26.8 | 16.2 to 37.9 in the first version, with two nodes of three cut off |
+| Packets to Alertmanager are dropped | 16.6/26.7/26.8 | 16.3 to 27.5, with two nodes of three cut off. Before, their pages had not come after 5 minutes. |

@@ -40,3 +40,16 @@ These are the seconds from a window's end to its page, as p50/p99/max, for aggre
 | Three of six tenants' hosts die | Not run | 17/18/18 |
 
 The longest delay is the outage, the horizon of 90 s and the lateness.
+
+On real processes, six tenants of four agents wrote through HAProxy into three nodes, with backoffs of up to 60 s (`test/e2e`, with `-outage`). One tenant's agents died for a while, then HAProxy was killed,
+and one host of each tenant breached in the first seconds of the outage. Each was run once, and none had a false, missed or double page. Before, an outage of 20 s lost true pages.
+
+| Seconds from a window's end to its page | With `--external-url` | Without |
+|---|---|---|
+| The tenant whose agents died | 16.2 to 16.3 | 16.2 |
+| The breaches, HAProxy down for 60 s | 55 to 60 | 56 to 61 |
+| The breaches, HAProxy down for 5 minutes | 383 to 389 | 418 to 424 |
+
+Without the flag the long outage costs 35 s more, since its end shows only when senders try again, and the horizon runs from then.
+
+To see whether failing nodes are mistaken for an outage, the simulation's quick restart, short pause and 20 minutes of faults were each run once with six tenants and no flag. No heartbeat ever claimed one.

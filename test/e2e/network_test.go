@@ -35,8 +35,8 @@ const (
 name: hosts
 interval: 5s
 rules:
-- {alert: Hot, expr: 'max_over_time(cpu_load[6s]) > 0'}
-- {alert: Silent, expr: 'absent_over_time(cpu_load[12s])'}`
+- {alert: Hot, expr: 'max_over_time(cpu_load[8s]) > 0'}
+- {alert: Silent, expr: 'absent_over_time(cpu_load[15s])'}`
 )
 
 // customers are six tenants whose agents write through HAProxy into three nodes, and the pages that they have had.
@@ -108,32 +108,33 @@ func (c *customers) request(method, url, tenant, body string) {
 	require.NoError(c.t, send(c.t.Context(), method, url, tenant, body))
 }
 
-// runAgent measures every 5 s, and keeps what it could not send for its next attempt.
+// runAgent measures every 5 s, however long sending takes, and keeps what it could not send for its next attempt.
 func (c *customers) runAgent(ctx context.Context, tenant, host int, longestBackoff time.Duration) {
 	const every = 5 * time.Second
-	var unsent string
-	var backoff time.Duration
-	var retryAt time.Time
-	for wait := rand.N(every); clock.Sleep(ctx, wait); wait = every {
-		if c.dead[tenant].Load() {
-			continue
+	points := make(chan string, 1000)
+	go func() {
+		defer close(points)
+		for wait := rand.N(every); clock.Sleep(ctx, wait); wait = every {
+			load := 0
+			if host == 0 && c.hot[tenant].Load() {
+				load = 1
+			}
+			if !c.dead[tenant].Load() {
+				points <- fmt.Sprintf("cpu,host=h%d load=%d %d\n", host, load, time.Now().UnixNano())
+			}
 		}
-		load := 0
-		if host == 0 && c.hot[tenant].Load() {
-			load = 1
-		}
-		unsent += fmt.Sprintf("cpu,host=h%d load=%d %d\n", host, load, time.Now().UnixNano())
-		if time.Now().Before(retryAt) {
-			continue
-		}
-		if err := send(ctx, "POST", "http://"+c.balancer+"/api/v2/write", tenantName(tenant), unsent); err != nil {
+	}()
+	for unsent := range points {
+		for backoff := every; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
+			for len(points) > 0 {
+				unsent += <-points
+			}
+			if send(ctx, "POST", "http://"+c.balancer+"/api/v2/write", tenantName(tenant), unsent) == nil {
+				break
+			}
 			c.failures.Add(1)
-			backoff = min(max(2*backoff, every), longestBackoff)
-			retryAt = time.Now().Add(backoff - every)
-			continue
+			clock.Sleep(ctx, backoff)
 		}
-		unsent = ""
-		backoff = 0
 	}
 }
 
@@ -144,7 +145,7 @@ func (c *customers) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	defer c.mu.Unlock()
 	for _, a := range alerts {
 		name := a.Labels["tenant"] + " " + a.Labels["alertname"]
-		if spell := name + a.StartsAt.String(); !c.seen[spell] && a.Labels["alertname"] != "TidemarkAlertsDelayed" {
+		if spell := name + a.StartsAt.String(); !c.seen[spell] && !slices.Contains([]string{"TidemarkAlertsDelayed", "Always"}, a.Labels["alertname"]) {
 			c.seen[spell] = true
 			c.delays[name] = append(c.delays[name], time.Since(a.StartsAt).Round(time.Second/10))
 		}
@@ -157,7 +158,7 @@ func (c *customers) breach() {
 		for tenant := range c.hot {
 			c.hot[tenant].Store(hot)
 		}
-		time.Sleep(6 * time.Second)
+		time.Sleep(8 * time.Second)
 	}
 }
 
@@ -274,5 +275,10 @@ func TestPagesGoThroughTheNodeThatReachesAlertmanager(t *testing.T) {
 	})
 	c.breach()
 	c.expectPages()
+	// The third node may lead the rules of all six customers, but not those of so many more tenants.
+	for i := range 20 {
+		c.request("POST", c.Nodes[0].URL+"/prometheus/config/v1/rules/e2e", fmt.Sprint("other-", i),
+			"{name: always, interval: 5s, rules: [{alert: Always, expr: vector(1)}]}")
+	}
 	c.awaitStatus(fmt.Sprintf("cannot reach Alertmanager http://%s, and goes through %s", mute.Addr(), c.Nodes[2].URL))
 }
