@@ -187,9 +187,6 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 		if points > 0 {
 			minT, maxT := bounds(s)
 			rec.NoteLag(at, int64(at)-minT/1000)
-			for _, p := range s.Points {
-				rec.Cursor.Observe(p.T)
-			}
 			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)

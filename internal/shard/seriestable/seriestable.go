@@ -21,7 +21,6 @@ type Record struct {
 	ID       model.SeriesID
 	Key      Key // zero in a free slot
 	Lifetime Lifetime
-	Cursor   Cursor
 	Tenant   uint32
 	Via      uint32 // the intake that last wrote it
 	At       uint32 // when, in Unix seconds
