@@ -38,7 +38,7 @@ func (n *node) holdFor(id, sender, why string) {
 }
 
 func (n *node) overflowed(id string) {
-	n.holdFor(id, "", "the tenant, or a client at the same address, opens connections faster than the node accepts them, so some may have been turned away")
+	n.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
 // A refusal is a write that reached a node without the intake role.

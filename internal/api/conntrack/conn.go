@@ -198,7 +198,7 @@ func (c *conn) Close() error {
 	defer c.listener.mu.Unlock()
 	if _, open := c.listener.conns[c]; open {
 		delete(c.listener.conns, c)
-		c.listener.count(c.tenant, -1)
+		c.listener.count(c, -1)
 		c.listener.open.Add(-1)
 		if c.secure {
 			c.listener.noteClosed(c)

@@ -12,8 +12,8 @@ import (
 // before their handshake saves that work. So an address whose handshakes keep ending without any tenant being
 // authenticated is throttled: it gets Limits.Handshakes a second, and its other connections are closed at once.
 //
-// A connection that is closed like that has no request yet, but it may have been a real sender's, behind the same
-// load balancer. So the watermarks of the tenants that use the address are held.
+// An address that tenants use is never throttled. It may be a load balancer's, and nothing tells their
+// connections from a stranger's before the handshake. There a flood still stops the heartbeats, which is safe.
 
 const (
 	// throttledFor is how long an address stays throttled, and how long it is remembered, after it last gave cause.
@@ -27,10 +27,8 @@ type wasteful struct {
 	// wasted is charged for each such handshake, and admitted for each connection while the address is throttled.
 	wasted, admitted       *rate.Limiter
 	lastWaste, throttleEnd time.Duration
-	// turnedAway says that one of its connections has been closed since the last round of CatchUp.
-	turnedAway bool
-	// tenants has the time at which each tenant last closed a connection from it.
-	tenants map[string]time.Duration
+	// sparedUntil is set when a tenant closes a connection from it.
+	sparedUntil time.Duration
 }
 
 // admitHandshake reports whether a new TLS connection may go on.
@@ -38,61 +36,34 @@ func (in *Listener) admitHandshake(c *conn) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	a := in.wasteful[c.address]
-	if a == nil || in.now() >= a.throttleEnd || a.admitted.Allow() {
-		return true
-	}
-	a.turnedAway = true
-	return false
+	now := in.now()
+	return a == nil || now >= a.throttleEnd || now < a.sparedUntil || in.tenantsAt[c.address] > 0 || a.admitted.Allow()
 }
 
 // noteClosed records whether a TLS connection was of any use. The caller holds mu.
 func (in *Listener) noteClosed(c *conn) {
 	perSecond := in.limits.Handshakes
+	now := in.now()
+	if now >= in.forgetAt {
+		in.forgetAt = now + throttledFor
+		maps.DeleteFunc(in.wasteful, func(_ string, a *wasteful) bool { return now > a.lastWaste+throttledFor })
+	}
 	a := in.wasteful[c.address]
 	switch {
 	case c.tenant != "" && a != nil:
-		a.tenants[c.tenant] = in.now()
+		a.sparedUntil = now + throttledFor
 	case c.tenant != "" || !c.written.Load() || perSecond == 0:
 	case a != nil:
-		a.lastWaste = in.now()
+		a.lastWaste = now
 		if !a.wasted.Allow() {
-			a.throttleEnd = in.now() + throttledFor
+			a.throttleEnd = now + throttledFor
 		}
 	case len(in.wasteful) < maxAddresses:
 		// The address stays throttled for as long as it wastes over half of what it is allowed.
 		in.wasteful[c.address] = &wasteful{
-			wasted: rate.NewLimiter(rate.Limit(perSecond)/2, perSecond), admitted: rate.NewLimiter(rate.Limit(perSecond), perSecond),
-			lastWaste: in.now(), tenants: map[string]time.Duration{},
+			wasted:    rate.NewLimiter(rate.Limit(perSecond)/2, perSecond),
+			admitted:  rate.NewLimiter(rate.Limit(perSecond), perSecond),
+			lastWaste: now,
 		}
 	}
-}
-
-// tenantsTurnedAway returns the tenants that use an address whose connections have
-// been closed since the last call. It also forgets what is too old to matter.
-func (in *Listener) tenantsTurnedAway() map[string]bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if len(in.wasteful) == 0 {
-		return nil
-	}
-	tenants := map[string]bool{}
-	for c := range in.conns {
-		if a := in.wasteful[c.address]; a != nil && a.turnedAway && c.tenant != "" {
-			tenants[c.tenant] = true
-		}
-	}
-	forgotten := in.now() - throttledFor
-	for address, a := range in.wasteful {
-		if a.turnedAway {
-			for tenant := range a.tenants {
-				tenants[tenant] = true
-			}
-		} else if a.lastWaste < forgotten {
-			delete(in.wasteful, address)
-		} else if in.now() >= a.throttleEnd {
-			maps.DeleteFunc(a.tenants, func(_ string, at time.Duration) bool { return at < forgotten })
-		}
-		a.turnedAway = false
-	}
-	return tenants
 }

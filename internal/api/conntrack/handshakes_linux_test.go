@@ -9,17 +9,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestAnAddressThatWastesHandshakesIsTurnedAwayAndItsTenantsAreHeld(t *testing.T) {
+func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.T) {
 	limits := limitsOf(10_000, 1<<30)
 	limits.Handshakes = 1
 	in := listenWithin(t, limits)
-	var held []string
-	in.Overflowed = func(tenant string) { held = append(held, tenant) }
 	server := &httptest.Server{Listener: in, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0)}}
 	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Identify(w, r, r.URL.Path[1:]) })
 	ConfigureServer(server.Config)
@@ -39,23 +36,18 @@ func TestAnAddressThatWastesHandshakesIsTurnedAwayAndItsTenantsAreHeld(t *testin
 		_, err = http.ReadResponse(bufio.NewReader(c), nil)
 		require.NoError(t, err)
 	}
-	const shared, other = "127.0.0.1", "127.0.0.2"
-	for range 20 {
-		connect(shared, "behind-the-same-balancer")
-	}
-
-	turnedAway := false
-	for i := 0; i < 1000 && !turnedAway; i++ {
-		c, err := dial(shared)
-		turnedAway = err != nil
-		if err == nil {
+	turnedAway := func(from string, attempts int) bool {
+		for range attempts {
+			c, err := dial(from)
+			if err != nil {
+				return true
+			}
 			_ = c.Close()
 		}
+		return false
 	}
-	require.True(t, turnedAway)
-	for range 20 {
-		connect(other, "elsewhere")
-	}
-	require.True(t, catchesUp(t, in, time.Minute))
-	require.Equal(t, []string{"behind-the-same-balancer"}, held)
+	const balancer, stranger = "127.0.0.1", "127.0.0.2"
+	connect(balancer, "a")
+	require.True(t, turnedAway(stranger, 1000))
+	require.False(t, turnedAway(balancer, 50))
 }

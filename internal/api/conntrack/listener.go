@@ -49,8 +49,7 @@ type Listener struct {
 	*net.TCPListener
 	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
 	AcceptFailed func(how string)
-	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away,
-	// or that uses an address whose TLS connections have been turned away.
+	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
 
 	fd      int32
@@ -77,7 +76,10 @@ type Listener struct {
 	// accepted counts the connections since the last round began, and opened counts those of them that each tenant has used.
 	accepted int
 	opened   map[string]int
-	wasteful map[string]*wasteful // by address
+	// tenantsAt counts the tenants' connections from each address. wasteful is by address too, and is pruned at forgetAt.
+	tenantsAt map[string]int
+	wasteful  map[string]*wasteful
+	forgetAt  time.Duration
 }
 
 // Listen opens a TCP port.
@@ -88,7 +90,8 @@ func Listen(address string, limits Limits) (*Listener, error) {
 	}
 	in := &Listener{
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
-		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{}, wasteful: map[string]*wasteful{},
+		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
+		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
@@ -146,8 +149,9 @@ func (in *Listener) noteProgress() {
 	}
 }
 
-// count changes a tenant's number of connections. The caller holds mu.
-func (in *Listener) count(tenant string, change int) {
+// count adds a connection to those of its tenant, or takes it away. The caller holds mu.
+func (in *Listener) count(c *conn, change int) {
+	tenant := c.tenant
 	if tenant == "" {
 		return
 	}
@@ -155,6 +159,10 @@ func (in *Listener) count(tenant string, change int) {
 	in.tenants[tenant] += change
 	if in.tenants[tenant] == 0 {
 		delete(in.tenants, tenant)
+	}
+	in.tenantsAt[c.address] += change
+	if in.tenantsAt[c.address] == 0 {
+		delete(in.tenantsAt, c.address)
 	}
 }
 
@@ -172,11 +180,6 @@ func (in *Listener) Close() error {
 // time of the call has been Seen or answered. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	for in.readAll(ctx) {
-		for tenant := range in.tenantsTurnedAway() {
-			if in.Overflowed != nil {
-				in.Overflowed(tenant)
-			}
-		}
 		if !in.backlogHigh.Load() || in.closed.Load() || in.blameOverflow() {
 			return true
 		}

@@ -87,9 +87,9 @@ func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
 		if c.tenant == "" {
 			c.listener.opened[tenant]++
 		}
-		c.listener.count(c.tenant, -1)
-		c.listener.count(tenant, 1)
+		c.listener.count(c, -1)
 		c.tenant = tenant
+		c.listener.count(c, 1)
 	}
 	c.listener.mu.Unlock()
 	c.setKeepAlive(w)
