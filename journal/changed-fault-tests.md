@@ -213,7 +213,7 @@ A second reader agreed that the test followed the design, and not a failure.
 
 The log's simulation demands that its seeds reach every event, and it failed when `machine_halted` was added. It has gained a fault: when a running node's checkpoint is damaged, another of that node's
 machines fails its next entry. That machine must get no further entry and take no checkpoint, and the replica must heal within the usual 90 s. No fault, limit or check was removed.
-The simulation of alerts now reads an entry's error from the second result of `Apply`. A second reader has yet to judge these.
+The simulation of alerts now reads an entry's error from the second result of `Apply`. [A second reader](#a-second-reader-of-the-safety-fixes) found both as strict.
 
 ## Judging by series
 
@@ -241,3 +241,16 @@ through a third node from about 2.75 s after the cut, if one reaches both ends. 
 - The scenario in which an intake reaches no leader directly wanted it unready, as writes took no detour. It now wants it ready, and unready once it has lost its relay too.
 
 The simulation's two scenarios of a load balancer that is down had always failed. They now give the nodes `--external-url`, and the longer one also restarts a node. Two more have six tenants and no flag. A second reader has yet to judge these.
+
+## A second reader of the safety fixes
+
+Its author had written none of these changes.
+
+**An entry that cannot be applied** (f70489a, 4ae4b41). The simulation of alerts requires the same thing of `Apply` as before, from the other result. The log's simulation gained a fault and two checks, and the fault
+makes no random draw of its own. No limit or check was removed. Both are as strict. The new fault halts only one replica of a group, so the simulation says nothing of a group whose replicas all halt.
+
+**Names in the log's simulation** (ee3ef74), and its stand-in for a shard without series (e8abf3b). Judged by reading the changed lines that hold a check, a limit or a random draw: only names differ. As strict.
+
+**The halved slow query** (8694868). `TestARuleThatWouldFillANodeIsSetAside` had once failed because its slow rule was refused for memory. The commit that mended the sandbox's collector also halved that rule's windows, to 50 s.
+**That was less strict, and it hid that the mend was not enough.** With 100 s restored, the test failed 3 times in 7 on a crowded core. The same query, asked of fresh nodes of 384 MiB, was refused for memory 2 times in 15,
+so garbage still decided whether a rule was set aside. The child now collects after an eighth of its limit, and not a quarter, and the query was refused 0 times in 30. The windows are 100 s again.

@@ -44,7 +44,7 @@ before the attack. The newest output of its sandboxed rule was at most 3.16 s ol
 ## What went wrong
 
 - The child first used Go's soft memory limit and its concurrent collector. On a busy machine, garbage reached the hard limit before the collector had finished, and a rule that needed little was refused for memory.
-  The child's collector now stops the world, after at most a quarter of the limit has been allocated.
+  The child's collector now stops the world, after at most an eighth of the limit has been allocated. A quarter [was still too much](changed-fault-tests.md#a-second-reader-of-the-safety-fixes).
 - On a node of 128 MiB, children had a limit of 2 MiB and crashed. The heap grows by 4 MiB at a time, so the ballast spilled into another arena. The least is now 5 MiB.
 - A rule that is crowded out [waits for a reserve](rules-short-of-room.md), which was first come, first served. In a simulation, a rule waited behind all ten of another tenant's. Now each tenant has one place in that queue.
 

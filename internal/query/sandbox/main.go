@@ -53,13 +53,13 @@ func exitWithParent() {
 	os.Exit(1)
 }
 
-// paceCollector has garbage collected before it fills a quarter of the limit. The child's collector stops the world, so
+// paceCollector has garbage collected before it fills an eighth of the limit. The child's collector stops the world, so
 // that holds however busy the machine is. Go's own soft limit would collect without pause as the heap neared it.
 func paceCollector(memory int64) {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	metrics.Read(heap)
 	// The percentage applies to the ballast too.
 	fullest := int64(heap[0].Value.Uint64()) + memory
-	debug.SetGCPercent(int(max(1, 100*(memory/4)/fullest)))
+	debug.SetGCPercent(int(max(1, 100*(memory/8)/fullest)))
 	runtime.GC()
 }
