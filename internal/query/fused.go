@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model/regex"
@@ -18,38 +16,41 @@ import (
 )
 
 // evaluatePlan answers a query without Prometheus's engine.
-func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span) (_ parser.Value, _ annotations.Annotations, err error) {
-	g := s.grid()
-	results, ok := r.prefetchedResults(p, s)
-	if !ok {
-		results, err = r.fetch(ctx, tasksOf(p.plan, g, s.lookback))
-		if err != nil {
-			p.points.Store(math.MaxInt64)
-			return nil, nil, err
-		}
-		p.points.Store(r.stats.Points)
+func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) error {
+	results, err := r.fetch(ctx, tasksOf(p.plan, s.grid(), s.lookback))
+	if err == nil {
+		err = r.onCore(ctx, expectedTurns(p.plan), func(ctx context.Context) error { return r.finishAnswer(ctx, p.plan, s, results, a) })
 	}
-	out, err := r.finishPlan(ctx, p.plan, g, s.lookback, results)
 	if err != nil {
-		return nil, nil, err
-	}
-	if out.Gathered {
-		r.stats.Path = Gathered
-	}
-	rows := out.Rows
-	var value parser.Value
-	err = r.onCore(ctx, 0, func(ctx context.Context) (err error) {
-		if err := r.reserveLabels(rows); err != nil {
-			return err
-		}
-		if s.step == 0 {
-			value, err = vector(ctx, rows, g)
-		} else {
-			value, err = r.matrix(ctx, rows, g)
-		}
+		p.points.Store(math.MaxInt64)
 		return err
-	})
-	return value, out.Annotations, err
+	}
+	p.points.Store(r.stats.Points)
+	r.stats.Path = a.Stats.Path
+	return nil
+}
+
+// finishAnswer sets an answer's value, warnings and path, given the results of a plan's scans. It runs on a core.
+func (r *read) finishAnswer(ctx context.Context, p *plan.Plan, s span, results [][][]byte, a *Answer) error {
+	g := s.grid()
+	out, err := r.finishPlan(ctx, p, g, s.lookback, results)
+	if err != nil {
+		return err
+	}
+	if err := r.reserveLabels(out.Rows); err != nil {
+		return err
+	}
+	a.Warnings = out.Annotations
+	a.Stats.Path = Fused
+	if out.Gathered {
+		a.Stats.Path = Gathered
+	}
+	if s.step == 0 {
+		a.Value, err = vector(ctx, out.Rows, g)
+	} else {
+		a.Value, err = r.matrix(ctx, out.Rows, g)
+	}
+	return err
 }
 
 // onCore runs this node's own part of the query in turns with other tenants' work.
@@ -162,16 +163,17 @@ func (coordinator) Parallel(ctx context.Context, workers, milliseconds int, f fu
 	return scan.Parallel(ctx, workers, milliseconds, f)
 }
 
-// finishPlan evaluates a plan, given the results of its scans.
-func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, lookback time.Duration, results [][][]byte) (out plan.Output, err error) {
-	turns := 0
+// expectedTurns is what to tell onCore of a plan. Compiling a large pattern cannot pause.
+func expectedTurns(p *plan.Plan) int {
 	if p.RegexSize() > regex.Small {
-		turns = scan.UninterruptedTurns
+		return scan.UninterruptedTurns
 	}
-	err = r.onCore(ctx, turns, func(ctx context.Context) (err error) {
-		out, err = p.Evaluate(ctx, plan.Input{Grid: g, Lookback: lookback, Results: results, Coordinator: coordinator{r}})
-		return err
-	})
+	return 0
+}
+
+// finishPlan evaluates a plan, given the results of its scans. It runs on a core.
+func (r *read) finishPlan(ctx context.Context, p *plan.Plan, g kernel.Grid, lookback time.Duration, results [][][]byte) (plan.Output, error) {
+	out, err := p.Evaluate(ctx, plan.Input{Grid: g, Lookback: lookback, Results: results, Coordinator: coordinator{r}})
 	switch {
 	case errors.Is(err, plan.ErrSameLabels):
 		err = failure{ErrExecution, err}

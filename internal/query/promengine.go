@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/query/sandbox"
@@ -120,7 +121,11 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 			results = results[1:]
 			continue
 		}
-		out, err := r.finishPlan(ctx, s.Plan, s.Grid, lookback, results[:s.Plan.Leaves()])
+		var out plan.Output
+		err := r.onCore(ctx, expectedTurns(s.Plan), func(ctx context.Context) (err error) {
+			out, err = r.finishPlan(ctx, s.Plan, s.Grid, lookback, results[:s.Plan.Leaves()])
+			return err
+		})
 		if err != nil {
 			return nil, nil, err
 		}

@@ -83,6 +83,9 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	}
 	s.start, s.end = time.UnixMilli(s.start.UnixMilli()), time.UnixMilli(s.end.UnixMilli())
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
+	if a := o.View.take(tenant, p, s); a != nil && o.Outlook == nil {
+		return a, nil
+	}
 	a, err := e.evaluateOnce(ctx, tenant, p, s, o)
 	if err != nil || o.Background || o.Outlook != nil {
 		return a, err
@@ -99,9 +102,8 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
 		defer func() { a.selectors = r.selectors }()
-		r.stats.Path = Fused
 		if p.plan != nil && p.plan.Fits(s.grid()) {
-			a.Value, a.Warnings, err = r.evaluatePlan(ctx, p, s)
+			err = r.evaluatePlan(ctx, p, s, a)
 		} else {
 			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, true)
 		}

@@ -171,10 +171,11 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	if r.tenant == nil {
 		return make([][][]byte, len(tasks)), nil
 	}
-	// Copied, since calls that lost a race on an earlier attempt may still be reading them.
-	all := slices.Clone(tasks)
+	// The result is a copy, which matters: calls that lost a race on an earlier attempt may still be reading the tasks.
+	all, places := scan.Distinct(tasks)
+	distinct := len(all)
 	var split []int
-	for i := range tasks {
+	for i := range distinct {
 		if points, ok := all[i].SplitAtResharding(r.tenant.Layout); ok {
 			all = append(all, points)
 			split = append(split, i)
@@ -185,13 +186,17 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 		return nil, err
 	}
 	for n, i := range split {
-		joined, err := r.server.EvaluateSplit(ctx, r.request(nil), r.lease, &all[i], results[len(tasks)+n])
+		joined, err := r.server.EvaluateSplit(ctx, r.request(nil), r.lease, &all[i], results[distinct+n])
 		if err != nil {
 			return nil, err
 		}
 		results[i] = append(results[i], joined)
 	}
-	return results[:len(tasks)], nil
+	byTask := make([][][]byte, len(tasks))
+	for i, place := range places {
+		byTask[i] = results[place]
+	}
+	return byTask, nil
 }
 
 func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
@@ -398,11 +403,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	}()
 
 	r.metrics.calls.WithLabelValues(string(c.Why)).Inc()
-	var reply *scan.Reply
-	body, err := r.cfg.Network.Call(ctx, c.Node, rpc.Read, scan.Method, q.Encode())
-	if err == nil {
-		reply, err = scan.DecodeReply(body)
-	}
+	reply, bytes, err := r.exchange(ctx, c.Node, q)
 	if err == nil && reply.Err == nil && len(reply.Refused) < len(q.Sources) && len(reply.Results) != q.Results() {
 		err = fmt.Errorf("%d results for %d tasks", len(reply.Results), len(q.Tasks))
 	}
@@ -413,7 +414,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 		return nil, c.Partitions, nil
 	}
 	stats.Outcome = "answered"
-	stats.Bytes = len(body)
+	stats.Bytes = bytes
 	stats.Work = reply.Work
 	if len(reply.Refused) > 0 {
 		r.noteDamage(c.Node, reply.Damaged)
@@ -426,7 +427,21 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 		}
 		return nil, nil, reply.Err
 	}
-	return reply, reply.Refused, r.lease.Grow(int64(len(body)))
+	return reply, reply.Refused, r.lease.Grow(int64(bytes))
+}
+
+// exchange sends a request to a node, and returns its reply and the size of that.
+func (r *read) exchange(ctx context.Context, node rpc.NodeID, q *scan.Request) (_ *scan.Reply, bytes int, _ error) {
+	body, err := q.Encode()
+	if err != nil {
+		return nil, 0, err
+	}
+	body, err = r.cfg.Network.Call(ctx, node, rpc.Read, scan.Method, body)
+	if err != nil {
+		return nil, 0, err
+	}
+	reply, err := scan.DecodeReply(body)
+	return reply, len(body), err
 }
 
 func (r *read) finish() Stats {

@@ -3,14 +3,18 @@ package query
 import (
 	"cmp"
 	"context"
+	"math"
+	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// maxPrefetchPoints bounds what a View reads ahead, and so what is wasted if that fails.
+// maxPrefetchPoints bounds what a View reads, and so what is wasted if that fails.
 const maxPrefetchPoints = 1_000_000
 
 // View is a tenant's data as of one moment, or later. Any number of queries may share it.
@@ -18,15 +22,15 @@ type View struct {
 	tenant      *tenant.Tenant
 	readIndexes *probe.Result
 
-	at         time.Time
-	prefetched map[*Prepared][][][]byte
-	watermark  int64
+	at time.Time
+	mu sync.Mutex
+	// prefetched holds each answer until it is asked for, since its caller will own it.
+	prefetched map[*Prepared]*Answer
 }
 
-// View is for a series of background queries, such as the rules of a group. It
-// probes once for them all. For the small ones among those that are going to be
-// evaluated at the given time, it also reads ahead, with one call to each node:
-// a call costs several times as much as the reading of a typical rule.
+// View is for a series of background queries, such as the rules of a group. It probes once for them all. It also
+// evaluates the small ones among the upcoming queries, at the given time, as if they were one query. A typical rule
+// reads a few series, which costs far less than the calls, timers and turns that a query of its own would need.
 func (e *Engine) View(ctx context.Context, id string, at time.Time, upcoming []*Prepared) (*View, error) {
 	v := &View{at: time.UnixMilli(at.UnixMilli())}
 	t, ok := e.cfg.Catalog.Tenant(id)
@@ -39,12 +43,13 @@ func (e *Engine) View(ctx context.Context, id string, at time.Time, upcoming []*
 	}
 	v.tenant, v.readIndexes = t, readIndexes
 
-	grid := span{start: at, end: at}.grid()
+	s := span{start: v.at, end: v.at, lookback: defaultLookback}
+	grid := s.grid()
 	var chosen []*Prepared
 	var tasks []scan.Task
 	var points int64
 	for _, p := range upcoming {
-		if last := p.points.Load(); p.plan != nil && p.plan.Fits(grid) && last < maxPrefetchPoints/2-points {
+		if last := p.points.Load(); p.isSmall(grid) && last < maxPrefetchPoints/2-points {
 			chosen = append(chosen, p)
 			points += last
 			tasks = append(tasks, tasksOf(p.plan, grid, defaultLookback)...)
@@ -53,35 +58,60 @@ func (e *Engine) View(ctx context.Context, id string, at time.Time, upcoming []*
 	if len(chosen) < 2 {
 		return v, nil
 	}
-	var results [][][]byte
-	coverage, _, err := e.run(ctx, id, Options{Background: true, View: v}, func(ctx context.Context, r *read) (err error) {
+	var answers map[*Prepared]*Answer
+	coverage, _, err := e.run(ctx, id, Options{Background: true, View: v}, func(ctx context.Context, r *read) error {
 		r.maxPoints = min(maxPrefetchPoints, cmp.Or(r.maxPoints, maxPrefetchPoints))
-		results, err = r.fetch(ctx, tasks)
+		results, err := r.fetch(ctx, tasks)
+		if err != nil {
+			return err
+		}
+		answers, err = r.finishPlans(ctx, chosen, s, results)
 		return err
 	})
 	// Whatever went wrong, each query will find out for itself whether it is to blame.
 	if err == nil && coverage.Complete {
-		v.prefetched = make(map[*Prepared][][][]byte, len(chosen))
-		v.watermark = coverage.Watermark
-		for _, p := range chosen {
-			n := p.plan.Leaves()
-			v.prefetched[p] = results[:n]
-			results = results[n:]
+		v.prefetched = answers
+		for _, a := range answers {
+			a.Coverage = coverage
 		}
 	}
 	return v, nil
 }
 
-// prefetchedResults returns the results of a plan's scans, if the read's view has them.
-func (r *read) prefetchedResults(p *Prepared, s span) ([][][]byte, bool) {
-	v := r.options.View
-	if v == nil || v.tenant != r.tenant || s != (span{start: v.at, end: v.at, lookback: defaultLookback}) {
-		return nil, false
+// isSmall reports whether the coordinator's part of the query can share a turn with others.
+func (p *Prepared) isSmall(g kernel.Grid) bool {
+	return p.plan != nil && p.plan.Fits(g) && p.plan.RegexSize() <= regex.Small
+}
+
+// finishPlans evaluates some plans, given the results of all their scans in order. One that fails gets no answer.
+func (r *read) finishPlans(ctx context.Context, queries []*Prepared, s span, results [][][]byte) (map[*Prepared]*Answer, error) {
+	answers := make(map[*Prepared]*Answer, len(queries))
+	err := r.onCore(ctx, 0, func(ctx context.Context) error {
+		for _, p := range queries {
+			a := &Answer{}
+			if err := r.finishAnswer(ctx, p.plan, s, results[:p.plan.Leaves()], a); err != nil {
+				p.points.Store(math.MaxInt64)
+			} else {
+				answers[p] = a
+			}
+			results = results[p.plan.Leaves():]
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return answers, err
+}
+
+// take returns the answer that the view has for a query, or nil. The view may be nil too.
+func (v *View) take(tenant string, p *Prepared, s span) *Answer {
+	if v == nil || v.tenant == nil || v.tenant.ID != tenant || s != (span{start: v.at, end: v.at, lookback: defaultLookback}) {
+		return nil
 	}
-	results, ok := v.prefetched[p]
-	if ok {
-		r.fetched = true
-		r.coverage.Watermark = v.watermark
-	}
-	return results, ok
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	a := v.prefetched[p]
+	delete(v.prefetched, p)
+	return a
 }

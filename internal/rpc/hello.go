@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers the frames and everything that they carry.
-const protocolVersion = 5
+const protocolVersion = 6
 
 const (
 	handshakeTimeout = 3 * time.Second

@@ -45,9 +45,3 @@ func DecodePositions(data []byte) ([]Position, error) {
 	}
 	return positions, nil
 }
-
-// AppendReadIndex appends a ReadIndex to a larger message.
-func AppendReadIndex(dst []byte, n ReadIndex) []byte { return binary.AppendUvarint(dst, n.Index) }
-
-// DecodeReadIndex reads what AppendReadIndex wrote.
-func DecodeReadIndex(r *codec.Reader) ReadIndex { return ReadIndex{Index: r.Uvarint()} }

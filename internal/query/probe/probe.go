@@ -12,23 +12,22 @@ package probe
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const method rpc.Method = "query.probe"
 
 const (
-	wireVersion = 1
-
 	// callTimeout bounds how long questions pile up behind a probe that is lost.
 	callTimeout = time.Second
 
@@ -86,11 +85,11 @@ func New(cfg Config) *Prober {
 }
 
 func (p *Prober) serve(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	groups, err := decodeGroups(body)
-	if err != nil {
+	var request querypb.ProbeRequest
+	if err := proto.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
-	return quorum.AppendPositions(nil, p.cfg.Positions(groups)), nil
+	return quorum.AppendPositions(nil, p.cfg.Positions(request.Groups)), nil
 }
 
 // Silence returns for how long a node has left probes unanswered, and sends it one if none is under way. It tells
@@ -205,10 +204,14 @@ func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position,
 		groups = append(groups, a.groups...)
 	}
 	slices.Sort(groups)
+	request, err := proto.Marshal(&querypb.ProbeRequest{Groups: slices.Compact(groups)})
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	// Probes use the Control class of connection, so that a probe never waits behind a large answer.
-	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, encodeGroups(slices.Compact(groups)))
+	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, request)
 	if err != nil {
 		return nil, err
 	}
@@ -219,22 +222,4 @@ func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position,
 func sorted(positions []quorum.Position) []quorum.Position {
 	slices.SortFunc(positions, func(a, b quorum.Position) int { return cmp.Compare(a.Group, b.Group) })
 	return positions
-}
-
-func encodeGroups(groups []uint32) []byte {
-	body := codec.AppendCount(append(make([]byte, 0, 4+2*len(groups)), wireVersion), len(groups))
-	for _, g := range groups {
-		body = binary.AppendUvarint(body, uint64(g))
-	}
-	return body
-}
-
-func decodeGroups(body []byte) ([]uint32, error) {
-	r := codec.NewReader(body)
-	r.Version(wireVersion)
-	groups := make([]uint32, r.Count(1))
-	for i := range groups {
-		groups[i] = uint32(r.Uvarint())
-	}
-	return groups, r.Finish()
 }

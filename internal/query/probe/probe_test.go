@@ -148,14 +148,3 @@ func TestAWideProbeAsksMajoritiesFirst(t *testing.T) {
 		})
 	}
 }
-
-func FuzzDecodeGroups(f *testing.F) {
-	f.Add(encodeGroups([]uint32{0, 511, 1 << 31}))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		if groups, err := decodeGroups(body); err == nil {
-			again, err := decodeGroups(encodeGroups(groups))
-			require.NoError(t, err)
-			require.Equal(t, groups, again)
-		}
-	})
-}

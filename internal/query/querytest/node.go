@@ -152,7 +152,10 @@ func (l link) Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rp
 		for i := range q.Tasks {
 			q.Tasks[i].DeferAbove = min(q.Tasks[i].DeferAbove, limit)
 		}
-		body = q.Encode()
+		body, err = q.Encode()
+		if err != nil {
+			return nil, err
+		}
 	}
 	return l.node.network.Call(ctx, to, connClass, m, body)
 }

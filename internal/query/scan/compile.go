@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -21,17 +22,24 @@ func RegexTooLarge() error {
 
 // compile makes a task's matchers usable. The task is a copy, so that they are garbage once it is done.
 func (x *execution) compile(ctx context.Context, t *Task) error {
-	compiled := make([]*labels.Matcher, len(t.Matchers))
+	isRegex := func(m *labels.Matcher) bool { return m.Type >= labels.MatchRegexp }
+	if !slices.ContainsFunc(t.Matchers, isRegex) {
+		return nil
+	}
+	compiled := slices.Clone(t.Matchers)
 	for i, m := range t.Matchers {
+		if !isRegex(m) {
+			continue
+		}
 		build := func() (err error) {
 			compiled[i], err = labels.NewMatcher(m.Type, m.Name, m.Value)
 			return err
 		}
-		if m.Type >= labels.MatchRegexp && x.regexSize <= regex.Small {
+		if x.regexSize <= regex.Small {
 			x.regexSize += regex.MatcherSize(m.Value, regex.Small)
 		}
 		var err error
-		if m.Type < labels.MatchRegexp || x.regexSize <= regex.Small {
+		if x.regexSize <= regex.Small {
 			err = build()
 		} else {
 			err = x.compileLarge(ctx, m.Value, build)

@@ -39,7 +39,7 @@ func BenchmarkDoubts(b *testing.B) {
 		}
 		b.Run(fmt.Sprint("early=", windows > 1), func(b *testing.B) {
 			for b.Loop() {
-				_, err := n.Serve(b.Context(), 0, request.Encode())
+				_, err := n.Serve(b.Context(), 0, must(request.Encode()))
 				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/count, "ns/series")

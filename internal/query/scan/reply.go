@@ -6,10 +6,13 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/querypb"
 )
 
 // Reply is a node's answer for the partitions that it did not refuse.
@@ -29,13 +32,6 @@ type Reply struct {
 	Results [][]byte
 }
 
-// How the work ended.
-const (
-	succeeded byte = iota
-	overLimit
-	irregular
-)
-
 // Work is what a request cost.
 type Work struct {
 	Series, Points int64
@@ -45,27 +41,28 @@ type Work struct {
 	Queued, Busy time.Duration
 }
 
-// encode takes each result in pieces, to copy them only once.
-func (p *Reply) encode(results []pieces) []byte {
-	size := 128 + 3*(len(p.Refused)+len(p.Damaged))
+// encode writes a protobuf header and then the results. Those can be hundreds of megabytes, and protobuf would copy
+// them once more at each end. It takes each result in pieces, for the same reason.
+func (p *Reply) encode(results []pieces) ([]byte, error) {
+	m := &querypb.ScanReply{
+		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Watermark: p.Watermark, Resharded: p.Resharded,
+		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
+	}
+	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
+		m.Limit = excess.Limit
+		m.LimitDetail = []byte(excess.Detail)
+	} else {
+		m.NeedsEngine = p.Err != nil
+	}
+	header, err := proto.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	size := len(header) + 2*binary.MaxVarintLen32
 	for _, result := range results {
-		size += binary.MaxVarintLen64 + result.size()
+		size += binary.MaxVarintLen32 + result.size()
 	}
-	b := model.AppendPartitions(append(make([]byte, 0, size), wireVersion), p.Refused)
-	b = model.AppendPartitions(b, p.Damaged)
-	b = codec.AppendBool(binary.AppendVarint(b, p.Watermark), p.Resharded)
-	switch excess, ok := errors.AsType[*budget.Excess](p.Err); {
-	case ok:
-		b = codec.AppendString(codec.AppendString(append(b, overLimit), excess.Limit), excess.Detail)
-	case p.Err != nil:
-		b = append(b, irregular)
-	default:
-		b = append(b, succeeded)
-	}
-	w := p.Work
-	for _, n := range [...]int64{w.Series, w.Points, int64(w.Behind), int64(w.Queued), int64(w.Busy)} {
-		b = binary.AppendUvarint(b, uint64(n))
-	}
+	b := codec.AppendBytes(make([]byte, 0, size), header)
 	b = codec.AppendCount(b, len(results))
 	for _, result := range results {
 		b = codec.AppendCount(b, result.size())
@@ -73,24 +70,33 @@ func (p *Reply) encode(results []pieces) []byte {
 			b = append(b, piece...)
 		}
 	}
-	return b
+	return b, nil
+}
+
+func convert[To, From uint32 | model.Partition](partitions []From) (converted []To) {
+	for _, p := range partitions {
+		converted = append(converted, To(p))
+	}
+	return converted
 }
 
 // DecodeReply reads the answer to a call. The results are parts of body.
 func DecodeReply(body []byte) (*Reply, error) {
 	r := codec.NewReader(body)
-	r.Version(wireVersion)
-	p := &Reply{Refused: model.ReadPartitions(r), Damaged: model.ReadPartitions(r), Watermark: r.Varint(), Resharded: r.Bool()}
-	switch outcome := r.Byte(); outcome {
-	case succeeded:
-	case overLimit:
-		p.Err = &budget.Excess{Limit: r.Text(), Detail: r.Text()}
-	case irregular:
-		p.Err = kernel.ErrNeedsEngine
-	default:
-		r.Fail("outcome %d", outcome)
+	var m querypb.ScanReply
+	if err := proto.Unmarshal(r.Bytes(), &m); err != nil {
+		return nil, err
 	}
-	p.Work = Work{natural(r), natural(r), time.Duration(natural(r)), time.Duration(natural(r)), time.Duration(natural(r))}
+	p := &Reply{
+		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
+		Work: Work{Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy)},
+	}
+	switch {
+	case m.Limit != "":
+		p.Err = &budget.Excess{Limit: m.Limit, Detail: string(m.LimitDetail)}
+	case m.NeedsEngine:
+		p.Err = kernel.ErrNeedsEngine
+	}
 	p.Results = make([][]byte, r.Count(1))
 	for i := range p.Results {
 		p.Results[i] = r.Bytes()

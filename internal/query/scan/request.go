@@ -9,24 +9,26 @@
 package scan
 
 import (
-	"encoding/binary"
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
+	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Method is the call that takes a Request and answers with a Reply.
 const Method rpc.Method = "query.scan"
-
-const wireVersion = 5
 
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
@@ -89,57 +91,91 @@ func (q *Request) Results() int {
 	return len(q.Tasks)
 }
 
-// Encode returns the body of a call.
-func (q *Request) Encode() []byte {
-	b := append(make([]byte, 0, 128+8*len(q.Sources)+128*len(q.Tasks)), wireVersion)
-	b = codec.AppendBool(codec.AppendString(b, q.Tenant), q.Background)
-	for _, n := range [...]int64{int64(q.ShardSize), q.MaxSeries, q.MaxPoints, int64(q.MaxWork), int64(q.CatchUpTimeout)} {
-		b = binary.AppendUvarint(b, uint64(n))
+// Encode returns the body of a call. It fails only if the tenant's ID is not UTF-8.
+func (q *Request) Encode() ([]byte, error) {
+	m := &querypb.ScanRequest{
+		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background,
+		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
+		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
+		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
-	b = codec.AppendBool(b, q.Outlook != nil)
+	for i, s := range q.Sources {
+		m.Partitions[i] = uint32(s.Partition)
+		m.ReadIndexes[i] = s.ReadIndex.Index
+	}
 	if q.Outlook != nil {
-		b = q.Outlook.Append(b)
+		m.Outlook = q.Outlook.Append(nil)
 	}
-	b = codec.AppendCount(b, len(q.Sources))
-	for _, s := range q.Sources {
-		b = quorum.AppendReadIndex(binary.AppendUvarint(b, uint64(s.Partition)), s.ReadIndex)
-	}
-	b = codec.AppendCount(b, len(q.Tasks))
-	for _, t := range q.Tasks {
-		b = binary.AppendVarint(binary.AppendVarint(append(b, byte(t.Kind)), t.MinT), t.MaxT)
-		b = binary.AppendUvarint(codec.AppendString(b, t.Label), uint64(t.Limit))
-		b = codec.AppendCount(b, len(t.Matchers))
-		for _, m := range t.Matchers {
-			b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
-		}
-		if t.Kind == Pipeline {
-			b = codec.AppendUvarints(pipeline.Append(b, t.Pipeline), uint64(t.Split.From), uint64(t.Split.To), uint64(t.DeferAbove))
-		}
-	}
-	return b
+	return proto.Marshal(m)
 }
 
 // DecodeRequest reads what Encode wrote. It does not compile the matchers, which is work for the tenant's own turns.
 func DecodeRequest(body []byte) (*Request, error) {
-	r := codec.NewReader(body)
-	r.Version(wireVersion)
+	var m querypb.ScanRequest
+	if err := proto.Unmarshal(body, &m); err != nil {
+		return nil, err
+	}
+	if len(m.ReadIndexes) != len(m.Partitions) || min(m.MaxSeries, m.MaxPoints, m.MaxWork) < 0 {
+		return nil, fmt.Errorf("%w: a negative limit, or a partition without its read index", codec.ErrMalformed)
+	}
 	q := &Request{
-		Tenant: r.Text(), Background: r.Bool(),
-		ShardSize: int(natural(r)), MaxSeries: natural(r), MaxPoints: natural(r),
-		MaxWork: time.Duration(natural(r)), CatchUpTimeout: time.Duration(natural(r)),
+		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background,
+		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
+		Sources: make([]Source, len(m.Partitions)),
 	}
-	if r.Bool() {
+	for i, p := range m.Partitions {
+		q.Sources[i] = Source{Partition: model.Partition(p), ReadIndex: quorum.ReadIndex{Index: m.ReadIndexes[i]}}
+	}
+	if len(m.Outlook) > 0 {
+		r := codec.NewReader(m.Outlook)
 		q.Outlook = new(watermark.ReadOutlook(r))
+		if err := r.Finish(); err != nil {
+			return nil, err
+		}
 	}
-	q.Sources = make([]Source, r.Count(2))
-	for i := range q.Sources {
-		q.Sources[i] = Source{Partition: model.Partition(r.Uvarint()), ReadIndex: quorum.DecodeReadIndex(r)}
-	}
+	r := codec.NewReader(m.Tasks)
 	q.Tasks = make([]Task, r.Count(6))
 	for i := range q.Tasks {
 		q.Tasks[i] = readTask(r)
 	}
 	return q, r.Finish()
+}
+
+// Distinct returns the tasks without those that repeat an earlier one, and the place of each among those that are left.
+func Distinct(tasks []Task) (distinct []Task, places []int) {
+	places = make([]int, len(tasks))
+	if len(tasks) < 2 {
+		return slices.Clone(tasks), places
+	}
+	distinct = make([]Task, 0, len(tasks))
+	seen := make(map[xxh3.Uint128]int, len(tasks))
+	encoding := make([]byte, 0, 256)
+	for i, t := range tasks {
+		encoding = appendTask(encoding[:0], t)
+		hash := xxh3.Hash128(encoding)
+		place, ok := seen[hash]
+		if !ok {
+			place = len(distinct)
+			seen[hash] = place
+			distinct = append(distinct, t)
+		}
+		places[i] = place
+	}
+	return distinct, places
+}
+
+// appendTask encodes a task by hand, because every evaluation of every rule sends one to several nodes.
+func appendTask(b []byte, t Task) []byte {
+	b = codec.AppendVarints(append(b, byte(t.Kind)), t.MinT, t.MaxT)
+	b = codec.AppendCount(codec.AppendString(b, t.Label), t.Limit)
+	b = codec.AppendCount(b, len(t.Matchers))
+	for _, m := range t.Matchers {
+		b = codec.AppendString(codec.AppendString(append(b, byte(m.Type)), m.Name), m.Value)
+	}
+	if t.Kind == Pipeline {
+		b = codec.AppendUvarints(pipeline.Append(b, t.Pipeline), uint64(t.Split.From), uint64(t.Split.To), uint64(t.DeferAbove))
+	}
+	return b
 }
 
 func readTask(r *codec.Reader) Task {
@@ -150,6 +186,7 @@ func readTask(r *codec.Reader) Task {
 	if t.Kind >= kinds {
 		r.Fail("task of kind %d", t.Kind)
 	}
+	matchers := make([]labels.Matcher, len(t.Matchers))
 	for i := range t.Matchers {
 		kind := labels.MatchType(r.Byte())
 		name := r.Text()
@@ -157,7 +194,8 @@ func readTask(r *codec.Reader) Task {
 		if kind > labels.MatchNotRegexp {
 			r.Fail("matcher of kind %d", kind)
 		}
-		t.Matchers[i] = &labels.Matcher{Type: kind, Name: name, Value: value}
+		matchers[i] = labels.Matcher{Type: kind, Name: name, Value: value}
+		t.Matchers[i] = &matchers[i]
 	}
 	if t.Kind == Pipeline {
 		t.Pipeline = pipeline.Read(r)

@@ -86,7 +86,7 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 		{kernel.Aggregation{Op: "topk", K: 2}, 2, count + count - 1},
 		{kernel.Aggregation{Op: "bottomk", K: 1, Grouping: kernel.Grouping{Labels: []string{"host"}}}, count / 2, count * count / 4},
 	} {
-		body, err := n.Serve(t.Context(), 0, aggregating(c.aggregation).Encode())
+		body, err := n.Serve(t.Context(), 0, must(aggregating(c.aggregation).Encode()))
 		require.NoError(t, err)
 		reply, err := DecodeReply(body)
 		require.NoError(t, err)
@@ -114,18 +114,18 @@ func TestWorkSharedBetweenCoresTakesEachSeriesOnce(t *testing.T) {
 func TestAReplicaThatGoesDuringTheReadGivesNoAnswer(t *testing.T) {
 	n := newNode(t, 2)
 	n.replica.onMark = func() { n.replica = &replica{} }
-	_, err := n.Serve(t.Context(), 0, aggregating(kernel.Aggregation{}).Encode())
+	_, err := n.Serve(t.Context(), 0, must(aggregating(kernel.Aggregation{}).Encode()))
 	require.ErrorIs(t, err, errReplaced)
 
 	n.replica.onMark = n.shard.Close
-	_, err = n.Serve(t.Context(), 0, aggregating(kernel.Aggregation{}).Encode())
+	_, err = n.Serve(t.Context(), 0, must(aggregating(kernel.Aggregation{}).Encode()))
 	require.ErrorIs(t, err, shard.ErrNotOpen)
 }
 
 func FuzzServe(f *testing.F) {
-	f.Add(aggregating(kernel.Aggregation{Op: "topk", K: 1}).Encode())
+	f.Add(must(aggregating(kernel.Aggregation{Op: "topk", K: 1}).Encode()))
 	for kind := range Pipeline {
-		f.Add((&Request{Tenant: "t", Sources: []Source{{}}, Tasks: []Task{{Kind: kind, MaxT: 9000, Label: "host", Limit: 1}}}).Encode())
+		f.Add(must((&Request{Tenant: "t", Sources: []Source{{}}, Tasks: []Task{{Kind: kind, MaxT: 9000, Label: "host", Limit: 1}}}).Encode()))
 	}
 	n := newNode(f, 4)
 	n.cfg.WaitApplied = func(context.Context, model.Partition, quorum.ReadIndex) error { return nil }
@@ -141,7 +141,7 @@ func FuzzServe(f *testing.F) {
 }
 
 func FuzzDecodeReply(f *testing.F) {
-	f.Add((&Reply{Refused: []model.Partition{3}, Err: TooManySeries(1)}).encode([]pieces{{{1, 'a'}, {1, 'b'}}}))
+	f.Add(must((&Reply{Refused: []model.Partition{3}, Err: TooManySeries(1)}).encode([]pieces{{{1, 'a'}, {1, 'b'}}})))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if reply, err := DecodeReply(body); err == nil {
 			items := 0
@@ -152,4 +152,11 @@ func FuzzDecodeReply(f *testing.F) {
 			require.LessOrEqual(t, items, len(body))
 		}
 	})
+}
+
+func must(body []byte, err error) []byte {
+	if err != nil {
+		panic(err)
+	}
+	return body
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -51,6 +52,7 @@ var errReplaced = errors.New("a replica was removed while it was being read")
 
 // Serve is the handler of Method. After an error, another node may do better.
 func (s *Server) Serve(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	growStack()
 	q, err := DecodeRequest(body)
 	if err != nil {
 		return nil, err
@@ -71,10 +73,19 @@ func (s *Server) Serve(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, 
 	}
 }
 
+// growStack gives a new goroutine the stack that a scan needs, while there is little on it to copy.
+// Left to grow by itself, the stack is copied three times, which is a tenth of the cost of a small scan.
+//
+//go:noinline
+func growStack() {
+	var frame [12 << 10]byte
+	runtime.KeepAlive(&frame)
+}
+
 // read completes a reply from the partitions that have not been refused.
 func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partition, replicas []Replica, reply *Reply, behind time.Duration) ([]byte, error) {
 	if len(partitions) == 0 {
-		return reply.encode(nil), nil
+		return reply.encode(nil)
 	}
 	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
 		reply.Watermark = math.MaxInt64
@@ -111,7 +122,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 		}
 		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.ShardSize, maxT)
 	}
-	return reply.encode(results), nil
+	return reply.encode(results)
 }
 
 func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) (results []pieces, err error) {

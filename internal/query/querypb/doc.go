@@ -1,0 +1,3 @@
+// Package querypb holds the protobuf messages that nodes exchange for a query.
+// It is generated from query.proto.
+package querypb
