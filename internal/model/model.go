@@ -8,7 +8,6 @@ package model
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -19,23 +18,6 @@ import (
 // A Partition is the number of one of the cluster's Raft groups for series data, and of the shard that is its state
 // machine.
 type Partition uint32
-
-// AppendPartitions appends what ReadPartitions reads.
-func AppendPartitions(dst []byte, partitions []Partition) []byte {
-	return codec.AppendList(dst, partitions, func(b []byte, p Partition) []byte { return binary.AppendUvarint(b, uint64(p)) })
-}
-
-// ReadPartitions reads a list of partitions. An empty one is nil.
-func ReadPartitions(r *codec.Reader) []Partition { return codec.ReadList(r, ReadPartition) }
-
-// ReadPartition reads one, which is a uvarint.
-func ReadPartition(r *codec.Reader) Partition {
-	p := r.Uvarint()
-	if p > math.MaxUint32 {
-		r.Fail("partition %d", p)
-	}
-	return Partition(p)
-}
 
 // SeriesID is the 128-bit hash of a series' tenant and labels.
 type SeriesID struct{ Hi, Lo uint64 }
