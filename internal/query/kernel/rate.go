@@ -94,7 +94,7 @@ func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, 
 // dividing the width by the span gives the same number on paper, but not always the same last bit.
 func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
 	n := min(nextReset, len(s.t)-1) - last
-	if lo == 0 || n <= 0 {
+	if lo == 0 || n <= 0 || s.window.Range > maxShortMillis {
 		return 0
 	}
 	earlier := s.t[lo-1:][:n]
@@ -117,8 +117,24 @@ func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last,
 		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
 			return i
 		}
-		span := seconds(lastT[j] - firstT[j])
-		row[i] = rise * ((span + seconds(firstT[j]-start) + seconds(end-lastT[j])) / span / per)
+		span := shortSeconds(lastT[j] - firstT[j])
+		row[i] = rise * ((span + shortSeconds(firstT[j]-start) + shortSeconds(end-lastT[j])) / span / per)
 		end += step
 	}
+}
+
+// maxShortMillis is about 50 days.
+const maxShortMillis = 1 << 32
+
+// shortSeconds gives the same bits as seconds for up to maxShortMillis, without the division that made the
+// processor's divider the bottleneck of a rate. It splits 1/1000 into a part of 20 bits, whose product is exact,
+// and a rest. The sum is then off by less than one part in 2^70 before it is rounded. A number of thousandths
+// is never within one part in 2^64 of the midpoint between two floats, so it is rounded the same way.
+func shortSeconds(millis int64) float64 {
+	const (
+		high = 536870.0 / (1 << 29)
+		low  = 1.0/1000 - high
+	)
+	x := float64(millis)
+	return x*high + x*low
 }

@@ -60,7 +60,7 @@ func (w Window) Affordable(points, windows int64) bool {
 
 // Valid reports whether a WindowEvaluator can run the window.
 func (w Window) Valid() bool {
-	if w.Func == Latest {
+	if w.LooksBack() {
 		return true
 	}
 	return w.loop() != nil && len(w.Args) == len(parser.Functions[w.Func].ArgTypes)-1
@@ -68,10 +68,8 @@ func (w Window) Valid() bool {
 
 func (w Window) loop() func(*WindowEvaluator, []float64) error {
 	switch w.Func {
-	case Latest, "last_over_time":
+	case "last_over_time":
 		return (*WindowEvaluator).last
-	case Timestamp:
-		return (*WindowEvaluator).timestamp
 	case "rate", "increase", "delta":
 		return (*WindowEvaluator).extrapolate
 	case "irate":
@@ -121,10 +119,12 @@ func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
 // Evaluate fills row from a series' points, which it may change. It returns the
 // effort taken, in units of about one point read.
 func (s *WindowEvaluator) Evaluate(t []int64, v []float64, row []float64) (effort int, err error) {
-	s.rising = rising(v)
-	if !s.window.LooksBack() {
-		t, v = withoutMarkers(t, v, s.rising)
+	if s.window.LooksBack() {
+		s.latest(t, v, row)
+		return len(row), nil
 	}
+	s.rising = rising(v)
+	t, v = withoutMarkers(t, v, s.rising)
 	s.t = t
 	s.v = v
 	s.effort = len(row)
@@ -202,22 +202,34 @@ func (s *WindowEvaluator) spend(effortPerPoint float64) error {
 	return nil
 }
 
-// last also serves Latest: where the newest point is a staleness marker, it copies Absent.
+// latest is a plain selector, or the time of its point. Where the newest point is a staleness marker, it gives Absent.
+// Unlike the other windows it needs no search for where a window starts.
+func (s *WindowEvaluator) latest(t []int64, v []float64, row []float64) {
+	wantTime := s.window.Func == Timestamp
+	end := s.grid.Start - s.window.Offset
+	width := s.window.Range
+	step := s.grid.Step
+	v = v[:len(t)]
+	hi := 0
+	for i := range row {
+		hi = indexAfter(t, hi, end)
+		value := Absent()
+		if newest := hi - 1; uint(newest) < uint(len(t)) && t[newest] > end-width {
+			value = v[newest]
+			if wantTime && Present(value) {
+				value = seconds(t[newest])
+			}
+		}
+		row[i] = value
+		end += step
+	}
+}
+
 func (s *WindowEvaluator) last(row []float64) error {
 	for i, b := range s.bounds {
 		row[i] = Absent()
 		if b.lo < b.hi {
 			row[i] = s.v[b.hi-1]
-		}
-	}
-	return nil
-}
-
-func (s *WindowEvaluator) timestamp(row []float64) error {
-	for i, b := range s.bounds {
-		row[i] = Absent()
-		if b.lo < b.hi && Present(s.v[b.hi-1]) {
-			row[i] = seconds(s.t[b.hi-1])
 		}
 	}
 	return nil
