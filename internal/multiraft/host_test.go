@@ -151,6 +151,24 @@ func TestAReplicaCatchesUpThoughTheLogTurnsOverDuringItsTransfer(t *testing.T) {
 	})
 }
 
+// A replica under repair hashes all of its files, to find out which it can keep.
+func TestAReplicaIsRepairedThoughItTakesMinutesToReadItsOwnFiles(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().bootstrapped(1, 1, 2, 3)
+		c.write(0, "a")
+		time.Sleep(time.Minute)
+		follower := c.nodes[1+c.leader(0).id%3]
+		follower.disk.SlowReads(2*time.Minute, time.Hour)
+		c.write(0, "b")
+		follower.Repair(0)
+		time.Sleep(time.Second)
+		require.False(t, c.status(follower.id, 0).Serving)
+		time.Sleep(20 * time.Minute)
+		require.True(t, c.status(follower.id, 0).Serving)
+		require.Equal(t, []string{"a", "b"}, c.read(0, follower.id))
+	})
+}
+
 func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10

@@ -6,13 +6,12 @@ import (
 	"time"
 )
 
-// Faulty is an FS whose writes can be made to misbehave for a while. Reads are
-// left alone, as the page cache would serve most of them. Each fault replaces
+// Faulty is an FS that can be made to misbehave for a while. Each fault replaces
 // the last of its kind, so a duration of zero ends it.
 type Faulty struct {
 	FS
-	delay                          atomic.Int64
-	slow, stalled, full, failsSync deadline
+	delay, readDelay                          atomic.Int64
+	slow, slowReads, stalled, full, failsSync deadline
 }
 
 // NewFaulty wraps fsys, at first without any fault.
@@ -22,6 +21,12 @@ func NewFaulty(fsys FS) *Faulty { return &Faulty{FS: fsys} }
 func (f *Faulty) Slow(delay, d time.Duration) {
 	f.delay.Store(int64(delay))
 	f.slow.set(d)
+}
+
+// SlowReads adds delay to every read for the next d.
+func (f *Faulty) SlowReads(delay, d time.Duration) {
+	f.readDelay.Store(int64(delay))
+	f.slowReads.set(d)
 }
 
 // Stall makes writes and syncs hang for the next d.
@@ -36,6 +41,14 @@ func (f *Faulty) FailSync(d time.Duration) { f.failsSync.set(d) }
 func (f *Faulty) Create(name string) (File, error) {
 	f.stalled.wait()
 	file, err := f.FS.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, f}, nil
+}
+
+func (f *Faulty) Open(name string) (File, error) {
+	file, err := f.FS.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +91,13 @@ func (f faultyFile) Write(p []byte) (int, error) {
 		return 0, syscall.ENOSPC
 	}
 	return f.File.Write(p)
+}
+
+func (f faultyFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.disk.slowReads.pending() {
+		time.Sleep(time.Duration(f.disk.readDelay.Load()))
+	}
+	return f.File.ReadAt(p, offset)
 }
 
 func (f faultyFile) Sync() error {

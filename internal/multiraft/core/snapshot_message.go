@@ -14,7 +14,7 @@ func decodeTransfer(body []byte) (*corepb.Transfer, error) {
 	if err := proto.Unmarshal(body, msg); err != nil {
 		return nil, err
 	}
-	if msg.Kind < corepb.Transfer_REQUEST || msg.Kind > corepb.Transfer_BAD_CHECKSUM {
+	if msg.Kind < corepb.Transfer_REQUEST || msg.Kind > corepb.Transfer_KEEPALIVE {
 		return nil, fmt.Errorf("a snapshot transfer message of unknown kind %d", msg.Kind)
 	}
 	return msg, nil

@@ -38,7 +38,12 @@ func (n *Node) tickReceivers() {
 	n.receiveBudget = min(n.receiveBudget+perTick, perTick)
 	for _, r := range n.replicaList {
 		switch rx := r.receiver; {
-		case rx == nil || rx.busy || rx.complete:
+		case rx == nil:
+		case rx.busy || rx.complete:
+			if n.now-rx.asked >= receiveRetryTicks {
+				rx.asked = n.now
+				n.sendTransfer(rx.from.id, &corepb.Transfer{Kind: corepb.Transfer_KEEPALIVE, Group: uint32(r.group), Id: rx.id})
+			}
 		case !n.isActive(rx.from) && n.now-rx.asked >= receiveRetryTicks:
 			r.abortReceive()
 		case rx.throttled || n.now-rx.asked >= receiveRetryTicks:
@@ -129,11 +134,16 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 	case msg.Kind == corepb.Transfer_OFFER && rx.download == nil:
 		folder := r.folder
 		generation := r.machine.generation
+		// Hashing every block would take as long as reading all history. It is needed only to find a damaged file.
+		var trusted []snapshot.File
+		if r.machine.state == machineOpen {
+			trusted = r.machine.files
+		}
 		var download *snapshot.Download
 		rx.startJob(func() error {
 			manifest, err := snapshot.Decode(msg.Data)
 			if err == nil {
-				download, err = folder.Download(manifest, generation)
+				download, err = folder.Download(manifest, generation, trusted...)
 			}
 			return err
 		}, func() {

@@ -40,6 +40,7 @@ func (n *Node) serveSnapshot(to rpc.NodeID, r *replica, msg *corepb.Transfer) {
 	}
 	ask := msg.Kind == corepb.Transfer_REQUEST || msg.Kind == corepb.Transfer_REQUEST_INITIAL
 	switch {
+	case msg.Kind == corepb.Transfer_KEEPALIVE:
 	case msg.Kind == corepb.Transfer_RELEASE || msg.Kind == corepb.Transfer_BAD_CHECKSUM:
 		if s != nil && msg.Kind == corepb.Transfer_BAD_CHECKSUM {
 			s.verify()

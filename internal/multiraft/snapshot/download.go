@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -25,30 +26,42 @@ type Download struct {
 
 // Download begins to fetch m into the generation after current. It needs no
 // file of the same name and checksum that the current generation has, or that
-// an earlier attempt left.
-func (f Folder) Download(m Manifest, current uint64) (*Download, error) {
+// an earlier attempt left. It reads such files to check them, except for the trusted
+// ones of the current generation.
+func (f Folder) Download(m Manifest, current uint64, trusted ...File) (*Download, error) {
 	m.Generation = current + 1
 	d := &Download{Manifest: m, dir: f.Dir(m.Generation), have: make([]bool, len(m.Files))}
 	if err := f.FS.MkdirAll(f.dir(m.Generation)); err != nil {
 		return nil, err
 	}
 	for i, want := range m.Files {
-		if !holds(d.dir, want) {
-			_ = d.dir.Remove(want.Name)
-			_ = f.FS.Link(f.dir(current)+"/"+want.Name, f.dir(m.Generation)+"/"+want.Name)
-			if !holds(d.dir, want) {
-				continue
-			}
-		}
-		// Cutting a file to its own size syncs it; a failed attempt may not have.
-		if err := d.dir.Truncate(want.Name, want.Size); err != nil {
+		have, err := d.reuse(f, want, current, slices.Contains(trusted, want))
+		if err != nil {
 			return nil, err
 		}
-		d.have[i] = true
-		d.Reused++
+		if have {
+			d.have[i] = true
+			d.Reused++
+		}
 	}
 	d.skip()
 	return d, nil
+}
+
+// reuse reports whether a file is in the new generation without being fetched.
+func (d *Download) reuse(f Folder, want File, current uint64, trusted bool) (bool, error) {
+	if trusted || !holds(d.dir, want) {
+		_ = d.dir.Remove(want.Name)
+		err := f.FS.Link(f.dir(current)+"/"+want.Name, f.dir(d.Manifest.Generation)+"/"+want.Name)
+		if trusted {
+			return err == nil, nil
+		}
+		if !holds(d.dir, want) {
+			return false, nil
+		}
+	}
+	// Cutting a file to its own size syncs it; a failed attempt may not have.
+	return true, d.dir.Truncate(want.Name, want.Size)
 }
 
 func holds(dir vfs.FS, want File) bool {

@@ -80,6 +80,19 @@ func TestADownloadFetchesOnlyWhatIsNotHereIntact(t *testing.T) {
 	require.Equal(t, []string{"1", "manifest"}, names)
 }
 
+func TestADownloadDoesNotReadTheFilesThatItTrusts(t *testing.T) {
+	_, source, m := folderWith(t, "same", "aaa", "gone", "bbb", "namesake", "ccc")
+	memory, target, own := folderWith(t, "same", "aaa", "gone", "bbb", "namesake", "CCC")
+	require.NoError(t, memory.Corrupt("g/0/same", 1), "reading it would show this")
+	require.NoError(t, memory.Remove("g/0/gone"))
+
+	d, err := target.Download(m, 0, own.Files...)
+	require.NoError(t, err)
+	fetched, err := transfer(t, d, source, m)
+	require.NoError(t, err)
+	require.Equal(t, []string{"gone", "namesake"}, fetched)
+}
+
 func TestASnapshotThatHasBeenOpenedSurvivesAPowerCut(t *testing.T) {
 	memory, folder, m := folderWith(t)
 	m.Index++

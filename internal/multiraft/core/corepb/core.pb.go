@@ -42,6 +42,8 @@ const (
 	Transfer_RELEASE Transfer_Kind = 7
 	// The receiver has ended the transfer at a bad checksum, so the sender checks its own copy.
 	Transfer_BAD_CHECKSUM Transfer_Kind = 8
+	// The receiver is busy with its own disk, and still wants the files and the log after them.
+	Transfer_KEEPALIVE Transfer_Kind = 9
 )
 
 // Enum value maps for Transfer_Kind.
@@ -56,6 +58,7 @@ var (
 		6: "REFUSE",
 		7: "RELEASE",
 		8: "BAD_CHECKSUM",
+		9: "KEEPALIVE",
 	}
 	Transfer_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -67,6 +70,7 @@ var (
 		"REFUSE":           6,
 		"RELEASE":          7,
 		"BAD_CHECKSUM":     8,
+		"KEEPALIVE":        9,
 	}
 )
 
@@ -201,7 +205,7 @@ var File_internal_multiraft_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_multiraft_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	")internal/multiraft/core/corepb/core.proto\x12\x17tidemark.multiraft.core\"\xd5\x02\n" +
+	")internal/multiraft/core/corepb/core.proto\x12\x17tidemark.multiraft.core\"\xe4\x02\n" +
 	"\bTransfer\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.tidemark.multiraft.core.Transfer.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x0e\n" +
@@ -209,7 +213,7 @@ const file_internal_multiraft_core_corepb_core_proto_rawDesc = "" +
 	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x12\n" +
 	"\x04file\x18\x05 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\a \x01(\fR\x04data\"\x89\x01\n" +
+	"\x04data\x18\a \x01(\fR\x04data\"\x98\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREQUEST\x10\x01\x12\x13\n" +
@@ -220,7 +224,8 @@ const file_internal_multiraft_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"\x06REFUSE\x10\x06\x12\v\n" +
 	"\aRELEASE\x10\a\x12\x10\n" +
-	"\fBAD_CHECKSUM\x10\bB@Z>github.com/harborlight/tidemark/internal/multiraft/core/corepbb\x06proto3"
+	"\fBAD_CHECKSUM\x10\b\x12\r\n" +
+	"\tKEEPALIVE\x10\tB@Z>github.com/harborlight/tidemark/internal/multiraft/core/corepbb\x06proto3"
 
 var (
 	file_internal_multiraft_core_corepb_core_proto_rawDescOnce sync.Once
