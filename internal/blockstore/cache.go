@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 )
 
@@ -15,10 +16,10 @@ const (
 	// MinCacheBytes is the smallest cache.
 	MinCacheBytes = maxFetches * pieceBytes
 
-	// A reader waits for maxWait. Once one has waited in vain, the others wait only for
-	// stalledWait, so that queries do not pile up behind a bucket that hangs.
+	// A reader waits for maxWait. Once the bucket has failed one, the others do not wait at all
+	// until a piece arrives or failFastFor has passed, so that queries do not pile up behind it.
 	maxWait     = 3 * time.Second
-	stalledWait = 250 * time.Millisecond
+	failFastFor = 10 * time.Second
 )
 
 type pieceID struct {
@@ -95,11 +96,15 @@ type fetch struct {
 // Fetch brings the pieces that some reads have missed into the cache, all at once. It fails
 // with ErrUnavailable if the bucket fails, or sends none of them for a few seconds.
 func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
-	wait := maxWait
-	if s.stalled.Load() {
-		wait = stalledWait
+	if int64(s.cfg.Clock.Mono()) < s.failFastUntil.Load() && len(misses) > 0 {
+		select {
+		case s.fetches <- struct{}{}:
+			s.startFetch(misses[0].piece) // This finds out when the bucket is back.
+		default:
+		}
+		return fmt.Errorf("%w: the bucket has just failed another read", ErrUnavailable)
 	}
-	timeout := time.NewTimer(wait)
+	timeout := time.NewTimer(maxWait)
 	defer timeout.Stop()
 	var pending []*fetch
 	for len(misses) > 0 || len(pending) > 0 {
@@ -123,7 +128,7 @@ func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 			pending = pending[1:]
 			timeout.Reset(maxWait)
 		case <-timeout.C:
-			s.stalled.Store(true)
+			s.failFast()
 			return fmt.Errorf("%w: the bucket is not answering", ErrUnavailable)
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -131,6 +136,8 @@ func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 	}
 	return nil
 }
+
+func (s *Store) failFast() { s.failFastUntil.Store(int64(s.cfg.Clock.Mono() + failFastFor)) }
 
 // startFetch takes over an element of s.fetches. If the piece is on its way already, it returns that fetch.
 func (s *Store) startFetch(id pieceID) *fetch {
@@ -157,14 +164,18 @@ func (s *Store) fetchPiece(id pieceID) error {
 	if s.pieces.Contains(id) {
 		return nil
 	}
-	began := time.Now()
+	began := s.cfg.Clock.Mono()
 	offset, length := id.bounds()
 	data, err := id.block.readBucket(s.running, offset, length)
 	if err != nil {
+		// A missing object is no fault of the bucket's: a replica that is behind may ask for one that has been replaced.
+		if !errors.Is(err, fs.ErrNotExist) {
+			s.failFast()
+		}
 		return err
 	}
-	if time.Since(began) < maxWait {
-		s.stalled.Store(false)
+	if s.cfg.Clock.Mono()-began < maxWait {
+		s.failFastUntil.Store(0)
 	}
 	f := s.newFile(id.block.Name)
 	out, err := f.dir.Create(f.name)

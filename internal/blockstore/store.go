@@ -29,6 +29,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -59,6 +60,7 @@ type Config struct {
 	Replicas     func(model.Partition) []rpc.NodeID
 	CacheBytes   int64 // the default is a tenth of the free space
 	MaxOpenFiles int
+	Clock        clock.Clock
 	Metrics      prometheus.Registerer
 }
 
@@ -74,8 +76,8 @@ type Store struct {
 	pieces  *lru.Cache[pieceID, *file]
 	files   atomic.Uint64 // counts the files made, to give each its own name
 	fetches chan struct{} // has an element for each piece being fetched
-	// stalled is set from when a reader gives up on the bucket until a piece next arrives in time.
-	stalled atomic.Bool
+	// failFastUntil is a reading of the monotonic clock, or 0.
+	failFastUntil atomic.Int64
 
 	mu         sync.Mutex
 	partitions map[model.Partition]*Partition
@@ -90,6 +92,9 @@ func New(cfg Config) (*Store, error) {
 	free, err := cfg.FS.Free()
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Clock == nil {
+		cfg.Clock = clock.System()
 	}
 	s := &Store{
 		cfg:        cfg,

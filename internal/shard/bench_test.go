@@ -46,7 +46,7 @@ type node struct {
 	round   int
 	now     atomic.Int64
 
-	snapshoting float64 // CPU nanoseconds
+	snapshotting float64 // CPU nanoseconds
 }
 
 type nodeShard struct {
@@ -171,7 +171,7 @@ func (n *node) append(r request) {
 func (n *node) endRound() {
 	n.round++
 	now, began := n.now.Add(scrapeInterval), cpuTime()
-	defer func() { n.snapshoting += cpuTime() - began }()
+	defer func() { n.snapshotting += cpuTime() - began }()
 	n.eachShard(func(p int, sh *nodeShard) {
 		if (p/2+n.round)%roundsPerSnapshot == 0 {
 			sh.Forget(now - idleTime)
@@ -236,7 +236,7 @@ func BenchmarkNode(b *testing.B) {
 			b.ReportMetric(float64(bytes)/float64(st.Series), name+"-B/series")
 		}
 		b.ReportMetric(float64(st.PointBytes+st.LabelBytes+st.BlockBytes)/float64(st.DiskPoints), "disk-B/point")
-		b.ReportMetric(n.snapshoting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
+		b.ReportMetric(n.snapshotting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
 	})
 	b.Run("append", n.benchmarkAppend)
 	b.Run("restart", n.benchmarkRestart)

@@ -22,8 +22,8 @@ import (
 type source interface {
 	// list adds a tenant's series, in any order and perhaps more than once.
 	list(ctx context.Context, t *tenant, into *seriesList) error
-	// read appends a series' points from minT on, in the order of the log. Series are read in order of key.
-	read(ctx context.Context, t *tenant, s *listedSeries, minT int64, into *chunk.Points) error
+	// read appends at least a series' points in [minT, maxT], in the order of the log. Series are read in order of key.
+	read(ctx context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error
 }
 
 // A seriesList holds one tenant's series while its part of some blocks is written.
@@ -86,6 +86,7 @@ type builder struct {
 	retention    time.Duration
 	writers      map[block.Window]*block.Writer
 	points, part chunk.Points
+	meter        chunk.Meter
 }
 
 func (b *builder) run(tenants []*tenant, into *history) error {
@@ -121,13 +122,8 @@ func (b *builder) addTenant(t *tenant) error {
 	cutoff := b.retentions[t.number].Cutoff
 	for i := range list.series {
 		s := &list.series[i]
-		b.points.Reset()
-		if err := cmp.Or(b.ctx.Err(), b.from.read(b.ctx, t, s, cutoff, &b.points)); err != nil {
-			return err
-		}
-		b.points.Normalize()
-		b.points.Clip(cutoff, math.MaxInt64)
-		if err := b.addSeries(t, &s.Series); err != nil {
+		first, last := s.Lifetime.Bounds()
+		if err := b.copySeries(t, s, max(first, cutoff), last); err != nil {
 			return err
 		}
 	}
@@ -135,6 +131,45 @@ func (b *builder) addTenant(t *tenant) error {
 		w.EndTenant(t.number, t.name)
 	}
 	return nil
+}
+
+// maxSliceBytes bounds the memory in which a series is decoded. Points that compress well could otherwise fill a node.
+const maxSliceBytes = 32 << 20
+
+var errSliceTooLarge = errors.New("too many points to decode at once")
+
+func limitSlice(bytes int) error {
+	if bytes > maxSliceBytes {
+		return errSliceTooLarge
+	}
+	return nil
+}
+
+// copySeries writes a series' points in [minT, maxT]. If they are too many, it does each half of that time in turn.
+func (b *builder) copySeries(t *tenant, s *listedSeries, minT, maxT int64) error {
+	if minT > maxT || b.ctx.Err() != nil {
+		return b.ctx.Err()
+	}
+	b.meter = chunk.Meter{}
+	if minT < maxT {
+		b.meter.Room = limitSlice
+	}
+	b.points.Reset()
+	b.points.Meter = &b.meter
+	err := b.from.read(b.ctx, t, s, minT, maxT, &b.points)
+	if errors.Is(err, errSliceTooLarge) {
+		middle := minT + int64(uint64(maxT-minT)/2)
+		if err := b.copySeries(t, s, minT, middle); err != nil {
+			return err
+		}
+		return b.copySeries(t, s, middle+1, maxT)
+	}
+	if err != nil {
+		return err
+	}
+	b.points.Normalize()
+	b.points.Clip(minT, maxT)
+	return b.addSeries(t, &s.Series)
 }
 
 // addSeries divides b.points among the windows.
@@ -210,7 +245,7 @@ func (p *periodSource) listMemory(t *tenant, into *seriesList) {
 	}
 }
 
-func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT int64, into *chunk.Points) error {
+func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error {
 	r := &p.reader
 	for {
 		files, _, err := r.readHeads(p.Shard, s.slot, s.Key, p.period)
@@ -219,7 +254,7 @@ func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT 
 		}
 		r.begin(t.number, s.Key)
 		into.Reset()
-		err = r.readChunkFiles(into, files, minT, math.MaxInt64)
+		err = r.readChunkFiles(into, files, minT, maxT)
 		if !errors.Is(err, fs.ErrClosed) {
 			into.Add(&r.recent, 0, r.recent.Len())
 			return err
@@ -262,14 +297,14 @@ func (s *blockSource) list(ctx context.Context, t *tenant, into *seriesList) err
 	return nil
 }
 
-func (s *blockSource) read(_ context.Context, t *tenant, series *listedSeries, minT int64, into *chunk.Points) error {
+func (s *blockSource) read(_ context.Context, t *tenant, series *listedSeries, minT, maxT int64, into *chunk.Points) error {
 	key := chunkfile.KeyOf(t.number, series.Key)
 	first, last := series.Lifetime.Bounds()
 	for i, b := range s.inputs {
-		if !b.Overlaps(t.number, max(minT, first), last) {
+		if !b.Overlaps(t.number, max(minT, first), min(maxT, last)) {
 			continue
 		}
-		if err := chunkfile.Read(into, &s.cursors[i], s.tables[i], key[:], minT, math.MaxInt64); err != nil {
+		if err := chunkfile.Read(into, &s.cursors[i], s.tables[i], key[:], minT, maxT); err != nil {
 			return s.explain(s.served, b, err)
 		}
 	}

@@ -6,10 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -18,15 +20,25 @@ import (
 // Hosts take turns, so at any time some are being forgotten, evicted and met again.
 // Their files are real, since only those fail when a merge closes them under a reader.
 func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
+	t.Run("without blocks", func(t *testing.T) { readWhileSeriesMove(t, false, nil) })
+	t.Run("with blocks", func(t *testing.T) { readWhileSeriesMove(t, true, nil) })
+	t.Run("with a bucket", func(t *testing.T) { readWhileSeriesMove(t, true, bucket.InFolder(vfstest.NewMemory())) })
+}
+
+func readWhileSeriesMove(t *testing.T, seal bool, remote bucket.Bucket) {
 	const partitions, hosts, rounds = 2, 600, 120
 	writes := func(host, round int) bool { return (round/4+host)%3 == 0 }
-	store := New(Config{Damaged: func(_ model.Partition, err error) { t.Error(err) }})
+	root := unsynced{vfs.OS(t.TempDir())}
+	blocks, _ := newBlockStore(t, root, remote)
+	store := New(Config{Blocks: blocks, BlockDuration: time.Second, Damaged: func(_ model.Partition, err error) { t.Error(err) }})
 	var done [partitions]atomic.Int64
 	var writers, readers sync.WaitGroup
 	for p := range partitions {
-		sh := openShard(t, store, model.Partition(p), unsynced{vfs.OS(t.TempDir())}, nil)
+		require.NoError(t, root.MkdirAll(fmt.Sprint(p)))
+		sh := openShard(t, store, model.Partition(p), vfs.Sub(root, fmt.Sprint(p)), nil)
 		writers.Go(func() {
-			var snapshots sync.WaitGroup
+			var snapshots, compactions sync.WaitGroup
+			defer compactions.Wait()
 			defer snapshots.Wait()
 			for round := range rounds {
 				now := start + int64(round)*1000
@@ -39,6 +51,12 @@ func TestReadsMissNothingWhileSeriesMoveBetweenMemoryAndFiles(t *testing.T) {
 				sh.Append("a", Origin{At: now}, batch)
 				done[p].Add(1)
 				sh.Forget(now)
+				if seal && round%5 == 0 {
+					compactions.Wait()
+					period, _ := sh.CutDue(now)
+					sh.Cut(period)
+					compactions.Go(func() { settleBlocks(t, sh, now) })
+				}
 				if round%2 == 1 {
 					snapshots.Wait()
 					write := sh.Capture()

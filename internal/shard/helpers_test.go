@@ -119,6 +119,10 @@ func compactNow(t testing.TB, sh *Shard, now int64) {
 	if period, due := sh.CutDue(now); due {
 		sh.Cut(period)
 	}
+	settleBlocks(t, sh, now)
+}
+
+func settleBlocks(t testing.TB, sh *Shard, now int64) {
 	for progress := true; progress; {
 		var err error
 		progress, err = sh.Compact(t.Context(), now, func(_ context.Context, list []byte) error {

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +39,7 @@ type world struct {
 	retention map[string]time.Duration
 	expired   map[string]int64 // by tenant, the latest retention cutoff that it has had
 	reached   map[string]int
+	mono      atomic.Int64
 }
 
 type member struct {
@@ -62,7 +64,7 @@ type savedSnapshot struct {
 const simulatedBlockDuration = time.Minute
 
 func (w *world) Now() time.Time      { return time.UnixMilli(w.now) }
-func (w *world) Mono() time.Duration { return 0 }
+func (w *world) Mono() time.Duration { return time.Duration(w.mono.Load()) }
 
 func (m *member) Self() rpc.NodeID                   { return m.id }
 func (m *member) Handle(_ rpc.Method, h rpc.Handler) { m.serve = h }
@@ -78,7 +80,7 @@ func (m *member) dir() vfs.FS { return vfs.Sub(m.disk, "replica") }
 
 func (m *member) start() {
 	cfg := blockstore.Config{
-		FS: vfs.Sub(m.disk, "cache"), Network: m, MaxOpenFiles: 3,
+		FS: vfs.Sub(m.disk, "cache"), Network: m, MaxOpenFiles: 3, Clock: m.world,
 		Replicas: func(model.Partition) []rpc.NodeID { return []rpc.NodeID{0, 1, 2} },
 	}
 	if m.useBucket {
@@ -211,6 +213,7 @@ func (w *world) advance(milliseconds int64) {
 }
 
 func (w *world) setFault(f buckettest.Fault) {
+	w.mono.Add(int64(time.Minute)) // The replicas forget that the bucket has failed.
 	w.fault = f
 	w.bucket.Set(f)
 }

@@ -149,6 +149,37 @@ func TestEachTenantsPointsExpireWithItsOwnRetention(t *testing.T) {
 	require.Equal(t, 20*241, countPoints(t, store, everything("long")), "a jump of the wall clock expired points")
 }
 
+func TestADenseSeriesIsSealedAndMergedInSlices(t *testing.T) {
+	const perPeriod = 1_000_000
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	store := New(Config{Blocks: blocks})
+	sh := openShard(t, store, 0, dir, nil)
+	s := point("a", 0, 0, "__name__", "dense")
+	for period := range int64(2) {
+		s.Points = s.Points[:0]
+		for i := range int64(perPeriod) {
+			s.Points = append(s.Points, model.Point{T: start + 2*i + period, V: float64(period)})
+		}
+		sh.Append("a", Origin{At: start}, []model.Series{s})
+		snapshotNow(t, sh)
+		sh.Cut(uint64(1 + period))
+	}
+	compactNow(t, sh, start+2*day)
+	require.Equal(t, 1, store.Stats().Blocks)
+
+	set, err := store.Select(t.Context(), everything("a"))
+	require.NoError(t, err)
+	defer set.Close()
+	var got Samples
+	require.NoError(t, set.Read(t.Context(), 0, &got))
+	require.Len(t, got.T, 2*perPeriod)
+	for i, at := range got.T {
+		if at != start+int64(i) || got.V[i] != float64(i%2) {
+			t.Fatalf("point %d is %v at %d", i, got.V[i], at)
+		}
+	}
+}
+
 func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	for kind := range fileKinds {
 		t.Run(kind.String(), func(t *testing.T) {

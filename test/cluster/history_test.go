@@ -122,13 +122,13 @@ func testOldPointsLiveIn(t *testing.T, b testBucket) {
 	})
 	oldBlocks := b.blocks(t)
 
+	flipBits(t, oldBlocks)
+	requireMarked()
+	flipBits(t, oldBlocks)
 	b.stop()
 	requireMarked()
 	b.start()
-	flipBits(t, oldBlocks)
-	requireMarked()
-	flipBits(t, oldBlocks)
-	require.True(t, old.judge(t, askOld(base)))
+	eventually(t, func(c *assert.CollectT) { require.True(c, old.judge(t, askOld(base))) })
 
 	place := t.TempDir()
 	shell{node: c.Nodes[0]}.run(t, "backup "+place, 0, "1 tenant in")

@@ -40,7 +40,7 @@ func NewWriter(out *blockstore.Writer, retention time.Duration) *Writer {
 }
 
 // Add writes a series' points, which are normalized and not empty. A tenant's series
-// come in order of key. The Writer keeps s until EndTenant.
+// come in order of key, and one may come in several parts in order of time. The Writer keeps s until EndTenant.
 func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) error {
 	key := chunkfile.KeyOf(tenant, s.Key)
 	w.chunks.Add(key[:], points)
@@ -48,7 +48,11 @@ func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) e
 	w.meta.MinT = min(w.meta.MinT, minT)
 	w.meta.MaxT = max(w.meta.MaxT, maxT)
 	w.points += uint64(points.Len())
-	w.series = append(w.series, indexEntry{s, seriestable.Between(minT, maxT)})
+	if n := len(w.series); n == 0 || w.series[n-1].series != s {
+		w.series = append(w.series, indexEntry{s, seriestable.EmptyLifetime()})
+	}
+	entry := &w.series[len(w.series)-1]
+	entry.lifetime = entry.lifetime.Union(seriestable.Between(minT, maxT))
 	return w.table.Err()
 }
 

@@ -1,0 +1,170 @@
+package blockstore_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+const mebibyte = 1 << 20
+
+type fixture struct {
+	*testing.T
+	disk      *vfs.Counted
+	bucket    *buckettest.Faulty
+	store     *blockstore.Store
+	partition *blockstore.Partition
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, disk: &vfs.Counted{FS: vfstest.NewMemory()}, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}}
+	var err error
+	f.store, err = blockstore.New(blockstore.Config{
+		FS: vfs.Sub(f.disk, "cache"), Bucket: f.bucket, CacheBytes: blockstore.MinCacheBytes, MaxOpenFiles: 8,
+	})
+	require.NoError(t, err)
+	t.Cleanup(f.store.Close)
+	f.partition = f.store.Open(0)
+	return f
+}
+
+func (f *fixture) create(name string, size int) (*blockstore.Block, []byte) {
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{name[0]}).Read(data)
+	w, err := f.partition.Create(name)
+	require.NoError(f, err)
+	_, err = w.Write(data)
+	require.NoError(f, err)
+	b, err := w.Finish()
+	require.NoError(f, err)
+	return b, data
+}
+
+func (f *fixture) createInBucket(name string, size int) (*blockstore.Block, []byte) {
+	b, data := f.create(name, size)
+	require.NoError(f, b.Upload(f.Context()))
+	b.DropLocal()
+	return b, data
+}
+
+func (f *fixture) read(b *blockstore.Block, offset, length int) ([]byte, error) {
+	for data := make([]byte, length); ; {
+		_, err := b.ReadAt(data, int64(offset))
+		miss, missed := errors.AsType[*blockstore.Miss](err)
+		if !missed {
+			return data, err
+		}
+		if err := f.store.Fetch(f.Context(), []*blockstore.Miss{miss}); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (f *fixture) cached() int {
+	names, err := f.disk.List("cache")
+	require.NoError(f, err)
+	return len(names)
+}
+
+func TestABlockLargerThanTheCacheIsReadWithinTheBounds(t *testing.T) {
+	f := newFixture(t)
+	b, want := f.createInBucket("a", blockstore.MinCacheBytes+6*mebibyte+100)
+	for offset := mebibyte - 50; offset < len(want); offset += mebibyte {
+		got, err := f.read(b, offset, 150)
+		require.NoError(t, err)
+		require.Equal(t, want[offset:offset+150], got)
+		require.LessOrEqual(t, f.cached(), blockstore.MinCacheBytes/mebibyte)
+		require.LessOrEqual(t, int(f.disk.OpenFiles()), 8)
+	}
+	b.Release()
+	require.Zero(t, f.cached())
+	require.Zero(t, f.disk.OpenFiles())
+	_, err := f.read(b, 0, 1)
+	require.ErrorIs(t, err, fs.ErrClosed)
+}
+
+func TestAStreamLeavesTheCacheAlone(t *testing.T) {
+	f := newFixture(t)
+	b, want := f.createInBucket("a", 6*mebibyte+1)
+	before := f.bucket.GottenBytes.Load()
+	got, err := io.ReadAll(io.NewSectionReader(b.Stream(t.Context()), 0, b.Size))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(want, got))
+	require.Equal(t, b.Size, f.bucket.GottenBytes.Load()-before)
+	require.Zero(t, f.cached())
+}
+
+func TestADamagedCopyIsNeverTakenForTheBlock(t *testing.T) {
+	f := newFixture(t)
+	b, want := f.create("a", 5000)
+	f.bucket.Set(buckettest.Fault{DamageWrites: true})
+	require.ErrorContains(t, b.Upload(t.Context()), "wrong hash")
+	f.bucket.Set(buckettest.Fault{})
+	require.NoError(t, b.Upload(t.Context()))
+
+	b.DropLocal()
+	f.bucket.Set(buckettest.Fault{DamageReads: true})
+	require.ErrorIs(t, b.Download(t.Context()), blockstore.ErrUnavailable)
+	require.Zero(t, f.cached())
+	f.bucket.Set(buckettest.Fault{})
+	require.NoError(t, b.Download(t.Context()))
+	f.bucket.Set(buckettest.Fault{Down: true})
+	got, err := f.read(b, 0, len(want))
+	require.NoError(t, err)
+	require.Equal(t, want, got)
+}
+
+func TestTheMissesOfManyBlocksAreFetchedAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		var misses []*blockstore.Miss
+		for i := range 30 {
+			b, _ := f.createInBucket(fmt.Sprint(i), 10)
+			_, err := b.ReadAt(make([]byte, 1), 0)
+			miss, _ := errors.AsType[*blockstore.Miss](err)
+			misses = append(misses, miss, miss)
+		}
+		f.bucket.Set(buckettest.Fault{Delay: time.Second})
+		began, gets := time.Now(), f.bucket.Gets.Load()
+		require.NoError(t, f.store.Fetch(t.Context(), misses))
+		require.Equal(t, time.Second, time.Since(began))
+		require.EqualValues(t, 30, f.bucket.Gets.Load()-gets)
+	})
+}
+
+func TestOnlyOneReadWaitsForABucketThatHangs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		b, _ := f.createInBucket("a", 3*mebibyte)
+		f.bucket.Set(buckettest.Fault{Delay: time.Hour})
+		began := time.Now()
+		for piece := range 2 {
+			_, err := f.read(b, piece*mebibyte, 1)
+			require.ErrorIs(t, err, blockstore.ErrUnavailable)
+			require.Equal(t, 3*time.Second, time.Since(began))
+		}
+
+		time.Sleep(time.Second)
+		f.bucket.Set(buckettest.Fault{})
+		_, _ = f.read(b, 2*mebibyte, 1)
+		time.Sleep(time.Second)
+		b.DropPieces()
+		_, err := f.read(b, 2*mebibyte, 1)
+		require.NoError(t, err, "one piece that arrives shows that the bucket is back")
+		f.store.Close()
+	})
+}
