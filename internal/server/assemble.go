@@ -22,7 +22,6 @@ import (
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/blockstore"
-	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -121,16 +120,9 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 
 func (n *node) assembleBlocks() (*blockstore.Store, error) {
 	cfg := blockstore.Config{
-		FS: n.dir.Cache(), Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
+		FS: n.dir.Cache(), Bucket: n.bucket, Clock: n.env.clock, Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
 		Network: n.network, Metrics: n.metrics,
 		Replicas: func(p model.Partition) []rpc.NodeID { return n.catalog.Holders(multiraft.Group(p)) },
-	}
-	if n.cfg.Bucket != "" {
-		b, err := bucket.Open(n.cfg.Bucket)
-		if err != nil {
-			return nil, fmt.Errorf("--bucket: %w", err)
-		}
-		cfg.Bucket = b
 	}
 	blocks, err := blockstore.New(cfg)
 	if err != nil {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
-	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -77,11 +76,6 @@ func (c Config) check() error {
 	}
 	if u, err := url.Parse(c.ExternalURL); c.ExternalURL != "" && (err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme)) {
 		return fmt.Errorf("--external-url must be the load balancer's address, such as https://tidemark.example, not %q", c.ExternalURL)
-	}
-	if c.Bucket != "" {
-		if _, err := bucket.Open(c.Bucket); err != nil {
-			return fmt.Errorf("--bucket: %w", err)
-		}
 	}
 	byFlag := map[string][]string{"listen": {c.Listen}, "peer-listen": {c.PeerListen}, "advertise": {c.Advertise}, "join": c.Join}
 	for flag, addresses := range byFlag {

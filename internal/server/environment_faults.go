@@ -11,7 +11,7 @@ import (
 
 func newEnvironment(data string) environment {
 	faults := fault.New(clock.System(), vfs.OS(data))
-	return environment{clock: faults, disk: faults.Disk, wrap: faults.Wrap, routes: func(n *node) []rest.Route {
+	return environment{clock: faults, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, routes: func(n *node) []rest.Route {
 		return faults.Routes(fault.Cluster{Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
 	}}
 }

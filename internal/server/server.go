@@ -31,6 +31,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -53,6 +54,7 @@ type process struct {
 	cfg      Config
 	env      environment
 	dir      datadir.Dir
+	bucket   bucket.Bucket // nil without --bucket
 	memory   *footprint.Gauge
 	front    api.FrontHandler
 	server   *http.Server
@@ -82,6 +84,9 @@ func Run(ctx context.Context, cfg Config) error {
 	files := &vfs.Counted{FS: p.env.disk}
 	p.env.disk = files
 	p.dir = datadir.Dir{FS: p.env.disk}
+	if err := p.openBucket(); err != nil {
+		return err
+	}
 	port, listener, err := cfg.listenForClients(conntrack.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
 	if err != nil {
 		return err
@@ -116,6 +121,18 @@ func Run(ctx context.Context, cfg Config) error {
 			return err
 		}
 	}
+}
+
+func (p *process) openBucket() error {
+	if p.cfg.Bucket == "" {
+		return nil
+	}
+	b, err := bucket.Open(p.cfg.Bucket)
+	if err != nil {
+		return fmt.Errorf("--bucket: %w", err)
+	}
+	p.bucket = p.env.wrapBucket(b)
+	return nil
 }
 
 // untrusted reports whether a node has stopped because its disk is damaged or out of date.

@@ -88,6 +88,8 @@ func Command() *cobra.Command {
 	f.IntVar(&cfg.Partitions, "partitions", 0, "partitions of the cluster to start (default: 16, or the scenario's)")
 	f.IntVar(&cfg.Replicas, "replicas", 0, "replicas of each partition (default: 3, or the scenario's)")
 	f.IntVar(&cfg.Zones, "zones", 0, "zones to deal the nodes into (default: none, or the scenario's)")
+	f.DurationVar(&cfg.BlockDuration, "block-duration", 0, "seal points into blocks this often (default: once an hour)")
+	f.BoolVar(&cfg.Bucket, "bucket", false, "keep the blocks in a bucket, which is a folder beside the nodes' disks")
 	f.StringSliceVar(&cfg.URLs, "url", nil, "every node of a running cluster")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:0", "where to take alerts, as Alertmanager would")
 	f.StringVar(&cfg.Dir, "dir", "", "where to keep the evidence (default: a temporary directory, removed if all is well)")

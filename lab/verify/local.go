@@ -32,10 +32,20 @@ const shortDeadAfter = "20s"
 // startLocal starts the cluster. Each node has its own URL for Alertmanager, so that a fault can tell whose alerts are whose.
 func (r *run) startLocal(ctx context.Context, self string) (err error) {
 	cfg := localcluster.Config{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
+	bucket, err := filepath.Abs(filepath.Join(r.Dir, "bucket"))
+	if err != nil {
+		return err
+	}
 	cfg.Args = func(i int) []string {
 		args := []string{"--alertmanager", fmt.Sprintf("%s/from/%d", self, i)}
 		if r.Zones > 0 {
 			args = append(args, "--zone", fmt.Sprint("zone-", i%r.Zones))
+		}
+		if r.BlockDuration > 0 {
+			args = append(args, "--block-duration", r.BlockDuration.String())
+		}
+		if r.Bucket {
+			args = append(args, "--bucket", "file://"+bucket)
 		}
 		if r.outstays() {
 			args = append(args, "--dead-after", shortDeadAfter)

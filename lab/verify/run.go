@@ -50,6 +50,9 @@ type Config struct {
 	// These describe a cluster to start on this machine.
 	Binary                             string
 	Nodes, Partitions, Replicas, Zones int
+	// BlockDuration, unless 0, has points sealed so often. Bucket gives the cluster a folder for its blocks.
+	BlockDuration time.Duration
+	Bucket        bool
 	// URLs are instead the nodes of a running cluster, which must send its alerts to Listen.
 	URLs   []string
 	Listen string

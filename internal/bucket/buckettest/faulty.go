@@ -48,11 +48,14 @@ func (f *Faulty) begin(ctx context.Context) (Fault, error) {
 	return *fault, nil
 }
 
+// Reads and writes flip different bits, or a damaged read would repair a damaged write.
+const writeBit, readBit = 1, 2
+
 // damage flips a bit in every kilobyte, so that no page of a block escapes.
-func damage(r io.Reader) (io.Reader, error) {
+func damage(r io.Reader, bit byte) (io.Reader, error) {
 	data, err := io.ReadAll(r)
 	for i := 0; i < len(data); i += 1 << 10 {
-		data[i] ^= 1
+		data[i] ^= bit
 	}
 	return bytes.NewReader(data), err
 }
@@ -61,7 +64,7 @@ func damage(r io.Reader) (io.Reader, error) {
 func (f *Faulty) Put(ctx context.Context, name string, r io.Reader, size int64) error {
 	fault, err := f.begin(ctx)
 	if err == nil && fault.DamageWrites {
-		r, err = damage(r)
+		r, err = damage(r, writeBit)
 	}
 	if err != nil {
 		return err
@@ -84,7 +87,7 @@ func (f *Faulty) Get(ctx context.Context, name string, offset, length int64) (io
 		return body, err
 	}
 	defer body.Close()
-	damaged, err := damage(body)
+	damaged, err := damage(body, readBit)
 	return io.NopCloser(damaged), err
 }
 

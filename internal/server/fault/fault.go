@@ -1,4 +1,4 @@
-// Package fault makes a running node's clock, disk and network misbehave on request.
+// Package fault makes a running node's clock, disk, network and bucket misbehave on request.
 //
 // It stands between the node and the real things, so the code under test is the
 // code that ships. Only a build with the "faults" tag uses it. Every fault ends by itself.
@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -23,12 +25,16 @@ import (
 const (
 	methodStall rpc.Method = "fault.stall"
 	slowSync               = 200 * time.Millisecond
+	slowRead               = 20 * time.Millisecond
+	slowBucket             = 5 * time.Second
 )
 
 // Injector holds a node's faults. It is the node's Clock.
 type Injector struct {
 	clock.Clock
-	Disk *vfs.Faulty
+	Disk         *vfs.Faulty
+	bucket       buckettest.Faulty
+	bucketFaults atomic.Int64 // counts them, so that the end of one does not end a later one
 
 	step    expiring[time.Duration]
 	isolate expiring[bool]
@@ -42,6 +48,29 @@ type Injector struct {
 // New wraps a clock and a disk, at first without any fault.
 func New(c clock.Clock, fsys vfs.FS) *Injector {
 	return &Injector{Clock: c, Disk: vfs.NewFaulty(fsys), stalls: map[multiraft.Group]*time.Timer{}}
+}
+
+// WrapBucket returns the node's bucket with its faults. It is called before the node uses any.
+func (in *Injector) WrapBucket(b bucket.Bucket) bucket.Bucket {
+	in.bucket.Bucket = b
+	return &in.bucket
+}
+
+func (in *Injector) failBucket(name string, d time.Duration) error {
+	fault, ok := map[string]buckettest.Fault{
+		"down": {Down: true}, "slow": {Delay: slowBucket}, "damaged": {DamageReads: true, DamageWrites: true},
+	}[name]
+	if !ok {
+		return errors.New("a bucket can be down, slow or damaged")
+	}
+	number := in.bucketFaults.Add(1)
+	in.bucket.Set(fault)
+	time.AfterFunc(d, func() {
+		if in.bucketFaults.Load() == number {
+			in.bucket.Set(buckettest.Fault{})
+		}
+	})
+	return nil
 }
 
 // Now is the wall time, stepped if a fault says so.
@@ -72,6 +101,7 @@ type request struct {
 	PeerDelayMillis  float64          `json:"peer_delay_ms"`
 	PeerLossPercent  float64          `json:"peer_loss_percent"`
 	Disk             string           `json:"disk"`
+	Bucket           string           `json:"bucket"`
 	ClockStepSeconds float64          `json:"clock_step_seconds"`
 }
 
@@ -119,6 +149,10 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 		in.step.set(seconds(r.ClockStepSeconds), d)
 	case r.Disk == "slow":
 		in.Disk.Slow(slowSync, d)
+	case r.Bucket != "":
+		return in.failBucket(r.Bucket, d)
+	case r.Disk == "slow-reads":
+		in.Disk.SlowReads(slowRead, d)
 	case r.Disk == "stalled":
 		in.Disk.Stall(d)
 	case r.Disk == "full":
@@ -127,7 +161,7 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 		in.Disk.FailSync(d)
 	default:
 		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, peer_delay_ms, peer_loss_percent, " +
-			"clock_step_seconds, or disk (slow, stalled, full, failing)")
+			"clock_step_seconds, bucket (down, slow, damaged), or disk (slow, slow-reads, stalled, full, failing)")
 	}
 	return nil
 }

@@ -38,6 +38,7 @@ type faults struct {
 	// A wait is counted from the last time that a fault of nodes, or one aimed at the tenant, began or ended.
 	nodesChanged  time.Duration
 	tenantChanged map[int]time.Duration
+	bucketChanged time.Duration
 
 	touched    map[int]bool // tenants that some fault has been aimed at
 	allTouched bool
@@ -73,6 +74,9 @@ func (c *Checker) fault(f record.Fault) {
 	fs.changed = c.now
 	if len(touches.Nodes) > 0 {
 		fs.nodesChanged = c.now
+	}
+	if touches.Bucket {
+		fs.bucketChanged = c.now
 	}
 	for _, t := range touches.Tenants {
 		fs.tenantChanged[t] = c.now
@@ -137,6 +141,16 @@ func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool 
 		return false // it was sent to a machine that was off, and TCP took this long to find out
 	}
 	return now-max(a.Since, fs.nodesChanged, fs.tenantChanged[tenant]) >= maxWait && fs.owed(a.Node, tenant)
+}
+
+// bucketExcuses reports whether a read may have been slow or marked because the bucket is failing, or was until lately.
+func (fs *faults) bucketExcuses(now time.Duration) bool {
+	for _, f := range fs.active {
+		if f.Bucket {
+			return true
+		}
+	}
+	return fs.bucketChanged > 0 && now-fs.bucketChanged < maxWait
 }
 
 // dragged reports whether an attempt that succeeded took too long, with no fault beginning or ending to explain it.

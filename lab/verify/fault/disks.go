@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/lab/verify/record"
@@ -87,4 +89,18 @@ func (in *Injector) flipBit(dir string, pick uint64) error {
 	content[at] ^= 1 << rnd.IntN(8)
 	in.Log.Info("flipped a bit", "file", victim, "offset", at)
 	return os.WriteFile(victim, content, 0o600)
+}
+
+// onBucket makes the bucket fail for every node. Faults on nodes go on meanwhile, so one that is down
+// misses the order, and then finds the bucket in good health.
+func (in *Injector) onBucket(ctx context.Context, s Step) error {
+	o := order{"seconds": s.For.Seconds(), "bucket": strings.TrimPrefix(string(s.Kind), "bucket-")}
+	return in.during(ctx, s, record.Fault{Bucket: true}, func() error {
+		var orders sync.WaitGroup
+		for _, node := range in.Nodes.Members() {
+			orders.Go(func() { _ = in.ask(ctx, o, node)() })
+		}
+		orders.Wait()
+		return nil
+	}, wait(ctx, s.For))
 }

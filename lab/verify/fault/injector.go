@@ -115,6 +115,8 @@ func (in *Injector) inflict(ctx context.Context, s Step) error {
 		return in.backup(ctx)
 	case StallPartition, Failover:
 		return in.stallPartition(ctx, s)
+	case BucketDown, BucketSlow, BucketDamaged:
+		return in.onBucket(ctx, s)
 	case ReceiverDown:
 		in.Receiver.SetDown(true)
 		defer in.Receiver.SetDown(false)

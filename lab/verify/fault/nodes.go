@@ -74,6 +74,8 @@ func (in *Injector) order(ctx context.Context, s Step, victims []int) (order, []
 		maps.Copy(o, order{"peer_delay_ms": 20 + s.Pick>>8%400, "peer_loss_percent": 1 + s.Pick>>20%30})
 	case SlowDisk:
 		o["disk"] = "slow"
+	case SlowReads:
+		o["disk"] = "slow-reads"
 	case StalledDisk, StalledDisks:
 		o["disk"] = "stalled"
 	case FullDisk, FullDisks:

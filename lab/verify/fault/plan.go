@@ -49,6 +49,11 @@ const (
 	ClockAhead   Kind = "clock-ahead"
 	ClockBehind  Kind = "clock-behind"
 
+	SlowReads     Kind = "slow-reads"
+	BucketDown    Kind = "bucket-down"
+	BucketSlow    Kind = "bucket-slow"
+	BucketDamaged Kind = "bucket-damaged"
+
 	StallPartition Kind = "stall-partition"
 	Failover       Kind = "failover"
 
@@ -89,7 +94,7 @@ func Kinds(machines, endpoint bool) []Kind {
 // OnRequest lists the kinds that a mix has only if they are named. Some need a cluster of a certain shape.
 func OnRequest(machines bool) []Kind {
 	if machines {
-		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay}
+		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay, SlowReads, BucketDown, BucketSlow, BucketDamaged}
 	}
 	return []Kind{EditRules, Failover}
 }
@@ -153,7 +158,7 @@ func Mixed(seed uint64, kinds []Kind, length time.Duration, speed int) Plan {
 	var onNodes, changes, surges []Kind
 	for _, k := range kinds {
 		switch k {
-		case Join, Drain, Widen, Refuse, ReceiverDown, EditRules, Backup:
+		case Join, Drain, Widen, Refuse, ReceiverDown, EditRules, Backup, BucketDown, BucketSlow, BucketDamaged:
 			changes = append(changes, k)
 		case Burst, Flood:
 			surges = append(surges, k)

@@ -153,6 +153,8 @@ type Fault struct {
 
 	// Spares says that however many the Nodes are, every tenant but the Tenants keeps a majority in all its partitions.
 	Spares bool `json:",omitempty"`
+	// Bucket says that the bucket is failing. Answers may be slow or marked, but writes are owed as ever.
+	Bucket bool `json:",omitempty"`
 	// Gentle says that clients are promised not to notice.
 	Gentle bool `json:",omitempty"`
 }
