@@ -183,7 +183,7 @@ func (b *builder) addSeries(t *tenant, s *diskindex.Series) error {
 			if err != nil {
 				return err
 			}
-			w = block.NewWriter(out, b.retention)
+			w = block.NewWriter(out, b.retention, b.served.Serial)
 			b.writers[window] = w
 		}
 		b.part.Reset()
@@ -191,6 +191,7 @@ func (b *builder) addSeries(t *tenant, s *diskindex.Series) error {
 		if err := w.Add(t.number, s, &b.part); err != nil {
 			return err
 		}
+		b.next.Serial = max(b.next.Serial, s.Key.Serial())
 		from = to
 	}
 	return nil

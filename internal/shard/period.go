@@ -11,9 +11,10 @@ import (
 // different entries, so their files differ. But no head or chunk file mixes periods, and so
 // all replicas agree on which of their points a block of some periods replaces.
 type period struct {
-	number   uint64 // from 1
-	openedAt int64  // the clock at its first point
-	points   uint64
+	number    uint64 // from 1
+	openedAt  int64  // the clock at its first point
+	points    uint64
+	newSeries uint64
 	// backfilledPoints counts the points that were older than backfillAge when they came.
 	backfilledPoints uint64
 	backfilledAt     int64
@@ -48,7 +49,8 @@ func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 	p := &sh.period
 	backfilled := p.backfilledPoints >= max(minBackfillPoints, p.points/4) && now-p.backfilledAt >= backfillPause.Milliseconds()
 	expired := p.openedAt != 0 && sh.policy.CutBetween(p.openedAt, now)
-	return p.number, expired || backfilled || p.points >= maxPeriodPoints
+	full := p.points >= maxPeriodPoints || p.newSeries >= block.MaxNewSeries
+	return p.number, expired || backfilled || full
 }
 
 // Cut ends a period, unless it has ended already. Like Append, it follows the log.

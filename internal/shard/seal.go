@@ -104,6 +104,11 @@ func (c *compaction) step() (bool, error) {
 		built, err := c.build(c.blockSource(inputs))
 		if err == nil {
 			defer built.release()
+			for _, output := range built.Blocks {
+				for _, input := range inputs {
+					output.NewSeries += input.NewSeries
+				}
+			}
 			c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
 			return true, c.publish(built)
 		}

@@ -204,6 +204,7 @@ const firstPointsBytes = 48
 
 func (sh *Shard) addSeries(t *tenant, s *model.Series) (slot uint32) {
 	sh.serial++
+	sh.period.newSeries++
 	t.known++
 	key := seriestable.NewKey(s.Labels.Get(model.MetricName), sh.serial)
 	slot = sh.table.Add(seriestable.Record{ID: s.ID, Key: key, Lifetime: seriestable.EmptyLifetime(), Tenant: t.number})

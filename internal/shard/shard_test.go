@@ -180,6 +180,19 @@ func TestADenseSeriesIsSealedAndMergedInSlices(t *testing.T) {
 	}
 }
 
+func TestASeriesCountsAsNewOnlyInItsFirstBlockAndTheirMerge(t *testing.T) {
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
+	for i := range 3 {
+		write(sh, "a", "up", 0, 100+10*i, start+int64(i)*hour)
+		compactNow(t, sh, start+int64(i+1)*hour)
+	}
+	require.EqualValues(t, 10, sh.served.Blocks[2].NewSeries)
+	compactNow(t, sh, start+2*day)
+	require.Len(t, sh.served.Blocks, 1)
+	require.EqualValues(t, 120, sh.served.Blocks[0].NewSeries)
+}
+
 func TestDamageIsReportedAndNeverServed(t *testing.T) {
 	for kind := range fileKinds {
 		t.Run(kind.String(), func(t *testing.T) {

@@ -33,7 +33,7 @@ func (c *snapshot) header() *shardpb.Header {
 	h := &shardpb.Header{
 		Clock: c.clock, Serial: c.serial, ServedBlocks: c.served.Encode(),
 		OpenPeriod: &shardpb.Period{
-			Number: c.period.number, OpenedAt: c.period.openedAt, Points: c.period.points,
+			Number: c.period.number, OpenedAt: c.period.openedAt, Points: c.period.points, NewSeries: c.period.newSeries,
 			BackfilledPoints: c.period.backfilledPoints, BackfilledAt: c.period.backfilledAt,
 		},
 	}
@@ -149,7 +149,7 @@ func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
 	sh.advance(header.Clock)
 	p := header.OpenPeriod
 	sh.period = period{
-		number: p.GetNumber(), openedAt: p.GetOpenedAt(), points: p.GetPoints(),
+		number: p.GetNumber(), openedAt: p.GetOpenedAt(), points: p.GetPoints(), newSeries: p.GetNewSeries(),
 		backfilledPoints: p.GetBackfilledPoints(), backfilledAt: p.GetBackfilledAt(),
 	}
 	sh.heads[0].period = sh.period.number

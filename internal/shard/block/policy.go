@@ -36,6 +36,10 @@ const (
 	minExpiredShare = 0.1
 )
 
+// MaxNewSeries bounds the series that begin in one period, or in the blocks of one merge. Building a block
+// holds a tenant's labels in memory, so without it a tenant whose series are all short-lived could fill a node.
+const MaxNewSeries = 256 << 10
+
 // Policy decides how a partition's points are divided among blocks. Its methods are pure.
 // Any division is correct, so nodes need not agree on the policy or on the time.
 type Policy struct {
@@ -118,9 +122,13 @@ func (p Policy) Plan(blocks []*Meta, now int64, retentions []Retention) [][]*Met
 			groups = groupBy(g.blocks, func(m *Meta) Window { return p.window(shortWindow, m.MinT) })
 		}
 		for _, g := range groups {
-			inputs := worthMerging(g.blocks)
-			if len(inputs) > 0 && (p.isClosed(g.window, now) || len(g.blocks) >= maxOpenWindowBlocks) {
-				plans = append(plans, withConflicts(blocks, inputs))
+			if !p.isClosed(g.window, now) && len(g.blocks) < maxOpenWindowBlocks {
+				continue
+			}
+			for _, run := range splitByNewSeries(g.blocks) {
+				if inputs := worthMerging(run); len(inputs) > 0 {
+					plans = append(plans, withConflicts(blocks, inputs))
+				}
 			}
 		}
 	}
@@ -169,6 +177,21 @@ func totalSize(blocks []*Meta) (size int64) {
 		size += m.Size
 	}
 	return size
+}
+
+// splitByNewSeries divides blocks into runs that have at most MaxNewSeries, or a single block.
+func splitByNewSeries(blocks []*Meta) (runs [][]*Meta) {
+	start := 0
+	var series uint64
+	for i, m := range blocks {
+		series += m.NewSeries
+		if series > MaxNewSeries && i > start {
+			runs = append(runs, blocks[start:i])
+			start = i
+			series = m.NewSeries
+		}
+	}
+	return append(runs, blocks[start:])
 }
 
 // worthMerging returns the longest run of latest blocks that has enough gain.

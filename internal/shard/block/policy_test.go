@@ -56,6 +56,15 @@ func TestOnlySmallDaysOfLongRetentionsAreMergedFurther(t *testing.T) {
 	require.Empty(t, plan(4*week, 1<<20))
 }
 
+func TestAMergeHoldsABoundedNumberOfSeries(t *testing.T) {
+	var hours []*Meta
+	for i := range int64(5) {
+		hours = append(hours, meta(i*hour, week, 100))
+		hours[i].NewSeries = MaxNewSeries / 2
+	}
+	require.Equal(t, [][]*Meta{hours[:2], hours[2:4]}, policy.Plan(hours, 2*day, []Retention{kept(week)}))
+}
+
 func TestALoweredRetentionRewritesOnlyBlocksThatItMuchConcerns(t *testing.T) {
 	retentions := []Retention{kept(year), {time.Hour, 100 * day}}
 	small, large, own := meta(0, year, 1000, 1), meta(20*day, year, 1000, 500), meta(40*day, year, 0, 10)

@@ -18,6 +18,8 @@ type Writer struct {
 	table  *table.Writer
 	chunks *chunkfile.Writer
 	meta   Meta
+	// sealedSerial is the highest serial number that was sealed before this block.
+	sealedSerial uint64
 
 	// These describe the tenant that is being written.
 	start  int64
@@ -30,11 +32,11 @@ type indexEntry struct {
 	lifetime seriestable.Lifetime
 }
 
-// NewWriter begins a block for the tenants of one retention.
-func NewWriter(out *blockstore.Writer, retention time.Duration) *Writer {
+// NewWriter begins a block for the tenants of one retention. Series with serial numbers above sealedSerial count as new.
+func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uint64) *Writer {
 	t := table.NewWriter(out, chunkfile.Format())
 	return &Writer{
-		out: out, table: t, chunks: chunkfile.NewWriter(t),
+		out: out, table: t, chunks: chunkfile.NewWriter(t), sealedSerial: sealedSerial,
 		meta: Meta{MinT: math.MaxInt64, MaxT: math.MinInt64, Retention: retention},
 	}
 }
@@ -67,6 +69,9 @@ func (w *Writer) EndTenant(tenant uint32, name string) {
 		s := *e.series
 		s.Lifetime = e.lifetime
 		index.Add(tenant, s)
+		if s.Key.Serial() > w.sealedSerial {
+			w.meta.NewSeries++
+		}
 	}
 	index.Flush()
 	w.table.Add(append(table.AppendTenant(nil, tenant), table.TenantNameRow), []byte(name))

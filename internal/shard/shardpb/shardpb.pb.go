@@ -146,8 +146,10 @@ type Period struct {
 	// How many of those were hours old when they came, and the clock at the last of them.
 	BackfilledPoints uint64 `protobuf:"varint,4,opt,name=backfilled_points,json=backfilledPoints,proto3" json:"backfilled_points,omitempty"`
 	BackfilledAt     int64  `protobuf:"zigzag64,5,opt,name=backfilled_at,json=backfilledAt,proto3" json:"backfilled_at,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The series that began in it.
+	NewSeries     uint64 `protobuf:"varint,6,opt,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Period) Reset() {
@@ -211,6 +213,13 @@ func (x *Period) GetBackfilledPoints() uint64 {
 func (x *Period) GetBackfilledAt() int64 {
 	if x != nil {
 		return x.BackfilledAt
+	}
+	return 0
+}
+
+func (x *Period) GetNewSeries() uint64 {
+	if x != nil {
+		return x.NewSeries
 	}
 	return 0
 }
@@ -376,13 +385,15 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"labelFiles\x120\n" +
 	"\atenants\x18\a \x03(\v2\x16.tidemark.shard.TenantR\atenants\x12#\n" +
 	"\rserved_blocks\x18\b \x01(\fR\fservedBlocks\x12#\n" +
-	"\rlogged_blocks\x18\t \x01(\fR\floggedBlocks\"\xa7\x01\n" +
+	"\rlogged_blocks\x18\t \x01(\fR\floggedBlocks\"\xc6\x01\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x12R\bopenedAt\x12\x16\n" +
 	"\x06points\x18\x03 \x01(\x04R\x06points\x12+\n" +
 	"\x11backfilled_points\x18\x04 \x01(\x04R\x10backfilledPoints\x12#\n" +
-	"\rbackfilled_at\x18\x05 \x01(\x12R\fbackfilledAt\"s\n" +
+	"\rbackfilled_at\x18\x05 \x01(\x12R\fbackfilledAt\x12\x1d\n" +
+	"\n" +
+	"new_series\x18\x06 \x01(\x04R\tnewSeries\"s\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0ffooter_checksum\x18\x02 \x01(\aR\x0efooterChecksum\x12\x16\n" +
