@@ -32,11 +32,14 @@ func TestAnAnswerNamesTheSelectedSeriesThatAreInDoubt(t *testing.T) {
 		for expr, want := range map[string]map[string]int64{
 			`sum(load)`:                      late,
 			`sum(load) or vector(0)`:         late,
+			`sum({__name__=~"lo.+"})`:        late,
+			`load{host!~"l.*"} or vector(0)`: {},
 			`load{host="whole"}`:             {},
 			`sum(count_over_time(load[2h]))`: {"late": late["late"], "gone": held},
 		} {
 			a, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(held), time.UnixMilli(limit), 30*time.Second, query.Options{Outlook: &outlook})
 			require.NoError(w, err)
+			require.True(w, a.Complete, expr)
 			got := map[string]int64{}
 			for _, d := range a.Doubts {
 				got[string(d.Labels.Get("host"))] = d.Watermark

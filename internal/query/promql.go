@@ -90,7 +90,7 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	if err != nil || o.Background || o.Outlook != nil {
 		return a, err
 	}
-	return e.refine(ctx, tenant, a, func(outlook *watermark.Outlook) (*Answer, error) {
+	return e.refine(ctx, tenant, a, func(ctx context.Context, outlook *watermark.Outlook) (*Answer, error) {
 		o.Outlook = outlook
 		o.spent += a.Stats.Total
 		return e.evaluateOnce(ctx, tenant, p, s, o)

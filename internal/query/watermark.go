@@ -25,11 +25,13 @@ const (
 	heldBy = 4 * time.Second
 	// outlookTimeout keeps a partition that does not answer from slowing the query.
 	outlookTimeout = 50 * time.Millisecond
+	// leastRefineTimeout does the same for the second run, which may otherwise take four times as long as the first.
+	leastRefineTimeout = 250 * time.Millisecond
 )
 
 // refine returns the answer with the watermark of the series that it selected, and a warning if some of those
 // are waiting in a sender that was turned away. again runs the query with an outlook. If that fails, the first answer stands.
-func (e *Engine) refine(ctx context.Context, id string, first *Answer, again func(*watermark.Outlook) (*Answer, error)) *Answer {
+func (e *Engine) refine(ctx context.Context, id string, first *Answer, again func(context.Context, *watermark.Outlook) (*Answer, error)) *Answer {
 	o, held := e.outlookIfHeld(ctx, id, first)
 	if !held {
 		return first
@@ -45,7 +47,9 @@ func (e *Engine) refine(ctx context.Context, id string, first *Answer, again fun
 	if !oneSource && o.Refusal == "" {
 		return first
 	}
-	a, err := again(&o)
+	ctx, cancel := context.WithTimeout(ctx, max(leastRefineTimeout, 4*first.Stats.Total))
+	defer cancel()
+	a, err := again(ctx, &o)
 	if err != nil || !a.Complete {
 		return first
 	}

@@ -95,7 +95,7 @@ func TestAlertsThatDoNotReadAStuckSenderPage(t *testing.T) {
 		mark, warnings := ask(t, `load_value{host="well"}`)
 		require.Greater(t, mark, highAt)
 		require.Empty(t, warnings)
-		for _, expr := range []string{`load_value{host="stuck"}`, `sum(load_value)`, `burst_value{id="299"}`} {
+		for _, expr := range []string{`load_value{host="stuck"}`, `{__name__=~"load_.+",host="stuck"}[1m]`, `sum(load_value)`, `burst_value{id="299"}`} {
 			mark, warnings = ask(t, expr)
 			require.Less(t, mark, stuckAt+every, expr)
 			require.Regexp(t, "^late: .*max_series", warnings, expr)

@@ -27,7 +27,11 @@ type Doubt struct {
 // Doubts are found first, on the replicas that the tasks then read, so a series that had no gap
 // has none in the results. If series were created meanwhile, those have to be judged as well.
 func (x *execution) runWithDoubts(ctx context.Context) ([]pieces, error) {
-	doubts, judged, err := x.findDoubts(ctx)
+	tasks, err := x.doubtTasks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	doubts, judged, err := x.findDoubts(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
@@ -35,12 +39,12 @@ func (x *execution) runWithDoubts(ctx context.Context) ([]pieces, error) {
 	if err != nil {
 		return nil, err
 	}
-	selected, err := x.countForDoubts(ctx)
+	selected, err := x.countSeries(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
 	if selected != judged {
-		more, _, err := x.findDoubts(ctx)
+		more, _, err := x.findDoubts(ctx, tasks)
 		if err != nil {
 			return nil, err
 		}
@@ -49,18 +53,25 @@ func (x *execution) runWithDoubts(ctx context.Context) ([]pieces, error) {
 	return append(results, doubts), nil
 }
 
-// doubtTask widens a task to every series that it could come to select when more points arrive.
-func (x *execution) doubtTask(t *Task) *Task {
-	return &Task{Kind: Points, Matchers: t.Matchers, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
+// doubtTasks widens each task to every series that it could come to select when more points arrive.
+func (x *execution) doubtTasks(ctx context.Context) ([]*Task, error) {
+	tasks := make([]*Task, len(x.Tasks))
+	for i, t := range x.Tasks {
+		tasks[i] = &Task{Kind: Points, Matchers: t.Matchers, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
+		if err := x.compile(ctx, tasks[i]); err != nil {
+			return nil, err
+		}
+	}
+	return tasks, nil
 }
 
 // findDoubts also returns how many series it judged. They do not count against the request's limit a second time.
-func (x *execution) findDoubts(ctx context.Context) (doubts pieces, judged int64, err error) {
+func (x *execution) findDoubts(ctx context.Context, tasks []*Task) (doubts pieces, judged int64, err error) {
 	counted := x.series
 	defer func() { x.series = counted }()
 	x.series = 0
-	for i := range x.Tasks {
-		found, err := x.collect(ctx, x.doubtTask(&x.Tasks[i]), x.appendDoubt)
+	for _, t := range tasks {
+		found, err := x.collect(ctx, t, x.appendDoubt)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -69,9 +80,9 @@ func (x *execution) findDoubts(ctx context.Context) (doubts pieces, judged int64
 	return doubts, x.series, nil
 }
 
-func (x *execution) countForDoubts(ctx context.Context) (selected int64, _ error) {
-	for i := range x.Tasks {
-		set, err := x.cfg.Store.Select(ctx, x.selection(x.doubtTask(&x.Tasks[i])))
+func (x *execution) countSeries(ctx context.Context, tasks []*Task) (selected int64, err error) {
+	for _, t := range tasks {
+		set, err := x.cfg.Store.Select(ctx, x.selection(t))
 		if err != nil {
 			return 0, err
 		}
