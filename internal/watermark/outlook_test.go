@@ -1,11 +1,14 @@
 package watermark
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 func TestSeriesWatermark(t *testing.T) {
@@ -88,4 +91,18 @@ func TestSeriesWatermarkStopsBeforeEveryMissingPoint(t *testing.T) {
 		}
 	}
 	require.Greater(t, ahead, 5000)
+}
+
+func TestMergedRefusalsKeepTheirSources(t *testing.T) {
+	const now, hosts = 1000 * minute, 20
+	terms := Terms{Tenant: "acme", Lateness: 15 * second, Horizon: 90 * second}
+	s := New()
+	s.clock.Store(now)
+	for i := range int64(4 * maxTroubles) {
+		s.addHold(Hold{
+			Terms: terms, Kind: Failed, From: now + i, To: now + i, Seen: now, Until: now + terms.Horizon, Upload: Upload{Key: uint64(i + 1), Length: 1},
+			NewSeries: Patterns{model.FromStrings("__name__", "load", "host", fmt.Sprint(i%hosts))},
+		}, 1)
+	}
+	require.Len(t, s.Outlook(terms).Refused, hosts)
 }

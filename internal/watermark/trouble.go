@@ -216,22 +216,29 @@ func (s *State) awaitBacklogs(shard Shard) {
 	}
 }
 
-// mergeNearest joins the two troubles of one kind that end closest together.
+// mergeNearest joins the two troubles of one kind that end closest together. It prefers two that name new series of
+// the same source, or none, since a pattern that has lost its source holds the alerts of every source.
 func mergeNearest(troubles []trouble) []trouble {
-	slices.SortStableFunc(troubles, func(a, b trouble) int { return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.to, b.to)) })
+	slices.SortStableFunc(troubles, func(a, b trouble) int {
+		return cmp.Or(cmp.Compare(a.kind, b.kind), a.newSeries.compareSources(b.newSeries), cmp.Compare(a.to, b.to))
+	})
 	nearest := 0
 	least := int64(math.MaxInt64)
 	for i := range len(troubles) - 1 {
 		a, b := troubles[i], troubles[i+1]
-		if a.kind == b.kind && b.to-a.to < least {
-			nearest, least = i, b.to-a.to
+		distance := max(b.to-a.to, a.to-b.to)
+		if a.newSeries.compareSources(b.newSeries) != 0 {
+			distance += retention
+		}
+		if a.kind == b.kind && distance < least {
+			nearest, least = i, distance
 		}
 	}
 	a := &troubles[nearest]
 	b := troubles[nearest+1]
 	a.from = a.from.lower(b.from)
 	a.own = a.own.lower(b.own)
-	a.to = b.to
+	a.to = max(a.to, b.to)
 	a.until = max(a.until, b.until)
 	if !a.unread {
 		a.upload = Upload{}
