@@ -57,7 +57,9 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 		if err != nil {
 			return err
 		}
-		cfg.Env = append(cfg.Env, "TIDEMARK_EXTERNAL_URL="+r.balancer.url())
+		if !r.scenario.noExternalURL {
+			cfg.ExternalURL = r.balancer.url()
+		}
 	}
 	starting, cancel := context.WithTimeout(ctx, startWithin)
 	defer cancel()

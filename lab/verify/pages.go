@@ -29,6 +29,9 @@ func PageScenarios() []Scenario {
 		{Name: "fault-storm", Story: "a node or a partition fails every 30 s for 20 minutes", lanes: faultStorm()},
 		{Name: "balancer-down", Story: "the load balancer is down for 60 s", Trap: true, lanes: one(fault.BalancerDown, 60)},
 		{Name: "balancer-down-long", Story: "the load balancer is down for 5 minutes", Trap: true, lanes: one(fault.BalancerDown, 300)},
+		{Name: "balancer-down-no-url", Story: "the load balancer is down for 60 s, and the nodes have no --external-url", Trap: true,
+			noExternalURL: true, lanes: one(fault.BalancerDown, 60)},
+		{Name: "balancer-down-long-no-url", Story: "the same for 5 minutes", Trap: true, noExternalURL: true, lanes: one(fault.BalancerDown, 300)},
 	}
 	for i := range all {
 		s := &all[i]

@@ -20,6 +20,7 @@ type Scenario struct {
 	nodes, partitions, replicas, zones int
 	wide                               bool // the largest tenant is on every partition
 	timed                              bool // it is one of PageScenarios
+	noExternalURL                      bool // the nodes are not told the address of the real load balancer
 	lanes                              [][]scenarioStep
 }
 
