@@ -47,6 +47,7 @@ func New(expr parser.Expr) *Plan {
 
 // Scan is work for the nodes.
 type Scan struct {
+	// Matchers are not compiled, so they can be sent but not used.
 	Matchers []*labels.Matcher
 	Pipeline pipeline.Pipeline
 	// DeferAbove, unless 0, asks a node that has more series than this only to count them.
@@ -118,7 +119,7 @@ func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Exp
 		return nil
 	}
 	c := &chain{
-		selector: &selector{matchers: s.LabelMatchers, number: len(p.leaves), fixedTime: s.Timestamp},
+		selector: &selector{matchers: uncompiled(s.LabelMatchers), number: len(p.leaves), fixedTime: s.Timestamp},
 		pipeline: pipeline.Pipeline{Window: w}, hasNames: true,
 	}
 	c.oneMetric = slices.ContainsFunc(s.LabelMatchers, func(m *labels.Matcher) bool {
@@ -127,6 +128,16 @@ func (p *Plan) selector(s *parser.VectorSelector, w kernel.Window, at parser.Exp
 	c.noteWindow(w, at.PositionRange())
 	p.leaves = append(p.leaves, c)
 	return c
+}
+
+// uncompiled copies matchers without their compiled patterns. The nodes compile their own, and
+// those of the parser would be most of the memory of a plan, which a rule keeps for as long as it exists.
+func uncompiled(matchers []*labels.Matcher) []*labels.Matcher {
+	copies := make([]*labels.Matcher, len(matchers))
+	for i, m := range matchers {
+		copies[i] = &labels.Matcher{Type: m.Type, Name: m.Name, Value: m.Value}
+	}
+	return copies
 }
 
 // window compiles a function of a range, which is either a selector or a subquery.

@@ -217,7 +217,7 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	r.Key = rulestate.RuleKey(xxh3.HashString(identity + strconv.Itoa(twins[kin])))
 	twins[kin]++
 	g.Rules = append(g.Rules, r)
-	g.Bytes += ruleOverhead + heapBytes(r) + alternativeBytes*strings.Count(written.Expr, "|")
+	g.Bytes += ruleOverhead + heapBytes(r) + patternCharge(expr) + alternativeBytes*strings.Count(written.Expr, "|")
 	return nil
 }
 

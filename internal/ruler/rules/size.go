@@ -2,7 +2,11 @@ package rules
 
 import (
 	"reflect"
+	"slices"
 	"unsafe"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 const (
@@ -17,6 +21,17 @@ const (
 	// A matcher makes room in a map for each of its alternatives, even if they are equal. heapBytes cannot see a map's spare room.
 	alternativeBytes = 64
 )
+
+// patternCharge stands for the work of compiling an expression's matchers. A rule does not keep
+// the result, but the work is in proportion to its size, and a group's charge bounds the work too.
+func patternCharge(expr parser.Expr) (bytes int) {
+	for _, m := range slices.Concat(parser.ExtractSelectors(expr)...) {
+		if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+			bytes += heapBytes(m)
+		}
+	}
+	return bytes * 2 / 3
+}
 
 // heapBytes estimates the memory that is reachable from a pointer.
 //
