@@ -85,9 +85,12 @@ func shareOf(held, free, limit int) int {
 
 // Reserve implements rules.Store.
 func (s *step) Reserve(group *rulestate.Group, r *rules.Rule, bytes int) int {
-	limit := s.tenant.Settings.MaxAlertStateBytes
-	if limit == 0 {
+	if limit := s.tenant.Settings.MaxAlertStateBytes; limit > 0 {
+		bytes = s.owner.quota.reserve(s.owner.Rules(), group, r, bytes, limit)
+	}
+	if s.cfg.StateBytes == 0 {
 		return bytes
 	}
-	return s.owner.quota.reserve(s.owner.Rules(), group, r, bytes, limit)
+	claim := stateClaim{tenant: s.tenantID, held: group.Rule(r.Key).Bytes(), wanted: bytes}
+	return s.nodeQuota.reserve(s.cfg.Clock.Mono(), *s.replicas.Load(), claim, s.cfg.StateBytes)
 }

@@ -70,3 +70,40 @@ func TestAStatusListsOnlyAsManyAlertsAsFitAndCountsTheRest(t *testing.T) {
 		require.Equal(t, 1, whole, "the small rule is listed whole")
 	})
 }
+
+func TestATenantWithoutALimitStillLeavesHalfOfANodesRoom(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const limit = 4 << 20
+		w := newWorld(t, "http://a")
+		w.tenant.Settings.MaxAlertStateBytes = 0
+		for i, n := range w.nodes {
+			n.stop()
+			w.stateBytes = limit
+			w.start(i)
+		}
+		for host := range 20 {
+			w.send(fmt.Sprintf(`load{host="%d"} 0-200=1`, host))
+		}
+		w.send("heat 0-90=1 90-200=9")
+		runaway := `{alert: Restless%d, expr: load + time(), keep_firing_for: 1h, labels: {v: "{{ $value }}"}, annotations: {a: %s}}`
+		for i := range 8 {
+			w.load(fmt.Sprintf("{name: g%d, interval: 10s, rules: ["+runaway+"]}", i, i, strings.Repeat("x", 8000)), i%2)
+		}
+		w.load("{name: calm, interval: 10s, rules: [{alert: Hot, expr: heat > 5}]}", 0)
+
+		require.Contains(t, w.runTo(130), "Hot{} fires from 9")
+		held := map[string]int{}
+		for _, r := range w.nodes[0].scheduler.cfg.Replicas() {
+			r.Rules().AddUsage(held)
+		}
+		require.LessOrEqual(t, held[w.tenant.ID], limit/2)
+		require.Greater(t, held[w.tenant.ID], limit/8)
+	})
+}
+
+func TestATenantThatHoldsLittleGetsRoomOnANodeThatOthersHaveOverfilled(t *testing.T) {
+	const limit = 32 << 20
+	q := nodeQuota{held: map[string]int{"a": limit, "b": limit / 2}, total: limit / 2 * 3, recent: map[string]int{}}
+	require.Zero(t, q.reserve(0, nil, stateClaim{tenant: "b", wanted: 600}, limit))
+	require.Equal(t, 1<<20, q.reserve(0, nil, stateClaim{tenant: "c", wanted: 1 << 20}, limit))
+}

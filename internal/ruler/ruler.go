@@ -50,6 +50,8 @@ type Config struct {
 	Notifier *notify.Client
 	// ExternalURL is what templates know as $externalURL.
 	ExternalURL url.URL
+	// StateBytes bounds the alerts and recorded series of all tenants in this node's replicas. 0 is no limit.
+	StateBytes int
 
 	Clock   clock.Clock
 	Logger  *slog.Logger

@@ -46,6 +46,7 @@ type Scheduler struct {
 
 	replicas       atomic.Pointer[map[model.Partition]Replica]
 	time           clusterTime
+	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // group ID → *leaderStatus
 }
 

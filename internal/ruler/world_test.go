@@ -34,10 +34,11 @@ const (
 
 // A world is three real schedulers and all that they depend on, simulated, for one tenant.
 type world struct {
-	t      *testing.T
-	epoch  int64
-	tenant *tenant.Tenant
-	nodes  [nodes]*node
+	stateBytes int
+	t          *testing.T
+	epoch      int64
+	tenant     *tenant.Tenant
+	nodes      [nodes]*node
 
 	mu      sync.Mutex
 	groups  []*catalog.RuleGroup
@@ -103,7 +104,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
-		Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
+		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Transport: w}),
 		Replicas: func() []Replica {
 			w.mu.Lock()

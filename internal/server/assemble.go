@@ -236,7 +236,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{
 		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Writer: writer,
-		Network: n.network, Notifier: n.notifier, ExternalURL: *external,
+		Network: n.network, Notifier: n.notifier, ExternalURL: *external, StateBytes: int(n.cfg.MemoryBytes / 8),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, scheduler.Run)

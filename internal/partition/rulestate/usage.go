@@ -51,10 +51,31 @@ func (s *State) Usage(tenant string) Usage {
 	}
 	for _, p := range s.outbox.pages[tenant] {
 		if p.EndsAt != 0 {
-			size := pageOverhead + len(p.Labels) + len(p.Annotations)
+			size := p.resolvedBytes()
 			u.Total += size
 			u.Resolved[string(p.Labels.Get(model.AlertNameLabel))] += size
 		}
 	}
 	return u
+}
+
+func (p *Page) resolvedBytes() int { return pageOverhead + len(p.Labels) + len(p.Annotations) }
+
+// AddUsage adds each tenant's Usage.Total to a map, in time proportional to the size of the state.
+func (s *State) AddUsage(byTenant map[string]int) {
+	// Groups are immutable, so they can be measured without holding up the log.
+	for _, g := range s.Groups() {
+		for _, r := range g.Rules {
+			byTenant[g.Tenant] += r.Bytes()
+		}
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for tenant, pages := range s.outbox.pages {
+		for _, p := range pages {
+			if p.EndsAt != 0 {
+				byTenant[tenant] += p.resolvedBytes()
+			}
+		}
+	}
 }

@@ -154,5 +154,5 @@ func (r *Rule) advice() string {
 	if name := r.valueLabel(); name != "" {
 		return fmt.Sprintf("Each new value makes a new alert, because of its label %q: move that to the annotations", clipTo(name, maxErrorBytes))
 	}
-	return "Aggregate the rule, or ask an administrator to raise the limit"
+	return "Aggregate the rule, or ask an administrator to raise the limit, or the nodes' --memory if that is what bounds it"
 }
