@@ -50,6 +50,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How does a node run 256 Raft groups?](log-host.md) | One deterministic core, one write-ahead log | Raft's own timers; flushing at once |
 | [How are writes batched?](batching.md) | A beat that all nodes share; hashes for labels | The log's own pace (6eb9619); lulls (9fae036); labels always (7d4c74d) |
 | [How to refuse a write?](refusing.md) | Always 503 | 429 and 500 |
+| [How does a sender get past the series limit?](series-limit.md) | An alert with the one command that ends it | Rejecting after a time; rejecting by default |
 | [What if a point comes twice?](repeated-points.md) | Append it, and drop it when reading | Looking for the first copy |
 | [What if a disk is old, damaged or full?](forgetful-disks.md) | Peers remember one number; replicas fetch for themselves | An index for each group; pushed snapshots |
 | [What if a node cannot read its data?](unreadable-data.md) | Refuse to start; halt the replica | Replaying the log; skipping the entry |

@@ -242,6 +242,11 @@ through a third node from about 2.75 s after the cut, if one reaches both ends. 
 
 The simulation's two scenarios of a load balancer that is down had always failed. They now give the nodes `--external-url`, and the longer one also restarts a node. Two more have six tenants and no flag. A second reader has yet to judge these.
 
+## The alert about the series limit
+
+`verify` counts every alert that it does not know as a false page, and Tidemark now sends [`TidemarkSeriesLimit`](series-limit.md). The checker accepts it for the tenants that a run may give a limit: the noisy ones, and the first one
+in the scenario `series-limit`. For any other tenant it is still a false page. This was changed with the feature, and not after a failure. A second reader has yet to judge it.
+
 ## A second reader of the safety fixes
 
 Its author had written none of these changes.

@@ -112,4 +112,14 @@ func printWatermark(t table, tenant string, s watermarkapi.Status) {
 	for _, cause := range s.HeldBy[:min(len(s.HeldBy), shownRows)] {
 		t.row("", cause.Reason, fmt.Sprint("partition ", cause.Partition), "since "+ago(cause.Since), cause.Detail)
 	}
+	if len(s.HeldBy) > 0 && s.HeldBy[0].Sender != "" {
+		t.printf("Alerts that read the awaited series wait. The others go on.")
+	}
+	for _, cause := range s.HeldBy {
+		if cause.Remedy != "" {
+			t.row()
+			t.printf("Sender %s is stuck on new series like %s. %s", cause.Sender, cause.Series, cause.Remedy)
+		}
+	}
+	printRejected(t, adminapi.NewSeries{OverSeriesLimit: s.OverSeriesLimit, RejectedMetrics: s.RejectedMetrics})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -48,10 +49,39 @@ func tenantCommand(c *invocation) *cobra.Command {
 		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones",
 			0, 1, show),
 		set,
+		action("reject [METRIC]", "Answer 400 to a metric's new series, or to all beyond max_series, so that their senders move on; those series are lost",
+			0, 1, func(args []string) error { return c.answerNewSeries("reject", args) }),
+		action("allow [METRIC]", "Undo tidemark tenant reject", 0, 1, func(args []string) error { return c.answerNewSeries("allow", args) }),
 		action("release TENANT", "Let go of what holds the watermark; alerts may then fire on data that is only late",
 			1, 1, c.releaseTenant),
 	)
 	return cmd
+}
+
+func (c *invocation) answerNewSeries(verb string, metrics []string) error {
+	path := "/api/v1/new_series/" + verb
+	if len(metrics) > 0 {
+		path += "?metric=" + url.QueryEscape(metrics[0])
+	}
+	s, err := call[adminapi.NewSeries](c, http.MethodPost, path, nil)
+	if err != nil {
+		return err
+	}
+	return c.show(s, func(t table) {
+		if s.OverSeriesLimit != tenant.Reject && len(s.RejectedMetrics) == 0 {
+			t.printf("No new series are rejected. Those beyond max_series get 503, and their senders try again.")
+		}
+		printRejected(t, s)
+	})
+}
+
+func printRejected(t table, s adminapi.NewSeries) {
+	for _, metric := range s.RejectedMetrics {
+		t.printf("New series of %s are rejected, and lost. To undo that: tidemark tenant allow %s", metric, serieslimit.Quote(metric))
+	}
+	if s.OverSeriesLimit == tenant.Reject {
+		t.printf("New series beyond max_series are rejected, and lost. To undo that: tidemark tenant allow")
+	}
 }
 
 func (c *invocation) releaseTenant(args []string) error {
@@ -189,7 +219,7 @@ func (c *invocation) setTenant(args []string) error {
 			return misuse("%q is not SETTING=VALUE, such as max_series=100000", arg)
 		case json.Valid([]byte(value)):
 			overrides[name] = json.RawMessage(value)
-		case strings.HasSuffix(name, "_urls"):
+		case strings.HasSuffix(name, "_urls") || name == "rejected_metrics":
 			overrides[name] = strings.Split(value, ",")
 		default:
 			overrides[name] = value

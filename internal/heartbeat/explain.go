@@ -100,6 +100,7 @@ func (w *Watermarks) CaughtUp(ctx context.Context, t *tenant.Tenant, since int64
 func distinct(causes []Cause) []Cause {
 	type identity struct {
 		reason    string
+		limit     string
 		intake    rpc.NodeID
 		partition model.Partition
 	}
@@ -117,6 +118,9 @@ func distinct(causes []Cause) []Cause {
 		id := identity{reason: c.Reason, intake: c.Intake}
 		if c.Reason == watermark.ReasonPartition {
 			id.partition = c.Partition
+		}
+		if c.Limit != "" {
+			id = identity{limit: c.Limit}
 		}
 		repeated := seen[id]
 		seen[id] = true

@@ -301,10 +301,10 @@ func (job *write) locate(dst []int, item *forward.Item) []int {
 	return dst
 }
 
-// omitted describes the series that were left out.
+// omitted describes the series that were left out, and that a retry might still create.
 func (job *write) omitted() (patterns watermark.Patterns) {
 	for i, state := range job.states {
-		if state == omitted {
+		if state == omitted && !job.tenant.Settings.Rejects(job.sorted[i].Labels.Get(model.MetricName)) {
 			patterns = patterns.With(job.sorted[i].Labels)
 		}
 	}

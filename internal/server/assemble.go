@@ -37,6 +37,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -239,7 +240,10 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Network: n.network, Notifier: n.notifier, ExternalURL: *external, StateBytes: int(n.cfg.MemoryBytes / 8),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
-	n.tasks = append(n.tasks, scheduler.Run)
+	announcer := serieslimit.NewAnnouncer(serieslimit.Config{
+		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: steadyClock{n.env.clock, n.sender},
+	})
+	n.tasks = append(n.tasks, scheduler.Run, announcer.Run)
 	n.routes = append(n.routes, rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.cfg.MemoryBytes)...)
 }
 

@@ -19,16 +19,24 @@ const (
 	Reject = "reject"
 )
 
+// A tenant may change RejectedMetrics itself, so the list is bounded.
+const (
+	maxRejectedMetrics     = 100
+	maxRejectedMetricBytes = 256
+)
+
 // Settings are a tenant's limits and expectations. A limit of 0 means none.
 type Settings struct {
 	Partitions int `json:"partitions"`
 
-	MaxSeries             int     `json:"max_series"`
-	OverSeriesLimit       string  `json:"over_series_limit"`
-	MaxNewSeriesPerSecond float64 `json:"max_new_series_per_second"`
-	MaxPointsPerSecond    float64 `json:"max_points_per_second"`
-	MaxLabelsPerSeries    int     `json:"max_labels_per_series"`
-	MaxLabelBytes         int     `json:"max_label_bytes"`
+	MaxSeries       int    `json:"max_series"`
+	OverSeriesLimit string `json:"over_series_limit"`
+	// RejectedMetrics names the metrics whose new series get 400, whether or not there is room for them.
+	RejectedMetrics       []string `json:"rejected_metrics"`
+	MaxNewSeriesPerSecond float64  `json:"max_new_series_per_second"`
+	MaxPointsPerSecond    float64  `json:"max_points_per_second"`
+	MaxLabelsPerSeries    int      `json:"max_labels_per_series"`
+	MaxLabelBytes         int      `json:"max_label_bytes"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -54,6 +62,7 @@ func Defaults() Settings {
 		Partitions:            8,
 		MaxSeries:             2_000_000,
 		OverSeriesLimit:       Retry,
+		RejectedMetrics:       []string{},
 		MaxNewSeriesPerSecond: 20_000,
 		MaxPointsPerSecond:    500_000,
 		MaxLabelsPerSeries:    64,
@@ -70,6 +79,11 @@ func Defaults() Settings {
 		MaxAlertStateBytes:    32 << 20,
 		AlertmanagerURLs:      []string{},
 	}
+}
+
+// Rejects reports whether a metric is one of RejectedMetrics.
+func (s *Settings) Rejects(metric []byte) bool {
+	return slices.ContainsFunc(s.RejectedMetrics, func(name string) bool { return name == string(metric) })
 }
 
 // Lateness is how late a healthy agent's points may be.
@@ -146,6 +160,10 @@ func (s Settings) check() error {
 		return errors.New("partitions must be at least 1")
 	case s.OverSeriesLimit != Retry && s.OverSeriesLimit != Reject:
 		return fmt.Errorf("over_series_limit must be %q or %q, not %q", Retry, Reject, s.OverSeriesLimit)
+	case len(s.RejectedMetrics) > maxRejectedMetrics:
+		return fmt.Errorf("rejected_metrics may name %d metrics at most; over_series_limit=reject covers them all", maxRejectedMetrics)
+	case slices.ContainsFunc(s.RejectedMetrics, func(name string) bool { return name == "" || len(name) > maxRejectedMetricBytes }):
+		return fmt.Errorf("each name in rejected_metrics must have 1 to %d bytes", maxRejectedMetricBytes)
 	case s.RetentionDays == 0 || s.RetentionDays > century:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", century)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:

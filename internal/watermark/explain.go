@@ -42,6 +42,39 @@ type Cause struct {
 	Intake rpc.NodeID
 	// Ceiling is how far this cause alone lets the watermark go.
 	Ceiling int64
+	// Limit and NewSeries are set if a limit of the tenant's refused the sender's new series, and its others were stored.
+	Limit     string
+	NewSeries Patterns
+}
+
+// RefusedBy returns, by tenant, the latest refusal of new series by a limit whose retry is still awaited.
+func (s *State) RefusedBy(limit string) map[string]Cause {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	causes := map[string]Cause{}
+	for tenant, troubles := range s.troubles {
+		if p, ok := latestRefusedBy(troubles, limit); ok {
+			causes[tenant] = s.explainTrouble(p, 0)
+		}
+	}
+	return causes
+}
+
+func latestRefusedBy(troubles []trouble, limit string) (latest trouble, ok bool) {
+	for _, p := range troubles {
+		if p.limit() == limit && p.until >= latest.until {
+			latest, ok = p, true
+		}
+	}
+	return latest, ok
+}
+
+// limit returns the setting that refused a request's new series, if that is all that befell it.
+func (t trouble) limit() string {
+	if len(t.newSeries) == 0 {
+		return ""
+	}
+	return t.reason
 }
 
 // Explain returns what keeps the tenant's watermark behind, the strictest cause first.
@@ -55,6 +88,10 @@ func (s *State) ExplainFor(t Terms) []Cause {
 	var causes []Cause
 	for _, p := range strictestOfEachKind(s.troubles[t.Tenant], t) {
 		if mark := p.from.watermark(t); p.kind == Refused || p.kind == Failed || mark < free-noticeable {
+			if p.limit() != "" {
+				// The oldest refusal says how far back the watermark is held, but the latest says who is still trying.
+				p, _ = latestRefusedBy(s.troubles[t.Tenant], p.limit())
+			}
 			causes = append(causes, s.explainTrouble(p, mark))
 		}
 	}
@@ -72,13 +109,13 @@ func (s *State) ExplainFor(t Terms) []Cause {
 	return causes
 }
 
-// strictestOfEachKind takes the one that lasts longest among those that are equally strict.
+// strictestOfEachKind takes the one that lasts longest among those that are equally strict. Each limit counts as a kind.
 func strictestOfEachKind(troubles []trouble, t Terms) []trouble {
 	troubles = slices.Clone(troubles)
 	slices.SortStableFunc(troubles, func(a, b trouble) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.from.watermark(t), b.from.watermark(t)), cmp.Compare(b.until, a.until))
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.limit(), b.limit()), cmp.Compare(a.from.watermark(t), b.from.watermark(t)), cmp.Compare(b.until, a.until))
 	})
-	return slices.CompactFunc(troubles, func(a, b trouble) bool { return a.kind == b.kind })
+	return slices.CompactFunc(troubles, func(a, b trouble) bool { return a.kind == b.kind && a.limit() == b.limit() })
 }
 
 func (s *State) explainTrouble(p trouble, mark int64) Cause {
@@ -86,7 +123,7 @@ func (s *State) explainTrouble(p trouble, mark int64) Cause {
 	if i, ok := s.find(p.intake); ok {
 		intake = describe(p.intake, s.intakes[i].Name)
 	}
-	c := Cause{Since: p.since, Sender: p.sender, Intake: p.intake, Ceiling: mark}
+	c := Cause{Since: p.since, Sender: p.sender, Intake: p.intake, Ceiling: mark, Limit: p.limit(), NewSeries: p.newSeries}
 	switch p.kind {
 	case Refused, Failed:
 		why := p.reason

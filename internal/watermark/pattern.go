@@ -3,6 +3,7 @@ package watermark
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -81,4 +82,23 @@ func common(a, b model.Labels) model.Labels {
 		}
 	}
 	return shared
+}
+
+// Metrics returns the names of the metrics that the patterns are for. There are none if one pattern stands for many metrics.
+func (ps Patterns) Metrics() (names []string) {
+	for _, p := range ps {
+		if name := p.Get(model.MetricName); len(name) > 0 {
+			names = append(names, string(name))
+		}
+	}
+	return names
+}
+
+// String gives the patterns as selectors.
+func (ps Patterns) String() string {
+	selectors := make([]string, len(ps))
+	for i, p := range ps {
+		selectors[i] = p.String()
+	}
+	return strings.Join(selectors, ", ")
 }

@@ -40,8 +40,10 @@ func Command() *cobra.Command {
 		Short: "Run a small cluster with simulated agents and a few rules",
 		Long: `Run three nodes with simulated agents and a few rules, and print the pages that they send.
 
-Every two minutes a host really dies or fills its disk. A node that you kill is
-started again after 90 seconds. Ctrl-C stops it all, and deletes the data.`,
+Every five minutes the disks of db-1 and db-2 fill together, while db-1's uploads
+break off: db-2 pages on time, and db-1 once its points have come. Every two
+minutes some other host really dies or fills its disk. A node that you kill is started
+again after 90 seconds. Ctrl-C stops it all, and deletes the data.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := run(cmd.Context(), cfg, cmd.OutOrStdout()); cmd.Context().Err() == nil {
@@ -74,8 +76,8 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 		return err
 	}
 	defer cluster.Kill()
-	var revivers sync.WaitGroup
-	defer revivers.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
@@ -83,10 +85,16 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 		return err
 	}
 	fmt.Fprintf(out, "Tidemark is running at %s/?tenant=%s&query=%s\n\n", cluster.Nodes[0].URL, shownTenant, url.QueryEscape(shownQuery))
-	fmt.Fprintf(out, "To take away its majority, and see alerts wait instead of firing:  kill -9 %d %d\n\n", cluster.Nodes[1].PID(), cluster.Nodes[2].PID())
+	fmt.Fprintf(out, "To see one host's alert wait while another's pages, watch %s/alerts?tenant=%s\n\n", cluster.Nodes[0].URL, shownTenant)
+	fmt.Fprintf(out, "To take away its majority, and see all alerts wait instead of firing:  kill -9 %d %d\n\n", cluster.Nodes[1].PID(), cluster.Nodes[2].PID())
 	for _, n := range cluster.Nodes {
-		revivers.Go(func() { revive(ctx, n, out) })
+		background.Go(func() { revive(ctx, n, out) })
 	}
+	began := time.Now()
+	for _, db := range []database{{host: "db-1", badLink: true}, {host: "db-2"}} {
+		background.Go(func() { db.send(ctx, cluster.Nodes[0].URL, began) })
+	}
+	background.Go(func() { narrate(ctx, began, out) })
 	senders := agents.Command()
 	senders.SetArgs([]string{"--url", strings.Join(cluster.URLs(), ","), "--fill", "1h", "--incidents", "2m"})
 	senders.SetOut(io.Discard)

@@ -14,7 +14,20 @@ export interface Answer<T> {
 export interface Watermark {
   watermark: number;
   lateness_seconds: number;
-  held_by: { reason: string; partition: number; since: number; detail: string }[];
+  held_by: Cause[];
+  over_series_limit: "retry" | "reject";
+  rejected_metrics: string[];
+}
+
+export interface Cause {
+  reason: string;
+  partition: number;
+  since: number;
+  detail: string;
+  sender?: string;
+  series?: string;
+  metrics?: string[];
+  remedy?: string;
 }
 
 export interface Tenant {

@@ -70,7 +70,7 @@ function Frame() {
         ) : path === "/cluster" ? (
           <Cluster tenant={tenant.value} />
         ) : path === "/tenant" ? (
-          <TenantPage live={tenant} />
+          <TenantPage live={tenant} watermark={watermark.value} />
         ) : (
           <Explore />
         )}

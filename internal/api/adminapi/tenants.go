@@ -139,3 +139,29 @@ func (s server) awaitShardSize(ctx context.Context, id string) *tenant.Tenant {
 		}
 	}
 }
+
+// NewSeries is the answer of POST /api/v1/new_series/reject and /allow: the two settings that a tenant may change itself.
+type NewSeries struct {
+	OverSeriesLimit string   `json:"over_series_limit"`
+	RejectedMetrics []string `json:"rejected_metrics"`
+}
+
+// rejectSeries lets a tenant give up new series to get a refused sender moving again. It can lose only its own data that way.
+func (s server) rejectSeries(undo bool) func(http.ResponseWriter, *http.Request, string) {
+	return func(w http.ResponseWriter, r *http.Request, id string) {
+		const maxFormBytes = 4 << 10
+		r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+		if err := r.ParseForm(); err != nil {
+			rest.Fail(w, http.StatusBadRequest, "give metric=NAME, or nothing for all new series beyond max_series: %v", err)
+			return
+		}
+		if !s.change(w, r, catalog.Change{RejectSeries: &catalog.RejectSeries{Tenant: id, Metric: r.Form.Get("metric"), Undo: undo}}) {
+			return
+		}
+		var answer NewSeries
+		if t, ok := s.catalog.Tenant(id); ok {
+			answer = NewSeries{t.Settings.OverSeriesLimit, t.Settings.RejectedMetrics}
+		}
+		rest.JSON(w, http.StatusOK, answer)
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -62,6 +63,9 @@ type Status struct {
 	// HeldBy has the strictest cause first, and is empty when all is well.
 	HeldBy          []Cause `json:"held_by"`
 	LatenessSeconds float64 `json:"lateness_seconds"`
+	// These are the tenant's settings of the same names: how it has chosen to answer new series.
+	OverSeriesLimit string   `json:"over_series_limit"`
+	RejectedMetrics []string `json:"rejected_metrics"`
 }
 
 // Cause is one thing that keeps a watermark behind.
@@ -73,6 +77,13 @@ type Cause struct {
 	Sender    string          `json:"sender,omitempty"`
 	// HoldsAt is how far this cause alone lets the watermark go.
 	HoldsAt float64 `json:"holds_at"`
+	// Limit is the setting that refused the sender's new series, if one did. Series gives the labels that those have
+	// in common, and Metrics their names, unless there are too many.
+	Limit   string   `json:"limit,omitempty"`
+	Series  string   `json:"series,omitempty"`
+	Metrics []string `json:"metrics,omitempty"`
+	// Remedy says how the tenant can end it, if it can.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 func (cfg Config) watermark(w http.ResponseWriter, r *http.Request, id string) {
@@ -123,11 +134,15 @@ type explainer func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
 
 func answer(w http.ResponseWriter, r *http.Request, t *tenant.Tenant, explain explainer) {
 	mark, causes := explain(r.Context(), t)
-	status := Status{Watermark: seconds(mark), HeldBy: []Cause{}, LatenessSeconds: t.Settings.LatenessSeconds}
+	status := Status{
+		Watermark: seconds(mark), HeldBy: []Cause{}, LatenessSeconds: t.Settings.LatenessSeconds,
+		OverSeriesLimit: t.Settings.OverSeriesLimit, RejectedMetrics: t.Settings.RejectedMetrics,
+	}
 	for _, c := range causes {
 		status.HeldBy = append(status.HeldBy, Cause{
 			Reason: c.Reason, Partition: c.Partition, Detail: c.Detail, Sender: c.Sender,
 			Since: seconds(c.Since), HoldsAt: seconds(c.Ceiling),
+			Limit: c.Limit, Series: c.NewSeries.String(), Metrics: c.NewSeries.Metrics(), Remedy: serieslimit.Remedy(t, c.Cause),
 		})
 	}
 	rest.JSON(w, http.StatusOK, status)

@@ -81,11 +81,11 @@ func (f *fake) call(method, path, id string) *httptest.ResponseRecorder {
 	return w
 }
 
-const free = `{"watermark": 1798761700, "held_by": [], "lateness_seconds": 15}`
+const free = `{"watermark": 1798761700, "held_by": [], "lateness_seconds": 15, "over_series_limit": "retry", "rejected_metrics": []}`
 
 func TestWatermarkAndRelease(t *testing.T) {
 	f := &fake{unsynced: []*tenant.Tenant{named("acme")}}
-	require.JSONEq(t, `{"watermark": 1798761600.25, "lateness_seconds": 15, "held_by": [
+	require.JSONEq(t, `{"watermark": 1798761600.25, "lateness_seconds": 15, "over_series_limit": "retry", "rejected_metrics": [], "held_by": [
 		{"reason": "refused", "partition": 3, "since": 1798761615.5, "detail": "over the limit", "sender": "10.0.0.7", "holds_at": 1798761600.25}
 	]}`, f.call("GET", "/api/v1/watermark", "acme").Body.String())
 

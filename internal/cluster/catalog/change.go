@@ -80,6 +80,7 @@ type Change struct {
 	SetState     *SetState     `json:"set_state,omitempty"`
 	Moves        []Move        `json:"moves,omitempty"`
 	Configure    *Configure    `json:"configure,omitempty"`
+	RejectSeries *RejectSeries `json:"reject_series,omitempty"`
 	Reshard      *Reshard      `json:"reshard,omitempty"`
 	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
 	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
@@ -111,6 +112,14 @@ type Configure struct {
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
 }
 
+// RejectSeries adds a metric to a tenant's rejected_metrics, or with Undo removes it. Without a Metric it sets
+// over_series_limit instead. Unlike a Configure that names the whole list, two of these at once cannot undo each other.
+type RejectSeries struct {
+	Tenant string `json:"tenant"`
+	Metric string `json:"metric,omitempty"`
+	Undo   bool   `json:"undo,omitempty"`
+}
+
 // Reshard adds a span to a tenant's layout, or marks an existing span as settled. Before a span is added, all of
 // the tenant's partitions must have been fenced for it (see NextSpan).
 type Reshard struct {
@@ -139,6 +148,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.configureTemplate(c.Configure.Overrides)
 	case c.Configure != nil:
 		err = s.configure(*c.Configure)
+	case c.RejectSeries != nil:
+		err = s.rejectSeries(*c.RejectSeries)
 	case c.Reshard != nil:
 		err = s.reshard(*c.Reshard)
 	case c.PutGroup != nil:
@@ -276,6 +287,28 @@ func (s *state) configure(c Configure) error {
 		s.topologyVersion = s.Version
 	}
 	return s.setTenant(c.Tenant, record)
+}
+
+func (s *state) rejectSeries(c RejectSeries) error {
+	t := s.tenants[c.Tenant]
+	if t == nil {
+		return invalid("there is no tenant %s", c.Tenant)
+	}
+	others := slices.DeleteFunc(append([]string{}, t.Settings.RejectedMetrics...), func(name string) bool { return name == c.Metric })
+	var setting string
+	var value any
+	switch {
+	case c.Metric == "" && c.Undo:
+		setting, value = "over_series_limit", tenant.Retry
+	case c.Metric == "":
+		setting, value = "over_series_limit", tenant.Reject
+	case c.Undo:
+		setting, value = "rejected_metrics", others
+	default:
+		setting, value = "rejected_metrics", append(others, c.Metric)
+	}
+	encoded, _ := json.Marshal(value) // Strings always encode.
+	return s.configure(Configure{Tenant: c.Tenant, Overrides: tenant.Overrides{setting: encoded}})
 }
 
 func (s *state) reshard(c Reshard) error {

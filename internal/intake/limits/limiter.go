@@ -182,9 +182,8 @@ func (l *Limiter) report(t *tenant.Tenant, state *tenantState) {
 	state.reporting = false
 }
 
-// Series decides which of a tenant's new series may be created. If not all,
-// it returns why, and allowed is nonzero at the positions of those that may.
-func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
+// seriesWithinLimits is Series by max_series and max_new_series_per_second.
+func (l *Limiter) seriesWithinLimits(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *Refusal) {
 	c := l.seriesRequest(t)
 	if c.maxSeries == 0 && c.seriesRate == 0 {
 		return nil, nil

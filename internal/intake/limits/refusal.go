@@ -26,6 +26,7 @@ const (
 	MaxSeries    = "max_series"
 	MaxNewSeries = "max_new_series_per_second"
 	MaxPoints    = "max_points_per_second"
+	Rejected     = "rejected_metrics"
 	Overload     = "overload"
 	Memory       = "memory"
 	Unavailable  = "unavailable"

@@ -70,6 +70,12 @@ func (c *Checker) notice(n *record.Notice) {
 	case n.Garbled != "":
 		c.broke(FalsePage, "an alert is garbled: %s", n.Garbled)
 		return
+	case n.Rule == record.SeriesLimit:
+		limited := c.w.Tenants[n.Tenant].Noisy || (n.Tenant == 0 && c.w.Mishap.Kind == world.SeriesLimit)
+		if !limited {
+			c.broke(FalsePage, "tenant %s has no series limit, but was sent %s", c.w.Tenants[n.Tenant].Name, n.Rule)
+		}
+		return
 	case n.Rule == record.Delayed:
 		if t := &c.tenants[n.Tenant]; !t.warned {
 			t.warned = true

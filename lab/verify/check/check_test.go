@@ -336,6 +336,9 @@ func wrongAlerts() []forgery {
 		{"evaluation stops", func(s *story) {
 			s.events = slices.DeleteFunc(s.events, func(e record.Event) bool { return e.Notice != nil && e.At > midway })
 		}, breaks(check.AlertsStalled)},
+		{"a tenant without a series limit is told that it is over it", func(s *story) {
+			s.add(time.Minute, record.Event{Notice: &record.Notice{Alert: world.Alert{Rule: record.SeriesLimit}}})
+		}, breaks(check.FalsePage)},
 		{"a long wait is not announced", func(s *story) { s.hold() }, breaks(check.SilentDelay)},
 		{"a long wait is announced", func(s *story) {
 			s.hold()

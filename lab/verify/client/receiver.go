@@ -96,8 +96,8 @@ func (a *audience) notice(alert postedAlert) (n record.Notice, ok bool) {
 	if alert.EndsAt.IsZero() {
 		n.EndsAt = a.w.Clock(a.rec.Now() + resolveTimeout)
 	}
-	if world.Rule(alert.Labels["alertname"]) == record.Delayed {
-		n.Rule = record.Delayed
+	if rule := world.Rule(alert.Labels["alertname"]); rule == record.Delayed || rule == record.SeriesLimit {
+		n.Rule = rule
 		return n, true
 	}
 	n.Alert, ok = alertOf(a.w, alert.Labels["alertname"], alert.Labels["rack"], alert.Labels["host"])

@@ -133,6 +133,9 @@ type Notice struct {
 // Delayed is the alert by which Tidemark says that a tenant's alerts are waiting.
 const Delayed world.Rule = "TidemarkAlertsDelayed"
 
+// SeriesLimit is the alert by which Tidemark says that a sender is stuck on its tenant's max_series.
+const SeriesLimit world.Rule = "TidemarkSeriesLimit"
+
 // Control is what an evaluator with a fixed delay found true of a rack at one window.
 type Control struct {
 	Rack     int

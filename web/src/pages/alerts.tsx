@@ -4,6 +4,7 @@ import type { Answer, Labels, Watermark } from "../api";
 import { clock, count, plural, quantity, sentence, span } from "../format";
 import { useGet, type Live } from "../live";
 import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
+import { SeriesLimit } from "./limit";
 import "./alerts.css";
 
 interface Group {
@@ -62,6 +63,7 @@ export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
       {(answer) => (
         <>
           <Incomplete answer={answer} />
+          <SeriesLimit watermark={watermark.value} />
           <Holds causes={watermark.value?.held_by ?? []} at={watermark.at} />
           {answer.data.groups.length > 0 ? (
             <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
@@ -81,7 +83,9 @@ function Holds({ causes, at }: { causes: Watermark["held_by"]; at: number }) {
   if (causes.length === 0) return null;
   return (
     <Notice tone="warn" title="The watermark is held.">
-      Rules wait for the missing data, and will then evaluate every window.
+      {causes.some((c) => c.reason === "partition_unavailable" || c.reason === "no_intake")
+        ? "Rules wait for the missing data, and will then evaluate every window."
+        : "Alerts that read the missing data wait for it, and no window is skipped. The others page on time."}
       {causes.slice(0, causesAtOnce).map(({ reason, since, detail, partition }) => (
         <span class="cause">
           <Link to={page("/cluster", { partition })} title={`See partition ${partition}`}>

@@ -1,9 +1,10 @@
 import { useMemo, useRef } from "preact/hooks";
 import { Link, here, page, param, tenantID } from "../address";
-import { call, now, type Answer, type Tenant } from "../api";
+import { call, now, type Answer, type Tenant, type Watermark } from "../api";
 import { bytes, count, labelName, plural, selector } from "../format";
 import { useGet, useLive, type Live } from "../live";
 import { Await, Bar, Empty, Incomplete, Panel } from "../parts";
+import { SeriesLimit } from "./limit";
 import "./tenant.css";
 
 type Ranks = { name: string; value: number }[];
@@ -16,7 +17,7 @@ interface Cardinality {
   newValueCountByLabelName: Ranks;
 }
 
-export function TenantPage({ live }: { live: Live<Tenant> }) {
+export function TenantPage({ live, watermark }: { live: Live<Tenant>; watermark?: Watermark }) {
   if (live.failure?.status === 404) {
     return (
       <Empty title={`There is no tenant “${tenantID() || "default"}” yet`}>
@@ -24,7 +25,16 @@ export function TenantPage({ live }: { live: Live<Tenant> }) {
       </Empty>
     );
   }
-  return <Await live={live}>{(tenant) => <Overview tenant={tenant} at={live.at} />}</Await>;
+  return (
+    <Await live={live}>
+      {(tenant) => (
+        <>
+          <SeriesLimit watermark={watermark} />
+          <Overview tenant={tenant} at={live.at} />
+        </>
+      )}
+    </Await>
+  );
 }
 
 /** How fast a total has risen over the last minute that the page has watched it. */
