@@ -95,6 +95,9 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 			if leading {
 				p.Leader = s.leaderStatusOf(id)
 			}
+			if !request.Rules {
+				p.Leader.Early = nil
+			}
 			answer = append(answer, p)
 			groups = append(groups, g)
 		}

@@ -345,7 +345,7 @@ func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
 	case j.source == nil:
 		s.dropJob(j)
 	default:
-		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took})
+		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
 		j.backoff = 0
 		l.enqueue(j, due)
 	}

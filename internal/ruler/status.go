@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -33,6 +34,8 @@ type GroupStatus struct {
 	Wait *Wait
 	// Rules has the rules with alerts or an error.
 	Rules map[rulestate.RuleKey]RuleStatus
+	// Early has the rules that the present leader has evaluated early. Those whose Through is before Next are out of date.
+	Early map[rulestate.RuleKey]rules.EarlyStatus
 }
 
 // RuleStatus is the state of one rule.
@@ -69,7 +72,7 @@ func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, wi
 		}
 		g := GroupStatus{
 			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Leader.Took,
-			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p),
+			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p), Early: p.Leader.Early,
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, cause := explain(); {
@@ -109,14 +112,14 @@ func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait
 }
 
 func ruleStatuses(p progress) map[rulestate.RuleKey]RuleStatus {
-	rules := make(map[rulestate.RuleKey]RuleStatus, len(p.Rules))
+	statuses := make(map[rulestate.RuleKey]RuleStatus, len(p.Rules))
 	for key, r := range p.Rules {
 		status := RuleStatus{Error: r.Error, Omitted: r.Omitted, Firing: r.Firing}
 		for _, a := range r.Alerts {
 			a.Alert.Value = math.Float64frombits(a.Value)
 			status.Alerts = append(status.Alerts, a.Alert)
 		}
-		rules[key] = status
+		statuses[key] = status
 	}
-	return rules
+	return statuses
 }

@@ -311,8 +311,9 @@ func waitf(reason, format string, args ...any) *Wait {
 
 // A leaderStatus is what only a group's leader knows of it.
 type leaderStatus struct {
-	Took time.Duration `json:"took,omitempty"`
-	Wait *Wait         `json:"wait,omitempty"`
+	Took  time.Duration                           `json:"took,omitempty"`
+	Wait  *Wait                                   `json:"wait,omitempty"`
+	Early map[rulestate.RuleKey]rules.EarlyStatus `json:"early,omitempty"`
 }
 
 func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {

@@ -16,8 +16,8 @@ import (
 // The story of the two database hosts. The times count from the start of each cycle.
 const (
 	cycle      = 5 * time.Minute
-	disksFill  = 20 * time.Second
-	linkMends  = 2*time.Minute + 20*time.Second
+	disksFill  = 40 * time.Second
+	linkMends  = 2*time.Minute + 30*time.Second
 	disksEmpty = 3*time.Minute + 30*time.Second
 
 	scrapeEvery = 5 * time.Second

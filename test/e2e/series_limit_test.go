@@ -77,6 +77,7 @@ remote_write: [{url: "%s/api/v1/write", authorization: {credentials: %q}}]
 	b.sees(".notice.bad", "is stuck on the series limit")
 	newReader(t, "http://"+address, "").awaits("load", "2")
 	require.Empty(t, s.query("load > 1"))
+	b.sees(".awaited", "load")
 
 	require.Contains(t, asTenant(strings.Fields(command)...), "New series of session_bytes are rejected")
 	pager.await(t, "Busy firing")

@@ -56,7 +56,28 @@ type ruleJSON struct {
 	LastError      string        `json:"lastError,omitempty"`
 	EvaluationTime float64       `json:"evaluationTime"`
 	LastEvaluation time.Time     `json:"lastEvaluation"`
+	Tidemark       *earlyJSON    `json:"tidemark,omitempty"`
 	*alertingJSON
+}
+
+// earlyJSON describes a rule that is ahead of its group. Its times are in Unix seconds.
+type earlyJSON struct {
+	EarlyThrough  float64       `json:"early_through"`
+	AwaitedSeries int           `json:"awaited_series"`
+	Awaited       []awaitedJSON `json:"awaited"`
+}
+
+type awaitedJSON struct {
+	Labels    labels.Labels `json:"labels"`
+	Watermark float64       `json:"watermark"`
+}
+
+func describeEarly(s rules.EarlyStatus) *earlyJSON {
+	out := &earlyJSON{EarlyThrough: float64(s.Through) / 1000, AwaitedSeries: s.Awaited, Awaited: []awaitedJSON{}}
+	for _, d := range s.Examples {
+		out.Awaited = append(out.Awaited, awaitedJSON{d.Labels.Prometheus(), float64(d.Watermark) / 1000})
+	}
+	return out
 }
 
 type alertingJSON struct {
@@ -250,6 +271,9 @@ func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) grou
 		j := ruleJSON{
 			Type: "recording", Name: r.Name, Query: r.Expr.String(), Labels: r.Labels, Health: "ok", LastError: state.Error,
 			EvaluationTime: out.EvaluationTime / float64(len(g.Rules)), LastEvaluation: out.LastEvaluation,
+		}
+		if early, ok := status.Early[r.Key]; ok && early.Through >= status.Next {
+			j.Tidemark = describeEarly(early)
 		}
 		if state.Error != "" {
 			j.Health = "err"

@@ -55,6 +55,7 @@ type ruleProgress struct {
 	base    *base
 	// recorded is the latest window that has been written for each output of a recording rule.
 	recorded map[string]int64
+	status   EarlyStatus
 }
 
 // Waiting reports whether another pass could decide more, even if the outlook stays the same.

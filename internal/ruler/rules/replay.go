@@ -120,6 +120,9 @@ func (e *replay) from(ctx context.Context, b *base, last int64) error {
 	} else {
 		err = e.alert(ctx, windows, b, next)
 	}
+	if err == nil {
+		e.progress.status = earlyStatusOf(last, e.Wait, doubts)
+	}
 	if err == nil && len(next.doubts) <= maxEarlyItems {
 		e.progress.base = next
 	}

@@ -26,6 +26,7 @@ interface Rule {
   lastError?: string;
   state?: "firing" | "pending" | "inactive" | "unknown";
   duration?: number;
+  tidemark?: { early_through: number; awaited_series: number; awaited: { labels: Labels; watermark: number }[] };
   alerts?: { labels: Labels; annotations: Labels; state: "firing" | "pending"; activeAt: string; value: string }[];
 }
 
@@ -148,7 +149,7 @@ function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number;
         >
           <Progress group={g} watermark={watermark} at={at} />
           {g.rules.map((r) => (
-            <RuleRow rule={r} />
+            <RuleRow rule={r} held={!!g.tidemark.waiting_for} />
           ))}
         </Panel>
       ))}
@@ -167,7 +168,7 @@ function Progress({ group, watermark, at }: { group: Group; watermark: number; a
   return (
     <div class="progress">
       <div>
-        <b>{through ? `Evaluated through ${clock(through)}` : "Not evaluated yet"}</b>
+        <b>{through ? `Evaluated through ${clock(through)}` : "No window is complete yet"}</b>
         {through > 0 && <span class="muted"> · {span(at - through)} ago</span>}
         {wait ? (
           <p class="waiting">
@@ -198,7 +199,30 @@ function Progress({ group, watermark, at }: { group: Group; watermark: number; a
   );
 }
 
-function RuleRow({ rule }: { rule: Rule }) {
+/** While a group waits, each rule says how far it has been judged all the same, and for which series it has not. */
+function Early({ early }: { early: Rule["tidemark"] }) {
+  if (!early) return <p class="muted">Waits with its group.</p>;
+  const unlisted = early.awaited_series - early.awaited.length;
+  return (
+    <>
+      <p class="muted">
+        Judged through {clock(early.early_through)}
+        {early.awaited_series > 0 && `, except where it reads ${count(early.awaited_series)} late series`}.
+      </p>
+      {early.awaited.map(({ labels, watermark }) => (
+        <div class="alert warn awaited">
+          <SeriesName labels={labels} />
+          <p class="muted number">
+            <b class="toned">waiting</b> for points after {clock(watermark)}
+          </p>
+        </div>
+      ))}
+      {unlisted > 0 && <p class="muted">and {count(unlisted)} more</p>}
+    </>
+  );
+}
+
+function RuleRow({ rule, held }: { rule: Rule; held: boolean }) {
   const state = stateOf(rule);
   const alerts = rule.alerts ?? [];
   return (
@@ -210,6 +234,7 @@ function RuleRow({ rule }: { rule: Rule }) {
           {rule.query}
         </Link>
         {rule.lastError && <p class="bad toned">{rule.lastError}</p>}
+        {held && <Early early={rule.tidemark} />}
         {alerts.slice(0, alertsAtOnce).map(({ labels: { alertname: _, ...labels }, ...a }) => (
           <div class={`alert ${tones[a.state]}`}>
             <div>

@@ -1,0 +1,53 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+const (
+	maxExamples     = 3
+	maxExampleBytes = 512
+)
+
+// An EarlyStatus tells people how far a rule has been evaluated ahead of its group, and which series it has had to leave out.
+type EarlyStatus struct {
+	Through int64 `json:"through"`
+	// Awaited counts the series that were incomplete in that window. Examples has a few of those that are furthest behind.
+	Awaited  int           `json:"awaited,omitempty"`
+	Examples []query.Doubt `json:"examples,omitempty"`
+}
+
+func earlyStatusOf(through, wait int64, doubts []query.Doubt) EarlyStatus {
+	status := EarlyStatus{Through: through}
+	seen := map[string]bool{}
+	byWatermark := func(a, b query.Doubt) int { return cmp.Compare(a.Watermark, b.Watermark) }
+	for _, d := range slices.SortedStableFunc(slices.Values(doubts), byWatermark) {
+		if d.Watermark > through+wait || seen[string(d.Labels)] {
+			continue
+		}
+		seen[string(d.Labels)] = true
+		status.Awaited++
+		if len(status.Examples) < maxExamples && len(d.Labels) <= maxExampleBytes {
+			status.Examples = append(status.Examples, query.Doubt{Labels: slices.Clone(d.Labels), Watermark: d.Watermark})
+		}
+	}
+	return status
+}
+
+// Statuses returns the status of each rule that has been evaluated early, or nil if none has.
+func (p *EarlyProgress) Statuses() (statuses map[rulestate.RuleKey]EarlyStatus) {
+	for key, r := range p.rules {
+		if r.status.Through == 0 {
+			continue
+		}
+		if statuses == nil {
+			statuses = map[rulestate.RuleKey]EarlyStatus{}
+		}
+		statuses[key] = r.status
+	}
+	return statuses
+}
