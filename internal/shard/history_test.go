@@ -169,6 +169,17 @@ func (m *member) compact(faults bool) (progress bool, err error) {
 	})
 }
 
+func (m *member) compactAll() {
+	for steps := 0; ; steps++ {
+		progress, err := m.compact(false)
+		require.NoError(m.t, err)
+		require.Less(m.t, steps, 1000, "compaction does not end")
+		if !progress {
+			return
+		}
+	}
+}
+
 func (w *world) note(event string, happened bool) {
 	if happened {
 		w.reached[event]++
@@ -292,14 +303,7 @@ func (w *world) heal() {
 		m.catchUp()
 	}
 	leader := w.members[0]
-	for steps := 0; ; steps++ {
-		progress, err := leader.compact(false)
-		require.NoError(w.t, err)
-		require.Less(w.t, steps, 1000, "compaction does not end")
-		if !progress {
-			break
-		}
-	}
+	leader.compactAll()
 	leader.collect()
 	var names []string
 	for _, m := range log.logged.Blocks {
@@ -334,11 +338,11 @@ func (w *world) heal() {
 	}
 }
 
-func runWorld(t *testing.T, seed uint64) (reached map[string]int) {
+func newWorld(t *testing.T, seed uint64) *world {
 	s := &simulation{t: t, rng: rand.New(rand.NewPCG(seed, 1)), disk: vfstest.NewMemory(), now: start, width: []int{2, 6, 12}[seed/3%3]}
 	s.replicas = []*replica{{reference: reference{}}}
 	s.open()
-	defer s.close()
+	t.Cleanup(s.close)
 	w := &world{
 		simulation: s, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}, useBucket: seed%3 == 0,
 		retention: map[string]time.Duration{}, expired: map[string]int64{}, reached: map[string]int{},
@@ -350,6 +354,11 @@ func runWorld(t *testing.T, seed uint64) (reached map[string]int) {
 		w.members = append(w.members, &member{world: w, id: id, disk: vfstest.NewMemory()})
 		w.members[id].start()
 	}
+	return w
+}
+
+func runWorld(t *testing.T, seed uint64) (reached map[string]int) {
+	w := newWorld(t, seed)
 	const steps = 1200
 	for i := range steps {
 		if seed%3 == 1 && i == steps/2 {
@@ -384,5 +393,47 @@ func TestReplicasKeepEveryPointThroughSealingAndFaults(t *testing.T) {
 		}
 		t.Logf("%s: %d", event, total)
 		require.Positive(t, total, "no seed has %s", event)
+	}
+}
+
+// A replica that has missed a merge still serves the blocks that it replaced, and those may have left the bucket.
+func TestAReplicaThatIsBehindPublishesNothing(t *testing.T) {
+	for name, knowsOfTheMerge := range map[string]bool{"in the log": false, "in adopting": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 0)
+			log, leader, stale := w.replicas[0], w.members[0], w.members[1]
+			sealMore := func() {
+				for range 10 {
+					w.append(0)
+				}
+				period, _ := log.CutDue(w.now)
+				log.apply(func(sh *Shard) { sh.Cut(period) })
+				leader.catchUp()
+				leader.compactAll()
+			}
+			for range 3 {
+				sealMore()
+			}
+			stale.catchUp()
+			require.NoError(t, stale.shard.Adopt(t.Context()))
+			w.advance(hour)
+			sealMore()
+			leader.collect()
+			require.Positive(t, w.reached["deleted garbage"])
+
+			before := log.logged
+			if knowsOfTheMerge {
+				stale.catchUp()
+				stale.cutOff = true
+				w.setFault(buckettest.Fault{Down: true})
+				_, _ = stale.compact(false)
+			} else {
+				outdated := new(*stale.shard.served.List)
+				outdated.Version = before.Version
+				log.Publish(outdated)
+			}
+			require.Same(t, before, log.logged)
+			w.heal()
+		})
 	}
 }
