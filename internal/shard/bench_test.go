@@ -46,7 +46,7 @@ type node struct {
 	round   int
 	now     atomic.Int64
 
-	snapshotting float64 // CPU nanoseconds
+	snapshotting, compacting float64 // CPU nanoseconds
 }
 
 type nodeShard struct {
@@ -171,11 +171,17 @@ func (n *node) append(r request) {
 func (n *node) endRound() {
 	n.round++
 	now, began := n.now.Add(scrapeInterval), cpuTime()
+	n.eachShard(func(p int, sh *nodeShard) {
+		if (p/2+n.round)%roundsPerSnapshot == 0 {
+			compactNow(n.tb, sh.Shard, now)
+		}
+	})
+	n.compacting += cpuTime() - began
+	began = cpuTime()
 	defer func() { n.snapshotting += cpuTime() - began }()
 	n.eachShard(func(p int, sh *nodeShard) {
 		if (p/2+n.round)%roundsPerSnapshot == 0 {
 			sh.Forget(now - idleTime)
-			compactNow(n.tb, sh.Shard, now)
 			sh.state, _ = snapshotNow(n.tb, sh.Shard)
 		}
 	})
@@ -237,6 +243,7 @@ func BenchmarkNode(b *testing.B) {
 		}
 		b.ReportMetric(float64(st.PointBytes+st.LabelBytes+st.BlockBytes)/float64(st.DiskPoints), "disk-B/point")
 		b.ReportMetric(n.snapshotting/float64(st.DiskPoints), "snapshot-cpu-ns/point")
+		b.ReportMetric(n.compacting/float64(st.DiskPoints), "leader-cpu-ns/point")
 	})
 	b.Run("append", n.benchmarkAppend)
 	b.Run("restart", n.benchmarkRestart)

@@ -48,7 +48,6 @@ func BenchmarkHistory(b *testing.B) {
 		for _, kind := range []string{"chunks", "index", "labels", "block"} {
 			b.ReportMetric(testutil.ToFloat64(n.store.metrics.writtenBytes.WithLabelValues(kind))/kept, kind+"-written/kept")
 		}
-		b.ReportMetric(n.snapshotting/float64(st.DiskPoints), "upkeep-cpu-ns/point")
 		b.ReportMetric(float64(remote.Puts.Load())/float64(2**churnDays), "puts/partition-day")
 	})
 	b.Run("away-1h", n.benchmarkAbsence)
