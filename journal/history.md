@@ -1,0 +1,107 @@
+# Where does history live?
+
+## The problem
+
+Every replica kept all its history in files of its own, and merged them as part of its snapshots. That did well on three weeks of a small fleet, but a review of what it would mean at 13 months found:
+
+- Replicas merge at different moments, so no two have the same files. A node that was away for 8 minutes fetched its whole history again.
+- A replica that took over 30 s to hash its own files never caught up, because the sender gave the transfer up meanwhile.
+- One tenant's lowered retention rewrote 74% of a shard, inside a snapshot, and the shared log filled until another partition refused writes.
+- Open files grew with the retention, and merging wrote 8.9 times what it kept, on each of three replicas.
+
+All four have one cause: history was part of a replica's state. [Storage](../docs/storage.md#blocks) describes what replaced that. This page is about the choices.
+
+## How do replicas agree on what a block replaces?
+
+A block built by the leader lets a follower drop some of its own points, but which? Their files were cut at different entries.
+
+| Option | |
+|---|---|
+| Seal by timestamp: "everything before 10:00" | A point for 9:59 may be applied while the block is being built. Each replica would have to rewrite its files to separate such points from the sealed ones. |
+| **Seal by position in the log** | A cut entry ends a *period*, and no head or file mixes periods. Sealing drops whole files. The builder then divides the period's points by day. |
+
+The second needs no special case for late points: they are in a later period, so they get a small block of their own for the old day, and the order of the list keeps the first value. The first was ruled out by argument and never built.
+
+Tenants' numbers and series' keys already followed from the log, so blocks use them. A series that is in memory is read from a block with no look-up in the block's index. That index is searched only when a series
+that has left memory could be in the block. This is what allows sealing within seconds of the cut, although last-hour dashboards then read from blocks. Sealing only after 75 minutes would have left up to two and a quarter hours in files that differ between replicas.
+
+## When is a block safe?
+
+Our first sketch had the leader wait until a majority held a block before naming it. Then every change of membership must also count copies of blocks: a learner may not be promoted, nor a drained node removed, until they have moved.
+
+Instead a replica has two lists: the one in the log, and the one that it reads from. It changes over only when it holds the blocks, and only then drops its own files. The blocks that it must keep are files of its Raft snapshot.
+So each replica is complete by itself, as it always was, and transfer, repair, promotion and backup needed no new rule. If the leader dies with the only copy of a block, the next one publishes its own list again and seals afresh.
+
+With a bucket that way back is closed, because an older list may name objects that have been deleted. There a block is uploaded and read back first. We considered publishing first and uploading later, so that sealing would go on while the bucket is down,
+and gave it up on paper: a list that mixes the two kinds of block can be neither adopted for certain nor abandoned safely. The price is that replicas keep their own files during an outage.
+
+Deleting from the bucket uses no clock for its safety. An object's name has the version of the list that it was built for, so any accepted list, however stale, can tell which objects will never be named again.
+
+## How much should a replica merge its own files?
+
+They last an hour, and each replica repeats the work. `BenchmarkNode -scale 0.03125 -history 4h` has 79,000 series and a snapshot every five minutes. Processor time, one run each, side by side on a busy machine:
+
+| | Snapshots, ns a point on each replica | Sealing, on the leader | Three replicas | Reading an hour of 2,000 series, ns a series | One host's hour, µs | Bytes a point |
+|---|---|---|---|---|---|---|
+| Before (ab3d8f4) | 262 | | 787 | 3,190 | 27 | 1.72 |
+| Merge beyond 3 files | 221 | 62 | 725 | 3,630 | 36 | 2.25 |
+| Merge beyond 6 | 177 | 68 | 599 | 4,140 | 37 | 2.27 |
+| **Merge beyond 14, so usually never** | 131 | 75 | 469 | 4,400 | 42 | 2.32 |
+
+The variants differ only in `maxChunkFiles`. Upkeep falls by 40%, and reading the last hour costs 40 to 55% more. At 60 million series upkeep was 20% of all processor time and scans 11%, so we took the trade.
+The first hours also take more disk than they did, because each hour's block repeats the labels. No day was merged in this run; that brings it to 1.7 bytes a point and costs the leader a second pass, which the table leaves out.
+
+## Living through the days
+
+`BenchmarkHistory` feeds two shards a scrape every 15 s on a fast clock, with a bucket that is a folder 30 ms away. There is no log and no network, and the shards are their own leaders.
+
+    go test ./internal/shard -run XXX -bench History -v -days 30 -hosts 20 -retention 1200h -bucket
+
+| 600 series | Day 1 | Day 8 | Day 30 |
+|---|---|---|---|
+| In blocks, kB | 5,724 | 42,926 | 159,803 |
+| On the replicas' disk, kB | 1,148 | 1,192 | 1,182 |
+| Open files | 15 | 17 | 17 |
+| Memory for series, kB | 100 | 96 | 99 |
+| One snapshot's state, bytes | 2,757 | 3,690 | 6,379 |
+
+The state grows by the description of one block a day. With 60 series and a retention of 400 days there were 58 blocks and 11 open files on day 200.
+
+| | 9,000 series, 2 days | 600 series, 30 days | 60 series, 200 days |
+|---|---|---|---|
+| Bytes kept for a point | 1.69 | 1.73 | 1.82 |
+| Written for each byte kept: chunk files | 1.56 | 1.62 | 1.61 |
+| The same for blocks | 2.01 | 2.28 | 3.24 |
+| Sent to a replica after an hour away, over the chunk files that it missed: median and most of 24 | 1.39, 1.85 | 1.42, 1.91 | 1.58, 2.12 |
+| Reading one metric over the whole run: points | 9.5 million | 9.9 million | 7.0 million |
+| With a cold cache, and a warm one, ms | 423, 55 | 252, 93 | 647, 102 |
+
+The reads had three, two and one cores. What a returning replica is sent was added up from the sizes of files, and not transferred. Without a bucket it is also sent any day that was merged meanwhile.
+
+**We aimed to write 3 bytes for each one kept, and write 3.6 to 3.9, or 5 where days are merged again.** That is on the leader, or on any replica without a bucket. With one, a follower writes no merged block.
+Five minutes of a series make a chunk of 20 points, which costs 2.8 bytes a point, and an hour's block carries its labels. Rarer snapshots would close the gap, at the cost of memory and of a longer replay.
+
+## Waiting for the bucket
+
+A read that blocked on the bucket would hold one of the query cores, and would wait for each block in turn. So a read never blocks. It notes the pieces that it lacks in every block, gives up its core, fetches them together and starts again.
+That is why 30 cold days above take only five round trips longer than warm ones.
+
+## What went wrong
+
+- **Damaged pieces outlived the fault.** A read dropped the damaged piece that it met and failed, but the pieces that it had fetched for other blocks stayed in the cache. After the bucket was mended, each block failed one more query.
+  The test with real processes found it. The simulation had been excusing it, and no longer does. A read now drops every damaged block's pieces and tries each once more.
+- **The first builder decoded a whole series at once,** where the old merge had streamed. One dense series could have filled a node. It now halves the range of time until a slice fits in 32 MiB.
+- **It also held every series of a day in memory,** which for a tenant whose series all live briefly is millions. Periods and merges are now bounded by the series that begin in them. Both of these were found by reading, not by a test.
+- **The first test of a slow repair passed without the fix,** because the replica already had every file and so never asked for one. With one file to fetch it fails as the review said. The receiver now sends keepalives, and a replica that is only behind hashes nothing.
+- **A damaged read undid a damaged write** in our faulty bucket, and so [fooled the check after an upload](changed-fault-tests.md#a-bucket-whose-reads-repaired-its-writes). It shows what that check cannot do: once the replicas have dropped a block, its safety is the bucket's.
+
+## How it is tested
+
+`TestReplicasKeepEveryPointThroughSealingAndFaults` runs three replicas against a plain map. Any of them acts as leader however stale it is, proposals are lost or committed unheard, disks crash, fill and are replaced, retentions change, and the bucket fails in four ways.
+We broke the code in eight places to see whether it noticed. Its nine usual seeds caught five. The other three were a stale list accepted by the log, a replica that is behind publishing to a bucket, and a merge overtaking another block; each has a test of its own that fails without it.
+
+## Not done
+
+- Blocks that are only in the bucket are not scrubbed.
+- A read of a folder that hangs, as a dead network mount does, cannot be cancelled. Queries give up on it, but that replica cannot be closed until it returns.
+- We have not measured dashboards' p99 during sealing, nor timed the replacement of a large node. The compactor takes at most one core, and one more for every eight.
