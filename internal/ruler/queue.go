@@ -76,13 +76,23 @@ func (l *tenantQueue) ready() bool {
 	return len(l.due) > 0 && l.due[0].due < l.outlook.Tenant && l.running < maxRunningPerTenant
 }
 
-// startDelay spreads the windows of the watermark's latest step over the time until
-// the next. Started together, they would stand in the way of dashboards.
-func (l *tenantQueue) startDelay(j *job, now time.Duration) time.Duration {
+// startDelay spreads the windows of the watermark's latest step over the time until the next. Started
+// together, they would stand in the way of dashboards. It is false for an older window, which is catching up.
+func (l *tenantQueue) startDelay(j *job, now time.Duration) (_ time.Duration, onTime bool) {
 	if j.due <= l.outlook.Tenant-watermarkStep.Milliseconds() {
-		return 0
+		return 0, false
 	}
-	return l.advancedAt + watermarkStep - time.Duration(l.outlook.Tenant-j.due)*time.Millisecond - now
+	return max(0, l.advancedAt+watermarkStep-time.Duration(l.outlook.Tenant-j.due)*time.Millisecond-now), true
+}
+
+// batchInterval is the flush interval of a busy intake. Windows that are on time start together, halfway through
+// one, so that they share probes and network writes. They commit at its end, when every leader is about to
+// write to its log anyway. Windows that are catching up wait for neither.
+const batchInterval = time.Second / 8
+
+// untilBatch returns the time from a moment until the wall clock is next so far into a batchInterval.
+func untilBatch(wall time.Time, phase time.Duration) time.Duration {
+	return (batchInterval + phase - time.Duration(wall.Nanosecond())%batchInterval) % batchInterval
 }
 
 func (l *tenantQueue) enqueue(j *job, due int64) {

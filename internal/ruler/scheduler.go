@@ -322,7 +322,11 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, source: j.source, tenantID: l.tenant,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.parser),
 	}
-	pause := l.startDelay(j, s.cfg.Clock.Mono())
+	var pause time.Duration
+	pause, st.onTime = l.startDelay(j, s.cfg.Clock.Mono())
+	if st.onTime {
+		pause += untilBatch(s.cfg.Clock.Now().Add(pause), batchInterval/2)
+	}
 	s.background(ctx, func() func() {
 		time.Sleep(pause)
 		due, err := st.run(j.owner.ctx)

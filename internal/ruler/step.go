@@ -47,6 +47,8 @@ type step struct {
 	rulesVersion uint64
 	outlook      watermark.Outlook
 	clockResets  int
+	// onTime says that the window has only just come due. See batchInterval.
+	onTime bool
 
 	tenant *tenant.Tenant
 	view   *query.View
@@ -190,6 +192,9 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		return err
 	}
 	took := s.cfg.Clock.Mono() - began
+	if s.onTime {
+		time.Sleep(untilBatch(s.cfg.Clock.Now(), 0))
+	}
 	if err := s.commit(ctx, op); err != nil {
 		return err
 	}
