@@ -36,6 +36,9 @@ func mixes() []verify.Config {
 		{Seed: 6, Faults: kinds(fault.Kill, fault.Pause, fault.Isolate, fault.Join, fault.Drain), Nodes: 4},
 		{Seed: 7, Nodes: 5},
 		{Seed: 8, Faults: kinds(fault.Relapse)},
+		{Seed: 9, BlockDuration: 2 * time.Second, Faults: kinds(fault.Kill, fault.KillAll, fault.Wipe, fault.BitRot, fault.Isolate, fault.SlowReads)},
+		{Seed: 10, BlockDuration: 2 * time.Second, Bucket: true,
+			Faults: kinds(fault.Kill, fault.Wipe, fault.Pause, fault.BucketDown, fault.BucketSlow, fault.BucketDamaged)},
 	}
 }
 
