@@ -117,7 +117,7 @@ func tenantPath(id string) string { return tenantsPath + "/" + url.PathEscape(id
 func writeLimits() []string {
 	return []string{
 		"max_series", "max_new_series_per_second", "max_points_per_second",
-		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes",
+		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes", "max_stored_bytes", "rejected_metrics",
 	}
 }
 
@@ -156,6 +156,7 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
 	for _, name := range writeLimits() {
 		o[name] = json.RawMessage("0")
 	}
+	o["rejected_metrics"] = json.RawMessage("[]")
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
 	}

@@ -51,7 +51,7 @@ func misuse(format string, args ...any) error { return &Exit{Misuse, fmt.Errorf(
 func Commands() []*cobra.Command {
 	var commands []*cobra.Command
 	for _, build := range []func(*invocation) *cobra.Command{
-		statusCommand, queryCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand,
+		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand,
 	} {
 		c := &invocation{}
 		cmd := build(c)

@@ -32,7 +32,7 @@ func queryCommand(c *invocation) *cobra.Command {
 	var at string
 	var span, step model.Duration
 	cmd := action("query PROMQL", "Run a PromQL query", 1, 1, func(args []string) error {
-		end, err := parseTime(at)
+		end, err := parseTime("time", at)
 		if err != nil {
 			return err
 		}
@@ -60,7 +60,7 @@ func queryPath(expr string, end time.Time, span, step time.Duration) string {
 	}.Encode()
 }
 
-func parseTime(text string) (time.Time, error) {
+func parseTime(flag, text string) (time.Time, error) {
 	if text == "" {
 		return time.Now(), nil
 	}
@@ -69,7 +69,7 @@ func parseTime(text string) (time.Time, error) {
 	}
 	t, err := time.Parse(time.RFC3339Nano, text)
 	if err != nil {
-		return t, misuse("--time must be like 2027-01-01T12:00:00Z or 1798804800, not %q", text)
+		return t, misuse("--%s must be like 2027-01-01T12:00:00Z or 1798804800, not %q", flag, text)
 	}
 	return t, nil
 }

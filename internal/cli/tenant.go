@@ -49,6 +49,7 @@ func tenantCommand(c *invocation) *cobra.Command {
 		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones",
 			0, 1, show),
 		set,
+		deleteTenantCommand(c),
 		action("reject [METRIC]", "Answer 400 to a metric's new series, or to all beyond max_series, so that their senders move on; those series are lost",
 			0, 1, func(args []string) error { return c.answerNewSeries("reject", args) }),
 		action("allow [METRIC]", "Undo tidemark tenant reject", 0, 1, func(args []string) error { return c.answerNewSeries("allow", args) }),

@@ -33,6 +33,8 @@ const (
 	kindMetadata
 	kindCut
 	kindBlocks
+	kindDeleteSeries
+	kindDeleteTenant
 )
 
 // Replica is one node's copy of a partition.
@@ -44,6 +46,10 @@ type Replica struct {
 	rules     *rulestate.State
 	fences    fences
 	metadata  metadata.Store
+	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
+	deletedTenants map[string]uint64
+	// deleting holds a token while a deletion of series is being proposed.
+	deleting chan struct{}
 }
 
 // The host finds Unsaved by a type assertion, so without this line a changed signature would go unnoticed.
@@ -164,6 +170,10 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyCut(in.Rest())
 	case kindBlocks:
 		err = r.applyBlocks(in.Rest())
+	case kindDeleteSeries:
+		err = r.applyDeleteSeries(in.Rest())
+	case kindDeleteTenant:
+		err = r.applyDeleteTenant(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}
@@ -186,10 +196,11 @@ func (r *Replica) applyForget(body []byte) error {
 // Capture implements multiraft.StateMachine.
 func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	snapshot := &partitionpb.Snapshot{
-		Fences:    r.fences.snapshot(),
-		Watermark: r.watermark.Snapshot(),
-		Rules:     r.rules.Snapshot(),
-		Metadata:  r.metadata.Snapshot(),
+		Fences:         r.fences.snapshot(),
+		Watermark:      r.watermark.Snapshot(),
+		Rules:          r.rules.Snapshot(),
+		Metadata:       r.metadata.Snapshot(),
+		DeletedTenants: r.snapshotDeletedTenants(),
 	}
 	writeShard := r.shard.Capture()
 	return func() (multiraft.Snapshot, error) {
@@ -218,6 +229,7 @@ func (r *Replica) restore(dir vfs.FS, state []byte) error {
 // restoreAllButShard restores the parts that need no files, and returns the shard's state. That is nil for a new
 // partition.
 func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error) {
+	r.deletedTenants = map[string]uint64{}
 	if len(state) == 0 {
 		r.watermark = watermark.New()
 		r.rules = rulestate.New()
@@ -234,6 +246,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		return nil, fmt.Errorf("%w: the shard's state is missing", codec.ErrMalformed)
 	}
 	r.fences.restore(snapshot.Fences)
+	for _, d := range snapshot.DeletedTenants {
+		r.deletedTenants[d.Tenant] = d.CatalogVersion
+	}
 	r.watermark, err = watermark.Restore(snapshot.Watermark)
 	if err != nil {
 		return nil, err

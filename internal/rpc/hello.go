@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers the frames and everything that they carry.
-const protocolVersion = 6
+const protocolVersion = 7
 
 const (
 	handshakeTimeout = 3 * time.Second

@@ -59,6 +59,9 @@ type step struct {
 func (s *step) run(ctx context.Context) (due int64, err error) {
 	var ok bool
 	s.tenant, ok = s.cfg.Catalog.Tenant(s.tenantID)
+	if !ok && s.source == nil && s.state() == nil {
+		return 0, nil // The tenant has been deleted, and its rule state with it.
+	}
 	if !ok {
 		return 0, waitf(WaitCatalog, "this node does not know the tenant yet")
 	}

@@ -110,6 +110,8 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 	t, ok := w.cfg.Catalog.Tenant(id)
 	if !ok {
+		r.over = true
+		w.metrics.delayed.DeleteLabelValues(id)
 		return
 	}
 	now := w.time.now()

@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/compactor"
+	"github.com/harborlight/tidemark/internal/deletion"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/model"
@@ -205,10 +206,20 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Outlooks:        watermarks.Outlooks,
 	})
 	n.tasks = append(n.tasks, engine.Run)
+	deleter := deletion.New(deletion.Config{
+		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
+	})
+	n.tasks = append(n.tasks, deleter.Run)
 	n.serveAs(catalog.Query, promapi.Routes(promapi.Config{
-		Engine: engine, Metadata: metadataService, Clock: n.env.clock, Version: n.cfg.Release, Watermark: n.watermarkBy(watermarks),
+		Deleter: deleter,
+		Engine:  engine, Metadata: metadataService, Clock: n.env.clock, Version: n.cfg.Release, Watermark: n.watermarkBy(watermarks),
 	}))
 	return engine
+}
+
+func (n *node) leadsCatalog() bool {
+	status, _ := n.host.Status(catalog.Group)
+	return status.Leading
 }
 
 // watermarkBy returns a function that gives a tenant's watermark, or 0.
@@ -274,10 +285,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 	replicaBalancer := balancer.New(balancer.Config{
 		Catalog: n.catalog, Network: n.network, DeadAfter: n.cfg.DeadAfter, CaughtUp: watermarks.CaughtUp,
 		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
-		Leading: func() bool {
-			status, _ := n.host.Status(catalog.Group)
-			return status.Leading
-		},
+		Leading: n.leadsCatalog,
 	})
 	n.tasks = append(n.tasks, replicaBalancer.Run)
 	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network)...)

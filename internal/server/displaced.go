@@ -32,7 +32,7 @@ func (n *node) recordLoneWrites() {
 	for i, route := range n.routes {
 		method, path, _ := strings.Cut(route.Pattern, " ")
 		settings := strings.HasPrefix(path, "/admin/tenants") || strings.HasPrefix(path, "/admin/tokens")
-		holdsData := route.Scope == rest.Write || route.Scope == rest.Rules || settings
+		holdsData := route.Scope == rest.Write || route.Scope == rest.Rules || route.Scope == rest.Delete || settings
 		if !holdsData || method == http.MethodGet {
 			continue
 		}

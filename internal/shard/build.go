@@ -22,7 +22,7 @@ import (
 type source interface {
 	// list adds a tenant's series, in any order and perhaps more than once.
 	list(ctx context.Context, t *tenant, into *seriesList) error
-	// read appends at least a series' points in [minT, maxT], in the order of the log. Series are read in order of key.
+	// read appends at least a series' points in [minT, maxT], less the deleted ones, in the order of the log. Series are read in order of key.
 	read(ctx context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error
 }
 
@@ -35,6 +35,8 @@ type seriesList struct {
 type listedSeries struct {
 	diskindex.Series
 	slot uint32 // in the series table, if it is still there
+	// deleted are the tombstones that match it, while it is being read.
+	deleted tombstones
 }
 
 func (l *seriesList) add(s diskindex.Series, slot uint32) {
@@ -44,7 +46,7 @@ func (l *seriesList) add(s diskindex.Series, slot uint32) {
 	}
 	s.Labels = slices.Clone(s.Labels)
 	l.positions[s.Key] = len(l.series)
-	l.series = append(l.series, listedSeries{s, slot})
+	l.series = append(l.series, listedSeries{Series: s, slot: slot})
 }
 
 // addFrom adds all that an on-disk index has of a tenant.
@@ -106,6 +108,7 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 		if err != nil {
 			return err
 		}
+		meta.Purged = b.closed
 		into.Blocks = append(into.Blocks, meta)
 		into.blocks = append(into.blocks, &sealedBlock{Meta: meta, bytes: bytes})
 		b.store.metrics.writtenBytes.WithLabelValues("block").Add(float64(meta.Size))
@@ -120,8 +123,16 @@ func (b *builder) addTenant(t *tenant) error {
 	}
 	slices.SortFunc(list.series, func(x, y listedSeries) int { return cmp.Compare(x.Key, y.Key) })
 	cutoff := b.retentions[t.number].Cutoff
+	stones := b.tombstones.overlapping(t.name, cutoff, math.MaxInt64)
+	var deleted tombstones
 	for i := range list.series {
 		s := &list.series[i]
+		var err error
+		deleted, err = stones.matching(b.ctx, deleted[:0], s.Labels)
+		if err != nil {
+			return err
+		}
+		s.deleted = deleted
 		first, last := s.Lifetime.Bounds()
 		if err := b.copySeries(t, s, max(first, cutoff), last); err != nil {
 			return err
@@ -248,6 +259,7 @@ func (p *periodSource) listMemory(t *tenant, into *seriesList) {
 
 func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error {
 	r := &p.reader
+	r.deleted = s.deleted
 	for {
 		files, _, err := r.readHeads(p.Shard, s.slot, s.Key, p.period)
 		if err != nil {
@@ -271,7 +283,7 @@ type blockSource struct {
 	cursors []table.Cursor
 }
 
-func (c *compaction) blockSource(inputs []*block.Meta) source {
+func (c *compaction) blockSource(inputs []*block.Meta) *blockSource {
 	s := &blockSource{compaction: c, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs))}
 	for _, m := range inputs {
 		s.inputs = append(s.inputs, c.served.blocks[slices.Index(c.served.Blocks, m)])
@@ -279,17 +291,21 @@ func (c *compaction) blockSource(inputs []*block.Meta) source {
 	return s
 }
 
+func (s *blockSource) open(ctx context.Context, i int) (_ *table.Table, err error) {
+	if b := s.inputs[i]; s.tables[i] == nil {
+		s.tables[i], err = table.OpenReader(b.Name, b.bytes.Stream(ctx), b.Size, b.FooterChecksum)
+	}
+	return s.tables[i], err
+}
+
 func (s *blockSource) list(ctx context.Context, t *tenant, into *seriesList) error {
 	for i, b := range s.inputs {
 		if !b.Overlaps(t.number, s.retentions[t.number].Cutoff, math.MaxInt64) {
 			continue
 		}
-		var err error
-		if s.tables[i] == nil {
-			s.tables[i], err = table.OpenReader(b.Name, b.bytes.Stream(ctx), b.Size, b.FooterChecksum)
-		}
+		index, err := s.open(ctx, i)
 		if err == nil {
-			err = into.addFrom(ctx, s.tables[i], t.number)
+			err = into.addFrom(ctx, index, t.number)
 		}
 		if err != nil {
 			return s.explain(s.served, b, err)
@@ -305,9 +321,11 @@ func (s *blockSource) read(_ context.Context, t *tenant, series *listedSeries, m
 		if !b.Overlaps(t.number, max(minT, first), min(maxT, last)) {
 			continue
 		}
+		from := into.Len()
 		if err := chunkfile.Read(into, &s.cursors[i], s.tables[i], key[:], minT, maxT); err != nil {
 			return s.explain(s.served, b, err)
 		}
+		series.deleted.erase(into, from, b.Purged)
 	}
 	return nil
 }

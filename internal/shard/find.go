@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -26,6 +27,8 @@ type Selection struct {
 	Room func(series int) error
 	// Hold, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
 	Hold func(bytes int) error
+
+	withoutBlocks bool
 }
 
 func (sel *Selection) hold(bytes int) error {
@@ -55,6 +58,8 @@ type selectedShard struct {
 	*Shard
 	tenant uint32 // the tenant's number there, once a series has been found
 	minT   int64  // the Selection's, or the retention cutoff
+	// tombstones are taken before any file or block is looked at, so they include all that those need.
+	tombstones tombstones
 }
 
 // match looks a Selection up in the index. The finder must be released.
@@ -74,7 +79,10 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 			s.release(f)
 			return nil, notOpen(p)
 		}
-		f.shards = append(f.shards, selectedShard{Shard: sh, minT: max(sel.MinT, retentionCutoff(retention, sh.clock.Load(), wall))})
+		f.shards = append(f.shards, selectedShard{
+			Shard: sh, minT: max(sel.MinT, retentionCutoff(retention, sh.clock.Load(), wall)),
+			tombstones: sh.tombstones().overlapping(sel.Tenant, math.MinInt64, math.MaxInt64),
+		})
 	}
 	s.mu.RUnlock()
 	if ix == nil {
@@ -175,12 +183,12 @@ func (f *finder) searchDiskOnce(
 	p.tenant = t.number
 	q := diskindex.Query{Tenant: t.number, During: seriestable.Between(p.minT, f.sel.MaxT), Matchers: f.matchers}
 	for _, b := range served.blocks {
-		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] {
+		if !b.Overlaps(t.number, p.minT, f.sel.MaxT) || t.sealedMaxT < max(p.minT, b.MinT) || searched[b] || f.sel.withoutBlocks {
 			continue
 		}
 		index, err := b.open()
 		if err == nil {
-			err = f.diskSearch.Find(ctx, index, q, visit)
+			err = f.diskSearch.Find(ctx, index, q, p.tombstones.hiding(ctx, b.Purged, visit))
 		}
 		searched[b] = err == nil
 		if err := missed.note(p.Shard, served, b, err); err != nil {
@@ -189,7 +197,7 @@ func (f *finder) searchDiskOnce(
 	}
 	for i := 0; i < len(files) && !missed.retry; i++ {
 		if files[i].overlaps(t.number, p.minT, f.sel.MaxT) {
-			if err := f.diskSearch.Find(ctx, files[i].Table, q, visit); err != nil {
+			if err := f.diskSearch.Find(ctx, files[i].Table, q, p.tombstones.hiding(ctx, files[i].period-1, visit)); err != nil {
 				return err
 			}
 		}

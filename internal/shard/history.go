@@ -136,8 +136,8 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	if sh.lifetime.Err() != nil {
 		return notOpen(sh.partition)
 	}
-	if logged.Sealed < served.Sealed {
-		// A leader that could not get a block has gone back to an older list, and will seal these periods again.
+	if !logged.MayReplace(served.List) {
+		// A leader that could not get a block has gone back to an older list, and will seal and purge these periods again.
 		return nil
 	}
 	// What has been downloaded is kept for the next attempt.

@@ -156,6 +156,7 @@ func (m *member) compact(faults bool) (progress bool, err error) {
 			m.note("published", true)
 			m.note("merged", list.Sealed == logged.Sealed && len(list.Blocks) < len(logged.Blocks))
 			m.note("went back to the served list", list.Sealed < logged.Sealed && list.Sealed == served.Sealed)
+			m.note("went back to a list that is not purged", list.Purged < logged.Purged)
 			m.note("moved to the bucket", list.InBucket && !logged.InBucket && logged.Version > 0)
 		} else {
 			m.note("refused a stale leader", true)
@@ -317,6 +318,7 @@ func (w *world) heal() {
 		m.capture()
 		m.write()
 		require.Empty(w.t, ofKind(m.snapshot.files, chunkFiles))
+		require.Empty(w.t, m.shard.tombstones())
 		for _, tenant := range simulatedTenants {
 			m.check(everything(tenant))
 		}
@@ -357,7 +359,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	return w
 }
 
-func runWorld(t *testing.T, seed uint64) (reached map[string]int) {
+func runWorld(t *testing.T, seed uint64, deletes bool) (reached map[string]int) {
 	w := newWorld(t, seed)
 	const steps = 1200
 	for i := range steps {
@@ -368,6 +370,9 @@ func runWorld(t *testing.T, seed uint64) (reached map[string]int) {
 			}
 		}
 		w.step()
+		if deletes && w.rng.IntN(30) == 0 {
+			w.delete()
+		}
 	}
 	w.heal()
 	return w.reached
@@ -380,7 +385,7 @@ func TestReplicasKeepEveryPointThroughSealingAndFaults(t *testing.T) {
 		for seed := range results {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				results[seed] = runWorld(t, uint64(seed))
+				results[seed] = runWorld(t, uint64(seed), false)
 			})
 		}
 	})

@@ -42,12 +42,15 @@ func (c *snapshot) writeLabels() error {
 		}
 	}
 	// The new file takes the place of list[from:]. It reaches back to any file that is over half
-	// evicted, and on over each neighbour that is at most twice its own size.
+	// evicted, and on over each neighbour that is at most twice its own size. After a deletion it
+	// reaches back to any file that has a series too many, so that deleted labels leave the disk.
+	purging := len(c.purgedTombstones()) > 0
 	from := len(list)
 	total := kept[len(list)]
 	for i, later := len(list)-1, total; i >= 0; i-- {
 		later += kept[i]
-		if (kept[i] > 0 && kept[i] < list[i].items/2) || (from == i+1 && kept[i] <= 2*total) {
+		sparse := kept[i] < list[i].items/2 || (purging && kept[i] < list[i].items)
+		if (kept[i] > 0 && sparse) || (from == i+1 && kept[i] <= 2*total) {
 			from, total = i, later
 		}
 	}

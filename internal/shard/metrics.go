@@ -25,6 +25,7 @@ func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
 			blockBytes: prometheus.NewDesc("tidemark_shard_block_bytes", "Size of those blocks, on this disk or not.", nil, nil),
 			unsealed: prometheus.NewDesc("tidemark_shard_unsealed_periods",
 				"The most periods that have ended in any shard and that it does not yet read from blocks.", nil, nil),
+			tombstones: prometheus.NewDesc("tidemark_shard_tombstones", "Deletions whose points may still be in this node's files or in blocks.", nil, nil),
 		})
 	}
 	auto := promauto.With(reg)
@@ -50,6 +51,7 @@ type statsCollector struct {
 	store                               *Store
 	series, memory, files, disk, points *prometheus.Desc
 	blocks, blockBytes, unsealed        *prometheus.Desc
+	tombstones                          *prometheus.Desc
 }
 
 func (c statsCollector) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, ch) }
@@ -70,5 +72,6 @@ func (c statsCollector) Collect(ch chan<- prometheus.Metric) {
 	gauge(c.blocks, int64(st.Blocks))
 	gauge(c.blockBytes, st.BlockBytes)
 	gauge(c.unsealed, int64(st.UnsealedPeriods))
+	gauge(c.tombstones, int64(st.Tombstones))
 	gauge(c.points, int64(st.DiskPoints))
 }

@@ -27,7 +27,7 @@ type Samples struct {
 type reader struct {
 	points, recent chunk.Points
 	streams        []byte
-	ends           []int
+	ends           []streamEnd
 	cursors        []table.Cursor
 	used           int // of the cursors, by the incarnation being read
 	tenant         uint32
@@ -35,6 +35,14 @@ type reader struct {
 	key            chunkfile.Key
 	meter          chunk.Meter
 	missed         misses
+	deleted        tombstones // those that match the series
+	labels         model.Labels
+}
+
+// A streamEnd says where one head's part of a reader's streams ends.
+type streamEnd struct {
+	offset int
+	period uint64
 }
 
 // Read replaces the contents of into with the points that series i has in the span.
@@ -56,7 +64,10 @@ func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) 
 	p.H = nil
 	p.Meter = &r.meter
 	minT = max(minT, f.shards[l.part].minT)
-	err := r.readSeries(ctx, f, l, minT)
+	err := r.findTombstones(ctx, set, i)
+	if err == nil {
+		err = r.readSeries(ctx, f, l, minT)
+	}
 	if err != nil {
 		p.T = p.T[:0]
 		p.V = p.V[:0]
@@ -72,11 +83,20 @@ func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) 
 	return err
 }
 
+func (r *reader) findTombstones(ctx context.Context, set *Set, i int) (err error) {
+	if stones := set.f.shards[set.latest(i).part].tombstones; len(stones) > 0 {
+		r.labels = set.Labels(i, r.labels)
+		r.deleted, err = stones.matching(ctx, nil, r.labels)
+	}
+	return err
+}
+
 // maxPooledPoints keeps the buffers of the largest series out of the pools, where no query accounts for them.
 const maxPooledPoints = 256 << 10
 
 func (s *Store) putReader(r *reader) {
 	r.meter = chunk.Meter{}
+	r.deleted = nil
 	if cap(r.recent.T) <= maxPooledPoints && cap(r.streams) <= chunk.LargeRead {
 		s.readers.Put(r)
 	}
@@ -166,7 +186,7 @@ func (r *reader) readHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeri
 		for _, g := range sh.heads {
 			if g.period > served.Sealed && g.period <= lastPeriod {
 				r.streams = g.Stream(r.streams, slot)
-				r.ends = append(r.ends, len(r.streams))
+				r.ends = append(r.ends, streamEnd{len(r.streams), g.period})
 			}
 		}
 	}
@@ -180,8 +200,10 @@ func (r *reader) readHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeri
 	r.recent.Reset()
 	start := 0
 	for _, end := range r.ends {
-		head.Decode(&r.recent, r.streams[start:end])
-		start = end
+		from := r.recent.Len()
+		head.Decode(&r.recent, r.streams[start:end.offset])
+		r.deleted.erase(&r.recent, from, end.period-1)
+		start = end.offset
 	}
 	return ofPeriods(files, served.Sealed+1, lastPeriod), served, nil
 }
@@ -214,11 +236,14 @@ func (r *reader) readBlocks(sh *Shard, served *history, lifetime seriestable.Lif
 		if b.MaxT < first || b.MinT > last {
 			continue
 		}
+		from := r.points.Len()
 		t, err := b.open()
 		if err == nil {
 			err = chunkfile.Read(&r.points, cursor, t, r.key[:], minT, maxT)
 		}
-		if err != nil {
+		if err == nil {
+			r.deleted.erase(&r.points, from, b.Purged)
+		} else {
 			err = r.missed.note(sh, served, b, err)
 		}
 		if err != nil {
@@ -238,9 +263,11 @@ func (r *reader) readChunkFiles(into *chunk.Points, list []file, minT, maxT int6
 		if f.serial < r.serial {
 			continue
 		}
+		from := into.Len()
 		if err := chunkfile.Read(into, cursor, f.Table, r.key[:], minT, maxT); err != nil {
 			return err
 		}
+		r.deleted.erase(into, from, f.period-1)
 	}
 	return nil
 }

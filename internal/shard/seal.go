@@ -22,6 +22,7 @@ type compaction struct {
 
 	served     *history
 	closed     uint64 // the last period that has ended
+	tombstones tombstones
 	tenants    []*tenant
 	retentions []block.Retention // by tenant's number
 	next       *block.List
@@ -50,7 +51,7 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 	switch {
 	case sh.lifetime.Err() != nil:
 		return false, notOpen(sh.partition)
-	case behind && err == nil && logged.Sealed >= c.served.Sealed:
+	case behind && err == nil && logged.MayReplace(c.served.List):
 		return true, nil // Another version has just been applied.
 	case behind && logged.InBucket:
 		return false, err
@@ -71,7 +72,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	logged := sh.logged
 	c := &compaction{
 		Shard: sh, ctx: ctx, propose: propose, now: now,
-		served: sh.served, closed: sh.period.number - 1, tenants: sh.tenantsByNumber,
+		served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones(), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
 	wall := sh.store.cfg.Clock.Now().UnixMilli()
@@ -98,17 +99,19 @@ func (c *compaction) step() (bool, error) {
 	if c.next.Sealed < c.closed {
 		return true, c.seal()
 	}
+	proposed, err := c.purge()
+	if proposed {
+		return true, err
+	}
 	// One damaged block must not keep the other windows from being merged.
 	var failures []error
+	if err != nil {
+		failures = append(failures, err)
+	}
 	for _, inputs := range c.policy.Plan(c.next.Blocks, c.now, c.retentions) {
-		built, err := c.build(c.blockSource(inputs))
+		built, err := c.rebuild(inputs)
 		if err == nil {
 			defer built.release()
-			for _, output := range built.Blocks {
-				for _, input := range inputs {
-					output.NewSeries += input.NewSeries
-				}
-			}
 			c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
 			return true, c.publish(built)
 		}
@@ -118,12 +121,26 @@ func (c *compaction) step() (bool, error) {
 		}
 	}
 	if len(failures) == 0 && !c.next.InBucket && c.store.cfg.Blocks.HasBucket() {
-		// The cluster has been given a bucket. Every period that has ended is sealed in this
+		// The cluster has been given a bucket. Every period that has ended is sealed and purged in this
 		// list, so no replica is ahead of it, and all will be able to adopt the next.
 		c.next.InBucket = true
 		return true, c.publish(c.served)
 	}
 	return false, errors.Join(failures...)
+}
+
+// rebuild builds the blocks that may take the place of some of the served ones.
+func (c *compaction) rebuild(inputs []*block.Meta) (*history, error) {
+	built, err := c.build(c.blockSource(inputs))
+	if err != nil {
+		return nil, err
+	}
+	for _, output := range built.Blocks {
+		for _, input := range inputs {
+			output.NewSeries += input.NewSeries
+		}
+	}
+	return built, nil
 }
 
 // seal builds the blocks of the oldest period that has none.

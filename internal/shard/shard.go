@@ -21,9 +21,10 @@ import (
 // Shard is one partition's series and points. Append, Forget, Capture and Close follow the
 // log, and must be called one at a time. Everything else may run beside them.
 type Shard struct {
-	// These two are atomic so that a query can skip a shard without taking its lock.
+	// These are atomic so that a query can skip a shard without taking its lock.
 	clock       atomic.Int64 // the latest time that the log has told of
 	evictedMaxT atomic.Int64 // no evicted series lived after this; the end of time once closed
+	deleted     atomic.Pointer[tombstones]
 
 	store     *Store
 	partition model.Partition
@@ -353,13 +354,14 @@ func (sh *Shard) Usage() map[string]Usage {
 	tenants := sh.tenantsByNumber
 	files := sh.files
 	served := sh.served
+	deleted := sh.tombstones().deletedTenants()
 	byNumber := make([]Usage, len(tenants))
 	for number, t := range tenants {
 		byNumber[number].Series = t.known
 	}
 	for _, g := range sh.heads {
 		for number, points := range g.points {
-			if g.period > served.Sealed {
+			if g.period > served.Sealed && g.period > deleted[uint32(number)] {
 				byNumber[number].Points += points
 			}
 		}
@@ -367,8 +369,10 @@ func (sh *Shard) Usage() map[string]Usage {
 	sh.mu.RUnlock()
 	for _, m := range served.Blocks {
 		for _, s := range m.Tenants {
-			byNumber[s.Tenant].Bytes += s.Bytes
-			byNumber[s.Tenant].Points += s.Points
+			if m.Purged >= deleted[s.Tenant] {
+				byNumber[s.Tenant].Bytes += s.Bytes
+				byNumber[s.Tenant].Points += s.Points
+			}
 		}
 	}
 	for kind, f := range files.all() {
@@ -376,6 +380,9 @@ func (sh *Shard) Usage() map[string]Usage {
 			continue
 		}
 		for _, e := range f.Extents() {
+			if f.period <= deleted[e.Tenant] {
+				continue
+			}
 			byNumber[e.Tenant].Bytes += int64(e.Bytes)
 			if kind == chunkFiles {
 				byNumber[e.Tenant].Points += e.Items

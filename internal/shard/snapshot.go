@@ -30,7 +30,8 @@ type snapshot struct {
 	period  period
 	logged  *block.List
 	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
-	served *history
+	served     *history
+	tombstones tombstones
 
 	next    files
 	created []*table.Table
@@ -53,6 +54,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	sh.mu.Lock()
 	c.period = sh.period
 	c.logged = sh.logged
+	c.tombstones = sh.tombstones()
 	c.served = sh.acquire(sh.served.List)
 	superseded := sh.captured
 	sh.captured = c.served
@@ -167,7 +169,7 @@ func (c *snapshot) writeFiles() error {
 func (c *snapshot) dropSealedFiles() {
 	c.next[chunkFiles] = ofPeriods(c.next[chunkFiles], c.served.Sealed+1, math.MaxUint64)
 	c.next[indexFiles] = slices.DeleteFunc(c.next[indexFiles], func(f file) bool {
-		if f.period > c.served.Sealed || c.sh.policy.IsRecent(f.maxT, c.clock) {
+		if f.period > c.served.Sealed || (c.sh.policy.IsRecent(f.maxT, c.clock) && !c.namesPurged(&f)) {
 			return false
 		}
 		for _, e := range f.Extents() {
@@ -305,6 +307,7 @@ func (c *snapshot) install() {
 		sh.tenantsByNumber[i].sealedMaxT = t.sealedMaxT
 	}
 	sh.setFiles(&next)
+	sh.deleted.Store(new(slices.Clone(sh.tombstones().after(c.served.Purged))))
 	sh.heads = slices.Delete(sh.heads, 0, len(c.heads))
 	held := sh.captured == c.served
 	if held {

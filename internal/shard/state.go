@@ -40,6 +40,9 @@ func (c *snapshot) header() *shardpb.Header {
 	if c.logged.Version != c.served.Version {
 		h.LoggedBlocks = c.logged.Encode()
 	}
+	for _, t := range c.tombstones.after(c.served.Purged) {
+		h.Tombstones = append(h.Tombstones, &shardpb.Tombstone{Deletion: t.toProto(), Period: t.period})
+	}
 	for kind, f := range c.next.all() {
 		list := filesIn(h)[kind]
 		*list = append(*list, &shardpb.File{Name: f.Name(), FooterChecksum: f.Sum(), Period: f.period, Serial: f.serial})
@@ -176,7 +179,27 @@ func (sh *Shard) restore(state []byte) error {
 	if err := r.state.Finish(); err != nil {
 		return err
 	}
+	if err := r.restoreTombstones(); err != nil {
+		return err
+	}
 	return r.restoreBlocks()
+}
+
+func (r *restorer) restoreTombstones() error {
+	var all tombstones
+	for _, message := range r.header.Tombstones {
+		d, err := deletionFromProto(message.Deletion)
+		if err != nil {
+			return err
+		}
+		t := r.tenants[d.Tenant]
+		if t == nil {
+			return errors.New("the snapshot has a tombstone of an unknown tenant")
+		}
+		all = append(all, newTombstone(*d, t.number, message.Period))
+	}
+	r.deleted.Store(&all)
+	return nil
 }
 
 // restoreBlocks opens no block, so that a restart takes no longer with more history.

@@ -19,10 +19,11 @@
 // the series that it evicts (evict.go) and its state (state.go). The log is cut into periods
 // (period.go). The leader seals each into blocks, and later merges those (seal.go, build.go),
 // and every replica adopts the list of blocks that it finds in the log (history.go).
+// Deleted points are hidden by tombstones (tombstone.go) until the blocks are rewritten (purge.go).
 //
 // What callers may rely on:
 //   - Which series a shard knows, and so Append's result, CountSeries, CountStickySeries, LastWritten and Newest, depend
-//     only on the calls to Append and Forget, never on when snapshots were taken.
+//     only on the calls to Append, Forget and Delete, never on when snapshots were taken.
 //   - Of two points of a series with one timestamp, reads give the one appended first.
 //     Append does not look for the other: heads and chunk files keep the order of the log,
 //     and the later point is dropped when the two meet, in a read or a merge.
@@ -195,6 +196,8 @@ type Stats struct {
 	BlockBytes, LocalBlockBytes             int64
 	// UnsealedPeriods is the most periods that have ended in any shard and that it does not yet read from blocks.
 	UnsealedPeriods uint64
+	// Tombstones counts the deletions whose points may still be in this node's files or in blocks.
+	Tombstones int
 }
 
 // Stats adds up all shards and indexes.
@@ -213,6 +216,7 @@ func (s *Store) Stats() (st Stats) {
 		for _, g := range sh.heads {
 			st.HeadBytes += g.Bytes()
 		}
+		st.Tombstones += len(sh.tombstones())
 		files := sh.files
 		served := sh.served
 		st.UnsealedPeriods = max(st.UnsealedPeriods, sh.period.number-1-served.Sealed)

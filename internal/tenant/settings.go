@@ -41,6 +41,8 @@ type Settings struct {
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
 	RetentionDays       float64 `json:"retention_days"`
+	// MaxStoredBytes bounds the tenant's files and blocks, not counting replicas.
+	MaxStoredBytes int64 `json:"max_stored_bytes"`
 
 	MaxQuerySeries       int     `json:"max_query_series"`
 	MaxQueryPoints       int64   `json:"max_query_points"`

@@ -25,6 +25,21 @@ type Tenant struct {
 	ID       string
 	Settings Settings
 	Layout   Layout
+	// Generation is 0 for the first tenant of a name, and rises each time that one is deleted.
+	Generation uint64
+	// StoredBytes is what the tenant was found to store when it last reached MaxStoredBytes, or 0 if it has since been below that.
+	StoredBytes int64
+}
+
+// IsFull reports whether the tenant has reached MaxStoredBytes.
+func (t *Tenant) IsFull() bool {
+	return t.Settings.MaxStoredBytes > 0 && t.StoredBytes >= t.Settings.MaxStoredBytes
+}
+
+// WithLayout returns a copy of the tenant with another layout.
+func (t Tenant) WithLayout(l Layout) *Tenant {
+	t.Layout = l
+	return &t
 }
 
 // New returns a tenant with the given settings in a cluster of so many partitions.

@@ -146,7 +146,7 @@ func TestNoCommandIgnoresTheTenantFlag(t *testing.T) {
 	sh.run(t, "token revoke --tenant second "+second.ID, 0)
 	for _, line := range []string{
 		"node", "node drain " + sh.node.URL, "tenant list", "tenant second", "tenant show second",
-		"tenant set second max_series=1", "tenant release second",
+		"tenant set second max_series=1", "tenant release second", "tenant delete second --yes",
 	} {
 		sh.run(t, line+" --tenant first", 2, "--tenant")
 	}

@@ -38,6 +38,7 @@ func Routes(c *catalog.Catalog, network *rpc.Network) []rest.Route {
 		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},
 		{Pattern: "PUT /admin/tenants/{id}", Scope: rest.Admin, Serve: s.configure},
+		{Pattern: "DELETE /admin/tenants/{id}", Scope: rest.Admin, Serve: s.deleteTenant},
 		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.ownTenant},
 		{Pattern: "POST /api/v1/new_series/reject", Scope: rest.Rules, Serve: s.rejectSeries(false)},
 		{Pattern: "POST /api/v1/new_series/allow", Scope: rest.Rules, Serve: s.rejectSeries(true)},

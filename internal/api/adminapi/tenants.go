@@ -18,6 +18,9 @@ import (
 // reshardTimeout is how long a PUT waits for a new shard size to be settled. It is settled later if not.
 const reshardTimeout = 5 * time.Second
 
+// deleteTimeout is how long a DELETE waits for the tenant's partitions.
+const deleteTimeout = 15 * time.Second
+
 // Tenant is the answer of GET /admin/tenants/{id}: the settings in force, and more.
 type Tenant struct {
 	ID string `json:"id"`
@@ -128,7 +131,10 @@ func (s server) awaitShardSize(ctx context.Context, id string) *tenant.Tenant {
 	defer cancel()
 	for {
 		changed := s.catalog.Changed()
-		t, _ := s.lookUp(id)
+		t, ok := s.lookUp(id)
+		if !ok {
+			return &tenant.Tenant{ID: id} // It has been deleted meanwhile.
+		}
 		if id == tenant.Template || t.Layout.ShardSize() == t.Settings.Partitions {
 			return t
 		}
@@ -164,4 +170,24 @@ func (s server) rejectSeries(undo bool) func(http.ResponseWriter, *http.Request,
 		}
 		rest.JSON(w, http.StatusOK, answer)
 	}
+}
+
+// deleteTenant also takes a name that has only tokens, or nothing, so a call that failed can always be repeated.
+func (s server) deleteTenant(w http.ResponseWriter, r *http.Request, _ string) {
+	id := r.PathValue("id")
+	if err := tenant.CheckID(id); err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	if !s.change(w, r, catalog.Change{DeleteTenant: id}) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), deleteTimeout)
+	defer cancel()
+	if s.catalog.AwaitDeletion(ctx, id) != nil {
+		rest.Fail(w, http.StatusServiceUnavailable,
+			"tenant %s is gone from all answers, but some of its partitions have no majority; the deletion ends by itself when they are back", id)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
 }

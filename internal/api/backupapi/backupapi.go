@@ -49,6 +49,7 @@ func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
 	}
 	snapshot := s.catalog.Snapshot()
 	clear(snapshot.Tokens)
+	clear(snapshot.Deleted)
 	rest.JSON(w, http.StatusOK, snapshot)
 }
 

@@ -1,4 +1,4 @@
-// Package promapi serves the reading half of Prometheus's HTTP API.
+// Package promapi serves the reading half of Prometheus's HTTP API, and its delete_series.
 //
 // Every answer that holds data says how far it can be trusted, in a top-level
 // "tidemark" field. An incomplete one also has a warning that starts with
@@ -37,6 +37,7 @@ type Engine interface {
 type Config struct {
 	Engine   Engine
 	Metadata MetadataStore
+	Deleter  Deleter
 	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
 	Watermark func(ctx context.Context, tenant string) int64
 	Clock     clock.Clock
@@ -75,6 +76,11 @@ func Routes(cfg Config) []rest.Route {
 			})
 		}
 	}
+	for _, method := range []string{http.MethodPost, http.MethodPut} {
+		routes = append(routes, rest.Route{
+			Pattern: method + " /api/v1/admin/tsdb/delete_series", Scope: rest.Delete, Serve: a.handler(a.deleteSeries),
+		})
+	}
 	return routes
 }
 
@@ -111,6 +117,8 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 			rest.Fail(w, statusClientGone, "the query was cancelled")
 		case err != nil:
 			rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		case answer == nil:
+			w.WriteHeader(http.StatusNoContent)
 		case !partial && answer.coverage != nil && !answer.coverage.Complete:
 			rest.Fail(w, http.StatusServiceUnavailable, "%s", incomplete(answer.coverage))
 		default:

@@ -21,6 +21,7 @@ const (
 	Write  Scope = "write"
 	Read   Scope = "read"
 	Rules  Scope = "rules"
+	Delete Scope = "delete"
 	Admin  Scope = "admin"
 )
 

@@ -1,5 +1,6 @@
 // Package balancer is the control loop that keeps a cluster healthy without an operator. It marks silent nodes as
-// dead, moves replicas and leaders, and raises the shard size of large tenants (resharding).
+// dead, moves replicas and leaders, and raises the shard size of large tenants (resharding). It also notes which
+// tenants have reached max_stored_bytes.
 //
 // It runs on every node, but acts only on the one that leads the catalog's Raft group. There it polls all nodes for
 // their status, compares the result with what the catalog asks for, and proposes changes to the catalog. The nodes
@@ -100,7 +101,8 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	version := c.TopologyVersion()
 	updateLoad := now-b.lastLoadUpdate >= loadUpdateInterval
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
-	v.reports = statuspoll.Poll(ctx, b.cfg.Network, v.members, statuspoll.Request{AllTenants: updateLoad})
+	limited := slices.DeleteFunc(c.Tenants(), func(t *tenant.Tenant) bool { return t.Settings.MaxStoredBytes == 0 })
+	v.reports = statuspoll.Poll(ctx, b.cfg.Network, v.members, statuspoll.Request{AllTenants: updateLoad || len(limited) > 0})
 	v.groups = v.reports.Groups()
 	b.health.last.Store(v.countStates())
 
@@ -116,6 +118,7 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 		changes = append(changes, catalog.Change{Moves: moves})
 	}
 	changes = append(changes, b.finishedReshardings(ctx)...)
+	changes = append(changes, storageChanges(v, limited)...)
 	var errs []error
 	for _, change := range changes {
 		if err := c.Apply(ctx, change); err != nil {

@@ -224,3 +224,20 @@ func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Dura
 	j.large = large
 	return changes
 }
+
+// storageChanges records which of some tenants have reached max_stored_bytes, and which are below it again. A partition
+// without a leader is missing from the sum, so that can show a tenant to be over its limit, but not under it.
+func storageChanges(v view, tenants []*tenant.Tenant) (changes []catalog.Change) {
+	for _, t := range tenants {
+		usage, complete := v.groups.Usage(t)
+		change := &catalog.SetStored{Tenant: t.ID, Generation: t.Generation}
+		switch over := usage.Bytes >= t.Settings.MaxStoredBytes; {
+		case over && !t.IsFull():
+			change.Bytes = usage.Bytes
+		case over || !complete || t.StoredBytes == 0:
+			continue
+		}
+		changes = append(changes, catalog.Change{SetStored: change})
+	}
+	return changes
+}

@@ -85,6 +85,10 @@ type Change struct {
 	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
 	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
 	Grant        *Token        `json:"grant,omitempty"`
+	SetStored    *SetStored    `json:"set_stored,omitempty"`
+	// DeleteTenant is the ID of a tenant. Its deletion is pending until a FinishDeletion.
+	DeleteTenant   string          `json:"delete_tenant,omitempty"`
+	FinishDeletion *FinishDeletion `json:"finish_deletion,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
@@ -118,6 +122,13 @@ type RejectSeries struct {
 	Tenant string `json:"tenant"`
 	Metric string `json:"metric,omitempty"`
 	Undo   bool   `json:"undo,omitempty"`
+}
+
+// SetStored sets a tenant's StoredBytes, unless the tenant that was measured has been deleted since.
+type SetStored struct {
+	Tenant     string `json:"tenant"`
+	Generation uint64 `json:"generation,omitempty"`
+	Bytes      int64  `json:"bytes"`
 }
 
 // Reshard adds a span to a tenant's layout, or marks an existing span as settled. Before a span is added, all of
@@ -156,6 +167,12 @@ func (s *state) apply(c Change) (err error) {
 		err = s.putGroup(*c.PutGroup)
 	case c.DeleteGroups != nil:
 		s.deleteGroups(*c.DeleteGroups)
+	case c.SetStored != nil:
+		err = s.setStored(*c.SetStored)
+	case c.DeleteTenant != "":
+		s.deleteTenant(c.DeleteTenant)
+	case c.FinishDeletion != nil:
+		s.finishDeletion(*c.FinishDeletion)
 	case c.Grant != nil:
 		s.Tokens[c.Grant.ID] = *c.Grant
 	case c.Revoke != "":
@@ -269,6 +286,13 @@ func (s *state) configure(c Configure) error {
 		return invalid("%v", err)
 	}
 	record, exists := s.Tenants[c.Tenant]
+	predecessor, inherits := s.Deleted[c.Tenant]
+	if predecessor.Pending {
+		return invalid("%v", ErrBeingDeleted)
+	}
+	if inherits {
+		record = TenantRecord{Spans: predecessor.Spans, ShardSize: predecessor.ShardSize, Generation: predecessor.Version}
+	}
 	record.Overrides = record.Overrides.Merge(c.Overrides)
 	settings, err := s.settings(record.Overrides)
 	if err != nil {
@@ -276,6 +300,13 @@ func (s *state) configure(c Configure) error {
 	}
 	shardSize := min(settings.Partitions, s.InitialCluster.Cluster.Partitions)
 	switch named := c.Overrides["partitions"] != nil && record.Overrides["partitions"] != nil; {
+	case inherits && named && shardSize < record.ShardSize:
+		return invalid("a deleted tenant %s had %d partitions, and a later one of that name cannot have fewer; choose another name",
+			c.Tenant, record.ShardSize)
+	case inherits:
+		record.ShardSize = max(record.ShardSize, shardSize)
+		s.topologyVersion = s.Version
+		delete(s.Deleted, c.Tenant)
 	case !exists:
 		record.ShardSize = shardSize
 		record.Spans = []tenant.Span{tenant.FirstSpan(shardSize)}
@@ -286,6 +317,15 @@ func (s *state) configure(c Configure) error {
 		record.ShardSize = shardSize
 		s.topologyVersion = s.Version
 	}
+	return s.setTenant(c.Tenant, record)
+}
+
+func (s *state) setStored(c SetStored) error {
+	record, ok := s.Tenants[c.Tenant]
+	if !ok || record.Generation != c.Generation {
+		return nil
+	}
+	record.StoredBytes = c.Bytes
 	return s.setTenant(c.Tenant, record)
 }
 

@@ -116,7 +116,7 @@ func (c *Catalog) Tenant(id string) (*tenant.Tenant, bool) {
 	defer c.mu.RUnlock()
 	t := c.state.tenants[id]
 	if newer, ok := c.newerLayouts[id]; ok && t != nil && newer.ShardSize() > t.Layout.ShardSize() {
-		t = &tenant.Tenant{ID: id, Settings: t.Settings, Layout: newer}
+		t = t.WithLayout(newer)
 	}
 	return t, t != nil
 }

@@ -89,7 +89,7 @@ func longPoll(members int) time.Duration {
 
 func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
-// Apply makes a change, and returns once this copy has it. The error is an *Invalid or ErrUnavailable.
+// Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable or ErrBeingDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence} })
@@ -127,7 +127,10 @@ func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, 
 	if err := c.Apply(ctx, Change{Configure: &Configure{Tenant: id}}); err != nil {
 		return nil, err
 	}
-	t, _ := c.Tenant(id)
+	t, ok := c.Tenant(id)
+	if !ok {
+		return nil, ErrBeingDeleted
+	}
 	return t, nil
 }
 
@@ -155,6 +158,8 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 		}
 		rep, err := ask(ctx, asked)
 		switch {
+		case err == nil && rep.Invalid == ErrBeingDeleted.Error():
+			return ErrBeingDeleted
 		case err == nil && rep.Invalid != "":
 			return &Invalid{rep.Invalid}
 		case err == nil && rep.Void:

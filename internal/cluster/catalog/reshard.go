@@ -97,7 +97,7 @@ func (c *Catalog) reshard(t *tenant.Tenant) (*tenant.Tenant, error) {
 	if newer, ok := c.newerLayouts[t.ID]; !ok || newer.ShardSize() < layout.ShardSize() {
 		c.newerLayouts[t.ID] = layout
 	}
-	return &tenant.Tenant{ID: t.ID, Settings: t.Settings, Layout: layout}, nil
+	return t.WithLayout(layout), nil
 }
 
 // fence asks every replica. Any that has the fence can tell it, and the leader can set it.

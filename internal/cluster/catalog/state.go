@@ -26,6 +26,8 @@ type Snapshot struct {
 	Placements     map[multiraft.Group]Placement `json:"placements"`
 	Template       tenant.Overrides              `json:"template,omitempty"`
 	Tenants        map[string]TenantRecord       `json:"tenants"`
+	// Deleted holds the names whose tenant has been deleted, until there is another.
+	Deleted map[string]DeletedTenant `json:"deleted,omitempty"`
 	// RuleGroups holds each tenant's groups, sorted by namespace and name.
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
@@ -42,6 +44,9 @@ type TenantRecord struct {
 	Spans     []tenant.Span    `json:"spans"`
 	// ShardSize is the number of partitions that it should have. The last span catches up with it.
 	ShardSize int `json:"shard_size"`
+	// These are as in tenant.Tenant.
+	Generation  uint64 `json:"generation,omitempty"`
+	StoredBytes int64  `json:"stored_bytes,omitempty"`
 }
 
 // InitialSnapshot returns the catalog of a new cluster, at version 0.
@@ -89,6 +94,7 @@ func (s Snapshot) clone() Snapshot {
 	s.Members = maps.Clone(s.Members)
 	s.Placements = maps.Clone(s.Placements)
 	s.Tenants = maps.Clone(s.Tenants)
+	s.Deleted = maps.Clone(s.Deleted)
 	s.RuleGroups = maps.Clone(s.RuleGroups)
 	s.Tokens = maps.Clone(s.Tokens)
 	return s
@@ -149,12 +155,21 @@ func (s Snapshot) Check() error {
 		return errors.New("a part is missing")
 	}
 	for id, t := range s.Tenants {
-		if len(t.Spans) == 0 || t.Spans[0] != tenant.FirstSpan(t.Spans[0].ShardSize) || slices.Contains(s.RuleGroups[id], nil) ||
-			slices.ContainsFunc(t.Spans, func(span tenant.Span) bool { return span.ShardSize < 1 }) {
+		if !validSpans(t.Spans) || slices.Contains(s.RuleGroups[id], nil) {
 			return fmt.Errorf("tenant %s is malformed", id)
 		}
 	}
+	for id, d := range s.Deleted {
+		if !validSpans(d.Spans) || d.ShardSize < 1 {
+			return fmt.Errorf("deleted tenant %s is malformed", id)
+		}
+	}
 	return nil
+}
+
+func validSpans(spans []tenant.Span) bool {
+	return len(spans) > 0 && spans[0] == tenant.FirstSpan(spans[0].ShardSize) &&
+		!slices.ContainsFunc(spans, func(span tenant.Span) bool { return span.ShardSize < 1 })
 }
 
 func (s *state) indexMembers() {
@@ -181,6 +196,6 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	cluster := s.InitialCluster.Cluster
 	s.Tenants[id] = r
 	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
-	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout}
+	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout, Generation: r.Generation, StoredBytes: r.StoredBytes}
 	return nil
 }

@@ -95,8 +95,13 @@ func (l *Limiter) stateOf(id string) *tenantState {
 	return found.(*tenantState)
 }
 
-// Exhausted refuses a tenant that has no points to spare, so that its request need not be decoded.
+// Exhausted refuses a tenant that has no points or bytes to spare, so that its request need not be decoded.
 func (l *Limiter) Exhausted(t *tenant.Tenant, backfill bool) *Refusal {
+	if t.IsFull() {
+		return Refuse(MaxStoredBytes, 30*time.Second,
+			"tenant %s may store %d bytes and has %d; delete series, or have the limit raised or retention_days lowered",
+			t.ID, t.Settings.MaxStoredBytes, t.StoredBytes)
+	}
 	if t.Settings.MaxPointsPerSecond == 0 {
 		return nil
 	}

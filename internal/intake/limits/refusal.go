@@ -23,13 +23,14 @@ import (
 
 // The reasons for a refusal. A tenant's limit goes by the name of its setting.
 const (
-	MaxSeries    = "max_series"
-	MaxNewSeries = "max_new_series_per_second"
-	MaxPoints    = "max_points_per_second"
-	Rejected     = "rejected_metrics"
-	Overload     = "overload"
-	Memory       = "memory"
-	Unavailable  = "unavailable"
+	MaxSeries      = "max_series"
+	MaxNewSeries   = "max_new_series_per_second"
+	MaxStoredBytes = "max_stored_bytes"
+	MaxPoints      = "max_points_per_second"
+	Rejected       = "rejected_metrics"
+	Overload       = "overload"
+	Memory         = "memory"
+	Unavailable    = "unavailable"
 )
 
 // A Refusal says why a write was not taken, or not all of it.

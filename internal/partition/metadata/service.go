@@ -100,6 +100,15 @@ func NewService(cfg Config) *Service {
 	return s
 }
 
+// hashTenant tells a tenant from a deleted one of the same name, whose descriptions are gone.
+func (s *Service) hashTenant(id string) uint64 {
+	hash := maphash.String(s.seed, id)
+	if t, ok := s.cfg.Catalog.Tenant(id); ok {
+		hash += t.Generation << 8 // The low bits are for the metric's type.
+	}
+	return hash
+}
+
 func (s *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
 	sum := tenant + uint64(d.Type)
 	for _, text := range [...][]byte{d.Metric, d.Help, d.Unit} {
@@ -111,7 +120,7 @@ func (s *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
 // Note queues a copy of each description that this node has not seen before, and returns how many it queued. It is
 // on the write path, so it never waits for the network, and allocates nothing if all are known.
 func (s *Service) Note(tenant string, all []model.Metadata) (added int) {
-	owner := maphash.String(s.seed, tenant)
+	owner := s.hashTenant(tenant)
 	s.mu.RLock()
 	first := slices.IndexFunc(all, func(d model.Metadata) bool {
 		_, known := s.seen[s.fingerprint(owner, d)]
@@ -205,7 +214,7 @@ func (s *Service) store(ctx context.Context, tenant string, all []model.Metadata
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range all {
-		delete(s.seen, s.fingerprint(maphash.String(s.seed, tenant), d))
+		delete(s.seen, s.fingerprint(s.hashTenant(tenant), d))
 	}
 }
 

@@ -80,6 +80,13 @@ func (s *Store) Apply(entry []byte) error {
 	return nil
 }
 
+// DeleteTenant forgets a tenant's descriptions. Like Apply, it follows the log.
+func (s *Store) DeleteTenant(tenant string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.tenants, tenant)
+}
+
 func (c *tenantMetadata) remove(e *list.Element) {
 	d := c.byAge.Remove(e).(model.Metadata)
 	delete(c.byMetric, string(d.Metric))

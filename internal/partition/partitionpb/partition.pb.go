@@ -186,6 +186,61 @@ func (x *CutEntry) GetPeriod() uint64 {
 	return 0
 }
 
+// A DeleteTenantEntry deletes a tenant's points, metadata and rule state. Its fences stay.
+type DeleteTenantEntry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The version of the catalog in which it was deleted. The entry does nothing if the partition has seen this one
+	// or a later one, so a late copy cannot harm a later tenant of the name.
+	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeleteTenantEntry) Reset() {
+	*x = DeleteTenantEntry{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteTenantEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteTenantEntry) ProtoMessage() {}
+
+func (x *DeleteTenantEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteTenantEntry.ProtoReflect.Descriptor instead.
+func (*DeleteTenantEntry) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeleteTenantEntry) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *DeleteTenantEntry) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // A Fence rejects reads and writes that assume a smaller shard size and reach `from` or a later timestamp.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +254,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +266,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[3]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +279,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fence) GetTenant() string {
@@ -257,14 +312,16 @@ type Snapshot struct {
 	Rules     []byte   `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	Metadata  []byte   `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Never empty. All files of the Raft snapshot belong to the shard.
-	Shard         []byte `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard []byte `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The latest deletion of each name, sorted by tenant.
+	DeletedTenants []*DeleteTenantEntry `protobuf:"bytes,6,rep,name=deleted_tenants,json=deletedTenants,proto3" json:"deleted_tenants,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +333,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +346,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -327,6 +384,13 @@ func (x *Snapshot) GetShard() []byte {
 	return nil
 }
 
+func (x *Snapshot) GetDeletedTenants() []*DeleteTenantEntry {
+	if x != nil {
+		return x.DeletedTenants
+	}
+	return nil
+}
+
 var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
@@ -343,18 +407,22 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\vForgetEntry\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\"\"\n" +
 	"\bCutEntry\x12\x16\n" +
-	"\x06period\x18\x01 \x01(\x04R\x06period\"R\n" +
+	"\x06period\x18\x01 \x01(\x04R\x06period\"T\n" +
+	"\x11DeleteTenantEntry\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\"R\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"\xa3\x01\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"\xf3\x01\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\fR\x05rules\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x14\n" +
-	"\x05shard\x18\x05 \x01(\fR\x05shardB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"\x05shard\x18\x05 \x01(\fR\x05shard\x12N\n" +
+	"\x0fdeleted_tenants\x18\x06 \x03(\v2%.tidemark.partition.DeleteTenantEntryR\x0edeletedTenantsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once
@@ -368,21 +436,23 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
-	(*FenceEntry)(nil),  // 0: tidemark.partition.FenceEntry
-	(*ForgetEntry)(nil), // 1: tidemark.partition.ForgetEntry
-	(*CutEntry)(nil),    // 2: tidemark.partition.CutEntry
-	(*Fence)(nil),       // 3: tidemark.partition.Fence
-	(*Snapshot)(nil),    // 4: tidemark.partition.Snapshot
+	(*FenceEntry)(nil),        // 0: tidemark.partition.FenceEntry
+	(*ForgetEntry)(nil),       // 1: tidemark.partition.ForgetEntry
+	(*CutEntry)(nil),          // 2: tidemark.partition.CutEntry
+	(*DeleteTenantEntry)(nil), // 3: tidemark.partition.DeleteTenantEntry
+	(*Fence)(nil),             // 4: tidemark.partition.Fence
+	(*Snapshot)(nil),          // 5: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
-	3, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
+	3, // 1: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_partitionpb_partition_proto_init() }
@@ -396,7 +466,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

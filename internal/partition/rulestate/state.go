@@ -158,3 +158,13 @@ func (s *State) Apply(entry []byte) any {
 	}
 	return applied
 }
+
+// DeleteTenant forgets a tenant's groups and pages, on the word of a catalog version that no longer holds them. Nothing
+// is resolved, since the tenant's Alertmanagers are forgotten too: its alerts lapse there. Like Apply, it follows the log.
+func (s *State) DeleteTenant(tenant string, catalog uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.groups, func(_ uint64, g *Group) bool { return g.Tenant == tenant })
+	delete(s.outbox.pages, tenant)
+	s.removedAt = max(s.removedAt, catalog)
+}

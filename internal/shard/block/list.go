@@ -40,6 +40,8 @@ type Meta struct {
 	Tenants   []Share // in order of number
 	// NewSeries counts the series that had not been sealed before. After a merge it is the sum over the inputs.
 	NewSeries uint64
+	// Purged says that the block has no point that was deleted in this period or earlier.
+	Purged uint64
 }
 
 // A Share is one tenant's part of a block.
@@ -65,6 +67,8 @@ type List struct {
 	Version uint64
 	// Sealed is the last period whose points are in the blocks.
 	Sealed uint64
+	// Purged is the period of the last deletion whose points are gone from all the blocks.
+	Purged uint64
 	// Serial is the highest serial number of any series that has been sealed.
 	Serial uint64
 	// InBucket says that every block is in the bucket. Otherwise every replica keeps every block.
@@ -75,6 +79,12 @@ type List struct {
 // MayFollow reports whether the log accepts l after previous.
 func (l *List) MayFollow(previous *List) bool {
 	return l.Version == previous.Version+1 && (l.InBucket || !previous.InBucket)
+}
+
+// MayReplace reports whether a replica that reads from one list may read from l instead. It may have
+// dropped its own files of the periods that its list has sealed, and the tombstones that it has purged.
+func (l *List) MayReplace(served *List) bool {
+	return l.Sealed >= served.Sealed && l.Purged >= served.Purged
 }
 
 const namePrefix = "%016x-%010d-"
@@ -114,11 +124,11 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 
 // Encode returns the list as a blockpb.List.
 func (l *List) Encode() []byte {
-	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, Serial: l.Serial, InBucket: l.InBucket}
+	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, Purged: l.Purged, Serial: l.Serial, InBucket: l.InBucket}
 	for _, m := range l.Blocks {
 		b := &blockpb.Block{
 			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
-			MinTime: m.MinT, MaxTime: m.MaxT, RetentionNanoseconds: int64(m.Retention), NewSeries: m.NewSeries,
+			MinTime: m.MinT, MaxTime: m.MaxT, RetentionNanoseconds: int64(m.Retention), NewSeries: m.NewSeries, Purged: m.Purged,
 		}
 		for _, s := range m.Tenants {
 			b.Tenants = append(b.Tenants, s.Tenant)
@@ -137,7 +147,7 @@ func DecodeList(data []byte) (*List, error) {
 	if err := codec.UnmarshalStrict(data, &message); err != nil {
 		return nil, fmt.Errorf("reading a list of blocks: %w", err)
 	}
-	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, Serial: message.Serial, InBucket: message.InBucket}
+	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, Purged: message.Purged, Serial: message.Serial, InBucket: message.InBucket}
 	for _, b := range message.Blocks {
 		n := len(b.Tenants)
 		if !validName.MatchString(b.Name) || b.Size <= 0 || len(b.TenantBytes) != n || len(b.TenantPoints) != n || !slices.IsSorted(b.Tenants) {
@@ -146,7 +156,7 @@ func DecodeList(data []byte) (*List, error) {
 		m := &Meta{
 			Ref:            blockstore.Ref{Name: b.Name, Size: b.Size, Hash: xxh3.Uint128{Hi: b.HashHigh, Lo: b.HashLow}},
 			FooterChecksum: b.FooterChecksum, MinT: b.MinTime, MaxT: b.MaxTime,
-			Retention: time.Duration(b.RetentionNanoseconds), Tenants: make([]Share, n), NewSeries: b.NewSeries,
+			Retention: time.Duration(b.RetentionNanoseconds), Tenants: make([]Share, n), NewSeries: b.NewSeries, Purged: b.Purged,
 		}
 		for i := range n {
 			m.Tenants[i] = Share{Tenant: b.Tenants[i], Bytes: b.TenantBytes[i], Points: b.TenantPoints[i]}

@@ -86,6 +86,18 @@ func (p *Points) Clip(minT, maxT int64) {
 	p.Keep(from, max(from, p.Until(maxT)))
 }
 
+// Erase drops the points in [minT, maxT] among those from a position on. They may be in any order.
+func (p *Points) Erase(from int, minT, maxT int64) {
+	kept := from
+	for i := from; i < len(p.T); i++ {
+		if p.T[i] < minT || p.T[i] > maxT {
+			p.swap(kept, i)
+			kept++
+		}
+	}
+	p.Keep(0, kept)
+}
+
 // Normalize puts the points in order of time. Of those with one timestamp it keeps
 // the one that was added first.
 func (p *Points) Normalize() {

@@ -38,7 +38,9 @@ type Header struct {
 	// The tidemark.block.List that this replica reads from.
 	ServedBlocks []byte `protobuf:"bytes,8,opt,name=served_blocks,json=servedBlocks,proto3" json:"served_blocks,omitempty"`
 	// The latest list in the log, if the replica has yet to adopt it.
-	LoggedBlocks  []byte `protobuf:"bytes,9,opt,name=logged_blocks,json=loggedBlocks,proto3" json:"logged_blocks,omitempty"`
+	LoggedBlocks []byte `protobuf:"bytes,9,opt,name=logged_blocks,json=loggedBlocks,proto3" json:"logged_blocks,omitempty"`
+	// Oldest first.
+	Tombstones    []*Tombstone `protobuf:"bytes,14,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *Header) GetServedBlocks() []byte {
 func (x *Header) GetLoggedBlocks() []byte {
 	if x != nil {
 		return x.LoggedBlocks
+	}
+	return nil
+}
+
+func (x *Header) GetTombstones() []*Tombstone {
+	if x != nil {
+		return x.Tombstones
 	}
 	return nil
 }
@@ -367,11 +376,260 @@ func (x *Tenant) GetSeries() uint64 {
 	return 0
 }
 
+// Deletion names the points of a tenant's series that match any of some selectors, in a span of time.
+type Deletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and the same when a request is repeated.
+	Id     uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant []byte `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// With none, nothing is deleted.
+	Selectors []*Selector `protobuf:"bytes,3,rep,name=selectors,proto3" json:"selectors,omitempty"`
+	// Both are included.
+	MinTime int64 `protobuf:"zigzag64,4,opt,name=min_time,json=minTime,proto3" json:"min_time,omitempty"`
+	MaxTime int64 `protobuf:"zigzag64,5,opt,name=max_time,json=maxTime,proto3" json:"max_time,omitempty"`
+	// The serial numbers of the matching series that replicas may have in memory, each less the one before.
+	SerialSteps   []uint64 `protobuf:"varint,6,rep,packed,name=serial_steps,json=serialSteps,proto3" json:"serial_steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deletion) Reset() {
+	*x = Deletion{}
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deletion) ProtoMessage() {}
+
+func (x *Deletion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deletion.ProtoReflect.Descriptor instead.
+func (*Deletion) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deletion) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Deletion) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *Deletion) GetSelectors() []*Selector {
+	if x != nil {
+		return x.Selectors
+	}
+	return nil
+}
+
+func (x *Deletion) GetMinTime() int64 {
+	if x != nil {
+		return x.MinTime
+	}
+	return 0
+}
+
+func (x *Deletion) GetMaxTime() int64 {
+	if x != nil {
+		return x.MaxTime
+	}
+	return 0
+}
+
+func (x *Deletion) GetSerialSteps() []uint64 {
+	if x != nil {
+		return x.SerialSteps
+	}
+	return nil
+}
+
+// Selector matches the series that satisfy all its matchers.
+type Selector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Matchers      []*Matcher             `protobuf:"bytes,1,rep,name=matchers,proto3" json:"matchers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selector) Reset() {
+	*x = Selector{}
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selector) ProtoMessage() {}
+
+func (x *Selector) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selector.ProtoReflect.Descriptor instead.
+func (*Selector) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Selector) GetMatchers() []*Matcher {
+	if x != nil {
+		return x.Matchers
+	}
+	return nil
+}
+
+type Matcher struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 is =, 1 is !=, 2 is =~ and 3 is !~.
+	Type          uint32 `protobuf:"varint,1,opt,name=type,proto3" json:"type,omitempty"`
+	Name          []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Matcher) Reset() {
+	*x = Matcher{}
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Matcher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Matcher) ProtoMessage() {}
+
+func (x *Matcher) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Matcher.ProtoReflect.Descriptor instead.
+func (*Matcher) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Matcher) GetType() uint32 {
+	if x != nil {
+		return x.Type
+	}
+	return 0
+}
+
+func (x *Matcher) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Matcher) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+// Tombstone is a deletion that has been applied, and whose points may still be in files or blocks.
+type Tombstone struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Deletion *Deletion              `protobuf:"bytes,1,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	// It covers the points of this period and earlier ones.
+	Period        uint64 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tombstone) Reset() {
+	*x = Tombstone{}
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tombstone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tombstone) ProtoMessage() {}
+
+func (x *Tombstone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shardpb_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
+func (*Tombstone) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shardpb_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Tombstone) GetDeletion() *Deletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+func (x *Tombstone) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
 var File_internal_shard_shardpb_shardpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
-	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\x90\x03\n" +
+	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xcb\x03\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x12R\x05clock\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x127\n" +
@@ -385,7 +643,10 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"labelFiles\x120\n" +
 	"\atenants\x18\a \x03(\v2\x16.tidemark.shard.TenantR\atenants\x12#\n" +
 	"\rserved_blocks\x18\b \x01(\fR\fservedBlocks\x12#\n" +
-	"\rlogged_blocks\x18\t \x01(\fR\floggedBlocks\"\xc6\x01\n" +
+	"\rlogged_blocks\x18\t \x01(\fR\floggedBlocks\x129\n" +
+	"\n" +
+	"tombstones\x18\x0e \x03(\v2\x19.tidemark.shard.TombstoneR\n" +
+	"tombstones\"\xc6\x01\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x12R\bopenedAt\x12\x16\n" +
@@ -403,7 +664,23 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x12R\x06newest\x123\n" +
 	"\x16sealed_series_max_time\x18\x03 \x01(\x12R\x13sealedSeriesMaxTime\x12\x16\n" +
-	"\x06series\x18\x04 \x01(\x04R\x06seriesB8Z6github.com/harborlight/tidemark/internal/shard/shardpbb\x06proto3"
+	"\x06series\x18\x04 \x01(\x04R\x06series\"\xc3\x01\n" +
+	"\bDeletion\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x126\n" +
+	"\tselectors\x18\x03 \x03(\v2\x18.tidemark.shard.SelectorR\tselectors\x12\x19\n" +
+	"\bmin_time\x18\x04 \x01(\x12R\aminTime\x12\x19\n" +
+	"\bmax_time\x18\x05 \x01(\x12R\amaxTime\x12!\n" +
+	"\fserial_steps\x18\x06 \x03(\x04R\vserialSteps\"?\n" +
+	"\bSelector\x123\n" +
+	"\bmatchers\x18\x01 \x03(\v2\x17.tidemark.shard.MatcherR\bmatchers\"G\n" +
+	"\aMatcher\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\rR\x04type\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\"Y\n" +
+	"\tTombstone\x124\n" +
+	"\bdeletion\x18\x01 \x01(\v2\x18.tidemark.shard.DeletionR\bdeletion\x12\x16\n" +
+	"\x06period\x18\x02 \x01(\x04R\x06periodB8Z6github.com/harborlight/tidemark/internal/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_shard_shardpb_shardpb_proto_rawDescOnce sync.Once
@@ -417,12 +694,16 @@ func file_internal_shard_shardpb_shardpb_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shardpb_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shardpb_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_shard_shardpb_shardpb_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_shard_shardpb_shardpb_proto_goTypes = []any{
-	(*Header)(nil), // 0: tidemark.shard.Header
-	(*Period)(nil), // 1: tidemark.shard.Period
-	(*File)(nil),   // 2: tidemark.shard.File
-	(*Tenant)(nil), // 3: tidemark.shard.Tenant
+	(*Header)(nil),    // 0: tidemark.shard.Header
+	(*Period)(nil),    // 1: tidemark.shard.Period
+	(*File)(nil),      // 2: tidemark.shard.File
+	(*Tenant)(nil),    // 3: tidemark.shard.Tenant
+	(*Deletion)(nil),  // 4: tidemark.shard.Deletion
+	(*Selector)(nil),  // 5: tidemark.shard.Selector
+	(*Matcher)(nil),   // 6: tidemark.shard.Matcher
+	(*Tombstone)(nil), // 7: tidemark.shard.Tombstone
 }
 var file_internal_shard_shardpb_shardpb_proto_depIdxs = []int32{
 	1, // 0: tidemark.shard.Header.open_period:type_name -> tidemark.shard.Period
@@ -430,11 +711,15 @@ var file_internal_shard_shardpb_shardpb_proto_depIdxs = []int32{
 	2, // 2: tidemark.shard.Header.index_files:type_name -> tidemark.shard.File
 	2, // 3: tidemark.shard.Header.label_files:type_name -> tidemark.shard.File
 	3, // 4: tidemark.shard.Header.tenants:type_name -> tidemark.shard.Tenant
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: tidemark.shard.Header.tombstones:type_name -> tidemark.shard.Tombstone
+	5, // 6: tidemark.shard.Deletion.selectors:type_name -> tidemark.shard.Selector
+	6, // 7: tidemark.shard.Selector.matchers:type_name -> tidemark.shard.Matcher
+	4, // 8: tidemark.shard.Tombstone.deletion:type_name -> tidemark.shard.Deletion
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shardpb_proto_init() }
@@ -448,7 +733,7 @@ func file_internal_shard_shardpb_shardpb_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shardpb_proto_rawDesc), len(file_internal_shard_shardpb_shardpb_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type List struct {
 	InBucket bool `protobuf:"varint,4,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
 	// In the order of the log.
 	Blocks []*Block `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// No block has a point that a tombstone of this period or an earlier one covers.
+	Purged uint64 `protobuf:"varint,14,opt,name=purged,proto3" json:"purged,omitempty"`
 	// The highest serial number of any series that has been sealed.
 	Serial        uint64 `protobuf:"varint,15,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -105,6 +107,13 @@ func (x *List) GetBlocks() []*Block {
 	return nil
 }
 
+func (x *List) GetPurged() uint64 {
+	if x != nil {
+		return x.Purged
+	}
+	return 0
+}
+
 func (x *List) GetSerial() uint64 {
 	if x != nil {
 		return x.Serial
@@ -131,6 +140,8 @@ type Block struct {
 	Tenants      []uint32 `protobuf:"varint,9,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	TenantBytes  []int64  `protobuf:"varint,10,rep,packed,name=tenant_bytes,json=tenantBytes,proto3" json:"tenant_bytes,omitempty"`
 	TenantPoints []uint64 `protobuf:"varint,11,rep,packed,name=tenant_points,json=tenantPoints,proto3" json:"tenant_points,omitempty"`
+	// It has no point that a tombstone of this period or an earlier one covers.
+	Purged uint64 `protobuf:"varint,14,opt,name=purged,proto3" json:"purged,omitempty"`
 	// How many of its series had not been sealed before. After a merge it is the sum over the inputs.
 	NewSeries     uint64 `protobuf:"varint,15,opt,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -244,6 +255,13 @@ func (x *Block) GetTenantPoints() []uint64 {
 	return nil
 }
 
+func (x *Block) GetPurged() uint64 {
+	if x != nil {
+		return x.Purged
+	}
+	return 0
+}
+
 func (x *Block) GetNewSeries() uint64 {
 	if x != nil {
 		return x.NewSeries
@@ -255,14 +273,15 @@ var File_internal_shard_block_blockpb_blockpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\n" +
-	"*internal/shard/block/blockpb/blockpb.proto\x12\x0etidemark.block\"\xac\x01\n" +
+	"*internal/shard/block/blockpb/blockpb.proto\x12\x0etidemark.block\"\xc4\x01\n" +
 	"\x04List\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\x04R\x06sealed\x12\x1b\n" +
 	"\tin_bucket\x18\x04 \x01(\bR\binBucket\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.tidemark.block.BlockR\x06blocks\x12\x16\n" +
-	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\xfc\x02\n" +
+	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x16\n" +
+	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\x94\x03\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1b\n" +
@@ -275,7 +294,8 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\atenants\x18\t \x03(\rR\atenants\x12!\n" +
 	"\ftenant_bytes\x18\n" +
 	" \x03(\x03R\vtenantBytes\x12#\n" +
-	"\rtenant_points\x18\v \x03(\x04R\ftenantPoints\x12\x1d\n" +
+	"\rtenant_points\x18\v \x03(\x04R\ftenantPoints\x12\x16\n" +
+	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x1d\n" +
 	"\n" +
 	"new_series\x18\x0f \x01(\x04R\tnewSeriesB>Z<github.com/harborlight/tidemark/internal/shard/block/blockpbb\x06proto3"
 

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+)
+
+const (
+	yesHelp       = "do it; without this flag the command only shows what it would delete"
+	notDeleted    = "nothing is deleted; add --yes to delete for good"
+	previewSeries = 20
+)
+
+func deleteCommand(c *invocation) *cobra.Command {
+	var start, end string
+	var yes bool
+	cmd := action("delete SELECTOR...", "Delete the points of the series that match any selector", 1, many, func(selectors []string) error {
+		form := url.Values{"match[]": selectors}
+		for name, text := range map[string]string{"start": start, "end": end} {
+			if text == "" {
+				continue
+			}
+			at, err := parseTime(name, text)
+			if err != nil {
+				return err
+			}
+			form.Set(name, at.Format(time.RFC3339Nano))
+		}
+		if !yes {
+			return c.previewDeletion(form)
+		}
+		if _, err := c.send(http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+form.Encode(), nil); err != nil {
+			return err
+		}
+		return c.show(struct{}{}, func(t table) { t.printf("The points are deleted.") })
+	})
+	cmd.Example = `  tidemark delete --tenant team-a 'session_bytes{job="shop"}' --yes`
+	cmd.Flags().StringVar(&start, "start", "", "the first time to delete, in RFC 3339 or Unix seconds (default the earliest)")
+	cmd.Flags().StringVar(&end, "end", "", "the last time to delete (default the latest)")
+	cmd.Flags().BoolVar(&yes, "yes", false, yesHelp)
+	return cmd
+}
+
+func (c *invocation) previewDeletion(form url.Values) error {
+	form.Set("limit", strconv.Itoa(previewSeries+1))
+	found, err := get[struct{ Data []model.Metric }](c, "/api/v1/series?"+form.Encode())
+	if err != nil {
+		return err
+	}
+	err = c.show(found.Data, func(t table) {
+		for _, series := range found.Data[:min(len(found.Data), previewSeries)] {
+			t.row(series)
+		}
+		if len(found.Data) == 0 {
+			t.printf("No series matches.")
+		} else if len(found.Data) > previewSeries {
+			t.printf("and more")
+		}
+	})
+	return cmp.Or(err, attention(notDeleted))
+}
+
+func deleteTenantCommand(c *invocation) *cobra.Command {
+	var yes bool
+	cmd := action("delete TENANT", "Delete a tenant's points, rules, tokens and settings", 1, 1, func(args []string) error {
+		if err := c.checkTenantFlag(args[0]); err != nil {
+			return err
+		}
+		path := "/admin/tenants/" + url.PathEscape(args[0])
+		if !yes {
+			return c.previewTenantDeletion(path)
+		}
+		if _, err := c.send(http.MethodDelete, path, nil); err != nil {
+			return err
+		}
+		return c.show(struct{}{}, func(t table) { t.printf("%s is deleted.", args[0]) })
+	})
+	cmd.Flags().BoolVar(&yes, "yes", false, yesHelp)
+	return cmd
+}
+
+func (c *invocation) previewTenantDeletion(path string) error {
+	x, err := get[adminapi.Tenant](c, path)
+	if err != nil {
+		return err
+	}
+	err = c.show(x, func(t table) {
+		t.printf("%s has %s, %s and %s, in %s.", x.ID, against(x.Usage.Series, 0)+" active series",
+			plural(int(x.Usage.Points), "point"), plural(x.Usage.Rules, "rule"), byteSize(x.Usage.Bytes))
+	})
+	return cmp.Or(err, attention(notDeleted))
+}

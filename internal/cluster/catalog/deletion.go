@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// ErrBeingDeleted says that a tenant cannot be created yet.
+var ErrBeingDeleted = errors.New("a tenant of that name is being deleted; try again when that has ended")
+
+// A DeletedTenant is all that is kept of one: its layout, which a later tenant of the name inherits.
+//
+// A node may go on using an old copy of the catalog for any length of time, as one that was paused does. If a name's
+// layout could change, such a node would acknowledge the later tenant's points into partitions where no query looks.
+type DeletedTenant struct {
+	Spans     []tenant.Span `json:"spans"`
+	ShardSize int           `json:"shard_size"`
+	// Version is that of the change which deleted it.
+	Version uint64 `json:"version"`
+	// Pending says that some of its partitions may not have deleted it yet. Until they have, the name cannot be used.
+	Pending bool `json:"pending,omitempty"`
+}
+
+// FinishDeletion says that all of a tenant's partitions have committed its deletion.
+type FinishDeletion struct {
+	Tenant  string `json:"tenant"`
+	Version uint64 `json:"version"`
+}
+
+func (s *state) deleteTenant(id string) {
+	// Every copy must list the revoked tokens in the same order.
+	for _, token := range slices.Sorted(maps.Keys(s.Tokens)) {
+		if s.Tokens[token].Tenant == id {
+			s.revoke(token)
+		}
+	}
+	record, exists := s.Tenants[id]
+	if !exists {
+		return
+	}
+	s.deleteGroups(DeleteGroups{Tenant: id})
+	delete(s.Tenants, id)
+	delete(s.tenants, id)
+	if s.Deleted == nil {
+		s.Deleted = map[string]DeletedTenant{}
+	}
+	s.Deleted[id] = DeletedTenant{Spans: record.Spans, ShardSize: record.ShardSize, Version: s.Version, Pending: true}
+}
+
+func (s *state) finishDeletion(c FinishDeletion) {
+	if d, ok := s.Deleted[c.Tenant]; ok && d.Version == c.Version {
+		d.Pending = false
+		s.Deleted[c.Tenant] = d
+	}
+}
+
+// PendingDeletions returns the deleted tenants that some partition may still have, by name.
+func (c *Catalog) PendingDeletions() map[string]DeletedTenant {
+	return read(c, func(s *state) map[string]DeletedTenant {
+		pending := map[string]DeletedTenant{}
+		for id, d := range s.Deleted {
+			if d.Pending {
+				pending[id] = d
+			}
+		}
+		return pending
+	})
+}
+
+// AwaitDeletion returns nil once this copy has no pending deletion of a name.
+func (c *Catalog) AwaitDeletion(ctx context.Context, id string) error {
+	for {
+		changed := c.Changed()
+		if !read(c, func(s *state) bool { return s.Deleted[id].Pending }) {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,202 @@
+// Package deletion takes the deletion of series, or of a tenant, to each of the tenant's partitions.
+//
+// A deletion is an entry in a partition's log, so queries see it exactly as they see an acknowledged write. Package
+// shard hides the points at once, and purges them later.
+//
+// Deleting series is not atomic: if it fails, some partitions may have done their part, and the caller must repeat it.
+// Deleting a tenant is. It begins as one change of the catalog, which hides the tenant and keeps its name from being
+// used. The catalog's leader then tells the partitions for as long as it takes, and frees the name.
+package deletion
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	method rpc.Method = "deletion"
+
+	timeout    = 10 * time.Second
+	retryAfter = 200 * time.Millisecond
+	// settleTime lets every node hear that a tenant is deleted, and finish the writes and rule evaluations that it had
+	// begun, before the partitions are told. A write that comes later than that belongs to the next tenant of the name.
+	settleTime = time.Second
+	maxTenants = 16
+)
+
+// Config connects a Service to its node.
+type Config struct {
+	Catalog  *catalog.Catalog
+	Network  *rpc.Network
+	Replicas *partition.Set
+	// Leading reports whether this node leads the catalog.
+	Leading func() bool
+	Logger  *slog.Logger
+}
+
+// A Service sends deletions to the partitions, and serves those that are sent to this node's replicas.
+type Service struct{ cfg Config }
+
+// A request is for one partition. It has either Series, which is an encoded shard.Deletion, or a Tenant.
+type request struct {
+	Partition      model.Partition `json:"partition"`
+	Series         []byte          `json:"series,omitempty"`
+	Tenant         string          `json:"tenant,omitempty"`
+	CatalogVersion uint64          `json:"catalog_version,omitempty"`
+}
+
+// A reply says whether a replica led the partition, and has committed the deletion.
+type reply struct {
+	Committed bool `json:"committed"`
+}
+
+// New returns a Service, which answers other nodes at once.
+func New(cfg Config) *Service {
+	s := &Service{cfg}
+	rpc.HandleJSON(cfg.Network, method, s.serve)
+	return s
+}
+
+func (s *Service) serve(ctx context.Context, _ rpc.NodeID, r request) (reply, error) {
+	replica, ok := s.cfg.Replicas.Get(r.Partition)
+	if !ok {
+		return reply{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := propose(ctx, replica, r)
+	if _, follows := errors.AsType[*multiraft.NotLeader](err); follows {
+		return reply{}, nil
+	}
+	return reply{Committed: err == nil}, err
+}
+
+func propose(ctx context.Context, replica *partition.Replica, r request) error {
+	if r.Series == nil {
+		return replica.DeleteTenant(ctx, r.Tenant, r.CatalogVersion)
+	}
+	d, err := shard.DecodeDeletion(r.Series)
+	if err != nil {
+		return err
+	}
+	return replica.DeleteSeries(ctx, *d)
+}
+
+// DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID.
+func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
+	if err := d.Check(); err != nil {
+		return err
+	}
+	// An old copy of the catalog could lack the tenant, or partitions that it has been given.
+	if err := s.cfg.Catalog.Sync(ctx); err != nil {
+		return err
+	}
+	t, ok := s.cfg.Catalog.Tenant(d.Tenant)
+	if !ok {
+		return nil
+	}
+	d.ID = rand.Uint64()
+	if err := s.send(ctx, t.ID, t.Settings.Partitions, request{Series: d.Encode()}); err != nil {
+		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)
+	}
+	return nil
+}
+
+// Run finishes the deletions of tenants while this node leads the catalog, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	for {
+		pending := s.cfg.Catalog.PendingDeletions()
+		if !clock.Sleep(ctx, settleTime) {
+			return nil
+		}
+		if !s.cfg.Leading() {
+			continue
+		}
+		var all errgroup.Group
+		all.SetLimit(maxTenants)
+		for id, d := range pending {
+			all.Go(func() error { return s.finish(ctx, id, d) })
+		}
+		if err := all.Wait(); err != nil && ctx.Err() == nil {
+			s.cfg.Logger.Warn("the deletion of a tenant is not finished, and will be tried again", "error", err)
+		}
+	}
+}
+
+func (s *Service) finish(ctx context.Context, id string, d catalog.DeletedTenant) error {
+	if err := s.send(ctx, id, d.ShardSize, request{Tenant: id, CatalogVersion: d.Version}); err != nil {
+		return fmt.Errorf("tenant %s: %w", id, err)
+	}
+	return s.cfg.Catalog.Apply(ctx, catalog.Change{FinishDeletion: &catalog.FinishDeletion{Tenant: id, Version: d.Version}})
+}
+
+// send has each of a tenant's partitions commit a request. The shard size is the one that the tenant should have, and
+// not its layout's: during a resharding, points reach the new partitions before the catalog has the new span.
+func (s *Service) send(ctx context.Context, id string, shardSize int, r request) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	cluster := s.cfg.Catalog.Cluster()
+	var all errgroup.Group
+	for _, p := range tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(shardSize)).Partitions() {
+		own := r
+		own.Partition = p
+		all.Go(func() error { return s.commit(ctx, own) })
+	}
+	return all.Wait()
+}
+
+// commit asks all of a partition's replicas at once, so that a silent one delays nothing. Only the leader acts.
+func (s *Service) commit(ctx context.Context, r request) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replicas := s.cfg.Catalog.Holders(multiraft.Group(r.Partition))
+	outcomes := make(chan error, len(replicas))
+	for _, node := range replicas {
+		go func() { outcomes <- s.ask(ctx, node, r) }()
+	}
+	failure := errNotLeader
+	for range replicas {
+		err := <-outcomes
+		if err == nil {
+			return nil
+		}
+		if err != errNotLeader {
+			failure = err
+		}
+	}
+	return fmt.Errorf("partition %d: %w", r.Partition, failure)
+}
+
+var errNotLeader = errors.New("it has no leader that answers")
+
+// ask repeats a request to one replica until that commits it, or ctx ends.
+func (s *Service) ask(ctx context.Context, node rpc.NodeID, r request) error {
+	failure := errNotLeader
+	for {
+		answer, err := rpc.CallJSON[reply](ctx, s.cfg.Network, node, rpc.Bulk, method, r)
+		if answer.Committed {
+			return nil
+		}
+		if err != nil && ctx.Err() == nil {
+			failure = err
+		}
+		if !clock.Sleep(ctx, retryAfter) {
+			return failure
+		}
+	}
+}

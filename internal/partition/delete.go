@@ -1,0 +1,71 @@
+package partition
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// DeleteSeries proposes a deletion, and waits until it is applied. It may be called again with the same one.
+func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
+	if status := r.Status(); !status.Leading {
+		return &multiraft.NotLeader{Leader: status.Leader}
+	}
+	select {
+	case r.deleting <- struct{}{}:
+		defer func() { <-r.deleting }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := r.shard.Prepare(ctx, &d); err != nil {
+		return err
+	}
+	body := d.Encode()
+	// The next deletion must see this one's tombstone, so the wait outlasts the caller. The log ends it in any case.
+	_, err := r.proposeAndWait(context.WithoutCancel(ctx), append(newEntry(kindDeleteSeries, len(body)), body...))
+	return err
+}
+
+func (r *Replica) applyDeleteSeries(body []byte) error {
+	d, err := shard.DecodeDeletion(body)
+	if err == nil {
+		r.shard.Delete(d)
+	}
+	return err
+}
+
+// DeleteTenant proposes to delete what the partition has of a tenant that a version of the catalog has deleted, and
+// waits until that is applied. It may be called again with the same version at any time.
+func (r *Replica) DeleteTenant(ctx context.Context, id string, catalogVersion uint64) error {
+	entry, err := encodeEntry(kindDeleteTenant, &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: catalogVersion})
+	if err == nil {
+		_, err = r.proposeAndWait(ctx, entry)
+	}
+	return err
+}
+
+func (r *Replica) applyDeleteTenant(body []byte) error {
+	var e partitionpb.DeleteTenantEntry
+	if err := codec.UnmarshalStrict(body, &e); err != nil {
+		return err
+	}
+	if e.CatalogVersion > r.deletedTenants[e.Tenant] {
+		r.deletedTenants[e.Tenant] = e.CatalogVersion
+		r.shard.DeleteTenant(e.Tenant)
+		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
+		r.metadata.DeleteTenant(e.Tenant)
+	}
+	return nil
+}
+
+func (r *Replica) snapshotDeletedTenants() (all []*partitionpb.DeleteTenantEntry) {
+	for _, id := range slices.Sorted(maps.Keys(r.deletedTenants)) {
+		all = append(all, &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: r.deletedTenants[id]})
+	}
+	return all
+}
