@@ -65,8 +65,10 @@ type world struct {
 	calls, entries int
 }
 
+var anyTenant = &tenant.Tenant{Layout: tenant.NewLayout("any", 1, 1, tenant.FirstSpan(1))}
+
 func (w *world) Tenant(id string) (*tenant.Tenant, bool) {
-	return &tenant.Tenant{ID: id, Layout: tenant.NewLayout(id, 1, 1, tenant.FirstSpan(1))}, id != "unknown"
+	return anyTenant, id != "unknown"
 }
 func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2} }
 func (w *world) Sync(context.Context) error            { return nil }
