@@ -9,7 +9,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/raw"
@@ -46,9 +48,23 @@ func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
 	return s
 }
 
-// evaluateWithEngine answers a query with Prometheus's engine. With pushDown, the parts that have a plan are
-// evaluated by the kernels first, and the engine gets their results.
-func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, pushDown bool) (parser.Value, annotations.Annotations, error) {
+// fallBack answers a query whose data the kernels could not take. The usual cause is native
+// histograms, whose rates the nodes can still add up. Failing that, the engine gets all the points.
+func (r *read) fallBack(ctx context.Context, text string, s span) (value parser.Value, warnings annotations.Annotations, err error) {
+	for _, pushDown := range []promengine.PushDown{promengine.HistogramSums, promengine.NoPlans} {
+		r.stats.Series = 0
+		r.stats.Points = 0
+		value, warnings, err = r.evaluateWithEngine(ctx, text, s, pushDown)
+		if !errors.Is(err, kernel.ErrNeedsEngine) {
+			break
+		}
+	}
+	return value, warnings, err
+}
+
+// evaluateWithEngine answers a query with Prometheus's engine. The parts that are pushed down
+// are evaluated by the kernels first, and the engine gets their results.
+func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, pushDown promengine.PushDown) (parser.Value, annotations.Annotations, error) {
 	q, err := r.prepareForEngine(ctx, promengine.Request{Text: text, Start: s.start, End: s.end, Step: s.step, Lookback: s.lookback, PushDown: pushDown})
 	if err != nil {
 		return nil, nil, err
@@ -124,16 +140,28 @@ func (r *read) fetchSelections(ctx context.Context, selections []promengine.Sele
 		var out plan.Output
 		err := r.onCore(ctx, expectedTurns(s.Plan), func(ctx context.Context) (err error) {
 			out, err = r.finishPlan(ctx, s.Plan, s.Grid, lookback, results[:s.Plan.Leaves()])
+			if err != nil {
+				return err
+			}
+			data[i], err = r.dataOf(ctx, out.Rows, s.Grid)
 			return err
 		})
 		if err != nil {
 			return nil, nil, err
 		}
-		data[i].Rows = out.Rows
 		all.Merge(out.Annotations)
 		results = results[s.Plan.Leaves():]
 	}
 	return data, all, nil
+}
+
+// dataOf returns a plan's rows as the engine needs them. They are either all floats or all parts of histograms.
+func (r *read) dataOf(ctx context.Context, rows []kernel.Row, g kernel.Grid) (promengine.Data, error) {
+	if len(rows) == 0 || !buckets.IsPart(rows[0].Labels) {
+		return promengine.Data{Rows: rows}, nil
+	}
+	batch, err := buckets.Assemble(ctx, rows, g, r.lease.Grow)
+	return promengine.Data{Batches: [][]byte{batch}}, err
 }
 
 // evaluateInSandbox takes memory from the query's lease, and starts a child process that the operating system

@@ -105,12 +105,10 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 		if p.plan != nil && p.plan.Fits(s.grid()) {
 			err = r.evaluatePlan(ctx, p, s, a)
 		} else {
-			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, true)
+			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, promengine.AllPlans)
 		}
 		if errors.Is(err, kernel.ErrNeedsEngine) {
-			r.stats.Series = 0
-			r.stats.Points = 0
-			a.Value, a.Warnings, err = r.evaluateWithEngine(ctx, p.text, s, false)
+			a.Value, a.Warnings, err = r.fallBack(ctx, p.text, s)
 		}
 		return err
 	})

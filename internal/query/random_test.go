@@ -220,7 +220,8 @@ func (d dice) vector(depth int) string {
 		return fmt.Sprintf("%s %s %s %s", exact, d.of("/", "-", ">", "< bool"), d.of("", "on (host)", "ignoring (code)", "on (host, __name__)"), d.selector())
 	case 9:
 		return fmt.Sprintf("histogram_quantile(%s, %s)", d.of("0", "0.5", "0.99", "1.5"), d.of(
-			"rate(latency_bucket[5m])", "max by (le, Zone) (latency_bucket)", "(sum by (le) (rate(latency_bucket[5m])))", "sum(rate(native[5m]))"))
+			"rate(latency_bucket[5m])", "max by (le, Zone) (latency_bucket)", "(sum by (le) (rate(latency_bucket[5m])))", "sum(rate(native[5m]))",
+			"sum by (Zone) (increase(native[2m] offset 1m))", "sum without (host) (rate(native[3m]))"))
 	case 10:
 		function := d.of("max_over_time", "count_over_time", "absent_over_time")
 		if d.IntN(3) == 0 {

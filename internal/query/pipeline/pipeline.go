@@ -28,6 +28,8 @@ type Pipeline struct {
 	Window      kernel.Window
 	Stages      []Stage
 	Aggregation kernel.Aggregation
+	// Histograms lets native histograms in, as the rows of package buckets. The aggregation must keep that package's labels.
+	Histograms bool
 }
 
 // A Stage changes a row. It is a Subquery or a Join if that field is set, and otherwise an Op.

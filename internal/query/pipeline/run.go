@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
@@ -69,8 +70,10 @@ func NewRun(ctx context.Context, p *Pipeline, memory Memory) (*Run, error) {
 type Worker struct {
 	run    *Run
 	window *kernel.WindowEvaluator
-	row    []float64
-	stages []stageState
+	// splitter is made when the first native histogram comes.
+	splitter *buckets.Splitter
+	row      []float64
+	stages   []stageState
 	// maskAt is the stage before which the run's Mask applies.
 	maskAt int
 	effort int

@@ -23,7 +23,7 @@ func Append(dst []byte, p *Pipeline) []byte {
 	dst = codec.AppendVarints(dst, p.Grid.Start, p.Grid.Step, int64(p.Grid.Count))
 	dst = codec.AppendList(appendWindow(dst, p.Window), p.Stages, appendStage)
 	dst = binary.AppendVarint(codec.AppendString(dst, p.Aggregation.Op), int64(p.Aggregation.K))
-	return appendGrouping(dst, p.Aggregation.Grouping)
+	return codec.AppendBool(appendGrouping(dst, p.Aggregation.Grouping), p.Histograms)
 }
 
 // Read reads a pipeline, and fails the reader unless it can be run.
@@ -40,10 +40,11 @@ func Read(r *codec.Reader) *Pipeline {
 		}
 	}
 	p.Aggregation = kernel.Aggregation{Op: r.Text(), K: int(r.Varint()), Grouping: readGrouping(r)}
+	p.Histograms = r.Bool()
 	if r.Err() != nil {
 		return p
 	}
-	if _, ok := p.InputGrid(); !ok || !p.Aggregation.Valid() {
+	if _, ok := p.InputGrid(); !ok || !p.Aggregation.Valid() || (p.Histograms && !p.CanSumHistograms()) {
 		r.Fail("a pipeline that this build cannot run")
 	}
 	return p

@@ -23,6 +23,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
@@ -41,6 +42,24 @@ func New(expr parser.Expr) *Plan {
 	p.root = p.compile(expr)
 	if p.root == nil {
 		return nil
+	}
+	return p
+}
+
+// NewHistogramSum returns a plan that takes native histograms as well as floats, or nil. Only the sum of one
+// metric's rates or increases has one. If the metric has histograms, the plan's rows are those of package buckets.
+func NewHistogramSum(expr parser.Expr) *Plan {
+	p := New(expr)
+	if p == nil {
+		return nil
+	}
+	c, ok := p.root.(*chain)
+	if !ok || !c.oneMetric || c.fixed() || !c.pipeline.CanSumHistograms() {
+		return nil
+	}
+	c.pipeline.Histograms = true
+	if by := &c.pipeline.Aggregation.Grouping; !by.Without {
+		by.Labels = append(slices.Clip(by.Labels), buckets.LayoutLabel, buckets.PartLabel)
 	}
 	return p
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
@@ -104,11 +105,11 @@ func (c *chain) run(e *evaluation) (results []pipeline.Result, err error) {
 		return nil, err
 	}
 	if c.oneMetric && len(metrics) > 1 {
-		// The series have one name, but different types or units, which were dropped too.
+		// The series have one name, but different types or units, which were dropped too. Or only some are histograms.
 		return nil, kernel.ErrNeedsEngine
 	}
 	for _, metric := range metrics {
-		if name := metric.Get(model.MetricName); c.counterAt != nil && !namedAsCounter(string(name)) {
+		if name := metric.Get(model.MetricName); c.counterAt != nil && !buckets.IsPart(metric) && !namedAsCounter(string(name)) {
 			e.out.Annotations.Add(annotations.NewPossibleNonCounterInfo(string(name), *c.counterAt))
 		}
 	}

@@ -29,9 +29,19 @@ type Request struct {
 	Text           string
 	Start, End     time.Time
 	Step, Lookback time.Duration
-	// PushDown has the parts of the expression that have a plan evaluated before the engine runs.
-	PushDown bool
+	PushDown       PushDown
 }
+
+// PushDown says which parts of an expression are evaluated by plans before the engine runs.
+type PushDown byte
+
+// The kinds of PushDown.
+const (
+	NoPlans PushDown = iota
+	AllPlans
+	// HistogramSums are the plans that can take native histograms.
+	HistogramSums
+)
 
 // Grid is the request's times.
 func (r Request) Grid() kernel.Grid {
@@ -50,7 +60,7 @@ type Selection struct {
 	MinT, MaxT int64
 }
 
-// Data is what a Selection selects: a plan's rows, or batches of package raw.
+// Data is what a Selection selects: a plan's rows, or batches of package raw. A plan's native histograms are a batch too.
 type Data struct {
 	Rows    []kernel.Row
 	Batches [][]byte
@@ -103,8 +113,12 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 		return nil, err
 	}
 	plans := map[*parser.VectorSelector]Selection{}
-	if r.PushDown {
-		plan.FindSubplans(&q.statement().Expr, r.Grid(), func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
+	planOf := plan.New
+	if r.PushDown == HistogramSums {
+		planOf = plan.NewHistogramSum
+	}
+	if r.PushDown != NoPlans {
+		plan.FindSubplans(&q.statement().Expr, r.Grid(), planOf, func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
 			// The matcher is of a kind from which absent makes no label.
 			matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "plan", "")}
 			selector := &parser.VectorSelector{LabelMatchers: matchers, PosRange: (*part).PositionRange()}

@@ -60,7 +60,7 @@ func (set *seriesSet) load() ([]storage.Series, error) {
 		}
 		return raw.Join(data.Batches)
 	}
-	if known := s.known[set.index]; known.Plan != nil {
+	if known := s.known[set.index]; len(s.data[set.index].Rows) > 0 {
 		return raw.FromRows(s.data[set.index].Rows, known.Grid), nil
 	}
 	return raw.Join(s.data[set.index].Batches)

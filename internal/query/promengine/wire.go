@@ -29,14 +29,14 @@ const (
 func appendRequest(b []byte, r Request) []byte {
 	b = codec.AppendString(append(b, version), r.Text)
 	b = codec.AppendVarints(b, r.Start.UnixMilli(), r.End.UnixMilli(), int64(r.Step), int64(r.Lookback))
-	return codec.AppendBool(b, r.PushDown)
+	return append(b, byte(r.PushDown))
 }
 
 func readRequest(r *codec.Reader) Request {
 	r.Version(version)
 	return Request{
 		Text: r.Text(), Start: time.UnixMilli(r.Varint()), End: time.UnixMilli(r.Varint()),
-		Step: time.Duration(r.Varint()), Lookback: time.Duration(r.Varint()), PushDown: r.Bool(),
+		Step: time.Duration(r.Varint()), Lookback: time.Duration(r.Varint()), PushDown: PushDown(r.Byte()),
 	}
 }
 

@@ -6,10 +6,12 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // iterator is a chunkenc.Iterator over the decoded parts of a series.
@@ -56,6 +58,24 @@ func (it *iterator) decode(parts []part) {
 	if len(it.histograms) > 0 {
 		it.findResets()
 	}
+}
+
+// Histograms decodes a series' native histograms as a range selector sees them: without
+// staleness markers, and with hints of counter resets. It ignores the series' floats.
+func Histograms(s *shard.Samples) ([]promql.HPoint, error) {
+	it := &iterator{points: make([]point, len(s.Histograms)), histograms: make([][]byte, len(s.Histograms)), at: -1}
+	for i, h := range s.Histograms {
+		it.points[i] = point{t: h.T, histogram: int32(i + 1)}
+		it.histograms[i] = h.Data
+	}
+	it.findResets()
+	points := make([]promql.HPoint, 0, len(s.Histograms))
+	for it.Next() != chunkenc.ValNone {
+		if t, h := it.AtFloatHistogram(nil); !value.IsStaleNaN(h.Sum) {
+			points = append(points, promql.HPoint{T: t, H: h})
+		}
+	}
+	return points, it.err
 }
 
 // findResets gives counter histograms the hints that Prometheus's storage would.

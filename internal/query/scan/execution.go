@@ -21,6 +21,8 @@ const (
 	// After firstEffort, a task looks at whether it could use more cores.
 	firstEffort  = turnEffort / 4
 	seriesEffort = 50
+	// checkEffort lies between two looks at the context, each of which reads the clock.
+	checkEffort = turnEffort / 16
 
 	maxResults = rpc.MaxBody - 1<<20
 )
@@ -238,6 +240,7 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 		c.samples.Trim()
 		cursors.Put(c)
 	}()
+	checkAt := 0
 	for effort := 0; effort+c.read < allowed; w.at++ {
 		if w.at == w.end {
 			w.end = int(w.next.Add(int64(w.claim)))
@@ -253,11 +256,14 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			w.prefetched = w.at + shard.PrefetchBatch
 		}
 		more, err := w.visitor.visit(ctx, c)
-		err = cmp.Or(err, ctx.Err())
+		effort += seriesEffort + more
+		if err == nil && effort+c.read >= checkAt {
+			checkAt = effort + c.read + checkEffort
+			err = ctx.Err()
+		}
 		if err != nil {
 			return err
 		}
-		effort += seriesEffort + more
 	}
 	if w.points.Add(int64(c.read)) > w.MaxPoints && w.MaxPoints > 0 {
 		return TooManyPoints(w.MaxPoints)

@@ -2,9 +2,13 @@ package scan
 
 import (
 	"context"
+	"slices"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
+	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
@@ -28,7 +32,7 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	}
 	err = x.visitSeries(ctx, set, func() (visitor, error) {
 		w, err := run.NewWorker()
-		return pipelineVisitor{w}, err
+		return &pipelineVisitor{Worker: w, histograms: t.Pipeline.Histograms, x: x}, err
 	})
 	if err != nil {
 		return nil, err
@@ -37,15 +41,42 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 }
 
 // pipelineVisitor takes each series through a pipeline.
-type pipelineVisitor struct{ *pipeline.Worker }
+type pipelineVisitor struct {
+	*pipeline.Worker
+	x          *execution
+	histograms bool // whether the pipeline takes them
+	// paid is the memory that it has for decoding one series of histograms.
+	paid int
+}
 
-func (w pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
+func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err error) {
 	samples, err := c.points(ctx)
 	if err != nil {
 		return 0, err
 	}
 	if len(samples.Histograms) > 0 {
-		return 0, kernel.ErrNeedsEngine
+		return w.visitHistograms(ctx, samples, c.labels())
 	}
 	return w.AddPoints(ctx, samples.T, samples.V, c.labels)
+}
+
+func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Samples, l model.Labels) (effort int, err error) {
+	// A decoded histogram takes so many bytes, and so many more for each of its encoding. Decoding cannot pause, so a large series is left to the engine.
+	const bytesPerPoint, growth, maxBytes = 256, 9, 64 << 20
+	bytes := 0
+	for _, h := range samples.Histograms {
+		bytes += bytesPerPoint + growth*len(h.Data)
+	}
+	if !w.histograms || bytes > maxBytes || slices.ContainsFunc(samples.V, kernel.Present) {
+		return 0, kernel.ErrNeedsEngine
+	}
+	if err := w.x.Grow(int64(max(0, bytes-w.paid))); err != nil {
+		return 0, err
+	}
+	w.paid = max(w.paid, bytes)
+	points, err := raw.Histograms(samples)
+	if err != nil {
+		return 0, err
+	}
+	return w.AddHistograms(ctx, points, l)
 }

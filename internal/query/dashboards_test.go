@@ -3,10 +3,14 @@ package query_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/teststorage"
 	"github.com/stretchr/testify/require"
 
@@ -75,16 +79,8 @@ func TestLargeJoinsAndSubqueriesEndOnTheNodes(t *testing.T) {
 	cluster := querytest.New(t, querytest.Config{Nodes: 4, Partitions: 16})
 	// A series that is counted in one round and read in the next counts once.
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions, s.MaxQuerySeries = 16, 9*pods })
-	reference := teststorage.New(t)
-	appender := reference.Appender(t.Context())
 	fleet := kubernetes(pods, 30_000)
-	for _, s := range fleet {
-		for _, p := range s.Points {
-			_, err := appender.Append(0, s.Labels.Prometheus(), p.T, p.V)
-			require.NoError(t, err)
-		}
-	}
-	require.NoError(t, appender.Commit())
+	reference := referenceOf(t, fleet)
 	cluster.Write("t", fleet...)
 
 	engine := defaultEngine()
@@ -110,6 +106,101 @@ func TestLargeJoinsAndSubqueriesEndOnTheNodes(t *testing.T) {
 		q := question{expr: expr, start: time.UnixMilli(epoch + hour/4), end: time.UnixMilli(epoch + hour*3/4), step: 5 * time.Second}
 		got, _ := q.askCluster(t, cluster.Nodes[0], "t")
 		require.ErrorIs(t, got.Err, query.ErrExecution, expr)
+	}
+}
+
+// latencies has counters of native histograms with resets and gaps. Their schemas and zero buckets differ if they are varied.
+func latencies(name string, series int, varied bool) (all []model.Series) {
+	random := rand.New(rand.NewPCG(6, 0))
+	for i := range series {
+		s := model.Series{Labels: model.FromStrings(model.MetricName, name, "pod", fmt.Sprint(i), "zone", fmt.Sprint(i%3))}
+		h := &histogram.FloatHistogram{
+			Schema: 3, PositiveSpans: []histogram.Span{{Offset: int32(i%7 - 5), Length: 20}, {Offset: 3, Length: 10}}, PositiveBuckets: make([]float64, 30),
+			NegativeSpans: []histogram.Span{{Length: 1}}, NegativeBuckets: make([]float64, 1),
+		}
+		if varied {
+			h.Schema = int32(2 + i%2)
+			h.ZeroThreshold = float64(i%4/3) / 1024
+		}
+		for at := random.Int64N(15_000); at < hour; at += 15_000 {
+			switch random.IntN(100) {
+			case 0:
+				h.Mul(0)
+			case 1:
+				at += 400_000
+			}
+			for range 10 {
+				h.PositiveBuckets[random.IntN(30)]++
+			}
+			h.NegativeBuckets[0]++
+			h.ZeroCount++
+			h.Count += 12
+			h.Sum += random.Float64()
+			s.Histograms = append(s.Histograms, model.Histogram{T: epoch + at, Data: model.AppendHistogram(nil, h)})
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+func TestRatesOfNativeHistogramsAreSummedOnTheNodes(t *testing.T) {
+	t.Parallel()
+	cluster := querytest.New(t, querytest.Config{Nodes: 4, Partitions: 16})
+	cluster.AddTenant("t", func(*tenant.Settings) {})
+	fleet := slices.Concat(latencies("alike", 20, false), latencies("varied", 12, true), kubernetes(2, 30_000))
+	reference := referenceOf(t, fleet)
+	cluster.Write("t", fleet...)
+	for _, expr := range []string{
+		`sum(rate(alike[5m]))`,
+		`sum without (pod) (increase(varied[2m] offset 1m))`,
+		`histogram_quantile(0.99, sum by (zone) (rate(varied[5m])))`,
+		`histogram_count(sum(rate(alike[1m]))) / sum(rate(used[5m]))`,
+	} {
+		q := question{expr: expr, start: time.UnixMilli(epoch), end: time.UnixMilli(epoch + hour), step: time.Minute}
+		got, path := q.askCluster(t, cluster.Nodes[0], "t")
+		require.Equal(t, query.Mixed, path, expr)
+		require.Empty(t, difference(q.askPrometheus(t.Context(), defaultEngine(), reference), got), expr)
+
+		instant, _ := question{expr: expr, start: q.end}.askCluster(t, cluster.Nodes[1], "t")
+		require.NotEmpty(t, instant.Value, expr)
+		for key, numbers := range flatten(instant) {
+			require.Equal(t, flatten(got)[strings.Replace(key, "vector", "matrix", 1)], numbers, "%s: a graph and a rule differ", expr)
+		}
+	}
+}
+
+// referenceOf returns Prometheus's own storage with the series in it.
+func referenceOf(t *testing.T, fleet []model.Series) storage.Queryable {
+	reference := teststorage.New(t)
+	appender := reference.Appender(t.Context())
+	for _, s := range fleet {
+		for _, p := range s.Points {
+			_, err := appender.Append(0, s.Labels.Prometheus(), p.T, p.V)
+			require.NoError(t, err)
+		}
+		for _, p := range s.Histograms {
+			h := &histogram.FloatHistogram{}
+			require.NoError(t, model.DecodeHistogram(p.Data, h))
+			_, err := appender.AppendHistogram(0, s.Labels.Prometheus(), p.T, nil, h)
+			require.NoError(t, err)
+		}
+	}
+	require.NoError(t, appender.Commit())
+	return reference
+}
+
+// BenchmarkNativeHistograms asks three nodes for an hour of 500 series, at 241 steps.
+func BenchmarkNativeHistograms(b *testing.B) {
+	cluster := querytest.New(b, querytest.Config{Nodes: 3, Partitions: 12})
+	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 12 })
+	cluster.Write("t", latencies("latency", 500, false)...)
+	q := question{
+		expr:  `histogram_quantile(0.99, sum by (zone) (rate(latency[5m])))`,
+		start: time.UnixMilli(epoch), end: time.UnixMilli(epoch + hour), step: 15 * time.Second,
+	}
+	for b.Loop() {
+		_, err := q.askOnce(b.Context(), cluster.Nodes[0], "t")
+		require.NoError(b, err)
 	}
 }
 
