@@ -115,8 +115,8 @@ func contains(names []string, name []byte) bool {
 	return slices.ContainsFunc(names, func(n string) bool { return n == string(name) })
 }
 
-// bytesPerPartner is about what a partner takes in a partnerIndex.
-const bytesPerPartner = 56
+// bytesPerPartner is about what a partner takes in a Join and in a partnerIndex, apart from its bytes.
+const bytesPerPartner = 104
 
 // partnerIndex finds a join's partners by their keys. As series are, keys are known by their 128-bit hashes.
 // A key has several partners if they took turns, as when a pod's labels change.

@@ -177,19 +177,24 @@ func (c *chain) rescan(e *evaluation, stages []pipeline.Stage, counted []pipelin
 		selected += r.Selected
 	}
 	room := min(maxBroadcastBytes, selected*rowBytes(e.Grid)/len(counted))
+	size := 0
 	for _, s := range stages {
 		if s.Join != nil {
-			bytes, err := s.Join.PartnerBytes(e.ctx, room)
+			bytes, err := s.Join.PartnerBytes(e.ctx, room-size)
 			if err != nil {
 				return nil, false, err
 			}
-			room -= bytes
+			size += bytes
 		}
 	}
-	broadcast = room >= 0
+	broadcast = size <= room
 	s := c.firstScan(e.Grid, e.Lookback)
 	s.DeferAbove = 0
 	if broadcast {
+		// Each node's request is encoded, and then copied into its envelope.
+		if err := e.grow(2 * size * len(counted)); err != nil {
+			return nil, false, err
+		}
 		s = c.scan(e.Grid, e.Lookback)
 		s.Pipeline.Stages = stages
 	}

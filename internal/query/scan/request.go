@@ -46,6 +46,9 @@ type Request struct {
 	Tasks          []Task
 	// Outlook, if set, asks for one more result after those of the tasks: see AppendDoubts.
 	Outlook *watermark.Outlook
+
+	// bytes is the memory that a decoded request holds. It can be large if the partners of a join are in it.
+	bytes int
 }
 
 // Source is a partition to read. With a zero ReadIndex, whatever the replica has will do.
@@ -121,7 +124,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
-		Sources: make([]Source, len(m.Partitions)),
+		Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}
 	for i, p := range m.Partitions {
 		q.Sources[i] = Source{Partition: model.Partition(p), ReadIndex: quorum.ReadIndex{Index: m.ReadIndexes[i]}}

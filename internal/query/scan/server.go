@@ -128,6 +128,9 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) (results []pieces, err error) {
 	ctx, x := s.begin(ctx, q, partitions, lease)
 	defer func() { reply.Work = x.end() }()
+	if err := lease.Grow(int64(q.bytes)); err != nil {
+		return nil, err
+	}
 	run := x.run
 	if q.Outlook != nil {
 		run = x.runWithDoubts
