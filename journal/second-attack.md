@@ -28,7 +28,7 @@ Each row is one run of 8 to 30 s on a shared machine. The collector is allowed 8
 |---|---|---|---|
 | Long label names in `count_values` and `label_join` | 6, 60 | 54 | 2.9 s |
 | Slow patterns against long values | 6, 60 | 107 | 3.7 s |
-| Queries that take hours | 12, 120 | 93 | 3.0 s |
+| Queries that take minutes | 12, 120 | 93 | 3.0 s |
 | Both kinds as rules | 6 | 137 | 3.0 s |
 | Syntax trees that the client does not read | 6, 300 | 110 | 3.3 s |
 | Errors that quote 300 kB | 6, 120 | 131 | 3.2 s |

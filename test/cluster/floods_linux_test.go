@@ -36,12 +36,14 @@ func TestFloods(t *testing.T) {
 func floods() []flood {
 	slowPattern := `{v=~"` + strings.Repeat("(?:a?[ab]?){1000}", 30) + `"}`
 	lingering := "- {alert: A, expr: 'host * 0 + time()', keep_firing_for: 1d, labels: {v: '{{ $value }}'}}\n"
+	// It takes minutes. Unlike endless, it fits the memory of these nodes.
+	slowQuery := `max_over_time(mad_over_time(vector(time())[50s:1ms])[50s:1ms])`
 	deepSum := strings.Repeat("a+", 2400) + "a"
 	all := []flood{
 		{name: "nothing", tenants: 1},
 		{name: "long names", tenants: 6, clients: 60, next: anyOf(ask("query", "query", longName), ask("query", "query", longJoin))},
 		{name: "slow patterns", tenants: 6, clients: 60, prepare: longValues, next: anyOf(ask("query", "query", slowPattern), ask("series", "match[]", slowPattern))},
-		{name: "slow queries", tenants: 12, clients: 120, next: anyOf(ask("query", "query", endless))},
+		{name: "slow queries", tenants: 12, clients: 120, next: anyOf(ask("query", "query", slowQuery))},
 		{name: "syntax trees", tenants: 6, clients: 300, next: anyOf(unread(ask("parse_query", "query", deepSum)))},
 		{name: "quoted errors", tenants: 6, clients: 120, next: anyOf(ask("query", "time", strings.Repeat("\x00", 300_000)), unread(ask("labels", "start", strings.Repeat("<", 300_000))))},
 		{name: "metadata", usual: true, tenants: 2, clients: 120, prepare: longHelp, next: anyOf(ask("metadata"))},
@@ -53,9 +55,9 @@ func floods() []flood {
 		{name: "long labels", tenants: 6, clients: 30, next: longLabels},
 		{name: "invalid groups", tenants: 6, clients: 64, next: anyOf(putGroup("name: g\nrules: {" + strings.Repeat("abc,", 240_000) + "}"))},
 		{name: "heavy groups", usual: true, tenants: 6, clients: 12, next: heavyGroup},
-		{name: "costly rules", tenants: 6, prepare: groupsOf(4, "1s", "- {alert: A, expr: '"+longName+"'}\n- {alert: B, expr: '"+endless+"'}\n")},
+		{name: "costly rules", tenants: 6, prepare: groupsOf(4, "1s", "- {alert: A, expr: '"+longName+"'}\n- {alert: B, expr: '"+slowQuery+"'}\n")},
 		{name: "frequent rules", tenants: 6, prepare: groupsOf(20, "100ms", strings.Repeat("- {alert: A, expr: 'vector(time())', labels: {v: '{{ $value }}'}}\n", 50))},
-		{name: "many tenants' slow rules", tenants: 16, prepare: groupsOf(3, "1s", "- {alert: A, expr: '"+endless+"'}\n")},
+		{name: "many tenants' slow rules", tenants: 40, prepare: groupsOf(3, "1s", "- {alert: A, expr: '"+slowQuery+"'}\n")},
 		{name: "lingering alerts", tenants: 6, prepare: func() []request { return append(manyHosts(), groupsOf(8, "1s", lingering)()...) }},
 		{name: "rule churn", tenants: 6, clients: 60, next: smallGroup},
 		{name: "new series", tenants: 6, clients: 30, next: newSeries},
