@@ -262,7 +262,11 @@ func (s *Senders) attempt(ctx context.Context, style agents.Style, write record.
 // post makes one attempt, and fills in what came of it.
 func (s *Senders) post(ctx context.Context, style agents.Style, write *record.Write, body []byte) agents.Reply {
 	tenant := &s.w.Tenants[s.w.Hosts[write.Host].Tenant]
-	to, node := s.nodes.route(write.Host, tenant.Pinned)
+	sender := write.Host
+	if tenant.Relay != "" {
+		sender = s.w.Racks[tenant.Racks[0]].From // A relay is one sender, whichever hosts' points it carries.
+	}
+	to, node := s.nodes.route(sender, tenant.Pinned)
 	way := &trip{abandon: write.Abandoned, balanced: node == record.UnknownNode, node: node}
 	left := &departure{clock: s.rec.Now}
 	write.Start = s.rec.Now()

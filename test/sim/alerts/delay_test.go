@@ -105,7 +105,7 @@ func (s scenario) test(t *testing.T) {
 			all = append(all, run[class]...)
 		}
 		measured[class] = delay.Summarize(all)
-		t.Logf("%-8s p50/p99/max %v", class, measured[class])
+		t.Logf("%s, %s: p50/p99/max %v", s.name, class, measured[class])
 	}
 	for _, miss := range delay.TargetOf(s.name).Misses(measured) {
 		t.Error("late page:", miss)
