@@ -187,7 +187,11 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 		rec := sh.table.Get(slot)
 		if points > 0 {
 			minT, maxT := bounds(s)
-			rec.NoteLag(at, int64(at)-minT/1000)
+			age := int64(at) - minT/1000
+			if from.Via == 0 {
+				age = 0 // A backfill is no sign of a sender that is catching up.
+			}
+			rec.NoteLag(at, age)
 			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			g.Append(slot, s.Points, s.Histograms)

@@ -40,8 +40,8 @@ type Outlook struct {
 	Lateness, Horizon int64
 	// Troubles are the spans in which a point that is missing is still awaited. They are in order, and do not touch.
 	Troubles []Span
-	// Stalls are troubles in which only a series that has been silent ever since is awaited. They come of requests
-	// of which all the known series were stored, however late, so that nothing is missing but what waits in the sender's queue.
+	// Stalls are spans in which only a series that has been silent ever since is awaited. No request is known to have
+	// left a hole there, but a sender that is stuck may have stopped there, with all its later points in its queue.
 	Stalls []Span
 	// Refused describes series that have never been seen because a limit refused them. Their watermarks may be before Unseen.
 	Refused []Refusal

@@ -267,6 +267,10 @@ func (t trouble) outlook(terms Terms, limit int64) Outlook {
 	if (t.kind == Backlog && t.to < limit-terms.Horizon) || len(t.newSeries) > 0 {
 		o.Troubles, o.Stalls = nil, o.Troubles
 	}
+	// A sender that is stuck may have been down just before, so that its series stopped before its trouble began.
+	if t.kind == Failed && o.Unseen > mark {
+		o.Stalls = union(append(o.Stalls, Span{From: mark - terms.Horizon, To: t.to}))
+	}
 	for _, pattern := range t.newSeries {
 		o.Refused = append(o.Refused, Refusal{Pattern: pattern, Watermark: mark})
 	}
