@@ -26,7 +26,7 @@ type Record struct {
 	At       uint32 // when, in Unix seconds
 	// A forgotten series can't be found by its ID. Queries still find it in memory until it is evicted.
 	Forgotten bool
-	// Roaming rises by two with each write through another intake than the last, and falls by one with any other.
+	// Roaming rises by four with each write through another intake than the last, and falls by one with any other.
 	Roaming uint8
 	// Lag is the age in seconds of the oldest point written lately, as of At. It falls by one each second.
 	Lag uint8
@@ -38,7 +38,7 @@ const MaxRoaming = 15
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
 	if via != rec.Via && rec.Via != 0 {
-		rec.Roaming = min(rec.Roaming+2, MaxRoaming)
+		rec.Roaming = min(rec.Roaming+4, MaxRoaming)
 	} else {
 		rec.Roaming = max(rec.Roaming, 1) - 1
 	}
@@ -53,7 +53,7 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
 // takes three changes, since a sender with one address sees one whenever that node is wiped.
-func (rec *Record) Roams() bool { return rec.Roaming > 4 }
+func (rec *Record) Roams() bool { return rec.Roaming > 8 }
 
 // A Table is not safe for concurrent use while it is written.
 type Table struct {
