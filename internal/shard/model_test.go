@@ -67,9 +67,18 @@ func (m reference) forget(before int64) {
 }
 
 func (m reference) census(via uint32, since int64, roamers bool) map[string]int {
+	roaming := map[string]int{} // less those that do not roam
+	for _, s := range m {
+		if s.known && s.origin.Via != 0 && s.trail.Roams() {
+			roaming[s.tenant]++
+		} else if s.known && s.origin.Via != 0 {
+			roaming[s.tenant]--
+		}
+	}
 	census := map[string]int{}
 	for _, s := range m {
-		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 && (roamers || !s.trail.Roams()) {
+		sticky := s.trail.Roaming == 0 || (roaming[s.tenant] <= 0 && !s.trail.Roams())
+		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 && (roamers || sticky) {
 			census[s.tenant]++
 		}
 	}

@@ -289,15 +289,19 @@ func (sh *Shard) CountStickySeries(via uint32, since int64) map[string]int {
 func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	counts := make([]int, len(sh.tenantsByNumber))
+	tallies := make([]seriestable.Tally, len(sh.tenantsByNumber))
 	limit := seconds(since)
 	for _, rec := range sh.table.All() {
-		if rec.Via == via && rec.At >= limit && !rec.Forgotten && (roamers || !rec.Roams()) {
-			counts[rec.Tenant]++
+		if !rec.Forgotten {
+			tallies[rec.Tenant].Add(rec, rec.Via == via && rec.At >= limit)
 		}
 	}
 	census := map[string]int{}
-	for number, n := range counts {
+	for number, tally := range tallies {
+		n := tally.Through
+		if !roamers {
+			n = tally.Sticky()
+		}
 		if n > 0 {
 			census[sh.tenantsByNumber[number].name] = n
 		}

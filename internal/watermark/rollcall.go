@@ -20,6 +20,8 @@ const (
 	// afterReturn is how long a roll is still called once an intake that said
 	// goodbye is back, in the hope of ending it before the retry horizon does.
 	afterReturn = minute
+	// wipeShows is how long a slow sender's series seem to have changed intakes after their node was wiped.
+	wipeShows = 4 * Recent
 
 	never = math.MaxInt64
 )
@@ -62,9 +64,13 @@ type seriesCounter struct {
 }
 
 // counterFor waits for roaming series too while a second intake is lost, which may be the other address that their senders know.
+// It also does so if the node was wiped lately, which looks like a change of intake to senders that know only that node.
 func (s *State) counterFor(l *loss, shard Shard) seriesCounter {
 	for _, other := range s.losses {
-		if other != l && other.intake != 0 && other.intake != l.intake && other.back == 0 && other.at > l.at-longestCall {
+		if other.intake == 0 || other.intake == l.intake || other.at <= l.at-longestCall {
+			continue
+		}
+		if other.back == 0 || (l.name != "" && other.name == l.name && other.back > l.at-wipeShows) {
 			return seriesCounter{all: shard.CountSeries, awaited: shard.CountSeries}
 		}
 	}

@@ -37,7 +37,7 @@ const MaxRoaming = 15
 
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
-	if via != rec.Via && rec.Via != 0 {
+	if via != rec.Via && rec.Via != 0 && via != 0 {
 		rec.Roaming = min(rec.Roaming+4, MaxRoaming)
 	} else {
 		rec.Roaming = max(rec.Roaming, 1) - 1
@@ -54,6 +54,44 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
 // takes three changes, since a sender with one address sees one whenever that node is wiped.
 func (rec *Record) Roams() bool { return rec.Roaming > 8 }
+
+// A Tally counts one tenant's series that were last written through one intake.
+type Tally struct {
+	Through int
+	// Of those, notRoaming lack the habit of changing intakes, and unmoved have not changed lately at all.
+	notRoaming, unmoved int
+	// all and roaming count the tenant's series through any intake.
+	all, roaming int
+}
+
+// Add counts a series of the tenant, which may be one of those that came through the intake.
+func (t *Tally) Add(rec *Record, through bool) {
+	if rec.Via != 0 {
+		t.all++
+		if rec.Roams() {
+			t.roaming++
+		}
+	}
+	if !through {
+		return
+	}
+	t.Through++
+	if !rec.Roams() {
+		t.notRoaming++
+	}
+	if rec.Roaming == 0 {
+		t.unmoved++
+	}
+}
+
+// Sticky returns the number of series whose senders seem to know no other intake. Where most series roam there
+// is a load balancer, and one recent change is taken as proof, since a young series may by chance have had no more.
+func (t *Tally) Sticky() int {
+	if 2*t.roaming > t.all {
+		return t.unmoved
+	}
+	return t.notRoaming
+}
 
 // A Table is not safe for concurrent use while it is written.
 type Table struct {
