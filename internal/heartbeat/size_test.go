@@ -71,8 +71,8 @@ func TestLastingRefusalsStaySmall(t *testing.T) {
 		c.traffic(5, refuseAll(c, tenants))
 		sent, entry := c.traffic(15, refuseAll(c, tenants))
 		t.Logf("%d tenants: sent %d B, entry %d B", len(tenants), sent, entry)
-		require.Less(t, sent, 6*len(tenants))
-		require.Less(t, entry, 50+len(tenants)/9)
+		require.Less(t, sent, 5*len(tenants))
+		require.Less(t, entry, 50+len(tenants)/12)
 		for _, each := range tenants {
 			require.Less(t, rollCall.mark(c, each), time.Now().Add(-29*sec).UnixMilli())
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers the frames and everything that they carry.
-const protocolVersion = 7
+const protocolVersion = 8
 
 const (
 	handshakeTimeout = 3 * time.Second

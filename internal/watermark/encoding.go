@@ -77,34 +77,11 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 
 // ToProto returns the heartbeat's message.
 func (hb Heartbeat) ToProto() *watermarkpb.Heartbeat {
-	m := &watermarkpb.Heartbeat{
+	return &watermarkpb.Heartbeat{
 		Intake: uint64(hb.Intake), At: hb.At, EpochAge: hb.At - hb.Epoch, Name: []byte(hb.Name),
 		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split, Unreachable: hb.Unreachable,
-		Stored: codec.Convert(hb.Stored, Upload.toProto),
+		Holds: appendHolds(nil, hb.Holds, hb.At), Stored: codec.Convert(hb.Stored, Upload.toProto),
 	}
-	numbers := map[string]uint32{}
-	number := func(text string) uint32 {
-		if text != "" && numbers[text] == 0 {
-			m.Texts = append(m.Texts, []byte(text))
-			numbers[text] = uint32(len(m.Texts))
-		}
-		return numbers[text]
-	}
-	for _, h := range hb.Holds {
-		hold := &watermarkpb.Hold{
-			Terms: h.Terms.ToProto(), Kind: uint32(h.Kind), Seen: h.Seen - hb.At, Until: h.Until - hb.At, From: h.From - h.Seen, Unread: h.Unread,
-			Sender: number(h.Sender), Reason: number(h.Reason), Detail: number(h.Detail),
-		}
-		if h.Kind != Refused {
-			hold.To = h.To - h.From
-			hold.Upload = h.Upload.toProto()
-			hold.Streams = codec.Convert(h.Streams, func(s Stream) *watermarkpb.Stream { return &watermarkpb.Stream{Id: s.ID, Age: s.Age} })
-			hold.NewSeries = h.NewSeries.toProto()
-			hold.Witness = witness{id: h.Witness, longest: h.Longest}.toProto()
-		}
-		m.Holds = append(m.Holds, hold)
-	}
-	return m
 }
 
 // HeartbeatFromProto is the inverse of Heartbeat.ToProto.
@@ -118,37 +95,11 @@ func HeartbeatFromProto(m *watermarkpb.Heartbeat) (Heartbeat, error) {
 }
 
 func (d *decoder) heartbeat(m *watermarkpb.Heartbeat) Heartbeat {
-	hb := Heartbeat{
+	return Heartbeat{
 		Intake: rpc.NodeID(m.Intake), At: m.At, Epoch: m.At - m.EpochAge, Name: string(m.Name),
 		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split, Unreachable: m.Unreachable,
-		Stored: codec.Convert(m.Stored, uploadFromProto),
+		Holds: d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, uploadFromProto),
 	}
-	texts := []string{""}
-	for _, text := range m.Texts {
-		texts = append(texts, string(text))
-	}
-	for _, hold := range m.Holds {
-		if last := max(hold.Sender, hold.Reason, hold.Detail); last >= uint32(len(texts)) {
-			d.fail("a hold names text %d of %d", last, len(m.Texts))
-			break
-		}
-		h := Hold{
-			Terms: TermsFromProto(hold.Terms), Kind: d.kind(hold.Kind), Seen: m.At + hold.Seen, Until: m.At + hold.Until, Unread: hold.Unread,
-			Sender: texts[hold.Sender], Reason: texts[hold.Reason], Detail: texts[hold.Detail],
-		}
-		h.From = h.Seen + hold.From
-		if h.Kind != Refused {
-			h.To = h.From + hold.To
-			h.Upload = uploadFromProto(hold.Upload)
-			h.Streams = codec.Convert(hold.Streams, func(s *watermarkpb.Stream) Stream { return Stream{ID: s.Id, Age: s.Age} })
-			h.NewSeries = codec.Convert(hold.NewSeries, d.pattern)
-			w := witnessFromProto(hold.Witness)
-			h.Witness = w.id
-			h.Longest = w.longest
-		}
-		hb.Holds = append(hb.Holds, h)
-	}
-	return hb
 }
 
 // ToProto returns the terms' message.

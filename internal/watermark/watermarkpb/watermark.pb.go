@@ -240,17 +240,16 @@ type Heartbeat struct {
 	Intake uint64                 `protobuf:"fixed64,1,opt,name=intake,proto3" json:"intake,omitempty"`
 	At     int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	// The time from the start of the epoch to at.
-	EpochAge    int64   `protobuf:"zigzag64,3,opt,name=epoch_age,json=epochAge,proto3" json:"epoch_age,omitempty"`
-	Name        []byte  `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
-	Unready     bool    `protobuf:"varint,5,opt,name=unready,proto3" json:"unready,omitempty"`
-	Leaving     bool    `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Goodbye     bool    `protobuf:"varint,7,opt,name=goodbye,proto3" json:"goodbye,omitempty"`
-	Split       bool    `protobuf:"varint,8,opt,name=split,proto3" json:"split,omitempty"`
-	Unreachable bool    `protobuf:"varint,9,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	Holds       []*Hold `protobuf:"bytes,10,rep,name=holds,proto3" json:"holds,omitempty"`
-	// Holds share their texts, since a thousand tenants are usually refused for one reason.
-	Texts         [][]byte  `protobuf:"bytes,11,rep,name=texts,proto3" json:"texts,omitempty"`
-	Stored        []*Upload `protobuf:"bytes,12,rep,name=stored,proto3" json:"stored,omitempty"`
+	EpochAge    int64  `protobuf:"zigzag64,3,opt,name=epoch_age,json=epochAge,proto3" json:"epoch_age,omitempty"`
+	Name        []byte `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Unready     bool   `protobuf:"varint,5,opt,name=unready,proto3" json:"unready,omitempty"`
+	Leaving     bool   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Goodbye     bool   `protobuf:"varint,7,opt,name=goodbye,proto3" json:"goodbye,omitempty"`
+	Split       bool   `protobuf:"varint,8,opt,name=split,proto3" json:"split,omitempty"`
+	Unreachable bool   `protobuf:"varint,9,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Encoded by hand, for speed: see docs/formats/watermark.md.
+	Holds         []byte    `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
+	Stored        []*Upload `protobuf:"bytes,11,rep,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,16 +347,9 @@ func (x *Heartbeat) GetUnreachable() bool {
 	return false
 }
 
-func (x *Heartbeat) GetHolds() []*Hold {
+func (x *Heartbeat) GetHolds() []byte {
 	if x != nil {
 		return x.Holds
-	}
-	return nil
-}
-
-func (x *Heartbeat) GetTexts() [][]byte {
-	if x != nil {
-		return x.Texts
 	}
 	return nil
 }
@@ -367,158 +359,6 @@ func (x *Heartbeat) GetStored() []*Upload {
 		return x.Stored
 	}
 	return nil
-}
-
-type Hold struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Terms *Terms                 `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms,omitempty"`
-	// 0 is refused, 1 in flight, 2 backlog, and 3 a request's own failure.
-	Kind uint32 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// seen and until are relative to the heartbeat's time, from to seen, and to to from. A refusal has no to.
-	Seen    int64     `protobuf:"zigzag64,3,opt,name=seen,proto3" json:"seen,omitempty"`
-	Until   int64     `protobuf:"zigzag64,4,opt,name=until,proto3" json:"until,omitempty"`
-	From    int64     `protobuf:"zigzag64,5,opt,name=from,proto3" json:"from,omitempty"`
-	To      int64     `protobuf:"zigzag64,6,opt,name=to,proto3" json:"to,omitempty"`
-	Unread  bool      `protobuf:"varint,7,opt,name=unread,proto3" json:"unread,omitempty"`
-	Upload  *Upload   `protobuf:"bytes,8,opt,name=upload,proto3" json:"upload,omitempty"`
-	Streams []*Stream `protobuf:"bytes,9,rep,name=streams,proto3" json:"streams,omitempty"`
-	// Label sets in their canonical encoding.
-	NewSeries [][]byte `protobuf:"bytes,10,rep,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
-	Witness   *Witness `protobuf:"bytes,11,opt,name=witness,proto3" json:"witness,omitempty"`
-	// These count the heartbeat's texts from 1. Zero is the empty text.
-	Sender        uint32 `protobuf:"varint,12,opt,name=sender,proto3" json:"sender,omitempty"`
-	Reason        uint32 `protobuf:"varint,13,opt,name=reason,proto3" json:"reason,omitempty"`
-	Detail        uint32 `protobuf:"varint,14,opt,name=detail,proto3" json:"detail,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Hold) Reset() {
-	*x = Hold{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hold) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hold) ProtoMessage() {}
-
-func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
-func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Hold) GetTerms() *Terms {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
-func (x *Hold) GetKind() uint32 {
-	if x != nil {
-		return x.Kind
-	}
-	return 0
-}
-
-func (x *Hold) GetSeen() int64 {
-	if x != nil {
-		return x.Seen
-	}
-	return 0
-}
-
-func (x *Hold) GetUntil() int64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
-}
-
-func (x *Hold) GetFrom() int64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Hold) GetTo() int64 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-func (x *Hold) GetUnread() bool {
-	if x != nil {
-		return x.Unread
-	}
-	return false
-}
-
-func (x *Hold) GetUpload() *Upload {
-	if x != nil {
-		return x.Upload
-	}
-	return nil
-}
-
-func (x *Hold) GetStreams() []*Stream {
-	if x != nil {
-		return x.Streams
-	}
-	return nil
-}
-
-func (x *Hold) GetNewSeries() [][]byte {
-	if x != nil {
-		return x.NewSeries
-	}
-	return nil
-}
-
-func (x *Hold) GetWitness() *Witness {
-	if x != nil {
-		return x.Witness
-	}
-	return nil
-}
-
-func (x *Hold) GetSender() uint32 {
-	if x != nil {
-		return x.Sender
-	}
-	return 0
-}
-
-func (x *Hold) GetReason() uint32 {
-	if x != nil {
-		return x.Reason
-	}
-	return 0
-}
-
-func (x *Hold) GetDetail() uint32 {
-	if x != nil {
-		return x.Detail
-	}
-	return 0
 }
 
 type Terms struct {
@@ -533,7 +373,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +385,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +398,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Terms) GetTenant() []byte {
@@ -592,7 +432,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +444,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +457,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Upload) GetKey() uint64 {
@@ -634,72 +474,19 @@ func (x *Upload) GetLength() int64 {
 	return 0
 }
 
-type Stream struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint32                 `protobuf:"fixed32,1,opt,name=id,proto3" json:"id,omitempty"`
-	Age           int64                  `protobuf:"zigzag64,2,opt,name=age,proto3" json:"age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Stream) Reset() {
-	*x = Stream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Stream) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Stream) ProtoMessage() {}
-
-func (x *Stream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Stream.ProtoReflect.Descriptor instead.
-func (*Stream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Stream) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Stream) GetAge() int64 {
-	if x != nil {
-		return x.Age
-	}
-	return 0
-}
-
 type Witness struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	IdHigh  uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
-	IdLow   uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
-	Longest int64                  `protobuf:"varint,3,opt,name=longest,proto3" json:"longest,omitempty"`
-	// Only a snapshot has it.
-	Placed        int64 `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow         uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	Longest       int64                  `protobuf:"varint,3,opt,name=longest,proto3" json:"longest,omitempty"`
+	Placed        int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +498,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +511,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Witness) GetIdHigh() uint64 {
@@ -773,7 +560,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +572,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +585,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetClock() int64 {
@@ -873,7 +660,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +672,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +685,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -968,7 +755,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +767,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +780,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -1011,29 +798,31 @@ func (x *Ceiling) GetClock() int64 {
 }
 
 type Trouble struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	From          *Ceiling               `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	Own           *Ceiling               `protobuf:"bytes,4,opt,name=own,proto3" json:"own,omitempty"`
-	To            int64                  `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
-	Since         int64                  `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
-	Until         int64                  `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
-	Unread        bool                   `protobuf:"varint,8,opt,name=unread,proto3" json:"unread,omitempty"`
-	Upload        *Upload                `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`
-	NewSeries     [][]byte               `protobuf:"bytes,10,rep,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
-	Witness       *Witness               `protobuf:"bytes,11,opt,name=witness,proto3" json:"witness,omitempty"`
-	Intake        uint64                 `protobuf:"fixed64,12,opt,name=intake,proto3" json:"intake,omitempty"`
-	Sender        []byte                 `protobuf:"bytes,13,opt,name=sender,proto3" json:"sender,omitempty"`
-	Reason        []byte                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Detail        []byte                 `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// 0 is refused, 1 in flight, 2 backlog, and 3 a request's own failure.
+	Kind   uint32   `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	From   *Ceiling `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	Own    *Ceiling `protobuf:"bytes,4,opt,name=own,proto3" json:"own,omitempty"`
+	To     int64    `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	Since  int64    `protobuf:"varint,6,opt,name=since,proto3" json:"since,omitempty"`
+	Until  int64    `protobuf:"varint,7,opt,name=until,proto3" json:"until,omitempty"`
+	Unread bool     `protobuf:"varint,8,opt,name=unread,proto3" json:"unread,omitempty"`
+	Upload *Upload  `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`
+	// Label sets in their canonical encoding.
+	NewSeries     [][]byte `protobuf:"bytes,10,rep,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	Witness       *Witness `protobuf:"bytes,11,opt,name=witness,proto3" json:"witness,omitempty"`
+	Intake        uint64   `protobuf:"fixed64,12,opt,name=intake,proto3" json:"intake,omitempty"`
+	Sender        []byte   `protobuf:"bytes,13,opt,name=sender,proto3" json:"sender,omitempty"`
+	Reason        []byte   `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Detail        []byte   `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +834,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +847,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -1189,7 +978,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +990,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1003,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -1326,7 +1115,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1127,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1140,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Held) GetTenant() []byte {
@@ -1385,7 +1174,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1186,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1199,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -1483,7 +1272,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1284,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1297,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -1574,7 +1363,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\v_all_within\"1\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xe4\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xb4\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
@@ -1584,38 +1373,17 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aleaving\x18\x06 \x01(\bR\aleaving\x12\x18\n" +
 	"\agoodbye\x18\a \x01(\bR\agoodbye\x12\x14\n" +
 	"\x05split\x18\b \x01(\bR\x05split\x12 \n" +
-	"\vunreachable\x18\t \x01(\bR\vunreachable\x12.\n" +
+	"\vunreachable\x18\t \x01(\bR\vunreachable\x12\x14\n" +
 	"\x05holds\x18\n" +
-	" \x03(\v2\x18.tidemark.watermark.HoldR\x05holds\x12\x14\n" +
-	"\x05texts\x18\v \x03(\fR\x05texts\x122\n" +
-	"\x06stored\x18\f \x03(\v2\x1a.tidemark.watermark.UploadR\x06stored\"\xb9\x03\n" +
-	"\x04Hold\x12/\n" +
-	"\x05terms\x18\x01 \x01(\v2\x19.tidemark.watermark.TermsR\x05terms\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x12R\x04seen\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x12R\x05until\x12\x12\n" +
-	"\x04from\x18\x05 \x01(\x12R\x04from\x12\x0e\n" +
-	"\x02to\x18\x06 \x01(\x12R\x02to\x12\x16\n" +
-	"\x06unread\x18\a \x01(\bR\x06unread\x122\n" +
-	"\x06upload\x18\b \x01(\v2\x1a.tidemark.watermark.UploadR\x06upload\x124\n" +
-	"\astreams\x18\t \x03(\v2\x1a.tidemark.watermark.StreamR\astreams\x12\x1d\n" +
-	"\n" +
-	"new_series\x18\n" +
-	" \x03(\fR\tnewSeries\x125\n" +
-	"\awitness\x18\v \x01(\v2\x1b.tidemark.watermark.WitnessR\awitness\x12\x16\n" +
-	"\x06sender\x18\f \x01(\rR\x06sender\x12\x16\n" +
-	"\x06reason\x18\r \x01(\rR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x0e \x01(\rR\x06detail\"U\n" +
+	" \x01(\fR\x05holds\x122\n" +
+	"\x06stored\x18\v \x03(\v2\x1a.tidemark.watermark.UploadR\x06stored\"U\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
 	"\blateness\x18\x02 \x01(\x03R\blateness\x12\x18\n" +
 	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\"2\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"*\n" +
-	"\x06Stream\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\aR\x02id\x12\x10\n" +
-	"\x03age\x18\x02 \x01(\x12R\x03age\"k\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"k\n" +
 	"\aWitness\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
@@ -1709,53 +1477,46 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),      // 0: tidemark.watermark.Entry
 	(*Tick)(nil),       // 1: tidemark.watermark.Tick
 	(*Release)(nil),    // 2: tidemark.watermark.Release
 	(*Heartbeat)(nil),  // 3: tidemark.watermark.Heartbeat
-	(*Hold)(nil),       // 4: tidemark.watermark.Hold
-	(*Terms)(nil),      // 5: tidemark.watermark.Terms
-	(*Upload)(nil),     // 6: tidemark.watermark.Upload
-	(*Stream)(nil),     // 7: tidemark.watermark.Stream
-	(*Witness)(nil),    // 8: tidemark.watermark.Witness
-	(*Snapshot)(nil),   // 9: tidemark.watermark.Snapshot
-	(*Intake)(nil),     // 10: tidemark.watermark.Intake
-	(*Ceiling)(nil),    // 11: tidemark.watermark.Ceiling
-	(*Trouble)(nil),    // 12: tidemark.watermark.Trouble
-	(*Loss)(nil),       // 13: tidemark.watermark.Loss
-	(*Held)(nil),       // 14: tidemark.watermark.Held
-	(*Roll)(nil),       // 15: tidemark.watermark.Roll
-	(*LateStream)(nil), // 16: tidemark.watermark.LateStream
+	(*Terms)(nil),      // 4: tidemark.watermark.Terms
+	(*Upload)(nil),     // 5: tidemark.watermark.Upload
+	(*Witness)(nil),    // 6: tidemark.watermark.Witness
+	(*Snapshot)(nil),   // 7: tidemark.watermark.Snapshot
+	(*Intake)(nil),     // 8: tidemark.watermark.Intake
+	(*Ceiling)(nil),    // 9: tidemark.watermark.Ceiling
+	(*Trouble)(nil),    // 10: tidemark.watermark.Trouble
+	(*Loss)(nil),       // 11: tidemark.watermark.Loss
+	(*Held)(nil),       // 12: tidemark.watermark.Held
+	(*Roll)(nil),       // 13: tidemark.watermark.Roll
+	(*LateStream)(nil), // 14: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
 	2,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
 	3,  // 2: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
-	4,  // 3: tidemark.watermark.Heartbeat.holds:type_name -> tidemark.watermark.Hold
-	6,  // 4: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Upload
-	5,  // 5: tidemark.watermark.Hold.terms:type_name -> tidemark.watermark.Terms
-	6,  // 6: tidemark.watermark.Hold.upload:type_name -> tidemark.watermark.Upload
-	7,  // 7: tidemark.watermark.Hold.streams:type_name -> tidemark.watermark.Stream
-	8,  // 8: tidemark.watermark.Hold.witness:type_name -> tidemark.watermark.Witness
-	10, // 9: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	12, // 10: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	13, // 11: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
-	2,  // 12: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	16, // 13: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
-	11, // 14: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	11, // 15: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	6,  // 16: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	8,  // 17: tidemark.watermark.Trouble.witness:type_name -> tidemark.watermark.Witness
-	14, // 18: tidemark.watermark.Loss.held:type_name -> tidemark.watermark.Held
-	15, // 19: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	11, // 20: tidemark.watermark.Held.ceiling:type_name -> tidemark.watermark.Ceiling
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 3: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Upload
+	8,  // 4: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	10, // 5: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	11, // 6: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	2,  // 7: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
+	14, // 8: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	9,  // 9: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	9,  // 10: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	5,  // 11: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	6,  // 12: tidemark.watermark.Trouble.witness:type_name -> tidemark.watermark.Witness
+	12, // 13: tidemark.watermark.Loss.held:type_name -> tidemark.watermark.Held
+	13, // 14: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	9,  // 15: tidemark.watermark.Held.ceiling:type_name -> tidemark.watermark.Ceiling
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -1774,7 +1535,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
