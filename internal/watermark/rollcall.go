@@ -185,14 +185,15 @@ func (s *State) reopenRolls(in *Intake, how lossKind, shard Shard) {
 		// A roll that the previous loss did not reopen has been answered.
 		previous = max(previous, l.at)
 		if l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
-			l.reopen(s.now, s.Clock(), how != restarted, s.counterFor(l, shard))
+			l.reopen(s.now, s.Clock(), how != restarted || s.now < l.at+reachBack, s.counterFor(l, shard))
 		}
 	}
 }
 
-// reopen is for the tenants whose series have not turned up. If the intake now stays away, it is also
-// for those whose series turned up only there, since older requests may still have been backing off.
-func (l *loss) reopen(now, clock int64, away bool, count seriesCounter) {
+// reopen is for the tenants whose series have not turned up. Older requests may still have been backing off even if they
+// have, so with strict set it is also for those whose series turned up only there. That is so if the intake now stays
+// away. For one that is back already it is so only at first, or a crash loop would hold its senders' tenants throughout.
+func (l *loss) reopen(now, clock int64, strict bool, count seriesCounter) {
 	missing := l.missingSince(l.clock-Recent, count)
 	back := l.back
 	stayed := count.awaited(uint32(l.intake), l.clock-Recent)
@@ -205,7 +206,7 @@ func (l *loss) reopen(now, clock int64, away bool, count seriesCounter) {
 			continue
 		}
 		awaited := missing[tenant]
-		if away && r.tail >= back {
+		if strict && r.tail >= back {
 			awaited = stayed[tenant]
 		}
 		if awaited*10 <= r.series {
