@@ -33,7 +33,7 @@ so that memory is now by generation.
 
 ## Measured
 
-On three nodes with a bucket, deleting series took 5 ms and deleting a tenant 1.5 s, of which one second is a deliberate wait. A scan of every file for the deleted label values found none in the caches after 11 s, and none in the bucket after 71 s.
+On three nodes with a bucket, deleting series took 5 ms and deleting a tenant 1.5 s, of which one second is a deliberate wait. A scan of every file for the deleted label values found none in the caches after 11 s, none in the bucket after 71 s, and none anywhere, write-ahead logs included, after 302 s.
 
 ## Stored bytes
 

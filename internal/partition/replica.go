@@ -21,7 +21,7 @@ import (
 
 // FormatVersion is the first byte of every entry and of the snapshot. The data folder has a version of its own, but
 // a snapshot also leaves that folder in a backup, and must then still be recognized as another release's.
-const FormatVersion = 4
+const FormatVersion = 5
 
 // The kinds of entry.
 const (

@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
 // Selection names series and a span of time.
@@ -62,8 +63,8 @@ type selectedShard struct {
 	tombstones tombstones
 }
 
-// match looks a Selection up in the index. The finder must be released.
-func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
+// newFinder returns a finder that has no shards if the node has never held the tenant. It must be released.
+func (s *Store) newFinder(sel Selection) (*finder, error) {
 	f := s.finders.Get().(*finder)
 	f.sel = sel
 	f.shards = f.shards[:0]
@@ -91,7 +92,16 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	}
 	f.view = ix.View()
 	f.viewed = true
-	err := f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
+	return f, nil
+}
+
+// match looks a Selection up in the index. The finder must be released.
+func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
+	f, err := s.newFinder(sel)
+	if err != nil || !f.viewed {
+		return f, err
+	}
+	err = f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
 	if err == nil && sel.Room != nil {
 		matched := 0
 		for i := range f.shards {
@@ -149,11 +159,30 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 // meantime. It may visit an incarnation again, and once for each block that has points
 // of it, with its lifetime there. It fails if the shard is closed.
 func (f *finder) searchDisk(ctx context.Context, i int, visit func(diskindex.Series) error) error {
+	return f.searchIndexes(ctx, i, func(index *table.Table, q diskindex.Query, deleted tombstones) error {
+		return f.findIn(ctx, index, q, deleted, visit)
+	})
+}
+
+func (f *finder) findIn(ctx context.Context, index *table.Table, q diskindex.Query, deleted tombstones, visit func(diskindex.Series) error) error {
+	return f.diskSearch.Find(ctx, index, q, func(s diskindex.Series) error {
+		if hidden, err := deleted.hide(ctx, &s); hidden || err != nil {
+			return err
+		}
+		return visit(s)
+	})
+}
+
+// An indexSearch reads one on-disk index, given the tombstones that concern it. It may be repeated.
+type indexSearch func(index *table.Table, q diskindex.Query, deleted tombstones) error
+
+// searchIndexes is searchDisk for any way of reading the blocks' indexes and the index files.
+func (f *finder) searchIndexes(ctx context.Context, i int, search indexSearch) error {
 	p := &f.shards[i]
 	var missed misses
 	searched := map[*sealedBlock]bool{}
 	for p.evictedMaxT.Load() >= p.minT {
-		again, err := p.settle(ctx, &missed, f.searchDiskOnce(ctx, p, &missed, searched, visit))
+		again, err := p.settle(ctx, &missed, f.searchIndexesOnce(p, &missed, searched, search))
 		if !again {
 			return err
 		}
@@ -161,9 +190,7 @@ func (f *finder) searchDisk(ctx context.Context, i int, visit func(diskindex.Ser
 	return nil
 }
 
-func (f *finder) searchDiskOnce(
-	ctx context.Context, p *selectedShard, missed *misses, searched map[*sealedBlock]bool, visit func(diskindex.Series) error,
-) error {
+func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched map[*sealedBlock]bool, search indexSearch) error {
 	var t tenant
 	p.mu.RLock()
 	closed := p.closed
@@ -188,7 +215,7 @@ func (f *finder) searchDiskOnce(
 		}
 		index, err := b.open()
 		if err == nil {
-			err = f.diskSearch.Find(ctx, index, q, p.tombstones.hiding(ctx, b.Purged, visit))
+			err = search(index, q, p.tombstones.after(b.Purged))
 		}
 		searched[b] = err == nil
 		if err := missed.note(p.Shard, served, b, err); err != nil {
@@ -197,7 +224,7 @@ func (f *finder) searchDiskOnce(
 	}
 	for i := 0; i < len(files) && !missed.retry; i++ {
 		if files[i].overlaps(t.number, p.minT, f.sel.MaxT) {
-			if err := f.diskSearch.Find(ctx, files[i].Table, q, p.tombstones.hiding(ctx, files[i].period-1, visit)); err != nil {
+			if err := search(files[i].Table, q, p.tombstones.after(files[i].period-1)); err != nil {
 				return err
 			}
 		}

@@ -12,70 +12,148 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
+	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
 // LabelNames lists, sorted, the label names of the selected series.
 func (s *Store) LabelNames(ctx context.Context, sel Selection) ([]string, error) {
-	return s.distinct(ctx, sel, func(name, _ []byte) []byte { return name })
+	return s.list(ctx, sel, &lister{names: true})
 }
 
 // LabelValues lists, sorted, the values that the selected series have for a label.
 func (s *Store) LabelValues(ctx context.Context, sel Selection, name string) ([]string, error) {
-	sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: name})
-	return s.distinct(ctx, sel, func(n, value []byte) []byte {
-		if string(n) != name {
-			return nil
-		}
-		return value
-	})
+	if len(sel.Matchers) > 0 {
+		sel.Matchers = append(slices.Clip(sel.Matchers), &labels.Matcher{Type: labels.MatchNotEqual, Name: name})
+	}
+	return s.list(ctx, sel, &lister{name: name})
 }
 
-// distinct gathers what pick makes of each label of the selected series.
-func (s *Store) distinct(ctx context.Context, sel Selection, pick func(name, value []byte) []byte) ([]string, error) {
-	f, err := s.match(ctx, sel)
+// A lister gathers label names, or the values of one label. With matchers it has to find the series, and read their
+// labels. Without any, as when a dashboard lists the metrics, it goes by the labels, and leaves most series alone.
+type lister struct {
+	*finder
+	names bool
+	name  string
+	seen  map[string]struct{}
+}
+
+func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string, err error) {
+	l.seen = map[string]struct{}{}
+	count := l.countMatching
+	if len(sel.Matchers) > 0 {
+		l.finder, err = s.match(ctx, sel)
+	} else {
+		l.finder, err = s.newFinder(sel)
+		count = l.countOccurring
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer s.release(f)
-	seen := map[string]struct{}{}
-	note := func(name, value []byte) error {
-		const bytesPerEntry = 64
-		picked := pick(name, value)
-		if _, ok := seen[string(picked)]; ok || picked == nil {
-			return nil
-		}
-		seen[string(picked)] = struct{}{}
-		return sel.hold(bytesPerEntry + len(picked))
+	defer s.release(l.finder)
+	if len(l.shards) == 0 {
+		return nil, nil
 	}
-	counter := f.view.NewLabelCounter()
+	counter, err := count(ctx)
+	if err == nil {
+		err = counter.Each(ctx, nil, func(name, value []byte, _, _ int) error { return l.addLabel(name, value) })
+	}
+	for i := 0; i < len(l.shards) && err == nil; i++ {
+		err = l.searchIndexes(ctx, i, func(file *table.Table, q diskindex.Query, deleted tombstones) error {
+			return l.addFrom(ctx, file, q, deleted)
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	list := slices.Collect(maps.Keys(l.seen))
+	return list, ctxsort.Func(ctx, list, strings.Compare)
+}
+
+func (l *lister) add(item []byte) error {
+	const bytesPerEntry = 64
+	if _, ok := l.seen[string(item)]; ok {
+		return nil
+	}
+	l.seen[string(item)] = struct{}{}
+	return l.sel.hold(bytesPerEntry + len(item))
+}
+
+func (l *lister) addLabel(name, value []byte) error {
+	if l.names {
+		return l.add(name)
+	}
+	if string(name) == l.name {
+		return l.add(value)
+	}
+	return nil
+}
+
+// countMatching counts the labels of the matching series in memory.
+func (l *lister) countMatching(ctx context.Context) (*index.LabelCounter, error) {
+	counter := l.view.NewLabelCounter()
 	var docs []index.Doc
-	for i := range f.shards {
+	for i := range l.shards {
 		docs = docs[:0]
-		err := f.searchMemory(ctx, i, func(doc index.Doc, _ uint32, _ *seriestable.Record) bool {
+		err := l.searchMemory(ctx, i, func(doc index.Doc, _ uint32, _ *seriestable.Record) bool {
 			docs = append(docs, doc)
 			return true
 		})
+		if err == nil {
+			err = counter.Add(ctx, docs)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if err := counter.Add(ctx, docs); err != nil {
+	}
+	return counter, nil
+}
+
+// countOccurring counts the labels of enough of the series in memory to find all that are wanted.
+func (l *lister) countOccurring(ctx context.Context) (*index.LabelCounter, error) {
+	if l.sel.Room != nil {
+		// It keeps a few bytes for each series, which is a fraction of what a match does.
+		if err := l.sel.Room(l.view.Len() / 2); err != nil {
 			return nil, err
 		}
-		err = f.searchDisk(ctx, i, func(s diskindex.Series) error {
+	}
+	listing := l.view.NewListing(l.sel.Partitions, l.keepAlive)
+	if l.names {
+		return listing.Names(ctx)
+	}
+	return listing.Values(ctx, l.name)
+}
+
+// keepAlive returns those of some series of the ith shard that have lived in the span.
+func (l *lister) keepAlive(i int, series []index.Candidate) []index.Candidate {
+	p := &l.shards[i]
+	during := seriestable.Between(p.minT, l.sel.MaxT)
+	alive := series[:0]
+	for some := range slices.Chunk(series, seriesPerLock) {
+		p.mu.RLock()
+		for _, c := range some {
+			if p.table.HasKey(c.Slot, c.Key) && p.table.Get(c.Slot).Lifetime.Overlaps(during) {
+				alive = append(alive, c)
+			}
+		}
+		p.mu.RUnlock()
+	}
+	return alive
+}
+
+// addFrom reads an on-disk index. Its rows of labels know nothing of deletions, so it reads the series until those are purged.
+func (l *lister) addFrom(ctx context.Context, file *table.Table, q diskindex.Query, deleted tombstones) error {
+	switch {
+	case len(q.Matchers) > 0 || len(deleted) > 0:
+		return l.findIn(ctx, file, q, deleted, func(s diskindex.Series) error {
 			for name, value := range s.Labels.All() {
-				if err := note(name, value); err != nil {
+				if err := l.addLabel(name, value); err != nil {
 					return err
 				}
 			}
 			return ctx.Err()
 		})
-		if err != nil {
-			return nil, err
-		}
+	case l.names:
+		return l.diskSearch.Names(ctx, file, q.Tenant, q.During, l.add)
 	}
-	if err := counter.Each(ctx, nil, func(name, value []byte, _, _ int) error { return note(name, value) }); err != nil {
-		return nil, err
-	}
-	list := slices.Collect(maps.Keys(seen))
-	return list, ctxsort.Func(ctx, list, strings.Compare)
+	return l.diskSearch.Values(ctx, file, q.Tenant, l.name, q.During, l.add)
 }

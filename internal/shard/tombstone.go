@@ -124,23 +124,17 @@ func (ts tombstones) erase(points *chunk.Points, from int, purged uint64) {
 	}
 }
 
-// hiding returns a visitor of an on-disk index that passes over the series of which nothing is left there.
-func (ts tombstones) hiding(ctx context.Context, purged uint64, visit func(diskindex.Series) error) func(diskindex.Series) error {
-	ts = ts.after(purged)
-	if len(ts) == 0 {
-		return visit
-	}
-	return func(s diskindex.Series) error {
-		for _, t := range ts {
-			if !t.spans(s.Lifetime) {
-				continue
-			}
-			if matched, err := t.matches(ctx, s.Labels); matched || err != nil {
-				return err
-			}
+// hide reports whether nothing is left of a series in an on-disk index. The tombstones must all concern that index.
+func (ts tombstones) hide(ctx context.Context, s *diskindex.Series) (bool, error) {
+	for _, t := range ts {
+		if !t.spans(s.Lifetime) {
+			continue
 		}
-		return visit(s)
+		if matched, err := t.matches(ctx, s.Labels); matched || err != nil {
+			return matched, err
+		}
 	}
+	return false, nil
 }
 
 // tombstones needs no lock. They are set under the lock, after the files that go with them.

@@ -1,9 +1,9 @@
 // Package diskindex finds series by their labels in a table. It is the index of a block, and
 // of the index files that list the series that a shard has evicted from memory.
 //
-// There are two kinds of row for each tenant: one for each series, and a posting for each
-// label of each series. Keys put the series of a metric together, both among the series and
-// under each label.
+// There are three kinds of row for each tenant: one for each series, a posting for each label of
+// each series, and one for each distinct label and name, by which those are listed. Keys put the
+// series of a metric together, both among the series and under each label.
 package diskindex
 
 import (
@@ -12,7 +12,9 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -33,13 +35,19 @@ type Series struct {
 type Writer struct {
 	table      *table.Writer
 	tenant     uint32
-	postings   map[string]*[]seriestable.Key
+	postings   map[string]*postings
 	key, value []byte
+}
+
+// postings are the series that have one label, and the span of their lifetimes.
+type postings struct {
+	keys     []seriestable.Key
+	lifetime seriestable.Lifetime
 }
 
 // NewWriter writes to an empty table.
 func NewWriter(t *table.Writer) *Writer {
-	return &Writer{table: t, postings: map[string]*[]seriestable.Key{}}
+	return &Writer{table: t, postings: map[string]*postings{}}
 }
 
 // Add appends a series. They must come in order of tenant, then of key.
@@ -58,26 +66,51 @@ func (w *Writer) Add(tenant uint32, s Series) {
 	for l := s.Labels; len(l) > 0; {
 		_, _, rest, _ := l.Next()
 		pair := l[:len(l)-len(rest)]
-		keys := w.postings[string(pair)]
-		if keys == nil {
-			keys = new([]seriestable.Key)
-			w.postings[string(pair)] = keys
+		p := w.postings[string(pair)]
+		if p == nil {
+			p = &postings{lifetime: s.Lifetime}
+			w.postings[string(pair)] = p
 		}
-		*keys = append(*keys, s.Key)
+		p.keys = append(p.keys, s.Key)
+		p.lifetime = p.lifetime.Union(s.Lifetime)
 		l = rest
 	}
 }
 
 // Flush must follow the last Add.
 func (w *Writer) Flush() {
-	for _, pair := range slices.Sorted(maps.Keys(w.postings)) {
+	pairs := slices.Sorted(maps.Keys(w.postings))
+	for _, pair := range pairs {
 		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), table.PostingRow), pair...)
-		for _, key := range *w.postings[pair] {
+		for _, key := range w.postings[pair].keys {
 			w.key = appendKey(prefix, key)
 			w.table.Add(w.key, nil)
 		}
 	}
+	w.addLabelRows(pairs)
 	clear(w.postings)
+}
+
+// addLabelRows takes the pairs in order, in which those of one name are neighbours.
+func (w *Writer) addLabelRows(pairs []string) {
+	for rest := pairs; len(rest) > 0; {
+		name, _, _, _ := model.Labels(rest[0]).Next()
+		prefix := string(codec.AppendBytes(nil, name))
+		lifetime := seriestable.EmptyLifetime()
+		for ; len(rest) > 0 && strings.HasPrefix(rest[0], prefix); rest = rest[1:] {
+			lifetime = lifetime.Union(w.postings[rest[0]].lifetime)
+		}
+		w.addLabelRow(append(labelPrefix(w.key[:0], w.tenant, ""), prefix...), lifetime)
+	}
+	for _, pair := range pairs {
+		w.addLabelRow(append(append(table.AppendTenant(w.key[:0], w.tenant), table.LabelRow), pair...), w.postings[pair].lifetime)
+	}
+}
+
+func (w *Writer) addLabelRow(key []byte, lifetime seriestable.Lifetime) {
+	w.key = key
+	w.value = codec.AppendVarints(w.value[:0], int64(lifetime.First), int64(lifetime.Last))
+	w.table.Add(w.key, w.value)
 }
 
 func appendKey(dst []byte, key seriestable.Key) []byte {

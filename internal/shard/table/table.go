@@ -48,6 +48,7 @@ const (
 	ChunkRow byte = iota
 	SeriesRow
 	PostingRow
+	LabelRow
 	TenantNameRow
 )
 

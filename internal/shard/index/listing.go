@@ -1,0 +1,203 @@
+package index
+
+import (
+	"context"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+const (
+	// A Listing works through lists of postings only while they are this many times shorter than the list of all docs,
+	// which it can read in order.
+	scanAdvantage = 8
+	// valuesPerName is how many of a name's oldest values, and of its newest, are sampled.
+	valuesPerName = 4
+	docsPerBatch  = 16 * seriesPerLock
+)
+
+// A Listing finds which labels occur among the series of some partitions that pass a test, such as having lived in a
+// span of time. Testing every series would be simple, but one series that passes is enough to show that a label
+// occurs. So it first tests the oldest and the newest series of each label, and then only those of the labels
+// that are still in question.
+type Listing struct {
+	search  Search
+	counter *LabelCounter
+	passes  func(partition int, series []Candidate) []Candidate
+
+	byPartition [][]Candidate
+	docs        []Doc
+}
+
+// A Candidate is a series that a Listing wants tested.
+type Candidate struct {
+	Ref
+	doc Doc
+}
+
+// NewListing returns a Listing, for use until the view is closed. passes is given some series of the ith partition,
+// and returns those that pass. It may filter them in place, and is called without the index's lock.
+func (v View) NewListing(partitions []model.Partition, passes func(i int, series []Candidate) []Candidate) *Listing {
+	l := &Listing{search: Search{view: v}, counter: v.NewLabelCounter(), passes: passes, byPartition: make([][]Candidate, len(partitions))}
+	l.search.rank(partitions)
+	return l
+}
+
+// Len is at least the number of series in the view.
+func (v View) Len() int {
+	v.ix.mu.RLock()
+	defer v.ix.mu.RUnlock()
+	return len(v.docs)
+}
+
+// Values returns a counter that has every value of a label that occurs, and other labels that do.
+func (l *Listing) Values(ctx context.Context, name string) (*LabelCounter, error) {
+	id, values, ok := l.search.lookUp(name, "")
+	if !ok {
+		return l.counter, nil
+	}
+	if values > l.search.view.Len()/scanAdvantage {
+		return l.counter, l.testAll(ctx)
+	}
+	pairs := l.search.readList(nil, id)
+	if err := l.testEnds(ctx, pairs); err != nil {
+		return nil, err
+	}
+	return l.counter, l.testPostings(ctx, slices.DeleteFunc(pairs, l.counter.has))
+}
+
+// Names returns a counter that has a label of every name that occurs, and only labels that do.
+func (l *Listing) Names(ctx context.Context) (*LabelCounter, error) {
+	var pairsByName [][]uint32
+	var sample []uint32
+	for _, name := range l.search.view.names() {
+		pairs := l.search.readList(nil, name)
+		pairsByName = append(pairsByName, pairs)
+		oldest := min(valuesPerName, len(pairs))
+		sample = append(sample, pairs[:oldest]...)
+		sample = append(sample, pairs[max(oldest, len(pairs)-valuesPerName):]...)
+	}
+	if err := l.testEnds(ctx, sample); err != nil {
+		return nil, err
+	}
+	var inQuestion []uint32
+	for _, pairs := range pairsByName {
+		if !slices.ContainsFunc(pairs, l.counter.has) {
+			inQuestion = append(inQuestion, pairs...)
+		}
+	}
+	return l.counter, l.testPostings(ctx, inQuestion)
+}
+
+func (v View) names() (ids []uint32) {
+	for id, more := 0, true; more; {
+		v.ix.mu.RLock()
+		for end := min(id+docsPerBatch, len(v.pairs)); id < end; id++ {
+			// A name is interned after its first pair, so none has the number 0.
+			if v.pairs[id].name == 0 {
+				ids = append(ids, uint32(id))
+			}
+		}
+		more = id < len(v.pairs)
+		v.ix.mu.RUnlock()
+	}
+	return ids
+}
+
+func (t *LabelCounter) has(pair uint32) bool { return int(pair) < len(t.counts) && t.counts[pair] > 0 }
+
+// testEnds tests the oldest and the newest series that each pair has in the partitions, unless it is known to occur.
+func (l *Listing) testEnds(ctx context.Context, pairs []uint32) error {
+	v := l.search.view
+	owned := func(d Doc) bool { return l.search.rankOf(v.owners[d]) > 0 }
+	var postings, ends []Doc
+	read := 0
+	for i, pair := range pairs {
+		if !l.counter.has(pair) {
+			postings = l.search.readList(postings[:0], pair)
+			read += len(postings)
+			v.ix.mu.RLock()
+			if first := slices.IndexFunc(postings, owned); first >= 0 {
+				last := len(postings) - 1
+				for !owned(postings[last]) {
+					last--
+				}
+				ends = append(ends, postings[first], postings[last])
+			}
+			v.ix.mu.RUnlock()
+		}
+		// A series that passes also settles its other labels, whose lists then need not be read.
+		if read >= docsPerBatch || i == len(pairs)-1 {
+			if err := l.test(ctx, ends); err != nil {
+				return err
+			}
+			ends = ends[:0]
+			read = 0
+		}
+	}
+	return nil
+}
+
+// testPostings tests at least all the series that have any of some pairs.
+func (l *Listing) testPostings(ctx context.Context, pairs []uint32) error {
+	v := l.search.view
+	most := v.Len() / scanAdvantage
+	postings := len(pairs)
+	if postings <= most {
+		postings = 0
+		v.each(pairs, func(id uint32) { postings += int(v.pairs[id].count) })
+	}
+	if postings > most {
+		return l.testAll(ctx)
+	}
+	var docs []Doc
+	for _, pair := range pairs {
+		docs = l.search.readList(docs, pair)
+	}
+	for some := range slices.Chunk(docs, docsPerBatch) {
+		if err := l.test(ctx, some); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Listing) testAll(ctx context.Context) error {
+	docs := make([]Doc, 0, docsPerBatch)
+	for start, end := 0, l.search.view.Len(); start < end; start += docsPerBatch {
+		docs = docs[:0]
+		for d := start; d < min(start+docsPerBatch, end); d++ {
+			docs = append(docs, Doc(d))
+		}
+		if err := l.test(ctx, docs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// test counts the labels of those of some docs that are in the partitions, and pass.
+func (l *Listing) test(ctx context.Context, docs []Doc) error {
+	v := l.search.view
+	v.ix.mu.RLock()
+	for _, d := range docs {
+		if rank := l.search.rankOf(v.owners[d]); rank > 0 {
+			l.byPartition[rank-1] = append(l.byPartition[rank-1], Candidate{Ref{v.docs[d].key, v.docs[d].slot}, d})
+		}
+	}
+	v.ix.mu.RUnlock()
+	l.docs = l.docs[:0]
+	for i, series := range l.byPartition {
+		if len(series) == 0 {
+			continue
+		}
+		for _, c := range l.passes(i, series) {
+			l.docs = append(l.docs, c.doc)
+		}
+		l.byPartition[i] = series[:0]
+	}
+	if err := l.counter.Add(ctx, l.docs); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
