@@ -90,7 +90,7 @@ func TestAFewSendersThatWaitForTheirAnswersDoNotWaitForTheFlushInterval(t *testi
 	})
 }
 
-func TestABusyNodeSendsOnEveryThirdFlush(t *testing.T) {
+func TestABusyNodeSendsFewerMessages(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		post := func(int) response { return c.post("team", hosts("up", 0, 30, time.Now(), 1)) }
 		messages := func(requests int) int64 {
@@ -102,7 +102,7 @@ func TestABusyNodeSendsOnEveryThirdFlush(t *testing.T) {
 		messages(2000)
 		crowded := messages(800)
 		time.Sleep(time.Minute)
-		require.InEpsilon(t, 3, float64(messages(800))/float64(crowded), 0.2)
+		require.InEpsilon(t, 24.0/16, float64(messages(800))/float64(crowded), 0.2)
 	})
 }
 

@@ -11,12 +11,6 @@ const (
 	// flushInterval divides the second, so that the heartbeats, which are sent on the second, share a group commit
 	// with a flush.
 	flushInterval = time.Second / 24
-	// A group commit costs much the same whatever it carries, so a busy node flushes a third as often.
-	busyFlushInterval = 3 * flushInterval
-
-	// A node becomes busy when busyRate requests a second wait for a flush, and stays so until they fall to calmRate.
-	busyRate, calmRate = 250, 200
-
 	// A message tells its leader how long to linger for other intakes' messages before a group commit. The messages of
 	// one flush arrive within flushLinger of each other, or staggeredLinger if flushes are staggered. defaultLinger is
 	// not a duration: it leaves the choice to the leader.
@@ -28,6 +22,19 @@ const (
 	// With more than maxEagerRequests open, waiting for the flush pays however they arrive.
 	maxEagerRequests = 64
 )
+
+// intervalFor returns the flush interval of a node at which so many requests a second wait for a flush. A group commit
+// costs much the same whatever it carries, so a busier node flushes less often. Every interval divides an eighth of a
+// second, so intakes that have chosen different ones still flush together that often.
+func intervalFor(rate float64) time.Duration {
+	switch {
+	case rate >= 2000:
+		return time.Second / 8
+	case rate >= 250:
+		return time.Second / 16
+	}
+	return flushInterval
+}
 
 // A stagger says that from so many leaders on, each is sent to only on one flush in period.
 //
@@ -52,7 +59,8 @@ type batchPolicy struct {
 	eagerUntil      time.Duration
 	concurrentUntil time.Duration // a second after requests last overlapped
 
-	busy     bool
+	// byRate is the interval that the rate of requests called for in the last second.
+	byRate   time.Duration
 	requests int
 	since    time.Duration
 
@@ -133,11 +141,12 @@ func (p *batchPolicy) endFlush(to []rpc.NodeID, mono time.Duration) {
 	p.leaders = p.leaders[:0]
 }
 
-// untilFlush returns the time from now to the next flush. Once a second it also decides whether the node is busy.
+// untilFlush returns the time from now to the next flush. Once a second it also chooses the interval.
 func (p *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Duration {
 	if span := mono - p.since; span >= time.Second {
 		rate := float64(p.requests) / span.Seconds()
-		p.busy = rate >= busyRate || (p.busy && rate > calmRate)
+		// The interval shortens again only once the rate is a fifth below the threshold.
+		p.byRate = min(max(p.byRate, intervalFor(rate)), intervalFor(rate*1.25))
 		p.requests = 0
 		p.since = mono
 	}
@@ -158,8 +167,8 @@ func (p *batchPolicy) linger(mono time.Duration, onTimer bool) time.Duration {
 }
 
 func (p *batchPolicy) interval(mono time.Duration) time.Duration {
-	if p.busy && p.period(mono) == 1 {
-		return busyFlushInterval
+	if p.period(mono) == 1 {
+		return max(p.byRate, flushInterval)
 	}
 	return flushInterval
 }

@@ -85,3 +85,15 @@ func TestRequestsThatComeAtRandomAreBackOnTheFlushIntervalWithinSeconds(t *testi
 		require.Less(t, float64(early), rate*span.Seconds()/100, "at %v a second", rate)
 	}
 }
+
+func TestABusierNodeFlushesLessOften(t *testing.T) {
+	var p batchPolicy
+	var now time.Duration
+	for _, second := range []struct{ requests, flushes int }{
+		{100, 24}, {800, 16}, {210, 16}, {190, 24}, {4000, 8}, {1700, 8}, {1500, 16}, {0, 24},
+	} {
+		p.requests = second.requests
+		now += time.Second
+		require.Equal(t, time.Second/time.Duration(second.flushes), p.untilFlush(time.Unix(0, 0), now), second.requests)
+	}
+}
