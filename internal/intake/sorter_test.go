@@ -64,10 +64,10 @@ func TestMakingBatchesAllocatesNothingOnceWarm(t *testing.T) {
 		job.sort(model.NewHasher(1, team.ID), team.Layout, batch)
 		job.begin(team)
 	}))
-	require.Len(t, job.outgoing, 8)
+	require.Len(t, job.outgoing, 2)
 }
 
-func BenchmarkMakingParcels(b *testing.B) {
+func BenchmarkMakingBatches(b *testing.B) {
 	var job write
 	team, batch := tenant.New("team", tenant.Defaults(), 1, 512), agentBatch()
 	for b.Loop() {

@@ -39,6 +39,14 @@ func FromStrings(pairs ...string) Labels { return FromPrometheus(labels.FromStri
 
 // Next splits off the first pair. If l is empty or malformed, ok is false.
 func (l Labels) Next() (name, value []byte, rest Labels, ok bool) {
+	// Nearly every name and value is short enough for its length to take one byte.
+	if len(l) > 0 && l[0] < 0x80 {
+		if at := 1 + int(l[0]); at < len(l) && l[at] < 0x80 {
+			if end := at + 1 + int(l[at]); end <= len(l) {
+				return l[1:at:at], l[at+1 : end : end], l[end:], true
+			}
+		}
+	}
 	name, rest, ok = l.field()
 	if ok {
 		value, rest, ok = rest.field()

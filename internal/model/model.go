@@ -8,6 +8,7 @@ package model
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -19,8 +20,13 @@ import (
 // machine.
 type Partition uint32
 
-// SeriesID is the 128-bit hash of a series' tenant and labels.
+// SeriesID is a 128-bit hash of a series' tenant and labels. Sixteen of its bits are the same for all the series of
+// one target: see TargetHash.
 type SeriesID struct{ Hi, Lo uint64 }
+
+// TargetHash is the hash of the labels that say which target the series was scraped from: instance, host and pod. A
+// series that has none of them is a target by itself.
+func (id SeriesID) TargetHash() uint16 { return uint16(id.Hi) }
 
 func (id SeriesID) String() string { return fmt.Sprintf("%016x%016x", id.Hi, id.Lo) }
 
@@ -43,7 +49,16 @@ func NewHasher(seed uint64, tenant string) Hasher {
 // ID hashes a label set.
 func (h Hasher) ID(l Labels) SeriesID {
 	sum := xxh3.Hash128Seed(l, h.seed)
-	return SeriesID{Hi: sum.Hi, Lo: sum.Lo}
+	id := SeriesID{Hi: sum.Hi, Lo: sum.Lo}
+	target := h.seed
+	for name, value, rest, ok := l.Next(); ok; name, value, rest, ok = rest.Next() {
+		switch string(name) {
+		case "host", "instance", "pod":
+			target = xxh3.HashSeed(value, target)
+			id.Hi = id.Hi&^math.MaxUint16 | target&math.MaxUint16
+		}
+	}
+	return id
 }
 
 // Point is one float measurement.

@@ -66,13 +66,24 @@ func (l Layout) Partitions() []model.Partition { return l.order }
 // Fixed reports whether the tenant was never resharded, so that Route ignores the timestamp.
 func (l Layout) Fixed() bool { return len(l.Spans) == 1 }
 
-// Route returns the partition of a series' point at time t.
+// partitionsPerTarget is how many partitions the series of one target are hashed over.
+//
+// An agent's request holds the series of one target, and each partition that it touches costs the cluster as much as
+// a dozen points do. If its series were hashed over all of the tenant's partitions, that would be most of the cost of a
+// write. But a target may have millions of series, and the fewer partitions it has, the hotter those run.
+const partitionsPerTarget = 2
+
+// Route returns the partition of a series' point at time t. The hash of the series' target picks partitionsPerTarget
+// neighbours in the tenant's shuffle, and the hash of its metric and all its labels picks one of those.
 func (l Layout) Route(id model.SeriesID, t int64) model.Partition {
 	i := len(l.Spans) - 1
 	for t < l.Spans[i].From {
 		i--
 	}
-	return l.order[(id.Hi>>32)*uint64(l.Spans[i].ShardSize)>>32]
+	size := uint32(l.Spans[i].ShardSize)
+	first := (uint32(id.TargetHash()) * size) >> 16
+	offset := uint32(id.Hi>>32) % partitionsPerTarget
+	return l.order[(first+offset)%size]
 }
 
 // releaseWindow is how long, in milliseconds, old partitions are told to release series after a span has settled.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -31,10 +32,28 @@ func TestALargeTenantUsesEachPartitionOnceAndEvenly(t *testing.T) {
 	}
 }
 
+func TestATargetsSeriesShareTwoPartitions(t *testing.T) {
+	l := NewLayout("a", 1, 512, FirstSpan(64))
+	hasher := model.NewHasher(1, "a")
+	spread := func(labels func(n string) model.Labels) int {
+		used := map[model.Partition]bool{}
+		for n := range 2000 {
+			used[l.Route(hasher.ID(labels(strconv.Itoa(n))), 0)] = true
+		}
+		return len(used)
+	}
+	for _, name := range []string{"instance", "host", "pod"} {
+		require.Equal(t, 2, spread(func(n string) model.Labels { return model.FromStrings("__name__", "m"+n, name, "one", "cpu", n) }), name)
+		require.Equal(t, 64, spread(func(n string) model.Labels { return model.FromStrings("__name__", "m", name, n) }), name)
+	}
+	require.Equal(t, 64, spread(func(n string) model.Labels { return model.FromStrings("instance", "kube-state-metrics", "pod", n) }))
+	require.Equal(t, 64, spread(func(n string) model.Labels { return model.FromStrings("__name__", "m"+n) }), "no target")
+}
+
 func TestReshardingMovesNoEarlierPoint(t *testing.T) {
 	narrow, wide := NewLayout("a", 1, 512, FirstSpan(8)), NewLayout("a", 1, 512, FirstSpan(8), Span{From: 1000, ShardSize: 64})
 	require.Equal(t, narrow.Partitions(), wide.Partitions()[:8])
-	id := model.SeriesID{Hi: math.MaxUint64}
+	id := model.SeriesID{Hi: math.MaxUint16}
 	for _, at := range []int64{math.MinInt64, 999} {
 		require.Equal(t, narrow.Route(id, at), wide.Route(id, at))
 	}
