@@ -21,8 +21,9 @@ import (
 const (
 	// loadTimeConstant smooths each partition's load, so that a short burst of series moves no replicas.
 	loadTimeConstant = 30 * time.Minute
-	// A tenant is resharded once it has had more than maxSeriesPerPartition for as long as reshardAfter. That is
-	// longer than the series of a burst stay active after it.
+	// A tenant is resharded once it has had more than maxSeriesPerPartition for reshardAfter. One that has n times as
+	// many waits only an nth of that time, so a very large tenant soon spreads over the cluster. At the default
+	// max_series the wait is 48 minutes, which is longer than the series of a burst stay active after it.
 	maxSeriesPerPartition = 100_000
 	reshardAfter          = 2 * time.Hour
 )
@@ -211,7 +212,7 @@ func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Dura
 		if series <= maxSeriesPerPartition*shardSize || shardSize == v.cluster.Partitions {
 			continue
 		}
-		large[t.ID] = j.large[t.ID] + elapsed
+		large[t.ID] = j.large[t.ID] + time.Duration(float64(elapsed)*float64(series)/float64(maxSeriesPerPartition*shardSize))
 		if large[t.ID] < reshardAfter {
 			continue
 		}

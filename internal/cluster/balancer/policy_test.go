@@ -92,10 +92,15 @@ func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
 		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: map[string]statuspoll.Usage{"a": {Series: series}}}}
 		return j.reshardings(v, tenants, d)
 	}
+	atTheDefaultLimit := settings.MaxSeries / tenant.Defaults().Partitions * settings.Partitions
 	for range 5 {
-		require.Empty(t, observe(3_000_000, time.Hour))
+		require.Empty(t, observe(atTheDefaultLimit, 45*time.Minute))
 		require.Empty(t, observe(1000, time.Minute))
 	}
 	require.Empty(t, observe(300_000, time.Hour))
 	require.JSONEq(t, "8", string(observe(300_000, time.Hour)[0].Configure.Overrides["partitions"]))
+
+	require.Empty(t, observe(1000, time.Minute))
+	require.Empty(t, observe(8_000_000, 2*time.Minute))
+	require.Len(t, observe(8_000_000, time.Minute), 1, "forty times too large, so it waits three minutes")
 }
