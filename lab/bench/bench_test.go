@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -81,6 +83,31 @@ func TestASystemThatForgetsFails(t *testing.T) {
 		require.Equal(t, broken, r.Audits.Wrong > 0)
 		require.EqualValues(t, queryTimeout.Milliseconds(), r.Phases[1].Latencies[allQueries].P50)
 	}
+}
+
+func TestAScenarioThatFailsStillLeavesAReport(t *testing.T) {
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8, Replicas: 1})
+	target, err := url.Parse(c.Nodes[0].URL)
+	require.NoError(t, err)
+	node := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/admin/tenants/") {
+			_, _ = io.WriteString(w, "not JSON")
+			return
+		}
+		node.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	r, err := execute(t, "--rules 0 --fill 1m --scenario burst --url "+proxy.URL)
+	require.ErrorContains(t, err, "did not finish: scenario burst")
+	require.Positive(t, r.Phases[1].Latencies[allQueries].Count)
+	require.Positive(t, r.Audits.Count)
+}
+
+func TestTheBenchmarkSaysWhenItIsTheLimit(t *testing.T) {
+	require.Empty(t, benchmarkLimit([]reading{{late: time.Millisecond, queued: 5}, {late: 15 * time.Millisecond, queued: 5}}))
+	require.Contains(t, benchmarkLimit([]reading{{late: 20 * time.Millisecond}, {late: 40 * time.Millisecond}}), "waited 30ms for a core")
+	require.Contains(t, benchmarkLimit([]reading{{queued: 5}, {queued: 12}}), "7 writes waited")
 }
 
 func TestBadFlagsAreExplained(t *testing.T) {

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -20,12 +22,15 @@ type reading struct {
 	servers, client, machine float64
 	resident, anonymous      uint64
 	backlog                  time.Duration
+	queued                   int64         // writes that have waited for a connection, since the run began
+	late                     time.Duration // how long after it was due the reading began
 }
 
 // A meter reads /proc twice a second. Where there is none, all its figures are zero.
 type meter struct {
 	pids    func() []int
 	backlog func() time.Duration
+	queued  func() int64
 
 	mu       sync.Mutex
 	spent    map[int]float64 // by every server process there has been
@@ -33,15 +38,17 @@ type meter struct {
 }
 
 func (m *meter) run(ctx context.Context) {
-	for m.read(); agents.Sleep(ctx, time.Second/2); {
-		m.read()
+	for due := time.Now(); agents.Sleep(ctx, time.Until(due)); due = time.Now().Add(time.Second / 2) {
+		// A goroutine that a timer woke runs ahead of the others. After yielding, it has waited as they do.
+		runtime.Gosched()
+		m.read(time.Since(due))
 	}
 }
 
-func (m *meter) read() {
+func (m *meter) read(late time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := reading{at: time.Now(), backlog: m.backlog()}
+	r := reading{at: time.Now(), backlog: m.backlog(), queued: m.queued(), late: late}
 	for _, pid := range m.pids() {
 		if cpu, status, ok := usage(pid); ok {
 			m.spent[pid] = cpu
@@ -84,6 +91,8 @@ type resources struct {
 	// The backlog is the age of the oldest point that an agent has not had acknowledged.
 	PeakBacklog float64 `json:"peak_backlog_seconds"`
 	LastBacklog float64 `json:"last_backlog_seconds"`
+	// BenchmarkLimit, if it is not empty, says why the phase's figures are in part the benchmark's own.
+	BenchmarkLimit string `json:"benchmark_limit,omitempty"`
 }
 
 func (m *meter) during(from, to time.Time) (res resources) {
@@ -105,7 +114,25 @@ func (m *meter) during(from, to time.Time) (res resources) {
 		res.AnonymousGiB = max(res.AnonymousGiB, round(float64(r.anonymous)/(1<<30)))
 		res.PeakBacklog = max(res.PeakBacklog, round(r.backlog.Seconds()))
 	}
+	res.BenchmarkLimit = benchmarkLimit(in)
 	return res
+}
+
+// benchmarkLimit says what kept the benchmark from offering its load on time during some readings, if anything did.
+func benchmarkLimit(in []reading) string {
+	const noticeable = 10 * time.Millisecond
+	var late time.Duration
+	for _, r := range in {
+		late += r.late / time.Duration(len(in))
+	}
+	if late > noticeable {
+		return fmt.Sprintf("its own work waited %v for a core on average; give it more cores, or spread it over machines with --part",
+			late.Round(time.Millisecond))
+	}
+	if queued := in[len(in)-1].queued - in[0].queued; queued > 0 {
+		return fmt.Sprintf("%d writes waited for one of its connections; raise its limit on open files, or use --part", queued)
+	}
+	return ""
 }
 
 func pidsNamed(names []string) (pids []int) {

@@ -38,8 +38,9 @@ type report struct {
 	// BytesPerPoint is for one replica, and includes logs and whatever is not yet compacted.
 	BytesPerPoint float64     `json:"disk_bytes_per_point"`
 	Problems      []string    `json:"problems,omitempty"`
-	Slowest       []slowQuery `json:"slowest_queries"`   // of each class, in the whole run
-	Crashed       []string    `json:"crashed,omitempty"` // the logs of nodes that ended by themselves
+	Unfinished    string      `json:"unfinished,omitempty"` // why the run ended early
+	Slowest       []slowQuery `json:"slowest_queries"`      // of each class, in the whole run
+	Crashed       []string    `json:"crashed,omitempty"`    // the logs of nodes that ended by themselves
 }
 
 // A phase is a stretch of the run, and what was measured in it.
@@ -232,6 +233,9 @@ func (r *report) failure() error {
 	if p := r.Pages; r.Wrong+p.False+p.Missed+p.FalseResolutions > 0 {
 		return fmt.Errorf("%d wrong answers, %d false pages, %d missed pages, %d false resolutions", r.Wrong, p.False, p.Missed, p.FalseResolutions)
 	}
+	if r.Unfinished != "" {
+		return fmt.Errorf("the run did not finish: %s", r.Unfinished)
+	}
 	return nil
 }
 
@@ -250,6 +254,9 @@ func (r *report) print(w io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "  !", problem)
 	}
+	if r.Unfinished != "" {
+		fmt.Fprintln(w, "  ! the run did not finish:", r.Unfinished)
+	}
 	printFindings(w, r.Findings)
 	fmt.Fprintf(w, "\n%s\n", r.summary())
 }
@@ -257,6 +264,9 @@ func (r *report) print(w io.Writer) {
 func (p *phase) print(w io.Writer) {
 	fmt.Fprintf(w, "\n%s: %.0f s, %d points/s, %.2f cores, %.2f GiB (benchmark %.1f cores, machine %.1f), backlog %.0f s at most and %.0f s at the end\n",
 		p.Name, p.Seconds, p.PointsPerSecond, p.Cores, p.PeakGiB, p.ClientCores, p.MachineCores, p.PeakBacklog, p.LastBacklog)
+	if p.BenchmarkLimit != "" {
+		fmt.Fprintln(w, "  ! the benchmark itself was a limit:", p.BenchmarkLimit)
+	}
 	if len(p.Latencies) == 0 {
 		return
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,12 +73,21 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	defer r.system.http.CloseIdleConnections()
 	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Token: o.token})
 	defer r.client.Close()
-	r.meter = &meter{pids: r.servers.pids, backlog: r.backlog, spent: map[int]float64{}}
+	r.meter = &meter{pids: r.servers.pids, backlog: r.backlog, queued: r.client.Queued, spent: map[int]float64{}}
 
-	if err := r.execute(ctx, "http://"+listener.Addr().String()); err != nil {
-		return nil, err
+	stopped := r.execute(ctx, "http://"+listener.Addr().String())
+	if len(r.phases) == 0 {
+		return nil, stopped
 	}
-	return r.report(), nil
+	// Once the history is in, whatever has been measured is reported, however the run ended.
+	if len(r.phases) == 1 {
+		r.phases = append(r.phases, &phase{Name: "catching up", from: r.phases[0].to, to: time.Now(), Figures: map[string]float64{}})
+	}
+	rep = r.report()
+	if stopped != nil {
+		rep.Unfinished = stopped.Error()
+	}
+	return rep, nil
 }
 
 func (r *run) execute(ctx context.Context, receiverURL string) error {
@@ -118,26 +128,20 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	if err := r.servers.confine(); err != nil {
 		return err
 	}
-	if err := r.measure(ctx); err != nil {
-		return err
+	err = r.measure(ctx)
+	if ctx.Err() == nil {
+		r.conclude(ctx)
 	}
-	r.conclude(ctx)
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
-// createTenants does what an operator would: it lifts the limits for the fill, and gives large
-// tenants a partition for every 2,000 series or so, which puts the largest on all 512.
+// createTenants lifts the limits for the fill, and tells each tenant where its alerts go.
 func (r *run) createTenants(ctx context.Context, receiverURL string) error {
 	if err := r.system.configure(ctx, "_default", ingestLimits(0)); err != nil {
 		return err
 	}
-	largest := len(r.fleet.Tenants[0].Hosts)
 	return forEach(ctx, r.fleet.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
-		width := 8
-		for width*2*largest <= r.partitions*len(t.Hosts) {
-			width *= 2
-		}
-		return r.system.configure(ctx, t.ID, settings{"partitions": min(width, r.partitions), "alertmanager_urls": []string{receiverURL}})
+		return r.system.configure(ctx, t.ID, settings{"alertmanager_urls": []string{receiverURL}})
 	})
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -128,12 +129,15 @@ func planScenarios(o options) (plan []step, err error) {
 // An scenarioRun is a scenario being played.
 type scenarioRun struct {
 	*run
-	ctx     context.Context // of the whole run
+	ctx     context.Context // until the scenario is given up
 	during  context.Context // of the scenario's phase
 	rate    float64
 	culprit int
 	phase   *phase
 }
+
+// scenarioOvertime is how long a scenario may take to undo its harm, after the time of its two phases.
+const scenarioOvertime = 30 * time.Minute
 
 func (r *run) play(ctx context.Context, s step) (err error) {
 	p := &phase{Name: s.name, fault: s.needs&fault != 0, Figures: map[string]float64{}}
@@ -151,11 +155,15 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 	}
 	during, cancel := context.WithTimeout(ctx, r.upset)
 	defer cancel()
-	acting, done := context.WithCancel(ctx)
+	acting, done := context.WithTimeout(ctx, r.upset+r.recovery+scenarioOvertime)
 	var actor errgroup.Group
 	actor.Go(func() error {
 		defer done()
-		return s.play(&scenarioRun{run: r, ctx: ctx, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+		err := s.play(&scenarioRun{run: r, ctx: acting, during: during, rate: s.rate, culprit: s.culprit, phase: p})
+		if errors.Is(acting.Err(), context.DeadlineExceeded) {
+			return fmt.Errorf("it was not over %v after its phases", scenarioOvertime)
+		}
+		return err
 	})
 
 	r.phases = append(r.phases, r.pass(ctx, p, r.upset))
