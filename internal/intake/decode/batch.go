@@ -263,6 +263,11 @@ func (b *Builder) End() {
 		b.labels = b.labels[:start]
 		return
 	}
+	b.keep(start)
+}
+
+// keep closes the open series, whose labels are valid and lie in the arena from start on.
+func (b *Builder) keep(start int) {
 	s := model.Series{
 		Labels:     slices.Clip(b.labels[start:]),
 		Points:     slices.Clip(b.points[b.open.points:]),
