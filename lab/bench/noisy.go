@@ -65,9 +65,9 @@ func (r *run) neighbours(ctx context.Context, id string) ([]bool, error) {
 
 const burstBatch = 2000 // series
 
-// burst is a bad deploy that puts a request's ID in a label. Each refused batch is sent again
+// burst is a bad deploy that puts a request's ID in a label, on so many hosts. Each refused batch is sent again
 // until the scenario ends, and afterwards a sample of the acknowledged ones is looked for.
-func (a *scenarioRun) burst(limits settings) error {
+func (a *scenarioRun) burst(limits settings, hosts int) error {
 	t := a.noisyTenant(a.culprit)
 	if err := a.system.configure(a.ctx, t.ID, limits); err != nil {
 		return err
@@ -80,7 +80,7 @@ func (a *scenarioRun) burst(limits settings) error {
 		if !agents.Sleep(a.during, time.Until(began.Add(time.Minute*time.Duration(i)/time.Duration(len(stored))))) {
 			break
 		}
-		wg.Go(func() { stored[i] = a.mint(t, name(i)) })
+		wg.Go(func() { stored[i] = a.mint(t, name(i), hosts) })
 	}
 	wg.Wait()
 
@@ -97,13 +97,13 @@ func (a *scenarioRun) burst(limits settings) error {
 	return nil
 }
 
-func (a *scenarioRun) mint(t *fleet.Tenant, batch string) bool {
+func (a *scenarioRun) mint(t *fleet.Tenant, batch string, hosts int) bool {
 	encoder := agents.NewEncoder()
 	now := time.Now().UnixMilli()
 	for i := range burstBatch {
 		encoder.AddPoint([]labels.Label{
 			{Name: "__name__", Value: "checkout_requests_total"}, {Name: "batch", Value: batch},
-			{Name: "env", Value: "production"}, {Name: "host", Value: fmt.Sprint("checkout-", i%50)},
+			{Name: "env", Value: "production"}, {Name: "host", Value: fmt.Sprint("checkout-", i%hosts)},
 			{Name: "region", Value: "us-east-1"}, {Name: "request_id", Value: fmt.Sprintf("%s-%08x", batch, uint32(i)*0x9e3779b9)},
 		}, now, 1)
 	}
