@@ -265,3 +265,9 @@ so garbage still decided whether a rule was set aside. The child now collects af
 The first run of `verify` with `bucket-damaged` (seed 10, with `--bucket`) failed: 49 objects stayed damaged, and the answers that needed them stayed marked. The fault flipped the same bits on the way in and on the way out,
 so the check that reads a block back after its upload saw the right bytes. When the fault ended, the bucket returned other bytes than it had just confirmed. That is a bucket that loses data at rest, which no check at upload can catch and
 which Tidemark does not promise to survive. Reads now flip a different bit from writes, so both are still damaged. The seed, the load and the checks are the same. A second reader has yet to judge this.
+
+## Hosts that write to two partitions
+
+Since [a target's series share two partitions](write-path.md), the same hosts reach fewer partitions. In most runs of `verify` the tenant whose partition is stalled has about 33 hosts on 4 or 8 partitions, so each still
+gets points in all but about one run in 10,000, and those runs were not changed. In `fan-out` and `three-failures` it is on 512, and its 330 series would have reached about 62 of them where they had reached 243. It now has 170 hosts there, which reach about 249.
+These figures are expected values, not counts. The change came with the feature and not after a failure. A second reader has yet to judge it.

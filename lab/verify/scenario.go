@@ -10,6 +10,10 @@ import (
 	"github.com/harborlight/tidemark/lab/verify/world"
 )
 
+// wideHosts is how many hosts a tenant on 512 partitions needs for about half of them to get points, since each host
+// writes to two.
+const wideHosts = 170
+
 // A Scenario is a fixed story, where a mixed run draws one.
 type Scenario struct {
 	Name, Story string
@@ -74,9 +78,9 @@ func Scenarios() []Scenario {
 		{Name: "overload", Story: "a tenant floods for 120 s while one node is paused and another killed; an odd seed gives it limits",
 			lanes: [][]scenarioStep{{{fault.Flood, 45, 120, 0}}, {{fault.Pause, 50, 20, 0}, {fault.Kill, 20, 30, 1}}}},
 		{Name: "fan-out", Story: "a tenant is on all 512 partitions, and one node's disk stalls, another is deaf and a third mute, for 40 s each",
-			partitions: 512, wide: true, lanes: [][]scenarioStep{{{fault.StalledDisk, 45, 40, 0}, {fault.Deaf, 20, 40, 1}, {fault.Mute, 20, 40, 2}}}},
+			partitions: 512, wide: true, world: world.Spec{Largest: wideHosts}, lanes: [][]scenarioStep{{{fault.StalledDisk, 45, 40, 0}, {fault.Deaf, 20, 40, 1}, {fault.Mute, 20, 40, 2}}}},
 		{Name: "three-failures", Story: "with a tenant on all 512 partitions: another mints series, a node's disk stalls, and a partition falls 90 s behind in a failover",
-			partitions: 512, wide: true,
+			partitions: 512, wide: true, world: world.Spec{Largest: wideHosts},
 			lanes: [][]scenarioStep{{{fault.Burst, 45, 60, 0}}, {{fault.StalledDisk, 135, 30, 1}, {fault.Failover, 105, 90, 0}}}},
 		{Name: "rolling-restart", Story: "behind a load balancer, every node is restarted as soon as the last is ready", lanes: one(fault.RollingRestart, 0)},
 		{Name: "zone-down", Story: "two of six nodes, a whole zone, are dead for 240 s", nodes: 6, zones: 3, lanes: one(fault.ZoneDown, 240)},
