@@ -111,6 +111,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [Fewer cores](cores.md): a longer beat and reading ahead, and reading requests together, which came out again (cc260e8).
 - [A surge of writes](peak-ingest.md): why readers felt it, and why the page cache was not to blame (8e9a76c).
 - [From 6 nodes to 1,000](scale.md): what gives way first at each size.
+- [Less work for each write](write-path.md): keeping a target's series together, and why there is no cache of requests and no HTTP/2.
 
 ## How we know
 

@@ -24,6 +24,19 @@ could not read a file without first reading the others. The statements were pack
 - The program rewrote `node/` to `server/` wherever it looked like a package, which included two paths inside the data folder in the docs. A reader caught it.
 - A test of a truncated log entry had the entry's version written into it as a number. When the version changed, the node refused the whole folder as another release's, and the test failed for the wrong reason. It now takes the version from the code.
 
+## Did it cost anything?
+
+Not that we could measure. We ran the stand-in on b60e70b, and on fbfa381, which has the new names, protobuf for control messages, and the safety fixes of the same day. They took turns on a quiet 32-core machine, with
+`--fill 2m --range 2m --warmup 22s --duration 20s`.
+
+| Three runs each | b60e70b | fbfa381 |
+|---|---|---|
+| Cores | 5.64, 5.75, 5.73 | 6.04, 5.55, 5.51 |
+| Query p99, ms | 26, 27, 30 | 38, 28, 27 |
+| Write p99, ms | 148, 147, 147 | 149, 146, 147 |
+
+That is a healthy cluster. In an overloaded one, where thousands of tenants are held, decoding the watermarks' entries from protobuf took a tenth of a node, so those are encoded by hand again (4278cdb).
+
 ## The key
 
 The older pages of this journal keep the old names.

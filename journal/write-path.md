@@ -1,0 +1,69 @@
+# Less work for each write
+
+**Problem.** A sixth of Harborlight (25 million series, 1.5 million points a second in 25,000 requests) took 15 of 16 cores, and the aim was 11. The profile had no peak. But in the stand-in's profile
+applying, the leaders' checks, Raft and forwarding together were a third of a node, and nearly all of that is paid for each *batch*, which is one request's points for one partition. A request has 60 points. In a tenant on 8 partitions that made
+8 batches, and on 512 it made 57, each with its own header, lock, lookups, ack and cache misses on three replicas.
+
+**How it was measured.** Six nodes on a quiet 32-core virtual machine, one run for each row. The runs are short, so they still pay for loading rules, and their panels cover two minutes and not an hour.
+
+    tidemark-lab bench --scale 5 --cpus 0-15 --fill 2m --range 2m --warmup 25s --duration 20s
+
+## Keeping a target's series together
+
+An agent's request holds the series of one target. So the labels that name the target (`instance`, `host` and `pod`) now pick a few of the tenant's partitions, and the hash of the metric and all the labels picks one of those.
+A request then makes a few batches however wide its tenant is, and its series lie side by side in each shard's memory. We tried it with a scratch build that read the number from its environment:
+
+| Partitions for each target | Tenants' shard sizes | Points a second | Cores | Write p99 | Seconds that the cores waited for the host's |
+|---|---|---|---|---|---|
+| all, as before | set by hand, up to 512 | 100,000 | 15.7 | 31 s | 183 |
+| 8 | the same | 831,000 | 15.8 | 28 s | 473 |
+| 8 | 8 for all | 1,125,000 | 15.5 | 6.4 s | 10 |
+| 1 | set by hand | **1,501,000** | **12.4** | 223 ms | 6 |
+
+The first two rows ran while the host was busy, so they say only that there was no room to spare. The third and fourth can be compared: with 8 the cluster fell behind, and with 1 it did not.
+
+We had expected 8 to be enough, and wanted it, because a tenant of the default size would then have been hashed exactly as before. **We chose 2.** With 1, the metric would have no say in a series' partition, and a target that mints millions of series would put them all in one.
+
+**The price.**
+
+- One target cannot use more than two partitions, and resharding does not help it. At the default `max_series` that is a million series in each, where it was 250,000. An exporter that speaks for many pods is spread by its `pod` label. One that has millions of series and none of
+  the three labels is spread as before. One that has millions under a single `instance` is the bad case.
+- A tenant with a handful of hosts loads its partitions unevenly, though such a tenant is too small for that to matter.
+- Sixteen bits of a series' ID are now the hash of its target, which leaves 112 to tell a target's series apart.
+- Two fault tests reached fewer partitions, and [were given more hosts](changed-fault-tests.md#hosts-that-write-to-two-partitions).
+
+## The flush interval
+
+At the stand-in a write's p99 was 147 ms, most of it the wait of up to 125 ms for the next flush. With fewer batches we could afford twice as many flushes. A node now flushes 16 times a second from 250 requests a second,
+and 8 times only from 2,000, where cores matter more. With 8 partitions for each target, one run of the stand-in then took 5.4 cores, against 5.5 to 6.0 before, and its write p99 was 79 ms.
+
+## Decoding
+
+Nearly every series that an agent sends has short ASCII labels in order, and one sample. For those, one pass now checks and copies the labels. Anything else takes the general path, which alone may call a series bad, and a fuzz test holds the two together.
+On a busy machine, three runs each:
+
+| Nanoseconds a point | |
+|---|---|
+| The general path | 171, 190, 277 |
+| One pass | 94, 107, 131 |
+| Hashing the labels into an ID, which follows either | 59, 75, 81 |
+| The least that a cache of request layouts would do on a hit, in place of both (CACHEHASH) | 50, 54, 62 |
+
+## What lost
+
+- **Recognising an agent's whole request.** We measured a lower bound: walk the request, hash its label bytes, find the agent among 416,000, and copy out 60 IDs. It would save about 130 ns of the 8,000 that a point costs the cluster. A load balancer sends each agent to every intake, so each intake would need
+  the IDs of all series: 400 MB at a sixth of Harborlight, and 2.4 GB at all of it. The memory is worth more.
+- **HTTP/2.** We timed a Go server that only reads 1,500 bytes and answers at the next eighth of a second, at 4,000 requests a second. A request took it 117, 129 and 135 µs of processor time over HTTP/1.1, and 198, 205 and 224 over HTTP/2.
+  At Harborlight that is ten more cores. It would also need a new proof that [no request lies unread](unread-requests.md), since Go's server starts a stream's handler without telling anyone, and a busy connection is never found empty. So it was not built,
+  and a load balancer still needs a connection for each write under way.
+- **Not decoding a batch at the leader.** All four decodings, the leader's and three replicas', are 3.8% of a node. One of them is worth that: a batch that cannot be decoded halts every replica.
+- **Dense series numbers in the log.** Not built. A batch now costs one hash lookup for about 30 series, since the others follow in the next slots, so there is little left for numbers to save.
+- **Taking turns among few leaders,** so that not every node is busy at once. Not tried.
+
+## Resharding sooner
+
+The benchmark used to give large tenants their partitions by hand. The balancer did it only after two hours, however large the tenant was. Now the wait shrinks in proportion: a tenant with 30 million series on 8 partitions waits 4 minutes,
+and one at the default `max_series` 48, which still outlasts a burst. We argued against two other ways, and built neither:
+
+- *At once.* Queries across the moment of a resharding fetch raw points, so they are slower, and a resharding cannot be undone. A burst should not cause that.
+- *From `max_series`, when the tenant is made.* That needs no resharding at all. But operators set huge limits, or none, to mean "do not stop me", and a small tenant on 512 partitions waits for all of them.
