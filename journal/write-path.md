@@ -67,3 +67,8 @@ and one at the default `max_series` 48, which still outlasts a burst. We argued 
 
 - *At once.* Queries across the moment of a resharding fetch raw points, so they are slower, and a resharding cannot be undone. A burst should not cause that.
 - *From `max_series`, when the tenant is made.* That needs no resharding at all. But operators set huge limits, or none, to mean "do not stop me", and a small tenant on 512 partitions waits for all of them.
+
+## Writes around a frozen node
+
+The last write that a frozen node held up had ended after 4.7 s, though the new leaders are elected in under 2. We did not trace those writes, but reading found a way. A write that brings a new series asks the tenant's quota owner, and an intake
+learned that the owner was frozen only by waiting 600 ms for it, whenever its first such write came. It now passes over any node that has stopped answering its writes.

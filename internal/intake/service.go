@@ -92,11 +92,11 @@ func New(cfg Config) *Service {
 		Name: "tidemark_processor_wait_seconds", Help: "How long work that is ready waits for a processor. Heavy writers are slowed when it rises.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 10),
 	})
-	s.limiter = limits.NewLimiter(limits.Config{Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Clock: cfg.Clock})
-	s.writer = &Writer{
-		limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog,
-		forwarder: forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics}),
-	}
+	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
+	s.limiter = limits.NewLimiter(limits.Config{
+		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
+	})
+	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, MemoryLimiter: s.memory, Metrics: cfg.Metrics,
 	})

@@ -132,6 +132,13 @@ func (fw *Forwarder) leaderOf(q *queue) rpc.NodeID {
 	return node
 }
 
+// Unresponsive reports whether the last call to a node failed, and it has not answered since.
+func (fw *Forwarder) Unresponsive(node rpc.NodeID) bool {
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	return fw.unresponsive[node]
+}
+
 func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 	fw.lastID++
 	c.id = fw.lastID

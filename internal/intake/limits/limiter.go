@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,7 +36,9 @@ type Config struct {
 	Placement Placement
 	// Active counts a tenant's series in this node's replica of p, and is false if there is none.
 	Active func(p model.Partition, tenant string) (int, bool)
-	Clock  clock.Clock
+	// Unresponsive reports whether a node has stopped answering writes. Such a node is not asked for quota.
+	Unresponsive func(rpc.NodeID) bool
+	Clock        clock.Clock
 }
 
 // A Limiter holds tenants to their limits. Every node has one, since it is also the node's QuotaOwner.
@@ -44,12 +47,13 @@ type Config struct {
 // with the quota owner's in the background, so no request waits for it. Only a
 // request that brings new series asks first.
 type Limiter struct {
-	network   Network
-	placement Placement
-	clock     clock.Clock
-	owner     *QuotaOwner
-	failed    failedNodes
-	tenants   sync.Map // of *tally, by tenant
+	network      Network
+	placement    Placement
+	clock        clock.Clock
+	owner        *QuotaOwner
+	unresponsive func(rpc.NodeID) bool
+	failed       failedNodes
+	tenants      sync.Map // of *tally, by tenant
 }
 
 // A tenantState is one intake's view of one tenant.
@@ -70,7 +74,7 @@ type tenantState struct {
 
 // NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.
 func NewLimiter(cfg Config) *Limiter {
-	return &Limiter{network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, owner: newQuotaOwner(cfg)}
+	return &Limiter{network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, unresponsive: cfg.Unresponsive, owner: newQuotaOwner(cfg)}
 }
 
 // Run frees the accounts of idle tenants until ctx ends.
@@ -271,7 +275,7 @@ func refuseSeries(t *tenant.Tenant, g *quotaGrant, culprit string) *Refusal {
 
 // ask takes a quota request to the first of the tenant's quota owners that answers, and in the end to this node's own.
 func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) quotaGrant {
-	owners := l.placement.Replicas(t.Layout.Partitions()[0])
+	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.Partitions()[0])), l.unresponsive)
 	for range owners {
 		node := l.failed.firstHealthy(owners, l.clock.Mono())
 		if node == 0 || node == l.network.Self() {

@@ -26,6 +26,7 @@ type world struct {
 	networks []*rpc.Network
 	limiters []*Limiter
 	tenant   *tenant.Tenant
+	frozen   rpc.NodeID
 
 	mu     sync.Mutex
 	stored map[model.Partition]map[model.SeriesID]bool
@@ -36,12 +37,14 @@ func newWorld(t *testing.T, change func(*tenant.Settings)) *world {
 	change(&settings)
 	w := &world{networks: rpctest.New(t, 4), tenant: tenant.New("team", settings, 1, 512), stored: map[model.Partition]map[model.SeriesID]bool{}}
 	for _, n := range w.networks {
-		w.limiters = append(w.limiters, NewLimiter(Config{Network: n, Placement: w, Active: w.active, Clock: clock.System()}))
+		w.limiters = append(w.limiters, NewLimiter(Config{Network: n, Placement: w, Active: w.active, Unresponsive: w.unresponsive, Clock: clock.System()}))
 	}
 	return w
 }
 
 func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2, 3} }
+
+func (w *world) unresponsive(node rpc.NodeID) bool { return node == w.frozen }
 
 func (w *world) active(p model.Partition, _ string) (int, bool) {
 	w.mu.Lock()
@@ -154,6 +157,21 @@ func TestAnotherQuotaOwnerTakesOver(t *testing.T) {
 		require.Nil(t, w.create(3, numbered("m", 70, 90)))
 		require.NotNil(t, w.create(2, numbered("m", 90, 120)))
 		require.Equal(t, 100, w.total())
+	})
+}
+
+func TestAQuotaOwnerThatIsKnownToBeFrozenIsNotWaitedFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		w.networks[0].Handle(methodQuota, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		w.frozen = 1
+		began := time.Now()
+		require.Nil(t, w.create(3, numbered("m", 0, 70)))
+		require.Less(t, time.Since(began), quotaTimeout)
+		require.NotNil(t, w.create(2, numbered("m", 70, 120)), "the next owner keeps the limit")
 	})
 }
 
