@@ -41,6 +41,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How to page for a breach that is over?](paging-after-an-outage.md) | Leave it firing for as long as it really fired | Sending both notices in order |
 | [What if rules read rules?](rules-that-read-rules.md) | Wait for the recording group's progress | Holding the watermark; one partition for both |
 | [How to schedule 400,000 rules?](scheduling-rules.md) | A heap for each tenant, released evenly | Each second's windows at once (before 181d8ec) |
+| [What does a small rule cost?](cost-of-a-rule.md) | A group is one query, and windows keep time with the writes | Even spreading (before 09f37dc); reading without a probe |
 
 ## Never lose a point
 
@@ -64,6 +65,8 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [How does a read see every write?](leaderless-reads.md) | Ask a majority of replicas | Ask the leader (a668157) |
 | [What if a node stalls during a query?](hedging.md) | Ask another once it is silent | Always asking two (ad7a933) |
 | [Where does PromQL run?](push-down.md) | On the nodes that have the points | All in one engine (80efd05) |
+| [And joins, subqueries and native histograms?](joins.md) | Broadcast the small side; otherwise join on all the coordinator's cores | Everything on one core (before b7cc083); a shuffle |
+| [Should a refreshed panel reuse its steps?](large-scans.md) | No: it would gain a factor of 2.6 at most | A result cache |
 | [Must a graph and a rule agree to the bit?](exact-answers.md) | Yes: Prometheus's own arithmetic, and exact sums | A cheaper formula for graphs (before ec94c9c) |
 | [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |

@@ -37,4 +37,4 @@ in each group it took 10 to 12 ms, since those leave the fast loop.
 **When only the graph needs the engine.** A range query can fall back to Prometheus's engine while the instant query does not: because of a native histogram or a value over 10^140 at another step,
 or a window function that is too much work over many steps. `TestAGraphThatNeedsTheEngineAgreesWithItsRules` found different bits for 10 of its 16 expressions, sums among them.
 Making both choose the same path is impossible, since a rule does not see the graph's other steps. So the engine now hands the floats of each group to the kernels' arithmetic, through a function that only Tidemark can call.
-A `sum` that never has a plan, such as one over a subquery, is left to the engine on both sides. That saves a pass over its samples, and its order shows only if values cancel by more than about 16 digits.
+A `sum` that never has a plan, such as one over a subquery with `@`, is left to the engine on both sides. That saves a pass over its samples, and its order shows only if values cancel by more than about 16 digits.

@@ -50,4 +50,4 @@ An hour of 22,000 series (3,700 for `timestamp`) on three nodes that shared four
 In a join, what is left is carrying every row to the asker. A sum could be taken below some of these joins, but that is exact only for finite values and would hide the errors that PromQL owes for duplicate series, so we did not try it.
 84,000 more random queries, with these shapes among them, found no difference from the engine.
 
-**Not done.** Native histograms and subqueries are not pushed down. There is no result cache.
+**Since then** [joins, subqueries and native histograms](joins.md) have moved to the nodes. There is [no result cache](large-scans.md).
