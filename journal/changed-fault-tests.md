@@ -247,6 +247,12 @@ The simulation's two scenarios of a load balancer that is down had always failed
 `verify` counts every alert that it does not know as a false page, and Tidemark now sends [`TidemarkSeriesLimit`](series-limit.md). The checker accepts it for the tenants that a run may give a limit: the noisy ones, and the first one
 in the scenario `series-limit`. For any other tenant it is still a false page. This was changed with the feature, and not after a failure. A second reader has yet to judge it.
 
+## A rare case of deletion is played out step by step
+
+`TestDeletedPointsStayGoneThroughSealingAndFaults` demanded that one of its nine seeds has a leader go back to a list that is not purged. The simulation does not repeat exactly, and in one run none did. No answer was wrong.
+That demand is now `TestAReplicaThatHasDroppedATombstoneIgnoresAListThatIsNotPurged`, which brings the case about every time, and fails without the check that it guards. The seeds, faults and checks of answers are unchanged.
+The older test of sealing shares that simulation, and draws the same numbers as before. It now also demands that no tombstone is left. A second reader has yet to judge these.
+
 ## A second reader of the safety fixes
 
 Its author had written none of these changes.

@@ -18,7 +18,7 @@ Points are hidden by the selectors themselves, so a series that the leader misse
 ## A leader can go back to an older list
 
 Without a bucket, a leader that cannot get a block publishes the list that it reads from, which may be from before the purge. A replica that had dropped its tombstone and adopted that list would show the points again.
-So the list records how far it is purged, and a replica never adopts one that is behind its own. In 30 seeds of the three-replica simulation a leader went back in this way 19 times, and the test fails without the check.
+So the list records how far it is purged, and a replica never adopts one that is behind its own. In one run of 30 seeds of the three-replica simulation a leader went back in this way 19 times. A test plays the case out, and fails without the check.
 
 ## A later tenant of the name
 

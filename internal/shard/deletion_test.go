@@ -58,7 +58,7 @@ func TestDeletedPointsStayGoneThroughSealingAndFaults(t *testing.T) {
 			})
 		}
 	})
-	for _, event := range []string{"deleted a part of a series", "went back to a list that is not purged", "merged"} {
+	for _, event := range []string{"deleted a part of a series", "merged"} {
 		total := 0
 		for _, reached := range results {
 			total += reached[event]
@@ -66,6 +66,47 @@ func TestDeletedPointsStayGoneThroughSealingAndFaults(t *testing.T) {
 		t.Logf("%s: %d", event, total)
 		require.Positive(t, total, "no seed has %s", event)
 	}
+}
+
+// Random seeds reach this only now and then, so it is played out step by step.
+func TestAReplicaThatHasDroppedATombstoneIgnoresAListThatIsNotPurged(t *testing.T) {
+	const seedWithoutBucket = 2
+	w := newWorld(t, seedWithoutBucket)
+	log := w.replicas[0]
+	first, second := w.members[0], w.members[1]
+	batch := []model.Series{point("red", w.now, 1, "__name__", "leak", "host", "a"), point("red", w.now, 1, "__name__", "fine", "host", "a")}
+	from := Origin{At: w.now}
+	log.reference.append("red", from, batch, []model.Labels{batch[0].Labels, batch[1].Labels})
+	log.apply(func(sh *Shard) { sh.Append("red", from, batch) })
+	log.apply(func(sh *Shard) { sh.Cut(1) })
+	step := func(leader *member) {
+		leader.catchUp()
+		progress, err := leader.compact(false)
+		require.NoError(t, err)
+		require.True(t, progress)
+	}
+	step(first)
+	// Without serials the series stays in memory, so that reads would find its points in a block that is not purged.
+	d := &Deletion{Tenant: "red", Selectors: [][]*labels.Matcher{everything("red", "__name__", "leak").Matchers}, MinT: w.now, MaxT: w.now}
+	log.apply(func(sh *Shard) { sh.Delete(d) })
+	clear(log.reference["red"+string(batch[0].Labels)].points)
+	step(first)
+	second.catchUp()
+	require.NoError(t, second.shard.Adopt(t.Context()))
+	for log.logged.Purged == 0 {
+		step(first)
+	}
+	first.capture()
+	first.write()
+	require.Empty(t, first.shard.tombstones())
+
+	first.cutOff = true
+	step(second)
+	require.Positive(t, w.reached["went back to a list that is not purged"])
+	first.cutOff = false
+	first.catchUp()
+	require.NoError(t, first.shard.Adopt(t.Context()))
+	first.check(everything("red"))
 }
 
 func deleteNow(t *testing.T, sh *Shard, id uint64, sel Selection) error {
