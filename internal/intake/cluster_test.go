@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -28,6 +29,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -113,9 +115,10 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 		require.NoError(c.t, err)
 		c.t.Cleanup(machine.Close)
 	}
+	nodeMemory := budget.New(&c.clock, memory, func() int64 { return memory - c.used.Load() })
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
-		Memory: memory, MemoryUsed: c.used.Load, Clock: &c.clock,
+		Scheduler: scheduler.New(&c.clock, scheduler.Idle(4), nodeMemory.Writes.Size), Memory: nodeMemory, Clock: &c.clock,
 	})
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: clock.System(),

@@ -7,18 +7,24 @@ import (
 	"io"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
 	// maxAhead is how far in the future a point's timestamp may be.
 	maxAhead = 10 * time.Minute
+
+	// answerWithin bounds a request's wait in the scheduler and for its partitions together, so that a sender with the
+	// common timeout of 10 s hears why it failed.
+	answerWithin = 9 * time.Second
 
 	// requestOverhead is the memory that a request takes besides its data: a goroutine's stack and the records of its
 	// batches.
@@ -62,12 +68,12 @@ type MetadataStore interface {
 type Intake struct {
 	writer     *Writer
 	limiter    *limits.Limiter
-	memory     *limits.MemoryLimiter
+	scheduler  *scheduler.Scheduler
+	memory     *budget.Budget
 	heartbeats *heartbeat.Sender
 	metadata   MetadataStore
 	clock      clock.Clock
 	metrics    *metrics
-	requested  chan<- struct{}
 
 	bodies        pools[bodyBuffer]
 	decompressors pools[decode.Decompressor]
@@ -82,6 +88,8 @@ type request struct {
 	watch heartbeat.Request
 	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
+	// queued is how long the request waited for the scheduler.
+	queued time.Duration
 }
 
 // Accept stores a request's valid points. The error tells the sender what to do:
@@ -89,10 +97,6 @@ type request struct {
 //   - A *limits.Refusal that is not Final means that the whole request must be sent again.
 //   - Any other error means that the request, or the part of it that Written does not count, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
-	select {
-	case in.requested <- struct{}{}:
-	default:
-	}
 	began := in.clock.Mono()
 	written, err := in.accept(ctx, &request{Request: r})
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
@@ -189,11 +193,7 @@ func (r *request) report(ctx context.Context, err error) error {
 // process admits, decodes and stores a request. The checks that need no body come first, so that refusing an
 // overloaded tenant costs little.
 func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
-	refusal := cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.memory.Requests.RefuseIfBacklogged(r.Tenant, r.Backfill))
-	if refusal == nil && r.Backfill {
-		refusal = in.memory.MayBackfill()
-	}
-	if refusal != nil {
+	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
 	}
 	j, err := in.receive(ctx, r)
@@ -213,29 +213,55 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		return Written{}, b.Invalid()
 	}
 	err = in.store(ctx, j, r)
+	if j.created > 0 {
+		j.permit.Charge(time.Duration(j.created) * scheduler.CostPerNewSeries)
+	}
 	if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
 		return Written{}, err
 	}
 	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, b.Exemplars}, cmp.Or(b.Invalid(), err)
 }
 
+// refuseUnread returns the refusal of a request whose body is not worth reading, or nil.
+func (in *Intake) refuseUnread(r *request) *limits.Refusal {
+	if refusal := in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
+		return refusal
+	}
+	if in.scheduler.Writes().Overloaded(scheduler.Flow{Tenant: r.Tenant, Background: r.Backfill}) {
+		return in.overloaded(r)
+	}
+	if !r.Backfill {
+		return nil
+	}
+	if err := in.memory.MayBackfill(); err != nil {
+		return limits.Refuse(limits.Memory, 10*time.Second, "%v", err)
+	}
+	return nil
+}
+
+func (in *Intake) overloaded(r *request) *limits.Refusal {
+	held, waiting := in.scheduler.Writes().Load()
+	// The more senders there are, the longer each must stay away, or their retries alone would fill the node.
+	retryAfter := 5*time.Second + time.Duration(waiting)*10*time.Millisecond
+	return limits.Refuse(limits.Overload, retryAfter, "this node is taking all the writes that it can from tenant %s: it has %d KiB under way and %d requests waiting",
+		r.Tenant, held>>10, waiting)
+}
+
 // receive reads, decompresses and decodes a request. If it returns a job, even with an error, the caller must release
 // it.
 //
-// The body is read under one semaphore and decoded under another. Reading takes as long as the client likes, and must
-// not use up the memory that other requests need for decoding.
+// The body is read before the request is scheduled, and into a pool of its own. Reading takes as long as the client
+// likes, and must not use up what other requests need for decoding.
 func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
-	// The permit comes before the buffer, so that requests which are only waiting hold no buffers.
-	permit, refusal := in.memory.Arrivals.Acquire(ctx, r.Tenant, r.Backfill, initialBodyBytes)
-	if refusal != nil {
-		return nil, refusal
-	}
 	a := in.bodies.get(int(r.Length))
-	a.hold(permit, initialBodyBytes, in.memory)
+	a.open(in.memory.Bodies, r)
 	defer func() {
-		a.permit.Release()
+		a.close()
 		in.bodies.put(a, a.body.Size()/2)
 	}()
+	if err := a.grow(initialBodyBytes); err != nil {
+		return nil, err
+	}
 	if err := a.body.Receive(r.Body, a.reserve); err != nil {
 		if errors.Is(err, decode.ErrInterrupted) && !r.Backfill {
 			in.coverPrefix(a, r)
@@ -243,22 +269,26 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		return nil, err
 	}
 	expected := a.body.Expected(r.Encoding)
-	estimate := min(requestOverhead+3*expected, in.memory.Largest())
-	permit, refusal = in.memory.Requests.Acquire(ctx, r.Tenant, r.Backfill, estimate)
-	if refusal != nil {
-		return nil, refusal
+	estimate := min(requestOverhead+3*expected, int(in.memory.Writes.Most()))
+	began := in.clock.Mono()
+	permit, err := in.scheduler.AdmitWrite(ctx, r.Tenant, r.Backfill, estimate)
+	if err != nil {
+		return nil, in.overloaded(r)
 	}
-	// The request may have waited while others used up the tenant's rate or the node's memory, so both are checked
-	// now.
-	refusal = cmp.Or(in.limiter.Exhausted(r.tenant, r.Backfill), in.memory.MayHold(estimate))
-	if refusal != nil {
-		permit.Release()
-		return nil, refusal
-	}
+	r.queued = in.clock.Mono() - began
 	j := in.jobs.get(expected)
+	j.permit = permit
+	j.created = 0
+	j.open(in.memory.Writes, r)
+	// Other requests may have used up the tenant's rate while this one waited.
+	if refusal := in.limiter.Exhausted(r.tenant, r.Backfill); refusal != nil {
+		return j, refusal
+	}
+	if err := j.grow(estimate); err != nil {
+		return j, err
+	}
 	decompressor := in.decompressors.get(expected)
 	defer func() { in.decompressors.put(decompressor, decompressor.Size()) }()
-	j.hold(permit, estimate, in.memory)
 	j.largest = max(j.largest, expected)
 	plain, err := decompressor.Decompress(&a.body, r.Encoding, j.reserve)
 	if err != nil {
@@ -304,6 +334,7 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 }
 
 func (in *Intake) release(j *job) {
+	j.close()
 	j.permit.Release()
 	if !j.stillInUse {
 		in.jobs.put(j, j.largest)
@@ -313,7 +344,7 @@ func (in *Intake) release(j *job) {
 // store writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
 // and writes all of them again.
 func (in *Intake) store(ctx context.Context, j *job, r *request) error {
-	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, answerWithin-r.queued))
 	defer cancel()
 	class := forward.Live
 	if r.Backfill {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 // A bodyBuffer holds a request's body as it was sent, until it has been decoded. It is pooled.
@@ -21,28 +24,33 @@ type job struct {
 	builder decode.Builder
 	// largest is the size of the largest request that the job's buffers have grown for. It decides the job's pool.
 	largest int
+	// permit is the request's place among the writes under way.
+	permit scheduler.Permit
 	reservation
 }
 
-// A reservation is a permit for memory that grows on demand, since a request's size is not known until it is decoded.
+// A reservation is memory from a pool. It grows on demand, since a request's size is not known until it is decoded.
 type reservation struct {
-	permit limits.Permit
-	// bytes is the size of the permit. base is memory in use that callers of grow do not count: the decompressed body.
+	pool   *budget.Pool
+	holder budget.Holder
+	// bytes is what it holds. base is memory in use that callers of grow do not count: the decompressed body.
 	bytes, base int
-	limiter     *limits.MemoryLimiter
 	// reserve is the method value of grow. It is kept so that each request need not allocate one.
 	reserve decode.Reserve
 }
 
-func (a *reservation) hold(permit limits.Permit, bytes int, memory *limits.MemoryLimiter) {
+// open starts an empty reservation, which must be closed.
+func (a *reservation) open(pool *budget.Pool, r *request) {
 	if a.reserve == nil {
 		a.reserve = a.grow
 	}
-	a.permit = permit
-	a.bytes = bytes
+	a.pool = pool
+	a.holder = budget.Holder{Tenant: r.Tenant, Backfill: r.Backfill}
+	a.bytes = 0
 	a.base = 0
-	a.limiter = memory
 }
+
+func (a *reservation) close() { a.pool.Give(a.holder, int64(a.bytes)) }
 
 func (a *reservation) grow(bytes int) error {
 	if a.base+bytes <= a.bytes {
@@ -52,16 +60,13 @@ func (a *reservation) grow(bytes int) error {
 }
 
 func (a *reservation) resize(bytes int) error {
-	if most := a.limiter.Largest(); bytes > most {
-		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", decode.ErrTooLarge, most>>20)
-	}
-	if refusal := a.limiter.MayHold(bytes); refusal != nil && bytes > a.bytes {
-		return refusal
-	}
-	// A small request that has been admitted is not refused because others have filled the semaphore since.
-	const small = 64 << 10
-	if refusal := a.permit.Resize(bytes); refusal != nil && bytes > small {
-		return refusal
+	switch more := int64(bytes - a.bytes); {
+	case int64(bytes) > a.pool.Most():
+		return fmt.Errorf("%w: it needs over %d MiB, which is all that this node's --memory allows one request; send smaller batches", decode.ErrTooLarge, a.pool.Most()>>20)
+	case more <= 0:
+		a.pool.Give(a.holder, -more)
+	case !a.pool.Take(a.holder, more):
+		return limits.Refuse(limits.Memory, 10*time.Second, "tenant %s has its share of the %d MiB that this node has for writes just now; send fewer or smaller requests", a.holder.Tenant, a.pool.Size()>>20)
 	}
 	a.bytes = bytes
 	return nil

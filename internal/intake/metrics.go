@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 type metrics struct {
@@ -17,12 +18,12 @@ type metrics struct {
 	seconds        prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, semaphore *limits.Semaphore) *metrics {
+func newMetrics(registerer prometheus.Registerer, queue *scheduler.Queue) *metrics {
 	auto := promauto.With(registerer)
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_held_bytes", Help: "Memory held by the write requests under way."},
-		func() float64 { bytes, _ := semaphore.Load(); return float64(bytes) })
-	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_waiting_requests", Help: "Write requests that wait for their tenant's share of memory."},
-		func() float64 { _, waiting := semaphore.Load(); return float64(waiting) })
+		func() float64 { bytes, _ := queue.Load(); return float64(bytes) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidemark_intake_waiting_requests", Help: "Write requests that wait for the scheduler."},
+		func() float64 { _, waiting := queue.Load(); return float64(waiting) })
 	requests := auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tidemark_intake_requests_total", Help: "Write requests by outcome: accepted, invalid, or the reason for refusing them.",
 	}, []string{"outcome"})

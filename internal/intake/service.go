@@ -3,8 +3,8 @@
 //  1. Package api/writeapi works out the format from the HTTP headers and calls [Intake.Accept] (intake.go).
 //  2. The Intake registers the request with the heartbeat sender, which holds the tenant's watermark back until the
 //     request ends. (The watermark is the time up to which a tenant's data is known to be complete.)
-//  3. It takes memory for the request and checks the tenant's rate (package limits), and decodes the body (package
-//     decode).
+//  3. It reads the body, waits for the node's scheduler, checks the tenant's rate (package limits), and decodes the
+//     body (package decode).
 //  4. The [Writer] hashes each series to a partition (sorter.go) and encodes a batch for each partition (writer.go).
 //  5. Package forward sends each batch to its partition's leader, whose append handler proposes it to Raft and acks it
 //     once a majority has it.
@@ -23,29 +23,21 @@ package intake
 
 import (
 	"context"
-	"runtime"
-	"slices"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 const (
-	// sampleLagEvery is how often scheduling delay is sampled. It does not divide the flush interval, so that the
-	// samples fall on all parts of that interval.
-	sampleLagEvery = 23 * time.Millisecond
-	// Scheduling delay is sampled in stretches of paceFor. If no request came during one, the node saves that work,
-	// and only measures its memory, every measureEvery.
-	paceFor, measureEvery = time.Minute, 500 * time.Millisecond
 	// Each partition is told to forget its idle series once in forgetPeriod. The partitions are spread over
 	// forgetSteps steps, so that they do not all do so at once.
 	forgetPeriod = limits.SeriesIdle / 4
@@ -61,16 +53,15 @@ type Network interface {
 // Config configures a Service.
 type Config struct {
 	// Seed is the cluster's, for hashing series.
-	Seed     uint64
-	Catalog  Catalog
-	Leaders  forward.Leaders
-	Network  Network
-	Replicas *partition.Set
-	// Memory is the most that the node may use, and MemoryUsed measures what it does, in bytes.
-	Memory     int64
-	MemoryUsed func() int64
-	Clock      clock.Clock
-	Metrics    prometheus.Registerer // optional
+	Seed      uint64
+	Catalog   Catalog
+	Leaders   forward.Leaders
+	Network   Network
+	Replicas  *partition.Set
+	Scheduler *scheduler.Scheduler
+	Memory    *budget.Budget
+	Clock     clock.Clock
+	Metrics   prometheus.Registerer // optional
 }
 
 // A Service holds one node's parts of the write path. Every node runs one, even without the intake role, because any
@@ -79,26 +70,19 @@ type Service struct {
 	cfg     Config
 	writer  *Writer
 	limiter *limits.Limiter
-	memory  *limits.MemoryLimiter
-	lag     prometheus.Histogram
-	// requested holds a token if there has been a request since monitorLoad last looked.
-	requested chan struct{}
 }
 
 // New returns a Service. It answers other nodes from now on, but forwards batches only while Run runs.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, memory: limits.NewMemoryLimiter(cfg.Memory, cfg.Clock), requested: make(chan struct{}, 1)}
-	s.lag = promauto.With(cfg.Metrics).NewHistogram(prometheus.HistogramOpts{
-		Name: "tidemark_processor_wait_seconds", Help: "How long work that is ready waits for a processor. Heavy writers are slowed when it rises.",
-		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 10),
-	})
+	s := &Service{cfg: cfg}
 	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
 	})
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
-		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, MemoryLimiter: s.memory, Metrics: cfg.Metrics,
+		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
+		Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,
 	})
 	return s
 }
@@ -109,8 +93,8 @@ func (s *Service) Writer() *Writer { return s.writer }
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
 func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore) *Intake {
 	return &Intake{
-		writer: s.writer, limiter: s.limiter, memory: s.memory, heartbeats: heartbeats, metadata: metadata,
-		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.memory.Requests), requested: s.requested,
+		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
+		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
 	}
 }
 
@@ -120,50 +104,7 @@ func (s *Service) Run(ctx context.Context) error {
 	parts.Go(func() error { return s.writer.forwarder.Run(ctx) })
 	parts.Go(func() error { return s.limiter.Run(ctx) })
 	parts.Go(func() error { return s.forgetIdleSeries(ctx) })
-	parts.Go(func() error { return s.monitorLoad(ctx) })
 	return parts.Wait()
-}
-
-// monitorLoad tells the memory limiter, on every tick, how much memory is in use and how long goroutines wait for a
-// processor. The limiter admits fewer requests when either is high.
-func (s *Service) monitorLoad(ctx context.Context) error {
-	var paceUntil time.Duration
-	for lags := []time.Duration(nil); ; lags = lags[:0] {
-		if s.cfg.Clock.Mono() >= paceUntil {
-			if !s.awaitRequest(ctx) {
-				return nil
-			}
-			paceUntil = s.cfg.Clock.Mono() + paceFor
-		}
-		for end := s.cfg.Clock.Mono() + limits.TickInterval; s.cfg.Clock.Mono() < end; {
-			due := s.cfg.Clock.Mono() + sampleLagEvery
-			if !clock.Sleep(ctx, sampleLagEvery) {
-				return nil
-			}
-			// Go runs a goroutine that a timer woke ahead of the others. Yielding puts it at the back of the run
-			// queue, so that it measures the wait that requests have.
-			runtime.Gosched()
-			lags = append(lags, s.cfg.Clock.Mono()-due)
-		}
-		slices.Sort(lags[:])
-		s.lag.Observe(lags[len(lags)/2].Seconds())
-		s.memory.Requests.Pace(lags[len(lags)/2], lags[len(lags)-1], s.writer.forwarder.StaggerDelay())
-		s.memory.Observe(s.cfg.MemoryUsed())
-	}
-}
-
-// awaitRequest watches only the memory until there has been a request. It is false if ctx ends first.
-func (s *Service) awaitRequest(ctx context.Context) bool {
-	for {
-		s.memory.Observe(s.cfg.MemoryUsed())
-		select {
-		case <-s.requested:
-			return true
-		case <-time.After(measureEvery):
-		case <-ctx.Done():
-			return false
-		}
-	}
 }
 
 // forgetIdleSeries proposes to each partition that this node leads that it drop the series that have had no point for

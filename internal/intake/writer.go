@@ -133,6 +133,8 @@ type write struct {
 	refusal *limits.Refusal
 	// leftOut counts their points.
 	leftOut Written
+	// created counts the series that were sent with their labels.
+	created int
 }
 
 // A span is the part of sorted that one batch was made from.
@@ -279,6 +281,11 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 	for _, item := range returned {
 		if v := item.Ack.Outcome; v == forward.UnknownSeries || v == forward.NoMemory {
 			job.encode(item)
+		}
+	}
+	for _, i := range job.unknown {
+		if job.states[i] == withLabels {
+			job.created++
 		}
 	}
 }

@@ -3,66 +3,110 @@ package query
 import (
 	"context"
 	"errors"
+	"math/bits"
+	"sync"
+	"time"
 
-	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
+const (
+	// Most of a query's time is spent waiting for other nodes, so a core serves several.
+	concurrencyPerCore, minConcurrency = 4, 192
+	// A dashboard that opens asks for all its panels at once, and should see no error. So some queries may wait for
+	// each one that max_concurrent_queries allows.
+	waitingPerPermit, maxPermitWait = 4, 5 * time.Second
+	// largeQuery is the processor time from which a query waits for its tenant's others of about its size.
+	largeQuery = 8 * time.Millisecond
+	// sandboxGroup is the Group of the claims for a sandbox. The Group of a large query is its size class.
+	sandboxGroup = -1
+)
+
+// queues are where a query waits besides its turns on the processors.
+type queues struct {
+	// running bounds the queries that have begun, by the tenant's max_concurrent_queries and in all.
+	running *scheduler.Queue
+	// perTenant lets each tenant have only a few large queries and sandboxes at once. Each of those takes all the cores
+	// or much of the memory that it can get, so more would only make each other late, or fail.
+	perTenant *scheduler.Queue
+	// reserve is for rules that were crowded out of their tenant's memory. It is separate from the scan server's,
+	// because its holder waits for scans that may need that one.
+	reserve *scheduler.Queue
+}
+
+func newQueues(s *scheduler.Scheduler) queues {
+	room := func() int64 { return int64(max(minConcurrency, concurrencyPerCore*s.Cores())) }
+	return queues{
+		running:   s.NewQueue(scheduler.QueueConfig{Room: room}),
+		perTenant: s.NewQueue(scheduler.QueueConfig{}),
+		reserve:   s.NewQueue(scheduler.QueueConfig{Exclusive: true}),
+	}
+}
+
 // Parsing runs parse, which parses some texts for a query with the given options, once it is the tenant's
-// turn. A few small texts are parsed at a time, and any others go on to ParsingLarge.
+// turn. Texts that are not small go on to ParsingLarge.
 func (e *Engine) Parsing(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) error {
-	if done, err := e.parseSmall(ctx, tenant, texts, parse); done || err != nil {
+	if done, err := e.parseSmall(ctx, tenant, o, texts, parse); done || err != nil {
 		return err
 	}
 	return e.ParsingLarge(ctx, tenant, o, texts, parse)
 }
 
-func (e *Engine) parseSmall(ctx context.Context, tenant string, texts []string, parse func() error) (done bool, _ error) {
-	leave, err := e.admission.EnterParser(ctx, tenant)
-	if errors.Is(err, budget.ErrFull) {
-		return false, failure{ErrUnavailable, err}
-	}
+func (e *Engine) parseSmall(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) (done bool, _ error) {
+	end, err := e.cfg.Scheduler.BeginParsing(ctx, tenant, o.Background)
 	if err != nil {
-		return false, err
+		return false, unavailableIfFull(err)
 	}
-	defer leave()
+	defer end()
 	if !isSmall(texts...) {
 		return false, nil
 	}
 	return true, parse()
 }
 
-// admit probes, passes the admission queue and takes a permit of the tenant's concurrency limit. The probe comes
-// first, so that queued queries share probes and hold nothing while a majority is lost. In an overload it comes
-// after the queue, so that refused queries cost nothing.
+func unavailableIfFull(err error) error {
+	if errors.Is(err, scheduler.ErrFull) {
+		return failure{ErrUnavailable, err}
+	}
+	return err
+}
+
+// admit probes, waits for the scheduler and takes a permit to run. The probe comes first, so that waiting queries share
+// probes and hold nothing while a majority is lost. A rule only probes, since the ruler bounds those.
 func (r *read) admit(ctx context.Context) (leave func(), err error) {
-	if r.options.Background {
-		return func() {}, r.probe(ctx)
+	r.leaveAdmission = func() {}
+	if err := r.probe(ctx); err != nil || r.options.Background {
+		return func() {}, err
 	}
-	if !r.admission.Overloaded() {
-		if err := r.probe(ctx); err != nil {
-			return nil, err
-		}
-	}
-	r.leaveAdmission, err = r.queue(func() (func(), error) { return r.admission.Enter(ctx, r.id) })
+	stopTiming := r.timed(&r.stats.Queue)
+	r.leaveAdmission, err = r.cfg.Scheduler.AdmitQuery(ctx, r.id)
+	stopTiming()
 	if err != nil {
-		return nil, err
+		return nil, unavailableIfFull(err)
 	}
-	err = r.probe(ctx)
-	if err == nil {
-		err = r.acquirePermit(ctx)
-	}
-	if err != nil {
+	if err := r.acquirePermit(ctx); err != nil {
 		r.leaveAdmission()
 		return nil, err
 	}
-	return func() { r.releasePermit(); r.leaveAdmission() }, nil
+	return func() {
+		r.releasePermit()
+		r.leaveAdmission()
+	}, nil
 }
 
-// acquirePermit takes a permit of the tenant's concurrency limit, unless the read has one.
+// acquirePermit takes a permit to run, unless the read has one.
 func (r *read) acquirePermit(ctx context.Context) (err error) {
-	if r.returnPermit == nil {
-		r.returnPermit, err = r.queue(func() (func(), error) { return r.concurrency.Take(ctx, r.id, r.maxConcurrent, r.leaveAdmission) })
+	if r.returnPermit != nil {
+		return nil
+	}
+	r.returnPermit, err = r.wait(ctx, r.queues.running, scheduler.Claim{
+		Limit: int64(r.maxConcurrent), MaxWaiting: waitingPerPermit * r.maxConcurrent, MaxWait: maxPermitWait,
+		BeforeWaiting: r.leaveAdmission,
+	})
+	if errors.Is(err, scheduler.ErrAtLimit) {
+		return budget.Exceeded("max_concurrent_queries", "%d queries of this tenant are running on this node, and more are waiting; try again, with fewer at once", r.maxConcurrent)
 	}
 	return err
 }
@@ -74,25 +118,35 @@ func (r *read) releasePermit() {
 	}
 }
 
-// queue calls enter, counts its time as queueing, and reports a full queue as ErrUnavailable.
-func (r *read) queue(enter func() (func(), error)) (func(), error) {
+// wait makes a claim in the name of the read's tenant, and returns a function that releases it and may be called
+// again. A rule is never refused.
+func (r *read) wait(ctx context.Context, queue *scheduler.Queue, claim scheduler.Claim) (release func(), err error) {
 	defer r.timed(&r.stats.Queue)()
-	leave, err := enter()
-	if errors.Is(err, budget.ErrFull) {
-		err = failure{ErrUnavailable, err}
+	claim.Tenant = r.id
+	claim.Background = r.options.Background
+	if claim.Background {
+		claim.MaxWait = 0
 	}
-	return leave, err
+	permit, err := queue.Acquire(ctx, claim)
+	if err != nil {
+		return nil, unavailableIfFull(err)
+	}
+	return sync.OnceFunc(permit.Release), nil
 }
 
 // admitLarge makes large tasks wait behind the tenant's others of about their size. While it waits, the read gives
 // up its permit, so that a small query can use it.
 func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
 	cost := r.costs.get(shapeOf(r.id, tasks))
-	if r.options.Background || !budget.Large(cost) {
+	if r.options.Background || (cost > 0 && cost < largeQuery) {
 		return func() {}, nil
 	}
 	r.leaveAdmission()
-	leave, err = r.queue(func() (func(), error) { return r.admission.EnterLarge(ctx, r.id, cost, r.releasePermit) })
+	// The class is 0 if the cost is not known, and then one more for each factor of eight.
+	class := (bits.Len64(uint64(cost/largeQuery)) + 2) / 3
+	leave, err = r.wait(ctx, r.queues.perTenant, scheduler.Claim{
+		Flow: scheduler.Flow{Group: class}, Limit: max(2, int64(8)>>class), MaxWait: scheduler.MaxQueryWait, BeforeWaiting: r.releasePermit,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -101,4 +155,25 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 		return nil, err
 	}
 	return leave, nil
+}
+
+// awaitSandbox waits until the tenant has few enough children. The holder of the reserve does not wait, since
+// other tenants may be waiting for the reserve.
+func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
+	if r.reserved {
+		return func() {}, nil
+	}
+	r.leaveAdmission()
+	return r.wait(ctx, r.queues.perTenant, scheduler.Claim{
+		Flow: scheduler.Flow{Group: sandboxGroup}, Limit: int64(r.sandboxes.perTenant), MaxWait: scheduler.MaxQueryWait,
+	})
+}
+
+// awaitReserve waits until no other rule has the reserve.
+func (r *read) awaitReserve(ctx context.Context) (*budget.Lease, error) {
+	leave, err := r.wait(ctx, r.queues.reserve, scheduler.Claim{})
+	if err != nil {
+		return nil, err
+	}
+	return r.memory.Reserve(leave), nil
 }

@@ -10,25 +10,23 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
-	defaultMemory = 2 << 30
-	// Most of a query's time is spent waiting for other nodes, so a core serves several.
-	concurrencyPerCore, minConcurrency = 4, 192
 	// syncTimeout leaves time to answer within a second when the catalog has no majority.
 	syncTimeout = 700 * time.Millisecond
 )
@@ -52,10 +50,9 @@ type Log interface {
 // Replica is this node's copy of a partition.
 type Replica = scan.Replica
 
-// Config configures an Engine. Clock, Machine, Logger, Metrics, Memory, Free and AccountChildren are optional.
+// Config configures an Engine. Clock, Logger, Metrics and AccountChildren are optional.
 type Config struct {
 	Clock   clock.Clock
-	Machine budget.Machine
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Network probe.Network
@@ -65,10 +62,9 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
-	// Memory is the bytes that all queries on this node may hold together.
-	Memory int64
-	// Free says how much memory the whole node has left. Queries hold no more than half of that.
-	Free func() int64
+	// Scheduler and Memory are the node's.
+	Scheduler *scheduler.Scheduler
+	Memory    *budget.Budget
 	// AccountChildren is told of each change in the bytes that the engine's child processes may hold.
 	AccountChildren func(bytes int64)
 }
@@ -76,20 +72,16 @@ type Config struct {
 // Engine answers queries for any tenant, and serves this node's part in those
 // of other nodes. It is safe for concurrent use.
 type Engine struct {
-	cfg         Config
-	prober      *probe.Prober
-	fanout      *fanout.Fanout
-	server      *scan.Server
-	promEngine  *promengine.Engine
-	sandboxes   *sandboxes
-	costs       costCache
-	concurrency *budget.ConcurrencyLimit
-	admission   *budget.Admission
-	memory      *budget.Memory
-	// reserve is separate from the scan server's reserve, because its holder waits for scans that may need that
-	// one.
-	reserve *budget.Reserve
-	metrics *metrics
+	cfg        Config
+	prober     *probe.Prober
+	fanout     *fanout.Fanout
+	server     *scan.Server
+	promEngine *promengine.Engine
+	sandboxes  *sandboxes
+	costs      costCache
+	queues     queues
+	memory     *budget.Pool
+	metrics    *metrics
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -97,28 +89,18 @@ func New(cfg Config) *Engine {
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
 	}
-	if cfg.Machine == nil {
-		cfg.Machine = budget.Process{}
-	}
 	if cfg.AccountChildren == nil {
 		cfg.AccountChildren = func(int64) {}
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cores := budget.NewCores(cfg.Clock, cfg.Machine)
-
-	e := &Engine{
-		cfg: cfg, admission: budget.NewAdmission(cfg.Clock, cfg.Machine),
-		concurrency: budget.NewConcurrencyLimit(max(minConcurrency, concurrencyPerCore*cores.Count())),
-		memory:      budget.NewMemory(cmp.Or(cfg.Memory, defaultMemory), cfg.Free),
-	}
-	e.reserve = e.memory.NewReserve()
+	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
 	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
-		Clock: cfg.Clock, Store: cfg.Store, Cores: cores, Memory: e.memory, Replica: cfg.Replica,
+		Clock: cfg.Clock, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
@@ -204,15 +186,4 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 		return nil, err
 	}
 	return next, nil
-}
-
-// awaitReserve lets only one of a tenant's rules wait for the reserve at a time, so that one tenant cannot queue
-// many rules ahead of another's.
-func (r *read) awaitReserve(ctx context.Context) (*budget.Lease, error) {
-	leave, err := r.queue(func() (func(), error) { return r.admission.EnterReserveQueue(ctx, r.id) })
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
-	return r.reserve.Lease(ctx)
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/budget"
 )
 
 type metrics struct {
@@ -17,7 +17,7 @@ type metrics struct {
 	points    prometheus.Counter
 }
 
-func newMetrics(r prometheus.Registerer, memory *budget.Memory) *metrics {
+func newMetrics(r prometheus.Registerer, memory *budget.Pool) *metrics {
 	auto := promauto.With(r)
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_query_memory_bytes", Help: "Memory held by large queries on this node.",

@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query/buckets"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/promengine"
@@ -41,9 +41,9 @@ type sandboxes struct {
 	always bool
 }
 
-func newSandboxes(cfg Config, memory *budget.Memory) *sandboxes {
+func newSandboxes(cfg Config, memory *budget.Pool) *sandboxes {
 	s := &sandboxes{reusedMemory: min(reusedSandboxMemory, max(sandbox.MinMemory, memory.Most()/8))}
-	s.perTenant = max(1, min(max(2, cfg.Machine.Cores()/2), int(memory.Most()/s.reusedMemory/4)))
+	s.perTenant = max(1, min(max(2, cfg.Scheduler.Cores()/2), int(memory.Most()/s.reusedMemory/4)))
 	s.Pool = sandbox.NewPool(sandbox.Config{ReusedMemory: s.reusedMemory, MaxIdle: s.perTenant, Account: cfg.AccountChildren})
 	return s
 }
@@ -209,20 +209,6 @@ func (r *read) evaluateInSandbox(ctx context.Context, q *promengine.Query, data 
 			limits.CPUTime = max(1, limits.CPUTime-used)
 		}
 	}
-}
-
-// awaitSandbox waits until the tenant has few enough children. The holder of the reserve does not wait, since
-// other tenants may be waiting for the reserve.
-func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
-	if r.reserved {
-		return func() {}, nil
-	}
-	if r.leaveAdmission != nil {
-		r.leaveAdmission()
-	}
-	return r.queue(func() (func(), error) {
-		return r.admission.EnterSandbox(ctx, r.id, r.options.Background, r.sandboxes.perTenant)
-	})
 }
 
 // fetchOnce returns a function that fetches a selection, and remembers it in case the query starts again.

@@ -141,7 +141,7 @@ func TestARuleWaitsForTheReserveBehindFewOfAnotherTenants(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		began := time.Now()
 		require.NoError(w, w.sized(w.Context(), "up", 800, asRule))
-		require.Equal(w, 1500*time.Millisecond, time.Since(began).Round(500*time.Millisecond))
+		require.Equal(w, 500*time.Millisecond, time.Since(began).Round(500*time.Millisecond))
 		rules.Wait()
 	})
 }

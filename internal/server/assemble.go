@@ -49,6 +49,7 @@ import (
 func (n *node) assemble() error {
 	n.metrics = prometheus.NewRegistry()
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.assembleScheduler()
 	store, err := n.assembleStorage()
 	if err != nil {
 		return err
@@ -177,7 +178,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 	cluster := n.catalog.Cluster()
 	service := intake.New(intake.Config{
 		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
-		Network: n.network, Replicas: n.replicas, Memory: n.cfg.MemoryBytes, MemoryUsed: n.memory.Measure,
+		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget,
 		Clock: n.env.clock, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, service.Run)
@@ -200,7 +201,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Watermarks, metadataService *metadata.Service) *query.Engine {
 	engine := query.New(query.Config{
 		Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics, Network: n.network,
-		Catalog: n.catalog, Log: n.host, Store: store, Memory: n.cfg.MemoryBytes / 4, Free: n.memory.Free,
+		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
 		Outlooks:        watermarks.Outlooks,

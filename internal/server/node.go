@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 const (
@@ -43,11 +45,13 @@ type node struct {
 	saved             savedCatalog
 	lone              loneWrites
 
-	metrics  *prometheus.Registry
-	host     *multiraft.Host
-	replicas *partition.Set
-	sender   *heartbeat.Sender // nil without the intake role
-	notifier *notify.Client
+	metrics   *prometheus.Registry
+	host      *multiraft.Host
+	scheduler *scheduler.Scheduler
+	budget    *budget.Budget
+	replicas  *partition.Set
+	sender    *heartbeat.Sender // nil without the intake role
+	notifier  *notify.Client
 	// tasks run concurrently. An error from any of them stops the node.
 	tasks      []func(context.Context) error
 	routes     []rest.Route

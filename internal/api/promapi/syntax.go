@@ -5,8 +5,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/query/budget"
 )
 
 // maxFormatWork bounds a query's length times the square of its depth. Prometheus's formatter prints

@@ -155,14 +155,6 @@ func New(cfg Config) *Forwarder {
 	return fw
 }
 
-// StaggerDelay is the longest that a request waits because flushes are staggered between leaders. It is zero unless
-// this node sends to many leaders.
-func (fw *Forwarder) StaggerDelay() time.Duration {
-	fw.mu.Lock()
-	defer fw.mu.Unlock()
-	return time.Duration(fw.policy.period(fw.clock.Mono())-1) * flushInterval
-}
-
 // Open begins a request.
 func (fw *Forwarder) Open(s *Request, class Class) {
 	if s.wake == nil {

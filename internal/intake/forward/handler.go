@@ -11,12 +11,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -26,6 +27,8 @@ const (
 	// A message's partitions mostly commit together, so the first ack waits ackDelay for the others before it is sent
 	// ahead.
 	ackDelay = 2 * time.Millisecond
+	// Replicas create maxSeriesInCreation series in a few tens of milliseconds, for which readers of their logs wait.
+	maxSeriesInCreation = 16 << 10
 )
 
 // AppendHandlerConfig configures an AppendHandler.
@@ -33,9 +36,10 @@ type AppendHandlerConfig struct {
 	Network  Network
 	Replicas *partition.Set
 	// Tenant looks a tenant up without waiting.
-	Tenant        func(id string) (*tenant.Tenant, bool)
-	MemoryLimiter *limits.MemoryLimiter
-	Metrics       prometheus.Registerer // optional
+	Tenant    func(id string) (*tenant.Tenant, bool)
+	Scheduler *scheduler.Scheduler
+	Memory    *budget.Budget
+	Metrics   prometheus.Registerer // optional
 }
 
 // An AppendHandler is the leader's end of the write path. It takes messages from the Forwarders of all nodes, checks
@@ -44,11 +48,13 @@ type AppendHandlerConfig struct {
 // Everything that may refuse a batch for lack of resources happens before the proposal, because every replica must
 // apply an entry once it is committed.
 type AppendHandler struct {
-	cfg     AppendHandlerConfig
-	scratch sync.Pool
-	entries prometheus.Counter
-	bytes   prometheus.Counter
-	late    prometheus.Counter
+	cfg AppendHandlerConfig
+	// creation counts the series that proposed entries are about to create.
+	creation *scheduler.Queue
+	scratch  sync.Pool
+	entries  prometheus.Counter
+	bytes    prometheus.Counter
+	late     prometheus.Counter
 }
 
 // NewAppendHandler returns an AppendHandler that serves on cfg.Network.
@@ -57,11 +63,12 @@ func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	h := &AppendHandler{
-		cfg:     cfg,
-		scratch: sync.Pool{New: func() any { return new(batch.Batch) }},
-		entries: counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
-		bytes:   counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
-		late:    counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
+		cfg:      cfg,
+		creation: cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return maxSeriesInCreation }}),
+		scratch:  sync.Pool{New: func() any { return new(batch.Batch) }},
+		entries:  counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
+		bytes:    counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
+		late:     counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
 	}
 	cfg.Network.Handle(methodAppend, h.serve)
 	return h
@@ -146,21 +153,29 @@ func (h *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64,
 	}
 }
 
-// An admittedBatch is a batch that has passed its checks, and the permits that it holds until its proposal ends.
+// An admittedBatch is a batch that has passed its checks, and what it holds until its proposal ends.
 type admittedBatch struct {
 	position  int
-	tenant    string
+	holder    budget.Holder
+	bytes     int64
 	newSeries int // series that it creates
 	// creation is held only if newSeries is not zero.
-	memory, creation limits.Permit
+	creation scheduler.Permit
 }
 
-// release returns the permits. It must not block: it is called from the loop that drives all of the node's Raft
-// groups.
-func (t *admittedBatch) release() {
-	t.memory.Release()
-	if t.newSeries > 0 {
-		t.creation.Release()
+func (t *admittedBatch) claim() scheduler.Claim {
+	return scheduler.Claim{
+		Flow: scheduler.Flow{Tenant: t.holder.Tenant, Background: t.holder.Backfill},
+		Size: int64(t.newSeries), MaxWait: scheduler.MaxWriteWait,
+	}
+}
+
+func (h *AppendHandler) release(batches []admittedBatch) {
+	for _, t := range batches {
+		h.cfg.Memory.Proposals.Give(t.holder, t.bytes)
+		if t.newSeries > 0 {
+			t.creation.Release()
+		}
 	}
 }
 
@@ -188,10 +203,10 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			continue
 		}
 		if t.newSeries > 0 {
-			t.creation, ok = h.cfg.MemoryLimiter.SeriesCreation.TryAcquire(t.tenant, m.class == Backfill, t.newSeries)
+			t.creation, ok = h.creation.TryAcquire(t.claim())
 			if !ok {
 				r.expect()
-				go h.proposeLater(ctx, replica, m.class, data, t, r)
+				go h.proposeLater(ctx, replica, data, t, r)
 				continue
 			}
 		}
@@ -207,12 +222,12 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 // proposeLater waits until a batch's tenant may create more series, and then proposes the batch alone. Creating series
 // is slow. Waiting here delays only the batch's sender, whereas a backlog in the Raft log would delay every reader of
 // the partition.
-func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, class Class, data []byte, t admittedBatch, r *reply) {
-	var refusal *limits.Refusal
-	t.creation, refusal = h.cfg.MemoryLimiter.SeriesCreation.Acquire(ctx, t.tenant, class == Backfill, t.newSeries)
-	if refusal != nil {
-		t.memory.Release()
-		r.complete([]admittedBatch{t}, *throttled(t.tenant, replica), nil)
+func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, data []byte, t admittedBatch, r *reply) {
+	var err error
+	t.creation, err = h.creation.Acquire(ctx, t.claim())
+	if err != nil {
+		h.cfg.Memory.Proposals.Give(t.holder, t.bytes)
+		r.complete([]admittedBatch{t}, *throttled(t.holder.Tenant, replica), nil)
 		return
 	}
 	h.propose(replica, [][]byte{data}, []admittedBatch{t}, r)
@@ -228,9 +243,8 @@ func (h *AppendHandler) propose(replica *partition.Replica, batches [][]byte, ac
 	h.entries.Inc()
 	h.bytes.Add(float64(size))
 	replica.ProposeWrite(r.via, batches, func(short []partition.BatchError, err error) {
-		for i := range accepted {
-			accepted[i].release()
-		}
+		// This is the loop that drives all of the node's Raft groups. It must not queue for a lock behind a rush of writes.
+		go h.release(accepted)
 		r.complete(accepted, ackFor(err), short)
 	})
 }
@@ -247,38 +261,38 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		unknown = replica.Shard().Unknown(p.Tenant, p.Series, nil)
 	}
 	fresh := len(unknown)
-	if refusal := h.mayStoreLabels(p, unknown); refusal != nil {
-		return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: refusal.Detail}
+	if err := h.mayStoreLabels(p, unknown); err != nil {
+		return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
 	}
 	unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil })
 	if len(unknown) > 0 {
-		if refusal := h.cfg.MemoryLimiter.MayCreate(p.Tenant, len(unknown)); refusal != nil {
-			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: refusal.Detail}
+		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unknown)); err != nil {
+			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
 		}
 		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unknown}
 	}
-	// Creating a series is as much work as storing this many bytes of points.
-	const seriesCost = 512
-	permit, ok := h.cfg.MemoryLimiter.Proposals.TryAcquire(p.Tenant, class == Backfill, len(data)+fresh*seriesCost)
-	if !ok {
+	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: fresh}
+	// Any one batch must be able to enter, however small the pool has become.
+	t.bytes = min(int64(len(data)), h.cfg.Memory.Proposals.Size()/4)
+	if !h.cfg.Memory.Proposals.Take(t.holder, t.bytes) {
 		return admittedBatch{}, throttled(p.Tenant, replica)
 	}
 	if class == Live {
 		h.countLate(replica, p)
 	}
-	return admittedBatch{tenant: p.Tenant, newSeries: fresh, memory: permit}, nil
+	return t, nil
 }
 
 // mayStoreLabels judges new series again once their labels have come, if those are far longer than usual. The first time, only their number was known.
-func (h *AppendHandler) mayStoreLabels(p *batch.Batch, unknown []int) *limits.Refusal {
+func (h *AppendHandler) mayStoreLabels(p *batch.Batch, unknown []int) error {
 	further := 0
 	for _, i := range unknown {
-		further += len(p.Series[i].Labels) / limits.BytesPerSeries
+		further += len(p.Series[i].Labels) / budget.BytesPerSeries
 	}
 	if further == 0 {
 		return nil
 	}
-	return h.cfg.MemoryLimiter.MayCreate(p.Tenant, further)
+	return h.cfg.Memory.MayCreate(p.Tenant, further)
 }
 
 func throttled(tenant string, replica *partition.Replica) *Ack {

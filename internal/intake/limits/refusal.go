@@ -1,16 +1,10 @@
-// Package limits decides which writes may go into the log.
+// Package limits applies the limits that an operator has set for a tenant: on its series, and on its rates.
 //
-// Every decision is made before an entry is proposed, so nothing is ever
-// acknowledged and then dropped. There are three kinds:
+// Every decision is made before an entry is proposed, so nothing is ever acknowledged and then dropped. Each intake
+// has a [Limiter], and the limiters agree through one [QuotaOwner] for each tenant. What a quota owner knows is soft:
+// another can take its place at any moment, at the price of one more burst.
 //
-//   - A tenant's own limits. Each intake has a [Limiter], and the limiters agree
-//     through one [QuotaOwner] for each tenant. What a quota owner knows is soft: another
-//     can take its place at any moment, at the price of one more burst.
-//   - Fair shares. A [Semaphore] bounds the bytes in flight, and leaves room for
-//     everyone else however much one tenant sends. The intake's also keeps an
-//     overload outside, by ranking requests against what their tenant usually
-//     sends, and giving each rank a window: see [Semaphore.Pace].
-//   - The node's memory. A [MemoryLimiter] watches it, and turns away whoever fills it.
+// Sharing a node between tenants, with or without limits, is the work of packages scheduler and budget.
 //
 // docs/limits.md states what users can rely on.
 package limits

@@ -6,6 +6,7 @@
 package querytest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -15,12 +16,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -81,10 +83,12 @@ func New(t testing.TB, cfg Config) *Cluster {
 			n.replicas[p] = &replica{cluster: c, partition: p, shard: sh, dir: dir}
 		}
 	}
+	nodeClock := cmp.Or(cfg.Clock, clock.System())
 	for _, n := range c.Nodes {
+		memory := budget.New(nodeClock, 4*cmp.Or(cfg.Memory, 2<<30), n.free)
 		n.Engine = query.New(query.Config{
-			Clock: cfg.Clock, Machine: budget.Spare(3),
-			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store, Memory: cfg.Memory, Free: n.free,
+			Clock: nodeClock, Scheduler: scheduler.New(nodeClock, scheduler.Idle(3), memory.Writes.Size), Memory: memory,
+			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store,
 			Replica: func(p model.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]
 				return r, ok

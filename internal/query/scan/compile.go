@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model/regex"
-	"github.com/harborlight/tidemark/internal/query/budget"
 )
 
 // MaxRegexSize bounds the regular expressions of a query together, in the steps of package regex.

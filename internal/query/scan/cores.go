@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborlight/tidemark/internal/query/budget"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -46,7 +46,7 @@ func (x *execution) turn(ctx context.Context, f func(context.Context) error) (er
 type yieldingContext struct {
 	context.Context
 	x    *execution
-	turn *budget.Turn
+	turn *scheduler.Turn
 }
 
 func (c *yieldingContext) Err() error { return c.turn.Pause() }
@@ -70,7 +70,7 @@ func OffCore(ctx context.Context, f func(context.Context) error) error {
 // Workers returns between how many cores to divide work of so many turns. The context must be one that OnCore made.
 func Workers(ctx context.Context, turns int) int {
 	// Each worker has an aggregator to fill and merge, so n of them take about n + turns/n.
-	return max(1, min(ctx.(*yieldingContext).x.cfg.Cores.Count(), int(math.Sqrt(float64(turns)))))
+	return max(1, min(ctx.(*yieldingContext).x.cfg.Scheduler.Cores(), int(math.Sqrt(float64(turns)))))
 }
 
 // Parallel calls f for each of some workers, which need so many turns between them, on a core of its own.

@@ -9,9 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -32,7 +33,7 @@ type execution struct {
 	*Request
 	cfg        *Config
 	partitions []model.Partition
-	job        *budget.Job
+	job        *scheduler.Job
 	lease      *budget.Lease
 	stop       context.CancelCauseFunc
 
@@ -45,15 +46,15 @@ type execution struct {
 
 // begin returns an execution, and the context for its work.
 func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease) (context.Context, *execution) {
-	x := &execution{Request: q, cfg: &s.cfg, partitions: partitions, job: s.cfg.Cores.Open(q.Tenant, q.Background), lease: lease}
+	x := &execution{Request: q, cfg: &s.cfg, partitions: partitions, job: s.cfg.Scheduler.NewJob(q.Tenant, q.Background), lease: lease}
 	ctx, x.stop = context.WithCancelCause(ctx)
-	x.job.Limit(q.MaxWork*time.Duration(s.cfg.Cores.Count()), func() { x.stop(TooLong(q.MaxWork)) })
+	x.job.Limit(q.MaxWork*time.Duration(s.cfg.Scheduler.Cores()), func() { x.stop(TooLong(q.MaxWork)) })
 	return ctx, x
 }
 
 func (x *execution) end() Work {
 	x.stop(nil)
-	busy, queued := x.job.Close()
+	busy, queued := x.job.Times()
 	return Work{Series: x.series, Points: x.points.Load(), Queued: queued, Busy: busy}
 }
 

@@ -8,13 +8,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -55,7 +56,8 @@ func newNode(t testing.TB, count int) *node {
 	}
 	n := &node{replica: &replica{}, shard: sh}
 	n.Server = NewServer(Config{
-		Clock: clock.System(), Store: store, Cores: budget.NewCores(clock.System(), budget.Spare(4)), Memory: budget.NewMemory(1<<30, nil),
+		Clock: clock.System(), Store: store, Scheduler: scheduler.New(clock.System(), scheduler.Idle(4), nil),
+		Memory:  budget.New(clock.System(), 4<<30, func() int64 { return 4 << 30 }).Queries,
 		Tenant:  func(context.Context, string) *tenant.Tenant { return &tenant.Tenant{} },
 		Replica: func(p model.Partition) (Replica, bool) { return n.replica, p == 0 },
 	})

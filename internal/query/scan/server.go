@@ -8,12 +8,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
-	"github.com/harborlight/tidemark/internal/query/budget"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -29,10 +30,10 @@ type Replica interface {
 
 // Config configures a Server.
 type Config struct {
-	Clock  clock.Clock
-	Store  *shard.Store
-	Cores  *budget.Cores
-	Memory *budget.Memory
+	Clock     clock.Clock
+	Store     *shard.Store
+	Scheduler *scheduler.Scheduler
+	Memory    *budget.Pool
 	// Tenant looks a tenant up, and gives nil if it can't soon.
 	Tenant      func(ctx context.Context, id string) *tenant.Tenant
 	Replica     func(model.Partition) (Replica, bool)
@@ -41,12 +42,15 @@ type Config struct {
 
 // Server answers Requests.
 type Server struct {
-	cfg     Config
-	reserve *budget.Reserve
+	cfg Config
+	// reserve is for rules that were crowded out of their tenant's memory.
+	reserve *scheduler.Queue
 }
 
 // NewServer returns a Server.
-func NewServer(cfg Config) *Server { return &Server{cfg: cfg, reserve: cfg.Memory.NewReserve()} }
+func NewServer(cfg Config) *Server {
+	return &Server{cfg: cfg, reserve: cfg.Scheduler.NewQueue(scheduler.QueueConfig{Exclusive: true})}
+}
 
 var errReplaced = errors.New("a replica was removed while it was being read")
 
@@ -99,11 +103,11 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	results, err := s.execute(ctx, q, partitions, lease, reply)
 	if q.Background && lease.Crowded() {
 		lease.Release()
-		reserved, gone := s.reserve.Lease(ctx)
+		permit, gone := s.reserve.Acquire(ctx, scheduler.Claim{Flow: scheduler.Flow{Tenant: q.Tenant}})
 		if gone != nil {
 			return nil, gone
 		}
-		lease = reserved
+		lease = s.cfg.Memory.Reserve(permit.Release)
 		results, err = s.execute(ctx, q, partitions, lease, reply)
 	}
 	reply.Work.Behind = behind

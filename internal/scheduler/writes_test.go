@@ -1,4 +1,4 @@
-package limits
+package scheduler_test
 
 import (
 	"fmt"
@@ -8,19 +8,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
-const megabyte = 1 << 20
+const (
+	megabyte = 1 << 20
+	tick     = 100 * time.Millisecond
+	// A write is stuck if it is still under way after so many ticks.
+	stuckTicks = 10
+)
 
-// A mill stands for a cluster behind a paced Semaphore. It works off what has entered in order, so many bytes a turn.
+// A mill stands for the cluster behind a node. It works off what has entered in order, so many bytes a turn.
 type mill struct {
-	t      *testing.T
-	memory *MemoryLimiter
-	speed  int
-	// noise is the worst wait for a processor while the mill keeps up.
-	noise   time.Duration
+	node
+	speed int
+	// noise is the pressure while the mill keeps up, in percent.
+	noise   int64
 	idling  time.Duration // for which a request lies before it is worked on
 	stalled string        // a tenant whose requests never end
 	turn    int
@@ -33,7 +36,7 @@ type mill struct {
 }
 
 type job struct {
-	Permit
+	scheduler.Permit
 	tenant           string
 	bytes, left      int
 	arrived, entered int
@@ -47,10 +50,7 @@ type load struct {
 }
 
 func grind(t *testing.T, speed int, test func(m *mill)) {
-	bubble.Test(t, func(t *testing.T) {
-		test(&mill{t: t, memory: NewMemoryLimiter(64<<30, clock.System()), speed: speed, entered: make(chan job, 1<<16)})
-		time.Sleep(maxWait)
-	})
+	withCores(t, 1, func(n node) { test(&mill{node: n, speed: speed, entered: make(chan job, 1<<16)}) })
 }
 
 func (m *mill) run(ticks int, loads ...load) {
@@ -61,15 +61,15 @@ func (m *mill) run(ticks int, loads ...load) {
 		for _, l := range loads {
 			for range l.requests {
 				go func(j job) {
-					var refusal *Refusal
-					j.Permit, refusal = m.memory.Requests.Acquire(m.t.Context(), l.tenant, l.backfill, l.bytes)
-					if refusal == nil {
+					var err error
+					j.Permit, err = m.AdmitWrite(m.ctx, l.tenant, l.backfill, l.bytes)
+					if err == nil {
 						m.entered <- j
 					}
 				}(job{tenant: l.tenant, bytes: l.bytes, left: l.bytes, arrived: m.turn})
 			}
 		}
-		time.Sleep(TickInterval)
+		time.Sleep(tick)
 		for len(m.entered) > 0 {
 			j := <-m.entered
 			j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived)
@@ -84,7 +84,7 @@ func (m *mill) run(ticks int, loads ...load) {
 
 func (m *mill) work() {
 	spare := m.speed
-	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/TickInterval) {
+	for len(m.jobs) > 0 && spare > 0 && m.turn-m.jobs[0].entered >= int(m.idling/tick) {
 		j := &m.jobs[0]
 		j.left, spare = j.left-spare, spare-j.left
 		if j.left <= 0 {
@@ -93,12 +93,10 @@ func (m *mill) work() {
 			m.jobs = m.jobs[1:]
 		}
 	}
-	if len(m.jobs) > 0 {
-		m.memory.Requests.Pace(10*busyLag, 10*busyLag, m.idling)
-	} else {
-		m.memory.Requests.Pace(0, m.noise, m.idling)
+	m.pressure.Store(m.noise)
+	if spare <= 0 {
+		m.pressure.Store(100)
 	}
-	m.memory.Observe(0)
 }
 
 func (m *mill) total() (bytes int) {
@@ -131,7 +129,7 @@ func TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt(t *testing.T) {
 
 func TestWritesThatWaitForTheirLeadersTurnsAreNotSlow(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
-		m.idling = 5 * TickInterval
+		m.idling = 5 * tick
 		fleet := tenants(10, 1, megabyte)
 		m.run(100, fleet...)
 		m.run(100, fleet...)
@@ -151,23 +149,10 @@ func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
 	})
 }
 
-func TestSmallRequestsAreNoSurge(t *testing.T) {
-	g := NewMemoryLimiter(64<<30, clock.System()).Requests
-	fill := func(tenant string, backfill bool, bytes int) (entered int) {
-		for ok := true; ok; entered++ {
-			_, ok = g.TryAcquire(tenant, backfill, bytes)
-		}
-		return entered - 1
-	}
-	require.Equal(t, 2, fill("relay", false, megabyte))
-	require.Zero(t, fill("history", true, 40<<10))
-	require.Greater(t, fill("fleet", false, 40<<10), 3000)
-}
-
-func TestAFloodOfSmallRequestsIsNoiseAllTheSame(t *testing.T) {
+func TestAFloodOfSmallRequestsIsPaced(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
 		neighbours := tenants(10, 1, megabyte/2)
-		m.noise = 2 * busyLag
+		m.noise = 50
 		m.run(400, neighbours...)
 		flood := append(neighbours, load{tenant: "flood", requests: 400, bytes: 32 << 10})
 		m.run(30, flood...)
@@ -181,7 +166,7 @@ func TestAFloodOfSmallRequestsIsNoiseAllTheSame(t *testing.T) {
 func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
 		flood, neighbour := load{tenant: "flood", requests: 20, bytes: megabyte}, load{tenant: "neighbour", requests: 1, bytes: 1000}
-		m.noise = 2 * busyLag
+		m.noise = 50
 		m.run(300, neighbour)
 		m.run(100, neighbour, flood)
 		require.Less(t, m.done["flood"], 100*2*megabyte)
@@ -193,12 +178,12 @@ func TestOneTenantsSurgeIsSlowedOnlyForOthersSake(t *testing.T) {
 	})
 }
 
-func TestNoTenantIsNoisyForBeingLarge(t *testing.T) {
+func TestNoTenantIsPacedForBeingLarge(t *testing.T) {
 	large, small := load{tenant: "large", requests: 20, bytes: megabyte}, load{tenant: "small", requests: 1, bytes: 1000}
 	twin := load{tenant: "twin", requests: 15, bytes: megabyte}
 	for _, c := range []struct{ before, beside []load }{{nil, []load{small, large}}, {[]load{small}, []load{small, large, twin}}} {
 		grind(t, 100*megabyte, func(m *mill) {
-			m.noise = 2 * busyLag
+			m.noise = 50
 			m.run(300, c.before...)
 			m.run(100, c.beside...)
 			m.run(300, c.beside...)

@@ -1,0 +1,141 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// probeEvery does not divide the flush interval of writes, so that the probes fall on all parts of it.
+	probeEvery = 11 * time.Millisecond
+	// The pressure is an average over about so many probes.
+	probesAveraged = 16
+	// A probe has had to wait if its timer was this late, or if yielding the processor took this long.
+	lateTimer, slowYield = 3 * time.Millisecond, 100 * time.Microsecond
+)
+
+// A Machine is what a Scheduler knows of the processors.
+type Machine interface {
+	// Cores is how many of them queries may use. That may change.
+	Cores() int
+	// Pressure is the fraction of the time, lately, in which runnable work had to wait for a processor.
+	Pressure() float64
+	// Yield offers the caller's processor to other threads.
+	Yield()
+	// Stopwatch returns a function, for the same goroutine to call once, that says how long it has run since.
+	Stopwatch() func() time.Duration
+}
+
+// Idle is a Machine with so many processors, which nobody else wants.
+type Idle int
+
+func (n Idle) Cores() int      { return int(n) }
+func (Idle) Pressure() float64 { return 0 }
+func (Idle) Yield()            {}
+
+func (Idle) Stopwatch() func() time.Duration {
+	began := time.Now()
+	return func() time.Duration { return time.Since(began) }
+}
+
+// A Process is the Machine that this program runs on. It measures the pressure while Run runs.
+type Process struct {
+	cores    atomic.Int64
+	pressure atomic.Uint64 // the bits of a float64
+	// asked says whether Pressure has been called since Run last looked, and wake tells a Run that is waiting for that.
+	asked atomic.Bool
+	wake  chan struct{}
+	inUse atomic.Bool
+}
+
+// NewProcess returns a Process.
+func NewProcess() *Process {
+	p := &Process{wake: make(chan struct{}, 1)}
+	p.countCores()
+	return p
+}
+
+// countCores leaves one processor for the network and the log, which Go would otherwise get to only every ten
+// milliseconds during a large query.
+func (p *Process) countCores() { p.cores.Store(int64(max(1, runtime.GOMAXPROCS(0)-1))) }
+
+func (p *Process) Cores() int { return int(p.cores.Load()) }
+
+func (p *Process) Pressure() float64 {
+	if !p.asked.Load() && !p.asked.Swap(true) {
+		select {
+		case p.wake <- struct{}{}:
+		default:
+		}
+	}
+	return p.LastPressure()
+}
+
+// LastPressure is Pressure for an observer. It does not make an idle node measure.
+func (p *Process) LastPressure() float64 { return math.Float64frombits(p.pressure.Load()) }
+
+// InUse reports whether any work has been scheduled in the last second or two.
+func (p *Process) InUse() bool { return p.inUse.Load() }
+
+// Yield is better than a low priority, with which a thread could be kept waiting while it holds a lock, or while the
+// garbage collector waits for it.
+func (*Process) Yield() { yieldThread() }
+
+// Stopwatch counts only the time on a processor. By the wall clock, a busy machine would make every job look large.
+func (*Process) Stopwatch() func() time.Duration {
+	runtime.LockOSThread()
+	began := threadTime()
+	return func() time.Duration {
+		defer runtime.UnlockOSThread()
+		return threadTime() - began
+	}
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Every supported system has this clock.
+	return time.Duration(t.Nano())
+}
+
+// Run measures the pressure until ctx ends. It pauses after each second in which nobody has asked for it.
+func (p *Process) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-p.wake:
+		case <-ctx.Done():
+			return nil
+		}
+		p.inUse.Store(true)
+		for p.asked.Swap(false) && ctx.Err() == nil {
+			p.countCores()
+			for began := time.Now(); time.Since(began) < time.Second && ctx.Err() == nil; {
+				p.probe()
+			}
+		}
+		p.inUse.Store(false)
+		p.pressure.Store(0)
+	}
+}
+
+// probe goes to the back of Go's run queue, and then of the kernel's, and notes whether anyone was in either. So it
+// sees other programs too, which may be other nodes.
+func (p *Process) probe() {
+	began := time.Now()
+	time.Sleep(probeEvery)
+	woke := time.Now()
+	runtime.Gosched()
+	yieldThread()
+	waited := 0.0
+	if woke.Sub(began) > probeEvery+lateTimer || time.Since(woke) > slowYield {
+		waited = 1
+	}
+	// A probe that was kept waiting stands for all those that would have been made meanwhile.
+	weight := min(1, float64(time.Since(began))/float64(probesAveraged*probeEvery))
+	before := p.LastPressure()
+	p.pressure.Store(math.Float64bits(before + weight*(waited-before)))
+}

@@ -1,0 +1,89 @@
+// Package scheduler decides whose work a node does next.
+//
+// All work that a client asks for waits in a [Queue] before it starts. Every Queue follows the same rules:
+//
+//   - Order. Dashboards and live writes go before background work, which is rules and backfill. Within each of the
+//     two, the tenant that has lately used least goes first.
+//   - Room. A Queue lets only so much be under way, and a tenant may hold no more of that than it leaves free.
+//   - Refusal. A request that has waited too long is refused, and from then on its tenant's requests wait only briefly.
+//
+// That is not enough by itself, because a queue orders only its own process's work, while most of what a write costs is
+// spent later, by the logs of other nodes, which may even share these processors. So the scheduler measures one
+// signal, the pressure: the fraction of the time that runnable work has to wait for a processor (machine.go). The
+// pressure paces a tenant that uses far more than usual (usage.go), and bounds the writes under way (writes.go).
+//
+// The logs, heartbeats and the cluster's own upkeep wait for nothing here. docs/limits.md says what users can rely on.
+package scheduler
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+const (
+	// sharedFor is how long a node counts as shared after two tenants have read from it. A tenant that has a node to
+	// itself is not paced.
+	sharedFor = time.Minute
+	// These are the shares of a saturated node that a flood gets. That of writes is smaller, because a write is flushed
+	// together with its neighbours' and cannot yield to them.
+	readShare, writeShare = 1.0 / 64, 1.0 / 192
+)
+
+// A Scheduler shares one node's processors. It is safe for concurrent use.
+type Scheduler struct {
+	clock   clock.Clock
+	machine Machine
+
+	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
+	small, large    *Queue
+	queries, writes *Queue
+
+	mu          sync.Mutex
+	jobs        uint64
+	lastReader  string
+	sharedUntil time.Duration
+}
+
+// New returns a Scheduler. The writes under way will hold only a part of the memory for writes, since what each will
+// need is only an estimate when it is admitted.
+func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
+	s := &Scheduler{clock: c, machine: m}
+	writeBytes := func() int64 { return min(memoryForWrites()/4, maxWriteBytes) }
+	s.small = s.NewQueue(QueueConfig{
+		window: func(float64) int64 { return int64(m.Cores()) },
+		paces:  s.hasSeveralReaders, spareShare: readShare,
+	})
+	s.large = s.NewQueue(QueueConfig{
+		window: func(float64) int64 { return max(1, int64(m.Cores())-s.small.used.Load()) },
+		paces:  s.hasSeveralReaders, spareShare: readShare,
+	})
+	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
+	s.writes = s.NewQueue(QueueConfig{Room: writeBytes, window: s.writeWindow, favoursUsual: true, paces: hasSettledWriters, spareShare: writeShare})
+	return s
+}
+
+// Cores is the number of processors that queries may use.
+func (s *Scheduler) Cores() int { return s.machine.Cores() }
+
+func (s *Scheduler) hasSeveralReaders(usage) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.clock.Mono() < s.sharedUntil
+}
+
+// noteReader records that a tenant has begun a job, and returns the job's number.
+func (s *Scheduler) noteReader(tenant string) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.jobs > 0 && tenant != s.lastReader {
+		s.sharedUntil = s.clock.Mono() + sharedFor
+	}
+	s.lastReader = tenant
+	s.jobs++
+	return s.jobs
+}
+
+func unlimited() int64 { return math.MaxInt64 / 4 }

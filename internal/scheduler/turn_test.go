@@ -1,0 +1,289 @@
+package scheduler_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/scheduler"
+)
+
+// step is the work between two pauses.
+const step = 250 * time.Microsecond
+
+// machine is one whose other users a test plays.
+type machine struct {
+	cores    atomic.Int64
+	pressure atomic.Int64 // in percent
+	stolen   atomic.Int64 // how long others take the processor in each large turn
+	yields   atomic.Int64
+}
+
+func (m *machine) Cores() int        { return int(m.cores.Load()) }
+func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
+func (m *machine) Yield()            { m.yields.Add(1) }
+
+func (m *machine) Stopwatch() func() time.Duration {
+	began := time.Now()
+	return func() time.Duration {
+		ran := time.Since(began)
+		time.Sleep(time.Duration(m.stolen.Load()))
+		return ran
+	}
+}
+
+type node struct {
+	*machine
+	*scheduler.Scheduler
+	ctx context.Context
+}
+
+func withCores(t *testing.T, count int, test func(n node)) {
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		m := &machine{}
+		m.cores.Store(int64(count))
+		s := scheduler.New(clock.System(), m, func() int64 { return 16 << 30 })
+		test(node{m, s, ctx})
+		cancel()
+		time.Sleep(time.Minute)
+
+		// However the jobs ended, all cores are free again.
+		job := s.NewJob("after", false)
+		job.Expect(100)
+		for range s.Cores() {
+			_, err := job.Begin(t.Context())
+			require.NoError(t, err)
+		}
+	})
+}
+
+// work does a job of so many steps, and says how long it took.
+func (n node) work(tenant string, background bool, steps int, done *meter) time.Duration {
+	began := time.Now()
+	turn, err := n.NewJob(tenant, background).Begin(n.ctx)
+	defer turn.End()
+	for ; err == nil && steps > 0; steps-- {
+		time.Sleep(step)
+		done.Add(1)
+		if steps > 1 {
+			err = turn.Pause()
+		}
+	}
+	return time.Since(began)
+}
+
+type meter struct{ atomic.Int64 }
+
+// flood keeps some endless jobs going.
+func (n node) flood(tenant string, background bool, jobs int) *meter {
+	done := &meter{}
+	for range jobs {
+		go n.work(tenant, background, 1<<30, done)
+	}
+	return done
+}
+
+// busy says how many cores each meter's jobs keep busy over the next second.
+func busy(meters ...*meter) (cores []float64) {
+	for _, m := range meters {
+		m.Store(0)
+	}
+	time.Sleep(time.Second)
+	for _, m := range meters {
+		cores = append(cores, float64(m.Load())*step.Seconds())
+	}
+	return cores
+}
+
+func TestTenantsShareCoresEquallyHoweverMuchTheyAsk(t *testing.T) {
+	withCores(t, 2, func(n node) {
+		greedy := n.flood("greedy", false, 100)
+		time.Sleep(time.Second)
+		modest := n.flood("modest", false, 4)
+		time.Sleep(2 * time.Second)
+		require.InDeltaSlice(t, []float64{1, 1}, busy(greedy, modest), 0.02)
+	})
+}
+
+func TestBackgroundWorkYieldsButIsNotStarved(t *testing.T) {
+	withCores(t, 2, func(n node) {
+		dashboards := n.flood("t", false, 10)
+		time.Sleep(time.Second)
+		rules := n.flood("t", true, 10)
+		time.Sleep(time.Second)
+		require.InDeltaSlice(t, []float64{1.6, 0.4}, busy(dashboards, rules), 0.02)
+	})
+}
+
+func TestAFloodHasAllOfAnIdleMachineAndLittleOfABusyOne(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		flood := n.flood("t", false, 64)
+		n.pressure.Store(100)
+		time.Sleep(time.Second)
+		require.InDelta(t, 8, busy(flood)[0], 0.1, "alone, it is not paced")
+	})
+	withCores(t, 8, func(n node) {
+		n.NewJob("neighbour", false)
+		flood := n.flood("t", false, 64)
+		time.Sleep(100 * time.Millisecond)
+		require.InDelta(t, 8, busy(flood)[0], 0.1)
+		n.pressure.Store(100)
+		time.Sleep(time.Second)
+		require.InDelta(t, 0.3, busy(flood)[0], 0.2)
+		time.Sleep(30 * time.Second)
+		require.InDelta(t, 0.3, busy(flood)[0], 0.2, "what saturates the node does not become usual")
+
+		require.Equal(t, step, n.work("t", false, 1, &meter{}), "its own small queries are not held back")
+		require.Equal(t, 400*step, n.work("neighbour", false, 400, &meter{}), "nor are others' large ones")
+
+		n.pressure.Store(0)
+		time.Sleep(50 * time.Millisecond)
+		require.InDelta(t, 8, busy(flood)[0], 0.1)
+	})
+}
+
+func TestOnALargeNodeALargeQueryEverySecondIsNoFlood(t *testing.T) {
+	withCores(t, 32, func(n node) {
+		n.pressure.Store(100)
+		n.NewJob("neighbour", false)
+		for range 10 {
+			require.Equal(t, 1000*step, n.work("t", false, 1000, &meter{}))
+			time.Sleep(time.Second - 1000*step)
+		}
+	})
+}
+
+func TestATenantIsNotPacedForTheQueriesThatItUsuallyAsks(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		for second := range 50 {
+			n.NewJob("neighbour", false)
+			if second == 20 {
+				n.pressure.Store(100)
+			}
+			require.Equal(t, 3000*step, n.work("t", false, 3000, &meter{}))
+			time.Sleep(time.Second - 3000*step)
+		}
+	})
+}
+
+func TestTimeOffTheProcessorIsNotAJobsOwn(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		n.stolen.Store(int64(time.Second))
+		job := n.NewJob("t", true)
+		job.Expect(100)
+		turn, err := job.Begin(n.ctx)
+		require.NoError(t, err)
+		time.Sleep(step)
+		turn.End()
+		served, _ := job.Times()
+		require.Equal(t, step, served)
+	})
+}
+
+func TestOnlyLongJobsOfferTheirProcessorToOtherThreads(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		n.work("t", false, 100, &meter{})
+		require.Zero(t, n.yields.Load())
+		n.work("t", false, 1000, &meter{})
+		require.Greater(t, n.yields.Load(), int64(500))
+	})
+}
+
+func TestRulesThatCatchUpLeaveABusyMachineToOthers(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		n.pressure.Store(100)
+		done := &meter{}
+		for i := range 200 {
+			go func() {
+				for n.ctx.Err() == nil {
+					n.work(fmt.Sprint(i), true, 2, done)
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 0.6, busy(done)[0], 0.3)
+		require.Equal(t, step, n.work("0", false, 1, &meter{}))
+		n.pressure.Store(0)
+		require.Greater(t, busy(done)[0], 7.0)
+	})
+}
+
+func TestARuleDoesNotWaitForAnotherTenantsFloodOfRules(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		n.pressure.Store(100)
+		n.NewJob("t", true)
+		n.flood("flood", true, 64)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 400*step, n.work("t", true, 400, &meter{}))
+	})
+}
+
+func TestAQuietTenantGoesAheadOfAFlood(t *testing.T) {
+	withCores(t, 1, func(n node) {
+		n.flood("t", false, 50)
+		time.Sleep(time.Second + step/2)
+		for _, tenant := range []string{"t", "other"} {
+			require.Equal(t, step, n.work(tenant, false, 1, &meter{}), "a small job does not wait at all")
+		}
+		require.InDelta(t, 400*step, n.work("other", false, 400, &meter{}), float64(8*step))
+	})
+}
+
+func TestATenantThatFillsTheParserHoldsUpOnlyItself(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+		defer cancel()
+		for _, tenant := range []string{"greedy", "greedy", "other"} {
+			end, err := n.BeginParsing(ctx, tenant, false)
+			require.NoError(t, err)
+			defer end()
+		}
+		_, err := n.BeginParsing(ctx, "greedy", false)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestAFloodOfSmallQueriesIsPacedBeforeItIsParsed(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		n.pressure.Store(100)
+		n.NewJob("neighbour", false)
+		admitted := &meter{}
+		for range 64 {
+			go func() {
+				for n.ctx.Err() == nil {
+					if end, err := n.BeginParsing(n.ctx, "flood", false); err == nil {
+						end()
+						admitted.Add(1)
+						time.Sleep(time.Millisecond)
+					}
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		admitted.Store(0)
+		time.Sleep(time.Second)
+		require.InDelta(t, 400, admitted.Load(), 200, "of 64,000")
+
+		began := time.Now()
+		end, err := n.BeginParsing(n.ctx, "neighbour", false)
+		require.NoError(t, err)
+		end()
+		require.Zero(t, time.Since(began))
+	})
+}
+
+func TestCoresFollowTheMachine(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		flood := n.flood("t", false, 64)
+		time.Sleep(time.Second)
+		n.cores.Store(3)
+		require.InDelta(t, 3, busy(flood)[0], 0.1)
+	})
+}

@@ -1,0 +1,48 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// MaxWriteWait is about as long as a failover holds up the writes ahead.
+	MaxWriteWait = 5 * time.Second
+
+	// A saturated node admits the writes that it finishes in writeDelay, and always minWriteWindow bytes of them.
+	writeDelay, minWriteWindow = 250 * time.Millisecond, 2 << 20
+	// More than maxWriteBytes under way stores nothing sooner, however much memory there is.
+	maxWriteBytes = 256 << 20
+
+	// What a write costs the whole cluster in processor time is estimated from its size. See journal/scheduler.md.
+	costPerWrite, costPerByte = 100 * time.Microsecond, 3 * time.Nanosecond
+	// CostPerNewSeries is what a write should be charged for each series that it creates.
+	CostPerNewSeries = 20 * time.Microsecond
+)
+
+// AdmitWrite waits until a write that will hold so many bytes may be decoded and stored. The permit is released when
+// the write has its answer.
+func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool, bytes int) (Permit, error) {
+	return s.writes.Acquire(ctx, Claim{
+		Flow: Flow{Tenant: tenant, Background: backfill}, Size: int64(bytes), MaxWait: MaxWriteWait,
+		cost: costPerWrite + time.Duration(bytes)*costPerByte,
+	})
+}
+
+// Writes returns the queue of AdmitWrite.
+func (s *Scheduler) Writes() *Queue { return s.writes }
+
+// writeWindow bounds the bytes of the writes under way. By Little's law, a saturated node that admits only what it
+// finishes in writeDelay keeps writes that quick, whatever they cost, and the rest of an overload waits outside,
+// undecoded. The lower the pressure, the wider the window: writes that are slow while the processors are idle are
+// waiting for a failover, and keeping others out would not help them.
+func (s *Scheduler) writeWindow(releasedPerSecond float64) int64 {
+	return int64(max(minWriteWindow, releasedPerSecond*writeDelay.Seconds()) / max(s.writes.pressure, minPressure))
+}
+
+// hasSettledWriters reports whether other tenants are writing at about their usual rates. After a start or an outage
+// they are not, and every tenant has time to show what is usual for it.
+func hasSettledWriters(others usage) bool {
+	const negligible = 1e-6
+	return others.recent > negligible && others.usual >= others.recent/2
+}

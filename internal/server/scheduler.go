@@ -1,0 +1,37 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/scheduler"
+)
+
+// A node measures its memory every measureEvery, and less often while no client asks anything of it.
+const measureEvery, measureIdleEvery = 100 * time.Millisecond, 500 * time.Millisecond
+
+// assembleScheduler creates what shares the node's processors and memory between writes, queries and rules.
+func (n *node) assembleScheduler() {
+	machine := scheduler.NewProcess()
+	n.budget = budget.New(n.env.clock, n.cfg.MemoryBytes, n.memory.Free)
+	n.scheduler = scheduler.New(n.env.clock, machine, n.budget.Writes.Size)
+	promauto.With(n.metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_processor_pressure",
+		Help: "The fraction of the time, lately, in which runnable work had to wait for a processor. Floods are slowed as it rises.",
+	}, machine.LastPressure)
+	n.tasks = append(n.tasks, machine.Run, func(ctx context.Context) error {
+		for interval := measureEvery; clock.Sleep(ctx, interval); {
+			n.memory.Measure()
+			interval = measureIdleEvery
+			if machine.InUse() {
+				interval = measureEvery
+			}
+		}
+		return nil
+	})
+}
