@@ -131,39 +131,55 @@ func (a *scenarioRun) auditBatch(t *fleet.Tenant, batch string, age time.Duratio
 	a.audits.add(event{at: began.UnixNano(), took: time.Since(began), outcome: result}, fmt.Sprintf("%s: %v", expr, err))
 }
 
-func (a *scenarioRun) floodPoints() error {
+func (a *scenarioRun) floodPoints(limits settings) error {
 	f := a.noisyFleet(a.culprit, 10*fleet.PointsPerSecond(a.fleet.Hosts))
-	if err := a.system.configure(a.ctx, f.Tenants[0].ID, ingestLimits(nil)); err != nil {
+	if err := a.system.configure(a.ctx, f.Tenants[0].ID, limits); err != nil {
 		return err
 	}
-	a.pour(a.during, f)
+	a.pour(a.during, f, throughRelays())
 	return nil
 }
 
 // surge finds the highest ingest, or exceeds it.
 func (a *scenarioRun) surge(sending context.Context) error {
-	f := a.intruders("surge", len(a.plan)+1, 50, len(a.fleet.Hosts)/5, a.rate)
+	return a.surgeOf(sending, a.intruders("surge", len(a.plan)+1, 50, len(a.fleet.Hosts)/5, a.rate), throughRelays())
+}
+
+// surgeOfAgents never merges a backlog, so its requests stay small.
+func (a *scenarioRun) surgeOfAgents() error {
+	style := agents.VMAgent()
+	style.Merges = false
+	f := a.intruders("agents", len(a.plan)+51, 50, len(a.fleet.Hosts), a.rate)
+	return a.surgeOf(a.during, f, agents.Config{Styles: []agents.Style{style}})
+}
+
+func throughRelays() agents.Config {
+	return agents.Config{Relayed: 1, RelayHosts: 50, Styles: []agents.Style{agents.VMAgent()}}
+}
+
+func (a *scenarioRun) surgeOf(sending context.Context, f *fleet.Fleet, senders agents.Config) error {
 	err := forEach(a.ctx, f.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
 		wide := ingestLimits(0)
 		wide["partitions"] = min(64, a.partitions)
 		return a.system.configure(ctx, t.ID, wide)
 	})
 	if err == nil {
-		a.pour(sending, f)
+		a.pour(sending, f, senders)
 	}
 	return err
 }
 
-// pour has relays send what a fleet scrapes during the scenario. If sending ends
+// pour has senders deliver what a fleet scrapes during the scenario. If sending ends
 // before they are done, they leave with their backlog. It then audits what was acknowledged.
-func (a *scenarioRun) pour(sending context.Context, f *fleet.Fleet) {
+func (a *scenarioRun) pour(sending context.Context, f *fleet.Fleet, senders agents.Config) {
 	origin := time.Now().UnixMilli()
-	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Token: a.token, Connections: 4000})
+	client := agents.NewClient(agents.ClientConfig{URLs: a.system.writeURLs, Token: a.token, Connections: 12_000})
 	defer client.Close()
-	relays := agents.New(agents.Config{
-		Fleet: f, Client: client, From: origin, Relayed: 1, RelayHosts: 50,
-		Styles: []agents.Style{agents.VMAgent()}, Observe: a.observer(&a.noise),
-	})
+	senders.Fleet = f
+	senders.Client = client
+	senders.From = origin
+	senders.Observe = a.observer(&a.noise)
+	relays := agents.New(senders)
 	end, _ := a.during.Deadline()
 	relays.StopAt(end.UnixMilli())
 	sending, stop := context.WithCancel(sending)

@@ -52,11 +52,13 @@ func scenarios() []scenario {
 		{"burst", "a tenant mints 3 million series (times --scale) in a minute, against the default limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 50) }},
 		{"burst-one-host", "the same from one host, whose series all go to two partitions", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(nil), 1) }},
 		{"burst-unlimited", "a burst with no limits", noisy, func(a *scenarioRun) error { return a.burst(ingestLimits(0), 50) }},
-		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, (*scenarioRun).floodPoints},
+		{"flood-points", "a tenant sends ten times the whole fleet's points, against the default limits", noisy, func(a *scenarioRun) error { return a.floodPoints(ingestLimits(nil)) }},
+		{"flood-unlimited", "the same with no limits", noisy, func(a *scenarioRun) error { return a.floodPoints(ingestLimits(0)) }},
 		{"flood-queries", "a tenant keeps 64 huge queries running", noisy | history, (*scenarioRun).floodQueries},
 		{"flood-rules", "a tenant adds 1,000 huge rules", noisy | history | ownAPI, (*scenarioRun).floodRules},
 		{"ingest", "50 more tenants without limits offer RATE points a second", rate, func(a *scenarioRun) error { return a.surge(a.during) }},
 		{"overload", "the same, and afterwards they send all their backlog", rate | backlog, func(a *scenarioRun) error { return a.surge(a.ctx) }},
+		{"agents", "like ingest, but each host sends its own small requests", rate, (*scenarioRun).surgeOfAgents},
 		{"queries", "readers ask RATE queries a second in all", rate, func(a *scenarioRun) error {
 			a.read(a.during, a.rate-a.qps, a.deck)
 			return nil
