@@ -61,6 +61,6 @@ Seed 15802 then filled the node from outside the sandbox: a `label_replace` that
 ## What is left
 
 - Only Linux enforces the limit. Under the race detector it is several times looser, to leave room for the detector's own memory.
-- A rule that needs more than its tenant's share has free can wait for the reserve behind two evaluations of each other tenant, and each of those can take `max_query_seconds`.
+- A rule that needs more than its tenant's share has free and takes over a second can wait for [the reserve](second-attack.md#the-reserve) behind another tenant's, which can take `max_query_seconds`.
 - A tenant's own slow queries can keep its other sandboxed ones waiting. A rule that is too slow holds up its group for `max_query_seconds` each time that it is tried again.
 - Native histograms always go to a child, since a sum of them has no useful bound.

@@ -59,6 +59,14 @@ Six others broke through:
 Two mistakes of our own. The floods of rules first passed because the attackers' lateness of 15 s was longer than the flood, so none of their rules had run.
 And the first bound on alert state kept the memory but lost the honest tenant's pages: three leaders had granted the same room, and nothing was left. A tenant may now always have half of an equal share.
 
+## The reserve
+
+A rule that is crowded out of its tenant's memory waits for the reserve, which one rule holds at a time. Forty tenants saved three slow rules each, and the honest tenant's rule was given a subquery that needs a sandbox.
+Some of its pages had not come 50 s after the flood, even with a queue that serves the least busy tenant first, since each window waited for an evaluation of a minute.
+
+Cancelling the holder for a newcomer would let a stream of quick rules starve a slow, honest one. So the reserve has a second place, in which a rule may stay for one second, and every rule tries that first.
+The slowest page then took 23.7 s, since each of the 120 hostile rules has its second there. That is better but not good. An honest rule that is both crowded out and slower than a second still waits as before.
+
 ## Handshakes
 
 A throw-away client kept 3,000 TLS connections reconnecting to one node of two processors for 10 s, while an honest tenant used new connections from another address. A healthy watermark is 2 s old.

@@ -31,9 +31,6 @@ type queues struct {
 	// perTenant lets each tenant have only a few large queries and sandboxes at once. Each of those takes all the cores
 	// or much of the memory that it can get, so more would only make each other late, or fail.
 	perTenant *scheduler.Queue
-	// reserve is for rules that were crowded out of their tenant's memory. It is separate from the scan server's,
-	// because its holder waits for scans that may need that one.
-	reserve *scheduler.Queue
 }
 
 func newQueues(s *scheduler.Scheduler) queues {
@@ -41,7 +38,6 @@ func newQueues(s *scheduler.Scheduler) queues {
 	return queues{
 		running:   s.NewQueue(scheduler.QueueConfig{Room: room}),
 		perTenant: s.NewQueue(scheduler.QueueConfig{}),
-		reserve:   s.NewQueue(scheduler.QueueConfig{Exclusive: true}),
 	}
 }
 
@@ -169,11 +165,15 @@ func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 	})
 }
 
-// awaitReserve waits until no other rule has the reserve.
-func (r *read) awaitReserve(ctx context.Context) (*budget.Lease, error) {
-	leave, err := r.wait(ctx, r.queues.reserve, scheduler.Claim{})
+// awaitReserve gives the read a lease in one of the reserve's places.
+func (r *read) awaitReserve(ctx context.Context, brief bool) (err error) {
+	defer r.timed(&r.stats.Queue)()
+	lease, err := r.reserve.Enter(ctx, r.id, brief)
 	if err != nil {
-		return nil, err
+		return unavailableIfFull(err)
 	}
-	return r.memory.Reserve(leave), nil
+	r.lease = lease
+	r.reserved = true
+	r.brief = brief
+	return nil
 }

@@ -82,6 +82,8 @@ type Engine struct {
 	queues     queues
 	memory     *budget.Pool
 	metrics    *metrics
+	// reserve is separate from the scan server's, because its holder waits for scans that may need that one.
+	reserve *scan.Reserve
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -95,6 +97,7 @@ func New(cfg Config) *Engine {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries}
 	e.metrics = newMetrics(cfg.Metrics, e.memory)
+	e.reserve = scan.NewReserve(cfg.Scheduler, e.memory)
 	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
@@ -152,7 +155,12 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 		if err != nil {
 			break
 		}
-		r, err = next, next.attempt(ctx, f)
+		r = next
+		if r.brief {
+			err = scan.Briefly(ctx, func(ctx context.Context) error { return r.attempt(ctx, f) })
+		} else {
+			err = r.attempt(ctx, f)
+		}
 	}
 	if err == nil && o.HoldMemory {
 		context.AfterFunc(ctx, r.lease.Release)
@@ -177,9 +185,9 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	case !r.options.Background:
 		return nil, err
 	case r.lease.Crowded():
-		next.reserved = true
-		next.lease, err = r.awaitReserve(ctx)
-		return next, err
+		return next, next.awaitReserve(ctx, true)
+	case errors.Is(err, scan.ErrNotBrief):
+		return next, next.awaitReserve(ctx, false)
 	case errors.Is(err, errTooMuchForANode) && min(r.partitionsPerRead, r.tenant.Layout.ShardSize()) > 1:
 		next.partitionsPerRead = max(1, min(r.partitionsPerRead, r.tenant.Layout.ShardSize())/8)
 	default:

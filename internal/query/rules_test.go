@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -143,5 +144,26 @@ func TestARuleWaitsForTheReserveBehindFewOfAnotherTenants(t *testing.T) {
 		require.NoError(w, w.sized(w.Context(), "up", 800, asRule))
 		require.Equal(w, 500*time.Millisecond, time.Since(began).Round(500*time.Millisecond))
 		rules.Wait()
+	})
+}
+
+func TestAQuickRuleDoesNotWaitForTheReserveBehindASlowOne(t *testing.T) {
+	simulateWith(t, 16<<20, func(*tenant.Settings) {}, func(w world) {
+		w.AddTenant("crowd", func(*tenant.Settings) {})
+		for _, id := range []string{"t", "crowd"} {
+			for err := error(nil); err == nil; {
+				err = w.Nodes[0].Hold(id, 2<<20)
+			}
+		}
+		work := func(tenant string, d time.Duration) error {
+			return w.Nodes[0].Admit(w.Context(), tenant, asRule, 4<<20, func(ctx context.Context) { clock.Sleep(ctx, d) })
+		}
+		var slow sync.WaitGroup
+		slow.Go(func() { assert.NoError(w, work("crowd", 50*time.Second)) })
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		assert.NoError(w, work("t", time.Millisecond))
+		assert.Less(w, time.Since(began), time.Second)
+		slow.Wait()
 	})
 }

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
@@ -28,7 +29,7 @@ func TestFloods(t *testing.T) {
 	chosen := regexp.MustCompile(*floodNames)
 	for _, f := range floods() {
 		if chosen.MatchString(f.name) && (f.usual || *floodNames != "") {
-			t.Run(f.name, func(t *testing.T) { startSiege(t, binary).endure(t, f) })
+			t.Run(f.name, func(t *testing.T) { startSiege(t, binary, cmp.Or(f.honestRule, "breach")).endure(t, f) })
 		}
 	}
 }
@@ -57,7 +58,11 @@ func floods() []flood {
 		{name: "heavy groups", usual: true, tenants: 6, clients: 12, next: heavyGroup},
 		{name: "costly rules", tenants: 6, prepare: groupsOf(4, "1s", "- {alert: A, expr: '"+longName+"'}\n- {alert: B, expr: '"+slowQuery+"'}\n")},
 		{name: "frequent rules", tenants: 6, prepare: groupsOf(20, "100ms", strings.Repeat("- {alert: A, expr: 'vector(time())', labels: {v: '{{ $value }}'}}\n", 50))},
-		{name: "many tenants' slow rules", tenants: 40, prepare: groupsOf(3, "1s", "- {alert: A, expr: '"+slowQuery+"'}\n")},
+		{
+			name: "many tenants' slow rules", tenants: 40, prepare: groupsOf(3, "1s", "- {alert: A, expr: '"+slowQuery+"'}\n"),
+			// It needs a sandbox, for which the others leave no room in its tenant's share.
+			honestRule: `breach and on () count_values("v", max_over_time(vector(1)[120s:1ms]))`,
+		},
 		{name: "lingering alerts", tenants: 6, prepare: func() []request { return append(manyHosts(), groupsOf(8, "1s", lingering)()...) }},
 		{name: "rule churn", tenants: 6, clients: 60, next: smallGroup},
 		{name: "new series", tenants: 6, clients: 30, next: newSeries},

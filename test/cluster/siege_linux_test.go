@@ -28,7 +28,6 @@ var (
 	floodNames = flag.String("flood.names", "", "a regular expression for the floods of TestFloods; by default, a few that once filled a node")
 	floodFor   = flag.Duration("flood.for", 3*time.Second, "how long each flood lasts")
 	floodWait  = flag.Duration("flood.wait", waitLimit, "how long the honest tenant waits for an answer or a page")
-	floodRule  = flag.String("flood.rule", "breach", "the expression of the honest tenant's alert")
 	floodSeed  = flag.Uint64("flood.seed", 1, "the seed of the floods' random choices")
 )
 
@@ -40,6 +39,8 @@ type flood struct {
 	tenants, clients int
 	// usual floods run by default.
 	usual bool
+	// honestRule is the expression of the honest tenant's alert, if it is not a plain selector.
+	honestRule string
 	// prepare is sent once for each tenant, before the flood.
 	prepare func() []request
 	next    func(*rand.Rand) request
@@ -68,7 +69,7 @@ type siege struct {
 	peak                       uint64
 }
 
-func startSiege(t *testing.T, binary string) *siege {
+func startSiege(t *testing.T, binary, honestRule string) *siege {
 	s := &siege{unpaged: map[string]time.Time{}, outcomes: map[string]int{}}
 	s.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000, DisableCompression: true}}
 	t.Cleanup(s.client.CloseIdleConnections)
@@ -90,7 +91,7 @@ func startSiege(t *testing.T, binary string) *siege {
 	base := s.nodes[0].URL
 	s.honest = issue(t, base, "honest", "write", "read", "rules").Token
 	decode[any](t, call("PUT", base+"/admin/tenants/honest", `{"lateness_seconds": 1}`, bearer(adminToken)...))
-	group := "name: g\ninterval: 1s\nrules:\n- {alert: Honest, expr: '" + *floodRule + "'}\n"
+	group := "name: g\ninterval: 1s\nrules:\n- {alert: Honest, expr: '" + honestRule + "'}\n"
 	decode[any](t, call("POST", base+"/prometheus/config/v1/rules/n", group, bearer(s.honest)...))
 	return s
 }

@@ -42,14 +42,13 @@ type Config struct {
 
 // Server answers Requests.
 type Server struct {
-	cfg Config
-	// reserve is for rules that were crowded out of their tenant's memory.
-	reserve *scheduler.Queue
+	cfg     Config
+	reserve *Reserve
 }
 
 // NewServer returns a Server.
 func NewServer(cfg Config) *Server {
-	return &Server{cfg: cfg, reserve: cfg.Scheduler.NewQueue(scheduler.QueueConfig{Exclusive: true})}
+	return &Server{cfg: cfg, reserve: NewReserve(cfg.Scheduler, cfg.Memory)}
 }
 
 var errReplaced = errors.New("a replica was removed while it was being read")
@@ -100,15 +99,31 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 
 	lease := s.cfg.Memory.Lease(q.Tenant)
 	defer func() { lease.Release() }()
-	results, err := s.execute(ctx, q, partitions, lease, reply)
-	if q.Background && lease.Crowded() {
-		lease.Release()
-		permit, gone := s.reserve.Acquire(ctx, scheduler.Claim{Flow: scheduler.Flow{Tenant: q.Tenant}})
-		if gone != nil {
-			return nil, gone
-		}
-		lease = s.cfg.Memory.Reserve(permit.Release)
+	var results []pieces
+	execute := func(ctx context.Context) (err error) {
 		results, err = s.execute(ctx, q, partitions, lease, reply)
+		return err
+	}
+	enterReserve := func(brief bool) error {
+		lease.Release()
+		reserved, err := s.reserve.Enter(ctx, q.Tenant, brief)
+		if err == nil {
+			lease = reserved
+		}
+		return err
+	}
+	err := execute(ctx)
+	if q.Background && lease.Crowded() {
+		if err := enterReserve(true); err != nil {
+			return nil, err
+		}
+		err = Briefly(ctx, execute)
+	}
+	if errors.Is(err, ErrNotBrief) {
+		if err := enterReserve(false); err != nil {
+			return nil, err
+		}
+		err = execute(ctx)
 	}
 	reply.Work.Behind = behind
 	reply.Err = err
