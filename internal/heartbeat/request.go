@@ -184,7 +184,7 @@ func (r Request) Accepted() {
 	})
 }
 
-// Superseded reports that the same write is now watched by another Request, since its tenant has been widened.
+// Superseded reports that the same write is now watched by another Request, since its tenant has been resharded.
 func (r Request) Superseded() {
 	r.end(func(tr *tracker, now int64) { tr.accept(r.active, now) })
 }

@@ -39,7 +39,7 @@ func FuzzMessage(f *testing.F) {
 	}, (*message).encode, decodeMessage)
 }
 
-func FuzzReceipt(f *testing.F) {
+func FuzzAck(f *testing.F) {
 	fuzzCodec(f, &ack{skew: -6000, released: 40_000, led: []partitionAck{{3, 49_000, true}, {500, 0, false}}},
 		func(r *ack) []byte { return r.encode(50_000) },
 		func(body []byte) (*ack, error) { return decodeAck(body, 50_000) })

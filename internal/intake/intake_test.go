@@ -323,8 +323,8 @@ func TestASeriesThatMovedIsTrackedByItsOldPartitionUntilTheReshardingIsSettled(t
 		c.change(func() { c.tenants["team"] = &wide })
 
 		c.post("team", hosts("up", 0, 40, now, 3), hosts("up", 0, 20, now.Add(-time.Millisecond), 2), hosts("new", 0, 30, now, 3)).is(t, 204, "")
-		onRolls := func(width int) (n int) {
-			for _, p := range wide.Layout.Partitions()[:width] {
+		onRolls := func(shardSize int) (n int) {
+			for _, p := range wide.Layout.Partitions()[:shardSize] {
 				n += c.leader(p).Shard().CountSeries(1, 0)["team"]
 			}
 			return n

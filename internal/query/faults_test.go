@@ -333,7 +333,7 @@ func TestAReshardingThatThisNodeHasNotHeardOf(t *testing.T) {
 	simulateWith(t, 0, func(s *tenant.Settings) { s.Partitions = 2 }, func(w world) {
 		span := tenant.Span{From: epoch + 500, ShardSize: partitions}
 		w.Fence("t", span)
-		require.False(w, w.ask("up").Complete, "another node may have learnt the new width, and written under it")
+		require.False(w, w.ask("up").Complete, "another node may have learnt the new shard size, and written under it")
 
 		w.Reshard("t", span)
 		w.writeAll("up", epoch+600, 5)

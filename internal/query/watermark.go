@@ -13,9 +13,12 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// An answer first has its tenant's watermark. If the tenant is held, the series that the query selected may well
-// be complete for longer. The nodes can tell, but only if they judge the series before they read them, so the query is
-// run again with the tenant's outlook. Since a failed node holds every tenant at once, that is done only for
+// An answer first has its tenant's watermark. If some failed write holds that back, the series that the query selected
+// may well be complete for longer. The tenant's outlook lists the spans of time in which points may still be on their
+// way, and a series is in doubt only if it has a gap within one. The nodes must look for such gaps before they read
+// the points, so the query is run again with the outlook.
+//
+// Since a failed node holds every tenant at once, that is done only for
 // small queries, and only where it can make a difference.
 
 const (

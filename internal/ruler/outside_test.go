@@ -147,9 +147,9 @@ func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series,
 type alertmanagers struct {
 	destinations []string
 
-	desk   sync.Mutex
-	firing map[string]time.Time
-	heard  []event
+	heardMu sync.Mutex
+	firing  map[string]time.Time
+	heard   []event
 	// stragglers are requests that were given up, but are still on their way.
 	stragglers []*http.Request
 }
@@ -158,9 +158,9 @@ type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	if w.fails("posts") {
-		w.desk.Lock()
+		w.heardMu.Lock()
 		w.stragglers = append(w.stragglers, r)
-		w.desk.Unlock()
+		w.heardMu.Unlock()
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	}
@@ -171,8 +171,8 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err := json.NewDecoder(r.Body).Decode(&alerts); err != nil || w.fails(r.URL.Host) {
 		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
 	}
-	w.desk.Lock()
-	defer w.desk.Unlock()
+	w.heardMu.Lock()
+	defer w.heardMu.Unlock()
 	if w.firing == nil {
 		w.firing = map[string]time.Time{}
 	}
@@ -205,10 +205,10 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func (w *world) arrive() {
-	w.desk.Lock()
+	w.heardMu.Lock()
 	stragglers := w.stragglers
 	w.stragglers = nil
-	w.desk.Unlock()
+	w.heardMu.Unlock()
 	for _, r := range stragglers {
 		_, _ = w.RoundTrip(r)
 	}

@@ -26,7 +26,7 @@ import (
 // lateness is 15 s, and node p begins as the leader of partition p. The commands:
 //
 //	agents             lines of "SERIES FROM-TO=VALUE ...": a point every second, then a stale marker
-//	put home=P         creates or replaces the group that follows
+//	put owner=P        creates or replaces the group that follows
 //	delete NAME        deletes a group
 //	run to=T           lets time pass, and prints what changed at the Alertmanagers, a and b
 //	fail WHAT...       puts out of order: agents, queries, sandbox and kernels (for queries of the metric costly), answers, writes, room, log, acks, posts, a, b; cut, for the last node's network;
@@ -58,7 +58,7 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 	case "agents":
 		w.send(d.Input)
 	case "put":
-		w.load(d.Input, number("home"))
+		w.load(d.Input, number("owner"))
 	case "delete":
 		w.delete(d.CmdArgs[0].Key)
 	case "run":
@@ -121,8 +121,8 @@ func (w *world) load(text string, owner int) {
 func (w *world) runTo(second int) string {
 	time.Sleep(time.Until(time.UnixMilli(w.epoch + int64(second)*1000).Add(tick / 2)))
 	synctest.Wait()
-	w.desk.Lock()
-	defer w.desk.Unlock()
+	w.heardMu.Lock()
+	defer w.heardMu.Unlock()
 	slices.SortStableFunc(w.heard, func(a, b event) int { return cmp.Compare(a.alert, b.alert) })
 	var out strings.Builder
 	for _, e := range w.heard {

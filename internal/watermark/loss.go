@@ -13,7 +13,7 @@ const (
 	longestChain = 10 * minute
 	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
 	lastRefusal = 14 * second
-	// A ampleHorizon has that much to spare over the backoff of any common sender.
+	// A retry horizon of ampleHorizon has that much to spare over the backoff of any common sender.
 	ampleHorizon = 90 * second
 	// firstRetries is how long senders take to get past a failure that lasted only a moment.
 	firstRetries = 25 * second

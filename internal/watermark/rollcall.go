@@ -8,6 +8,9 @@ import (
 // A sender that knows only one node cannot deliver while that node is lost, however long that lasts. So the partition
 // counts the series that last came through a lost intake, and keeps the loss open until they turn up again. Series
 // that were in the habit of going from intake to intake are not waited for: their senders know another address.
+//
+// The series of one tenant that last came through the lost intake are its roll. To call the roll is to count those
+// that have not been written since the loss, and the roll is answered once few enough are missing.
 
 const (
 	// Recent is how lately a series must have come through an intake to be on its
@@ -42,10 +45,11 @@ type roll struct {
 	// recently. All its series that last came through the intake are on the roll.
 	stale bool
 	done  bool
-	// The roll holds for one retry horizon from tail, but not beyond early.
+	// The roll holds the watermark for one retry horizon from tail, which is when it was answered or given up, or the
+	// intake returned. After a clean stop it ends at early, if that is sooner. Each is never until it is known.
 	tail, early int64
-	// gap is the longest that it was left closed before it was reopened. For a
-	// shorter horizon it had run out, and the watermark has gone on.
+	// gap is the longest time that the roll had been closed when another loss reopened it. If the tenant's retry
+	// horizon is no longer than that, the watermark has already passed, so the roll no longer holds it.
 	gap int64
 }
 

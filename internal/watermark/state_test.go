@@ -51,7 +51,7 @@ func TestTroublesAreBounded(t *testing.T) {
 	require.Less(t, s.state.MarkFor(s.terms), int64(zero+91), "the last holds must survive being merged")
 }
 
-func TestAllSpeaksOnlyForTheRosterThatTheLeaderSaw(t *testing.T) {
+func TestAllSpeaksOnlyForTheIntakesThatTheLeaderSaw(t *testing.T) {
 	s := newScenario(t)
 	_, version := s.state.Intakes(nil)
 	s.playAll("start 4", "wait 1")

@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	backfillScrapes  = 400 // in a request: 24,000 points
-	backfillDepth    = 60  // points of one series in a request
-	backfillHosts    = 100 // in a request, when there are few points for each
-	backfillPatience = 2 * time.Minute
+	backfillScrapes = 400 // in a request: 24,000 points
+	backfillDepth   = 60  // points of one series in a request
+	backfillHosts   = 100 // in a request, when there are few points for each
+	backfillTimeout = 2 * time.Minute
 )
 
 // Backfill loads the fleet's points of [from, to) in large requests, parallel at a time.
@@ -67,7 +67,7 @@ func backfillBatch(ctx context.Context, c *Client, hosts []*fleet.Host, from, to
 			progress(len(scrapes) * fleet.SeriesPerHost)
 			return nil
 		}
-		if reply.Status/100 == 4 || time.Since(began) > backfillPatience {
+		if reply.Status/100 == 4 || time.Since(began) > backfillTimeout {
 			return fmt.Errorf("backfill of %s: status %d: %s", req.Tenant.ID, reply.Status, reply.Message)
 		}
 		if !Sleep(ctx, style.Wait(try, 0)) {

@@ -25,7 +25,7 @@ type Scenario struct {
 	wide                               bool // the largest tenant is on every partition
 	timed                              bool // it is one of PageScenarios
 	noExternalURL                      bool // the nodes are not told the address of the real load balancer
-	lanes                              [][]scenarioStep
+	tracks                             [][]scenarioStep
 }
 
 // A scenarioStep is one fault, with its times in seconds at true speed.
@@ -42,56 +42,56 @@ func Scenarios() []Scenario {
 		return [][]scenarioStep{{{kind, 45, lasts, 0}}}
 	}
 	return []Scenario{
-		{Name: "healthy", Story: "nothing fails but Alertmanager, for 60 s", lanes: one(fault.ReceiverDown, 60)},
-		{Name: "partition-down", Story: "one partition is down for 90 s", Trap: true, lanes: one(fault.StallPartition, 90)},
+		{Name: "healthy", Story: "nothing fails but Alertmanager, for 60 s", tracks: one(fault.ReceiverDown, 60)},
+		{Name: "partition-down", Story: "one partition is down for 90 s", Trap: true, tracks: one(fault.StallPartition, 90)},
 		{Name: "lagging-partition", Story: "one of 512 partitions falls 90 s behind as its leader dies", Trap: true,
-			partitions: 512, lanes: one(fault.Failover, 90)},
+			partitions: 512, tracks: one(fault.Failover, 90)},
 		{Name: "slow-replay", Story: "one partition is down for 300 s, and agents replay at twice real time", Trap: true,
-			world: world.Spec{SlowReplay: true}, lanes: one(fault.StallPartition, 300)},
-		{Name: "tenant-refused", Story: "a tenant is over its limit for 180 s", Trap: true, lanes: one(fault.Refuse, 180)},
-		{Name: "intake-paused", Story: "a node is paused for 120 s", lanes: one(fault.Pause, 120)},
+			world: world.Spec{SlowReplay: true}, tracks: one(fault.StallPartition, 300)},
+		{Name: "tenant-refused", Story: "a tenant is over its limit for 180 s", Trap: true, tracks: one(fault.Refuse, 180)},
+		{Name: "intake-paused", Story: "a node is paused for 120 s", tracks: one(fault.Pause, 120)},
 		{Name: "pauses-in-a-row", Story: "each node in turn is paused for 30 s, 50 s apart",
-			lanes: [][]scenarioStep{{{fault.Pause, 45, 30, 0}, {fault.Pause, 50, 30, 1}, {fault.Pause, 50, 30, 2}, {fault.Pause, 50, 30, 0}}}},
-		{Name: "cluster-down", Story: "every node is killed, for 120 s", Trap: true, lanes: one(fault.KillAll, 120)},
-		{Name: "cluster-shattered", Story: "no node reaches any other for 120 s", Trap: true, lanes: one(fault.Shatter, 120)},
-		{Name: "pinned-down", Story: "with no load balancer, a node is down for 300 s", Trap: true, world: pinned, lanes: one(fault.Kill, 300)},
+			tracks: [][]scenarioStep{{{fault.Pause, 45, 30, 0}, {fault.Pause, 50, 30, 1}, {fault.Pause, 50, 30, 2}, {fault.Pause, 50, 30, 0}}}},
+		{Name: "cluster-down", Story: "every node is killed, for 120 s", Trap: true, tracks: one(fault.KillAll, 120)},
+		{Name: "cluster-shattered", Story: "no node reaches any other for 120 s", Trap: true, tracks: one(fault.Shatter, 120)},
+		{Name: "pinned-down", Story: "with no load balancer, a node is down for 300 s", Trap: true, world: pinned, tracks: one(fault.Kill, 300)},
 		{Name: "pinned-cut-off", Story: "with no load balancer, a node is cut off from its peers for 300 s", Trap: true,
-			world: pinned, lanes: one(fault.Isolate, 300)},
+			world: pinned, tracks: one(fault.Isolate, 300)},
 		{Name: "pinned-clean-stop", Story: "with no load balancer, a node is stopped cleanly for 120 s", Trap: true,
-			world: pinned, lanes: one(fault.Restart, 120)},
+			world: pinned, tracks: one(fault.Restart, 120)},
 		{Name: "pinned-down-again", Story: "with no load balancer, a node is down for 120 s, and twice more before all its agents have tried again", Trap: true,
-			world: pinned, lanes: [][]scenarioStep{{{fault.Kill, 45, 120, 0}, {fault.Kill, 15, 100, 0}, {fault.Kill, 5, 100, 0}}}},
+			world: pinned, tracks: [][]scenarioStep{{{fault.Kill, 45, 120, 0}, {fault.Kill, 15, 100, 0}, {fault.Kill, 5, 100, 0}}}},
 		{Name: "partial-reach", Story: "with no load balancer, a node reaches some leaders but not others for 120 s",
-			world: pinned, lanes: one(fault.CutLink, 120)},
+			world: pinned, tracks: one(fault.CutLink, 120)},
 		{Name: "late-intake", Story: "one node restarts and another joins while a partition is down for 120 s", Trap: true,
-			lanes: [][]scenarioStep{{{fault.StallPartition, 45, 120, 0}}, {{fault.Restart, 60, 10, 0}, {fault.Join, 10, 0, 0}}}},
+			tracks: [][]scenarioStep{{{fault.StallPartition, 45, 120, 0}}, {{fault.Restart, 60, 10, 0}, {fault.Join, 10, 0, 0}}}},
 		{Name: "skewed-agents", Story: "some agents' clocks are 3 minutes fast or slow, and a partition is down for 90 s", Trap: true,
-			world: world.Spec{Skewed: true}, lanes: one(fault.StallPartition, 90)},
+			world: world.Spec{Skewed: true}, tracks: one(fault.StallPartition, 90)},
 		{Name: "stepped-clock", Story: "a node's clock is 10 minutes ahead for 10 s and for 60 s, and another's 15 minutes behind for 60 s",
-			lanes: [][]scenarioStep{{{fault.ClockAhead, 45, 10, 0}, {fault.ClockAhead, 45, 60, 1}, {fault.ClockBehind, 45, 60, 2}}}},
+			tracks: [][]scenarioStep{{{fault.ClockAhead, 45, 10, 0}, {fault.ClockAhead, 45, 60, 1}, {fault.ClockBehind, 45, 60, 2}}}},
 		{Name: "evaluator-killed", Story: "each node in turn, and then all, are killed while alerts are pending",
-			lanes: [][]scenarioStep{{{fault.Kill, 90, 10, 0}, {fault.Kill, 60, 10, 1}, {fault.Kill, 60, 10, 2}, {fault.KillAll, 60, 10, 0}}}},
+			tracks: [][]scenarioStep{{{fault.Kill, 90, 10, 0}, {fault.Kill, 60, 10, 1}, {fault.Kill, 60, 10, 2}, {fault.KillAll, 60, 10, 0}}}},
 		{Name: "recording-chain", Story: "a node dies as recording rules and their readers catch up on a partition's 150 s", Trap: true,
-			lanes: [][]scenarioStep{{{fault.StallPartition, 45, 150, 0}, {fault.Kill, 90, 30, 0}}}},
+			tracks: [][]scenarioStep{{{fault.StallPartition, 45, 150, 0}, {fault.Kill, 90, 30, 0}}}},
 		{Name: "burst", Story: "a tenant mints series for 60 s while a node is killed; an odd seed gives it limits",
-			lanes: [][]scenarioStep{{{fault.Burst, 45, 60, 0}}, {{fault.Kill, 65, 30, 0}}}},
+			tracks: [][]scenarioStep{{{fault.Burst, 45, 60, 0}}, {{fault.Kill, 65, 30, 0}}}},
 		{Name: "overload", Story: "a tenant floods for 120 s while one node is paused and another killed; an odd seed gives it limits",
-			lanes: [][]scenarioStep{{{fault.Flood, 45, 120, 0}}, {{fault.Pause, 50, 20, 0}, {fault.Kill, 20, 30, 1}}}},
+			tracks: [][]scenarioStep{{{fault.Flood, 45, 120, 0}}, {{fault.Pause, 50, 20, 0}, {fault.Kill, 20, 30, 1}}}},
 		{Name: "fan-out", Story: "a tenant is on all 512 partitions, and one node's disk stalls, another is deaf and a third mute, for 40 s each",
-			partitions: 512, wide: true, world: world.Spec{Largest: wideHosts}, lanes: [][]scenarioStep{{{fault.StalledDisk, 45, 40, 0}, {fault.Deaf, 20, 40, 1}, {fault.Mute, 20, 40, 2}}}},
+			partitions: 512, wide: true, world: world.Spec{Largest: wideHosts}, tracks: [][]scenarioStep{{{fault.StalledDisk, 45, 40, 0}, {fault.Deaf, 20, 40, 1}, {fault.Mute, 20, 40, 2}}}},
 		{Name: "three-failures", Story: "with a tenant on all 512 partitions: another mints series, a node's disk stalls, and a partition falls 90 s behind in a failover",
 			partitions: 512, wide: true, world: world.Spec{Largest: wideHosts},
-			lanes: [][]scenarioStep{{{fault.Burst, 45, 60, 0}}, {{fault.StalledDisk, 135, 30, 1}, {fault.Failover, 105, 90, 0}}}},
-		{Name: "rolling-restart", Story: "behind a load balancer, every node is restarted as soon as the last is ready", lanes: one(fault.RollingRestart, 0)},
-		{Name: "zone-down", Story: "two of six nodes, a whole zone, are dead for 240 s", nodes: 6, zones: 3, lanes: one(fault.ZoneDown, 240)},
+			tracks: [][]scenarioStep{{{fault.Burst, 45, 60, 0}}, {{fault.StalledDisk, 135, 30, 1}, {fault.Failover, 105, 90, 0}}}},
+		{Name: "rolling-restart", Story: "behind a load balancer, every node is restarted as soon as the last is ready", tracks: one(fault.RollingRestart, 0)},
+		{Name: "zone-down", Story: "two of six nodes, a whole zone, are dead for 240 s", nodes: 6, zones: 3, tracks: one(fault.ZoneDown, 240)},
 		{Name: "catalog-down", Story: "three of five nodes, the catalog's majority, are dead for 240 s, and some partitions keep theirs",
-			nodes: 5, partitions: 7, lanes: one(fault.CatalogDown, 240)},
+			nodes: 5, partitions: 7, tracks: one(fault.CatalogDown, 240)},
 		{Name: "rebuilt", Story: "one of four nodes is dead until it has been replaced, a second dies for 60 s, and both return",
-			nodes: 4, lanes: one(fault.Outstay, 60)},
+			nodes: 4, tracks: one(fault.Outstay, 60)},
 		{Name: "backup", Story: "a backup is taken while a node is dead and every rule group is edited, and restored onto a single node",
-			lanes: [][]scenarioStep{{{fault.Kill, 90, 60, 0}}, {{fault.EditRules, 80, 0, 1}, {fault.Backup, 15, 0, 0}, {fault.EditRules, 15, 0, 2}}}},
+			tracks: [][]scenarioStep{{{fault.Kill, 90, 60, 0}}, {{fault.EditRules, 80, 0, 1}, {fault.Backup, 15, 0, 0}, {fault.EditRules, 15, 0, 2}}}},
 		{Name: "single-node", Story: "the only node is killed, paused, out of disk and restarted, for 40 s each", nodes: 1, replicas: 1,
-			lanes: [][]scenarioStep{{{fault.Kill, 45, 40, 0}, {fault.Pause, 40, 40, 0}, {fault.FullDisk, 40, 40, 0}, {fault.Restart, 40, 40, 0}}}},
+			tracks: [][]scenarioStep{{{fault.Kill, 45, 40, 0}, {fault.Pause, 40, 40, 0}, {fault.FullDisk, 40, 40, 0}, {fault.Restart, 40, 40, 0}}}},
 	}
 }
 
@@ -120,9 +120,9 @@ func (s Scenario) shape(c Config) Config {
 
 func (s Scenario) plan(speed int) fault.Plan {
 	second := time.Second / time.Duration(speed)
-	plan := make(fault.Plan, len(s.lanes))
-	for i, connClass := range s.lanes {
-		for _, b := range connClass {
+	plan := make(fault.Plan, len(s.tracks))
+	for i, track := range s.tracks {
+		for _, b := range track {
 			plan[i] = append(plan[i], fault.Step{Kind: b.kind, After: b.after * second, For: b.lasts * second, Pick: b.pick})
 		}
 	}

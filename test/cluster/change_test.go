@@ -105,7 +105,7 @@ func TestARollingRestartGoesUnnoticed(t *testing.T) {
 	f.check(t, c.Nodes...)
 }
 
-func TestATenantIsWidenedAndRetriesAreStillStoredOnce(t *testing.T) {
+func TestATenantIsReshardedAndRetriesAreStillStoredOnce(t *testing.T) {
 	t.Parallel()
 	c, f := start(t, 3), &feed{tenant: "a"}
 	settings := c.Nodes[0].URL + "/admin/tenants/a"

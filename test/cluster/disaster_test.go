@@ -143,14 +143,14 @@ func TestARestoreShortensNobodysRetention(t *testing.T) {
 	}
 }
 
-// Nodes write under a new width as soon as its fences stand, which the catalog may hear of much later.
-func TestABackupKeepsWhatWasWrittenUnderAWidthThatItsCatalogLacks(t *testing.T) {
+// Nodes write under a new shard size as soon as its fences stand, which the catalog may hear of much later.
+func TestABackupKeepsWhatWasWrittenUnderAShardSizeThatItsCatalogLacks(t *testing.T) {
 	t.Parallel()
 	old := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 4}).Nodes[0]
 	f := &feed{tenant: "a"}
 	place := t.TempDir()
-	for _, width := range []string{"1", "4"} {
-		require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/a", `{"partitions": `+width+`}`).status)
+	for _, shardSize := range []string{"1", "4"} {
+		require.Equal(t, http.StatusOK, call("PUT", old.URL+"/admin/tenants/a", `{"partitions": `+shardSize+`}`).status)
 	}
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, 2, f.send(old.URL, time.Now().Add(time.Minute).UnixMilli()).status/100)

@@ -232,7 +232,7 @@ func TestExistingTenantsDoWithoutTheCatalog(t *testing.T) {
 }
 
 // The catalog's leader takes a second or two to notice that it is alone, and in that time it sets the fences.
-func TestAWideningThatLosesTheCatalogHalfwayStopsNoWrite(t *testing.T) {
+func TestAReshardingThatLosesTheCatalogHalfwayStopsNoWrite(t *testing.T) {
 	t.Parallel()
 	c, f := clustertest.Start(t, localcluster.Config{Nodes: 7, Partitions: 2, Replicas: 1}), &feed{tenant: "a"}
 	saved, err := datadir.Dir{FS: vfs.OS(c.Nodes[0].Data)}.Catalog()

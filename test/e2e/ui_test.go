@@ -137,7 +137,7 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 	}
 	require.True(t, s.get("/api/v1/status/tenant", &tenant))
 	stalled := tenant.Partitions[0]
-	if stalled == s.awaitGroup("load", "its home", func(group) bool { return true }).Tidemark.Partition {
+	if stalled == s.awaitGroup("load", "its owner partition", func(group) bool { return true }).Tidemark.Partition {
 		stalled = tenant.Partitions[1]
 	}
 	s.stall(stalled, time.Hour)

@@ -29,7 +29,7 @@ func mixes() []verify.Config {
 	kinds := func(k ...fault.Kind) []fault.Kind { return k }
 	return []verify.Config{
 		{Seed: 1, Faults: kinds(fault.Kill, fault.KillMajority, fault.KillAll, fault.Restart, fault.RestartAll)},
-		{Seed: 2, Faults: kinds(fault.Pause, fault.Stutter, fault.Lossy, fault.ClockAhead, fault.ClockBehind, fault.Widen, fault.ReceiverDown)},
+		{Seed: 2, Faults: kinds(fault.Pause, fault.Stutter, fault.Lossy, fault.ClockAhead, fault.ClockBehind, fault.Reshard, fault.ReceiverDown)},
 		{Seed: 3, Faults: kinds(fault.Isolate, fault.Deaf, fault.Mute, fault.CutLink, fault.Shatter, fault.Refuse)},
 		{Seed: 4, Faults: kinds(fault.SlowDisk, fault.StalledDisk, fault.FullDisk, fault.StalledDisks, fault.FullDisks)},
 		{Seed: 5, Faults: kinds(fault.Wipe, fault.Amnesia, fault.OldDisk, fault.BitRot)},

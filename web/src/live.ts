@@ -22,7 +22,7 @@ export function useLive<T>(key: string, every: number, load: (signal: AbortSigna
     let timer = 0;
     const tick = async () => {
       const began = performance.now();
-      const outcome = await load(AbortSignal.any([ended.signal, AbortSignal.timeout(patience(every))])).then(
+      const outcome = await load(AbortSignal.any([ended.signal, AbortSignal.timeout(timeoutFor(every))])).then(
         (value) => ({ value, at: now(), took: (performance.now() - began) / 1000, failure: undefined }),
         (failure: Failure) => ({ failure }),
       );
@@ -45,6 +45,6 @@ export function useLive<T>(key: string, every: number, load: (signal: AbortSigna
 }
 
 /** Milliseconds. A frozen node must not leave a page that refreshes often looking healthy. */
-const patience = (every: number) => (every > 0 && every < 5 ? 10 : 300) * 1000;
+const timeoutFor = (every: number) => (every > 0 && every < 5 ? 10 : 300) * 1000;
 
 export const useGet = <T>(path: string, every: number) => useLive(path, every, (signal) => call<T>(path, signal));

@@ -89,7 +89,7 @@ func (s server) refresh(ctx context.Context) error {
 	return s.catalog.Sync(ctx)
 }
 
-func (s server) survey(ctx context.Context, q statuspoll.Request) statuspoll.Result {
+func (s server) pollStatus(ctx context.Context, q statuspoll.Request) statuspoll.Result {
 	return statuspoll.Poll(ctx, s.network, s.catalog.Members(), q)
 }
 
@@ -108,7 +108,7 @@ func (s server) voters(want catalog.Placement, is statuspoll.Group) []rpc.NodeID
 func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = s.refresh(r.Context())
 	members := s.catalog.Members()
-	reports := s.survey(r.Context(), statuspoll.Request{})
+	reports := s.pollStatus(r.Context(), statuspoll.Request{})
 	nodes, byID := make([]Node, len(members)), map[rpc.NodeID]*Node{}
 	for i, m := range members {
 		report := reports[m.ID]
@@ -173,7 +173,7 @@ func (n *Node) state(s catalog.State, answered, ready bool) string {
 }
 
 func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
-	groups := s.survey(r.Context(), statuspoll.Request{}).Groups()
+	groups := s.pollStatus(r.Context(), statuspoll.Request{}).Groups()
 	placements := s.catalog.Placements()
 	partitions := make([]Partition, s.catalog.Cluster().Partitions)
 	for i := range partitions {

@@ -55,7 +55,7 @@ func (s server) view(t *tenant.Tenant, groups statuspoll.Groups) Tenant {
 
 func (s server) tenants(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = s.refresh(r.Context())
-	groups := s.survey(r.Context(), statuspoll.Request{AllTenants: true}).Groups()
+	groups := s.pollStatus(r.Context(), statuspoll.Request{AllTenants: true}).Groups()
 	views := []Tenant{}
 	for _, t := range s.catalog.Tenants() {
 		views = append(views, s.view(t, groups))

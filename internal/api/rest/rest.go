@@ -89,7 +89,7 @@ func errorType(status int) string {
 	return "bad_data"
 }
 
-// IsBackfill reports whether a write says that its points are history, which holds no watermark.
+// IsBackfill reports whether a write says that its points are historical. Alerts do not wait for such points.
 func IsBackfill(r *http.Request) bool {
 	return strings.EqualFold(r.Header.Get("X-Tidemark-Backfill"), "true")
 }

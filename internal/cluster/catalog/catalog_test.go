@@ -21,7 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-func testCharter() InitialCluster {
+func testInitialCluster() InitialCluster {
 	c := InitialCluster{Cluster: Cluster{ID: 1, Seed: 2, Partitions: 16, Replicas: 2}, Voters: map[multiraft.Group][]rpc.NodeID{Group: {1, 2}}}
 	for id := range rpc.NodeID(3) {
 		c.Members = append(c.Members, Member{ID: id + 1, Peer: fmt.Sprintf("peer%d", uint64(id+1))})
@@ -33,7 +33,7 @@ func testCharter() InitialCluster {
 }
 
 func testState(t *testing.T, changes ...Change) *state {
-	s, err := newState(InitialSnapshot(testCharter()))
+	s, err := newState(InitialSnapshot(testInitialCluster()))
 	require.NoError(t, err)
 	for _, c := range changes {
 		require.NoError(t, s.apply(c))
@@ -210,14 +210,14 @@ func (l *soleLog) Barrier(context.Context, multiraft.Group) (uint64, error) {
 }
 
 func copies(t *testing.T) ([]*Catalog, *soleLog) {
-	networks, log := rpctest.New(t, 3), &soleLog{replica: NewReplica(testCharter())}
+	networks, log := rpctest.New(t, 3), &soleLog{replica: NewReplica(testInitialCluster())}
 	_, err := log.replica.Open(Group, nil, multiraft.Snapshot{})
 	require.NoError(t, err)
-	NewReplica(testCharter()).Serve(networks[0], &soleLog{})
+	NewReplica(testInitialCluster()).Serve(networks[0], &soleLog{})
 	log.replica.Serve(networks[1], log)
 	var all []*Catalog
 	for _, network := range networks {
-		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, InitialSnapshot(testCharter()))
+		c, err := New(Config{Network: network, Logger: slog.New(slog.DiscardHandler)}, InitialSnapshot(testInitialCluster()))
 		require.NoError(t, err)
 		all = append(all, c)
 	}
@@ -316,7 +316,7 @@ func TestLeadersFollowHintsAndElseTakeTurns(t *testing.T) {
 }
 
 func FuzzChangesAndSnapshots(f *testing.F) {
-	for _, seed := range []any{configure("a", `{"partitions": 3}`), put("n", "g", "y", 1), Change{Join: &Member{ID: 9}}, InitialSnapshot(testCharter())} {
+	for _, seed := range []any{configure("a", `{"partitions": 3}`), put("n", "g", "y", 1), Change{Join: &Member{ID: 9}}, InitialSnapshot(testInitialCluster())} {
 		b, _ := json.Marshal(seed)
 		f.Add(b)
 	}

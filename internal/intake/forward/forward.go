@@ -156,15 +156,15 @@ func New(cfg Config) *Forwarder {
 }
 
 // Open begins a request.
-func (fw *Forwarder) Open(s *Request, class Class) {
-	if s.wake == nil {
-		s.wake = make(chan struct{}, 1)
+func (fw *Forwarder) Open(r *Request, class Class) {
+	if r.wake == nil {
+		r.wake = make(chan struct{}, 1)
 	}
-	s.forwarder = fw
-	s.class = class
-	s.sent = false
-	s.immediate = false
-	s.failing = nil
+	r.forwarder = fw
+	r.class = class
+	r.sent = false
+	r.immediate = false
+	r.failing = nil
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
 	fw.open++
@@ -173,40 +173,40 @@ func (fw *Forwarder) Open(s *Request, class Class) {
 // Send queues items. A request's first items wait for the next flush, unless the batch policy says otherwise. Its
 // later items have waited once already and are sent at once, except on a busy node, where each would make messages and
 // entries of its own. Backfill never waits.
-func (s *Request) Send(items []*Item) {
-	fw := s.forwarder
+func (r *Request) Send(items []*Item) {
+	fw := r.forwarder
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
-	immediate := s.class == Backfill || (s.sent && fw.open <= busyRequests)
-	if !immediate && !s.sent {
-		s.immediate = fw.policy.observeRequest(fw.clock.Now(), fw.clock.Mono(), fw.open)
-		immediate = s.immediate
+	immediate := r.class == Backfill || (r.sent && fw.open <= busyRequests)
+	if !immediate && !r.sent {
+		r.immediate = fw.policy.observeRequest(fw.clock.Now(), fw.clock.Mono(), fw.open)
+		immediate = r.immediate
 	}
-	s.outstanding += len(items)
-	s.sent = true
+	r.outstanding += len(items)
+	r.sent = true
 	for _, item := range items {
-		item.request = s
-		item.queue = fw.queueOf(item.Partition, s.class)
+		item.request = r
+		item.queue = fw.queueOf(item.Partition, r.class)
 		fw.enqueue(item, immediate)
 	}
 }
 
 // Wait returns the items that have come back without being Stored, as soon as
 // there are any. It returns none once all are stored. The slice is valid until the next call.
-func (s *Request) Wait(ctx context.Context) ([]*Item, error) {
-	fw := s.forwarder
+func (r *Request) Wait(ctx context.Context) ([]*Item, error) {
+	fw := r.forwarder
 	for {
 		fw.mu.Lock()
-		s.handed, s.returned = s.returned, s.handed[:0]
-		out := s.outstanding
+		r.handed, r.returned = r.returned, r.handed[:0]
+		out := r.outstanding
 		fw.mu.Unlock()
-		if len(s.handed) > 0 || out == 0 {
-			return s.handed, nil
+		if len(r.handed) > 0 || out == 0 {
+			return r.handed, nil
 		}
 		select {
-		case <-s.wake:
+		case <-r.wake:
 		case <-ctx.Done():
-			return nil, s.timeoutError()
+			return nil, r.timeoutError()
 		}
 	}
 }
@@ -215,10 +215,10 @@ func (s *Request) Wait(ctx context.Context) ([]*Item, error) {
 // ctx ends first.
 func Pause(ctx context.Context) bool { return clock.Sleep(ctx, flushInterval) }
 
-func (s *Request) timeoutError() error {
-	s.forwarder.mu.Lock()
-	defer s.forwarder.mu.Unlock()
-	if q := s.failing; q != nil {
+func (r *Request) timeoutError() error {
+	r.forwarder.mu.Lock()
+	defer r.forwarder.mu.Unlock()
+	if q := r.failing; q != nil {
 		return fmt.Errorf("partition %d has not stored the write in time: %s", q.partition, q.cause)
 	}
 	return errors.New("no majority of replicas has confirmed the write in time")
@@ -226,14 +226,14 @@ func (s *Request) timeoutError() error {
 
 // Close ends the request. Unless reusable, the Forwarder may still be reading
 // it, its items and their batches, and they must be left to the garbage collector.
-func (s *Request) Close() (reusable bool) {
-	fw := s.forwarder
+func (r *Request) Close() (reusable bool) {
+	fw := r.forwarder
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
 	fw.open--
-	s.returned = s.returned[:0]
-	s.abandoned = s.outstanding > 0
-	return !s.abandoned
+	r.returned = r.returned[:0]
+	r.abandoned = r.outstanding > 0
+	return !r.abandoned
 }
 
 func (fw *Forwarder) queueOf(p model.Partition, class Class) *queue {

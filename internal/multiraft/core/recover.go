@@ -21,8 +21,8 @@ func folderOf(fsys vfs.FS, g Group) snapshot.Folder {
 }
 
 // Open reads the write-ahead log, and returns a node that can take part in its
-// groups at once. Its machines are opened and replayed by jobs, from the first
-// Process on.
+// groups at once. Its state machines are opened and brought up to date later, in
+// background jobs that begin with the first call of Process.
 func Open(cfg Config) (*Node, error) {
 	n := newNode(cfg)
 	n.began = cfg.Now()
@@ -70,6 +70,7 @@ func (n *Node) replay(segment wal.Offset, ref wal.Ref, record []byte) error {
 		s := readStateRecord(r)
 		n.replica(s.group).replayState(s)
 	case recordSyncSeq:
+		// Nodes remember each other's sync sequence numbers, to notice one that returns with an older disk.
 		if p := readSyncSeqRecord(r); p.node == n.cfg.Self {
 			n.syncSeq = p.syncSeq
 		} else {
@@ -109,6 +110,8 @@ func (r *replica) replayEntries(e entriesRecord, entries *codec.Reader, ref wal.
 	}
 }
 
+// replayState restores all of a replica but its entries. If the record names a last entry that the log does not end
+// with, the log starts afresh after that entry.
 func (r *replica) replayState(s stateRecord) {
 	if s.last != r.log.last || !r.log.has(s.last, s.lastTerm) {
 		r.log.reset(s.last, s.lastTerm)
@@ -135,6 +138,7 @@ func (n *Node) resume(log *wal.Log) error {
 		}
 		l.tail = uncommitted
 		l.tailBytes = sizeOf(uncommitted)
+		// The whole log is on disk, but this mark covers only committed entries, which no new leader can truncate.
 		l.durable = walMark{r.commit + 1, l.newest}
 		r.startRaft()
 		r.machine.state = machineUnopened

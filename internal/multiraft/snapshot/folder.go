@@ -16,7 +16,9 @@ import (
 
 const manifestName = "manifest"
 
-// Folder is one replica's part of the disk. Its methods do I/O and keep no state.
+// Folder is one replica's part of the disk. It holds the manifest of the latest snapshot, and that snapshot's files in
+// a subfolder named for its generation. The replica's own snapshots all stay in one generation and share files. Only
+// a snapshot that is received from another node begins the next. The methods do I/O and keep no state.
 type Folder struct {
 	FS   vfs.FS
 	Path string
@@ -38,7 +40,7 @@ func (f Folder) Read() (Manifest, error) {
 	return Decode(data)
 }
 
-// Prepare readies the folder for a machine to be opened from m: it checks that
+// Prepare readies the folder for a state machine to be opened from m: it checks that
 // the files are there, and deletes all others.
 func (f Folder) Prepare(m Manifest) error {
 	if err := f.FS.MkdirAll(f.dir(m.Generation)); err != nil {
@@ -65,7 +67,8 @@ func (f Folder) Prepare(m Manifest) error {
 	return errors.Join(err, f.Sweep(m))
 }
 
-// Describe checksums the named files, except for those that known describes.
+// Describe returns the size and checksum of each named file. A snapshot's files never change, so those in known are
+// not read again.
 func (f Folder) Describe(generation uint64, names []string, known []File) ([]File, error) {
 	var files []File
 	for _, name := range names {

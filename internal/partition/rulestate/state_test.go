@@ -68,7 +68,7 @@ func TestAPageOutlivesItsGroupUntilDiscarded(t *testing.T) {
 	require.Empty(t, s.Paging())
 }
 
-func TestARestoredLedgerCarriesOnAlike(t *testing.T) {
+func TestARestoredStateCarriesOnAlike(t *testing.T) {
 	s := stateAfter(t, define, fire, deliver)
 	restored, err := Restore(s.Snapshot())
 	require.NoError(t, err)
@@ -76,8 +76,8 @@ func TestARestoredLedgerCarriesOnAlike(t *testing.T) {
 
 	again := fire
 	again.Window, again.Next = 160, 190
-	for _, ledger := range []*State{s, restored} {
-		ledger.Apply(Entry(resolve, again))
+	for _, state := range []*State{s, restored} {
+		state.Apply(Entry(resolve, again))
 	}
 	require.Len(t, restored.Pages("acme"), 2)
 	require.Equal(t, s.Pages("acme"), restored.Pages("acme"))

@@ -80,7 +80,9 @@ func groupLayouts(ctx context.Context, rows []kernel.Row) (groups []group, _ err
 		}
 		g := &groups[len(groups)-1]
 		r := codec.NewReader(row.Labels.Get(PartLabel))
-		switch length, kind := r.Len(), r.Byte(); {
+		length := r.Len()
+		kind := r.Byte()
+		switch {
 		case kind == countPart:
 			g.layouts = append(g.layouts, layoutSum{empty: readLayout(r), counts: row.Values})
 		case length == bucketPartBytes && len(g.layouts) > 0:

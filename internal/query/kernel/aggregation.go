@@ -56,15 +56,19 @@ func (f Aggregation) Valid() bool {
 
 func (f Aggregation) ranks() bool { return f.Op == "topk" || f.Op == "bottomk" }
 
-// An Aggregator applies an Aggregation to rows. Aggregators that were given different rows can be merged in any
+// An Aggregator applies an Aggregation to rows. A row has the value of one series at each step of the query, or
+// [Absent] where it has none. Each node aggregates the series that it stores, and the query merges their states.
+//
+// Aggregators that were given different rows can be merged in any
 // order, with the same result as if one had been given them all. It is not safe for concurrent use. The methods
 // that go through all of its groups call their context's Err on the way.
 type Aggregator interface {
-	// Add takes a row that is not empty. It keeps neither argument.
+	// Add takes a row that has a value at one step at least. It keeps neither argument.
 	Add(l model.Labels, row []float64) error
-	// AppendTo appends the aggregator's state. Encodings appended to each other are an encoding.
+	// AppendTo encodes the aggregator's state as entries with no header, so the states of several aggregators can
+	// simply be concatenated.
 	AppendTo(ctx context.Context, dst []byte) ([]byte, error)
-	// Merge takes the next entry of another aggregator's encoding.
+	// Merge takes the next entry of another aggregator's encoding. It may keep parts of the reader's buffer.
 	Merge(r *codec.Reader) error
 	// Rows returns the result. Groups are in order of labels, an instant topk or bottomk is in order
 	// of rank, and rows that were only kept are in the order in which they came.
@@ -94,18 +98,18 @@ type list struct {
 	size  int64
 }
 
-func (t *list) Add(l model.Labels, row []float64) error {
-	t.keep(Row{slices.Clone(l), slices.Clone(row)})
+func (a *list) Add(l model.Labels, row []float64) error {
+	a.keep(Row{slices.Clone(l), slices.Clone(row)})
 	return nil
 }
 
-func (t *list) keep(r Row) {
-	t.rows = append(t.rows, r)
-	t.size += int64(entryOverhead + len(r.Labels) + 8*t.steps)
+func (a *list) keep(r Row) {
+	a.rows = append(a.rows, r)
+	a.size += int64(entryOverhead + len(r.Labels) + 8*a.steps)
 }
 
-func (t *list) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
-	for _, r := range t.rows {
+func (a *list) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
+	for _, r := range a.rows {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -114,16 +118,16 @@ func (t *list) AppendTo(ctx context.Context, dst []byte) ([]byte, error) {
 	return dst, nil
 }
 
-func (t *list) Merge(r *codec.Reader) error {
-	row := Row{Labels: r.Bytes(), Values: make([]float64, t.steps)}
+func (a *list) Merge(r *codec.Reader) error {
+	row := Row{Labels: r.Bytes(), Values: make([]float64, a.steps)}
 	readColumn(r, row.Values)
-	t.keep(row)
+	a.keep(row)
 	return r.Err()
 }
 
-func (t *list) Rows(context.Context) ([]Row, error) { return t.rows, nil }
+func (a *list) Rows(context.Context) ([]Row, error) { return a.rows, nil }
 
-func (t *list) Size() int64 { return t.size }
+func (a *list) Size() int64 { return a.size }
 
 // Sorted sorts rows by their labels.
 func Sorted(ctx context.Context, rows []Row) ([]Row, error) {

@@ -112,11 +112,11 @@ func (r *replica) Mark(*tenant.Tenant) int64 {
 	return r.cluster.watermarks[r.partition]
 }
 
-func (r *replica) Stale(id string, assumedWidth int, maxT int64) bool {
+func (r *replica) Stale(id string, assumedShardSize int, maxT int64) bool {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
 	fence := r.cluster.fences[id]
-	return assumedWidth < fence.ShardSize && maxT >= fence.From
+	return assumedShardSize < fence.ShardSize && maxT >= fence.From
 }
 
 // log is a node's replicas as the read path sees them.

@@ -24,8 +24,8 @@ import (
 type Replica interface {
 	// Mark is the tenant's watermark.
 	Mark(t *tenant.Tenant) int64
-	// Stale reports whether points up to maxT may lie outside the assumed width.
-	Stale(tenant string, assumedWidth int, maxT int64) bool
+	// Stale reports whether points up to maxT may lie outside the assumed shard size.
+	Stale(tenant string, assumedShardSize int, maxT int64) bool
 }
 
 // Config configures a Server.

@@ -45,15 +45,15 @@ func TestWhoIsAskedAndForHowLong(t *testing.T) {
 		calls []string
 		took  time.Duration
 	}{
-		"a good first answer is the only one":      {[3]node{good, good, good}, 100 * ms, everyone[:1], 10 * ms},
-		"a failure brings the hedge forward":       {[3]node{dead, good, good}, 100 * ms, everyone, 11 * ms},
-		"so does an answer that settles nothing":   {[3]node{vague, good, good}, 100 * ms, everyone, 20 * ms},
-		"a paused node costs the hedge":            {[3]node{paused, good, good}, 100 * ms, everyone, 110 * ms},
-		"or nothing, if all are asked at once":     {[3]node{paused, paused, good}, 0, everyone, 10 * ms},
-		"a better answer is awaited with patience": {[3]node{paused, vague, vague}, 0, everyone, 300 * ms},
-		"but not when none can come":               {[3]node{dead, vague, vague}, 0, everyone, 10 * ms},
-		"a first answer is awaited for longer":     {[3]node{paused, good, slow}, 0, everyone, 500 * ms},
-		"until the context ends":                   {[3]node{paused, good, dead}, 0, everyone, time.Second},
+		"a good first answer is the only one":          {[3]node{good, good, good}, 100 * ms, everyone[:1], 10 * ms},
+		"a failure brings the hedge forward":           {[3]node{dead, good, good}, 100 * ms, everyone, 11 * ms},
+		"so does an answer that settles nothing":       {[3]node{vague, good, good}, 100 * ms, everyone, 20 * ms},
+		"a paused node costs the hedge":                {[3]node{paused, good, good}, 100 * ms, everyone, 110 * ms},
+		"or nothing, if all are asked at once":         {[3]node{paused, paused, good}, 0, everyone, 10 * ms},
+		"a better answer is awaited until the timeout": {[3]node{paused, vague, vague}, 0, everyone, 300 * ms},
+		"but not when none can come":                   {[3]node{dead, vague, vague}, 0, everyone, 10 * ms},
+		"a first answer is awaited for longer":         {[3]node{paused, good, slow}, 0, everyone, 500 * ms},
+		"until the context ends":                       {[3]node{paused, good, dead}, 0, everyone, time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {

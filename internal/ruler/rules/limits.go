@@ -11,13 +11,13 @@ import (
 
 // A Priority says how near to its tenant's max_series a rule's new series is still stored.
 //
-// Senders and rules draw on the same limit, and a sender that is refused holds the watermark. So series
+// Senders and rules draw on the same limit, and a sender that is refused holds back the watermark. So series
 // on which no page depends stop early, and those on which one may depend go somewhat over.
 type Priority int
 
 // The priorities, from the lowest.
 const (
-	// Expendable are stale markers, and the ALERTS of a rule that has the value in a label.
+	// Expendable are stale markers, and the ALERTS of a rule that puts $value in a label.
 	Expendable Priority = iota
 	// History are ALERTS that no rule reads.
 	History
@@ -63,12 +63,14 @@ func (r *Rule) valueLabel() string {
 // A reserver asks for room for a rule's state to grow, and returns how many of the bytes it got.
 type reserver func(bytes int) int
 
-// fitAlerts removes the new alerts for which there is no room, and returns their number.
+// fitAlerts takes breaches, which are the alerts that a rule's expression has just returned. It removes the new ones
+// for which max_alert_state_bytes leaves no room, and returns their number.
 // An alert that exists is never ended for lack of room, though it may keep its old annotations.
 func fitAlerts(breaches map[string]rulestate.Alert, before rulestate.Rule, reserve reserver) (leftOut int) {
 	growth := func(key string) int {
 		if _, paged := before.Early[key]; paged {
-			return 0 // It takes over the room of its early transition.
+			// The alert paged ahead of its tenant's watermark (see early.go), and the room was reserved then.
+			return 0
 		}
 		if old, known := before.Alerts[key]; known {
 			return max(0, breaches[key].Bytes()-old.Bytes())

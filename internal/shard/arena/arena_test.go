@@ -9,7 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
 
-func TestInterleavedRopesKeepTheirOwnBytes(t *testing.T) {
+func TestInterleavedBuffersKeepTheirOwnBytes(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	rng := rand.New(source)
 	var pool slab.Pool

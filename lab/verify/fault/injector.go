@@ -64,16 +64,16 @@ type stuck struct{ what string }
 
 func (s stuck) Error() string { return s.what }
 
-// Run returns when every lane has ended and its faults are over. No step begins
+// Run returns when every track has ended and its faults are over. No step begins
 // after the given time. If the cluster fails to recover from one, Run notes
 // that and begins no more.
 func (in *Injector) Run(ctx context.Context, plan Plan, until time.Duration) error {
-	var lanes errgroup.Group
+	var tracks errgroup.Group
 	starting, stop := context.WithCancel(ctx)
 	defer stop()
-	for _, connClass := range plan {
-		lanes.Go(func() error {
-			for _, s := range connClass {
+	for _, track := range plan {
+		tracks.Go(func() error {
+			for _, s := range track {
 				if in.Recorder.Now()+s.After > until || !agents.Sleep(starting, s.After) {
 					break
 				}
@@ -93,7 +93,7 @@ func (in *Injector) Run(ctx context.Context, plan Plan, until time.Duration) err
 			return nil
 		})
 	}
-	return lanes.Wait()
+	return tracks.Wait()
 }
 
 func (in *Injector) inflict(ctx context.Context, s Step) error {
@@ -105,8 +105,8 @@ func (in *Injector) inflict(ctx context.Context, s Step) error {
 		return in.join(ctx, s)
 	case Drain:
 		return in.drain(ctx, s)
-	case Widen:
-		return in.widen(ctx, s)
+	case Reshard:
+		return in.reshard(ctx, s)
 	case Refuse:
 		return in.refuse(ctx, s)
 	case EditRules:

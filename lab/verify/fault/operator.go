@@ -140,8 +140,8 @@ func (in *Injector) partitionsOf(ctx context.Context, tenant int) ([]int, error)
 	return settings.PartitionIDs, err
 }
 
-// widen spreads the largest tenant over more partitions, if there are any.
-func (in *Injector) widen(ctx context.Context, s Step) error {
+// reshard spreads the largest tenant over more partitions, if there are any.
+func (in *Injector) reshard(ctx context.Context, s Step) error {
 	var all []partition
 	if err := in.admin(ctx, http.MethodGet, "/admin/partitions", nil, &all); err != nil {
 		return err

@@ -67,7 +67,7 @@ const (
 	Backup       Kind = "backup"
 	Join         Kind = "join"
 	Drain        Kind = "drain"
-	Widen        Kind = "widen"
+	Reshard      Kind = "reshard"
 	Refuse       Kind = "refuse"
 	ReceiverDown Kind = "receiver-down"
 	Burst        Kind = "burst"
@@ -77,7 +77,7 @@ const (
 // Kinds lists every kind that can be inflicted with the given means: control
 // of the nodes' processes and disks, and the endpoint of a build with faults.
 func Kinds(machines, endpoint bool) []Kind {
-	kinds := []Kind{Widen, Refuse, ReceiverDown, Burst, Flood}
+	kinds := []Kind{Reshard, Refuse, ReceiverDown, Burst, Flood}
 	if machines {
 		kinds = append(kinds, Kill, KillMajority, KillAll, Restart, RestartAll, Pause, Stutter, Wipe, OldDisk, BitRot, Join, Drain)
 	}
@@ -102,20 +102,20 @@ func OnRequest(machines bool) []Kind {
 // A Step is one fault.
 type Step struct {
 	Kind       Kind
-	After, For time.Duration // After counts from the end of the lane's last step
+	After, For time.Duration // After counts from the end of the track's last step
 	Pick       uint64        // decides its victims
 }
 
 func (s Step) String() string { return fmt.Sprintf("%s for %s", s.Kind, s.For.Round(time.Second/10)) }
 
-// A Plan is lanes of steps. Lanes run side by side, and the steps of each one after another.
+// A Plan is tracks of steps. Tracks run side by side, and the steps of each one after another.
 type Plan [][]Step
 
 // Length is how long the plan takes if every node recovers at once.
 func (p Plan) Length() (longest time.Duration) {
-	for _, connClass := range p {
+	for _, track := range p {
 		var length time.Duration
-		for _, s := range connClass {
+		for _, s := range track {
 			length += s.After + s.For
 		}
 		longest = max(longest, length)
@@ -132,12 +132,12 @@ func (p Plan) Kinds() (kinds []Kind) {
 }
 
 // Surges says when the plan's bursts and floods happen, in a world of so many hosts.
-// They need a lane of their own, since their times can't slip.
+// They need a track of their own, since their times can't slip.
 func (p Plan) Surges(hosts int) []world.Surge {
 	var surges []world.Surge
-	for _, connClass := range p {
+	for _, track := range p {
 		var at time.Duration
-		for _, s := range connClass {
+		for _, s := range track {
 			at += s.After
 			switch s.Kind {
 			case Burst: // in proportion, three million series to the stand-in's five
@@ -153,12 +153,12 @@ func (p Plan) Surges(hosts int) []world.Surge {
 
 // Mixed draws a plan that fills the given time. Faults on nodes follow one
 // another while operators' changes and a tenant's surges go on beside them.
-// No kind comes twice before every kind of its lane has come once.
+// No kind comes twice before every kind of its track has come once.
 func Mixed(seed uint64, kinds []Kind, length time.Duration, speed int) Plan {
 	var onNodes, changes, surges []Kind
 	for _, k := range kinds {
 		switch k {
-		case Join, Drain, Widen, Refuse, ReceiverDown, EditRules, Backup, BucketDown, BucketSlow, BucketDamaged:
+		case Join, Drain, Reshard, Refuse, ReceiverDown, EditRules, Backup, BucketDown, BucketSlow, BucketDamaged:
 			changes = append(changes, k)
 		case Burst, Flood:
 			surges = append(surges, k)
@@ -177,11 +177,11 @@ func Mixed(seed uint64, kinds []Kind, length time.Duration, speed int) Plan {
 	}
 }
 
-// deal fills a lane from a deck, with gaps and faults of up to the given lengths.
+// deal fills a track from a deck, with gaps and faults of up to the given lengths.
 func deal(rnd *rand.Rand, deck []Kind, length, gap, longest time.Duration) []Step {
 	const shortest = 2 * time.Second
 	deck = slices.Sorted(slices.Values(deck))
-	var connClass []Step
+	var track []Step
 	for i := 0; len(deck) > 0; i++ {
 		if i%len(deck) == 0 {
 			rnd.Shuffle(len(deck), func(a, b int) { deck[a], deck[b] = deck[b], deck[a] })
@@ -193,7 +193,7 @@ func deal(rnd *rand.Rand, deck []Kind, length, gap, longest time.Duration) []Ste
 		}
 		s.For = min(shortest+time.Duration(rnd.Float64()*float64(longest-shortest)), length)
 		length -= s.For
-		connClass = append(connClass, s)
+		track = append(track, s)
 	}
-	return connClass
+	return track
 }

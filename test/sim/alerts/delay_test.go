@@ -55,7 +55,7 @@ func scenarios() []scenario {
 		{name: "node-and-hosts-lost", lasts: 12 * minute, begin: loseNodeAndHosts},
 		{name: "link-cut", lasts: 10 * minute, begin: func(w *world, _ *team, end time.Duration) { w.cutLink(w.nodes[0], w.nodes[1], end) }},
 		{name: "alertmanager-unreachable", lasts: 10 * minute, begin: func(w *world, t *team, end time.Duration) {
-			w.logs[t.fleet.home].leader.pagerLostUntil = end
+			w.logs[t.fleet.owner].leader.pagerLostUntil = end
 		}},
 		{name: "fault-storm", lasts: 20 * minute, begin: func(w *world, _ *team, _ time.Duration) {
 			for i := range time.Duration(40) {

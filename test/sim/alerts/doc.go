@@ -1,10 +1,10 @@
 // Package alerts tests all that lies between an agent and a page by deterministic
 // simulation. It consists of tests only.
 //
-// Each node runs the production Beacon, Recorder, Marks, Scheduler and notifier,
+// Each node runs the production heartbeat Sender and Proposer, Watermarks, Scheduler and notifier,
 // goroutines included, and production partitions with their shards, watermarks,
-// fences and rule ledgers. Around them are models: agents that retry, a load
-// balancer, the catalog, the couriers, Alertmanager, and a log that keeps the
+// fences and rule state. Around them are models: agents that retry, a load
+// balancer, the catalog, the forwarders, Alertmanager, and a log that keeps the
 // promises which package logs checks of the real one, and no others.
 //
 // A run replays exactly because those goroutines never act on the world. They post

@@ -13,7 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
-	parcel "github.com/harborlight/tidemark/internal/partition/batch"
+	batchpkg "github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 	"github.com/harborlight/tidemark/test/sim"
@@ -23,7 +23,7 @@ import (
 const slowAnswer = 2*sec + 2*ms
 
 var (
-	errFenced  = errors.New("the tenant is being widened")
+	errFenced  = errors.New("the tenant is being resharded")
 	errTimeout = errors.New("no majority")
 	errLimit   = errors.New("over the limit")
 	errFull    = errors.New("no room for new series")
@@ -78,7 +78,7 @@ func (l *life) accept(r *request) {
 	try = func() {
 		if now, _ := l.Tenant(r.id); t == nil || now.Layout.ShardSize() > t.Layout.ShardSize() {
 			old := watch
-			t, watch = now, l.beacon.Begin(now, "the balancer")
+			t, watch = now, l.sender.Begin(now, "the balancer")
 			watch.SetLength(r.length())
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
 			old.Superseded()
@@ -97,10 +97,10 @@ func (l *life) accept(r *request) {
 		case err != nil:
 			finish(err)
 		default:
-			l.ship(t, uint32(l.id), route(t, batch), deadline, func(err error) {
+			l.forward(t, uint32(l.id), route(t, batch), deadline, func(err error) {
 				switch {
 				case errors.Is(err, errFenced):
-					l.widened(r.team, t)
+					l.followFence(r.team, t)
 					l.after(w.UpTo(sec), try)
 				case err == nil:
 					l.handOver(t, route(t, batch), deadline, finish)
@@ -120,7 +120,7 @@ func (b *batch) length() int64 { return 1 + int64(xxh3.HashString(fmt.Sprint(b.h
 func (l *life) acceptPart(r *request) {
 	w := l.w
 	t, _ := l.Tenant(r.id)
-	watch := l.beacon.Begin(t, "the balancer")
+	watch := l.sender.Begin(t, "the balancer")
 	watch.SetLength(r.length())
 	l.after(w.UpTo(sec), func() {
 		if !w.bodiesLost {
@@ -138,18 +138,18 @@ func (l *life) acceptPart(r *request) {
 // Write stores the output of rules.
 func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, _ func(model.Labels) int) ([]model.Labels, error) {
 	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]model.Labels, error)) {
-		l.ship(t, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
+		l.forward(t, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
 			if errors.Is(err, errFenced) {
-				l.widened(l.w.team(t.ID), t)
+				l.followFence(l.w.team(t.ID), t)
 			}
 			answer(nil, err)
 		})
 	})
 }
 
-type shipment [partitions][]model.Series
+type seriesByPartition [partitions][]model.Series
 
-func route(t *tenant.Tenant, batch []model.Series) (s shipment) {
+func route(t *tenant.Tenant, batch []model.Series) (s seriesByPartition) {
 	for _, whole := range batch {
 		id := model.NewHasher(0, t.ID).ID(whole.Labels)
 		for rest := whole.Points; len(rest) > 0; {
@@ -163,18 +163,18 @@ func route(t *tenant.Tenant, batch []model.Series) (s shipment) {
 	return s
 }
 
-// ship acts as the courier and the desks: it sends each parcel to whoever may lead, again and again.
-func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Duration, done func(error)) {
+// forward acts as the forwarder and the append handlers: it sends each batch to whoever may lead, again and again.
+func (l *life) forward(t *tenant.Tenant, via uint32, s seriesByPartition, deadline time.Duration, done func(error)) {
 	w := l.w
-	var parcels [partitions][]byte
+	var encoded [partitions][]byte
 	for p, batch := range s {
 		if len(batch) > 0 {
-			parcels[p] = parcel.Append(nil, t.ID, t.Layout.ShardSize(), batch)
+			encoded[p] = batchpkg.Append(nil, t.ID, t.Layout.ShardSize(), batch)
 		}
 	}
 	over := false
 	conclude := func(err error) {
-		if !over && (err != nil || !slices.ContainsFunc(parcels[:], func(p []byte) bool { return p != nil })) {
+		if !over && (err != nil || !slices.ContainsFunc(encoded[:], func(p []byte) bool { return p != nil })) {
 			over = true
 			done(err)
 		}
@@ -189,7 +189,7 @@ func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Dura
 			return
 		}
 		l.after(min(750*ms, deadline-w.Now), send)
-		for p, data := range parcels {
+		for p, data := range encoded {
 			r := w.logs[p].someLeader()
 			if data == nil || r == nil {
 				continue
@@ -201,7 +201,7 @@ func (l *life) ship(t *tenant.Tenant, via uint32, s shipment, deadline time.Dura
 							w.Reached["write_met_fence"]++
 							conclude(errFenced)
 						} else if err == nil {
-							parcels[p] = nil
+							encoded[p] = nil
 							conclude(nil)
 						}
 					})

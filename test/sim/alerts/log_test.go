@@ -18,25 +18,25 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
-// A log stands in for one group of replog. Followers lag, leaders are deposed without
+// A log stands in for one group of multiraft. Followers lag, leaders are deposed without
 // knowing it, and what they had proposed may be committed or not.
 type log struct {
 	w      *world
 	id     model.Partition
 	voters []*node
-	// files are those of all replicas' checkpoints, whose names are random.
+	// files are those of all replicas' snapshots, whose names are random.
 	files vfs.FS
 
 	entries [][]byte
 	states  []uint64 // a hash of the machine after each entry
-	latest  checkpoint
+	latest  savedSnapshot
 
 	leader                 *replica
 	term                   uint64
 	servedAt, stalledUntil time.Duration
 }
 
-type checkpoint struct {
+type savedSnapshot struct {
 	multiraft.Snapshot
 	index int
 }
@@ -78,7 +78,7 @@ func (l *life) Status(g multiraft.Group) (multiraft.Status, bool) {
 	return multiraft.Status{Leading: term != 0, Term: term}, true
 }
 
-// Linger has nothing to do, as this log has no beat to wait for.
+// Linger has nothing to do, as this log has no flush interval to wait for.
 func (l *life) Linger(time.Duration) {}
 
 func (l *life) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
@@ -215,7 +215,7 @@ func (g *log) place(l *life) {
 	case r != nil && !wanted:
 		r.stepDown()
 		r.machine.Close()
-		l.replicas[g.id], l.saved[g.id] = nil, checkpoint{}
+		l.replicas[g.id], l.saved[g.id] = nil, savedSnapshot{}
 		if r == g.leader {
 			g.leader = nil
 		}
@@ -225,25 +225,25 @@ func (g *log) place(l *life) {
 		}
 		from := l.saved[g.id]
 		machine, err := l.set.Open(multiraft.Group(g.id), g.files, from.Snapshot)
-		w.Require(err == nil, "checkpoint: %v", err)
+		w.Require(err == nil, "snapshot: %v", err)
 		r = &replica{life: l, log: g, machine: machine.(*partition.Replica), applied: from.index}
 		l.replicas[g.id] = r
 		if from.index > 0 {
-			w.Require(r.state() == g.states[from.index-1], "checkpoint: node %d restores partition %d to a state that it never had", l.id, g.id)
-			w.Reached["checkpoint_restored"]++
+			w.Require(r.state() == g.states[from.index-1], "snapshot: node %d restores partition %d to a state that it never had", l.id, g.id)
+			w.Reached["snapshot_restored"]++
 		}
 	}
 }
 
-// checkpoint has some replica take one. Entries are applied while it is written.
-func (g *log) checkpoint() {
+// takeSnapshot has some replica take a snapshot. Entries are applied while it is written.
+func (g *log) takeSnapshot() {
 	if replicas := g.open(); len(replicas) > 0 {
 		r := sim.Pick(g.w, replicas...)
 		index, write := r.applied, r.machine.Capture()
 		r.follow()
 		written, err := write()
-		g.w.Require(err == nil, "checkpoint: %v", err)
-		g.latest = checkpoint{written, index}
+		g.w.Require(err == nil, "snapshot: %v", err)
+		g.latest = savedSnapshot{written, index}
 		r.saved[g.id] = g.latest
 	}
 }

@@ -32,7 +32,7 @@ func (w *world) storm(length time.Duration) {
 	faults := []func(*world){incident, incident}
 	for range 2 + w.Rand.IntN(4) {
 		faults = append(faults, sim.Pick(w, crash, relapse, relapse, blackout, restart, restart, pause, starve, stepClock, isolate, cutOneWay, lossy, stall, lag, failOver,
-			uninform, limit, pagerDown, pagerSlow, join, drain, drain, lose, wipe, widen, widen, redefine))
+			uninform, limit, pagerDown, pagerSlow, join, drain, drain, lose, wipe, reshard, reshard, redefine))
 	}
 	gap := sim.Pick(w, 2*sec, 4*sec, 8*sec)
 	for end := w.Now + length; w.Now < end; w.watch(w.UpTo(2 * gap)) {
@@ -44,7 +44,7 @@ func (w *world) storm(length time.Duration) {
 func (w *world) watch(d time.Duration) {
 	w.Pass(d)
 	for _, t := range w.teams {
-		if r := w.logs[t.hosts.home].furthest(); r != nil {
+		if r := w.logs[t.hosts.owner].furthest(); r != nil {
 			for _, cause := range r.machine.Watermark().Explain(t.widest) {
 				w.Reached["held_by_"+string(cause.Reason)]++
 			}
@@ -270,9 +270,9 @@ func pagerSlow(w *world) {
 	w.trouble(w.pager.stragglersUntil - w.Now)
 }
 
-func widen(w *world) {
+func reshard(w *world) {
 	t := sim.Pick(w, w.teams...)
-	t.steward(min(t.widest.Layout.ShardSize()+1+w.Rand.IntN(2), partitions))
+	t.reshard(min(t.widest.Layout.ShardSize()+1+w.Rand.IntN(2), partitions))
 }
 
 // redefine sends a group again as it was, which must change nothing.

@@ -24,7 +24,7 @@ type node struct {
 	name  string
 	id    rpc.NodeID
 	skew  time.Duration
-	saved [partitions]checkpoint
+	saved [partitions]savedSnapshot
 	life  *life // nil while it is down
 
 	// healthy is the load balancer's opinion.
@@ -50,13 +50,13 @@ type life struct {
 	handlers map[rpc.Method]rpc.Handler
 	store    *shard.Store
 	set      *partition.Set
-	beacon   *heartbeat.Sender
+	sender   *heartbeat.Sender
 	monitor  *ingress.Monitor
-	recorder *heartbeat.Proposer
+	proposer *heartbeat.Proposer
 	marks    *heartbeat.Watermarks
 	replicas [partitions]*replica
 
-	stopBeating      context.CancelFunc
+	stopHeartbeats   context.CancelFunc
 	paused           bool
 	pausedAt         time.Duration
 	backlog          []func() // while it is paused
@@ -75,7 +75,7 @@ func (w *world) addNode() *node {
 func (n *node) format() {
 	w, old := n.w, n.id
 	w.lastID++
-	n.id, n.saved = w.lastID, [partitions]checkpoint{}
+	n.id, n.saved = w.lastID, [partitions]savedSnapshot{}
 	w.amend(func(v *view) {
 		v.members = append(slices.DeleteFunc(v.members, func(id rpc.NodeID) bool { return id == old }), n.id)
 	})
@@ -94,10 +94,10 @@ func (n *node) start() {
 	l.set.Attach(l)
 	local := heartbeat.Local(l.set)
 	l.monitor = l.newMonitor()
-	l.beacon = heartbeat.NewSender(heartbeat.SenderConfig{
+	l.sender = heartbeat.NewSender(heartbeat.SenderConfig{
 		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp, Unreachable: l.monitor.Down,
 	})
-	l.recorder = heartbeat.NewProposer(heartbeat.ProposerConfig{
+	l.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l,
 	})
 	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
@@ -111,7 +111,7 @@ func (n *node) start() {
 	})
 	n.life = l
 	l.launch(l.ctx, scheduler.Run)
-	l.beat()
+	l.startHeartbeats()
 }
 
 // launch gives each task a nanosecond of its own, so that no two have timers in common.
@@ -119,11 +119,11 @@ func (l *life) launch(ctx context.Context, task func(context.Context) error) {
 	l.w.After(ms+l.w.UpTo(ms), func() { go func() { _ = task(ctx) }() })
 }
 
-func (l *life) beat() {
+func (l *life) startHeartbeats() {
 	var ctx context.Context
-	ctx, l.stopBeating = context.WithCancel(l.ctx)
-	l.launch(ctx, l.beacon.Run)
-	l.launch(ctx, l.recorder.Run)
+	ctx, l.stopHeartbeats = context.WithCancel(l.ctx)
+	l.launch(ctx, l.sender.Run)
+	l.launch(ctx, l.proposer.Run)
 	if l.w.sign != unwatched {
 		l.launch(ctx, l.monitor.Run)
 	}
@@ -161,14 +161,14 @@ func (l *life) pause(d time.Duration) {
 		return
 	}
 	l.paused, l.pausedAt = true, l.w.Now
-	l.stopBeating()
+	l.stopHeartbeats()
 	l.w.After(d, func() {
 		backlog := l.backlog
 		l.paused, l.backlog = false, nil
 		for i, f := range backlog {
 			l.after(time.Duration(i), f)
 		}
-		l.beat()
+		l.startHeartbeats()
 	})
 }
 
@@ -178,13 +178,13 @@ func (l *life) leave(then func()) {
 		return
 	}
 	l.stopping = true
-	l.beacon.MarkLeaving()
+	l.sender.MarkLeaving()
 	l.after(3*sec, func() {
-		l.block("drain", 12*sec, l.beacon.Drain, func() {
-			l.beacon.Suspend()
+		l.block("drain", 12*sec, l.sender.Drain, func() {
+			l.sender.Suspend()
 			l.closed = true
 			l.after(l.w.UpTo(heartbeat.MaxSuspension), func() {
-				l.block("goodbye", 3*sec, l.beacon.Goodbye, func() {
+				l.block("goodbye", 3*sec, l.sender.Goodbye, func() {
 					l.w.Reached["goodbye"]++
 					l.kill(false)
 					then()
@@ -259,7 +259,7 @@ func (l *life) catchUp(ctx context.Context) bool {
 		return true
 	}
 	read, _ := await(ctx, l, "catch up", func(answer func(bool, error)) {
-		l.w.Reached["beat_waited_for_requests"]++
+		l.w.Reached["heartbeat_waited_for_requests"]++
 		l.after(max(l.starvedUntil-l.w.Now, 0)+ms, func() { answer(true, nil) })
 	})
 	return read
@@ -268,7 +268,7 @@ func (l *life) catchUp(ctx context.Context) bool {
 // steady is the scheduler's clock, as in package node.
 type steady struct{ *life }
 
-func (s steady) Now() time.Time { return s.beacon.Now() }
+func (s steady) Now() time.Time { return s.sender.Now() }
 
 func (l *life) Now() time.Time                     { return time.Now().Add(l.skew + time.Duration(l.step.Load())) }
 func (l *life) Mono() time.Duration                { return time.Since(l.w.began) }

@@ -61,7 +61,7 @@ func (l *life) sources(t *team, at time.Time) (sources []*replica, coverage quer
 		sources = append(sources, r)
 		if r.machine.Stale(t.id, known.Layout.ShardSize(), at.UnixMilli()) {
 			w.Reached["read_met_fence"]++
-			l.widened(t, known)
+			l.followFence(t, known)
 			return nil, coverage, query.ErrUnavailable
 		}
 	}

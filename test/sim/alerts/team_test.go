@@ -61,7 +61,7 @@ type team struct {
 
 type group struct {
 	id    uint64
-	home  model.Partition
+	owner model.Partition
 	state rulestate.Group // as committed
 
 	lateSinceRemoval bool // of a node
@@ -100,11 +100,11 @@ func (w *world) announceTenant(t *team) {
 
 func (t *team) newGroup(text string) *group {
 	w := t.w
-	g := &group{id: w.catalog.rules + 1, home: sim.Pick(w, t.widest.Layout.Partitions()...)}
+	g := &group{id: w.catalog.rules + 1, owner: sim.Pick(w, t.widest.Layout.Partitions()...)}
 	w.amend(func(v *view) {
 		v.rules++
 		v.groups = append(v.groups, &catalog.RuleGroup{
-			Tenant: t.id, YAML: []byte(text), Owner: g.home, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
+			Tenant: t.id, YAML: []byte(text), Owner: g.owner, Created: g.id, Revision: g.id, CreatedAt: w.clock(), UpdatedAt: w.clock(),
 		})
 	})
 	t.groups = append(t.groups, g)
@@ -150,7 +150,7 @@ func (t *team) judgeWindows(m *partition.Replica, previous []*rulestate.Group) {
 	w := t.w
 	for _, g := range t.groups {
 		now := m.Rules().Group(g.id)
-		if g.home != m.ID() || now == nil || slices.Contains(previous, now) {
+		if g.owner != m.ID() || now == nil || slices.Contains(previous, now) {
 			continue
 		}
 		switch before := g.state; {

@@ -31,10 +31,10 @@ const (
 
 func TestSimulation(t *testing.T) {
 	paths := []string{
-		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "checkpoint_restored", "replica_moved",
-		"joined", "drained", "lost_for_good", "wiped", "goodbye", "widened", "widened_without_catalog",
+		"leader_elected", "deposed_leader_in_use", "unknown_outcome_committed", "snapshot_restored", "replica_moved",
+		"joined", "drained", "lost_for_good", "wiped", "goodbye", "resharded", "resharded_without_catalog",
 		"write_met_fence", "read_met_fence", "series_handed_over", "series_signed_off",
-		"message_relayed", "beat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
+		"message_relayed", "heartbeat_waited_for_requests", "write_refused", "sender_gave_up", "held_by_refused", "held_by_in_flight", "held_by_backlog", "held_by_intake_lost",
 		"held_by_roll_call", "held_by_no_intake", "window_evaluated", "window_evaluated_early", "paged_early", "window_computed_again", "query_incomplete", "group_redefined",
 		"paged", "resolved",
 	}
@@ -187,7 +187,7 @@ func (w *world) found(sizes ...int) {
 			g.step()
 		}
 	})
-	w.Every(8*sec, func() { sim.Pick(w, w.logs[:]...).checkpoint() })
+	w.Every(8*sec, func() { sim.Pick(w, w.logs[:]...).takeSnapshot() })
 	w.Every(500*ms, func() {
 		for _, n := range w.nodes {
 			if n.running() && w.OneIn(2) {
@@ -199,7 +199,7 @@ func (w *world) found(sizes ...int) {
 	check = func() {
 		for _, n := range w.nodes {
 			if l := n.life; l == nil || !l.paused || w.Now-l.pausedAt >= checkTimeout {
-				n.healthy = n.running() && !l.stopping && l.beacon.Ready()
+				n.healthy = n.running() && !l.stopping && l.sender.Ready()
 			}
 		}
 		w.After(checkEvery, check)

@@ -197,11 +197,11 @@ func (w *world) sendPoint(g *group) {
 
 // sendTick acts as an intake, which vouches for all that has been acknowledged.
 func (w *world) sendTick(g *group) {
-	beat := watermark.Heartbeat{Intake: 1, Epoch: epoch, At: w.clock()}
+	heartbeat := watermark.Heartbeat{Intake: 1, Epoch: epoch, At: w.clock()}
 	if len(g.unsent) > 0 {
-		beat.At = min(beat.At, int64(g.unsent[0])-1)
+		heartbeat.At = min(heartbeat.At, int64(g.unsent[0])-1)
 	}
-	tick := watermark.Tick{Now: w.clock(), Heartbeats: []watermark.Heartbeat{beat}}
+	tick := watermark.Tick{Now: w.clock(), Heartbeats: []watermark.Heartbeat{heartbeat}}
 	w.propose(w.someLeader(g), g, kindTick, tick.Encode(), func() {})
 }
 

@@ -364,7 +364,7 @@ func (w *world) corrupt(n *node, dir string) {
 // else by the machine before the next calm is over.
 func (w *world) damageSnapshot(n *node, g *group) {
 	w.corrupt(n, fmt.Sprint("groups/", g.id))
-	// One of those who could lend a good copy falls behind.
+	// One of those who could send a good copy falls behind.
 	w.net.cut[link{g.wanted[0], g.wanted[len(g.wanted)-1]}] = w.Now + 8*time.Second
 	if w.OneIn(2) {
 		n.kill(false)

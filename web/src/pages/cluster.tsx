@@ -69,7 +69,7 @@ export function Cluster({ tenant }: { tenant?: Tenant }) {
   return (
     <Await live={live}>
       {([nodes, partitions, defaults]) => (
-        <Survey
+        <ClusterMap
           nodes={nodes}
           tenant={tenant}
           partitions={partitions.map((p) => measure(p, live.at - live.took - defaults.lateness_seconds))}
@@ -79,7 +79,7 @@ export function Cluster({ tenant }: { tenant?: Tenant }) {
   );
 }
 
-function Survey({ nodes, partitions, tenant }: { nodes: Node[]; partitions: Measured[]; tenant?: Tenant }) {
+function ClusterMap({ nodes, partitions, tenant }: { nodes: Node[]; partitions: Measured[]; tenant?: Tenant }) {
   const [pointed, setPointed] = useState<number>();
   const [leader, setLeader] = useState("");
   const late = partitions.filter((p) => p.level > 0).sort((a, b) => b.lag - a.lag || a.id - b.id);
@@ -107,7 +107,7 @@ function Survey({ nodes, partitions, tenant }: { nodes: Node[]; partitions: Meas
         </small>
       </h1>
       <Panel title={plural(partitions.length, "partition")} note="Coloured by how late each one's watermark is">
-        <div class="survey">
+        <div class="cluster-map">
           <div>
             <div class="map" onPointerLeave={() => setPointed(undefined)}>
               {partitions.map((p) => (

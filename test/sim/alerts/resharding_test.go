@@ -14,9 +14,9 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
-// TestAWideningBetweenTwoLosses is a story too long for a storm. A sender knows one node, and its tenant
-// is widened while that is away. The node is lost again before the sender has worked off its backlog.
-func TestAWideningBetweenTwoLosses(t *testing.T) {
+// TestAReshardingBetweenTwoLosses is a story too long for a storm. A sender knows one node, and its tenant
+// is resharded while that is away. The node is lost again before the sender has worked off its backlog.
+func TestAReshardingBetweenTwoLosses(t *testing.T) {
 	sim.RunFewer(t, 50, []string{"series_handed_over", "series_signed_off"}, playing(func(w *world) {
 		w.found(3)
 		w.Pass(8 * sec)
@@ -33,7 +33,7 @@ func TestAWideningBetweenTwoLosses(t *testing.T) {
 		w.Pass(20 * sec)
 
 		away := sim.Pick(w, 2*time.Minute, 9*time.Minute, 9*time.Minute)
-		w.After(w.UpTo(20*sec), func() { team.steward(partitions) })
+		w.After(w.UpTo(20*sec), func() { team.reshard(partitions) })
 		home.kill(w.OneIn(2))
 		w.Pass(away)
 		home.start()
@@ -47,19 +47,19 @@ func TestAWideningBetweenTwoLosses(t *testing.T) {
 	}))
 }
 
-// steward tries until the catalog has the width that the tenant is to have. It may die before it tells the catalog.
-func (t *team) steward(width int) {
+// reshard acts as the balancer. It tries until the catalog has the shard size that the tenant is to have. It may die before it tells the catalog.
+func (t *team) reshard(shardSize int) {
 	w := t.w
 	listed := w.catalog.tenants[t.id]
-	if listed.Layout.ShardSize() >= width {
+	if listed.Layout.ShardSize() >= shardSize {
 		return
 	}
 	w.trouble(0)
-	w.After(w.UpTo(20*sec), func() { t.steward(width) })
+	w.After(w.UpTo(20*sec), func() { t.reshard(shardSize) })
 	if n := sim.Pick(w, w.nodes...); n.running() {
-		n.life.widen(t, listed, width, func(wider *tenant.Tenant) {
+		n.life.findNextLayout(t, listed, shardSize, func(wider *tenant.Tenant) {
 			if w.catalog.tenants[t.id] == listed && w.OneIn(2) {
-				w.Reached["widened"]++
+				w.Reached["resharded"]++
 				w.amend(func(v *view) { v.tenants[t.id] = wider })
 				t.settle(len(listed.Layout.Spans))
 			}
@@ -67,11 +67,11 @@ func (t *team) steward(width int) {
 	}
 }
 
-// widened is for a node that has met a fence, and asks the partitions what follows it.
-func (l *life) widened(t *team, narrow *tenant.Tenant) {
-	l.widen(t, narrow, narrow.Settings.Partitions, func(wider *tenant.Tenant) {
+// followFence is for a node that has met a fence, and asks the partitions what follows it.
+func (l *life) followFence(t *team, narrow *tenant.Tenant) {
+	l.findNextLayout(t, narrow, narrow.Settings.Partitions, func(wider *tenant.Tenant) {
 		if known, _ := l.Tenant(t.id); known.Layout.ShardSize() < wider.Layout.ShardSize() {
-			l.w.Reached["widened_without_catalog"]++
+			l.w.Reached["resharded_without_catalog"]++
 			v := *l.view.Load()
 			v.tenants = maps.Clone(v.tenants)
 			v.tenants[t.id] = wider
@@ -80,22 +80,22 @@ func (l *life) widened(t *team, narrow *tenant.Tenant) {
 	})
 }
 
-// widen calls then if it finds the next layout, which must be the one that all others find.
-func (l *life) widen(t *team, narrow *tenant.Tenant, width int, then func(*tenant.Tenant)) {
+// findNextLayout calls then if it finds the next layout, which must be the one that all others find.
+func (l *life) findNextLayout(t *team, narrow *tenant.Tenant, shardSize int, then func(*tenant.Tenant)) {
 	var (
 		w, wider = l.w, *narrow
 		span     tenant.Span
 		err      error
 	)
-	wider.Settings.Partitions = width
-	l.block("widen "+t.id, 5*sec, func(ctx context.Context) { span, err = catalog.NextSpan(ctx, &wider, l.Now(), l.fence) }, func() {
+	wider.Settings.Partitions = shardSize
+	l.block("wider "+t.id, 5*sec, func(ctx context.Context) { span, err = catalog.NextSpan(ctx, &wider, l.Now(), l.fence) }, func() {
 		if err != nil {
 			return
 		}
 		spans := append(slices.Clone(narrow.Layout.Spans), span)
 		wider.Layout = tenant.NewLayout(t.id, t.seed, partitions, spans...)
 		if len(spans) > len(t.widest.Layout.Spans) {
-			w.Tell("tenant %s is widened to %d from %v", t.id, span.ShardSize, w.when(span.From))
+			w.Tell("tenant %s is resharded to %d from %v", t.id, span.ShardSize, w.when(span.From))
 			t.widest = &wider
 		}
 		routesAlike := func(a, b tenant.Span) bool { return a.From == b.From && a.ShardSize == b.ShardSize }
@@ -126,7 +126,7 @@ func (l *life) fence(ctx context.Context, f catalog.Fence) (tenant.Span, error) 
 	})
 }
 
-// settle asks, as the steward does, until the tenant has caught up with one of its spans.
+// settle asks, as the balancer does, until the tenant has caught up with one of its spans.
 func (t *team) settle(span int) {
 	w := t.w
 	listed := w.catalog.tenants[t.id]
@@ -151,11 +151,11 @@ func (t *team) settle(span int) {
 	})
 }
 
-// handOver tells partitions of the series that widenings have lately taken from them.
-func (l *life) handOver(t *tenant.Tenant, stored shipment, deadline time.Duration, done func(error)) {
-	var kept, signedOff shipment
+// handOver tells partitions of the series that resharding has lately taken from them.
+func (l *life) handOver(t *tenant.Tenant, stored seriesByPartition, deadline time.Duration, done func(error)) {
+	var kept, signedOff seriesByPartition
 	for _, s := range slices.Concat(stored[:]...) {
-		for old, signOff := range t.Layout.Handovers(&s, l.beacon.Now().UnixMilli()) {
+		for old, signOff := range t.Layout.Handovers(&s, l.sender.Now().UnixMilli()) {
 			to, path := &kept, "series_handed_over"
 			if signOff {
 				to, path = &signedOff, "series_signed_off"
@@ -166,11 +166,11 @@ func (l *life) handOver(t *tenant.Tenant, stored shipment, deadline time.Duratio
 			}
 		}
 	}
-	l.ship(t, uint32(l.id), kept, deadline, func(err error) {
+	l.forward(t, uint32(l.id), kept, deadline, func(err error) {
 		if err != nil {
 			done(err)
 		} else {
-			l.ship(t, 0, signedOff, deadline, done)
+			l.forward(t, 0, signedOff, deadline, done)
 		}
 	})
 }
