@@ -37,6 +37,28 @@ Not that we could measure. We ran the stand-in on b60e70b, and on fbfa381, which
 
 That is a healthy cluster. In an overloaded one, where thousands of tenants are held, decoding the watermarks' entries from protobuf took a tenth of a node, so those are encoded by hand again (4278cdb).
 
+## A reading by a newcomer
+
+Afterwards, someone who knew Raft and Prometheus and had never seen Tidemark followed a write, a query and a page through the code, and then explained five files that `shuf` picked, each from that file alone.
+The notes were written before any doc was opened. The test was not quite blind, since the reader had seen the list of new words. It also took only the main files of each path, and not every step.
+
+| File | Misread | Could only be guessed, and was guessed right |
+|---|---|---|
+| `api/rest/rest.go` | Nothing | That history "holds no watermark" means that alerts do not wait for it |
+| `query/kernel/aggregation.go` | A step without a value was taken for any NaN, but it is the stale marker. `Merge` was taken to copy labels, and does not. | What a row is |
+| `multiraft/snapshot/folder.go` | A generation was taken to begin with each snapshot. It begins only with one that comes from another node. | Why known files are not read again |
+| `multiraft/core/recover.go` | `durable` was taken to mean that the uncommitted entries are written again. It only leaves out what a new leader could truncate. | What the sync sequence number is for |
+| `ruler/rules/limits.go` | Nothing | "Breaches", and an "early transition" |
+
+So the purpose of all five was understood, and four details in three of them were wrong. Each has a comment now. On the three paths there was one more: a channel in the intake was taken to start a flush, and it woke the monitor of load. It has since been removed.
+The write path otherwise read easily, and so did the query's until it is run a second time with an outlook.
+
+**The watermark did not pass.** Its package comment explains the design, but it still needs words of its own: trouble, loss, roll, outlook and doubt. `rollcall.go` could not be followed alone. It never said what a roll is,
+and the reader could not tell what a roll's `gap` was for. The comments now say so, but the names and the many special cases remain. In that file "early" and "stale" also mean something other than they do in the ruler.
+
+A search for the old words found them mostly in the simulation of alerts, which had hardly been touched, and in test names. The program had also made a mistake that nobody had noticed: it renamed the *lanes* of a fault plan, which have nothing to do with
+the network, to `connClass`. They are now tracks. One packed statement was left. `Layout.Handovers`, which is about series and not about leaders, keeps its name, and `intake/limits` and `query/budget` were not searched.
+
 ## The key
 
 The older pages of this journal keep the old names.
