@@ -277,11 +277,14 @@ which Tidemark does not promise to survive. Reads now flip a different bit from 
 Since [a target's series share two partitions](write-path.md), the same hosts reach fewer partitions. In most runs of `verify` the tenant whose partition is stalled has about 33 hosts on 4 or 8 partitions, so each still
 gets points in all but about one run in 10,000, and those runs were not changed. In `fan-out` and `three-failures` it is on 512, and its 330 series would have reached about 62 of them where they had reached 243. It now has 170 hosts there, which reach about 249.
 These figures are expected values, not counts. The change came with the feature and not after a failure. A second reader has yet to judge it.
+
 ## Watermarks for series
 
 These changed with [the watermarks](series-watermarks.md). A second reader has yet to judge them.
 
-- **The scenarios `roamers` and `roll-call`** expect the new rules. Series that go from intake to intake are no longer awaited on a roll, the tenth is counted among the others, and a goodbye always waits 25 s.
+- **The scenarios `roamers` and `roll-call`** expect the new rules. Series that go from intake to intake are no longer awaited on the roll of a silent intake, whose freeze covers them, and the tenth is counted among the others.
+  So one such series among 20 silent ones no longer keeps a roll open, and the scenario now has three. The guarantees never covered less than a tenth.
+  We had also cut the wait for them after a goodbye from 70 s to 25. The second reader found that weaker than the guarantees, so it is restored, and is now about 100 s.
   `troubles` shows the stall that a stuck sender now adds. The shard's model counts sticky series by the new rule.
 - **Senders that give up** call `Abandoned` where they called `Refused`, in the heartbeats' tests and in the simulation, as the intake now does.
 - **The simulation's check that windows are committed in order** accepts the new early operations. Their pages are still judged against the truth.

@@ -114,6 +114,10 @@ func (l *loss) call(now int64, count seriesCounter) {
 			l.moved = l.moved || (!r.stale && awaited[tenant] < r.series)
 		}
 	}
+	// A goodbye has no freeze. So until each has had its turn to send, even series that roam are awaited, in case they were turned away.
+	if l.kind == saidGoodbye && l.back == 0 && now < l.at+Recent {
+		count.awaited = count.all
+	}
 	recent := l.missingSince(l.clock-Recent, count)
 	var ever map[string]int
 	for tenant, r := range l.rolls {
