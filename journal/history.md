@@ -51,6 +51,24 @@ They last an hour, and each replica repeats the work. `BenchmarkNode -scale 0.03
 The variants differ only in `maxChunkFiles`. Upkeep falls by 40%, and reading the last hour costs 40 to 55% more. At 60 million series upkeep was 20% of all processor time and scans 11%, so we took the trade.
 The first hours also take more disk than they did, because each hour's block repeats the labels. No day was merged in this run; that brings it to 1.7 bytes a point and costs the leader a second pass, which the table leaves out.
 
+### Winning back the last hour
+
+That trade was wrong for a product whose main job is last-hour dashboards. A profile of the reads showed two costs of about the same size: a system call and a checksum for one page of each file,
+and the headers of chunks that hold only twenty points. The merge that had been removed cured both, but most of its cost was in decoding and encoding, which only the second needs.
+So a merge now copies chunks as they are, and the decoder reads headers with functions that can be inlined.
+
+`BenchmarkNode -scale 0.015625 -history 130m`, processor time, the median of three runs made side by side on a busy machine:
+
+| | Snapshots, ns a point | An hour of 1,200 series, ns a series | Of one service | Of one host |
+|---|---|---|---|---|
+| Before blocks (ab3d8f4) | 263 | 3,250 | 5,150 | 13,200 |
+| No merging | 137 | 4,680 | 7,480 | 24,200 |
+| The quicker decoder | 139 | 4,130 | 7,110 | 23,900 |
+| **And copying merges beyond 3 files** | 150 | 4,000 | 5,860 | 15,500 |
+| The same beyond 2 files, two runs | 150, 152 | 4,150, 4,200 | 5,680, 6,950 | 15,400, 18,000 |
+
+Reads were 44 to 83% dearer than before blocks, and are now 14 to 23% dearer, for 13 ns a point. Reads of five minutes did not change. The price is in bytes written, since most points of a chunk file are written twice.
+
 ## Living through the days
 
 `BenchmarkHistory` feeds two shards a scrape every 15 s on a fast clock, with a bucket that is a folder 30 ms away. There is no log and no network, and the shards are their own leaders.

@@ -11,11 +11,10 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
-// A replica's own files last only until their period is sealed, so merging them is mostly
-// wasted work, which every replica would repeat. They are merged only to keep their number bounded.
+// A replica's own files last only until their period is sealed, so compressing them further would be
+// wasted work. But a read of the last hour takes a page from each, so merges keep them few, and copy chunks as they are.
 const (
-	// maxChunkFiles allows for an hour of snapshots at the usual pace. There are more only when memory is short.
-	maxChunkFiles = 14
+	maxChunkFiles = 3
 	maxIndexFiles = 4
 	// A merge must make a file mergeGain times as large as its largest input.
 	mergeGain = 3

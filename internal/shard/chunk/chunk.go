@@ -9,6 +9,7 @@ package chunk
 import (
 	"crypto/subtle"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 
@@ -150,10 +151,10 @@ type Summary struct {
 
 // Summarize reads a chunk's header.
 func Summarize(data []byte, epoch int64) Summary {
-	r := codec.NewReader(data)
-	header := r.Uvarint()
-	minT := epoch + r.Varint()
-	return Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(r.Uvarint())}
+	c := cursor{data: data}
+	header := c.uvarint()
+	minT := epoch + c.varint()
+	return Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(c.uvarint())}
 }
 
 // Rebase appends a copy of a chunk whose times are relative to another epoch.
@@ -165,13 +166,12 @@ func Rebase(dst, data []byte, from, to int64) []byte {
 
 // Decode appends a chunk's points to p. After an error p must be Reset.
 func Decode(p *Points, data []byte, epoch int64) error {
-	r := codec.NewReader(data)
-	header := r.Uvarint()
-	first := epoch + r.Varint()
-	span := int64(r.Uvarint())
+	r := &cursor{data: data}
+	header := r.uvarint()
+	first := epoch + r.varint()
+	span := int64(r.uvarint())
 	if header>>2 >= MaxPoints {
-		r.Fail("chunk of %d points", header>>2+1)
-		return r.Err()
+		return fmt.Errorf("%w: chunk of %d points", codec.ErrMalformed, header>>2+1)
 	}
 	n := int(header>>2) + 1
 	k := kind(header & 3)
@@ -183,29 +183,31 @@ func Decode(p *Points, data []byte, epoch int64) error {
 	p.T, p.V = slices.Grow(p.T, 2*n)[:at+n], slices.Grow(p.V, n)[:at+n]
 	readColumn(r, p.T[at:], first)
 	if last := p.T[at+n-1]; last != first+span || last < first {
-		r.Fail("timestamps disagree with the header")
+		r.fail()
 	}
-	if k == histograms {
-		readHistograms(r, p, n)
-	} else {
-		readFloats(r, k, p.V[at:], p.T[at+n:at+2*n])
+	if k == histograms && r.at <= len(data) {
+		rest := codec.NewReader(data[r.at:])
+		readHistograms(rest, p, n)
+		p.pad()
+		return rest.Finish()
 	}
+	readFloats(r, k, p.V[at:], p.T[at+n:at+2*n])
 	if len(p.H) > 0 {
 		p.pad()
 	}
-	return r.Finish()
+	return r.finish()
 }
 
-func readFloats(r *codec.Reader, k kind, vs []float64, ints []int64) {
+func readFloats(r *cursor, k kind, vs []float64, ints []int64) {
 	var scale decimal.Scale
 	if k != floatBits {
-		scale = decimal.Scale(r.Byte())
+		scale = decimal.Scale(r.byte())
 		if scale > decimal.MaxScale {
-			r.Fail("scale %d", scale)
+			r.fail()
 			return
 		}
 	}
-	readColumn(r, ints, r.Varint())
+	readColumn(r, ints, r.varint())
 	vs = vs[:len(ints)]
 	switch unit := scale.Unit(); {
 	case k == floatBits:
@@ -222,7 +224,7 @@ func readFloats(r *codec.Reader, k kind, vs []float64, ints []int64) {
 		}
 	}
 	if k == correctedDecimals {
-		readColumn(r, ints, r.Varint())
+		readColumn(r, ints, r.varint())
 		for i, c := range ints {
 			vs[i] = math.Float64frombits(math.Float64bits(vs[i]) + uint64(c))
 		}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
-
-	"github.com/harborlight/tidemark/internal/codec"
 )
 
 // A column is a run of integers whose first is stored elsewhere. The others are
@@ -206,40 +204,42 @@ func appendResiduals(dst []byte, rs []int64, p packing) []byte {
 }
 
 // readColumn fills xs, which begins with first.
-func readColumn(r *codec.Reader, xs []int64, first int64) {
+func readColumn(r *cursor, xs []int64, first int64) {
 	xs[0] = first
 	xs = xs[1:]
 	if len(xs) == 0 {
 		return
 	}
-	width := int(r.Byte())
-	flags := r.Uvarint()
+	width := int(r.byte())
+	flags := r.uvarint()
 	how := predictor(flags & 3)
 	factor := int64(1)
 	slope := int64(0)
 	if flags&4 != 0 {
-		factor = r.Varint()
+		factor = r.varint()
 	}
 	if how != fromPrevious {
-		slope = r.Varint()
+		slope = r.varint()
 	}
-	base := r.Varint()
+	base := r.varint()
 	if (width > maxShiftedWidth && width != 64) || how >= predictors || flags>>3 > uint64(len(xs)) {
-		r.Fail("bad column header")
+		r.fail()
 	}
-	packed := r.Take((len(xs)*width + 7) / 8)
-	if r.Err() != nil {
+	start := r.at
+	r.at += (len(xs)*width + 7) / 8
+	if r.at > len(r.data) {
 		return
 	}
-	unpack(xs, packed, uint(width))
+	// Whatever follows the column lets more of it be loaded in whole words.
+	unpack(xs, r.data[start:], uint(width))
 	var at uint64
 	for range flags >> 3 {
-		at += r.Uvarint()
+		at += r.uvarint()
 		if at >= uint64(len(xs)) {
-			r.Fail("patch outside its column")
+			r.fail()
 			return
 		}
-		xs[at] = r.Varint()
+		xs[at] = r.varint()
 	}
 	predict(xs, how, first, base*factor, slope*factor, factor)
 }

@@ -88,7 +88,8 @@ func (m *merger) copyChunk(cutoff int64) bool {
 			others = min(others, next.MinT)
 		}
 	}
-	const long = chunk.MaxPoints / 2
+	// Encoding a chunk again costs several times more than copying it, so only the very shortest are joined.
+	const long = 8
 	if own.Points < long || own.MinT < cutoff || own.MaxT >= others || (m.pending.Len() > 0 && m.pending.Len() < long) {
 		return false
 	}
