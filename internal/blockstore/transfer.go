@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -29,8 +30,15 @@ const (
 // A source returns exactly the range of a block that it is asked for.
 type source func(ctx context.Context, offset, length int64) ([]byte, error)
 
-// folder is where the partition's objects are in the bucket.
-func (p *Partition) folder() string { return fmt.Sprintf("%016x/%04d", p.store.cfg.Cluster, p.id) }
+// ClusterFolder is where a cluster's objects are in the bucket.
+func ClusterFolder(cluster uint64) string { return fmt.Sprintf("%016x", cluster) }
+
+// PartitionFolder is where a partition's objects are in the bucket.
+func PartitionFolder(cluster uint64, p model.Partition) string {
+	return fmt.Sprintf("%s/%04d", ClusterFolder(cluster), p)
+}
+
+func (p *Partition) folder() string { return PartitionFolder(p.store.cfg.Cluster, p.id) }
 
 func (b *Block) readBucket(ctx context.Context, offset, length int64) ([]byte, error) {
 	s := b.store
@@ -194,6 +202,11 @@ func (b *Block) Upload(ctx context.Context) error {
 	return nil
 }
 
+// IsUploaded reports whether the bucket has a good copy.
+func (b *Block) IsUploaded(ctx context.Context) bool {
+	return b.copyFrom(ctx, b.readBucket, io.Discard) == nil
+}
+
 // CopyFromBucket writes a block to w, and fails at the end if its hash was wrong.
 func (s *Store) CopyFromBucket(ctx context.Context, id model.Partition, ref Ref, w io.Writer) error {
 	b := &Block{Ref: ref, store: s, partition: &Partition{store: s, id: id}}
@@ -258,6 +271,16 @@ func (p *Partition) Objects(ctx context.Context) ([]string, error) {
 	defer cancel()
 	names, err := p.store.cfg.Bucket.List(ctx, p.folder())
 	return names, p.store.metrics.request("list", err)
+}
+
+// WriteRecord stores a small object beside the partition's blocks.
+func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) error {
+	if !p.store.HasBucket() {
+		return errNoBucket
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return p.store.metrics.request("put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
 }
 
 // DeleteObject deletes one of the names that Objects has returned.

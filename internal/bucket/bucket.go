@@ -17,7 +17,7 @@ import (
 type Bucket interface {
 	// Put stores an object of the given size, in place of any of that name.
 	Put(ctx context.Context, name string, r io.Reader, size int64) error
-	// Get reads length bytes of an object, starting at offset. The length must be positive.
+	// Get reads length bytes of an object, starting at offset, or fewer if it ends first. The length must be positive.
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// List returns the names, without the folder, of the objects directly in a folder.
 	List(ctx context.Context, folder string) ([]string, error)

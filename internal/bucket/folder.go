@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"path"
 
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -32,7 +33,8 @@ func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) err
 	if err := f.root.MkdirAll(path.Dir(name)); err != nil {
 		return err
 	}
-	temp := name + ".tmp"
+	// Two nodes may put one object at once, and neither may rename the file that the other is still writing.
+	temp := fmt.Sprintf("%s.%016x.tmp", name, rand.Uint64())
 	file, err := f.root.Create(temp)
 	if err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -48,15 +49,19 @@ const (
 // Config configures a Compactor.
 type Config struct {
 	Replicas *partition.Set
-	Clock    clock.Clock
-	Logger   *slog.Logger
-	Metrics  prometheus.Registerer
+	// Claim is nil without a bucket.
+	Claim   *blockstore.Claim
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Compactor runs at most one job at a time for each replica.
 type Compactor struct {
 	cfg      Config
 	failures *prometheus.CounterVec
+	// mayDeleteUntil is a reading of the monotonic clock.
+	mayDeleteUntil atomic.Int64
 }
 
 // New returns a Compactor, which does nothing until Run.
@@ -69,12 +74,12 @@ func New(cfg Config) *Compactor {
 // A replica is the compactor's state for one partition. It belongs to the job that has set busy.
 type replica struct {
 	*partition.Replica
-	busy                           atomic.Bool
-	compact, adopt, collect, scrub schedule
-	planAt                         time.Duration
-	// listed says that garbage is up to date with all that this node has published.
-	listed  bool
-	garbage []string
+	busy                                 atomic.Bool
+	compact, adopt, save, collect, scrub schedule
+	planAt                               time.Duration
+	// These are versions of the list of blocks: the last that was saved in the bucket, and the last whose garbage was listed.
+	saved, listed uint64
+	garbage       []string
 }
 
 // A schedule says when a kind of job may next run.
@@ -91,6 +96,9 @@ type job struct {
 func (c *Compactor) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	if c.cfg.Claim != nil {
+		workers.Go(func() { c.renewClaim(ctx) })
+	}
 	replicas := map[*partition.Replica]*replica{}
 	builds := pool{workers: &workers, size: int32(1 + runtime.GOMAXPROCS(0)/coresPerBuild)}
 	transfers := pool{workers: &workers, size: maxTransfers}
@@ -111,6 +119,28 @@ func (c *Compactor) Run(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (c *Compactor) renewClaim(ctx context.Context) {
+	warned := false
+	for ok := true; ok; ok = clock.Sleep(ctx, blockstore.ClaimInterval) {
+		began := c.cfg.Clock.Mono()
+		exclusive, err := c.cfg.Claim.Renew(ctx)
+		c.mayDeleteUntil.Store(0)
+		if exclusive {
+			c.mayDeleteUntil.Store(int64(began + 2*blockstore.ClaimInterval))
+		}
+		if err != nil && ctx.Err() == nil {
+			c.failures.WithLabelValues("claim").Inc()
+		}
+		shared := errors.Is(err, blockstore.ErrShared)
+		if shared && !warned {
+			c.cfg.Logger.Error("nothing is deleted from the bucket, not even expired or deleted points", "error", err)
+		}
+		warned = shared
+	}
+}
+
+func (c *Compactor) mayDelete() bool { return int64(c.cfg.Clock.Mono()) < c.mayDeleteUntil.Load() }
 
 // track returns the states of the replicas that are open now, in random order so that none is starved.
 func (c *Compactor) track(replicas map[*partition.Replica]*replica) []*replica {
@@ -143,15 +173,19 @@ func (c *Compactor) nextJob(r *replica) *job {
 	defer r.busy.Store(false)
 	now := c.cfg.Clock.Mono()
 	status := r.Status()
+	version := r.Shard().ServedVersion()
+	collectDue := (len(r.garbage) > 0 && c.mayDelete()) || (len(r.garbage) == 0 && r.listed != version)
 	switch {
 	case !status.Serving:
 		// A replica that is replaying its log would fetch blocks that have since been replaced.
 		return nil
+	case status.Leading && now >= r.save.notBefore && r.saved != version && c.cfg.Claim != nil:
+		return &job{"save", &r.save, false, c.save}
 	case status.Leading && now >= r.compact.notBefore && (now >= r.planAt || r.Shard().SealDue()):
 		return &job{"compact", &r.compact, true, c.compact}
 	case now >= r.adopt.notBefore && r.Shard().AdoptionDue():
 		return &job{"adopt", &r.adopt, false, func(ctx context.Context, r *replica) error { return r.Shard().Adopt(ctx) }}
-	case status.Leading && now >= r.collect.notBefore && (!r.listed || len(r.garbage) > 0):
+	case status.Leading && now >= r.collect.notBefore && collectDue && c.cfg.Claim != nil:
 		return &job{"collect", &r.collect, false, c.collect}
 	case now >= r.scrub.notBefore:
 		return &job{"scrub", &r.scrub, false, c.scrub}
@@ -190,31 +224,50 @@ func (c *Compactor) compact(ctx context.Context, r *replica) error {
 		defer cancel()
 		return r.ProposeBlocks(ctx, list)
 	})
-	if progress {
-		r.listed = false
-	} else if err == nil {
+	if !progress && err == nil {
 		r.planAt = c.cfg.Clock.Mono() + planInterval
 	}
 	return err
 }
 
+// save keeps the bucket's copy of the list up to date, so that the cluster can be restored from the bucket.
+func (c *Compactor) save(ctx context.Context, r *replica) error {
+	version := r.Shard().ServedVersion()
+	if err := r.Shard().SaveList(ctx); err != nil {
+		return err
+	}
+	r.saved = version
+	r.save.notBefore = c.cfg.Clock.Mono() + planInterval
+	return nil
+}
+
 // collect deletes the garbage that it found last time, and looks for more.
 func (c *Compactor) collect(ctx context.Context, r *replica) error {
 	for len(r.garbage) > 0 {
+		if !c.mayDelete() {
+			return nil
+		}
 		if err := r.Shard().DeleteGarbage(ctx, r.garbage[0]); err != nil {
 			return err
 		}
 		r.garbage = r.garbage[1:]
 	}
-	if r.listed {
+	version := r.Shard().ServedVersion()
+	if r.listed == version {
 		return nil
+	}
+	if r.saved != version {
+		// The list that is in the bucket must not outlive its blocks.
+		if err := c.save(ctx, r); err != nil {
+			return err
+		}
 	}
 	garbage, err := r.Shard().Garbage(ctx)
 	if err != nil {
 		return err
 	}
 	r.garbage = garbage
-	r.listed = true
+	r.listed = version
 	if len(garbage) > 0 {
 		r.collect.notBefore = c.cfg.Clock.Mono() + deleteDelay
 	}

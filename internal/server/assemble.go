@@ -114,8 +114,12 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	catalogReplica.Serve(n.network, n.host)
 	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
+	var claim *blockstore.Claim
+	if n.bucket != nil {
+		claim = blocks.NewClaim(n.self.ID)
+	}
 	n.tasks = append(n.tasks, compactor.New(compactor.Config{
-		Replicas: n.replicas, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Replicas: n.replicas, Claim: claim, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	}).Run)
 	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks)...)
 	return store, nil

@@ -26,6 +26,9 @@ type compaction struct {
 	tenants    []*tenant
 	retentions []block.Retention // by tenant's number
 	next       *block.List
+	// objects are the partition's in the bucket, once checkBucket has listed them.
+	objects []string
+	checked bool
 }
 
 // SealDue reports whether a period has ended that the log has no blocks for.
@@ -60,6 +63,10 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		err = c.publish(nil)
 	default:
 		progress, err = c.step()
+		if errors.Is(err, errOvertaken) {
+			progress = true
+			err = c.fork()
+		}
 		if !progress {
 			return false, sh.reportDamage(err)
 		}
@@ -155,29 +162,57 @@ func (c *compaction) seal() error {
 	return c.publish(built)
 }
 
-var errBucketUnusable = errors.New("the bucket cannot be used")
+var (
+	errBucketUnusable = errors.New("the bucket cannot be used")
+	errOvertaken      = fmt.Errorf("%w: it has objects of a later list", errBucketUnusable)
+)
+
+// fork proposes the served list under a new ID. A leader that is merely stale is refused by the log. Otherwise
+// the partition has gone on from an old copy, and the bucket has later blocks, which may be all that is left
+// of their points. Under the old ID they would look like garbage.
+func (c *compaction) fork() error {
+	next := *c.served.List
+	next.Version = c.next.Version
+	next.ID = rand.Uint64()
+	c.next = &next
+	c.checked = true // The blocks may all have been replaced in the bucket, and sealing stays stopped if so.
+	return c.publish(nil)
+}
 
 // checkBucket saves building a block that could not be uploaded. It also keeps a node that
 // has been given the wrong bucket from sealing points into a place where no other looks.
 func (c *compaction) checkBucket() error {
-	if !c.next.InBucket {
+	if !c.next.InBucket || c.checked {
 		return nil
 	}
 	objects, err := c.blocks.Objects(c.ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}
-	present := func(m *block.Meta) bool { return slices.Contains(objects, m.Name) }
-	if len(c.next.Blocks) > 0 && !slices.ContainsFunc(c.next.Blocks, present) {
+	c.objects = objects
+	if c.next.IsOvertaken(objects) {
+		return errOvertaken
+	}
+	if c.served.InBucket && len(c.served.Blocks) > 0 && !slices.ContainsFunc(c.served.Blocks, c.isListed) {
 		return fmt.Errorf("%w: it has none of the partition's blocks; check this node's --bucket", errBucketUnusable)
 	}
+	c.checked = true
 	return nil
 }
 
+func (c *compaction) isListed(m *block.Meta) bool { return slices.Contains(c.objects, m.Name) }
+
 // publish makes the new blocks safe, if there are any, and then proposes c.next.
 func (c *compaction) publish(built *history) error {
+	if err := c.checkBucket(); err != nil {
+		return err
+	}
 	if built != nil && c.next.InBucket {
 		for _, b := range built.blocks {
+			// While blocks move to a new bucket, a second upload could replace a copy that another leader has checked.
+			if c.isListed(b.Meta) && b.bytes.IsUploaded(c.ctx) {
+				continue
+			}
 			if err := b.bytes.Upload(c.ctx); err != nil {
 				return err
 			}
@@ -193,17 +228,17 @@ func (c *compaction) publish(built *history) error {
 	return c.adopt(c.ctx)
 }
 
-// Garbage lists the partition's objects in the bucket that no list will name again.
+// Garbage lists the partition's objects in the bucket that neither the served list nor any later one names.
 func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
-	logged, _ := sh.lists()
-	if !logged.InBucket {
+	_, served := sh.lists()
+	if !served.InBucket {
 		return nil, nil
 	}
 	objects, err := sh.blocks.Objects(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return logged.Garbage(objects)
+	return served.Garbage(objects)
 }
 
 // DeleteGarbage deletes one of the objects that Garbage has listed.

@@ -40,9 +40,7 @@ func (c *snapshot) header() *shardpb.Header {
 	if c.logged.Version != c.served.Version {
 		h.LoggedBlocks = c.logged.Encode()
 	}
-	for _, t := range c.tombstones.after(c.served.Purged) {
-		h.Tombstones = append(h.Tombstones, &shardpb.Tombstone{Deletion: t.toProto(), Period: t.period})
-	}
+	h.Tombstones = c.tombstones.after(c.served.Purged).toProto()
 	for kind, f := range c.next.all() {
 		list := filesIn(h)[kind]
 		*list = append(*list, &shardpb.File{Name: f.Name(), FooterChecksum: f.Sum(), Period: f.period, Serial: f.serial})
@@ -58,14 +56,25 @@ func (c *snapshot) header() *shardpb.Header {
 	return h
 }
 
+func (stones tombstones) toProto() (messages []*shardpb.Tombstone) {
+	for _, t := range stones {
+		messages = append(messages, &shardpb.Tombstone{Deletion: t.toProto(), Period: t.period})
+	}
+	return messages
+}
+
+func appendHeader(b []byte, h *shardpb.Header) []byte {
+	header, _ := proto.Marshal(h) // It fails only on a string that is not UTF-8, and file names are ASCII.
+	return codec.AppendBytes(append(b, stateVersion), header)
+}
+
 func filesIn(h *shardpb.Header) [fileKinds]*[]*shardpb.File {
 	return [...]*[]*shardpb.File{chunkFiles: &h.ChunkFiles, indexFiles: &h.IndexFiles, labelFiles: &h.LabelFiles}
 }
 
 // appendState needs the captured series in order of tenant and serial number.
 func (c *snapshot) appendState(b []byte) []byte {
-	header, _ := proto.Marshal(c.header()) // It fails only on a string that is not UTF-8, and file names are ASCII.
-	b = codec.AppendBytes(append(b, stateVersion), header)
+	b = appendHeader(b, c.header())
 	captured := c.series
 	vias := map[uint32]int{}
 	var last seriestable.Record

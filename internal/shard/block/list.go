@@ -62,7 +62,8 @@ func (m *Meta) Overlaps(tenant uint32, minT, maxT int64) bool {
 
 // A List is all the blocks of a partition. Once it has been published it never changes.
 type List struct {
-	// ID is chosen with the first version. A partition that is reset gets another, and so leaves its old blocks alone.
+	// ID is chosen with the first version. A partition that is reset, or that goes on from an old copy,
+	// gets another, and so leaves its old blocks alone.
 	ID      uint64
 	Version uint64
 	// Sealed is the last period whose points are in the blocks.
@@ -96,6 +97,41 @@ func (l *List) NewName() string {
 	return fmt.Sprintf(namePrefix+"%016x.block", l.ID, l.Version, rand.Uint64())
 }
 
+// ObjectName is the name under which the list itself is saved in the bucket, once the log has accepted it.
+func (l *List) ObjectName() string { return objectName(l.ID, l.Version) }
+
+func objectName(id, version uint64) string { return fmt.Sprintf(namePrefix+"saved.list", id, version) }
+
+// parseName returns the list that an object belongs to, and the version that it was made for.
+func parseName(name string) (id, version uint64, ok bool) {
+	_, err := fmt.Sscanf(name, namePrefix, &id, &version)
+	return id, version, err == nil
+}
+
+// LatestLists returns the name of the latest saved list of each ID among the bucket's objects.
+func LatestLists(objects []string) []string {
+	latest := map[uint64]uint64{}
+	for _, name := range objects {
+		if id, version, ok := parseName(name); ok && name == objectName(id, version) {
+			latest[id] = max(latest[id], version)
+		}
+	}
+	var names []string
+	for id, version := range latest {
+		names = append(names, objectName(id, version))
+	}
+	slices.Sort(names)
+	return names
+}
+
+// IsOvertaken reports whether the bucket's objects show that some log has already accepted a list with l's ID and version.
+func (l *List) IsOvertaken(objects []string) bool {
+	return slices.ContainsFunc(objects, func(name string) bool {
+		id, version, ok := parseName(name)
+		return ok && id == l.ID && (version > l.Version || name == l.ObjectName())
+	})
+}
+
 // Garbage returns those of the bucket's objects that neither l nor any later list can name.
 // It is safe to ask any list that the log has accepted, however old: a block that is being
 // uploaded for a later version has that version in its name.
@@ -109,9 +145,8 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 	}
 	var garbage []string
 	for _, name := range objects {
-		var id, version uint64
-		_, err := fmt.Sscanf(name, namePrefix, &id, &version)
-		if !unseen[name] && err == nil && id == l.ID && version <= l.Version {
+		id, version, ok := parseName(name)
+		if ok && !unseen[name] && id == l.ID && version <= l.Version && name != l.ObjectName() {
 			garbage = append(garbage, name)
 		}
 		delete(unseen, name)

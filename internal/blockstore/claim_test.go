@@ -1,0 +1,71 @@
+package blockstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+type claimWorld struct {
+	*testing.T
+	bucket *buckettest.Faulty
+	now    time.Duration
+}
+
+func (w *claimWorld) Now() time.Time      { return time.Time{}.Add(w.now) }
+func (w *claimWorld) Mono() time.Duration { return w.now }
+
+func newClaimWorld(t *testing.T) *claimWorld {
+	return &claimWorld{T: t, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}}
+}
+
+func (w *claimWorld) start() *Claim {
+	s, err := New(Config{FS: vfstest.NewMemory(), Bucket: w.bucket, Clock: w})
+	require.NoError(w, err)
+	return s.NewClaim(7)
+}
+
+// renew lets a minute pass, and counts the renewals that allowed deletion.
+func (w *claimWorld) renew(claims ...*Claim) (exclusive int) {
+	for range time.Minute / ClaimInterval {
+		for _, c := range claims {
+			if ok, _ := c.Renew(w.Context()); ok {
+				exclusive++
+			}
+		}
+		w.now += ClaimInterval
+	}
+	return exclusive
+}
+
+func TestACopyOfANodeStopsDeletionUntilTheMarkerIsRemoved(t *testing.T) {
+	w := newClaimWorld(t)
+	original := w.start()
+	require.Positive(t, w.renew(original))
+	require.Zero(t, w.renew(w.start(), original))
+
+	restarted := w.start()
+	require.Zero(t, w.renew(restarted), "the other cluster may only be stopped for a while")
+	_, err := restarted.Renew(t.Context())
+	require.ErrorIs(t, err, ErrShared)
+	require.NoError(t, w.bucket.Delete(t.Context(), "0000000000000000/shared"))
+	require.Positive(t, w.renew(restarted))
+}
+
+func TestRestartsAndFaultsOfTheBucketAreNotTakenForACopy(t *testing.T) {
+	w := newClaimWorld(t)
+	for _, fault := range []buckettest.Fault{{Down: true}, {DamageReads: true}, {DamageWrites: true}, {LoseAnswers: true}} {
+		claim := w.start()
+		for range 2 {
+			w.bucket.Set(fault)
+			w.renew(claim)
+			w.bucket.Set(buckettest.Fault{})
+			require.Positive(t, w.renew(claim), "%+v", fault)
+		}
+	}
+}
