@@ -71,6 +71,8 @@ type Options struct {
 	Timeout time.Duration
 	// Lookback, if set, replaces the five minutes for which a point stays current.
 	Lookback time.Duration
+	// Raw forbids reading downsampled points. Background work never reads them.
+	Raw bool
 	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller
 	// that may be slow to pass the answer on.
 	HoldMemory bool
@@ -96,6 +98,8 @@ type Coverage struct {
 	Watermark int64
 	// Doubts are the selected series that are not complete up to the limit of Options.Outlook. One may be listed twice.
 	Doubts []Doubt
+	// Downsampled says that some series were read at the resolution of an hour, which does not change the answer.
+	Downsampled bool
 }
 
 // A Doubt is a series and its watermark.

@@ -214,6 +214,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	cost := time.Duration(0)
 	for _, reply := range replies {
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
+		r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
 		r.stats.Series += reply.Work.Series
 		r.stats.Points += reply.Work.Points
 		resharded = resharded || reply.Resharded
@@ -362,7 +363,7 @@ func (r *read) markMissing(p model.Partition) {
 func (r *read) request(tasks []scan.Task) scan.Request {
 	return scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
-		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook,
+		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
 	}
 }
 

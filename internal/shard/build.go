@@ -194,7 +194,7 @@ func (b *builder) addSeries(t *tenant, s *diskindex.Series) error {
 			if err != nil {
 				return err
 			}
-			w = block.NewWriter(out, b.retention, b.served.Serial)
+			w = block.NewWriter(out, b.retention, b.served.Serial, b.policy.IsClosed(window, b.now))
 			b.writers[window] = w
 		}
 		b.part.Reset()

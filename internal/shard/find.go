@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -24,6 +25,8 @@ type Selection struct {
 	MaxSeries  int               // for Select; 0 is no limit
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
+	// Downsampled lets Read give downsampled points where they meet this need.
+	Downsampled downsample.Need
 	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
 	Room func(series int) error
 	// Hold, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/lab/fleet"
 )
@@ -56,6 +57,9 @@ func BenchmarkHistory(b *testing.B) {
 		sel := n.selection(n.fleet.Tenants[0], span, "__name__", "http_requests_total")
 		b.Run("cold-"+span.String(), func(b *testing.B) { n.benchmarkScan(b, sel, true) })
 		b.Run("warm-"+span.String(), func(b *testing.B) { n.benchmarkScan(b, sel, false) })
+		sel.Downsampled = downsample.Resets
+		b.Run("cold-downsampled-"+span.String(), func(b *testing.B) { n.benchmarkScan(b, sel, true) })
+		b.Run("warm-downsampled-"+span.String(), func(b *testing.B) { n.benchmarkScan(b, sel, false) })
 	}
 	b.Run("restart", n.benchmarkRestart)
 }
@@ -102,6 +106,7 @@ func (n *node) benchmarkAbsence(b *testing.B) {
 func (n *node) benchmarkScan(b *testing.B, sel Selection, cold bool) {
 	var series int
 	var points atomic.Int64
+	began := cpuTime()
 	for b.Loop() {
 		if cold {
 			n.eachShard(func(_ int, sh *nodeShard) {
@@ -127,6 +132,7 @@ func (n *node) benchmarkScan(b *testing.B, sel Selection, cold bool) {
 		})
 		set.Close()
 	}
+	b.ReportMetric((cpuTime()-began)/float64(b.N), "cpu-ns/op")
 	b.ReportMetric(float64(series), "series")
 	b.ReportMetric(float64(points.Load()), "points")
 }

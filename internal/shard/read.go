@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
+	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -18,6 +19,8 @@ type Samples struct {
 	T          []int64
 	V          []float64
 	Histograms []model.Histogram
+	// Skipped is empty unless some floats were downsampled. It then counts, for each of T, all that were left out before it.
+	Skipped []int64
 	// Room, if set, is told how many bytes a large series has come to take as it is read, and may forbid it.
 	Room func(bytes int) error
 }
@@ -37,6 +40,7 @@ type reader struct {
 	missed         misses
 	deleted        tombstones // those that match the series
 	labels         model.Labels
+	downsampled    downsampledRead
 }
 
 // A streamEnd says where one head's part of a reader's streams ends.
@@ -65,7 +69,14 @@ func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) 
 	p.Meter = &r.meter
 	minT = max(minT, f.shards[l.part].minT)
 	err := r.findTombstones(ctx, set, i)
+	into.Skipped = into.Skipped[:0]
+	r.downsampled.begin(&f.sel, minT, len(r.deleted) > 0)
 	if err == nil {
+		err = r.readSeries(ctx, f, l, minT)
+	}
+	if err == nil && len(r.downsampled.runs) > 0 && !r.addDownsampled(into, minT, f.sel.MaxT) {
+		r.downsampled.need = downsample.Raw
+		r.restart()
 		err = r.readSeries(ctx, f, l, minT)
 	}
 	if err != nil {
@@ -97,7 +108,7 @@ const maxPooledPoints = 256 << 10
 func (s *Store) putReader(r *reader) {
 	r.meter = chunk.Meter{}
 	r.deleted = nil
-	if cap(r.recent.T) <= maxPooledPoints && cap(r.streams) <= chunk.LargeRead {
+	if cap(r.recent.T)+cap(r.downsampled.points.T) <= maxPooledPoints && cap(r.streams) <= chunk.LargeRead {
 		s.readers.Put(r)
 	}
 }
@@ -136,9 +147,15 @@ func (r *reader) readSeries(ctx context.Context, f *finder, l *incarnation, minT
 		if !again {
 			return err
 		}
-		r.points.Reset()
-		r.meter = chunk.Meter{Room: r.meter.Room}
+		r.restart()
 	}
+}
+
+// restart forgets what has been read of a series.
+func (r *reader) restart() {
+	r.points.Reset()
+	r.downsampled.reset()
+	r.meter = chunk.Meter{Room: r.meter.Room}
 }
 
 func (r *reader) readIncarnations(f *finder, l *incarnation, minT int64) error {
@@ -238,7 +255,11 @@ func (r *reader) readBlocks(sh *Shard, served *history, lifetime seriestable.Lif
 		}
 		from := r.points.Len()
 		t, err := b.open()
-		if err == nil {
+		done := false
+		if err == nil && r.downsampled.mayUse(b) {
+			done, err = r.readDownsampled(cursor, t, minT, maxT)
+		}
+		if err == nil && !done {
 			err = chunkfile.Read(&r.points, cursor, t, r.key[:], minT, maxT)
 		}
 		if err == nil {

@@ -33,6 +33,9 @@ func write(out *stream, r *response) {
 		e.time(c.Watermark)
 		e.raw(`,"missing_partitions":`)
 		array(e, c.Missing, func(e *encoder, p model.Partition) { e.buf = strconv.AppendUint(e.buf, uint64(p), 10) })
+		if c.Downsampled {
+			e.raw(`,"resolution":"1h"`)
+		}
 		e.raw("}")
 		if !c.Complete {
 			r.warnings = append([]string{incomplete(c)}, r.warnings...)

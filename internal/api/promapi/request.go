@@ -131,7 +131,11 @@ func (q *request) duration(name string) time.Duration {
 }
 
 func (q *request) options() query.Options {
-	return query.Options{Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true}
+	resolution := q.Form.Get("resolution")
+	if resolution != "" && resolution != "auto" && resolution != "raw" {
+		q.fail("resolution", "%q is not a resolution; give auto or raw", resolution)
+	}
+	return query.Options{Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), Raw: resolution == "raw", HoldMemory: true}
 }
 
 // search reads the parameters of the series and label endpoints.

@@ -44,7 +44,7 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 		for int(resets[0]) <= lo {
 			resets = resets[1:]
 		}
-		if stride := hi - was; hi <= int(resets[0]) {
+		if stride := hi - was; hi <= int(resets[0]) && len(s.skipped) == 0 {
 			if n := s.extrapolateRegular(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
 				i = i + n - 1
 				lo += (n - 1) * stride
@@ -61,7 +61,7 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 		if counter && first >= 0 && first < 2*rise {
 			toZero = first / rise
 		}
-		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], hi-lo-1, toZero) / per)
+		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / per)
 	}
 	return nil
 }

@@ -96,11 +96,12 @@ type WindowEvaluator struct {
 	grid   Grid
 	loop   func(*WindowEvaluator, []float64) error
 
-	t      []int64
-	v      []float64
-	rising int
-	bounds []bounds // for each step, unless the window extrapolates
-	effort int
+	t       []int64
+	v       []float64
+	skipped []int64 // empty, unless the points are downsampled
+	rising  int
+	bounds  []bounds // for each step, unless the window extrapolates
+	effort  int
 
 	indexes    []int32
 	prefixes   [][2]float64
@@ -119,11 +120,22 @@ func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
 // Evaluate fills row from a series' points, which it may change. It returns the
 // effort taken, in units of about one point read.
 func (s *WindowEvaluator) Evaluate(t []int64, v []float64, row []float64) (effort int, err error) {
+	return s.EvaluateDownsampled(t, v, nil, row)
+}
+
+// EvaluateDownsampled is Evaluate for a series of which skipped[i] points before the ith are left out.
+func (s *WindowEvaluator) EvaluateDownsampled(t []int64, v []float64, skipped []int64, row []float64) (effort int, err error) {
 	if s.window.LooksBack() {
 		s.latest(t, v, row)
 		return len(row), nil
 	}
 	s.rising = rising(v)
+	s.skipped = skipped[:0]
+	for i, n := range skipped {
+		if Present(v[i]) {
+			s.skipped = append(s.skipped, n)
+		}
+	}
 	t, v = withoutMarkers(t, v, s.rising)
 	s.t = t
 	s.v = v
@@ -133,6 +145,14 @@ func (s *WindowEvaluator) Evaluate(t []int64, v []float64, row []float64) (effor
 	}
 	err = s.loop(s, row)
 	return s.effort, err
+}
+
+// rawPoints counts the points from lo to before hi, with those that downsampling has left out between them.
+func (s *WindowEvaluator) rawPoints(lo, hi int) int {
+	if len(s.skipped) == 0 {
+		return hi - lo
+	}
+	return hi - lo + int(s.skipped[hi-1]-s.skipped[lo])
 }
 
 // rising counts the first values that never fall. For most counters that is all of
@@ -236,14 +256,14 @@ func (s *WindowEvaluator) last(row []float64) error {
 }
 
 func (s *WindowEvaluator) count(row []float64) error {
-	most := int32(math.MaxInt32)
+	most := math.MaxInt
 	if s.window.Func == "present_over_time" {
 		most = 1
 	}
 	for i, b := range s.bounds {
 		row[i] = Absent()
 		if b.lo < b.hi {
-			row[i] = float64(min(b.hi-b.lo, most))
+			row[i] = float64(min(s.rawPoints(int(b.lo), int(b.hi)), most))
 		}
 	}
 	return nil

@@ -138,10 +138,15 @@ func (r *Run) NewWorker() (*Worker, error) {
 // AddPoints takes a series' points, which it may change. It asks for the labels only if it needs them.
 // It returns the effort taken, in units of about one point read.
 func (w *Worker) AddPoints(ctx context.Context, t []int64, v []float64, labels func() model.Labels) (effort int, err error) {
+	return w.AddDownsampled(ctx, t, v, nil, labels)
+}
+
+// AddDownsampled is AddPoints for a series of which skipped[i] points before the ith are left out.
+func (w *Worker) AddDownsampled(ctx context.Context, t []int64, v []float64, skipped []int64, labels func() model.Labels) (effort int, err error) {
 	if len(t) == 0 {
 		return 0, nil
 	}
-	w.effort, err = w.window.Evaluate(t, v, w.row)
+	w.effort, err = w.window.EvaluateDownsampled(t, v, skipped, w.row)
 	if err != nil || kernel.Empty(w.row) {
 		return w.effort, err
 	}

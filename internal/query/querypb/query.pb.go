@@ -85,8 +85,10 @@ type ScanRequest struct {
 	Partitions  []uint32 `protobuf:"varint,8,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	ReadIndexes []uint64 `protobuf:"varint,9,rep,packed,name=read_indexes,json=readIndexes,proto3" json:"read_indexes,omitempty"`
 	// If it is not empty, the outlook by which to judge the selected series.
-	Outlook       []byte `protobuf:"bytes,10,opt,name=outlook,proto3" json:"outlook,omitempty"`
-	Tasks         []byte `protobuf:"bytes,11,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Outlook []byte `protobuf:"bytes,10,opt,name=outlook,proto3" json:"outlook,omitempty"`
+	Tasks   []byte `protobuf:"bytes,11,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	// Forbids reading downsampled points.
+	Raw           bool `protobuf:"varint,15,opt,name=raw,proto3" json:"raw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +200,13 @@ func (x *ScanRequest) GetTasks() []byte {
 	return nil
 }
 
+func (x *ScanRequest) GetRaw() bool {
+	if x != nil {
+		return x.Raw
+	}
+	return false
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -218,9 +227,11 @@ type ScanReply struct {
 	Series int64 `protobuf:"varint,8,opt,name=series,proto3" json:"series,omitempty"`
 	Points int64 `protobuf:"varint,9,opt,name=points,proto3" json:"points,omitempty"`
 	// The time spent waiting for replicas to catch up, waiting for cores, and on cores.
-	Behind        int64 `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
-	Queued        int64 `protobuf:"varint,11,opt,name=queued,proto3" json:"queued,omitempty"`
-	Busy          int64 `protobuf:"varint,12,opt,name=busy,proto3" json:"busy,omitempty"`
+	Behind int64 `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
+	Queued int64 `protobuf:"varint,11,opt,name=queued,proto3" json:"queued,omitempty"`
+	Busy   int64 `protobuf:"varint,12,opt,name=busy,proto3" json:"busy,omitempty"`
+	// Whether some series were read at the resolution of an hour.
+	Downsampled   bool `protobuf:"varint,15,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,13 +350,20 @@ func (x *ScanReply) GetBusy() int64 {
 	return 0
 }
 
+func (x *ScanReply) GetDownsampled() bool {
+	if x != nil {
+		return x.Downsampled
+	}
+	return false
+}
+
 var File_internal_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xda\x02\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xec\x02\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -365,7 +383,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fread_indexes\x18\t \x03(\x04R\vreadIndexes\x12\x18\n" +
 	"\aoutlook\x18\n" +
 	" \x01(\fR\aoutlook\x12\x14\n" +
-	"\x05tasks\x18\v \x01(\fR\x05tasks\"\xcb\x02\n" +
+	"\x05tasks\x18\v \x01(\fR\x05tasks\x12\x10\n" +
+	"\x03raw\x18\x0f \x01(\bR\x03raw\"\xed\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +
@@ -379,7 +398,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x06behind\x18\n" +
 	" \x01(\x03R\x06behind\x12\x16\n" +
 	"\x06queued\x18\v \x01(\x03R\x06queued\x12\x12\n" +
-	"\x04busy\x18\f \x01(\x03R\x04busyB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
+	"\x04busy\x18\f \x01(\x03R\x04busy\x12 \n" +
+	"\vdownsampled\x18\x0f \x01(\bR\vdownsampledB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (
 	file_internal_query_querypb_query_proto_rawDescOnce sync.Once

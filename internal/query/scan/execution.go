@@ -40,6 +40,7 @@ type execution struct {
 	regexSize       int // of the matchers compiled so far, until it is over regex.Small
 	series          int64
 	points, results atomic.Int64
+	downsampled     atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
 }
@@ -55,7 +56,7 @@ func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Parti
 func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
-	return Work{Series: x.series, Points: x.points.Load(), Queued: queued, Busy: busy}
+	return Work{Series: x.series, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.
@@ -87,8 +88,9 @@ func TooLong(limit time.Duration) error {
 func (x *execution) selection(t *Task) shard.Selection {
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
-		Hold:   func(bytes int) error { return x.lease.Grow(int64(bytes)) },
-		Latest: t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		Hold:        func(bytes int) error { return x.lease.Grow(int64(bytes)) },
+		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		Downsampled: x.need(t),
 	}
 }
 

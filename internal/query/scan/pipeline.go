@@ -57,7 +57,10 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if len(samples.Histograms) > 0 {
 		return w.visitHistograms(ctx, samples, c.labels())
 	}
-	return w.AddPoints(ctx, samples.T, samples.V, c.labels)
+	if len(samples.Skipped) > 0 {
+		w.x.downsampled.Store(true)
+	}
+	return w.AddDownsampled(ctx, samples.T, samples.V, samples.Skipped, c.labels)
 }
 
 func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Samples, l model.Labels) (effort int, err error) {

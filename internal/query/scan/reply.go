@@ -34,6 +34,8 @@ type Reply struct {
 
 // Work is what a request cost.
 type Work struct {
+	// Downsampled says that some series were read at the resolution of an hour.
+	Downsampled    bool
 	Series, Points int64
 	// Behind is the wait for replicas to apply their logs.
 	Behind time.Duration
@@ -46,7 +48,8 @@ type Work struct {
 func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Watermark: p.Watermark, Resharded: p.Resharded,
-		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
+		Downsampled: p.Work.Downsampled,
+		Series:      p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
 		m.Limit = excess.Limit
@@ -89,7 +92,10 @@ func DecodeReply(body []byte) (*Reply, error) {
 	}
 	p := &Reply{
 		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
-		Work: Work{Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy)},
+		Work: Work{
+			Downsampled: m.Downsampled,
+			Series:      m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
+		},
 	}
 	switch {
 	case m.Limit != "":

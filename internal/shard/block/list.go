@@ -42,6 +42,8 @@ type Meta struct {
 	NewSeries uint64
 	// Purged says that the block has no point that was deleted in this period or earlier.
 	Purged uint64
+	// Downsampled says that its series may also have downsampled rows.
+	Downsampled bool
 }
 
 // A Share is one tenant's part of a block.
@@ -164,6 +166,7 @@ func (l *List) Encode() []byte {
 		b := &blockpb.Block{
 			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
 			MinTime: m.MinT, MaxTime: m.MaxT, RetentionNanoseconds: int64(m.Retention), NewSeries: m.NewSeries, Purged: m.Purged,
+			Downsampled: m.Downsampled,
 		}
 		for _, s := range m.Tenants {
 			b.Tenants = append(b.Tenants, s.Tenant)
@@ -192,6 +195,7 @@ func DecodeList(data []byte) (*List, error) {
 			Ref:            blockstore.Ref{Name: b.Name, Size: b.Size, Hash: xxh3.Uint128{Hi: b.HashHigh, Lo: b.HashLow}},
 			FooterChecksum: b.FooterChecksum, MinT: b.MinTime, MaxT: b.MaxTime,
 			Retention: time.Duration(b.RetentionNanoseconds), Tenants: make([]Share, n), NewSeries: b.NewSeries, Purged: b.Purged,
+			Downsampled: b.Downsampled,
 		}
 		for i := range n {
 			m.Tenants[i] = Share{Tenant: b.Tenants[i], Bytes: b.TenantBytes[i], Points: b.TenantPoints[i]}

@@ -81,14 +81,15 @@ func (p Policy) window(units float64, t int64) Window {
 	return Window{length, floorDiv(t, length)}
 }
 
-func (p Policy) isClosed(w Window, now int64) bool {
+// IsClosed reports whether a window ended so long ago that its blocks are merged, and downsampled.
+func (p Policy) IsClosed(w Window, now int64) bool {
 	return w.n < floorDiv(now-p.milliseconds(mergeDelay+mergeSpread*p.Phase), w.length)
 }
 
 // WindowOf returns the window whose block a point goes into, if that is built now.
 func (p Policy) WindowOf(t, now int64, retention time.Duration) Window {
 	long := p.window(longWindow, t)
-	if p.isClosed(long, now) && (retention == 0 || retention.Milliseconds() >= longWindowsPerRetention*long.length) {
+	if p.IsClosed(long, now) && (retention == 0 || retention.Milliseconds() >= longWindowsPerRetention*long.length) {
 		return long
 	}
 	return p.window(shortWindow, t)
@@ -122,7 +123,7 @@ func (p Policy) Plan(blocks []*Meta, now int64, retentions []Retention) [][]*Met
 			groups = groupBy(g.blocks, func(m *Meta) Window { return p.window(shortWindow, m.MinT) })
 		}
 		for _, g := range groups {
-			if !p.isClosed(g.window, now) && len(g.blocks) < maxOpenWindowBlocks {
+			if !p.IsClosed(g.window, now) && len(g.blocks) < maxOpenWindowBlocks {
 				continue
 			}
 			for _, run := range splitByNewSeries(g.blocks) {

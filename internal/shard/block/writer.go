@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -25,19 +27,35 @@ type Writer struct {
 	start  int64
 	points uint64
 	series []indexEntry
+	// rows are its downsampled rows, which must wait until its index has been written.
+	rows    []byte
+	encoder downsample.Encoder
 }
 
 type indexEntry struct {
 	series   *diskindex.Series
 	lifetime seriestable.Lifetime
+	// Its downsampled rows are Writer.rows[rowsFrom:rowsTo]. A series has them for all its points in the block, or for none.
+	rowsFrom, rowsTo int
+	rawOnly          bool
+}
+
+// maxDownsampledBytes bounds a Writer's memory. A tenant's further series are left without downsampled rows.
+const maxDownsampledBytes = 64 << 20
+
+// DownsampledKey returns the place of a series' downsampled rows.
+func DownsampledKey(raw chunkfile.Key) chunkfile.Key {
+	const kindAt = 4
+	raw[kindAt] = table.DownsampledRow
+	return raw
 }
 
 // NewWriter begins a block for the tenants of one retention. Series with serial numbers above sealedSerial count as new.
-func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uint64) *Writer {
+func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uint64, downsampled bool) *Writer {
 	t := table.NewWriter(out, chunkfile.Format())
 	return &Writer{
 		out: out, table: t, chunks: chunkfile.NewWriter(t), sealedSerial: sealedSerial,
-		meta: Meta{MinT: math.MaxInt64, MaxT: math.MinInt64, Retention: retention},
+		meta: Meta{MinT: math.MaxInt64, MaxT: math.MinInt64, Retention: retention, Downsampled: downsampled},
 	}
 }
 
@@ -51,10 +69,19 @@ func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) e
 	w.meta.MaxT = max(w.meta.MaxT, maxT)
 	w.points += uint64(points.Len())
 	if n := len(w.series); n == 0 || w.series[n-1].series != s {
-		w.series = append(w.series, indexEntry{s, seriestable.EmptyLifetime()})
+		w.series = append(w.series, indexEntry{series: s, lifetime: seriestable.EmptyLifetime(), rowsFrom: len(w.rows), rawOnly: !w.meta.Downsampled})
 	}
 	entry := &w.series[len(w.series)-1]
 	entry.lifetime = entry.lifetime.Union(seriestable.Between(minT, maxT))
+	if !entry.rawOnly {
+		var ok bool
+		w.rows, ok = w.encoder.AppendRows(w.rows, points)
+		entry.rawOnly = !ok || len(w.rows) > maxDownsampledBytes
+	}
+	if entry.rawOnly {
+		w.rows = w.rows[:entry.rowsFrom]
+	}
+	entry.rowsTo = len(w.rows)
 	return w.table.Err()
 }
 
@@ -76,11 +103,19 @@ func (w *Writer) EndTenant(tenant uint32, name string) {
 	index.Flush()
 	w.table.Add(append(table.AppendTenant(nil, tenant), table.TenantNameRow), []byte(name))
 	w.table.SetFormat(chunkfile.Format())
+	for _, e := range w.series {
+		key := DownsampledKey(chunkfile.KeyOf(tenant, e.series.Key))
+		for rows := codec.NewReader(w.rows[e.rowsFrom:e.rowsTo]); rows.Len() > 0; {
+			w.table.Add(key[:], rows.Bytes())
+		}
+	}
+	w.table.SetFormat(chunkfile.Format()) // This ends the tenant's last page, so that it counts in its share.
 
 	w.meta.Tenants = append(w.meta.Tenants, Share{Tenant: tenant, Bytes: w.table.Offset() - w.start, Points: w.points})
 	w.start = w.table.Offset()
 	w.points = 0
 	w.series = nil
+	w.rows = w.rows[:0]
 }
 
 // Finish completes the block. The caller must release it.

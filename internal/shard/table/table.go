@@ -50,6 +50,7 @@ const (
 	PostingRow
 	LabelRow
 	TenantNameRow
+	DownsampledRow
 )
 
 // An Extent is one tenant's part of a table.

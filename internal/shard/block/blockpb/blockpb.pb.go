@@ -140,6 +140,8 @@ type Block struct {
 	Tenants      []uint32 `protobuf:"varint,9,rep,packed,name=tenants,proto3" json:"tenants,omitempty"`
 	TenantBytes  []int64  `protobuf:"varint,10,rep,packed,name=tenant_bytes,json=tenantBytes,proto3" json:"tenant_bytes,omitempty"`
 	TenantPoints []uint64 `protobuf:"varint,11,rep,packed,name=tenant_points,json=tenantPoints,proto3" json:"tenant_points,omitempty"`
+	// Its series may also have downsampled rows.
+	Downsampled bool `protobuf:"varint,12,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
 	// It has no point that a tombstone of this period or an earlier one covers.
 	Purged uint64 `protobuf:"varint,14,opt,name=purged,proto3" json:"purged,omitempty"`
 	// How many of its series had not been sealed before. After a merge it is the sum over the inputs.
@@ -255,6 +257,13 @@ func (x *Block) GetTenantPoints() []uint64 {
 	return nil
 }
 
+func (x *Block) GetDownsampled() bool {
+	if x != nil {
+		return x.Downsampled
+	}
+	return false
+}
+
 func (x *Block) GetPurged() uint64 {
 	if x != nil {
 		return x.Purged
@@ -281,7 +290,7 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\tin_bucket\x18\x04 \x01(\bR\binBucket\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.tidemark.block.BlockR\x06blocks\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x16\n" +
-	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\x94\x03\n" +
+	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\xb6\x03\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1b\n" +
@@ -294,7 +303,8 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\atenants\x18\t \x03(\rR\atenants\x12!\n" +
 	"\ftenant_bytes\x18\n" +
 	" \x03(\x03R\vtenantBytes\x12#\n" +
-	"\rtenant_points\x18\v \x03(\x04R\ftenantPoints\x12\x16\n" +
+	"\rtenant_points\x18\v \x03(\x04R\ftenantPoints\x12 \n" +
+	"\vdownsampled\x18\f \x01(\bR\vdownsampled\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x1d\n" +
 	"\n" +
 	"new_series\x18\x0f \x01(\x04R\tnewSeriesB>Z<github.com/harborlight/tidemark/internal/shard/block/blockpbb\x06proto3"
