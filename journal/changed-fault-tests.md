@@ -291,3 +291,14 @@ These changed with [the watermarks](series-watermarks.md). A second reader has y
 - **The simulation's abandoned uploads** deliver their first series, as the intake now decodes what did arrive. That makes them easier. Half the seeds of `abandoning-sender` still deliver nothing. `verify` cuts real bodies, and finds this row worse.
 - **`TestFaultsChangeOnlyWhenThingsHappen`** gained a fault of one sender, more rules and more seeds.
 - **Two limits on size** rose with protobuf: a quiet window from 16 bytes to 19, and a healthy heartbeat from under 100 to under 110.
+
+## A second reader of the bucket's faults
+
+Its author had written neither the faults nor the checks, and judged them by reading.
+
+**The bucket whose reads repaired its writes.** The old fault was wrong, and the new one is as strict as the promise. The promise is about a bucket that *returns* damaged data. The old fault confirmed an object and later changed it, which nothing that keeps one copy can survive.
+Reads and writes are both still damaged in every kilobyte, and no check changed. But seed 10 damages both at once, so the read-back always fails and the run cannot show that a damaged write alone is caught. The shard's simulation has each fault by itself, and does.
+
+**`record.Fault.Bucket`.** It excuses no write, no alert, no wrong or unmarked answer, and nothing in the final audit. So far it is as strict as the promises. **It is looser than the promise that last-hour dashboards go on:**
+it excuses any read that is slow or marked, however recent its range. With blocks of 2 s only the last 6 s are promised, and the checker suspects a read only after it has waited for 10, so narrowing the excuse alone would catch nothing.
+That promise rests on two other tests: the shard's simulation fails if a recent read needs the bucket, and `TestOldPointsLiveInAFolder` demands complete last-hour answers from real processes while the bucket is down or damaged. No test demands it under load, or of a slow bucket.

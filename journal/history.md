@@ -67,7 +67,7 @@ So a merge now copies chunks as they are, and the decoder reads headers with fun
 | **And copying merges beyond 3 files** | 150 | 4,000 | 5,860 | 15,500 |
 | The same beyond 2 files, two runs | 150, 152 | 4,150, 4,200 | 5,680, 6,950 | 15,400, 18,000 |
 
-Reads were 44 to 83% dearer than before blocks, and are now 14 to 23% dearer, for 13 ns a point. Reads of five minutes did not change. The price is in bytes written, since most points of a chunk file are written twice.
+Reads were 44 to 83% dearer than before blocks, and are now 14 to 23% dearer, for 13 ns a point. Reads of five minutes did not change. The price is in bytes written: over 30 days, chunk files came to 2.8 times the raw bytes kept, where they had been 1.65 times. The tables below are from before this.
 
 ## Living through the days
 
@@ -103,6 +103,40 @@ Five minutes of a series make a chunk of 20 points, which costs 2.8 bytes a poin
 
 A read that blocked on the bucket would hold one of the query cores, and would wait for each block in turn. So a read never blocks. It notes the pieces that it lacks in every block, gives up its core, fetches them together and starts again.
 That is why 30 cold days above take only five round trips longer than warm ones.
+
+## Downsampling without approximating
+
+The usual design keeps aggregates for every five minutes and every hour, and gives approximate answers. We wanted a dashboard that is zoomed out to show the same numbers. These were weighed on paper:
+
+| Option | |
+|---|---|
+| A subset of the raw points, for any window | A rate extrapolates only if its first point is within 1.1 average gaps of the window's edge. With a subset that test fails by chance, so rates would be biased low, by up to a few per cent. |
+| The same every five minutes | It would serve more steps, but keeps 2 to 4 points of 20, and those compress worse. We estimated a third more bytes. |
+| **A subset for each hour, with counts of what was left out, only for windows that fit it** | Exact. A second boundary five minutes before the hour makes `rate(…[5m])` fit too. |
+
+Falls are kept only for series that seldom fall, since a gauge would keep every point. A late point, a deletion or a retention can make a block's choice wrong, so such a series is read raw.
+`TestDownsampledPointsGiveTheSameBitsAsRawOnes` compares twelve functions over series with jitter, gaps, resets and staleness markers.
+
+`BenchmarkHistory -days 30 -hosts 10 -retention 1200h -bucket`, reading one counter's 1,416 series over the whole run on two cores, once:
+
+| | Points | Processor time, ms: warm cache, and cold | Waited, cold, ms | Bytes kept for a point |
+|---|---|---|---|---|
+| Raw | 4.5 million | 75, 195 | 253 | 1.72 |
+| Downsampled | 137,000 | 17, 99 | 229 | 1.87 |
+
+That leaves out evaluating the query, which also falls with the points. The cold read gains little here, because these blocks are only a few pieces each. We have not run 10,000 series for 30 days.
+Grafana's `$__rate_interval` is a step and one scrape more, which does not fit, so such panels still read raw points.
+
+## A copy of a cluster
+
+A cluster that is started from copied data folders, as for a rehearsal, has the original's IDs. Each took the other's new blocks for garbage, and deleted the blocks that it had merged and the other had not.
+A partition that was recovered from an old replica did the same to the blocks that came after it. Waiting for hours before every deletion would have broken the promise that deleted series leave the bucket in minutes, and would only have put the loss off.
+
+Two checks replaced that trust. Each process writes a token under its node's ID, and one that finds another's stops all deletion. A leader that finds a later list in the bucket proposes its own under a new ID;
+if it is merely stale the log refuses that, so no clock is needed to tell the two apart. [One case is left](../docs/storage.md#a-copy-of-a-cluster), since it is the same as moving a cluster.
+
+The same reading found that moving to a bucket uploaded every block again after any failure, so that a stale leader's damaged upload could replace a copy that had been checked. A good copy is now left alone.
+In a folder, two nodes that put one object shared a temporary name, and one could rename the other's half-written file. Neither of these has a test.
 
 ## What went wrong
 

@@ -15,7 +15,7 @@ import (
 )
 
 // protocolVersion covers the frames and everything that they carry.
-const protocolVersion = 8
+const protocolVersion = 9
 
 const (
 	handshakeTimeout = 3 * time.Second

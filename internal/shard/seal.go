@@ -164,6 +164,7 @@ func (c *compaction) seal() error {
 
 var (
 	errBucketUnusable = errors.New("the bucket cannot be used")
+	errWrongBucket    = fmt.Errorf("%w: it has none of the partition's blocks; check this node's --bucket", errBucketUnusable)
 	errOvertaken      = fmt.Errorf("%w: it has objects of a later list", errBucketUnusable)
 )
 
@@ -175,7 +176,6 @@ func (c *compaction) fork() error {
 	next.Version = c.next.Version
 	next.ID = rand.Uint64()
 	c.next = &next
-	c.checked = true // The blocks may all have been replaced in the bucket, and sealing stays stopped if so.
 	return c.publish(nil)
 }
 
@@ -194,7 +194,7 @@ func (c *compaction) checkBucket() error {
 		return errOvertaken
 	}
 	if c.served.InBucket && len(c.served.Blocks) > 0 && !slices.ContainsFunc(c.served.Blocks, c.isListed) {
-		return fmt.Errorf("%w: it has none of the partition's blocks; check this node's --bucket", errBucketUnusable)
+		return errWrongBucket
 	}
 	c.checked = true
 	return nil
@@ -204,7 +204,8 @@ func (c *compaction) isListed(m *block.Meta) bool { return slices.Contains(c.obj
 
 // publish makes the new blocks safe, if there are any, and then proposes c.next.
 func (c *compaction) publish(built *history) error {
-	if err := c.checkBucket(); err != nil {
+	// Blocks may expire even if the bucket has lost them.
+	if err := c.checkBucket(); err != nil && (built != nil || !errors.Is(err, errWrongBucket)) {
 		return err
 	}
 	if built != nil && c.next.InBucket {
