@@ -36,7 +36,7 @@ name: hosts
 interval: 5s
 rules:
 - {alert: Hot, expr: 'max_over_time(cpu_load[8s]) > 0'}
-- {alert: Silent, expr: 'absent_over_time(cpu_load[15s])'}`
+- {alert: Silent, expr: 'absent_over_time(cpu_load[12s])'}`
 )
 
 // customers are six tenants whose agents write through HAProxy into three nodes, and the pages that they have had.

@@ -100,6 +100,7 @@ func run(t *testing.T, cfg verify.Config) check.Report {
 	require.NoError(t, err)
 	require.True(t, report.Passed())
 	require.Positive(t, report.Pages)
+	require.Positive(t, report.ReadsWithTenantWatermark, "no tenant's watermark could be read, so none was judged")
 
 	file, err := os.Open(filepath.Join(cfg.Dir, "record.jsonl.zst"))
 	require.NoError(t, err)

@@ -31,6 +31,9 @@ func (c *Checker) read(r *record.Read) {
 	if !r.OK() {
 		return
 	}
+	if r.TenantWatermark != 0 {
+		c.report.ReadsWithTenantWatermark++
+	}
 	c.raiseMarks(r)
 	got := c.index(r)
 	if r.Shape == world.Raw || r.Shape == world.List {

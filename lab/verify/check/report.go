@@ -97,6 +97,7 @@ type Report struct {
 	RefusedWithMajority         int
 	SlowestWrite                time.Duration // of those acknowledged with majority
 	Reads                       int
+	ReadsWithTenantWatermark    int           // that followed a reading of /api/v1/watermark, and were judged by it too
 	SlowestRead                 time.Duration // of those answered completely with majority
 	Incomplete                  int           // marked, refused or unanswered
 	IncompleteWithMajority      int

@@ -306,7 +306,8 @@ func (l *life) send(to *life, deliver func()) {
 		delay *= 2
 	case w.Now < w.cut[[2]*node{l.node, to.node}]:
 		return
-	case w.Now < w.lossyUntil:
+	}
+	if to != l && w.Now < w.lossyUntil {
 		delay += w.UpTo(sim.Pick(w, 0, 400*ms, 3*sec))
 		if w.OneIn(5) {
 			return
