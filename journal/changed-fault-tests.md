@@ -240,18 +240,18 @@ through a third node from about 2.75 s after the cut, if one reaches both ends. 
   "one link is cut", with no false page and, newly, no delay over 20 s.
 - The scenario in which an intake reaches no leader directly wanted it unready, as writes took no detour. It now wants it ready, and unready once it has lost its relay too.
 
-The simulation's two scenarios of a load balancer that is down had always failed. They now give the nodes `--external-url`, and the longer one also restarts a node. Two more have six tenants and no flag. A second reader has yet to judge these.
+The simulation's two scenarios of a load balancer that is down had always failed. They now give the nodes `--external-url`, and the longer one also restarts a node. Two more have six tenants and no flag. [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged these.
 
 ## The alert about the series limit
 
 `verify` counts every alert that it does not know as a false page, and Tidemark now sends [`TidemarkSeriesLimit`](series-limit.md). The checker accepts it for the tenants that a run may give a limit: the noisy ones, and the first one
-in the scenario `series-limit`. For any other tenant it is still a false page. This was changed with the feature, and not after a failure. A second reader has yet to judge it.
+in the scenario `series-limit`. For any other tenant it is still a false page. This was changed with the feature, and not after a failure. [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged it.
 
 ## A rare case of deletion is played out step by step
 
 `TestDeletedPointsStayGoneThroughSealingAndFaults` demanded that one of its nine seeds has a leader go back to a list that is not purged. The simulation does not repeat exactly, and in one run none did. No answer was wrong.
 That demand is now `TestAReplicaThatHasDroppedATombstoneIgnoresAListThatIsNotPurged`, which brings the case about every time, and fails without the check that it guards. The seeds, faults and checks of answers are unchanged.
-The older test of sealing shares that simulation, and draws the same numbers as before. It now also demands that no tombstone is left. A second reader has yet to judge these.
+The older test of sealing shares that simulation, and draws the same numbers as before. It now also demands that no tombstone is left. [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged these.
 
 ## A second reader of the safety fixes
 
@@ -276,11 +276,11 @@ which Tidemark does not promise to survive. Reads now flip a different bit from 
 
 Since [a target's series share two partitions](write-path.md), the same hosts reach fewer partitions. In most runs of `verify` the tenant whose partition is stalled has about 33 hosts on 4 or 8 partitions, so each still
 gets points in all but about one run in 10,000, and those runs were not changed. In `fan-out` and `three-failures` it is on 512, and its 330 series would have reached about 62 of them where they had reached 243. It now has 170 hosts there, which reach about 249.
-These figures are expected values, not counts. The change came with the feature and not after a failure. A second reader has yet to judge it.
+These figures are expected values, not counts. The change came with the feature and not after a failure. [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged it.
 
 ## Watermarks for series
 
-These changed with [the watermarks](series-watermarks.md). A second reader has yet to judge them.
+These changed with [the watermarks](series-watermarks.md). [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged them.
 
 - **The scenarios `roamers` and `roll-call`** expect the new rules. Series that go from intake to intake are no longer awaited on the roll of a silent intake, whose freeze covers them, and the tenth is counted among the others.
   So one such series among 20 silent ones no longer keeps a roll open, and the scenario now has three. The guarantees never covered less than a tenth.
@@ -302,3 +302,55 @@ Reads and writes are both still damaged in every kilobyte, and no check changed.
 **`record.Fault.Bucket`.** It excuses no write, no alert, no wrong or unmarked answer, and nothing in the final audit. So far it is as strict as the promises. **It is looser than the promise that last-hour dashboards go on:**
 it excuses any read that is slow or marked, however recent its range. With blocks of 2 s only the last 6 s are promised, and the checker suspects a read only after it has waited for 10, so narrowing the excuse alone would catch nothing.
 That promise rests on two other tests: the shard's simulation fails if a recent read needs the bucket, and `TestOldPointsLiveInAFolder` demands complete last-hour answers from real processes while the bucket is down or damaged. No test demands it under load, or of a slow bucket.
+
+## A second reader of relays, series and the scheduler
+
+Its author had written none of these changes, and went through the history of the tests since b60e70b as well as the entries above. Each verdict is from reading the change, unless it names a run.
+
+### Weaker, and not restored
+
+**The scheduler's tests of overload** (e3b58b4, not listed before). The tests of the old admission queue were replaced with it, and two demands were lost. Both were ported and run, and **the new scheduler fails them**.
+
+| Demand | Old test | The scheduler, by the old measure |
+|---|---|---|
+| Cores of 8 that 200 tenants' endless queries keep on a busy machine | Under 1 | 8.0 |
+| Answers that waited under 50 ms, at 10, 5 and 2 times the capacity | At least 557, 430 and 270 | 2, 2 and 2 |
+| Longest wait for a refusal, at those loads | 2.05, 3.3 and 13 s | 10.2, 20 and 20 s |
+
+The first survives only for rules. The new test of the second calls a wait of a second prompt, and it has no upper bound for the third. The scheduler's other new tests were not all compared with the old ones line by line.
+
+**A bucket that comes back** (a694d8a, not listed before). The test of history wanted a complete answer at the first try once the bucket was sound. Reads now fail at once for up to 10 s after the bucket has failed one, so the test asks again, for up to three minutes.
+It is as strict about marking and about the answer's points. It is looser in time, and that follows the design, but it would not notice a pause far longer than 10 s.
+
+### Weaker, and restored
+
+**A clean stop of a node that stays away** (e8abf3b). The scenario `roamers` had come to expect that silent series are passed after 25 s, where it had been 70. The guarantees allow that only for a node that comes straight back. The system was mended in 887c993, and the scenario now demands a longer wait than it first did.
+
+**Relaying in the simulation of alerts** (5bb0462). A relayed message skipped the loss and delay of a lossy network, which the heartbeats' own detours had met. It meets them again. The real network relays too, so it is right that a single cut link has become harmless.
+
+**`verify` judges by series** (e6ccb9e). An answer is held to its own watermark as before, and to the tenant's. But a failed reading of the tenant's was ignored, so that half of the check could have gone silent and every run passed.
+The report now counts the answers that were judged by it, and each run of `test/faults` must have some. The new excuses, for a node hidden by a real load balancer and for a sender's own fault, apply only to the new scenarios.
+
+**The end-to-end tests of the network** (25fa521, not listed before). Their agents used to stop measuring while they sent, which was the test's own mistake. But the mend also stretched the alert about silence from 12 s to 15, which hides a watermark that is 3 s early.
+It is 12 s again, and all four runs passed. The longer breach does no harm.
+
+### As strict about what is promised
+
+- **"Intake misses some leaders"** (5bb0462). The line of four nodes keeps the demand that the controls page falsely, and the old script remains with a new bound.
+- **Readiness** (5bb0462). The old scenario held that an intake which cannot write is not ready. It can now write through the relay, and the scenario shows both sides.
+- **The load balancer's outages** (abc610a, 10d2aa1). The checks are the same, but the two old scenarios pass only because they were given `--external-url`. Two tenants without it still page falsely, and the README says so.
+  The mixed runs of the simulation do not run the monitor at all, so they cannot show it holding alerts by mistake.
+- **The simulation's table of true alerts, its short queries and its early pages** (780f237, 96a34d6, d42c1e0). The two old conditions are the same. An ordinary window is still judged against every agent's unsent points, and an early page only against the truth, which is what is promised of it.
+- **Abandoned uploads in the simulation** (e8abf3b). They are easier in half the seeds, as they are for the real intake, and the other half keep the old case. The scenario `abandoned-uploads` has only the easy one, so trust `verify`'s delays over its.
+- **The rest of `roamers`, `roll-call` and `troubles`** (e8abf3b, 8a44ea0, da2d979). A lost intake still freezes for the whole horizon. One series in twenty is below the tenth that is promised, although it used to be awaited in this case.
+- **The ruler's test of faults** has more faults, rules and seeds. The two limits on size are no promise.
+- **The slow rule's 100 s** (986f209) is stricter. It has since failed 8 runs of 39 on busy cores, for memory, as the scheduler's author measured. The floods keep the 50 s with which they were written (a75be66), and the other changes to them add load. Three floods replaced the one that ran by default (4d2f96e).
+- **The truncated entry** (2d229f1) is the same entry, with the version that the node now expects.
+- **The alert about the series limit** (89301fc) is excused only for tenants that can have a limit, and a forgery shows that it fails for others. It is not checked that such a tenant was over its limit at the time.
+- **The damaged bucket** (1282289). This reader agrees with [the verdicts above](#a-second-reader-of-the-buckets-faults).
+- **Real senders in `verify`** (73dd371, 323d3de, not listed before). Points that Prometheus itself drops never reach Tidemark. A relay that changed nodes with each host, and then retried only one, is a case that the guarantees already left out.
+- **Hosts that write to two partitions** (5bdd934). The three expected values were worked out again, and agree.
+- **The rare case of deletion** (6930f25) is now reached in every run, with the same check of answers.
+
+**Names in the simulation of alerts** (f4ebd67). This reader renamed them. Seeds 1 to 4 tell the same story before and after, and the fault `widen`, now `reshard`, keeps its place in the sorted deck, so seeds draw the same plans.
+The three tests that this reader tightened have had no second reader.
