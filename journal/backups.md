@@ -39,3 +39,13 @@ since the backup, a restore lowered it again, and live points expired. Through t
 
 Forcing every survivor of a group to go on alone is right for three replicas, where there is only one. For the catalog's five there may be two, and they would become two catalogs. So the survivor with the lowest ID is the heir, and the
 others delete their replicas. The nodes' copies of the catalog may also be ahead of the heir's log; the first change after a recovery therefore leaps in version, which makes every copy start afresh.
+
+## Incremental backups, and the bucket as a backup
+
+Once history was in [blocks](history.md) that never change, most of each backup repeated the one before. One pool of blocks beside all the backups would have needed a collector, and a lock against a backup that is under way.
+Instead a block stays in the archive that first copied it, and a manifest lists the earlier archives that it needs. Nothing is ever deleted by Tidemark, and a full backup is what it was.
+The price is that a restore reads each of those archives to its end, and that the operator must keep them. We did not build the pool, and have measured neither.
+
+A bucket had every sealed point but could not be read without the log, which says which blocks count and which series have been deleted. The leader now saves that as the state of a shard that has nothing but blocks,
+so the restore opens it with the code that opens any snapshot. The restore stays logical, and so it sends every point again, which for thirteen months of a large cluster is far too slow to be the first resort.
+Adopting the blocks in place would need the new cluster to have the old one's partitions and tenants' numbers, and is not done.

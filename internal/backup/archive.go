@@ -3,6 +3,8 @@ package backup
 import (
 	"archive/tar"
 	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -63,8 +65,23 @@ type RemoteBlock struct {
 	Copy func(io.Writer) error
 }
 
-// readArchive unpacks what WriteArchive wrote into dir.
-func readArchive(r io.Reader, dir vfs.FS) (snapshot multiraft.Snapshot, err error) {
+// readChecked is readArchive, and reads to the end to compare the checksum, unless that is nil.
+func readChecked(r io.Reader, checksum *string, dir vfs.FS, wanted func(name string) bool) (multiraft.Snapshot, error) {
+	sum := sha256.New()
+	snapshot, err := readArchive(io.TeeReader(r, sum), dir, wanted)
+	if err == nil {
+		_, err = io.Copy(sum, r)
+	}
+	if err == nil && checksum != nil && hex.EncodeToString(sum.Sum(nil)) != *checksum {
+		err = errDamaged
+	}
+	return snapshot, err
+}
+
+func anyFile(string) bool { return true }
+
+// readArchive unpacks the wanted files of what WriteArchive wrote into dir.
+func readArchive(r io.Reader, dir vfs.FS, wanted func(name string) bool) (snapshot multiraft.Snapshot, err error) {
 	for archive := tar.NewReader(r); err == nil; {
 		var h *tar.Header
 		h, err = archive.Next()
@@ -79,8 +96,10 @@ func readArchive(r io.Reader, dir vfs.FS) (snapshot multiraft.Snapshot, err erro
 		case h.Name == stateName:
 			snapshot.State, err = io.ReadAll(archive)
 		case isFile && fs.ValidPath(name) && !strings.Contains(name, "/"):
-			snapshot.Files = append(snapshot.Files, name)
-			err = unpack(archive, dir, name)
+			if wanted(name) {
+				snapshot.Files = append(snapshot.Files, name)
+				err = unpack(archive, dir, name)
+			}
 		default:
 			err = fmt.Errorf("%q does not belong in a partition's archive", h.Name)
 		}

@@ -20,7 +20,7 @@ func TestAnArchiveCannotWriteOutsideItsFolder(t *testing.T) {
 		w := tar.NewWriter(&b)
 		require.NoError(t, w.WriteHeader(&tar.Header{Name: name}))
 		require.NoError(t, w.Close())
-		_, err := readArchive(&b, vfstest.NewMemory())
+		_, err := readArchive(&b, vfstest.NewMemory(), anyFile)
 		require.ErrorContains(t, err, "does not belong", name)
 	}
 }
@@ -31,14 +31,16 @@ func FuzzArchive(f *testing.F) {
 	require.NoError(f, vfs.WriteFile(dir, "block", []byte("points")))
 	require.NoError(f, WriteArchive(&b, multiraft.Snapshot{State: []byte("state"), Files: []string{"block"}}, dir))
 	f.Add(b.Bytes())
-	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), vfstest.NewMemory()) })
+	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), vfstest.NewMemory(), anyFile) })
 }
 
 func FuzzManifest(f *testing.F) {
 	f.Add([]byte(`{"format": 2, "catalog": {"initial_cluster": {"cluster": {"partitions": 2}}, "tenants": {"a": {"spans": [{"from": 0, "shard_size": 1}]}}}}`))
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		store := folder{vfstest.NewMemory()}
+		store := folder{FS: vfstest.NewMemory()}
 		require.NoError(t, vfs.WriteFile(store.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
-		_ = (&restore{from: store}).plan(t.Context(), nil)
+		if m, err := loadManifest(t.Context(), store); err == nil {
+			_ = (&restore{Manifest: m}).plan(nil)
+		}
 	})
 }

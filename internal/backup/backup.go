@@ -3,6 +3,8 @@
 // A backup is physical: each partition's snapshot, as it lies on a replica's
 // disk. A restore is logical: it reads the snapshots and sends their points as
 // any sender would, so the new cluster may have any shape, and be in use.
+// An incremental backup leaves out the blocks that earlier backups have (incremental.go).
+// A cluster's bucket can be restored like a backup (frombucket.go).
 // A backup of one tenant holds that tenant's series in place of the snapshots.
 //
 // Invariants:
@@ -27,6 +29,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,6 +61,10 @@ type Manifest struct {
 type Archive struct {
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+	// Blocks names the blocks that are in it.
+	Blocks []string `json:"blocks,omitempty"`
+	// Earlier lists the archives of other backups that have the rest of the partition's blocks.
+	Earlier []EarlierArchive `json:"earlier,omitempty"`
 }
 
 func archiveName(p model.Partition) string { return fmt.Sprintf("partition-%04d.tar", p) }
@@ -78,19 +85,30 @@ type manifestFile struct {
 // Progress is called, from several goroutines, each time that one of so many partitions is done.
 type Progress func(of int)
 
-// Take backs a cluster up into a store that holds no backup yet. If only names a tenant, the backup holds no other.
-func Take(ctx context.Context, from client.Cluster, to Store, only string, progress Progress) (m Manifest, err error) {
+// Options say what a backup may leave out. At most one may be set.
+type Options struct {
+	// Tenant leaves out all other tenants.
+	Tenant string
+	// Since is the name of a backup beside the new one, and leaves out the blocks that it has.
+	Since string
+}
+
+// Take backs a cluster up into a store that holds no backup yet.
+func Take(ctx context.Context, from client.Cluster, to Store, o Options, progress Progress) (m Manifest, err error) {
 	if r, err := to.Open(ctx, manifestName); err == nil {
 		_ = r.Close()
 		return m, errors.New("there is a backup there already; give each backup a place of its own")
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return m, err
 	}
-	m = Manifest{Format: formatVersion, Began: time.Now(), Tenant: only}
-	if only != "" {
+	m = Manifest{Format: formatVersion, Began: time.Now(), Tenant: o.Tenant}
+	switch {
+	case o.Tenant != "" && o.Since != "":
+		err = errors.New("a backup of one tenant cannot be incremental")
+	case o.Tenant != "":
 		err = m.takeTenant(ctx, from, to, progress)
-	} else {
-		err = m.takeAll(ctx, from, to, progress)
+	default:
+		err = m.takeAll(ctx, from, to, o.Since, progress)
 	}
 	if err != nil {
 		return m, err
@@ -98,14 +116,13 @@ func Take(ctx context.Context, from client.Cluster, to Store, only string, progr
 	return m, m.save(ctx, to)
 }
 
-func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, progress Progress) error {
-	err := m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p model.Partition) (Archive, error) {
-		body, err := openArchive(ctx, node, p)
-		if err != nil {
-			return Archive{}, err
-		}
-		defer body.Close()
-		return put(ctx, to, archiveName(p), body)
+func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, since string, progress Progress) error {
+	earlier, err := loadEarlier(ctx, to, since)
+	if err != nil {
+		return err
+	}
+	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p model.Partition) (Archive, error) {
+		return copyArchive(ctx, node, p, earlier[p], to)
 	})
 	if err != nil {
 		return err
@@ -164,9 +181,14 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 	return copies.Wait()
 }
 
-func openArchive(ctx context.Context, node client.Cluster, p model.Partition) (io.ReadCloser, error) {
+func openArchive(ctx context.Context, node client.Cluster, p model.Partition, omit ...string) (io.ReadCloser, error) {
+	method := http.MethodGet
+	if len(omit) > 0 {
+		method = http.MethodPost
+	}
+	path := fmt.Sprintf("/admin/backup/partitions/%d", p)
 	// The files are compressed already.
-	return node.Open(ctx, http.MethodGet, fmt.Sprintf("/admin/backup/partitions/%d", p), nil, "Accept-Encoding", "identity")
+	return node.Open(ctx, method, path, []byte(strings.Join(omit, "\n")), "Accept-Encoding", "identity")
 }
 
 func put(ctx context.Context, to Store, name string, body io.Reader) (Archive, error) {

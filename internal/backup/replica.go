@@ -2,8 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 	"math"
@@ -35,41 +33,50 @@ type tempReplica struct {
 	partition model.Partition
 	folder    string
 	store     *shard.Store
-	machine   multiraft.StateMachine
+	close     func()
 }
 
-// unpackReplica reads an archive to its end. The checksum is nil for one that comes straight from a node.
-func unpackReplica(p model.Partition, archive io.Reader, checksum *string) (*tempReplica, error) {
+// newTempReplica has fill put a replica's files into a temporary folder, and open it.
+func newTempReplica(p model.Partition, fill func(vfs.FS, *shard.Store) (closeReplica func(), _ error)) (*tempReplica, error) {
 	folder, err := os.MkdirTemp("", "tidemark-partition-")
 	if err != nil {
 		return nil, permanentError{err}
 	}
-	// The archive has every block, so the block store needs no bucket.
+	// The folder has every block, so the block store needs no bucket.
 	blocks, err := blockstore.New(blockstore.Config{FS: vfs.Sub(vfs.OS(folder), "cache")})
 	if err != nil {
 		return nil, permanentError{errors.Join(err, os.RemoveAll(folder))}
 	}
 	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks})}
-	sum := sha256.New()
-	snapshot, err := readArchive(io.TeeReader(archive, sum), vfs.OS(folder))
-	if err == nil {
-		_, err = io.Copy(sum, archive)
-	}
-	if err == nil && checksum != nil && hex.EncodeToString(sum.Sum(nil)) != *checksum {
-		err = errDamaged
-	}
-	if err == nil {
-		r.machine, err = partition.NewSet(partition.Config{Store: r.store}).Open(multiraft.Group(p), vfs.OS(folder), snapshot)
-	}
+	r.close, err = fill(vfs.OS(folder), r.store)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(folder))
 	}
 	return r, nil
 }
 
+// unpackReplica reads an archive to its end, and then has addBlocks unpack those that it lacks. The checksum
+// and addBlocks are nil for an archive that comes straight from a node.
+func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBlocks func(vfs.FS) error) (*tempReplica, error) {
+	return newTempReplica(p, func(dir vfs.FS, store *shard.Store) (func(), error) {
+		snapshot, err := readChecked(archive, checksum, dir, anyFile)
+		if err == nil && addBlocks != nil {
+			err = addBlocks(dir)
+		}
+		if err != nil {
+			return nil, err
+		}
+		machine, err := partition.NewSet(partition.Config{Store: store}).Open(multiraft.Group(p), dir, snapshot)
+		if err != nil {
+			return nil, err
+		}
+		return machine.Close, nil
+	})
+}
+
 // Close deletes the folder.
 func (r *tempReplica) Close() {
-	r.machine.Close()
+	r.close()
 	_ = os.RemoveAll(r.folder) // The system clears its temporary folder in the end.
 }
 

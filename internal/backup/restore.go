@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 // Restored counts what a restore has sent.
@@ -27,7 +28,8 @@ type Restored struct {
 type restore struct {
 	Manifest
 	catalog *catalog.Catalog
-	from    Store
+	// replay sends the points that one partition has of some tenants.
+	replay  func(context.Context, model.Partition, []*tenant.Tenant) error
 	to      client.Cluster
 	tenants []*tenant.Tenant
 	points  atomic.Int64
@@ -38,8 +40,22 @@ type restore struct {
 // A tenant's limits are lifted while its history comes in. Its rules come last
 // and start from the present, so they do not page for the time since the backup.
 func Restore(ctx context.Context, from Store, to client.Cluster, only []string, progress Progress) (done Restored, err error) {
-	r := &restore{from: from, to: to}
-	if err := r.plan(ctx, only); err != nil {
+	m, err := loadManifest(ctx, from)
+	if err != nil {
+		return done, err
+	}
+	r := &restore{Manifest: m, to: to}
+	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
+		if err := r.replayFile(ctx, from, p, users); err != nil {
+			return fmt.Errorf("%s: %w", r.fileName(p), err)
+		}
+		return nil
+	}
+	return r.run(ctx, len(m.Archives), only, progress)
+}
+
+func (r *restore) run(ctx context.Context, partitions int, only []string, progress Progress) (done Restored, err error) {
+	if err := r.plan(only); err != nil {
 		return done, err
 	}
 	if len(only) == 0 && r.Tenant == "" {
@@ -52,11 +68,16 @@ func Restore(ctx context.Context, from Store, to client.Cluster, only []string, 
 	}
 	replays, replaying := errgroup.WithContext(ctx)
 	replays.SetLimit(2 * copyConcurrency)
-	for p := range r.Archives {
+	for i := range partitions {
 		replays.Go(func() error {
-			defer progress(len(r.Archives))
-			if err := r.replay(replaying, model.Partition(p)); err != nil {
-				return fmt.Errorf("%s: %w; the tenants' limits stay lifted until a restore ends", r.fileName(model.Partition(p)), err)
+			defer progress(partitions)
+			p := model.Partition(i)
+			users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
+			if len(users) == 0 {
+				return nil
+			}
+			if err := r.replay(replaying, p, users); err != nil {
+				return fmt.Errorf("%w; the tenants' limits stay lifted until a restore ends", err)
 			}
 			return nil
 		})
@@ -71,11 +92,7 @@ func Restore(ctx context.Context, from Store, to client.Cluster, only []string, 
 	return done, r.eachTenant(ctx, r.finish)
 }
 
-func (r *restore) plan(ctx context.Context, only []string) (err error) {
-	r.Manifest, err = loadManifest(ctx, r.from)
-	if err != nil {
-		return err
-	}
+func (r *restore) plan(only []string) (err error) {
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
 	if err != nil {
 		return err
@@ -182,12 +199,8 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	return r.configure(ctx, t.ID, o)
 }
 
-func (r *restore) replay(ctx context.Context, p model.Partition) error {
-	users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
-	if len(users) == 0 {
-		return nil
-	}
-	body, err := r.from.Open(ctx, r.fileName(p))
+func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
+	body, err := from.Open(ctx, r.fileName(p))
 	if err != nil {
 		return err
 	}
@@ -195,10 +208,17 @@ func (r *restore) replay(ctx context.Context, p model.Partition) error {
 	if r.Tenant != "" {
 		return r.resend(ctx, readExtract(body, r.Archives[p].SHA256), users[0])
 	}
-	replica, err := unpackReplica(p, body, &r.Archives[p].SHA256)
+	replica, err := unpackReplica(p, body, &r.Archives[p].SHA256, func(dir vfs.FS) error {
+		return unpackEarlier(ctx, from, p, r.Archives[p].Earlier, dir)
+	})
 	if err != nil {
 		return err
 	}
+	return r.replayReplica(ctx, replica, users)
+}
+
+// replayReplica also closes the replica.
+func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users []*tenant.Tenant) error {
 	defer replica.Close()
 	for _, t := range users {
 		if err := r.resend(ctx, replica.seriesOf(ctx, t), t); err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -24,6 +25,8 @@ type Store interface {
 	Put(ctx context.Context, name string, r io.Reader) (int64, error)
 	// Open fails with fs.ErrNotExist if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// Sibling returns the Store of another name in the same folder as this one.
+	Sibling(name string) Store
 }
 
 // OpenStore returns the Store at a folder, or at s3://bucket/prefix. The store's
@@ -31,7 +34,7 @@ type Store interface {
 func OpenStore(place string) (Store, error) {
 	rest, isBucket := strings.CutPrefix(place, "s3://")
 	if !isBucket {
-		return folder{vfs.OS(place)}, nil
+		return folder{vfs.OS(place), place}, nil
 	}
 	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Host == "" {
@@ -45,10 +48,18 @@ func OpenStore(place string) (Store, error) {
 		Region: os.Getenv("AWS_REGION"),
 	})
 	name, prefix, _ := strings.Cut(rest, "/")
-	return bucket{client, name, prefix}, err
+	return s3Store{client, name, prefix}, err
 }
 
-type folder struct{ vfs.FS }
+type folder struct {
+	vfs.FS
+	path string
+}
+
+func (f folder) Sibling(name string) Store {
+	place := filepath.Join(f.path, "..", name)
+	return folder{vfs.OS(place), place}
+}
 
 func (f folder) Put(_ context.Context, name string, r io.Reader) (int64, error) {
 	if err := f.MkdirAll("."); err != nil {
@@ -73,22 +84,26 @@ func (f folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 	}{io.NewSectionReader(file, 0, 1<<62), file}, nil
 }
 
-type bucket struct {
+type s3Store struct {
 	client       *minio.Client
 	name, prefix string
+}
+
+func (b s3Store) Sibling(name string) Store {
+	return s3Store{b.client, b.name, path.Join(path.Dir(path.Clean(b.prefix)), name)}
 }
 
 // partSize allows archives of up to 160 GiB, in the 10,000 parts that S3 takes.
 const partSize = 16 << 20
 
-func (b bucket) Put(ctx context.Context, name string, r io.Reader) (int64, error) {
+func (b s3Store) Put(ctx context.Context, name string, r io.Reader) (int64, error) {
 	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, -1, minio.PutObjectOptions{
 		PartSize: partSize, DisableContentSha256: true, SendContentMd5: true,
 	})
 	return info.Size, b.refusal(err)
 }
 
-func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
+func (b s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fmt.Errorf("%s: %w", name, fs.ErrNotExist)
@@ -97,7 +112,7 @@ func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
 }
 
 // refusal names the store in its refusals, which would otherwise read as the cluster's.
-func (b bucket) refusal(err error) error {
+func (b s3Store) refusal(err error) error {
 	if minio.ToErrorResponse(err).StatusCode/100 != 4 {
 		return err
 	}

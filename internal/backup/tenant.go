@@ -51,7 +51,7 @@ func copyExtract(ctx context.Context, node client.Cluster, p model.Partition, t 
 		return Archive{}, err
 	}
 	defer body.Close()
-	replica, err := unpackReplica(p, body, nil)
+	replica, err := unpackReplica(p, body, nil, nil)
 	if err != nil {
 		return Archive{}, err
 	}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/backup"
+	"github.com/harborlight/tidemark/internal/bucket"
 )
 
 const placeHelp = `
@@ -17,57 +20,90 @@ PLACE is a folder, or s3://bucket/prefix. An S3-compatible store is reached with
 AWS_ENDPOINT_URL, AWS_REGION and AWS's usual credentials.`
 
 func backupCommand(c *invocation) *cobra.Command {
-	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules; with --tenant, only that tenant's", 1, 1, c.backup)
+	var since string
+	cmd := action("backup PLACE", "Copy a running cluster's points, tenants and rules; with --tenant, only that tenant's",
+		1, 1, func(args []string) error { return c.backup(args[0], since) })
+	cmd.Flags().StringVar(&since, "since", "", "copy only the blocks that this backup lacks; it must be beside PLACE, and a restore will need it")
 	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark backup s3://backups/tidemark/$(date +%F)"
 	return cmd
 }
 
 func restoreCommand(c *invocation) *cobra.Command {
+	var fromBucket bool
+	var cluster string
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
-		1, 1, c.restore)
+		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, cluster) })
+	cmd.Flags().BoolVar(&fromBucket, "from-bucket", false, "PLACE is no backup, but the --bucket of a cluster that has been lost")
+	cmd.Flags().StringVar(&cluster, "cluster-id", "", "with --from-bucket, which of several clusters to restore")
 	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
 }
 
-func (c *invocation) backup(args []string) error {
-	place := args[0]
+func (c *invocation) backup(place, since string) error {
 	store, err := backup.OpenStore(place)
 	if err != nil {
 		return err
 	}
-	m, err := backup.Take(c.ctx, c.cluster.As(""), store, c.cluster.Tenant, c.progress())
+	if since != "" {
+		since = path.Base(since)
+	}
+	m, err := backup.Take(c.ctx, c.cluster.As(""), store, backup.Options{Tenant: c.cluster.Tenant, Since: since}, c.progress())
 	if err != nil {
 		return err
 	}
 	var bytes int64
+	needs := []string{}
 	for _, a := range m.Archives {
 		bytes += a.Bytes
+		for _, e := range a.Earlier {
+			needs = append(needs, e.Backup)
+		}
 	}
+	slices.Sort(needs)
+	needs = slices.Compact(needs)
 	tenants := len(m.Catalog.Tenants)
 	whose := plural(tenants, "tenant")
 	if m.Tenant != "" {
 		whose = "only tenant " + m.Tenant
 	}
-	return c.show(map[string]any{"began": m.Began, "tenants": tenants, "bytes": bytes}, func(t table) {
+	return c.show(map[string]any{"began": m.Began, "tenants": tenants, "bytes": bytes, "needs": needs}, func(t table) {
 		t.printf("%s holds all that was acknowledged before %s: %s in %s.",
 			place, m.Began.Format(time.RFC3339), whose, byteSize(bytes))
+		if len(needs) > 0 {
+			t.printf("To be restored it needs these beside it: %s.", strings.Join(needs, ", "))
+		}
 	})
 }
 
-func (c *invocation) restore(args []string) error {
-	store, err := backup.OpenStore(args[0])
-	if err != nil {
-		return err
+func (c *invocation) runRestore(place string, fromBucket bool, cluster string) (backup.Restored, error) {
+	only := strings.Fields(c.cluster.Tenant)
+	if fromBucket {
+		from, err := bucket.Open(place)
+		if err != nil {
+			return backup.Restored{}, err
+		}
+		return backup.RestoreBucket(c.ctx, from, cluster, c.cluster.As(""), only, c.progress())
 	}
-	done, err := backup.Restore(c.ctx, store, c.cluster.As(""), strings.Fields(c.cluster.Tenant), c.progress())
+	store, err := backup.OpenStore(place)
+	if err != nil {
+		return backup.Restored{}, err
+	}
+	return backup.Restore(c.ctx, store, c.cluster.As(""), only, c.progress())
+}
+
+func (c *invocation) restore(place string, fromBucket bool, cluster string) error {
+	done, err := c.runRestore(place, fromBucket, cluster)
 	if err != nil {
 		return err
 	}
 	return c.show(done, func(t table) {
 		t.printf("Restored %s, %s and %s.",
 			plural(done.Tenants, "tenant"), plural(done.RuleGroups, "rule group"), plural(int(done.Points), "point"))
+		if fromBucket {
+			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket.")
+		}
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/ui"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
@@ -117,6 +118,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	var claim *blockstore.Claim
 	if n.bucket != nil {
 		claim = blocks.NewClaim(n.self.ID)
+		n.tasks = append(n.tasks, backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger}.Run)
 	}
 	n.tasks = append(n.tasks, compactor.New(compactor.Config{
 		Replicas: n.replicas, Claim: claim, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -146,4 +147,116 @@ func testOldPointsLiveIn(t *testing.T, b testBucket) {
 		}
 	})
 	recent.check(t, c.Nodes...)
+}
+
+func TestAnIncrementalBackupCopiesOnlyNewBlocks(t *testing.T) {
+	t.Parallel()
+	source := start(t, 1, "--block-duration", "15s").Nodes[0]
+	f := &feed{tenant: "a"}
+	root := t.TempDir()
+	f.write(t, source.URL)
+	awaitSealed(t, source)
+	shell{node: source}.run(t, "backup "+root+"/one", 0)
+	f.write(t, source.URL)
+	shell{node: source}.run(t, "backup "+root+"/two --since one", 0, "needs these beside it: one")
+	f.write(t, source.URL)
+	shell{node: source}.run(t, "backup "+root+"/three --since "+root+"/two", 0, "needs these beside it: one")
+	archives, _ := filepath.Glob(root + "/*/*.tar")
+	copied := map[string]bool{}
+	for _, archive := range archives {
+		data, err := os.ReadFile(archive)
+		require.NoError(t, err)
+		for _, name := range regexp.MustCompile(`files/[0-9a-f-]+\.block`).FindAllString(string(data), -1) {
+			require.False(t, copied[name], "%s was copied twice", name)
+			copied[name] = true
+		}
+	}
+	require.NotEmpty(t, copied)
+
+	fresh := start(t, 1).Nodes[0]
+	require.NoError(t, os.Rename(root+"/one", root+"/away"))
+	shell{node: fresh}.run(t, "restore "+root+"/three", 1, "needs the backup one")
+	shell{node: source}.run(t, "backup "+root+"/four --since three", 0)
+	require.NoError(t, os.Rename(root+"/away", root+"/one"))
+	shell{node: fresh}.run(t, "restore "+root+"/three", 0)
+	f.check(t, fresh)
+
+	require.NoError(t, os.RemoveAll(root+"/one"))
+	other := start(t, 1).Nodes[0]
+	shell{node: other}.run(t, "restore "+root+"/four", 0)
+	f.check(t, other)
+}
+
+func TestALostClusterIsRestoredFromItsBucket(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	lost := start(t, 3, "--block-duration", "2s", "--bucket", "file://"+root)
+	base := lost.Nodes[0].URL
+	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/a", `{"max_series": 4321}`).status)
+	f := &feed{tenant: "a"}
+	f.write(t, base)
+	f.write(t, base)
+	points := fmt.Sprintf("%d points", feedSeries*len(f.acked))
+	probe := start(t, 1).Nodes[0]
+	eventually(t, func(t *assert.CollectT) { shell{node: probe}.run(t, "restore --from-bucket file://"+root, 0, points) })
+	for _, n := range lost.Nodes {
+		n.Kill()
+		require.NoError(t, n.Wipe())
+	}
+
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore --from-bucket file://"+root, 0, "1 tenant", points, "not in the bucket")
+	f.check(t, fresh)
+	require.Contains(t, call("GET", fresh.URL+"/admin/tenants/a", "").body, "4321")
+}
+
+func TestLongRangesAreAnsweredFromDownsampledPoints(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	first := time.Now().Add(-96 * time.Hour).Truncate(24 * time.Hour)
+	f := &feed{tenant: "a"}
+	var times []int64
+	for i := range 4 * 240 {
+		times = append(times, first.UnixMilli()+int64(i)*15_007)
+	}
+	require.Equal(t, 2, f.send(n.URL, times...).status/100)
+	ask := func(resolution string) (data, rest string) {
+		query := url.Values{
+			"query": {"max(increase(cpu.load[1h]))"}, "step": {"1h"}, "resolution": {resolution},
+			"start": {fmt.Sprint(first.Unix())}, "end": {fmt.Sprint(first.Add(6 * time.Hour).Unix())},
+		}
+		data, rest, _ = strings.Cut(call("GET", n.URL+"/api/v1/query_range?"+query.Encode(), "", "X-Scope-OrgID", "a").body, `"tidemark"`)
+		return data, rest
+	}
+	before, _ := ask("auto")
+	require.Contains(t, before, `"values"`)
+	eventually(t, func(t *assert.CollectT) {
+		data, rest := ask("auto")
+		require.Contains(t, rest, `"resolution":"1h"`)
+		require.Equal(t, before, data)
+	})
+	data, rest := ask("raw")
+	require.Equal(t, before, data)
+	require.NotContains(t, rest, "resolution")
+}
+
+func TestACopyOfAClusterOnTheSameBucketIsNoticed(t *testing.T) {
+	t.Parallel()
+	address := "file://" + t.TempDir()
+	original := start(t, 1, "--bucket", address).Nodes[0]
+	original.Stop()
+	disk := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, original.SaveDisk(disk))
+	require.NoError(t, original.Restart(t.Context()))
+	copied := start(t, 1, "--bucket", address).Nodes[0]
+	copied.Stop()
+	require.NoError(t, copied.RestoreDisk(disk))
+	require.NoError(t, copied.Restart(t.Context()))
+	eventually(t, func(t *assert.CollectT) {
+		for _, n := range []*localcluster.Node{original, copied} {
+			log, err := os.ReadFile(n.Log())
+			require.NoError(t, err)
+			require.Contains(t, string(log), "nothing is deleted from the bucket")
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -22,6 +23,7 @@ import (
 )
 
 const (
+	maxNamesBytes = 4 << 20
 	barrierWithin = 10 * time.Second
 	// sendWithin bounds how long a slow client keeps a partition's old files on the disk.
 	sendWithin = 6 * time.Hour
@@ -33,6 +35,7 @@ func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store) 
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
+		{Pattern: "POST /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 	}
 }
 
@@ -47,22 +50,25 @@ func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
 	}
-	snapshot := s.catalog.Snapshot()
-	clear(snapshot.Tokens)
-	clear(snapshot.Deleted)
-	rest.JSON(w, http.StatusOK, snapshot)
+	rest.JSON(w, http.StatusOK, backup.WithoutSecrets(s.catalog))
 }
 
+// partition leaves out the blocks that the request's body names.
 func (s server) partition(w http.ResponseWriter, r *http.Request, _ string) {
+	names, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxNamesBytes))
+	if err != nil {
+		rest.Fail(w, http.StatusBadRequest, "reading the names of the blocks to leave out: %v", err)
+		return
+	}
 	p, err := strconv.Atoi(r.PathValue("id"))
 	if err != nil || p < 0 || p >= s.catalog.Cluster().Partitions {
 		rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
-	} else if err := s.export(w, r, multiraft.Group(p)); err != nil {
+	} else if err := s.export(w, r, multiraft.Group(p), strings.Fields(string(names))); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
 	}
 }
 
-func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group) error {
+func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group, omit []string) error {
 	ctx, cancel := context.WithTimeout(r.Context(), barrierWithin)
 	defer cancel()
 	if _, err := s.host.Barrier(ctx, g); err != nil {
@@ -73,6 +79,8 @@ func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group
 		if err != nil {
 			return err
 		}
+		remote = slices.DeleteFunc(remote, func(b backup.RemoteBlock) bool { return slices.Contains(omit, b.Name) })
+		cp.Files = slices.DeleteFunc(slices.Clone(cp.Files), func(name string) bool { return slices.Contains(omit, name) })
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
 		w.Header().Set("Content-Type", "application/x-tar")
 		if backup.WriteArchive(w, cp, dir, remote...) != nil {

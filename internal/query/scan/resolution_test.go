@@ -86,6 +86,12 @@ func TestDownsampledPointsGiveTheSameBitsAsRawOnes(t *testing.T) {
 
 	// One late point is sealed and another is not. A third series goes on where its blocks end.
 	write(0, []model.Point{{T: firstHour + 30*hour + 7001, V: 1}})
+	// These are so many that their block is downsampled too.
+	var between []model.Point
+	for at := firstHour + 50*hour + 7001; at < firstHour+53*hour; at += 15_000 {
+		between = append(between, model.Point{T: at, V: 1})
+	}
+	write(6, between)
 	seal(t, sh)
 	write(2, []model.Point{{T: firstHour + 31*hour + 7001, V: 1}})
 	write(4, []model.Point{{T: firstHour + 72*hour + minute, V: 1}})

@@ -1,0 +1,194 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// A cluster's bucket has its blocks, each partition's list of them, and its catalog. That is
+// enough to restore all but the points that had not been sealed, when every disk is lost.
+
+const (
+	catalogsFolder = "catalogs"
+	// catalogSaveInterval bounds how often a catalog that keeps changing is saved.
+	catalogSaveInterval = 10 * time.Second
+	catalogSaveTimeout  = 5 * time.Minute
+)
+
+// WithoutSecrets returns the catalog as it goes into backups and buckets.
+func WithoutSecrets(c *catalog.Catalog) catalog.Snapshot {
+	snapshot := c.Snapshot()
+	clear(snapshot.Tokens)
+	clear(snapshot.Deleted)
+	return snapshot
+}
+
+// A CatalogSaver keeps a copy of the catalog in the cluster's bucket.
+type CatalogSaver struct {
+	Catalog *catalog.Catalog
+	Bucket  bucket.Bucket
+	// Leading reports whether this node leads the catalog's group. No other saves it.
+	Leading func() bool
+	Logger  *slog.Logger
+}
+
+// Run works until ctx ends.
+func (s CatalogSaver) Run(ctx context.Context) error {
+	var saved uint64
+	var failing bool
+	for clock.Sleep(ctx, catalogSaveInterval) {
+		version := s.Catalog.Version()
+		if version == saved || !s.Leading() {
+			continue
+		}
+		err := s.save(ctx)
+		if err == nil {
+			saved = version
+		} else if !failing && ctx.Err() == nil {
+			s.Logger.Warn("cannot save the catalog in the bucket, and will try again", "error", err)
+		}
+		failing = err != nil
+	}
+	return nil
+}
+
+func (s CatalogSaver) save(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catalogSaveTimeout)
+	defer cancel()
+	if err := s.Catalog.Sync(ctx); err != nil {
+		return err
+	}
+	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: WithoutSecrets(s.Catalog)})
+	if err != nil {
+		return err
+	}
+	return bucket.WriteRecord(ctx, s.Bucket, path.Join(catalogsFolder, blockstore.ClusterFolder(s.Catalog.Cluster().ID)), data)
+}
+
+// findCatalog returns that of the cluster with the given ID or, with none, of the only cluster that has tenants.
+func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manifest, error) {
+	names, err := from.List(ctx, catalogsFolder)
+	if err != nil {
+		return Manifest{}, err
+	}
+	var found Manifest
+	var choices []string
+	for _, name := range names {
+		if strings.HasSuffix(name, ".tmp") || (cluster != "" && name != cluster) {
+			continue
+		}
+		data, err := bucket.ReadRecord(ctx, from, path.Join(catalogsFolder, name))
+		if err != nil {
+			return Manifest{}, err
+		}
+		var m Manifest
+		if err := json.Unmarshal(data, &m); err != nil || m.Format != formatVersion {
+			return m, fmt.Errorf("the catalog of cluster %s has format %d, and this build reads %d", name, m.Format, formatVersion)
+		}
+		if len(m.Catalog.Tenants) > 0 {
+			found = m
+			choices = append(choices, fmt.Sprintf("%s (tenants: %d, last changed %s)", name, len(m.Catalog.Tenants), m.Began.Format(time.RFC3339)))
+		}
+	}
+	switch len(choices) {
+	case 0:
+		return found, errors.New("the bucket has no such cluster with tenants; give the URL that its nodes had as --bucket")
+	case 1:
+		return found, nil
+	}
+	return found, fmt.Errorf("several clusters use the bucket; choose one with --cluster-id: %s", strings.Join(choices, ", "))
+}
+
+// RestoreBucket is Restore for what a cluster has left in its bucket, which it only reads.
+func RestoreBucket(ctx context.Context, from bucket.Bucket, cluster string, to client.Cluster, only []string, progress Progress) (Restored, error) {
+	m, err := findCatalog(ctx, from, cluster)
+	if err != nil {
+		return Restored{}, err
+	}
+	source := m.Catalog.InitialCluster.Cluster
+	r := &restore{Manifest: m, to: to}
+	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
+		if err := r.replayLists(ctx, from, blockstore.PartitionFolder(source.ID, p), p, users); err != nil {
+			return fmt.Errorf("partition %d: %w", p, err)
+		}
+		return nil
+	}
+	return r.run(ctx, source.Partitions, only, progress)
+}
+
+// replayLists replays a partition's latest list. One that was reset or recovered also has a list from before that.
+func (r *restore) replayLists(ctx context.Context, from bucket.Bucket, folder string, p model.Partition, users []*tenant.Tenant) error {
+	objects, err := from.List(ctx, folder)
+	if err != nil {
+		return err
+	}
+	for _, name := range block.LatestLists(objects) {
+		state, err := bucket.ReadRecord(ctx, from, path.Join(folder, name))
+		if err != nil {
+			return err
+		}
+		replica, err := downloadReplica(ctx, from, folder, p, state)
+		if err != nil {
+			return err
+		}
+		if err := r.replayReplica(ctx, replica, users); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func downloadReplica(ctx context.Context, from bucket.Bucket, folder string, p model.Partition, state []byte) (*tempReplica, error) {
+	list, err := shard.SnapshotBlocks(state)
+	if err != nil {
+		return nil, err
+	}
+	return newTempReplica(p, func(dir vfs.FS, store *shard.Store) (func(), error) {
+		for _, m := range list.Blocks {
+			if err := download(ctx, from, folder, m, dir); err != nil {
+				return nil, fmt.Errorf("block %s: %w", m.Name, err)
+			}
+		}
+		sh, err := store.Open(p, dir, state)
+		if err != nil {
+			return nil, err
+		}
+		return sh.Close, nil
+	})
+}
+
+func download(ctx context.Context, from bucket.Bucket, folder string, m *block.Meta, dir vfs.FS) error {
+	body, err := from.Get(ctx, path.Join(folder, m.Name), 0, m.Size)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	hash := xxh3.New()
+	if err := unpack(io.TeeReader(body, hash), dir, m.Name); err != nil {
+		return err
+	}
+	if hash.Sum128() != m.Hash {
+		return bucket.ErrDamaged
+	}
+	return nil
+}

@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// An EarlierArchive is the same partition's archive in another backup. A block's name stands for one content
+// for ever, so a backup need not copy the blocks that are there.
+type EarlierArchive struct {
+	// Backup is the name of a backup that is beside this one.
+	Backup string `json:"backup"`
+	SHA256 string `json:"sha256"`
+	// Blocks are those that are needed from it.
+	Blocks []string `json:"blocks"`
+}
+
+// loadEarlier returns, by partition, where the blocks of a backup are. With no name it returns none.
+func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partition][]EarlierArchive, error) {
+	if name == "" {
+		return nil, nil
+	}
+	base, err := loadManifest(ctx, to.Sibling(name))
+	if err != nil {
+		return nil, fmt.Errorf("--since %s must name a backup beside the new one: %w", name, err)
+	}
+	byPartition := map[model.Partition][]EarlierArchive{}
+	for p, a := range base.Archives {
+		byPartition[model.Partition(p)] = append(a.Earlier, EarlierArchive{Backup: name, SHA256: a.SHA256, Blocks: a.Blocks})
+	}
+	return byPartition, nil
+}
+
+// copyArchive stores a partition, but for the blocks that earlier archives have. It relies on none that has been deleted.
+func copyArchive(ctx context.Context, node client.Cluster, p model.Partition, earlier []EarlierArchive, to Store) (Archive, error) {
+	earlier = slices.DeleteFunc(slices.Clone(earlier), func(e EarlierArchive) bool {
+		r, err := to.Sibling(e.Backup).Open(ctx, archiveName(p))
+		return err != nil || r.Close() != nil
+	})
+	var omit []string
+	for _, e := range earlier {
+		omit = append(omit, e.Blocks...)
+	}
+	body, err := openArchive(ctx, node, p, omit...)
+	if err != nil {
+		return Archive{}, err
+	}
+	defer body.Close()
+	var start bytes.Buffer
+	needed, err := neededBlocks(io.TeeReader(body, &start))
+	if err != nil {
+		return Archive{}, err
+	}
+	a, err := put(ctx, to, archiveName(p), io.MultiReader(&start, body))
+	for _, e := range earlier {
+		e.Blocks = slices.DeleteFunc(slices.Clone(e.Blocks), func(name string) bool { return !slices.Contains(needed, name) })
+		if len(e.Blocks) > 0 {
+			a.Earlier = append(a.Earlier, e)
+		}
+	}
+	a.Blocks = slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(omit, name) })
+	return a, err
+}
+
+// neededBlocks reads the state with which an archive begins, and returns the names of its blocks.
+func neededBlocks(r io.Reader) (names []string, _ error) {
+	archive := tar.NewReader(r)
+	if _, err := archive.Next(); err != nil {
+		return nil, err
+	}
+	state, err := io.ReadAll(archive)
+	if err != nil {
+		return nil, err
+	}
+	list, err := partition.SnapshotBlocks(state)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range list.Blocks {
+		names = append(names, m.Name)
+	}
+	return names, nil
+}
+
+// unpackEarlier puts into dir the blocks that are needed from earlier archives.
+func unpackEarlier(ctx context.Context, from Store, p model.Partition, earlier []EarlierArchive, dir vfs.FS) error {
+	for _, e := range earlier {
+		body, err := from.Sibling(e.Backup).Open(ctx, archiveName(p))
+		if err == nil {
+			_, err = readChecked(body, &e.SHA256, dir, func(name string) bool { return slices.Contains(e.Blocks, name) })
+			_ = body.Close()
+		}
+		if err != nil {
+			return fmt.Errorf("it needs the backup %s beside it: %w", e.Backup, err)
+		}
+	}
+	return nil
+}
