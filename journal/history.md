@@ -142,6 +142,7 @@ In a folder, two nodes that put one object shared a temporary name, and one coul
 
 - **Damaged pieces outlived the fault.** A read dropped the damaged piece that it met and failed, but the pieces that it had fetched for other blocks stayed in the cache. After the bucket was mended, each block failed one more query.
   The test with real processes found it. The simulation had been excusing it, and no longer does. A read now drops every damaged block's pieces and tries each once more.
+- **A read inherited an old failure.** Now and then the simulation had a read refused after the bucket was back: it had joined a fetch that began during the outage. A read now fails only for a fetch that is no older than itself.
 - **The first builder decoded a whole series at once,** where the old merge had streamed. One dense series could have filled a node. It now halves the range of time until a slice fits in 32 MiB.
 - **It also held every series of a day in memory,** which for a tenant whose series all live briefly is millions. Periods and merges are now bounded by the series that begin in them. Both of these were found by reading, not by a test.
 - **The first test of a slow repair passed without the fix,** because the replica already had every file and so never asked for one. With one file to fetch it fails as the review said. The receiver now sends keepalives, and a replica that is only behind hashes nothing.

@@ -89,14 +89,16 @@ func (s *Store) evictPiece(id pieceID, f *file) {
 
 // A fetch is one piece on its way from the bucket. It outlasts the readers that wait for it.
 type fetch struct {
-	done chan struct{}
-	err  error
+	began time.Duration
+	done  chan struct{}
+	err   error
 }
 
 // Fetch brings the pieces that some reads have missed into the cache, all at once. It fails
 // with ErrUnavailable if the bucket fails, or sends none of them for a few seconds.
 func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
-	if int64(s.cfg.Clock.Mono()) < s.failFastUntil.Load() && len(misses) > 0 {
+	began := s.cfg.Clock.Mono()
+	if int64(began) < s.failFastUntil.Load() && len(misses) > 0 {
 		select {
 		case s.fetches <- struct{}{}:
 			s.startFetch(misses[0].piece) // This finds out when the bucket is back.
@@ -122,13 +124,14 @@ func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 			pending = append(pending, s.startFetch(misses[0].piece))
 			misses = misses[1:]
 		case <-done:
-			if err := pending[0].err; err != nil {
+			// A fetch that began earlier may have met an outage that is over. The caller will miss that piece again.
+			if err := pending[0].err; err != nil && pending[0].began >= began {
 				return fmt.Errorf("%w: %v", ErrUnavailable, err)
 			}
 			pending = pending[1:]
 			timeout.Reset(maxWait)
 		case <-timeout.C:
-			s.failFast()
+			s.failFast(s.cfg.Clock.Mono())
 			return fmt.Errorf("%w: the bucket is not answering", ErrUnavailable)
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -137,7 +140,9 @@ func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 	return nil
 }
 
-func (s *Store) failFast() { s.failFastUntil.Store(int64(s.cfg.Clock.Mono() + failFastFor)) }
+func (s *Store) failFast(from time.Duration) {
+	s.failFastUntil.Store(max(s.failFastUntil.Load(), int64(from+failFastFor)))
+}
 
 // startFetch takes over an element of s.fetches. If the piece is on its way already, it returns that fetch.
 func (s *Store) startFetch(id pieceID) *fetch {
@@ -147,10 +152,10 @@ func (s *Store) startFetch(id pieceID) *fetch {
 		<-s.fetches
 		return f
 	}
-	f := &fetch{done: make(chan struct{})}
+	f := &fetch{began: s.cfg.Clock.Mono(), done: make(chan struct{})}
 	s.fetching[id] = f
 	go func() {
-		f.err = s.fetchPiece(id)
+		f.err = s.fetchPiece(id, f.began)
 		s.mu.Lock()
 		delete(s.fetching, id)
 		s.mu.Unlock()
@@ -160,17 +165,16 @@ func (s *Store) startFetch(id pieceID) *fetch {
 	return f
 }
 
-func (s *Store) fetchPiece(id pieceID) error {
+func (s *Store) fetchPiece(id pieceID, began time.Duration) error {
 	if s.pieces.Contains(id) {
 		return nil
 	}
-	began := s.cfg.Clock.Mono()
 	offset, length := id.bounds()
 	data, err := id.block.readBucket(s.running, offset, length)
 	if err != nil {
 		// A missing object is no fault of the bucket's: a replica that is behind may ask for one that has been replaced.
 		if !errors.Is(err, fs.ErrNotExist) {
-			s.failFast()
+			s.failFast(began)
 		}
 		return err
 	}
