@@ -354,3 +354,8 @@ It is 12 s again, and all four runs passed. The longer breach does no harm.
 
 **Names in the simulation of alerts** (f4ebd67). This reader renamed them. Seeds 1 to 4 tell the same story before and after, and the fault `widen`, now `reshard`, keeps its place in the sorted deck, so seeds draw the same plans.
 The three tests that this reader tightened have had no second reader.
+
+## A rule that was set aside is tried again on the second
+
+Since 09f37dc windows start at fixed moments, so a pause of 5 minutes ends exactly as a window starts and no longer just after. In the ruler's scenario `set-aside` the two retries each
+come one window sooner, and the alerts resolve at 990 and 1,004 s and not at 1,010 and 1,024. Nothing else in it changed. It has had no second reader.
