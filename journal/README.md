@@ -73,6 +73,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |
 | [Where does history live?](history.md) | In shared blocks, sealed by position in the log | Files of each replica's own (ab3d8f4); sealing by timestamp |
 | [How to delete from files that never change?](deleting.md) | A tombstone that ends the period | Sequence numbers on points; a new number or layout for a later tenant |
+| [How to list labels among a million dead series?](label-listings.md) | A row for each label, and one live series as proof | Skipping through postings; lifetimes by groups of slots |
 | [How many indexes?](series-index.md) | One for each tenant and node | One for each partition (9c16ed8) |
 
 ## Sharing a cluster

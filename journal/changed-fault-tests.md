@@ -253,6 +253,8 @@ in the scenario `series-limit`. For any other tenant it is still a false page. T
 That demand is now `TestAReplicaThatHasDroppedATombstoneIgnoresAListThatIsNotPurged`, which brings the case about every time, and fails without the check that it guards. The seeds, faults and checks of answers are unchanged.
 The older test of sealing shares that simulation, and draws the same numbers as before. It now also demands that no tombstone is left. [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged these.
 
+`TestALaterTenantOfADeletedNameStartsEmpty` had not failed, but it raced a stall of 20 s against a wait of 15 s. It now ends the stall itself, and also demands that writes get 503 meanwhile. A second reader has yet to judge these.
+
 ## A second reader of the safety fixes
 
 Its author had written none of these changes.

@@ -28,6 +28,6 @@ The explanation of a watermark kept one trouble of each kind, and an abandoned u
 `TestATenantFreesAPrometheusThatIsStuckOnTheSeriesLimit` repeats the story with a real Prometheus, Alertmanager and browser, and with only the tenant's token. It runs the command that it finds in the alert.
 
 The Alerts page said "Not evaluated yet" above an alert that was firing, and nothing of the host that was waiting. Each rule now reports how far it has been judged, and which series it awaits.
-The first screenshot of that listed 74 awaited series where one was expected: a backfill had made every healthy host look as if it were catching up.
+The first screenshot of that listed 74 awaited series where one was expected: a backfill had made every healthy host look as if it were catching up. A backfill no longer does.
 
 **Left.** A refused backfill raises no alert, since it holds no watermark. If several senders are stuck, the alert names the latest.

@@ -131,15 +131,18 @@ func TestALaterTenantOfADeletedNameStartsEmpty(t *testing.T) {
 	eventually(t, func(c *assert.CollectT) { require.Len(c, listOf(t, n, "a", "label/__name__/values"), 4) })
 
 	// The deletion begins while a partition of the tenant is stalled, and ends by itself afterwards.
+	stalled := statusOfTenant(t, n, "a").PartitionIDs[0]
 	stall := func(seconds int) {
-		order := fmt.Sprintf(`{"stall_partition": %d, "seconds": %d}`, statusOfTenant(t, n, "a").PartitionIDs[0], seconds)
+		order := fmt.Sprintf(`{"stall_partition": %d, "seconds": %d}`, stalled, seconds)
 		require.Equal(t, 2, call("POST", n.URL+"/admin/faults", order).status/100)
 	}
 	shell{node: n}.run(t, "tenant delete a", 3, "2 rules", "--yes")
-	stall(20)
+	stall(3600)
 	require.Equal(t, http.StatusServiceUnavailable, call("DELETE", n.URL+"/admin/tenants/a", "").status)
 	require.Equal(t, http.StatusNotFound, call("GET", n.URL+"/admin/tenants/a", "").status)
 	require.Zero(t, countPoints(t, n, "a", "cpu.load"))
+	require.Equal(t, http.StatusServiceUnavailable, old.send(n.URL, time.Now().UnixMilli()).status)
+	stall(1)
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/tenants/a", "{}").status)
 	})
