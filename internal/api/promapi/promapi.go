@@ -48,11 +48,12 @@ type Config struct {
 type api struct {
 	Config
 	helpers chan struct{}
+	chunks  *chunks
 }
 
 // Routes returns the endpoints.
 func Routes(cfg Config) []rest.Route {
-	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2)}
+	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2), &chunks{}}
 	var routes []rest.Route
 	for _, e := range []struct {
 		path  string
@@ -103,7 +104,7 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 		// The answer's memory is the tenant's until it has been sent.
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
-		q := newRequest(ctx, w, r, tenant)
+		q := a.newRequest(ctx, w, r, tenant)
 		partial := q.boolean("partial_response", true)
 		answer, err := serve(q)
 		switch _, tooLarge := errors.AsType[*http.MaxBytesError](err); {

@@ -38,9 +38,12 @@ type request struct {
 	err    error
 }
 
-func newRequest(ctx context.Context, w http.ResponseWriter, r *http.Request, tenant string) *request {
+func (a api) newRequest(ctx context.Context, w http.ResponseWriter, r *http.Request, tenant string) *request {
 	r.Body = http.MaxBytesReader(w, r.Body, maxForm)
-	err := r.ParseForm()
+	err := a.chunks.awaitBody(r)
+	if err == nil {
+		err = r.ParseForm()
+	}
 	if err == nil {
 		err = r.ParseMultipartForm(maxForm)
 		if errors.Is(err, http.ErrNotMultipart) {
