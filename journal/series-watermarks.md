@@ -83,6 +83,10 @@ Each of these was a false page or a false resolution in a test, unless it says o
   Where most of a tenant's series do change, one recent change now suffices. Series that end when they are younger still can hold a small tenant for 10 minutes. 11 of 300 mixed runs fail for such a roll call, with no false page.
 - **Holds as protobuf messages** took a tenth of an overloaded cluster's processor time. By hand, a crowded tick decodes in 0.23 ms and not 1.23 (d03d727 has the loser).
 
+**Still open.** At 6ab8152, one of 3,000 seeds of `TestSimulation` (2458) has an early watermark. Its senders each know one node, and nodes are wiped more than ten times in 80 s.
+One sender fails for 70 s across three successors of its node, and its hold runs out. We have not found the cause: counting the successors' series on the roll did not help.
+The same build had no false page in 3,000 seeds of lost answers and 809 mixed runs.
+
 ## Did it get simpler?
 
 To explain, yes: 17 rows on the page for people on call became five rules. Gone are the pins and their merging, the chain of refusals and most of the signs of a load balancer.
