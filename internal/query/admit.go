@@ -122,6 +122,7 @@ func (r *read) wait(ctx context.Context, queue *scheduler.Queue, claim scheduler
 	claim.Background = r.options.Background
 	if claim.Background {
 		claim.MaxWait = 0
+		claim.Interactive = false
 	}
 	permit, err := queue.Acquire(ctx, claim)
 	if err != nil {
@@ -141,7 +142,7 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 	// The class is 0 if the cost is not known, and then one more for each factor of eight.
 	class := (bits.Len64(uint64(cost/largeQuery)) + 2) / 3
 	leave, err = r.wait(ctx, r.queues.perTenant, scheduler.Claim{
-		Flow: scheduler.Flow{Group: class}, Limit: max(2, int64(8)>>class), MaxWait: scheduler.MaxQueryWait, BeforeWaiting: r.releasePermit,
+		Flow: scheduler.Flow{Group: class}, Limit: max(2, int64(8)>>class), MaxWait: scheduler.MaxQueryWait, Interactive: true, BeforeWaiting: r.releasePermit,
 	})
 	if err != nil {
 		return nil, err
@@ -161,7 +162,7 @@ func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 	}
 	r.leaveAdmission()
 	return r.wait(ctx, r.queues.perTenant, scheduler.Claim{
-		Flow: scheduler.Flow{Group: sandboxGroup}, Limit: int64(r.sandboxes.perTenant), MaxWait: scheduler.MaxQueryWait,
+		Flow: scheduler.Flow{Group: sandboxGroup}, Limit: int64(r.sandboxes.perTenant), MaxWait: scheduler.MaxQueryWait, Interactive: true,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"container/heap"
 	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -74,13 +75,18 @@ func (q *Queue) pause(f *flow) time.Duration {
 		return 0
 	}
 	cores := q.scheduler.Cores()
-	return max(f.pause(cores), f.class.pause(cores))
+	forAll := f.class.pause(cores)
+	if forAll > 0 {
+		f.class.delayedUntil = q.now + recentPeriod
+	}
+	return max(f.pause(cores), forAll)
 }
 
 // isPaced reports whether a flow is paced just now, and if so sets the rates that it and its class are allowed.
 //
 // A tenant is entitled to twice its usual usage, and to a quarter of what all the others use together, so that none is
-// paced for being large. Background work is also paced as a whole, since catching up takes only a little from each tenant.
+// paced for being large. Background work and large queries are also paced as a whole, since many modest tenants
+// can make a flood together.
 func (q *Queue) isPaced(f *flow) bool {
 	others := q.foreground.usage
 	if !f.Background {
@@ -91,7 +97,7 @@ func (q *Queue) isPaced(f *flow) bool {
 	}
 	extra := spare(q.scheduler.Cores(), q.cfg.spareShare, q.pressure)
 	f.rate = max(2*f.usual, f.class.minus(f.usage).recent/4) + extra
-	q.background.rate = 2*q.background.usual + backgroundShares*extra
+	f.class.rate = 2*f.class.usual + classShares*extra
 	return true
 }
 
@@ -99,7 +105,7 @@ func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.advance(q.now, q.pressure)
 	paced := q.isPaced(f)
 	f.charge(cost, paced)
-	f.class.charge(cost, paced && f.Background)
+	f.class.charge(cost, paced && (f.Background || q.cfg.pacesAll))
 	if f.Background {
 		cost *= backgroundWeight
 	}
@@ -174,17 +180,41 @@ func (q *Queue) tooLong(f *flow, limit int) bool {
 
 // refuseLate keeps the queue of an overloaded flow short.
 func (q *Queue) refuseLate(f *flow) {
-	for q.now < f.overloadedUntil && len(f.waiters) > 0 && f.waiters[0].MaxWait > 0 && q.now-f.waiters[0].since > shortWait {
-		q.refuse(f.waiters[0])
+	for len(f.waiters) > 0 && q.isLate(f.waiters[0]) {
+		w := f.waiters[0]
+		if !w.Interactive {
+			f.overloadedUntil = q.now + overloadedFor
+		}
+		q.answer(w, w.refusal())
 	}
 }
 
-// refuse removes a waiter. A client that gives up after a long wait is as much a sign of overload as a refusal.
-func (q *Queue) refuse(w *waiter) {
-	if q.now-w.since > shortWait {
-		w.flow.overloadedUntil = q.now + overloadedFor
+func (q *Queue) isLate(w *waiter) bool {
+	patience := shortWait
+	if w.Interactive {
+		patience = overdue
 	}
-	q.answer(w, w.refusal())
+	return w.MaxWait > 0 && q.now-w.since > patience && q.isOverloaded(w.flow)
+}
+
+func (q *Queue) isOverloaded(f *flow) bool {
+	return q.now < f.overloadedUntil || (f.waiters[0].Interactive && len(f.waiters) >= backedUp)
+}
+
+// nextOf returns the waiter of a flow that is to be served next, or nil. Only newcomers get Interactive claims refused,
+// so that a burst of them is served in full.
+func (q *Queue) nextOf(f *flow) *waiter {
+	if !f.waiters[0].Interactive {
+		q.refuseLate(f)
+	}
+	if len(f.waiters) == 0 {
+		return nil
+	}
+	first := f.waiters[0]
+	if first.Interactive && q.now-first.since > stale && q.isOverloaded(f) {
+		return slices.MaxFunc(f.waiters, func(a, b *waiter) int { return cmp.Compare(a.arrival, b.arrival) })
+	}
+	return first
 }
 
 func (w *waiter) refusal() error {
@@ -226,12 +256,11 @@ func (q *Queue) dispatch() {
 	wait := reviewEvery
 	for f := q.next(); f != nil; f = q.next() {
 		f.advance(q.now, q.pressure)
-		q.refuseLate(f)
-		if len(f.waiters) == 0 {
+		w := q.nextOf(f)
+		if w == nil {
 			q.reconsider(f)
 			continue
 		}
-		w := f.waiters[0]
 		pause := q.pause(f)
 		if pause == 0 && q.fits(f, &w.Claim) {
 			w.permit = q.grant(f, &w.Claim)

@@ -27,7 +27,7 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 	s.noteReader(tenant)
 	permit, err := s.small.Acquire(ctx, Claim{
 		Flow: Flow{Tenant: tenant, Background: background, Group: parsing}, Limit: int64(max(1, s.Cores()/4)),
-		MaxWait: maxStartWait, cost: costPerQuery,
+		MaxWait: maxStartWait, Interactive: true, cost: costPerQuery,
 	})
 	began := s.clock.Mono()
 	return func() { permit.settle(s.clock.Mono() - began) }, err
@@ -36,7 +36,7 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 // AdmitQuery waits until a query may start, and returns a function that makes room for the next. That happens by
 // itself after queryHold, and the function may be called more than once.
 func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func(), err error) {
-	permit, err := s.queries.Acquire(ctx, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait})
+	permit, err := s.queries.Acquire(ctx, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true})
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,10 @@ const (
 	// For overloadedFor after a tenant has had a request refused, its others are refused once they have waited
 	// shortWait. Some will be refused in any case, and a long queue would only make the rest late as well.
 	overloadedFor, shortWait = 10 * time.Second, time.Second
+	// An Interactive flow is backed up once backedUp claims wait. Fewer may be only so many clients that each wait for
+	// their answer, whom serving the newest first would starve. Claims that have waited stale are then passed over, and
+	// from overdue on a newcomer has them refused.
+	backedUp, stale, overdue = 256, 250 * time.Millisecond, 2 * time.Second
 	// While both kinds wait, background work gets one part of the time, and other work backgroundWeight parts. It is
 	// never starved, or one tenant's dashboards could stop everyone's alerts.
 	backgroundWeight = 4
@@ -48,6 +52,8 @@ type QueueConfig struct {
 	favoursUsual bool
 	// paces, unless nil, says whether a tenant is to be paced, given the usage of the other tenants' foreground work.
 	paces func(others usage) bool
+	// pacesAll paces all foreground work together too, as background work always is.
+	pacesAll bool
 	// spareShare is the share of a saturated node that a paced tenant gets.
 	spareShare float64
 }
@@ -72,6 +78,9 @@ type Claim struct {
 	MaxWait time.Duration
 	// MaxWaiting, unless it is 0, is how many of the flow's claims may wait.
 	MaxWaiting int
+	// Interactive says that somebody is waiting for the answer, and that a late one is worth little. Once such a flow is
+	// backed up, its newest claim goes first, so that some answers are prompt and not all late.
+	Interactive bool
 	// BeforeWaiting, unless nil, is called if the claim is not granted at once.
 	BeforeWaiting func()
 
@@ -232,7 +241,9 @@ func (q *Queue) acquireAndUnlock(ctx context.Context, c Claim) (Permit, error) {
 	waits := w.position >= 0
 	if waits {
 		f.delayedUntil = q.now + recentPeriod
-		f.class.delayedUntil = f.delayedUntil
+		if !q.cfg.pacesAll {
+			f.class.delayedUntil = f.delayedUntil
+		}
 	}
 	q.mu.Unlock()
 	if waits && c.BeforeWaiting != nil {
@@ -268,7 +279,11 @@ func (q *Queue) await(ctx context.Context, w *waiter) error {
 	q.lock()
 	defer q.mu.Unlock()
 	if w.position >= 0 {
-		q.refuse(w)
+		// A client that gives up after a long wait is as much a sign of overload as a refusal.
+		if q.now-w.since > shortWait {
+			w.flow.overloadedUntil = q.now + overloadedFor
+		}
+		q.answer(w, w.refusal())
 		q.reconsider(w.flow)
 		q.dispatch()
 	}

@@ -211,7 +211,7 @@ func TestPermitsAreNotLostToClaimsThatGiveUp(t *testing.T) {
 // ask is a large query, of which two may run at once. It says how long it waited.
 func ask(ctx context.Context, q *scheduler.Queue, flow scheduler.Flow, takes time.Duration) (time.Duration, error) {
 	began := time.Now()
-	permit, err := q.Acquire(ctx, scheduler.Claim{Flow: flow, Limit: 2, MaxWait: scheduler.MaxQueryWait})
+	permit, err := q.Acquire(ctx, scheduler.Claim{Flow: flow, Limit: 2, MaxWait: scheduler.MaxQueryWait, Interactive: true})
 	waited := time.Since(began)
 	if err != nil {
 		return waited, err
@@ -258,32 +258,39 @@ func TestClientsThatWaitForTheirAnswersAreServedInTurn(t *testing.T) {
 	})
 }
 
-// There is room for 1,200 queries in a minute.
+// There is room for 600 queries in 30 s. The milder the overload, the later the queue is backed up, and the less of the time.
 func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
-	for times, least := range map[int]int{10: 950, 5: 680, 2: 400} {
+	for _, c := range []struct {
+		times, prompt   int
+		soonest, latest float64 // of the refusals
+	}{{10, 557, 1.95, 2.05}, {5, 430, 2.5, 3.3}, {2, 270, 6.3, 13}} {
 		withRoom(t, 0, func(t *testing.T, q *scheduler.Queue) {
-			var answered, prompt atomic.Int64
+			var prompt atomic.Int64
 			var queries sync.WaitGroup
-			for range 1200 * times {
+			for range 600 * c.times {
 				queries.Go(func() {
-					waited, err := ask(t.Context(), q, scheduler.Flow{}, 100*time.Millisecond)
-					if err != nil {
+					if waited, err := ask(t.Context(), q, scheduler.Flow{}, 100*time.Millisecond); err != nil {
 						assert.ErrorIs(t, err, scheduler.ErrFull)
-						assert.GreaterOrEqual(t, waited, time.Second)
-						return
-					}
-					answered.Add(1)
-					if waited <= time.Second {
+						assert.True(t, c.soonest <= waited.Seconds() && waited.Seconds() <= c.latest, "%v: refused after %v", c, waited)
+					} else if waited < 50*time.Millisecond {
 						prompt.Add(1)
 					}
 				})
-				time.Sleep(50 * time.Millisecond / time.Duration(times))
+				time.Sleep(50 * time.Millisecond / time.Duration(c.times))
 			}
 			queries.Wait()
-			require.GreaterOrEqual(t, int(answered.Load()), 1200)
-			require.GreaterOrEqual(t, int(prompt.Load()), least, times)
+			require.GreaterOrEqual(t, int(prompt.Load()), c.prompt, c)
 		})
 	}
+}
+
+func TestAShortQueueRefusesOnlyTheHopeless(t *testing.T) {
+	withRoom(t, 0, func(t *testing.T, q *scheduler.Queue) {
+		_, _ = q.TryAcquire(scheduler.Claim{Size: 2})
+		waited, err := ask(t.Context(), q, scheduler.Flow{}, time.Second)
+		require.ErrorIs(t, err, scheduler.ErrFull)
+		require.Equal(t, scheduler.MaxQueryWait, waited)
+	})
 }
 
 // There is room for 240 queries in a minute, and clients give up after 10 s.

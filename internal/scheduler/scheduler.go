@@ -57,8 +57,9 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 		paces:  s.hasSeveralReaders, spareShare: readShare,
 	})
 	s.large = s.NewQueue(QueueConfig{
-		window: func(float64) int64 { return max(1, int64(m.Cores())-s.small.used.Load()) },
-		paces:  s.hasSeveralReaders, spareShare: readShare,
+		window:   func(float64) int64 { return max(1, int64(m.Cores())-s.small.used.Load()) },
+		pacesAll: true,
+		paces:    s.hasSeveralReaders, spareShare: readShare,
 	})
 	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
 	s.writes = s.NewQueue(QueueConfig{Room: writeBytes, window: s.writeWindow, favoursUsual: true, paces: hasSettledWriters, spareShare: writeShare})

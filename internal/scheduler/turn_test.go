@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -194,6 +195,35 @@ func TestOnlyLongJobsOfferTheirProcessorToOtherThreads(t *testing.T) {
 		n.work("t", false, 1000, &meter{})
 		require.Greater(t, n.yields.Load(), int64(500))
 	})
+}
+
+func TestManyModestTenantsTogetherAreAFlood(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		n.pressure.Store(100)
+		done := &meter{}
+		for i := range 200 {
+			go n.work(fmt.Sprint(i), false, 1<<30, done)
+		}
+		time.Sleep(time.Second)
+		require.Less(t, busy(done)[0], 1.0)
+	})
+}
+
+func TestQueriesStartFewAtATimeOnlyWhileProcessorsAreShort(t *testing.T) {
+	for pressure, want := range map[int64]time.Duration{0: 0, 100: 40 * time.Millisecond} {
+		withCores(t, 8, func(n node) {
+			n.pressure.Store(pressure)
+			for range 20 {
+				go n.AdmitQuery(n.ctx, "stuck")
+			}
+			synctest.Wait()
+			began := time.Now()
+			leave, err := n.AdmitQuery(n.ctx, "other")
+			require.NoError(t, err)
+			require.Equal(t, want, time.Since(began))
+			leave()
+		})
+	}
 }
 
 func TestRulesThatCatchUpLeaveABusyMachineToOthers(t *testing.T) {

@@ -12,8 +12,8 @@ const (
 	delayedLearning = 1.0 / 8
 	// A tenant is paced only once it is burstPerCore, for each core, beyond its allowed rate.
 	burstPerCore = 100 * time.Millisecond
-	// All background work together has as much of the spare processor time as backgroundShares tenants.
-	backgroundShares = 4
+	// A class that is paced as a whole has as much of the spare processor time as classShares tenants.
+	classShares = 4
 	// No bound is divided by a pressure lower than minPressure.
 	minPressure = 1.0 / 256
 )
