@@ -54,6 +54,8 @@ Milliseconds, the best and the median of three alternating rounds.
 | `quantile(0.5, used)`, which is still on one core | 289, 309 | 327, 328 | gathered |
 | `histogram_quantile` of a sum of 500 native histograms' rates | 768, 851 | 151, 212 | mixed |
 
+On three real nodes, a sum of 25,700 rates took 41 to 51 ms alone, 89 to 117 ms joined to one series for each host, and 52 to 60 ms with `and`. All three gave the same bits.
+
 A surprise: with the join on the nodes, the `topk` row still took 307 ms, and most of it was the `topk`. It built a heap for each pod and step, although hardly any pod has two series.
 A group is now ranked only once it has more than k.
 

@@ -21,6 +21,9 @@ Microseconds for one series (`BenchmarkSeries`), the fastest and the median of n
 That wins back about two thirds of what exactness cost a rate. A cheaper test for huge values in the exact sum gained nothing (0.56 against 0.59 µs a row), and was dropped. Vector instructions might
 save a tenth of a scan, but need a second copy of the sum in assembly, and were not tried.
 
+**On real nodes** (three of them on eight cores of a busy machine, one run, three tries a second apart), a sum of the rates of 25,700 series took 41 to 51 ms. A sum of 257,000 series took 368, 336 and 1,338 ms.
+Scaled up, 100,000 series just meet their 200 ms, and **a million miss their 500**. We did not find out why the third try was slow.
+
 ## Reusing the steps behind the watermark
 
 A refreshed panel could keep its old steps and compute only the newest. To be exactly right, every partition would have to remember, for each tenant, the oldest timestamp written or deleted since any log index that a cache might hold.
