@@ -22,12 +22,14 @@ A request then makes a few batches however wide its tenant is, and its series li
 
 The first two rows ran while the host was busy, so they say only that there was no room to spare. The third and fourth can be compared: with 8 the cluster fell behind, and with 1 it did not.
 
-We had expected 8 to be enough, and wanted it, because a tenant of the default size would then have been hashed exactly as before. **We chose 2.** With 1, the metric would have no say in a series' partition, and a target that mints millions of series would put them all in one.
+We had expected 8 to be enough, and wanted it, because a tenant of the default size would then have been hashed exactly as before. **We chose 2** (74c4708). With 1, the metric would have no say in a series' partition, and a target that mints millions of series would put them all in one.
 
 **The price.**
 
 - One target cannot use more than two partitions, and resharding does not help it. At the default `max_series` that is a million series in each, where it was 250,000. An exporter that speaks for many pods is spread by its `pod` label. One that has millions of series and none of
   the three labels is spread as before. One that has millions under a single `instance` is the bad case.
+- Its neighbours may feel a burst from one target more. We ran both kinds at the stand-in for 20 s, once each, against the default limits, which let in 460,000 series. All dashboards had a p99 of 39 ms under either, and all writes 75.
+  Tenants that share a partition with the culprit went from 22 to 22 ms when it had 50 hosts (90 queries), and **from 20 to 50 ms when it had one** (187 queries), which is over the aim of 1.2 times plus 10. Their writes did not change. So few queries make a p99 the slowest one or two.
 - A tenant with a handful of hosts loads its partitions unevenly, though such a tenant is too small for that to matter.
 - Sixteen bits of a series' ID are now the hash of its target, which leaves 112 to tell a target's series apart.
 - Two fault tests reached fewer partitions, and [were given more hosts](changed-fault-tests.md#hosts-that-write-to-two-partitions).
@@ -47,7 +49,7 @@ On a busy machine, three runs each:
 | The general path | 171, 190, 277 |
 | One pass | 94, 107, 131 |
 | Hashing the labels into an ID, which follows either | 59, 75, 81 |
-| The least that a cache of request layouts would do on a hit, in place of both (CACHEHASH) | 50, 54, 62 |
+| The least that a cache of request layouts would do on a hit, in place of both (3f16b15) | 50, 54, 62 |
 
 ## What lost
 
@@ -72,3 +74,25 @@ and one at the default `max_series` 48, which still outlasts a burst. We argued 
 
 The last write that a frozen node held up had ended after 4.7 s, though the new leaders are elected in under 2. We did not trace those writes, but reading found a way. A write that brings a new series asks the tenant's quota owner, and an intake
 learned that the owner was frozen only by waiting 600 ms for it, whenever its first such write came. It now passes over any node that has stopped answering its writes.
+One run since then ended the last such write after 2.4 s. One run before this change, but with the shorter flush interval, had 2.45 s, so we cannot say which of the two did it.
+
+## Where it ended
+
+One run each of 49347fa, with nothing set for large tenants but their limits. In so short a run no tenant is resharded, so the largest had its 5 million series on 8 partitions.
+Work on queries and rules landed at the same time, so not all of the gain at the stand-in is this page's.
+
+| | Cores | GiB | Dashboard p99, ms | The slowest of the largest panels, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| The stand-in | 4.5 | 6.0 | 44 | 72 | 74 |
+| A sixth of Harborlight, on 16 cores | 13.7 | 18.8 | 111 | 6,200 | 189 |
+
+**The aim of 11 cores was missed.** The cluster now holds the load, where with 8 partitions for each target it had not. The machine's cores waited 80 s for the host's in that run. Of one node, HTTP and the intake take 32%, of which decoding is 4; queries and rules 16%; applying 14%;
+snapshots 9%; Go's scheduler 6%; Raft's loop 4%; and the leaders' checks 3%. The largest part that is left is Go's HTTP server and its system calls. The largest panel, of 500,000 series, is far too slow. It took up to 3.5 s with shard sizes set by hand, and we did not find out why.
+
+The stand-in's run was stopped while it waited for the last 7 pages after the frozen node, so it says nothing about those.
+
+## False pages when overloaded
+
+Every run of a sixth of Harborlight that fell behind also paged falsely, from once to 4,022 times. We traced 1,000 pages in each of two runs. Writes took seconds, so all of the benchmark's 15,000 connections were in use, and over 1.6 million writes waited inside it, where no node can know of them.
+That explains 974 and 999 of the pages. The benchmark blames the cluster for the other 26 and 1. We read the stories of three of their hosts, and they were alike: the request had waited out its whole timeout for a connection, and was marked as written in the millisecond in which it was cancelled.
+That mark is set before the bytes are flushed, so probably nothing was sent. **We have not proved that.** A load balancer that queues requests without passing them on would do to real agents what the benchmark did. The report now says when the benchmark was a limit in this way.
