@@ -30,7 +30,7 @@ func TestRandomQueriesMatchPrometheus(t *testing.T) {
 	for seed, shape := range []struct{ nodes, partitions, resharded int }{{1, 1, 0}, {3, 2, 0}, {6, 8, 0}, {7, 64, 0}, {5, 3, 16}} {
 		t.Run(fmt.Sprintf("%+v", shape), func(t *testing.T) {
 			t.Parallel()
-			answered := compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.resharded, 600)
+			answered := compareRandomly(t, uint64(seed), shape.nodes, shape.partitions, shape.resharded, 600, dice.question)
 			for _, path := range []query.Path{query.Fused, query.Gathered, query.Mixed, query.Raw} {
 				require.Positive(t, answered[path], "no answer came by the %s path", path)
 			}
@@ -38,15 +38,25 @@ func TestRandomQueriesMatchPrometheus(t *testing.T) {
 	}
 }
 
+// These two functions keep their input's name, which a join may have taken from a partner.
+func TestNamesFromJoinsInSubqueriesMatchPrometheus(t *testing.T) {
+	t.Parallel()
+	compareRandomly(t, 1, 3, 8, 0, 400, func(d dice) question {
+		q := d.question()
+		q.expr = fmt.Sprintf("%s((%s)[5m:])", d.of("first_over_time", "last_over_time"), d.join(d.of("cpu.load", "odd", "rate(requests_total[5m])")))
+		return q
+	})
+}
+
 func FuzzQueriesMatchPrometheus(f *testing.F) {
 	f.Add(uint64(100), uint8(4), uint8(9), uint8(1))
 	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions, more uint8) {
-		compareRandomly(t, seed, 1+int(nodes%6), 1+int(partitions%32), int(more%2)*40, 200)
+		compareRandomly(t, seed, 1+int(nodes%6), 1+int(partitions%32), int(more%2)*40, 200, dice.question)
 	})
 }
 
 // compareRandomly counts the answers that were not empty, by their path.
-func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, queries int) map[query.Path]int {
+func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, queries int, next func(dice) question) map[query.Path]int {
 	d := dice{rand.New(rand.NewPCG(seed, 0))}
 	cluster := querytest.New(t, querytest.Config{Nodes: nodes, Partitions: max(partitions, resharded), DeferAbove: int(1-seed%2) * 2})
 	cluster.AddTenant("t", func(s *tenant.Settings) { s.Partitions = partitions })
@@ -74,7 +84,7 @@ func compareRandomly(t *testing.T, seed uint64, nodes, partitions, resharded, qu
 
 	engine, answered := defaultEngine(), map[query.Path]int{}
 	for i := range queries {
-		q := d.question()
+		q := next(d)
 		want := q.askPrometheus(t.Context(), engine, reference)
 		got, path := q.askCluster(t, cluster.Nodes[i%nodes], "t")
 		require.Empty(t, difference(want, got), "%v, by the %s path", q, path)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
@@ -285,6 +286,11 @@ func (p *Plan) binary(e *parser.BinaryExpr) node {
 
 func (p *Plan) betweenVectors(e *parser.BinaryExpr, op kernel.Op) node {
 	m := e.VectorMatching
+	// Prometheus's engine marks a series whose name was dropped, and drops a name that the series then takes from
+	// a partner again in some later functions. Rows carry no such mark, so these joins are left to that engine.
+	if slices.ContainsFunc(m.Include, schema.IsMetadataLabel) && e.ReturnBool {
+		return nil
+	}
 	left := p.compile(e.LHS)
 	right := p.compile(e.RHS)
 	if left == nil || right == nil || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
