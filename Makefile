@@ -28,10 +28,10 @@ test-e2e: tools raced
 SEEDS ?= 500
 test-sim:
 	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
-	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,half-of-the-tenants-die,link-cut,alertmanager-unreachable
+	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,half-of-the-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,node-and-hosts-lost
 
 ## test-faults: a fixed set of runs of tidemark-lab verify.
-test-faults:
+test-faults: tools
 	go test -tags faults -timeout 60m ./test/faults
 
 ## lint: formatting, types, go vet and staticcheck.

@@ -59,6 +59,11 @@ func TestPromises(t *testing.T) {
 			}
 		})
 	}
+	// At this speed a scenario of page delay is held to every promise, but not to its target.
+	t.Run("real-balancer-and-sender", func(t *testing.T) {
+		t.Parallel()
+		run(t, verify.Config{Binary: binary, Seed: 1, Scenario: "quick-restart", Speed: 5, Load: verify.Small(), Prometheus: "../../bin/prometheus"})
+	})
 	for _, s := range verify.Scenarios() {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()

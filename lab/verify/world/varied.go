@@ -60,8 +60,13 @@ func (w *World) vary(rnd *rand.Rand, from int) {
 	if from == 0 {
 		w.castMishap()
 	}
+	// A new pod is promised nothing if it knows only a node that is down, or if a surge has used up its tenant's series.
+	tenant := w.Hosts[from].Tenant
+	if w.Tenants[tenant].Pinned || (len(w.Surges) > 0 && tenant == w.Spec.Tenants-1) {
+		return
+	}
 	end := w.Armed + w.Duration.Milliseconds()
-	for i := from + lastingHosts; i < len(w.Hosts) && !w.Tenants[w.Hosts[i].Tenant].Pinned; i++ {
+	for i := from + lastingHosts; i < len(w.Hosts); i++ {
 		life := rnd.ExpFloat64() * float64(meanPodLife.Milliseconds()) / float64(w.Speed)
 		dies := max(w.Armed, w.Hosts[i].First) + scrape + int64(life)
 		if dies >= end || w.Hosts[i].Faulty {
