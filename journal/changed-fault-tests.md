@@ -361,3 +361,11 @@ The three tests that this reader tightened have had no second reader.
 
 Since 09f37dc windows start at fixed moments, so a pause of 5 minutes ends exactly as a window starts and no longer just after. In the ruler's scenario `set-aside` the two retries each
 come one window sooner, and the alerts resolve at 990 and 1,004 s and not at 1,010 and 1,024. Nothing else in it changed. It has had no second reader.
+
+## The scenarios of page delay, after their first runs
+
+Three changes followed failed runs, in which the test's own senders had left the promise. No limit was changed. They have not had a second reader.
+
+- **Prometheus has a fixed number of shards** (73dd371). It had dropped points while changing that number, and the checker counts on every point arriving.
+- **A relay without a load balancer writes to one node** (323d3de). The tap had picked the node by a host in each request, so the relay went from node to node and then stuck to a dead one, which is a stated limit. That gave 24 false pages in `pinned-down --varied`, seed 1612. The same seed now passes.
+- **A tenant with surges gets no new pods.** In two varied mixes, seeds 1611 and 1613, a burst used up that tenant's `max_series`, and its new pods were refused for the rest of the run. `series-limit` covers that case on purpose.

@@ -21,3 +21,59 @@ In the simulation each agent therefore sends the time of its next scrape and a c
 Each then batches, shards and retries by its own code, through a tap that notes every outcome. A scrape counts as acknowledged when all of its series are. This leaves out their scrapers, which the end-to-end tests cover for Prometheus.
 
 **HAProxy spreads requests in turn and retries nothing on another node.** A balancer that keeps each sender on one node is not tried.
+
+## On real processes
+
+Each row is one run of `verify` at true speed, on virtual machines of four or eight cores: three nodes, 64 partitions, about 42,000 series and 2,266 rules, with Prometheus and vmagent each carrying one tenant.
+`abandoned-uploads` has 235,000 series and 4,400 rules. **That is far below the stand-in's load,** at which these scenarios have not been run. The machines' speeds differ.
+
+Times are p50/p99/max in seconds. "Before" is b60e70b with seed 1601. "After" is 48be21d with seed 1604, or with a star the branch that landed as 05e1d57, with seed 1603. Figures in bold miss their target.
+
+| Scenario | Arrived, before | Arrived, after | Doubtful, before | Doubtful, after |
+|---|---|---|---|---|
+| `churn` | 16/17/17 | 16/17/17\* | 16/17/17 | 16/17/17\* |
+| `abandoned-uploads` | 16/672/697 | 17/17/76 | 396/690/697 | **103**/159/**174** |
+| `abandoning-sender` | 16/1,225/1,308 | 16/17/54\* | 713/1,300/1,308 | 106/1,194/**1,213**\* |
+| `lagging-sender` | 16/527/610 | 16/17/48\* | 314/599/610 | 106/107/**196**\* |
+| `series-limit` | 16/1,210/1,307 | 16/17/142\* | 740/1,298/1,307 | 106/1,207/**1,260**\* |
+| `quick-restart` | 54/110/112 | 16/20/32 | 56/112/112 | **34**/104/106 |
+| `short-pause` | 53/113/113 | 16/19/21 | 58/112/113 | **34**/107/109 |
+| `crash-loop` | 351/655/660 | 16/21/21 | 383/653/661 | 49/109/126 |
+| `node-and-hosts-lost` | 718 at most | 16/19/48 | 718 at most | 33/96/112 |
+| `link-cut` | 705 at most | 16/17/17 | 705 at most | 16/17/17 |
+| `alertmanager-unreachable` | 16/588/614 | 16/17/27 | 16/599/629 | 16/17/27 |
+| `fault-storm` | 153/740/779 | 16/32/182\* | 169/739/780 | 85/291/300\* |
+| `balancer-down` | 2,801 false pages | 16/66/66\* | | 89/160/162\* |
+| `balancer-down-long` | 8,742 false pages | 43/391/391 | | 229/397/403 |
+
+**No run in the "after" columns had a false page, a false resolution, a double page or a missed page.** Nor had the two outages of the load balancer without `--external-url`\*.
+Alerts whose own series have arrived meet every target. Doubtful ones miss theirs in all four scenarios of a failing sender, and by 4 s at the median after a short fault.
+A later `quick-restart`, on cb1c46f with its new scheduler, gave 16/20/21 and **36**/108/**111**.
+
+In the first four faults, the arrived class includes every alert of the eleven untouched tenants, which is why its median was 16 s before as well.
+Two "before" runs ended early, and give only their slowest window: one because the machine gave a dead node's port to another connection, and one because of Prometheus, as told below.
+
+## In the simulation
+
+On 48be21d, with four seeds each, the same scenarios had no false, double or missed page. Three miss their targets:
+
+| Scenario | Arrived | Doubtful |
+|---|---|---|
+| `abandoning-sender` | 17/**648**/1,015 | 106/1,228/**1,303** |
+| `lagging-sender` | 17/19/108 | 106/109/**355** |
+| `series-limit` | 17/18/850 | 106/714/**1,248** |
+
+Why pages whose own series have arrived become late under a long hold has not been traced. `make test-sim` runs one seed of the shorter scenarios that pass. `mixed` is not among them: in a few seeds in a hundred a node leaves for good, some of its series belong to ended pods, and the roll call waits its ten minutes.
+With that one limit lifted in a private copy, 2,000 seeds of `mixed` on the starred commit broke no other check, and neither did 10,000 of `TestSimulation`.
+
+The simulation is kinder than real processes in two scenarios. It gives doubtful pages a median of 18 s in `abandoned-uploads`, against 103, and 18 s after a short fault, against 34.
+Its hosts send every 5 s and not every 15, and its uploads are not real bodies cut in half. We suspect those differences, but have not shown it.
+
+## What the scenarios found
+
+1. **A query with a regular expression took 10 s while its tenant was held.** Judging its series used a matcher that had not been compiled. The panic was recovered without a log line, and the read was retried until it timed out. Every scenario that ran on that build failed `not-visible`. Fixed in 05e1d57.
+2. **A false resolution.** In the simulation's `abandoning-sender`, seed 3, a host died, came back, and then abandoned every upload. Its series had fallen silent before its trouble began, so they were given up on while it was still trying. Fixed in da2d979.
+3. **A node lost with a third of the hosts held seven of twelve tenants for over 11 minutes,** where the simulation took two. Doubtful pages took 112/694/715 s. The roll call went on if even a few silent series had not been seen to change nodes. Fixed in 0cfd5de.
+4. **A new leader paged again if it had another URL for the same Alertmanager.** Giving each node its own URL, so that one could be cut off, exposed this in every failover, and broke CI until 8a7bdd4. It also gave the "before" run of `fault-storm` 5,585 double pages and 549 false resolutions.
+5. **A stock Prometheus drops points when it changes its number of shards while some writes are refused.** In the "before" run of `link-cut` it did so repeatedly, logging "Failed to flush all samples on shutdown", and 771 pages were false. Data that a sender drops is outside the promise,
+   so the test now fixes the number of shards. But this is Prometheus at its defaults, and it can happen under any long partial refusal. Setting `min_shards` equal to `max_shards` avoids it.
