@@ -83,9 +83,22 @@ Each of these was a false page or a false resolution in a test, unless it says o
   Where most of a tenant's series do change, one recent change now suffices. Series that end when they are younger still can hold a small tenant for 10 minutes. 11 of 300 mixed runs fail for such a roll call, with no false page.
 - **Holds as protobuf messages** took a tenth of an overloaded cluster's processor time. By hand, a crowded tick decodes in 0.23 ms and not 1.23 (d03d727 has the loser).
 
-**Still open.** At 6ab8152, one of 3,000 seeds of `TestSimulation` (2458) has an early watermark. Its senders each know one node, and nodes are wiped more than ten times in 80 s.
-One sender fails for 70 s across three successors of its node, and its hold runs out. We have not found the cause: counting the successors' series on the roll did not help.
-The same build had no false page in 3,000 seeds of lost answers and 809 mixed runs.
+## A wiped node was not treated as a restarted one
+
+At 6ab8152, one of 3,000 seeds of `TestSimulation` (2458) had an early watermark. The same build had no false page in 3,000 seeds of lost answers and 809 mixed runs.
+A sender that knew one node failed for 70 s while that node was wiped again and again. One of its requests was stored in between, but the answer died with the node.
+
+Our first guess was that the roll should count the series of the node's successors. That did not help, so we dropped it. Printing every loss and roll at each tick showed
+that the guess was right, and that there was a second cause. The seed still fails with either one fixed alone.
+
+- **A series that came through the node's next disk seemed to have found another address,** because a wiped node has a new ID. So the first roll was not reopened when that disk was lost,
+  though the sender's backlog was still to come. A roll now counts the series of the lost intake's successors as its own.
+- **A wipe reopened no rolls if the node was back before its loss was noticed,** since no later return would have closed them. But such a wipe can strike a retry. Worse, the next loss took
+  every roll that the wipe had not reopened to be answered. Now it reopens them and closes them at once, as a quick restart does, which gives their senders a new horizon.
+
+Both come from one mistake: senders know a node by its address, and to them a wipe is a restart. No timer or stored field was added. The price is that a node which is wiped, and lost again
+within a horizon, keeps the first loss's hold even for tenants behind a load balancer, until their series turn up elsewhere and a horizon has passed.
+The last three scenarios of `internal/watermark/testdata/scenarios/roll-call` had watermarks that were 141, 91 and 40 s early before the change.
 
 ## Did it get simpler?
 

@@ -143,18 +143,26 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	if s.Clock() == 0 {
 		return
 	}
+	// To its senders, a node that was wiped and is back already has merely restarted.
 	replaced := how == silent && s.isReplaced(in)
-	if !replaced {
-		s.reopenRolls(in, how, shard)
-	}
+	s.reopenRolls(in, replaced || how == restarted, shard)
 	l := s.recordLoss(how)
 	l.intake = in.ID
 	l.name = in.Name
 	// For an intake that is back already, the freeze lasts as long as a roll call would.
 	if replaced {
-		l.back = s.now
+		s.recordReturn(in, shard)
 	} else if how != restarted {
 		l.open(seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}, s.refused)
+	}
+}
+
+// recordReturn notes, in every loss of an intake's node, that the node takes writes again.
+func (s *State) recordReturn(in *Intake, shard Shard) {
+	for _, l := range s.losses {
+		if l.back == 0 && l.concerns(in) {
+			l.markReturned(s.now, s.counterFor(l, shard))
+		}
 	}
 }
 

@@ -64,21 +64,55 @@ func (c *rollCall) calling() bool { return c.unanswered > 0 }
 
 // A seriesCounter counts series in the partition's shard. awaited counts only those that a roll waits for.
 type seriesCounter struct {
-	all, awaited func(via uint32, since int64) map[string]int
+	all, awaited countFunc
 }
 
-// counterFor waits for roaming series too while a second intake is lost, which may be the other address that their senders know.
-// It also does so if the node was wiped lately, which looks like a change of intake to senders that know only that node.
+// A countFunc counts each tenant's series that were last written through an intake at or after a time.
+type countFunc func(via uint32, since int64) map[string]int
+
+// counterFor returns the counter for a loss's rolls. A wiped node has a new ID but the same address, so a series that
+// has come through a successor of the lost intake has not found another way in, and counts as the lost intake's own.
 func (s *State) counterFor(l *loss, shard Shard) seriesCounter {
+	var successors []uint32
+	successorLost := false
+	for _, in := range s.intakes {
+		if in.ID != l.intake && l.concerns(&in) && in.At >= l.clock {
+			successors = append(successors, uint32(in.ID))
+			successorLost = successorLost || (in.Away && in.Joined != 0) // One that is only now joining is also away.
+		}
+	}
+	all := including(successors, shard.CountSeries)
+	if successorLost || s.awaitsRoamingSeries(l) {
+		return seriesCounter{all: all, awaited: all}
+	}
+	return seriesCounter{all: all, awaited: including(successors, shard.CountStickySeries)}
+}
+
+// including returns a count that adds the series of some other intakes to those of the intake that it is asked about.
+func including(others []uint32, count countFunc) countFunc {
+	return func(via uint32, since int64) map[string]int {
+		total := map[string]int{}
+		for _, intake := range append([]uint32{via}, others...) {
+			for tenant, n := range count(intake, since) {
+				total[tenant] += n
+			}
+		}
+		return total
+	}
+}
+
+// awaitsRoamingSeries reports whether even series that change intakes are waited for. They are while a second intake is lost, since it
+// may be the other address that their senders know. They also are if the node was wiped lately, since that looks like a change of intake.
+func (s *State) awaitsRoamingSeries(l *loss) bool {
 	for _, other := range s.losses {
 		if other.intake == 0 || other.intake == l.intake || other.at <= l.at-longestCall {
 			continue
 		}
 		if other.back == 0 || (l.name != "" && other.name == l.name && other.back > l.at-wipeShows) {
-			return seriesCounter{all: shard.CountSeries, awaited: shard.CountSeries}
+			return true
 		}
 	}
-	return seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}
+	return false
 }
 
 func (l *loss) open(count seriesCounter, refused func(tenant string) bool) {
@@ -184,7 +218,7 @@ func (l *loss) markReturned(now int64, count seriesCounter) {
 
 // reopenRolls is for an intake that is lost once more. Senders that know only its
 // address may not have delivered all that they owed at an earlier loss.
-func (s *State) reopenRolls(in *Intake, how lossKind, shard Shard) {
+func (s *State) reopenRolls(in *Intake, backAlready bool, shard Shard) {
 	var previous int64
 	for _, l := range slices.Backward(s.losses) {
 		if !l.concerns(in) {
@@ -193,7 +227,7 @@ func (s *State) reopenRolls(in *Intake, how lossKind, shard Shard) {
 		// A roll that the previous loss did not reopen has been answered.
 		previous = max(previous, l.at)
 		if l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
-			l.reopen(s.now, s.Clock(), how != restarted || s.now < l.at+reachBack, s.counterFor(l, shard))
+			l.reopen(s.now, s.Clock(), !backAlready || s.now < l.at+reachBack, s.counterFor(l, shard))
 		}
 	}
 }

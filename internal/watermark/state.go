@@ -256,11 +256,7 @@ func (s *State) markPresent(in *Intake, shard Shard) {
 	if !s.anySurvivor() && s.now-s.Clock() > minOutage {
 		s.recordOutage()
 	}
-	for _, l := range s.losses {
-		if l.back == 0 && l.concerns(in) {
-			l.markReturned(s.now, s.counterFor(l, shard))
-		}
-	}
+	s.recordReturn(in, shard)
 	in.Away = false
 	in.Joined = in.At
 	s.intakesVersion++
