@@ -320,6 +320,7 @@ Its author had written none of these changes, and went through the history of th
 | Longest wait for a refusal, at those loads | 2.05, 3.3 and 13 s | 10.2, 20 and 20 s |
 
 The first survives only for rules. The new test of the second calls a wait of a second prompt, and it has no upper bound for the third. The scheduler's other new tests were not all compared with the old ones line by line.
+Its author has since mended the scheduler and restored both tests with their old numbers (a17715c), and [lists the other differences](scheduler.md#tests-that-were-replaced). A second reader has yet to judge those.
 
 **A bucket that comes back** (a694d8a, not listed before). The test of history wanted a complete answer at the first try once the bucket was sound. Reads now fail at once for up to 10 s after the bucket has failed one, so the test asks again, for up to three minutes.
 It is as strict about marking and about the answer's points. It is looser in time, and that follows the design, but it would not notice a pause far longer than 10 s.
