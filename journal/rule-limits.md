@@ -30,6 +30,7 @@ Prometheus turns a matcher of ten characters into a table of 256 strings. So tex
 
 The node that takes a group stores the estimate with it, and the catalog adds them up as it applies the change, so two nodes can't both spend the last of `max_rule_bytes`.
 The default of 256 MiB is a compromise. 40,000 rules of a heavy ordinary kind are charged 246 MB, and loaded into one node of 1 GiB in 17 s, with 506 MiB resident at most.
+When plans later grew to hold joins, the same rules came to 269 MB under the race detector, so the default is now 320 MiB.
 A hostile tenant that uses it all took a node of 512 MiB to 414. 420,000 small rules of 30,000 tenants, evaluated every ten minutes, loaded into one node in 63 s, with 1,384 MiB resident at most.
 
 Testing the shapes at a tenth of the size found one that the full size hid. A template among the group's labels was compiled for each rule, and allocated 4.6 GB under the race detector. Templates are now compiled once for each group.

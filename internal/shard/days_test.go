@@ -15,12 +15,12 @@ import (
 )
 
 var (
-	churnDays  = flag.Int("days", 2, "how many days TestMemoryAndDiskLevelOff simulates")
+	churnDays  = flag.Int("days", 4, "how many days TestMemoryAndDiskLevelOff simulates")
 	churnHosts = flag.Int("hosts", 3, "about how many hosts it has")
 	churnKeep  = flag.Duration("retention", 6*time.Hour, "how long it keeps their points")
 )
 
-// Every host is a container that incarnations for half an hour, so all series are new 48 times a day.
+// Every host is a container that lives for half an hour, so all series are new 48 times a day.
 func TestMemoryAndDiskLevelOff(t *testing.T) {
 	world := fleet.New(fleet.Config{Seed: 1, Tenants: 3, Hosts: 10 * *churnHosts, Lifetime: 30 * time.Minute})
 	n := newNode(t, Config{BlockDuration: min(time.Hour, *churnKeep/48), Retention: func(string) time.Duration { return *churnKeep }}, world, 2, unsynced{vfs.OS(t.TempDir())})
@@ -39,9 +39,11 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 		t.Logf("day %2d: at most %+v; so far %d series and %.0f bytes of blocks written; resident %.0f MiB", day+1, *p, n.shards[0].serial, written, residentBytes()/(1<<20))
 		n.requireHistory(t, n.hosts[day%len(n.hosts)].Host)
 	}
-	settled, last := peaks[*churnKeep*2/(24*time.Hour)], peaks[len(peaks)-1]
-	require.Less(t, last.memory, settled.memory*5/4)
-	require.Less(t, last.disk, settled.disk*9/8)
+	settled := peaks[*churnKeep*2/(24*time.Hour):]
+	last := peaks[len(peaks)-1]
+	require.Less(t, last.memory, settled[0].memory*5/4)
+	// Whole blocks expire at once, so one day's peak differs from the next one's. Two days are compared with two later ones.
+	require.Less(t, max(last.disk, peaks[len(peaks)-2].disk), max(settled[0].disk, settled[1].disk)*9/8)
 	require.Less(t, last.files, int64(50))
 }
 

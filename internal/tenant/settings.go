@@ -77,7 +77,7 @@ func Defaults() Settings {
 		MaxQuerySeconds:       60,
 		MaxConcurrentQueries:  64,
 		MaxRules:              100_000,
-		MaxRuleBytes:          256 << 20,
+		MaxRuleBytes:          320 << 20,
 		MaxAlertStateBytes:    32 << 20,
 		AlertmanagerURLs:      []string{},
 	}

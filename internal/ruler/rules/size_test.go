@@ -2,6 +2,8 @@ package rules
 
 import (
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -99,6 +101,15 @@ func processorTime() time.Duration {
 	return time.Duration(r.Utime.Nano())
 }
 
+// slowdown allows for the race detector, under which folding a class's case takes over ten times as long.
+func slowdown() time.Duration {
+	info, ok := debug.ReadBuildInfo()
+	if ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 10
+	}
+	return 1
+}
+
 func liveHeap() (m runtime.MemStats) {
 	runtime.GC()
 	runtime.GC() // The second empties the pools.
@@ -152,7 +163,7 @@ func FuzzParseResources(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, head, part, tail string, doublings uint8) {
 		u := parseWithinBounds(t, shape{head: head, part: part, tail: tail}.text(1<<(doublings%21)))
-		require.Less(t, u.processor, 5*time.Second)
+		require.Less(t, u.processor, 5*time.Second*slowdown())
 	})
 }
 

@@ -28,7 +28,7 @@ func create(t testing.TB, dir vfs.FS, fill func(*table.Writer)) *table.Table {
 	return file
 }
 
-// generate returns series from one serial number up to another, in order of key. The nth incarnations in tick n.
+// generate returns series from one serial number up to another, in order of key. The nth lives in tick n.
 func generate(from, to int) (all []Series) {
 	for n := from; n < to; n++ {
 		metric := fmt.Sprint("m", n%4)
