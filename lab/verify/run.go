@@ -304,7 +304,8 @@ func (r *run) injectFaults(ctx context.Context) error {
 	if r.Scenario != "" {
 		startBy += time.Hour // none of its steps may be left out
 	}
-	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.recorder, Log: r.log, Replicas: r.Replicas}
+	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.recorder, Log: r.log,
+		Replicas: r.Replicas, BlockDuration: r.BlockDuration}
 	if r.machines != nil {
 		cfg.Machines = r.machines
 	}

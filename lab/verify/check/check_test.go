@@ -160,6 +160,14 @@ func wrongService() []forgery {
 		{"a query fails briefly", func(s *story) { s.fail(midway, 9*time.Second, 0) }, nil},
 		{"a query fails for long", func(s *story) { s.fail(midway, 11*time.Second, 0) }, breaks(check.NotVisible)},
 		{"with a minority down", func(s *story) { fault(s, 0, record.Fault{Nodes: []int{1}}); s.fail(midway, time.Minute, 0) }, breaks(check.NotVisible)},
+		{"for old points while the bucket fails", func(s *story) {
+			fault(s, 0, record.Fault{Bucket: true, Recent: 30 * time.Second})
+			s.fail(midway, 11*time.Second, 0)
+		}, nil},
+		{"for recent points while the bucket fails", func(s *story) {
+			fault(s, 0, record.Fault{Bucket: true, Recent: 32 * time.Second})
+			s.fail(midway, 11*time.Second, 0)
+		}, breaks(check.NotVisible)},
 		{"at the failed node", func(s *story) { fault(s, 0, record.Fault{Nodes: []int{1}}); s.fail(midway, time.Minute, 1) }, nil},
 		{"with a majority down", func(s *story) {
 			fault(s, 0, record.Fault{ID: 1, Nodes: []int{1}})

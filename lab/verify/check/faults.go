@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/lab/verify/record"
+	"github.com/harborlight/tidemark/lab/verify/world"
 )
 
 // maxWait is how long a cluster with a live majority may keep a client waiting.
@@ -16,6 +17,9 @@ const maxWait = 10 * time.Second
 
 // detection is how long a health check may take to show that a node has failed or been cut off.
 const detection = 8 * time.Second
+
+// histogramLeadIn is how far before its range a query of native histograms may read, however short the blocks are.
+const histogramLeadIn = 5 * time.Minute
 
 // A suspicion is a wait that is too long, unless it turns out that a node had just failed.
 type suspicion struct {
@@ -39,6 +43,9 @@ type faults struct {
 	nodesChanged  time.Duration
 	tenantChanged map[int]time.Duration
 	bucketChanged time.Duration
+
+	// Reads that look back no further than this do not need the bucket.
+	recentRange time.Duration
 
 	touched    map[int]bool // tenants that some fault has been aimed at
 	allTouched bool
@@ -77,6 +84,7 @@ func (c *Checker) fault(f record.Fault) {
 	}
 	if touches.Bucket {
 		fs.bucketChanged = c.now
+		fs.recentRange = touches.Recent
 	}
 	for _, t := range touches.Tenants {
 		fs.tenantChanged[t] = c.now
@@ -144,13 +152,41 @@ func (fs *faults) overdue(a record.Attempt, tenant int, now time.Duration) bool 
 }
 
 // bucketExcuses reports whether a read may have been slow or marked because the bucket is failing, or was until lately.
-func (fs *faults) bucketExcuses(now time.Duration) bool {
+func (c *Checker) bucketExcuses(r *record.Read) bool {
+	fs := &c.faults
+	lately := fs.bucketChanged > 0 && c.now-fs.bucketChanged < maxWait
+	return (lately || fs.bucketFailing()) && !c.isRecent(r)
+}
+
+func (fs *faults) bucketFailing() bool {
 	for _, f := range fs.active {
 		if f.Bucket {
 			return true
 		}
 	}
-	return fs.bucketChanged > 0 && now-fs.bucketChanged < maxWait
+	return false
+}
+
+// isRecent reports whether all of a read's range is still on the nodes' own disks.
+func (c *Checker) isRecent(r *record.Read) bool {
+	age := c.now - c.w.Offset(r.Begin())
+	if r.Shape == world.Histograms {
+		age += histogramLeadIn
+	}
+	return age < c.faults.recentRange
+}
+
+// countRecent counts the reads that a failing bucket must not touch. With short blocks
+// a range stops being recent before its reader has waited long enough to be suspected.
+func (c *Checker) countRecent(r *record.Read) {
+	fs := &c.faults
+	if !fs.bucketFailing() || !c.isRecent(r) || !fs.owed(r.Node, r.Tenant) || r.Start <= fs.nodesChanged {
+		return
+	}
+	c.report.RecentWithoutBucket++
+	if !r.OK() || !r.Complete {
+		c.report.RecentIncomplete++
+	}
 }
 
 // dragged reports whether an attempt that succeeded took too long, with no fault beginning or ending to explain it.

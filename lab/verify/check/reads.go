@@ -18,11 +18,12 @@ import (
 
 func (c *Checker) read(r *record.Read) {
 	c.report.Reads++
+	c.countRecent(r)
 	if !r.OK() || !r.Complete {
 		c.fellShort(r)
 	} else if c.judgingAlerts() && !c.w.Tenants[r.Tenant].Noisy && c.faults.owed(r.Node, r.Tenant) {
 		c.report.SlowestRead = max(c.report.SlowestRead, c.now-max(r.Start, c.faults.changed))
-		if c.faults.dragged(r.Attempt, r.Tenant, c.now) && !c.faults.bucketExcuses(c.now) {
+		if c.faults.dragged(r.Attempt, r.Tenant, c.now) && !c.bucketExcuses(r) {
 			c.suspect(NotVisible, r.Node, r.Tenant, "the answer took %s, with a live majority; %s", seconds(c.now-r.Start), c.asked(r))
 		}
 	}
@@ -79,7 +80,7 @@ func (c *Checker) fellShort(r *record.Read) {
 		c.broke(NotVisible, "status %d: %s; %s", r.Status, r.Error, c.asked(r))
 	case c.phase == record.Audit && c.now-r.Since >= maxWait:
 		c.broke(NotVisible, "no complete answer since %s, so these points were not read back (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
-	case c.faults.overdue(r.Attempt, r.Tenant, c.now) && !c.faults.bucketExcuses(c.now):
+	case c.faults.overdue(r.Attempt, r.Tenant, c.now) && !c.bucketExcuses(r):
 		c.suspect(NotVisible, r.Node, r.Tenant, "no complete answer since %s, with a live majority (%d %s); %s", seconds(r.Since), r.Status, r.Error, c.asked(r))
 	}
 }

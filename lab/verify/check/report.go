@@ -101,6 +101,8 @@ type Report struct {
 	SlowestRead                 time.Duration // of those answered completely with majority
 	Incomplete                  int           // marked, refused or unanswered
 	IncompleteWithMajority      int
+	RecentWithoutBucket         int // reads of recent points, with a majority, while the bucket was failing
+	RecentIncomplete            int // those of them that were marked, refused or unanswered
 	Notices, Windows, Pages     int
 	TenantsWarned               int           // that got TidemarkAlertsDelayed
 	PendingAtFault              int           // alerts that were in the middle of their `for` when a fault began

@@ -2,6 +2,7 @@ package fault
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io/fs"
 	"math/rand/v2"
@@ -91,11 +92,14 @@ func (in *Injector) flipBit(dir string, pick uint64) error {
 	return os.WriteFile(victim, content, 0o600)
 }
 
+// recentBlocks is how many block durations a query may look back without needing the bucket.
+const recentBlocks = 3
+
 // onBucket makes the bucket fail for every node. Faults on nodes go on meanwhile, so one that is down
 // misses the order, and then finds the bucket in good health.
 func (in *Injector) onBucket(ctx context.Context, s Step) error {
 	o := order{"seconds": s.For.Seconds(), "bucket": strings.TrimPrefix(string(s.Kind), "bucket-")}
-	return in.during(ctx, s, record.Fault{Bucket: true}, func() error {
+	return in.during(ctx, s, record.Fault{Bucket: true, Recent: recentBlocks * cmp.Or(in.BlockDuration, time.Hour)}, func() error {
 		var orders sync.WaitGroup
 		for _, node := range in.Nodes.Members() {
 			orders.Go(func() { _ = in.ask(ctx, o, node)() })

@@ -41,6 +41,8 @@ type Config struct {
 	Recorder client.Recorder
 	Log      *slog.Logger
 	Replicas int
+	// BlockDuration is that of the nodes, or 0 for their default.
+	BlockDuration time.Duration
 
 	// Machines is nil for a cluster elsewhere. Such a cluster has faults of
 	// its own as well, so a step that can't be carried out there is left out.

@@ -156,8 +156,10 @@ type Fault struct {
 
 	// Spares says that however many the Nodes are, every tenant but the Tenants keeps a majority in all its partitions.
 	Spares bool `json:",omitempty"`
-	// Bucket says that the bucket is failing. Answers may be slow or marked, but writes are owed as ever.
-	Bucket bool `json:",omitempty"`
+	// Bucket says that the bucket is failing. Answers that look back further than Recent may be slow or marked.
+	// Other answers, and writes, are owed as ever.
+	Bucket bool          `json:",omitempty"`
+	Recent time.Duration `json:",omitempty"`
 	// Gentle says that clients are promised not to notice.
 	Gentle bool `json:",omitempty"`
 }
