@@ -31,7 +31,7 @@ Times are p50/p99/max in seconds. "Before" is b60e70b with seed 1601. "After" is
 
 | Scenario | Arrived, before | Arrived, after | Doubtful, before | Doubtful, after |
 |---|---|---|---|---|
-| `churn` | 16/17/17 | 16/17/17\* | 16/17/17 | 16/17/17\* |
+| `churn` | 16/17/17 | 16/17/17 | 16/17/17 | 16/17/17 |
 | `abandoned-uploads` | 16/672/697 | 17/17/76 | 396/690/697 | **103**/159/**174** |
 | `abandoning-sender` | 16/1,225/1,308 | 16/17/54\* | 713/1,300/1,308 | 106/1,194/**1,213**\* |
 | `lagging-sender` | 16/527/610 | 16/17/48\* | 314/599/610 | 106/107/**196**\* |
@@ -48,7 +48,8 @@ Times are p50/p99/max in seconds. "Before" is b60e70b with seed 1601. "After" is
 
 **No run in the "after" columns had a false page, a false resolution, a double page or a missed page.** Nor had the two outages of the load balancer without `--external-url`\*.
 Alerts whose own series have arrived meet every target. Doubtful ones miss theirs in all four scenarios of a failing sender, and by 4 s at the median after a short fault.
-A later `quick-restart`, on cb1c46f with its new scheduler, gave 16/20/21 and **36**/108/**111**.
+A later `quick-restart`, on cb1c46f with its new scheduler, gave 16/20/21 and **36**/108/**111**, and `short-pause` 16/20/21 and **36**/110/**111**.
+The four scenarios of 20 minutes were run on 48be21d too, but stopped two minutes into their calm. They had broken nothing by then, but missed pages and delays are judged only at the end.
 
 In the first four faults, the arrived class includes every alert of the eleven untouched tenants, which is why its median was 16 s before as well.
 Two "before" runs ended early, and give only their slowest window: one because the machine gave a dead node's port to another connection, and one because of Prometheus, as told below.
