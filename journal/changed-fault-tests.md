@@ -253,7 +253,7 @@ in the scenario `series-limit`. For any other tenant it is still a false page. T
 That demand is now `TestAReplicaThatHasDroppedATombstoneIgnoresAListThatIsNotPurged`, which brings the case about every time, and fails without the check that it guards. The seeds, faults and checks of answers are unchanged.
 The older test of sealing shares that simulation, and draws the same numbers as before. It now also demands that no tombstone is left. [A second reader](#a-second-reader-of-relays-series-and-the-scheduler) has judged these.
 
-`TestALaterTenantOfADeletedNameStartsEmpty` had not failed, but it raced a stall of 20 s against a wait of 15 s. It now ends the stall itself, and also demands that writes get 503 meanwhile. A second reader has yet to judge these.
+`TestALaterTenantOfADeletedNameStartsEmpty` had not failed, but it raced a stall of 20 s against a wait of 15 s. It now ends the stall itself, and also demands that writes get 503 meanwhile. [A second reader](#a-second-reader-of-the-rest) has judged that.
 
 ## A second reader of the safety fixes
 
@@ -272,7 +272,7 @@ so garbage still decided whether a rule was set aside. The child now collects af
 
 The first run of `verify` with `bucket-damaged` (seed 10, with `--bucket`) failed: 49 objects stayed damaged, and the answers that needed them stayed marked. The fault flipped the same bits on the way in and on the way out,
 so the check that reads a block back after its upload saw the right bytes. When the fault ended, the bucket returned other bytes than it had just confirmed. That is a bucket that loses data at rest, which no check at upload can catch and
-which Tidemark does not promise to survive. Reads now flip a different bit from writes, so both are still damaged. The seed, the load and the checks are the same. A second reader has yet to judge this.
+which Tidemark does not promise to survive. Reads now flip a different bit from writes, so both are still damaged. The seed, the load and the checks are the same. [A second reader](#a-second-reader-of-the-buckets-faults) has judged it.
 
 ## Hosts that write to two partitions
 
@@ -320,7 +320,7 @@ Its author had written none of these changes, and went through the history of th
 | Longest wait for a refusal, at those loads | 2.05, 3.3 and 13 s | 10.2, 20 and 20 s |
 
 The first survives only for rules. The new test of the second calls a wait of a second prompt, and it has no upper bound for the third. The scheduler's other new tests were not all compared with the old ones line by line.
-Its author has since mended the scheduler and restored both tests with their old numbers (a17715c), and [lists the other differences](scheduler.md#tests-that-were-replaced). A second reader has yet to judge those.
+Its author has since mended the scheduler and restored both tests with their old numbers (a17715c), and [lists the other differences](scheduler.md#tests-that-were-replaced). [A second reader](#a-second-reader-of-the-rest) has judged the two tests.
 
 **A bucket that comes back** (a694d8a, not listed before). The test of history wanted a complete answer at the first try once the bucket was sound. Reads now fail at once for up to 10 s after the bucket has failed one, so the test asks again, for up to three minutes.
 It is as strict about marking and about the answer's points. It is looser in time, and that follows the design, but it would not notice a pause far longer than 10 s.
@@ -356,17 +356,34 @@ It is 12 s again, and all four runs passed. The longer breach does no harm.
 - **The rare case of deletion** (6930f25) is now reached in every run, with the same check of answers.
 
 **Names in the simulation of alerts** (f4ebd67). This reader renamed them. Seeds 1 to 4 tell the same story before and after, and the fault `widen`, now `reshard`, keeps its place in the sorted deck, so seeds draw the same plans.
-The three tests that this reader tightened have had no second reader.
+[A second reader](#a-second-reader-of-the-rest) has judged the three tests that this reader tightened.
 
 ## A rule that was set aside is tried again on the second
 
 Since 09f37dc windows start at fixed moments, so a pause of 5 minutes ends exactly as a window starts and no longer just after. In the ruler's scenario `set-aside` the two retries each
-come one window sooner, and the alerts resolve at 990 and 1,004 s and not at 1,010 and 1,024. Nothing else in it changed. It has had no second reader.
+come one window sooner, and the alerts resolve at 990 and 1,004 s and not at 1,010 and 1,024. Nothing else in it changed. [A second reader](#a-second-reader-of-the-rest) has judged it.
 
 ## The scenarios of page delay, after their first runs
 
-Three changes followed failed runs, in which the test's own senders had left the promise. No limit was changed. They have not had a second reader.
+Three changes followed failed runs, in which the test's own senders had left the promise. No limit was changed. [A second reader](#a-second-reader-of-the-rest) has judged them.
 
 - **Prometheus has a fixed number of shards** (73dd371). It had dropped points while changing that number, and the checker counts on every point arriving.
 - **A relay without a load balancer writes to one node** (323d3de). The tap had picked the node by a host in each request, so the relay went from node to node and then stuck to a dead one, which is a stated limit. That gave 24 false pages in `pinned-down --varied`, seed 1612. The same seed now passes.
 - **A tenant with surges gets no new pods.** In two varied mixes, seeds 1611 and 1613, a burst used up that tenant's `max_series`, and its new pods were refused for the rest of the run. `series-limit` covers that case on purpose. Seed 1613 then passed, and 1611 had broken nothing when it was stopped before its audit.
+
+## A second reader of the rest
+
+Its author had written none of these changes, but for the last, and judged them by reading.
+
+- **More hosts in `fan-out` and `three-failures`** (5bdd934) is as strict. 170 hosts on two partitions each reach 512 × (1 − (510/512)^170), or 249, where 243 were reached. It is a floor, so larger loads are unchanged, as are the faults and checks.
+- **The stall in the deletion of a tenant** (acaf2bf) is stricter. A second order replaces the first one's timer, so the stall really lasts through the three demands and the new one. What follows it is unchanged.
+- **`set-aside`** (09f37dc) is as strict. It still expects exact times, the alert still fires throughout, and nothing is resolved by 950 s, so the pauses of 5 and 10 minutes still show. It never tested the pauses to the second.
+- **The three tightenings of 4ae00a1** only add demands. A relayed message meets the same loss and delay as a direct one, and other messages make the same random draws. The window of 12 s is the old one.
+  The count of answers that were judged by the tenant's watermark must only be above zero, so it notices a check that has gone silent, and not one that has become rare.
+- **The scheduler's two restored tests** (a17715c) have the old loads and the old bounds, number for number. The other differences that its author lists were not judged, and two of those are tests without a successor.
+- **Prometheus's fixed shards** (73dd371) and **the relay that knows one node** (323d3de) take away only what the guarantees leave out: points that a sender drops, and an agent that roams and then sticks to a lost node. No test now has a Prometheus that reshards.
+- **No new pods in a tenant with surges** (dc15747) is right for odd seeds, where the surge uses up `max_series`. It is **wider than it needs to be**: even seeds set no limit, and lose that one tenant's churn as well. All other tenants behind the load balancer keep theirs.
+
+**The bucket's excuse is narrower** (be084ca), which this reader wrote, and which has had no second reader. A failing bucket now excuses only reads that look back over three block durations, and the report counts the others.
+In seed 10, 3 of 970 such reads were marked or refused. All were of native histograms, for which a query may read five minutes before its range. The checker and [the storage page](../docs/storage.md#the-bucket) now allow for that.
+**It adds little to CI.** With replicas made to keep no recent block, seed 10 still passed, with 1 recent read of 1,025 incomplete, probably because the cache held the blocks. A demand that under a tenth be incomplete was therefore dropped again.
