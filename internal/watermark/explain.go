@@ -179,12 +179,12 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		if !l.freezes(t, clock) {
 			c.Reason = ReasonRollCall
 		}
-		if r.tail == never {
+		if r.horizonFrom == never {
 			c.Detail = fmt.Sprintf("%s, and %d of the %d series last sent through it have not turned up; they are awaited for %s more at most",
 				what, r.missing, r.series, span(l.deadline+t.Horizon-clock))
 			return c
 		}
-		end = min(r.tail+t.Horizon, r.early)
+		end = min(r.horizonFrom+t.Horizon, r.cleanStopEnd)
 		if l.freezes(t, clock) {
 			end = max(end, l.freezeEnd(t))
 		}

@@ -101,7 +101,7 @@ func (s *State) expireLateStreams() {
 	lastLoss := int64(0)
 	for _, l := range s.losses {
 		lastLoss = max(lastLoss, l.last)
-		if l.calling() {
+		if l.hasOpenRolls() {
 			lastLoss = clock
 		}
 	}

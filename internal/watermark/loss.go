@@ -84,7 +84,7 @@ func (l *loss) freezeEnd(t Terms) int64 {
 }
 
 func (l *loss) holds(t Terms, clock int64) bool {
-	if !l.calling() && clock >= l.last+t.Horizon+lastRefusal {
+	if !l.hasOpenRolls() && clock >= l.last+t.Horizon+lastRefusal {
 		return false
 	}
 	r := l.rolls[t.Tenant]
@@ -102,7 +102,7 @@ func (l *loss) outlook(t Terms, clock int64, outageFollowed bool) Outlook {
 	mark := l.ceiling(t.Tenant).watermark(t)
 	end := max(l.frozen, l.back)
 	if r := l.rolls[t.Tenant]; r != nil {
-		end = max(end, min(r.tail, clock))
+		end = max(end, min(r.horizonFrom, clock))
 	}
 	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Span{{From: mark + 1, To: end + loadBalancerDelay}}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
@@ -153,7 +153,7 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	if replaced {
 		s.recordReturn(in, shard)
 	} else if how != restarted {
-		l.open(seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}, s.refused)
+		l.openRollCall(seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}, s.refused)
 	}
 }
 
@@ -170,7 +170,7 @@ func (s *State) recordReturn(in *Intake, shard Shard) {
 // senders that a load balancer sends there. A freeze that may have ended for some tenant is left alone.
 func (s *State) prolongFreezes() {
 	for _, l := range s.losses {
-		if l.kind == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+longestCall {
+		if l.kind == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+maxRollCall {
 			l.frozen = s.now
 			l.last = max(l.last, s.now)
 		}

@@ -5,62 +5,84 @@ import (
 	"slices"
 )
 
-// A sender that knows only one node cannot deliver while that node is lost, however long that lasts. So the partition
-// counts the series that last came through a lost intake, and keeps the loss open until they turn up again. Series
-// that were in the habit of going from intake to intake are not waited for: their senders know another address.
+// This file decides how long a lost intake holds back a tenant's watermark for the sake of senders that know no other.
 //
-// The series of one tenant that last came through the lost intake are its roll. To call the roll is to count those
-// that have not been written since the loss, and the roll is answered once few enough are missing.
+// A sender behind a load balancer retries through another intake within one retry horizon, and the freeze in loss.go
+// covers that. A sender that knows only one node cannot deliver until the node is back, however long that takes.
+// A partition cannot see senders, but it knows through which intake each series was last written, so it watches those.
+//
+// The series of one tenant that last came through the lost intake are that tenant's roll, and the rolls of one loss are
+// its roll call. A roll is kept as two counts, and not as a list. It goes through these steps:
+//
+//  1. It is opened when the intake is lost (openRollCall). While it is open, the tenant's watermark stays where it was.
+//  2. It is called every few seconds, which is to count the series that have not turned up elsewhere (callRolls).
+//     Series that roam, which is to say that they often change intakes, are usually left out of that count.
+//  3. It is closed when nine tenths have turned up, when the node is back (markReturned), or at a deadline.
+//     It then holds for one more retry horizon, in which the senders' older requests arrive, or for less after a clean stop.
+//  4. It is reopened if the node is lost again before then (reopenRolls), since those requests may have failed once more.
+//
+// Senders know a node by its address. A node that is wiped comes back as an intake with a new ID and the same name,
+// which is called a successor here, and is treated as the lost intake itself.
+//
+// testdata/scenarios/roll-call and testdata/scenarios/roamers have an example of each case.
 
 const (
 	// Recent is how lately a series must have come through an intake to be on its
 	// roll: long enough for a sender with an interval of a minute.
 	Recent = 62 * second
-	// longestCall is how long a roll is called for an intake that stays away.
-	longestCall = 10 * minute
-	// longestRecall is how long it is called in all for one that comes back and is lost again.
-	longestRecall = 2 * longestCall
-	// afterReturn is how long a roll is still called once an intake that said
-	// goodbye is back, in the hope of ending it before the retry horizon does.
-	afterReturn = minute
-	// wipeShows is how long a slow sender's series seem to have changed intakes after their node was wiped.
-	wipeShows = 4 * Recent
+	// maxRollCall is how long a roll stays open for an intake that stays away.
+	maxRollCall = 10 * minute
+	// maxReopenedRollCall is how long after its loss a roll can be open, however often it is reopened.
+	maxReopenedRollCall = 2 * maxRollCall
+	// rollCallAfterReturn is how long a roll is still called once an intake that stopped
+	// cleanly is back, in the hope of ending its hold before the retry horizon does.
+	rollCallAfterReturn = minute
+	// wipeLooksLikeRoaming is how long a slow sender's series seem to roam after their node was wiped and got a new ID.
+	wipeLooksLikeRoaming = 4 * Recent
 
+	// never stands for a time that is not known yet.
 	never = math.MaxInt64
 )
 
-// A rollCall follows the series that last came through a lost intake, until they turn up again.
+// A rollCall is the part of a loss that follows the series which last came through the lost intake.
 type rollCall struct {
-	rolls              map[string]*roll
-	unanswered         int // rolls that are still being called
+	rolls     map[string]*roll // by tenant
+	openRolls int              // how many of them are not closed
+	// The open rolls are next called at nextCall, and are closed at deadline whoever is still missing.
 	nextCall, deadline int64
-	// moved says that some tenant's series have changed intakes, as they do behind a load balancer.
-	moved bool
+	// sawLoadBalancer says that some tenant's series have changed intakes. It is kept only after a clean stop.
+	sawLoadBalancer bool
 }
 
 // A roll is one tenant's part of a roll call.
 type roll struct {
+	// series is how many were on the roll when it was opened, and missing how many were awaited at the last call.
 	series, missing int
-	// stale says that the tenant was being refused, and had written nothing
-	// recently. All its series that last came through the intake are on the roll.
-	stale bool
-	done  bool
-	// The roll holds the watermark for one retry horizon from tail, which is when it was answered or given up, or the
-	// intake returned. After a clean stop it ends at early, if that is sooner. Each is never until it is known.
-	tail, early int64
-	// gap is the longest time that the roll had been closed when another loss reopened it. If the tenant's retry
+	// includesIdle says that the tenant was being refused, and so had written nothing recently.
+	// All its series that last came through the intake are on the roll, however long ago that was.
+	includesIdle bool
+	closed       bool
+	// horizonFrom is when the roll was closed or the intake returned. The roll holds the watermark for one retry horizon from then.
+	horizonFrom int64
+	// cleanStopEnd ends the hold sooner. It is set only if the intake stopped cleanly and the series then turned up.
+	cleanStopEnd int64
+	// closedFor is the longest time that the roll had been closed when another loss reopened it. If the tenant's retry
 	// horizon is no longer than that, the watermark has already passed, so the roll no longer holds it.
-	gap int64
+	closedFor int64
 }
 
+// holds reports whether the roll keeps its tenant's watermark back.
 func (r *roll) holds(t Terms, clock int64) bool {
-	return !r.cutShort(clock) && clock-t.Horizon < r.tail && (r.gap == 0 || r.gap < t.Horizon)
+	withinHorizon := clock-t.Horizon < r.horizonFrom
+	reopenedTooLate := r.closedFor != 0 && r.closedFor >= t.Horizon
+	return withinHorizon && !reopenedTooLate && !r.isPastCleanStop(clock)
 }
 
-// cutShort goes by whole seconds, as the clock does. A loss is recorded just after one, and would wait out the next.
-func (r *roll) cutShort(clock int64) bool { return clock/second >= r.early/second }
+// isPastCleanStop reports whether the clock has reached cleanStopEnd. It compares whole seconds, because the clock moves
+// once a second and a loss is recorded just after it has, so that the hold would otherwise last a second too long.
+func (r *roll) isPastCleanStop(clock int64) bool { return clock/second >= r.cleanStopEnd/second }
 
-func (c *rollCall) calling() bool { return c.unanswered > 0 }
+func (c *rollCall) hasOpenRolls() bool { return c.openRolls > 0 }
 
 // A seriesCounter counts series in the partition's shard. awaited counts only those that a roll waits for.
 type seriesCounter struct {
@@ -105,21 +127,22 @@ func including(others []uint32, count countFunc) countFunc {
 // may be the other address that their senders know. They also are if the node was wiped lately, since that looks like a change of intake.
 func (s *State) awaitsRoamingSeries(l *loss) bool {
 	for _, other := range s.losses {
-		if other.intake == 0 || other.intake == l.intake || other.at <= l.at-longestCall {
+		if other.intake == 0 || other.intake == l.intake || other.at <= l.at-maxRollCall {
 			continue
 		}
-		if other.back == 0 || (l.name != "" && other.name == l.name && other.back > l.at-wipeShows) {
+		if other.back == 0 || (l.name != "" && other.name == l.name && other.back > l.at-wipeLooksLikeRoaming) {
 			return true
 		}
 	}
 	return false
 }
 
-func (l *loss) open(count seriesCounter, refused func(tenant string) bool) {
+// openRollCall opens a roll for each tenant that was writing through the lost intake, or would have been if it were not refused.
+func (l *loss) openRollCall(count seriesCounter, refused func(tenant string) bool) {
 	l.rolls = map[string]*roll{}
-	add := func(tenant string, series int, stale bool) {
+	add := func(tenant string, series int, includesIdle bool) {
 		if series > 0 {
-			l.rolls[tenant] = &roll{series: series, missing: series, stale: stale, tail: never, early: never}
+			l.rolls[tenant] = &roll{series: series, missing: series, includesIdle: includesIdle, horizonFrom: never, cleanStopEnd: never}
 		}
 	}
 	for tenant, n := range count.all(uint32(l.intake), l.clock-Recent) {
@@ -134,32 +157,33 @@ func (l *loss) open(count seriesCounter, refused func(tenant string) bool) {
 			add(tenant, all[tenant], true)
 		}
 	}
-	l.unanswered = len(l.rolls)
+	l.openRolls = len(l.rolls)
 	l.nextCall = l.at
-	l.deadline = l.at + longestCall
+	l.deadline = l.at + maxRollCall
 }
 
-// call counts who is still missing. A count reads every series of the partition, so calls grow rarer as the hope of an answer fades.
-func (l *loss) call(now int64, count seriesCounter) {
-	if l.kind == saidGoodbye && !l.moved {
+// callRolls counts the series that are still missing, and closes the rolls that have few enough or have reached the deadline.
+// A count reads every series of the partition, so calls grow rarer as time passes.
+func (l *loss) callRolls(now int64, count seriesCounter) {
+	if l.kind == saidGoodbye && !l.sawLoadBalancer {
 		// Fewer series are awaited than were on the roll if some roam, or have moved since.
 		awaited := count.awaited(uint32(l.intake), l.clock-Recent)
 		for tenant, r := range l.rolls {
-			l.moved = l.moved || (!r.stale && awaited[tenant] < r.series)
+			l.sawLoadBalancer = l.sawLoadBalancer || (!r.includesIdle && awaited[tenant] < r.series)
 		}
 	}
-	// A goodbye has no freeze. So until each has had its turn to send, even series that roam are awaited, in case they were turned away.
+	// A clean stop has no freeze. So until each has had its turn to send, even series that roam are awaited, in case they were turned away.
 	if l.kind == saidGoodbye && l.back == 0 && now < l.at+Recent {
 		count.awaited = count.all
 	}
 	recent := l.missingSince(l.clock-Recent, count)
 	var ever map[string]int
 	for tenant, r := range l.rolls {
-		if r.done {
+		if r.closed {
 			continue
 		}
 		r.missing = recent[tenant]
-		if r.stale {
+		if r.includesIdle {
 			if ever == nil {
 				ever = l.missingSince(0, count)
 			}
@@ -168,13 +192,13 @@ func (l *loss) call(now int64, count seriesCounter) {
 		answered := r.missing*10 <= r.series
 		if l.back != 0 {
 			// Behind a load balancer, series that are still silent have most likely ended.
-			answered = r.missing <= 0 || l.moved
+			answered = r.missing <= 0 || l.sawLoadBalancer
 		}
 		if answered && l.kind == saidGoodbye {
-			r.early = max(l.retriedBy(l.at), l.at+(now-l.at)*3/2)
+			r.cleanStopEnd = max(l.retriedBy(l.at), l.at+(now-l.at)*3/2)
 		}
 		if answered || now >= l.deadline {
-			l.finish(r, now)
+			l.closeRoll(r, now)
 		}
 	}
 	l.nextCall = now + min(max((now-l.at)/10, 3*second/2), 10*second)
@@ -191,33 +215,35 @@ func (l *loss) missingSince(since int64, count seriesCounter) map[string]int {
 	return missing
 }
 
-func (l *loss) finish(r *roll, now int64) {
-	r.done = true
-	r.tail = min(r.tail, now)
-	l.last = max(l.last, r.tail)
-	l.unanswered--
+// closeRoll stops calling a roll, and starts its last retry horizon unless the intake's return has done so.
+func (l *loss) closeRoll(r *roll, now int64) {
+	r.closed = true
+	r.horizonFrom = min(r.horizonFrom, now)
+	l.last = max(l.last, r.horizonFrom)
+	l.openRolls--
 }
 
 // markReturned notes that the intake is back, so that its senders need one more retry at most.
+// The rolls of a clean stop stay open a little longer, since their series may turn up well within the horizon.
 func (l *loss) markReturned(now int64, count seriesCounter) {
-	if l.calling() {
-		l.call(now, count)
+	if l.hasOpenRolls() {
+		l.callRolls(now, count)
 	}
 	l.back = now
-	l.deadline = now + afterReturn
+	l.deadline = now + rollCallAfterReturn
 	for _, r := range l.rolls {
 		switch {
-		case r.done:
+		case r.closed:
 		case l.kind == saidGoodbye:
-			r.tail = min(r.tail, now)
+			r.horizonFrom = min(r.horizonFrom, now)
 		default:
-			l.finish(r, now)
+			l.closeRoll(r, now)
 		}
 	}
 }
 
-// reopenRolls is for an intake that is lost once more. Senders that know only its
-// address may not have delivered all that they owed at an earlier loss.
+// reopenRolls reopens the rolls of a node's earlier losses when it is lost once more, because senders that know only its address
+// may not have delivered all that they owed then. backAlready says that the node restarted before its loss was noticed.
 func (s *State) reopenRolls(in *Intake, backAlready bool, shard Shard) {
 	var previous int64
 	for _, l := range slices.Backward(s.losses) {
@@ -226,54 +252,56 @@ func (s *State) reopenRolls(in *Intake, backAlready bool, shard Shard) {
 		}
 		// A roll that the previous loss did not reopen has been answered.
 		previous = max(previous, l.at)
-		if l.back != 0 && (l.calling() || l.last >= previous) && s.now < l.at+longestRecall {
-			l.reopen(s.now, s.Clock(), !backAlready || s.now < l.at+reachBack, s.counterFor(l, shard))
+		if l.back != 0 && (l.hasOpenRolls() || l.last >= previous) && s.now < l.at+maxReopenedRollCall {
+			// After a quick restart, older requests are awaited only if the loss is recent. Otherwise a crash loop would hold its tenants throughout.
+			awaitOlderRequests := !backAlready || s.now < l.at+reachBack
+			l.reopenRollCall(s.now, s.Clock(), awaitOlderRequests, s.counterFor(l, shard))
 		}
 	}
 }
 
-// reopen is for the tenants whose series have not turned up. Older requests may still have been backing off even if they
-// have, so with strict set it is also for those whose series turned up only there. That is so if the intake now stays
-// away. For one that is back already it is so only at first, or a crash loop would hold its senders' tenants throughout.
-func (l *loss) reopen(now, clock int64, strict bool, count seriesCounter) {
+// reopenRollCall reopens the rolls of which more than a tenth has not turned up. With awaitOlderRequests, series that have turned up
+// only at the same node count as missing too, because a sender's newer request can get through while an older one is backing off.
+func (l *loss) reopenRollCall(now, clock int64, awaitOlderRequests bool, count seriesCounter) {
 	missing := l.missingSince(l.clock-Recent, count)
 	back := l.back
-	stayed := count.awaited(uint32(l.intake), l.clock-Recent)
+	atSameNode := count.awaited(uint32(l.intake), l.clock-Recent)
 	for tenant, series := range count.all(uint32(l.intake), l.clock-Recent) {
 		r := l.rolls[tenant]
 		if r == nil && l.kind != saidGoodbye {
-			r = &roll{series: series, done: true, tail: l.at, early: never}
+			// A quick restart opened no roll. Its freeze amounts to one that was closed at once.
+			r = &roll{series: series, closed: true, horizonFrom: l.at, cleanStopEnd: never}
 		}
-		if r == nil || r.cutShort(clock) {
+		if r == nil || r.isPastCleanStop(clock) {
 			continue
 		}
 		awaited := missing[tenant]
-		if strict && r.tail >= back {
-			awaited = stayed[tenant]
+		if awaitOlderRequests && r.horizonFrom >= back {
+			awaited = atSameNode[tenant]
 		}
 		if awaited*10 <= r.series {
 			continue
 		}
-		if r.done {
-			l.unanswered++
+		if r.closed {
+			l.openRolls++
 		}
 		if l.rolls == nil {
 			l.rolls = map[string]*roll{}
 		}
-		l.rolls[tenant] = &roll{series: series, missing: missing[tenant], tail: never, early: never, gap: max(r.gap, clock-r.tail)}
+		l.rolls[tenant] = &roll{series: series, missing: missing[tenant], horizonFrom: never, cleanStopEnd: never, closedFor: max(r.closedFor, clock-r.horizonFrom)}
 		l.back = 0
 		l.nextCall = now + second
-		l.deadline = min(now+longestCall, l.at+longestRecall)
+		l.deadline = min(now+maxRollCall, l.at+maxReopenedRollCall)
 	}
 	if l.back == 0 && l.kind == silent {
 		l.kind = restarted // Its freeze is not to grow again.
 	}
 }
 
-// pauseRollCalls does not count time in which no series could have turned up.
+// pauseRollCalls puts off the deadlines of open rolls by a time in which no series could have turned up.
 func (s *State) pauseRollCalls(d int64) {
 	for _, l := range s.losses {
-		if l.calling() {
+		if l.hasOpenRolls() {
 			l.deadline += max(d, 0)
 		}
 	}

@@ -184,8 +184,8 @@ func (s *State) tick(t *Tick, shard Shard) {
 		s.recordUnreachable()
 	}
 	for _, l := range s.losses {
-		if l.calling() && s.now >= l.nextCall {
-			l.call(s.now, s.counterFor(l, shard))
+		if l.hasOpenRolls() && s.now >= l.nextCall {
+			l.callRolls(s.now, s.counterFor(l, shard))
 		}
 	}
 	s.awaitBacklogs(shard)
@@ -301,7 +301,7 @@ func (s *State) expire() {
 		}
 	}
 	old := clock - retention
-	s.losses = slices.DeleteFunc(s.losses, func(l *loss) bool { return !l.calling() && l.last < old })
+	s.losses = slices.DeleteFunc(s.losses, func(l *loss) bool { return !l.hasOpenRolls() && l.last < old })
 	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
 	maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
 		return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
