@@ -99,6 +99,7 @@ that the guess was right, and that there was a second cause. The seed still fail
 Both come from one mistake: senders know a node by its address, and to them a wipe is a restart. No timer or stored field was added. The price is that a node which is wiped, and lost again
 within a horizon, keeps the first loss's hold even for tenants behind a load balancer, until their series turn up elsewhere and a horizon has passed.
 The last three scenarios of `internal/watermark/testdata/scenarios/roll-call` had watermarks that were 141, 91 and 40 s early before the change.
+With it (f89f29e), seeds 1 to 3,000 of `TestSimulation` all pass.
 
 ## Did it get simpler?
 
