@@ -32,6 +32,10 @@ We chose 250 ms, for 12% of the old rate in large requests. Afterwards its floor
 With that, 290 s of `ingest=6e6` gave 1,574,000 to 1,934,000 points a second in its half-minutes, so **the worst was 81% of the best**. Writes were normal 3 s after the end, and queries after 6 s. The fleet's writes took 1,676 meanwhile, and 82 of them
 failed. The largest panel took 7 s at the median, and 40 timed out. We did not run ten minutes.
 
+In small requests, 120 s of `agents=0.9e6` without rules, which is about twice what was taken, **misses the target of 80%**: the half-minutes had 360,000, 447,000, 591,000 and 556,000 points a second, so the first was 61% of the best. It includes creating 2 million series.
+The old code had 207,000, 319,000, 619,000 and 497,000. None of the fleet's writes failed, against 7,884, and 65 of its queries did, against 3,068. Writes were normal 3 s after the end, but some queries took 7 to 10 s for another 15 s, and the largest panel was among them.
+That panel is paced until the node has learnt what is usual: half a minute after a start it took up to 1.3 s, against 0.5 with the old code.
+
 **A cold start** of 2 million series on two cores of a busy machine, for 40 s, with the window of 500 ms: the slowest write took 5.9 s where it had taken 14.3, and 99,000 points a second were stored where it had been 59,000.
 37,212 attempts got 503 and 246 timed out in their senders, against 51,509 and 6,405.
 
