@@ -387,3 +387,17 @@ Its author had written none of these changes, but for the last, and judged them 
 **The bucket's excuse is narrower** (be084ca), which this reader wrote, and which has had no second reader. A failing bucket now excuses only reads that look back over three block durations, and the report counts the others.
 In seed 10, 3 of 970 such reads were marked or refused. All were of native histograms, for which a query may read five minutes before its range. The checker and [the storage page](../docs/storage.md#the-bucket) now allow for that.
 **It adds little to CI.** With replicas made to keep no recent block, seed 10 still passed, with 1 recent read of 1,025 incomplete, probably because the cache held the blocks. A demand that under a tenth be incomplete was therefore dropped again.
+
+## Queries that never end
+
+`TestQueriesThatNeverEndHoldUpNoOtherTenantAndDieWithTheNode` failed in 15 of 39 runs on busy cores. It sends one tenant's endless queries, waits for two sandboxes, and demands that a neighbour is answered while none of those queries has ended.
+Its query was said to take little memory, but it sorts 100,000 points at each step, and outgrows its first sandbox. A tenant's share of a 384 MiB node has no room for two such queries, so the node rightly refused the second with 422.
+The test passed only when the neighbour's answer came before that refusal.
+
+The twenty queries now sort 10,000 points, and one of them ran until its timeout of 60 s. The test also waits until both sandboxes have used 0.3 s of processor time, where it waited only for them to exist.
+Its demands are unchanged, and the test of a slow rule keeps the larger query. It then passed 36 of 36 runs, six at a time on six cores.
+
+Two other tests, which inject no fault, failed at about the same time:
+
+- `TestMemoryAndDiskLevelOff` compared the second day's peak of disk use with the first day's. Since whole blocks expire at once, the daily peaks are now 1.20, 1.37, 1.36, 1.34 and 1.18 MB. It compares the higher of days 3 and 4 with the higher of days 1 and 2, with the same margin.
+- `FuzzParseResources` allows 5 s of processor time for a group. One seed takes 0.7 s, and 7 to 8 s under the race detector, where the bound is now ten times as high.

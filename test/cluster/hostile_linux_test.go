@@ -87,6 +87,15 @@ func statusOf(pid int) procfs.ProcStatus {
 	return status
 }
 
+func cpuSecondsOf(pid int) float64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	stat, _ := process.Stat()
+	return stat.CPUTime()
+}
+
 // residentWithChildren counts the program's text once, since they all share it.
 func residentWithChildren(pid int) uint64 {
 	total := statusOf(pid).VmRSS
@@ -116,8 +125,10 @@ func (n *target) log(t require.TestingT) string {
 var (
 	longName = `count(last_over_time(count_values("` + strings.Repeat("x", 100_000) + `", vector(time()))[1d:1s]))`
 	longJoin = `count(last_over_time(label_join(count_values("v", vector(time())), "j", "` + strings.Repeat("x", 200_000) + `", "v", "v")[1d:1s]))`
-	// endless takes hours and little memory.
+	// endless takes hours, and so much memory that a tenant's share of a target has room for only one.
 	endless = `max_over_time(mad_over_time(vector(time())[100s:1ms])[100s:1ms])`
+	// endlessAndSmall takes minutes, and that share has room for two.
+	endlessAndSmall = `max_over_time(mad_over_time(sin(vector(time() * 1000))[10s:1ms])[40s:1ms])`
 )
 
 func TestQueriesThatWouldFillANodeAreRefused(t *testing.T) {
@@ -146,11 +157,14 @@ func TestQueriesThatNeverEndHoldUpNoOtherTenantAndDieWithTheNode(t *testing.T) {
 	var ended atomic.Int64
 	for range 20 {
 		go func() {
-			n.query("culprit", url.Values{"query": {endless}})
+			n.query("culprit", url.Values{"query": {endlessAndSmall}})
 			ended.Add(1)
 		}()
 	}
-	eventually(t, func(t *assert.CollectT) { require.GreaterOrEqual(t, len(childrenOf(n.PID())), 2) })
+	eventually(t, func(t *assert.CollectT) {
+		busy := slices.DeleteFunc(childrenOf(n.PID()), func(pid int) bool { return cpuSecondsOf(pid) < 0.3 })
+		require.GreaterOrEqual(t, len(busy), 2)
+	})
 	require.Contains(t, n.query("neighbour", url.Values{"query": {`count_values("v", vector(1))`}}).body, `"success"`)
 	require.Zero(t, ended.Load())
 
