@@ -65,7 +65,7 @@ A rule that is crowded out of its tenant's memory waits for the reserve, which o
 Some of its pages had not come 50 s after the flood, even with a queue that serves the least busy tenant first, since each window waited for an evaluation of a minute.
 
 Cancelling the holder for a newcomer would let a stream of quick rules starve a slow, honest one. So the reserve has a second place, in which a rule may stay for one second, and every rule tries that first.
-The slowest page then took 23.7 s, since each of the 120 hostile rules has its second there. That is better but not good. An honest rule that is both crowded out and slower than a second still waits as before.
+The slowest page then took 23.7 s, since each of the 120 hostile rules has its second there. A later run, with [the new scheduler](scheduler.md), gave 47.2 s. That is better than never, but not good. An honest rule that is both crowded out and slower than a second still waits as before.
 
 ## Handshakes
 
