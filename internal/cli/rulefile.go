@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/ruler/rules"
@@ -21,7 +20,7 @@ import (
 // A ruleSet holds groups by namespace and name, as YAML in one layout so that they can be compared.
 type ruleSet map[string]map[string]string
 
-func (s ruleSet) add(namespace string, g rulefmt.RuleGroup) error {
+func (s ruleSet) add(namespace string, g rules.Definition) error {
 	if _, twice := s[namespace][g.Name]; twice {
 		return fmt.Errorf("namespace %s has two groups named %q", namespace, g.Name)
 	}
@@ -67,38 +66,52 @@ func readRuleFiles(paths []string) (ruleSet, error) {
 	return set, errors.Join(errs...)
 }
 
+// read takes each YAML document of a file in turn. mimirtool's files may have one for each of several namespaces.
 func (s ruleSet) read(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	var file struct {
-		Namespace string
-		Groups    []rulefmt.RuleGroup
-	}
-	strict := yaml.NewDecoder(bytes.NewReader(text))
-	strict.KnownFields(true)
-	if err := strict.Decode(&file); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	var located struct{ Groups []yaml.Node }
-	if err := yaml.Unmarshal(text, &located); err != nil {
-		return err
-	}
-	namespace, err := namespaceOf(path)
+	ownNamespace, err := namespaceOf(path)
 	if err != nil {
 		return err
 	}
-	namespace = cmp.Or(file.Namespace, namespace)
+	strict := yaml.NewDecoder(bytes.NewReader(text))
+	strict.KnownFields(true)
+	withLines := yaml.NewDecoder(bytes.NewReader(text))
+	for first := true; ; first = false {
+		var document struct {
+			Namespace string
+			Groups    []rules.Definition
+		}
+		var located struct{ Groups []yaml.Node }
+		err := cmp.Or(strict.Decode(&document), withLines.Decode(&located))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		// An empty file stands for an empty namespace, but a separator at the end of a file does not.
+		if first || document.Namespace != "" || document.Groups != nil {
+			if err := s.addAll(cmp.Or(document.Namespace, ownNamespace), document.Groups, text, located.Groups); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return nil
+		}
+	}
+}
+
+// addAll checks and adds the groups of one document. nodes say where they are in the file's text.
+func (s ruleSet) addAll(namespace string, groups []rules.Definition, text []byte, nodes []yaml.Node) error {
 	if s[namespace] == nil {
 		s[namespace] = map[string]string{}
 	}
-	for i, g := range file.Groups {
+	for i, g := range groups {
 		if err := s.add(namespace, g); err != nil {
 			return err
 		}
 		if _, err := rules.Parse([]byte(s[namespace][g.Name])); err != nil {
-			return fmt.Errorf("group %q: %w", g.Name, locate(err, text, located.Groups, i))
+			return fmt.Errorf("group %q: %w", g.Name, locate(err, text, nodes, i))
 		}
 	}
 	return nil
@@ -116,6 +129,9 @@ func locate(err error, text []byte, groups []yaml.Node, i int) error {
 		return err
 	}
 	clear(lines[:first])
+	if next := slices.IndexFunc(lines, func(line string) bool { return strings.HasPrefix(line, "---") }); next > first {
+		lines = lines[:next]
+	}
 	lines[first] = strings.Repeat(" ", indent) + lines[first][indent:]
 	if _, located := rules.Parse([]byte(strings.Join(lines, "\n"))); located != nil {
 		return located

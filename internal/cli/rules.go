@@ -9,9 +9,10 @@ import (
 	"strings"
 
 	"github.com/aymanbagabas/go-udiff"
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
+
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 const rulesPath = "/prometheus/config/v1/rules"
@@ -36,6 +37,7 @@ and leaves other namespaces alone.`
 		action("check FILE...", "Check rule files, without a cluster", 1, many, c.checkRules),
 		action("diff FILE...", "Show what apply would change; exits with 3 if anything", 1, many, c.diffRules),
 		apply,
+		action("delete NAMESPACE [GROUP]", "Delete a running group, or all the groups of a namespace", 1, 2, c.deleteRules),
 	)
 	return cmd
 }
@@ -58,7 +60,7 @@ func (c *invocation) runningRules() (ruleSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	var namespaces map[string][]rulefmt.RuleGroup
+	var namespaces map[string][]rules.Definition
 	if err := yaml.Unmarshal(text, &namespaces); err != nil {
 		return nil, fmt.Errorf("reading the running rules: %w", err)
 	}
@@ -140,6 +142,21 @@ func (c *invocation) applyChange(change ruleChange) (err error) {
 		_, err = c.send(http.MethodPost, path, []byte(change.After))
 	}
 	return err
+}
+
+func (c *invocation) deleteRules(names []string) error {
+	path := rulesPath
+	for _, name := range names {
+		if name == "" {
+			return misuse("a namespace or a group cannot have an empty name")
+		}
+		path += "/" + url.PathEscape(name)
+	}
+	if _, err := c.send(http.MethodDelete, path, nil); err != nil {
+		return err
+	}
+	name := strings.Join(names, "/")
+	return c.show(map[string]string{"deleted": name}, func(t table) { t.row("deleted", name) })
 }
 
 type groupState struct {

@@ -201,6 +201,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		accept = monitoredIntake{service.NewIntake(n.sender, metadataService), monitor}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
+	n.routes = append(n.routes, writeapi.InfluxHandshake()...)
 	return service.Writer()
 }
 

@@ -169,6 +169,10 @@ func credential(r *http.Request) string {
 	if strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Token") {
 		return strings.TrimSpace(token)
 	}
+	// Those of InfluxDB 1 may put the password in the URL. No other route takes it there, since proxies log URLs.
+	if r.URL.Path == "/write" {
+		return r.URL.Query().Get("p")
+	}
 	return ""
 }
 

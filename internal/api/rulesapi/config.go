@@ -15,7 +15,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/prometheus/prometheus/model/rulefmt"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -123,13 +122,13 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 
 // listEntry returns a group's part of the list. The first group of a namespace brings its heading.
 func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
-	var written rulefmt.RuleGroup
+	var written rules.Definition
 	if err := yaml.Unmarshal(g.YAML, &written); err != nil {
 		return nil, err
 	}
 	// Groups are encoded under a heading that is then cut off, so that they are indented to fit under any other.
 	const placeholder = "x:\n"
-	text, err := yaml.Marshal(map[string][]rulefmt.RuleGroup{"x": {written}})
+	text, err := yaml.Marshal(map[string][]rules.Definition{"x": {written}})
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +137,7 @@ func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 		return text, nil
 	}
 	// The heading is what comes before the empty list. It has several lines if the namespace is long.
-	heading, err := yaml.Marshal(map[string][]rulefmt.RuleGroup{g.Namespace: {}})
+	heading, err := yaml.Marshal(map[string][]rules.Definition{g.Namespace: {}})
 	return slices.Concat(bytes.TrimSuffix(heading, []byte(" []\n")), []byte("\n"), text), err
 }
 
@@ -184,7 +183,7 @@ func (a api) check(group *catalog.RuleGroup) error {
 		return err
 	}
 	group.Name = g.Name
-	group.Rules = len(g.Rules)
+	group.Rules = max(len(g.Rules), 1) // An empty group is scheduled too, so max_rules must bound those.
 	group.Bytes = g.Bytes
 	group.UpdatedAt = a.reporter.Now()
 	return g.CheckPinned(group.UpdatedAt)

@@ -2,17 +2,27 @@ package writeapi
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 )
 
-// influx takes the tenant as every other route does, and passes over the org and bucket that clients insist on.
-func (h handlers) influx(w http.ResponseWriter, r *http.Request, tenant string) {
+// influxVersion is the release of InfluxDB 1 whose answers these are. Some clients refuse a server that names none.
+const influxVersion = "1.8.10"
+
+// acceptLines takes the tenant as every other route does, and passes over the database, org and bucket that clients
+// insist on.
+func (h handlers) acceptLines(r *http.Request, tenant string) error {
 	decoder, err := decode.LineProtocol(r.URL.Query().Get("precision"))
 	if err == nil {
 		_, err = h.accept(r, tenant, decoder, decode.Identity)
 	}
+	return err
+}
+
+func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string) {
+	err := h.acceptLines(r, tenant)
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 		return
@@ -28,4 +38,53 @@ func (h handlers) influx(w http.ResponseWriter, r *http.Request, tenant string) 
 		code = "unsupported media type"
 	}
 	rest.JSON(w, status, object{"code": code, "message": err.Error()})
+}
+
+func (h handlers) influx1(w http.ResponseWriter, r *http.Request, tenant string) {
+	w.Header().Set("X-Influxdb-Version", influxVersion)
+	err := h.acceptLines(r, tenant)
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	status := prepareFailure(w, r, err)
+	message := err.Error()
+	if status == http.StatusBadRequest {
+		// Older releases of Telegraf send a request again for ever, unless they find these words.
+		message = "partial write: " + message
+	}
+	rest.JSON(w, status, object{"error": message})
+}
+
+// InfluxHandshake returns the endpoints that InfluxDB's clients call before they write. They read and change nothing,
+// so they need neither a token nor an intake.
+func InfluxHandshake() []rest.Route {
+	return []rest.Route{
+		{Pattern: "GET /ping", Scope: rest.Public, Serve: ping},
+		{Pattern: "GET /query", Scope: rest.Public, Serve: createDatabase},
+		{Pattern: "POST /query", Scope: rest.Public, Serve: createDatabase},
+	}
+}
+
+func ping(w http.ResponseWriter, r *http.Request, _ string) {
+	w.Header().Set("X-Influxdb-Version", influxVersion)
+	if r.URL.Query().Get("verbose") == "true" {
+		rest.JSON(w, http.StatusOK, object{"version": influxVersion})
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// createDatabase reports success for the one statement that senders make. A tenant needs no database.
+func createDatabase(w http.ResponseWriter, r *http.Request, _ string) {
+	const maxBytes = 4 << 10
+	w.Header().Set("X-Influxdb-Version", influxVersion)
+	r.Body = http.MaxBytesReader(w, r.Body, maxBytes)
+	statement := r.FormValue("q")
+	words := strings.Fields(strings.ToUpper(statement[:min(len(statement), maxBytes)]))
+	if len(words) < 3 || words[0] != "CREATE" || words[1] != "DATABASE" {
+		rest.JSON(w, http.StatusBadRequest, object{"error": "of InfluxQL, only CREATE DATABASE is accepted; send PromQL to /api/v1/query"})
+		return
+	}
+	rest.JSON(w, http.StatusOK, object{"results": []object{{"statement_id": 0}}})
 }

@@ -42,7 +42,13 @@ func Routes(in Intake) []rest.Route {
 	return []rest.Route{
 		{Pattern: "POST /api/v1/write", Scope: rest.Write, Serve: h.remoteWrite},
 		{Pattern: "POST /v1/metrics", Scope: rest.Write, Serve: h.otlp},
-		{Pattern: "POST /api/v2/write", Scope: rest.Write, Serve: h.influx},
+		{Pattern: "POST /api/v2/write", Scope: rest.Write, Serve: h.influx2},
+
+		// The paths of Mimir, Prometheus and InfluxDB 1, so that their senders need change only the host name.
+		{Pattern: "POST /api/v1/push", Scope: rest.Write, Serve: h.remoteWrite},
+		{Pattern: "POST /otlp/v1/metrics", Scope: rest.Write, Serve: h.otlp},
+		{Pattern: "POST /api/v1/otlp/v1/metrics", Scope: rest.Write, Serve: h.otlp},
+		{Pattern: "POST /write", Scope: rest.Write, Serve: h.influx1},
 	}
 }
 

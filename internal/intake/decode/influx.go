@@ -24,8 +24,12 @@ func LineProtocol(precision string) (Decoder, error) {
 		nanoseconds = 1e6
 	case "s":
 		nanoseconds = 1e9
+	case "m":
+		nanoseconds = 60e9
+	case "h":
+		nanoseconds = 3600e9
 	default:
-		return nil, fmt.Errorf("precision is %s; use ns, us, ms or s", quote([]byte(precision)))
+		return nil, fmt.Errorf("precision is %s; use ns, us, ms, s, m or h", quote([]byte(precision)))
 	}
 	return func(body []byte, b *Builder) error {
 		l := line{unit: nanoseconds}

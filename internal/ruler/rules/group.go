@@ -94,8 +94,8 @@ func parseGroup(text []byte) (*Group, error) {
 	g := &Group{Name: head.Name, Interval: cmp.Or(time.Duration(head.Interval), DefaultInterval), Limit: head.Limit}
 	// A node has the text in its copy of the catalog, and perhaps in a replica of it.
 	g.Bytes = groupOverhead + 2*len(text)
-	if head.QueryOffset != nil {
-		g.QueryOffset = time.Duration(*head.QueryOffset)
+	if offset := cmp.Or(head.QueryOffset, head.EvaluationDelay); offset != nil {
+		g.QueryOffset = time.Duration(*offset)
 	}
 	switch {
 	case g.Name == "" || len(g.Name) > maxNameBytes:
@@ -104,13 +104,13 @@ func parseGroup(text []byte) (*Group, error) {
 		return nil, fmt.Errorf("line %d: interval must be at least %v", nodes.Interval.Line, minInterval)
 	case g.Limit < 0:
 		return nil, fmt.Errorf("line %d: limit must not be negative", nodes.Limit.Line)
-	case len(nodes.Rules) == 0:
-		return nil, fmt.Errorf("line %d: group %q has no rules", nodes.Name.Line, g.Name)
+	case len(head.SourceTenants) > 0:
+		return nil, fmt.Errorf("line %d: group %q has source_tenants, but a rule can read only its own tenant", nodes.Name.Line, g.Name)
 	}
 	if err := checkLabels(head.Labels); err != nil {
 		return nil, fmt.Errorf("line %d: %w", nodes.Labels.Line, err)
 	}
-	if err := weighTogether(head); err != nil {
+	if err := weighTogether(head.RuleGroup); err != nil {
 		return nil, fmt.Errorf("line %d: group %q: %w", nodes.Name.Line, g.Name, err)
 	}
 	twins := map[rulestate.RuleKey]int{}

@@ -24,14 +24,25 @@ const (
 
 var errTooManyNodes = fmt.Errorf("the group's YAML has over %d keys and values: split it", maxYAMLNodes)
 
+// A Definition is a rule group as it is written: Prometheus's fields, and those that Mimir adds.
+type Definition struct {
+	rulefmt.RuleGroup `yaml:",inline"`
+	// EvaluationDelay is Mimir's older name for QueryOffset.
+	EvaluationDelay *model.Duration `yaml:"evaluation_delay,omitempty"`
+	// Aligned changes nothing, since a group's windows are evenly spaced in any case.
+	Aligned bool `yaml:"align_evaluation_time_on_interval,omitempty"`
+	// SourceTenants is known only so that it can be refused with a reason.
+	SourceTenants []string `yaml:"source_tenants,omitempty"`
+}
+
 // groupNodes are the parts of a group, with their line numbers.
 type groupNodes struct {
 	Name, Interval, Limit, Labels yaml.Node
 	Rules                         []yaml.Node
 }
 
-// decodeYAML reads the one group of a text, and refuses fields that Prometheus does not know.
-func decodeYAML(text []byte) (group rulefmt.RuleGroup, nodes groupNodes, _ error) {
+// decodeYAML reads the one group of a text, and refuses fields that a Definition does not have.
+func decodeYAML(text []byte) (group Definition, nodes groupNodes, _ error) {
 	if countIndicators(text) > maxYAMLNodes {
 		return group, nodes, errTooManyNodes
 	}
@@ -129,7 +140,7 @@ func badDuration(n *yaml.Node) *yaml.Node {
 			switch n.Content[i-1].Value {
 			case "labels", "annotations":
 				continue
-			case "interval", "query_offset", "for", "keep_firing_for":
+			case "interval", "query_offset", "evaluation_delay", "for", "keep_firing_for":
 				if child.Decode(new(model.Duration)) != nil {
 					return child
 				}
