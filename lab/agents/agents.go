@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/lab/fleet"
@@ -58,8 +59,10 @@ func (a Attempt) Points() int { return len(a.Scrapes) * fleet.SeriesPerHost }
 type Agents struct {
 	cfg      Config
 	byTenant [][]*Sender
-	queue    wakeupQueue
-	workers  sync.WaitGroup
+	// settled is beside byTenant. Every query reads all of its tenant's, so they are kept together.
+	settled [][]atomic.Int64
+	queue   wakeupQueue
+	workers sync.WaitGroup
 
 	mu    sync.Mutex
 	until int64 // no scrape from this time on is sent
@@ -75,14 +78,16 @@ func New(cfg Config) *Agents {
 	relayed := int(cfg.Relayed * float64(len(cfg.Fleet.Hosts)))
 	now := time.Now().UnixMilli()
 	for _, t := range cfg.Fleet.Tenants {
+		settled := make([]atomic.Int64, len(t.Hosts))
 		for hosts := t.Hosts; len(hosts) > 0; {
 			n := max(1, min(relayed, cmp.Or(cfg.RelayHosts, 500), len(hosts)))
-			s := newSender(cfg, hosts[:n], now, rng)
+			s := newSender(cfg, hosts[:n], &settled[len(a.byTenant[t.Index])], now, rng)
 			a.byTenant[t.Index] = append(a.byTenant[t.Index], s)
 			a.queue = append(a.queue, wakeup{at: s.nextWake(s.released), sender: s})
 			hosts = hosts[n:]
-			relayed = relayed - n
+			relayed -= n
 		}
+		a.settled = append(a.settled, settled[:len(a.byTenant[t.Index])])
 	}
 	heap.Init(&a.queue)
 	return a
@@ -118,11 +123,12 @@ func (a *Agents) StopAt(t int64) {
 }
 
 // Settled returns a time such that all the tenant's points before it have been acknowledged.
-// It stays behind a dropped batch for good. It costs a few nanoseconds for each sender.
+// It stays behind a dropped batch for good. It costs a nanosecond for each sender.
 func (a *Agents) Settled(t *fleet.Tenant) int64 {
 	settled := int64(math.MaxInt64)
-	for _, s := range a.byTenant[t.Index] {
-		settled = min(settled, s.Settled())
+	senders := a.settled[t.Index]
+	for i := range senders {
+		settled = min(settled, senders[i].Load())
 	}
 	return settled
 }

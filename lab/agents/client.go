@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,7 +24,7 @@ type ClientConfig struct {
 	Connections int
 	// Token is sent as a bearer token, if it is not empty.
 	Token string
-	// Transport replaces the network.
+	// Transport replaces the network. A Reply then does not say when it was Sent.
 	Transport http.RoundTripper
 }
 
@@ -41,12 +40,8 @@ type Client struct {
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
-	pool := newPool(cfg.Connections)
-	if cfg.Transport == nil {
-		cfg.Transport = pool
-	}
 	return &Client{
-		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), pool: pool,
+		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), pool: newPool(cfg.Connections),
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
 }
@@ -112,7 +107,7 @@ type Request struct {
 type Reply struct {
 	Node         int
 	Began, Ended time.Time
-	Sent         time.Time // when its headers were written to a connection; zero if they never were
+	Sent         time.Time // when its first bytes were handed to the kernel; zero if none were
 	Status       int       // 0 if no answer came
 	Message      string    // the start of a refusal's body, or why no answer came
 	RetryAfter   time.Duration
@@ -126,33 +121,33 @@ func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
 	reply := Reply{Node: node, Began: time.Now()}
-	var sent atomic.Int64
-	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(time.Now().UnixNano()) }}
-	resp, err := c.roundTrip(httptrace.WithClientTrace(ctx, trace), node, r)
-	if at := sent.Load(); at != 0 {
-		reply.Sent = time.Unix(0, at)
-	}
-	if err != nil {
-		reply.Ended, reply.Message = time.Now(), err.Error()
-		return reply
-	}
-	defer resp.Body.Close()
-	reply.Ended = time.Now()
-	reply.Status = resp.StatusCode
-	if resp.ContentLength != 0 {
-		body, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-		reply.Message = string(bytes.TrimSpace(body))
-	}
-	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
-		reply.RetryAfter = time.Duration(seconds) * time.Second
+	if err := c.post(ctx, r, &reply); err != nil {
+		reply.Ended = time.Now()
+		reply.Message = err.Error()
 	}
 	return reply
 }
 
-func (c *Client) roundTrip(ctx context.Context, node int, r Request) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, Expand(c.cfg.URLs[node], r.Tenant), bytes.NewReader(r.Body))
+// read takes a node's answer. It fails if the body broke off.
+func (r *Reply) read(resp *http.Response) error {
+	defer resp.Body.Close()
+	r.Ended = time.Now()
+	r.Status = resp.StatusCode
+	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil {
+		r.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	if resp.ContentLength == 0 {
+		return nil
+	}
+	body, err := io.ReadAll(resp.Body)
+	r.Message = string(bytes.TrimSpace(body[:min(len(body), 4096)]))
+	return err
+}
+
+func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, Expand(c.cfg.URLs[reply.Node], r.Tenant), bytes.NewReader(r.Body))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	req.Header = http.Header{
 		"Content-Type":                      {"application/x-protobuf"},
@@ -168,7 +163,14 @@ func (c *Client) roundTrip(ctx context.Context, node int, r Request) (*http.Resp
 	if c.cfg.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
 	}
-	return c.cfg.Transport.RoundTrip(req)
+	if c.cfg.Transport == nil {
+		return c.pool.exchange(req, reply)
+	}
+	resp, err := c.cfg.Transport.RoundTrip(req)
+	if err == nil {
+		_ = reply.read(resp) // The status is the answer.
+	}
+	return err
 }
 
 func (c *Client) encode(scrapes []fleet.Scrape) []byte {

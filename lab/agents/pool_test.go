@@ -86,3 +86,22 @@ func TestAConnectionThatTheNodeClosesIsNotUsedAgain(t *testing.T) {
 		require.True(t, reply.Acknowledged(), reply.Message)
 	}
 }
+
+// The benchmark blames a false page on the cluster if a request was sent, so one that expires as it gets a connection must not say so.
+func TestARequestIsSentOnlyIfItsBytesLeft(t *testing.T) {
+	var arrived atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) }))
+	defer server.Close()
+	client := agents.NewClient(agents.ClientConfig{URLs: []string{server.URL}, Connections: 1})
+	defer client.Close()
+	const rounds = 300
+	sent := 0
+	for range rounds {
+		require.True(t, client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute}).Acknowledged())
+		if !client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Body: []byte("late")}).Sent.IsZero() {
+			sent++
+		}
+	}
+	require.Zero(t, sent)
+	require.EqualValues(t, rounds, arrived.Load())
+}

@@ -27,7 +27,7 @@ type Sender struct {
 	flush    int64 // between a relay's requests; 0 for an agent, which sends after each scrape
 	span     int64 // of the timestamps in one batch
 	parallel int
-	settled  atomic.Int64
+	settled  *atomic.Int64
 
 	mu       sync.Mutex
 	released int64   // scrapes before this have happened
@@ -37,11 +37,11 @@ type Sender struct {
 	workers  int
 }
 
-func newSender(cfg Config, hosts []*fleet.Host, now int64, rng *rand.Rand) *Sender {
+func newSender(cfg Config, hosts []*fleet.Host, settled *atomic.Int64, now int64, rng *rand.Rand) *Sender {
 	first := hosts[0]
 	interval := cfg.Fleet.Config.Interval.Milliseconds()
 	s := &Sender{
-		Tenant: first.Tenant, Hosts: hosts, Node: Balanced, dropped: math.MaxInt64,
+		Tenant: first.Tenant, Hosts: hosts, Node: Balanced, dropped: math.MaxInt64, settled: settled,
 		Style: cfg.Styles[rng.IntN(len(cfg.Styles))],
 		delay: rng.Int64N(min(1000, interval/15) + 1),
 	}

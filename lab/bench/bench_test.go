@@ -18,6 +18,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/lab/fleet"
 )
 
 func execute(t *testing.T, args string) (report, error) {
@@ -69,6 +70,9 @@ func TestPartsShareARunningClusterInStep(t *testing.T) {
 	require.True(t, reports[0].Phases[1].Began.After(reports[1].Phases[0].Began), "the first is measured only once the second has come")
 	require.Positive(t, reports[0].Checked)
 	require.Positive(t, reports[1].Checked)
+	whole := fleet.New(fleet.StandIn(0.0005))
+	require.Equal(t, whole.Series(), reports[0].Load.Series+reports[1].Load.Series)
+	require.Equal(t, len(whole.Tenants), reports[0].Load.Tenants+reports[1].Load.Tenants)
 }
 
 func TestASystemThatForgetsFails(t *testing.T) {
@@ -112,15 +116,15 @@ func TestTheBenchmarkSaysWhenItIsTheLimit(t *testing.T) {
 
 func TestBadFlagsAreExplained(t *testing.T) {
 	for args, want := range map[string]string{
-		"--scenario quake":               "there is no scenario",
-		"--scenario ingest":              "takes a rate",
-		"--scenario kill --url http://a": "starts itself",
-		"--scenario pause --nodes 1":     "--victim",
-		"--part 3/2":                     "1/3, 2/3 and 3/3",
-		"--part 1/2":                     "give --url",
-		"--mix galaxy=1":                 "--mix takes",
-		"--write-url http://a/write":     "go together",
-		"--fill 10s":                     "longer --fill",
+		"--scenario quake":                 "there is no scenario",
+		"--scenario ingest":                "takes a rate",
+		"--scenario rejoin --url http://a": "starts itself",
+		"--scenario pause --nodes 1":       "--victim",
+		"--part 3/2":                       "1/3, 2/3 and 3/3",
+		"--part 1/2":                       "give --url",
+		"--mix galaxy=1":                   "--mix takes",
+		"--write-url http://a/write":       "go together",
+		"--fill 10s":                       "longer --fill",
 	} {
 		_, err := execute(t, args)
 		require.ErrorContains(t, err, want, args)

@@ -73,15 +73,15 @@ together. At --scale 1 that is the stand-in for a production fleet: 5 million se
 points a second, 15,000 rules and 50 queries a second. It fails if an answer was wrong, or a page
 false or missed.
 
-On other machines, which it cannot reach, the scenarios lose, add and pause leave the harm to you:
-do it when their phase begins.
+On other machines, which it cannot reach, the scenarios kill, lose, add and pause leave the harm to
+you: do it when their phase begins, and undo it when that ends.
 
 Scenarios, for --scenario:
 ` + describeScenarios(),
 		Example: `  tidemark-lab bench --scale 0.05 --nodes 3 --duration 30s
   tidemark-lab bench --scenario kill,pause,burst --cpus 0-7
   tidemark-lab bench --url http://a:9400,http://b:9400 --receiver 10.0.0.9:9093
-  tidemark-lab bench --url http://a:9400,http://b:9400 --receiver 10.0.0.8:9093 --part 2/4
+  tidemark-lab bench --url http://a:9400,http://b:9400 --receiver 10.0.0.8:9093 --scale 10 --part 2/4
   tidemark-lab bench --write-url http://127.0.0.1:9090/api/v1/write --query-url http://127.0.0.1:9090 \
       --tenant-label --process prometheus --rules 0`,
 		Args: cobra.NoArgs,
@@ -110,7 +110,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.rules, "rules", 0, "number of alert rules (default 15,000 times --scale)")
 	f.Float64Var(&o.qps, "qps", 50, "dashboard queries a second")
 	f.StringToIntVar(&o.mix, "mix", map[string]int{"host": 600, "service": 295, "tenant": 100, "largest": 5},
-		"weights of the classes of query: host, service, tenant, largest, million")
+		"weights of the classes of query: host, service, tenant, large, largest, million")
 	f.DurationVar(&o.span, "range", time.Hour, "what a dashboard shows, in 240 steps")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes; a shorter one raises the ingest")
 	f.Float64Var(&o.relayed, "relayed", 0.05, "fraction of the hosts that send through relays, in large requests")
@@ -142,7 +142,7 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.urls, "url", nil, "measure these running Tidemark nodes, which must not hold the fleet yet")
 	f.StringSliceVar(&o.writeURLs, "write-url", nil, "or another system's remote write URLs; {tenant} and {n} become a tenant's ID and number")
 	f.StringSliceVar(&o.queryURLs, "query-url", nil, "and what precedes its /api/v1/query_range, likewise")
-	f.Var(&o.part, "part", "be one of N benchmarks that load it in step, each with its own tenants, --scale and report")
+	f.Var(&o.part, "part", "be one of N benchmarks that share the load and keep in step, each with some of the tenants and its own report")
 	f.StringVar(&o.token, "token", "", "bearer token (default $TIDEMARK_TOKEN)")
 	f.IntSliceVar(&o.pids, "pids", nil, "the running system's processes, to meter")
 	f.StringSliceVar(&o.processes, "process", nil, "or their names")
@@ -159,8 +159,6 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 func (o *options) complete(flags *pflag.FlagSet) error {
 	size := fleet.StandIn(o.scale)
 	o.fleet.Hosts, o.fleet.Tenants = size.Hosts, cmp.Or(o.fleet.Tenants, size.Tenants)
-	o.fleet.Prefix = o.part.prefix("team")
-	o.fleet.Seed = o.fleet.Seed + uint64(max(o.part.number-1, 0))<<32
 	o.token = cmp.Or(o.token, os.Getenv("TIDEMARK_TOKEN"))
 	if !flags.Changed("rules") {
 		o.rules = int(15000 * o.scale)
@@ -176,6 +174,8 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 		return errors.New("--write-url and --query-url go together")
 	case o.part.of > 0 && !o.running():
 		return errors.New("--part needs a system that is running: give --url")
+	case o.part.of > o.fleet.Tenants:
+		return errors.New("every part needs a tenant: give fewer parts, or more --tenants")
 	case o.rules > 0 && len(o.writeURLs) > 0 && o.rulesDir == "":
 		return errors.New("another system needs --rules-dir, or --rules 0")
 	case o.rules > 0 && o.fill < time.Minute+3*o.fleet.Interval:

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -10,10 +11,11 @@ import (
 
 	"github.com/harborlight/tidemark/lab/agents"
 	"github.com/harborlight/tidemark/lab/fleet"
+	"github.com/harborlight/tidemark/lab/pager"
 	"github.com/harborlight/tidemark/lab/panel"
 )
 
-// A part is one of several benchmarks that load the same system, each with a fleet of its own.
+// A part is one of several benchmarks that load the same system, each with a share of the fleet.
 // The zero value is a benchmark that runs alone.
 type part struct{ number, of int }
 
@@ -33,7 +35,19 @@ func (p *part) Set(text string) error {
 	return nil
 }
 
-// prefix keeps the tenants of one part apart from the others'.
+// takeShare returns the tenants that fall to this part, and cuts the rules and queries down to match.
+func (o *options) takeShare(whole *fleet.Fleet) *fleet.Fleet {
+	if o.part.of == 0 {
+		return whole
+	}
+	weight := pager.Weight(whole)
+	share := whole.Share(o.part.number-1, o.part.of)
+	o.rules = int(math.Round(float64(o.rules) * pager.Weight(share) / weight))
+	o.qps /= float64(o.part.of)
+	return share
+}
+
+// prefix keeps the tenants that one part's scenarios add apart from the others'.
 func (p *part) prefix(kind string) string {
 	if p.of == 0 {
 		return kind

@@ -32,16 +32,29 @@ type event struct {
 
 // A record is the events of one kind, with examples of what went wrong.
 type record struct {
-	mu       sync.Mutex
-	events   []event
+	mu sync.Mutex
+	// chunks hold the events in the order in which they ended. One slice would stall the senders whenever it grew.
+	chunks   []chunk
 	examples [wrong + 1][]string
 }
+
+type chunk struct {
+	events []event
+	latest int64 // of their beginnings
+}
+
+const chunkEvents = 1 << 14
 
 // add takes an event, and for one that is not good, what was wrong with it.
 func (r *record) add(e event, problem string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.events = append(r.events, e)
+	if len(r.chunks) == 0 || len(r.chunks[len(r.chunks)-1].events) == chunkEvents {
+		r.chunks = append(r.chunks, chunk{events: make([]event, 0, chunkEvents)})
+	}
+	last := &r.chunks[len(r.chunks)-1]
+	last.events = append(last.events, e)
+	last.latest = max(last.latest, e.at)
 	if e.outcome != good && len(r.examples[e.outcome]) < 3 {
 		when := time.Unix(0, e.at).Format("15:04:05.000 ")
 		r.examples[e.outcome] = append(r.examples[e.outcome], when+problem[:min(len(problem), 600)])
@@ -55,11 +68,20 @@ func (r *record) problems() []string {
 }
 
 // during returns the events that began in [from, to).
-func (r *record) during(from, to time.Time) []event {
+func (r *record) during(from, to time.Time) (events []event) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return filter(r.events, func(e event) bool { return from.UnixNano() <= e.at && e.at < to.UnixNano() })
+	chunks := slices.Clone(r.chunks)
+	r.mu.Unlock()
+	first, end := from.UnixNano(), to.UnixNano()
+	for _, c := range chunks {
+		if c.latest >= first {
+			events = append(events, filter(c.events, func(e event) bool { return first <= e.at && e.at < end })...)
+		}
+	}
+	return events
 }
+
+func (r *record) all() []event { return r.during(time.Unix(0, 0), time.Unix(0, math.MaxInt64)) }
 
 func filter(events []event, keep func(event) bool) (kept []event) {
 	for _, e := range events {

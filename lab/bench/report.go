@@ -102,9 +102,9 @@ func (r *run) report() *report {
 			r.sumUp(p)
 		}
 	}
-	rep.PageDelay, rep.Audits = spread(rep.Pages.Delays), summarize(r.audits.events)
+	rep.PageDelay, rep.Audits = spread(rep.Pages.Delays), summarize(r.audits.all())
 	for _, answers := range []*record{&r.queries, &r.probes, &r.audits} {
-		l := summarize(answers.events)
+		l := summarize(answers.all())
 		rep.Checked += l.Count - l.Refused - l.Failed
 		rep.Wrong += l.Wrong
 		rep.Problems = append(rep.Problems, answers.problems()...)

@@ -46,7 +46,8 @@ type run struct {
 }
 
 func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err error) {
-	r := &run{options: o, log: log, fleet: fleet.New(o.fleet)}
+	share := o.takeShare(fleet.New(o.fleet))
+	r := &run{options: o, log: log, fleet: share}
 	r.panels, r.pager = panel.NewGenerator(r.fleet), pager.New(r.fleet, o.rules)
 	r.deck, err = deck(o.mix)
 	if err != nil {
@@ -272,11 +273,16 @@ func (r *run) cueIncidents(length time.Duration) {
 
 // pass lets the time of a phase go by.
 func (r *run) pass(ctx context.Context, p *phase, d time.Duration) *phase {
+	const lately = 15 * time.Second
 	p.from = time.Now()
 	defer r.profile(ctx, p.Name, d)()
 	defer showProgress(r.log, p.Name, func() (float64, string) {
-		q := summarize(r.queries.during(p.from, time.Now()))
-		return time.Since(p.from).Seconds() / d.Seconds(), fmt.Sprintf("query p99 %.0f ms, %d wrong, backlog %.0f s", q.P99, q.Wrong, r.backlog().Seconds())
+		now := time.Now()
+		all := summarize(r.queries.during(p.from, now))
+		queries := summarize(r.queries.during(now.Add(-lately), now))
+		writes := summarize(r.writes.during(now.Add(-lately), now))
+		return now.Sub(p.from).Seconds() / d.Seconds(), fmt.Sprintf("query p99 %.0f ms, %d wrong; lately query p99 %.0f, write p99 %.0f, %d writes failed, backlog %.0f s",
+			all.P99, all.Wrong, queries.P99, writes.P99, writes.Refused+writes.Failed, r.backlog().Seconds())
 	})()
 	agents.Sleep(ctx, d)
 	p.to = time.Now()

@@ -39,7 +39,7 @@ const (
 
 func scenarios() []scenario {
 	return []scenario{
-		{"kill", "a node is killed, and started again afterwards", fault | restarts, func(a *scenarioRun) error { return a.crash(a.upset, false) }},
+		{"kill", "a node is killed, and started again afterwards", fault | restarts | byHand, func(a *scenarioRun) error { return a.crash(a.upset, false) }},
 		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, false) }},
 		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, true) }},
 		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*scenarioRun).lose},
@@ -117,7 +117,7 @@ func planScenarios(o options) (plan []step, err error) {
 		switch {
 		case s.needs&rate != 0 && !(s.rate > 0):
 			return nil, fmt.Errorf("the scenario %s takes a rate, as in %[1]s=1000", name)
-		case s.needs&restarts != 0 && o.running():
+		case s.needs&restarts != 0 && o.running() && !remote:
 			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
 		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):
 			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
@@ -184,6 +184,9 @@ func (r *run) play(ctx context.Context, s step) (err error) {
 }
 
 func (a *scenarioRun) crash(down time.Duration, wipe bool) error {
+	if a.running() {
+		return nil
+	}
 	if err := a.servers.kill(a.victim, wipe); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -137,6 +138,27 @@ func tenantSizes(tenants, hosts int) []int {
 		weightLeft -= weight
 	}
 	return sizes
+}
+
+// Share deals the tenants into n shares with about as many hosts each, and returns the fleet of share i, counted from 0.
+// A tenant is never split, so that one process knows what has become of all its points. f must not be used again.
+func (f *Fleet) Share(i, n int) *Fleet {
+	share := &Fleet{Config: f.Config}
+	hosts := make([]int, n)
+	for _, t := range f.Tenants {
+		smallest := slices.Index(hosts, slices.Min(hosts))
+		hosts[smallest] += len(t.Hosts)
+		if smallest != i {
+			continue
+		}
+		t.Index = len(share.Tenants)
+		share.Tenants = append(share.Tenants, t)
+		for _, h := range t.Hosts {
+			h.Index = len(share.Hosts)
+			share.Hosts = append(share.Hosts, h)
+		}
+	}
+	return share
 }
 
 // Series counts the series that are active at any one time.

@@ -62,12 +62,17 @@ func (g Group) YAML() string {
 	return b.String()
 }
 
-// writeRules shares n rules among the tenants by the square root of their sizes.
-func writeRules(f *fleet.Fleet, n int, gap time.Duration, rng *rand.Rand) (groups []Group) {
-	var weight float64
+// Weight is what a fleet's number of rules is in proportion to: the sum of the square roots of its tenants' sizes.
+func Weight(f *fleet.Fleet) (weight float64) {
 	for _, t := range f.Tenants {
 		weight += math.Sqrt(float64(len(t.Hosts)))
 	}
+	return weight
+}
+
+// writeRules shares n rules among the tenants by their weights.
+func writeRules(f *fleet.Fleet, n int, gap time.Duration, rng *rand.Rand) (groups []Group) {
+	weight := Weight(f)
 	written := 0
 	for _, t := range f.Tenants {
 		own := math.Sqrt(float64(len(t.Hosts)))

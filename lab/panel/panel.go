@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/harborlight/tidemark/lab/fleet"
 )
 
-// A Class groups panels by how much they read. The sizes are those of the stand-in.
+// A Class groups panels by how much they read. The last two grow with the fleet, and their sizes are those of the stand-in.
 type Class string
 
 // The classes, smallest first.
@@ -20,12 +21,13 @@ const (
 	Host    Class = "host"    // up to 11 series of one host
 	Service Class = "service" // up to 1,000 series of one service
 	Tenant  Class = "tenant"  // 1,000 to 10,000 series, across a tenant or one of its regions
+	Large   Class = "large"   // sum by region of the rate of 50,000 to 100,000 series, however large the fleet
 	Largest Class = "largest" // sum by region of the rate of 100,000 series
 	Million Class = "million" // every series of the largest tenant
 )
 
 // Classes returns all of them, smallest first.
-func Classes() []Class { return []Class{Host, Service, Tenant, Largest, Million} }
+func Classes() []Class { return []Class{Host, Service, Tenant, Large, Largest, Million} }
 
 // A Panel is one query of one tenant. It must not be checked concurrently.
 type Panel struct {
@@ -39,37 +41,62 @@ func (p Panel) Query() string { return p.expr.String() }
 
 // A Generator draws panels for a fleet. It is safe for concurrent use.
 type Generator struct {
-	fleet  *fleet.Fleet
-	medium []scope // for the class Tenant
+	fleet *fleet.Fleet
+	// medium and large are the scopes of the classes Tenant and Large.
+	medium, large []scope
 }
 
 // NewGenerator prepares the fleet's panels.
 func NewGenerator(f *fleet.Fleet) *Generator {
-	const fewest, most = 1000/6 + 1, 10000 / 6 // hosts, with six series of requests each
-	b := &Generator{fleet: f}
+	const seriesOfRequests = 6 // for each host
+	return &Generator{
+		fleet:  f,
+		medium: scopesOfSize(f, 1000/seriesOfRequests+1, 10_000/seriesOfRequests),
+		large:  scopesOfSize(f, 50_000/seriesOfRequests+1, 102_000/seriesOfRequests),
+	}
+}
+
+// scopesOfSize returns the tenants, regions and zones that have so many hosts. Where a zone has
+// too many, it takes the services of one kind in it. If nothing fits, it returns the largest tenant.
+func scopesOfSize(f *fleet.Fleet, fewest, most int) (found []scope) {
 	for _, t := range f.Tenants {
-		scopes := []scope{{tenant: t, hosts: t.Hosts}}
+		whole := scope{tenant: t, hosts: t.Hosts}
+		scopes := []scope{whole}
 		if len(t.Hosts) > most {
-			scopes = split(t, "region", func(h *fleet.Host) string { return h.Region })
-			scopes = append(scopes, split(t, "zone", func(h *fleet.Host) string { return h.Zone })...)
+			zones := whole.split("zone=", func(h *fleet.Host) string { return h.Zone })
+			scopes = append(whole.split("region=", func(h *fleet.Host) string { return h.Region }), zones...)
+			if !slices.ContainsFunc(zones, func(zone scope) bool { return len(zone.hosts) <= most }) {
+				for _, zone := range zones {
+					scopes = append(scopes, zone.split("service=~", kindOfService)...)
+				}
+			}
 		}
-		b.medium = append(b.medium, slices.DeleteFunc(scopes, func(s scope) bool {
+		found = append(found, slices.DeleteFunc(scopes, func(s scope) bool {
 			return len(s.hosts) < fewest || len(s.hosts) > most
 		})...)
 	}
-	if len(b.medium) == 0 {
-		b.medium = []scope{{tenant: f.Tenants[0], hosts: f.Tenants[0].Hosts}}
+	if len(found) == 0 {
+		return []scope{{tenant: f.Tenants[0], hosts: f.Tenants[0].Hosts}}
 	}
-	return b
+	return found
 }
 
-func split(t *fleet.Tenant, label string, value func(*fleet.Host) string) (scopes []scope) {
+func kindOfService(h *fleet.Host) string {
+	kind, _, _ := strings.Cut(h.Service.Name, "-")
+	return kind + "-.*"
+}
+
+// split divides a scope by one more matcher, which is a label and an operator, followed by a host's value.
+func (sc scope) split(matcher string, value func(*fleet.Host) string) (scopes []scope) {
+	if sc.matchers != "" {
+		matcher = sc.matchers + "," + matcher
+	}
 	index := map[string]int{}
-	for _, h := range t.Hosts {
+	for _, h := range sc.hosts {
 		i, ok := index[value(h)]
 		if !ok {
 			i, index[value(h)] = len(scopes), len(scopes)
-			scopes = append(scopes, scope{tenant: t, matchers: fmt.Sprintf("%s=%q", label, value(h))})
+			scopes = append(scopes, scope{tenant: sc.tenant, matchers: fmt.Sprintf("%s%q", matcher, value(h))})
 		}
 		scopes[i].hosts = append(scopes[i].hosts, h)
 	}
@@ -92,6 +119,9 @@ func (b *Generator) Draw(class Class, rng *rand.Rand) Panel {
 		return servicePanel(scope{h.Tenant, h.Service.Hosts, matcher}, rng)
 	case Tenant:
 		return tenantPanel(b.medium[rng.IntN(len(b.medium))], rng)
+	case Large:
+		sc := b.large[rng.IntN(len(b.large))]
+		return sc.pick(rng, aggregate{"sum", "region", sc.rate("http_requests_total")})
 	case Largest:
 		return largest.pick(rng, aggregate{"sum", "region", largest.rate("http_requests_total")})
 	}

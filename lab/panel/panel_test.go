@@ -62,7 +62,7 @@ func TestCheck(t *testing.T) {
 
 	t.Run("agrees with Prometheus", func(t *testing.T) {
 		panels := []panel.Panel{panel.CountSeries(f.Tenants[0], "up", 200_001)}
-		for class, n := range []int{150, 40, 15, 1, 1} {
+		for class, n := range []int{150, 40, 15, 1, 1, 1} {
 			for range n {
 				panels = append(panels, board.Draw(panel.Classes()[class], rng))
 			}
