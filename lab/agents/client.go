@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,7 +25,7 @@ type ClientConfig struct {
 	Connections int
 	// Token is sent as a bearer token, if it is not empty.
 	Token string
-	// Transport replaces the network. A Reply then does not say when it was Sent.
+	// Transport replaces the network. A request then counts as Sent once it reports WroteHeaders.
 	Transport http.RoundTripper
 }
 
@@ -166,7 +167,12 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 	if c.cfg.Transport == nil {
 		return c.pool.exchange(req, reply)
 	}
-	resp, err := c.cfg.Transport.RoundTrip(req)
+	var sent atomic.Pointer[time.Time]
+	trace := &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(new(time.Now())) }}
+	resp, err := c.cfg.Transport.RoundTrip(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	if at := sent.Load(); at != nil {
+		reply.Sent = *at
+	}
 	if err == nil {
 		_ = reply.read(resp) // The status is the answer.
 	}
