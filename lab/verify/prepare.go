@@ -87,6 +87,7 @@ func (r *run) spec() world.Spec {
 	s.Groups = r.Load.Groups
 	s.Surges, s.Mishap = r.plan.Surges(s.Hosts), r.plan.Mishap()
 	s.Varied = s.Varied || r.Varied
+	s.Deleting = r.Delete
 	for _, relay := range r.relays() {
 		s.Relays = append(s.Relays, relay.name)
 	}

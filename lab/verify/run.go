@@ -44,6 +44,8 @@ type Config struct {
 	Load     Load
 	// Varied gives any run the hosts and rules of PageScenarios.
 	Varied bool
+	// Delete has series and ranges of them deleted throughout.
+	Delete bool
 	// Prometheus and VMAgent are the paths of real senders. Each that is given carries the points of one tenant.
 	Prometheus, VMAgent string
 
@@ -248,6 +250,7 @@ func (r *run) perform(ctx context.Context) error {
 	defer stop()
 	clients.Go(func() error { senders.Run(sending, reading.Done()); return nil })
 	clients.Go(func() error { readers.Run(reading, r.Load.QueriesPerSecond); return nil })
+	clients.Go(func() error { readers.Delete(reading); return nil })
 	clients.Go(func() error { client.RunControl(reading, r.world, r.nodes, r.recorder); return nil })
 
 	err := r.injectFaults(ctx)

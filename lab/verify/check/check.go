@@ -29,6 +29,9 @@ type Checker struct {
 	tenants []tenant
 	alerts  alerts
 
+	deletions  map[int][]deletion // by host
+	deliveries map[hostScrape]delivery
+
 	tardy  map[record.Batch]bool // of one scrape each
 	backup time.Duration         // when the last began
 }
@@ -55,7 +58,9 @@ func New(b record.Begin) *Checker {
 			racks: make([]rack, len(w.Racks)), pages: map[world.Episode]*page{},
 			falsePages: map[falsePage]bool{}, open: map[world.Alert]world.Episode{}, cut: map[world.Alert]*page{},
 		},
-		tardy: map[record.Batch]bool{},
+		deletions:  map[int][]deletion{},
+		deliveries: map[hostScrape]delivery{},
+		tardy:      map[record.Batch]bool{},
 	}
 }
 
@@ -73,6 +78,8 @@ func (c *Checker) Observe(e record.Event) []Violation {
 		c.write(e.Write)
 	case e.Read != nil:
 		c.read(e.Read)
+	case e.Delete != nil:
+		c.delete(e.Delete)
 	case e.Notice != nil && c.judgingAlerts():
 		c.notice(e.Notice)
 	case e.Control != nil && c.judgingAlerts():

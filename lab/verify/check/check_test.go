@@ -368,7 +368,7 @@ func (s *story) hold() {
 
 func TestEachForgeryBreaksItsCheck(t *testing.T) {
 	tripped := map[check.Check]bool{}
-	for _, f := range slices.Concat(wrongAnswers(), wrongService(), wrongRestarts(), wrongAlerts(), latePages()) {
+	for _, f := range slices.Concat(wrongAnswers(), wrongDeletions(), wrongService(), wrongRestarts(), wrongAlerts(), latePages()) {
 		t.Run(f.name, func(t *testing.T) {
 			s := flawless()
 			f.doctor(s)

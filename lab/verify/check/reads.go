@@ -54,7 +54,7 @@ func (c *Checker) raiseMarks(r *record.Read) {
 		mark := min(r.Watermark, r.End)
 		from, to := c.w.Scrapes(host, r.Begin(), r.End)
 		for s := from; s < min(to, len(c.hosts[host])); s++ {
-			if c.state(host, s).ackedBefore(r.Start) {
+			if c.state(host, s).ackedBefore(r.Start) && c.fate(r, host, r.Metric, s) == kept {
 				mark = r.Watermark
 				break
 			}
@@ -166,8 +166,12 @@ func (c *Checker) judgeSeries(r *record.Read, host, slot int, points map[int64]f
 		t := c.w.Timestamp(host, s)
 		state := c.state(host, s)
 		v, found := points[t]
+		fate := c.fate(r, host, world.Metric(slot), s)
+		if fate == gone {
+			c.report.DeletedChecked++
+		}
 		if !found {
-			if check, due := c.due(r, host, s); due {
+			if check, due := c.due(r, host, s); due && fate == kept {
 				c.broke(check, "%s, %s, is missing from a complete answer with watermark %s; %s",
 					c.point(host, slot, s), state, c.stamp(max(r.Watermark, r.TenantWatermark)), c.asked(r))
 			}
@@ -178,6 +182,9 @@ func (c *Checker) judgeSeries(r *record.Read, host, slot int, points map[int64]f
 		}
 		delete(points, t)
 		c.report.PointsChecked++
+		if fate == gone {
+			c.broke(undeleted(r), "%s came after its deletion; %s", c.point(host, slot, s), c.asked(r))
+		}
 		if want := c.w.Value(host, slot, s); v != want {
 			c.broke(WrongValue, "%s is %v, not %v; %s", c.point(host, slot, s), v, want, c.asked(r))
 		}
@@ -195,7 +202,7 @@ func (s state) String() string {
 }
 
 // bounds are the least and the most that one total of an answer may be.
-type bounds struct{ acked, behindWatermark, sent float64 }
+type bounds struct{ acked, behindWatermark, undeleted, sent float64 }
 
 func (c *Checker) judgeTotals(r *record.Read, got map[seriesKey]map[int64]float64) {
 	all := map[int][]bounds{}
@@ -227,6 +234,8 @@ func (c *Checker) judgeTotals(r *record.Read, got map[seriesKey]map[int64]float6
 				complain(EarlyWatermark, "acknowledged or behind the watermark "+c.stamp(max(r.Watermark, r.TenantWatermark)), b.behindWatermark)
 			case v > b.sent+rounding:
 				complain(Duplicate, "sent in all", b.sent)
+			case v > b.undeleted+rounding:
+				complain(undeleted(r), "sent and not deleted", b.undeleted)
 			}
 		}
 		if len(points) > 0 {
@@ -241,29 +250,38 @@ func (c *Checker) addBounds(r *record.Read, host int, steps []bounds) {
 	if c.w.Hosts[host].Role != world.Steady {
 		to = min(to, len(c.hosts[host]))
 	}
+	deletions := c.deletions[host]
 	for s := from; s < to; s++ {
 		check, due := c.due(r, host, s)
 		wasSent := c.state(host, s) != unsent
 		if !due && !wasSent {
 			continue
 		}
-		total := float64(last - first)
-		if r.Shape != world.Count {
-			total = 0
-			for slot := first; slot < last; slot++ {
-				total += c.w.Value(host, slot, s)
-			}
-		}
 		b := &steps[(c.w.Timestamp(host, s)-r.Begin()-1)/r.Window]
-		if wasSent {
-			b.sent += total
-			c.report.PointsChecked += int64(last - first)
-		}
-		if due {
-			b.behindWatermark += total
-		}
-		if due && check != EarlyWatermark {
-			b.acked += total
+		for slot := first; slot < last; slot++ {
+			v := 1.0
+			if r.Shape != world.Count {
+				v = c.w.Value(host, slot, s)
+			}
+			fate := kept
+			if len(deletions) > 0 {
+				fate = c.fate(r, host, world.Metric(slot), s)
+			}
+			if wasSent {
+				b.sent += v
+				c.report.PointsChecked++
+			}
+			if fate == gone {
+				c.report.DeletedChecked++
+			} else if wasSent {
+				b.undeleted += v
+			}
+			if due && fate == kept {
+				b.behindWatermark += v
+			}
+			if due && fate == kept && check != EarlyWatermark {
+				b.acked += v
+			}
 		}
 	}
 }

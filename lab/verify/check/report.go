@@ -23,6 +23,8 @@ const (
 	WrongValue       Check = "wrong-value"
 	PhantomPoint     Check = "phantom-point"
 	LostFromBackup   Check = "lost-from-backup"
+	DeletedPoint     Check = "deleted-point"
+	DeletedInMarked  Check = "deleted-in-marked"
 
 	ShortAnswer Check = "short-answer"
 	OutOfOrder  Check = "out-of-order"
@@ -56,7 +58,7 @@ type Promise struct {
 // Promises lists them in the order of docs/guarantees.md.
 func Promises() []Promise {
 	return []Promise{
-		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup}},
+		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup, DeletedPoint, DeletedInMarked}},
 		{"An answer is in order, and whole or marked", []Check{ShortAnswer, OutOfOrder, Unmarked, NotVisible}},
 		{"Late data never pages; a real page is never missed", []Check{EarlyWatermark, WrongWindow, FalsePage, FalseResolution,
 			DoublePage, MissedPage, StuckAlert, LostState, AlertsStalled, SilentDelay, LatePage}},
@@ -101,8 +103,10 @@ type Report struct {
 	SlowestRead                 time.Duration // of those answered completely with majority
 	Incomplete                  int           // marked, refused or unanswered
 	IncompleteWithMajority      int
-	RecentWithoutBucket         int // reads of recent points, with a majority, while the bucket was failing
-	RecentIncomplete            int // those of them that were marked, refused or unanswered
+	RecentWithoutBucket         int   // reads of recent points, with a majority, while the bucket was failing
+	RecentIncomplete            int   // those of them that were marked, refused or unanswered
+	Deletions                   int   // that got a 204
+	DeletedChecked              int64 // deleted points that answers would otherwise have held
 	Notices, Windows, Pages     int
 	TenantsWarned               int           // that got TidemarkAlertsDelayed
 	PendingAtFault              int           // alerts that were in the middle of their `for` when a fault began
@@ -142,6 +146,9 @@ func (r Report) Print(out io.Writer) error {
 		r.Writes, r.Points, r.Refused, r.RefusedWithMajority, r.Unanswered, short(r.SlowestWrite))
 	fmt.Fprintf(w, "Queries\t%d, covering %d points; %d marked or failed (%d with a live majority); slowest with a majority %s\n",
 		r.Reads, r.PointsChecked, r.Incomplete, r.IncompleteWithMajority, short(r.SlowestRead))
+	if r.Deletions > 0 {
+		fmt.Fprintf(w, "Deletions\t%d; queries covered %d points that had to be gone\n", r.Deletions, r.DeletedChecked)
+	}
 	fmt.Fprintf(w, "Alerts\t%d windows, %d real pages; delay %s at p99 in good health, %s where no fault was, %s at most; caught up in %s; %d tenants told of a long wait\n",
 		r.Windows, r.Pages, short(r.HealthyDelay), short(r.UntouchedDelay), short(r.LongestDelay), short(r.CatchUp), r.TenantsWarned)
 	for _, class := range delay.Classes() {

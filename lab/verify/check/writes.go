@@ -38,6 +38,7 @@ func (c *Checker) sent(b record.Batch) {
 	if grow := b.To - len(c.hosts[b.Host]); grow > 0 {
 		c.hosts[b.Host] = append(c.hosts[b.Host], make([]state, grow)...)
 	}
+	c.noteDelivery(b, func(d *delivery) { d.sent = c.now })
 	watermark := max(c.marks[b.Host], c.tenants[c.w.Hosts[b.Host].Tenant].watermark)
 	for s := b.From; s < b.To; s++ {
 		c.hosts[b.Host][s] = sent
@@ -50,6 +51,7 @@ func (c *Checker) sent(b record.Batch) {
 func (c *Checker) write(w *record.Write) {
 	c.report.Writes++
 	if !w.OK() {
+		c.noteDelivery(w.Batch, func(d *delivery) { d.failed = true })
 		c.refused(w)
 		return
 	}

@@ -166,7 +166,8 @@ func (s *Senders) deliver(ctx context.Context, style agents.Style, b record.Batc
 		return
 	}
 	s.acked(b)
-	if rand.IntN(rewriteEvery) == 0 {
+	// Sent again after a deletion, a point would rightly come back.
+	if rand.IntN(rewriteEvery) == 0 && !s.w.Deletable(b.Host) {
 		write.Rewrite, write.Since = true, s.rec.Now()
 		style.Timeout = time.Second // the host's next scrape must not wait long for this
 		s.attempt(ctx, style, write, s.encode(b, 1000))

@@ -26,6 +26,7 @@ type Event struct {
 	Tardy    *Batch    `json:",omitempty"` // the test's own machine took these scrapes too late
 	Write    *Write    `json:",omitempty"`
 	Read     *Read     `json:",omitempty"`
+	Delete   *Delete   `json:",omitempty"`
 	Notice   *Notice   `json:",omitempty"`
 	Control  *Control  `json:",omitempty"`
 	Fault    *Fault    `json:",omitempty"`
@@ -118,6 +119,13 @@ type Series struct {
 	Strange   string `json:",omitempty"` // its labels, if they are none that were sent
 	Times     []int64
 	Values    []float64
+}
+
+// Delete is noted once before a deletion is first asked for, without an Attempt, and then after each attempt.
+type Delete struct {
+	ID int
+	world.Deletion
+	Attempt *Attempt `json:",omitempty"`
 }
 
 // Notice is an alert as Alertmanager got it.

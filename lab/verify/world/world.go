@@ -39,6 +39,7 @@ type Spec struct {
 	PinnedEvery int  // the hosts of every n-th tenant know one node only
 	Skewed      bool // each tenant gets hosts whose clocks are minutes off
 	SlowReplay  bool // a backlog drains at twice real time
+	Deleting    bool `json:",omitempty"` // some hosts' points are deleted meanwhile
 
 	Surges []Surge // all by the last tenant
 
