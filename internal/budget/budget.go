@@ -52,11 +52,13 @@ type Pool struct {
 
 	mu       sync.Mutex
 	shared   int64 // held by all tenants
+	backfill int64 // the part of shared that is backfill
 	reserved int64 // held by leases of a reserve
 	held     map[Holder]int64
 }
 
-// A Holder has one share of a Pool. A tenant's backfill is counted apart, so that it cannot crowd out its live data.
+// A Holder has one share of a Pool. A tenant's backfill is counted apart, so that it cannot crowd out its live data,
+// and all backfill together gets half of the Pool at most.
 type Holder struct {
 	Tenant   string
 	Backfill bool
@@ -93,12 +95,21 @@ func (p *Pool) take(h Holder, n int64) bool {
 	if p.held[h]+n > p.Size()-p.shared-n {
 		return false
 	}
+	if h.Backfill {
+		if p.backfill+n > p.Size()/2 {
+			return false
+		}
+		p.backfill += n
+	}
 	p.held[h] += n
 	p.shared += n
 	return true
 }
 
 func (p *Pool) give(h Holder, n int64) {
+	if h.Backfill {
+		p.backfill -= n
+	}
 	p.shared -= n
 	p.held[h] -= n
 	if p.held[h] == 0 {

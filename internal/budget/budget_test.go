@@ -64,6 +64,17 @@ func TestWritesLeaveRoomForOtherTenantsAndForLiveData(t *testing.T) {
 	require.EqualValues(t, 700, pool.Used())
 }
 
+func TestAllBackfillTogetherLeavesHalfToLiveData(t *testing.T) {
+	pool := newNode(6400).Writes
+	first := budget.Holder{Tenant: "a", Backfill: true}
+	second := budget.Holder{Tenant: "b", Backfill: true}
+	require.True(t, pool.Take(first, 800))
+	require.False(t, pool.Take(second, 10))
+	require.True(t, pool.Take(budget.Holder{Tenant: "b"}, 400))
+	pool.Give(first, 800)
+	require.True(t, pool.Take(second, 10))
+}
+
 func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const limit = 1 << 30

@@ -45,11 +45,12 @@ const (
 // A cluster is the real write path of three nodes, on a log and a catalog that the test steers.
 // Only the first node is an intake.
 type cluster struct {
-	t     *testing.T
-	nodes []*node
-	write func(w http.ResponseWriter, r *http.Request, tenant string)
-	used  atomic.Int64
-	clock steppedClock
+	t       *testing.T
+	nodes   []*node
+	write   func(w http.ResponseWriter, r *http.Request, tenant string)
+	used    atomic.Int64
+	clock   steppedClock
+	machine watchedMachine
 
 	mu       sync.Mutex
 	leaders  [partitions]rpc.NodeID
@@ -82,7 +83,7 @@ type node struct {
 // simulate runs a test on a simulated clock, once the intake is ready.
 func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 	bubble.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, clock: steppedClock{Clock: clock.System()}, tenants: map[string]*tenant.Tenant{}}
+		c := &cluster{t: t, clock: steppedClock{Clock: clock.System()}, machine: watchedMachine{Idle: 4}, tenants: map[string]*tenant.Tenant{}}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		defer time.Sleep(time.Second)
@@ -118,7 +119,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	nodeMemory := budget.New(&c.clock, memory, func() int64 { return memory - c.used.Load() })
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
-		Scheduler: scheduler.New(&c.clock, scheduler.Idle(4), nodeMemory.Writes.Size), Memory: nodeMemory, Clock: &c.clock,
+		Scheduler: scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size), Memory: nodeMemory, Clock: &c.clock,
 	})
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: clock.System(),

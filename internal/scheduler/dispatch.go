@@ -64,6 +64,9 @@ func (q *Queue) isFavoured(f *flow) bool { return q.cfg.favoursUsual && !f.Backg
 // fits reports whether a claim is within its flow's share of the room.
 func (q *Queue) fits(f *flow, c *Claim) bool {
 	used := q.used.Load()
+	if q.cfg.favoursUsual && f.Background && f.class.held+c.Size > q.cfg.Room()/2 {
+		return false
+	}
 	return !f.atLimit(c) && (used == 0 || f.held+c.Size <= q.cfg.Room()-used-c.Size)
 }
 
@@ -119,6 +122,7 @@ func (q *Queue) grant(f *flow, c *Claim) Permit {
 		p.favoured = c.Size
 	}
 	f.held += p.size
+	f.class.held += p.size
 	q.used.Add(p.size)
 	q.favoured += p.favoured
 	q.charge(f, c.cost)
@@ -131,6 +135,7 @@ func (q *Queue) release(p Permit, correction time.Duration) {
 		p.flow.overloadedUntil = q.now + overloadedFor
 	}
 	p.flow.held -= p.size
+	p.flow.class.held -= p.size
 	q.used.Add(-p.size)
 	q.favoured -= p.favoured
 	q.released += float64(p.size)

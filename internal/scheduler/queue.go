@@ -48,7 +48,8 @@ type QueueConfig struct {
 	// window is a bound that any tenant may fill. It is told the size that has lately been released in each second.
 	window func(released float64) int64
 	// favoursUsual gives the tenants that are within their usual usage a window of their own, which is wider. So
-	// an overload falls on those who brought it. Background work then gets only what is left.
+	// an overload falls on those who brought it. Background work then gets only what is left, and all of it
+	// together at most half of the room.
 	favoursUsual bool
 	// paces, unless nil, says whether a tenant is to be paced, given the usage of the other tenants' foreground work.
 	paces func(others usage) bool
@@ -120,6 +121,8 @@ type class struct {
 	ready flowHeap
 	// served is the weighted time that the class has been given while the other one was waiting too.
 	served time.Duration
+	// held is the room that all of its flows hold.
+	held int64
 }
 
 type flow struct {
@@ -279,8 +282,10 @@ func (q *Queue) await(ctx context.Context, w *waiter) error {
 	q.lock()
 	defer q.mu.Unlock()
 	if w.position >= 0 {
-		// A client that gives up after a long wait is as much a sign of overload as a refusal.
-		if q.now-w.since > shortWait {
+		// A client that gives up after a long wait is as much a sign of overload as a refusal. A few slow queries
+		// that wait only for each other are none, and keep their order.
+		waitedForItsOwn := w.Interactive && ctx.Err() == nil && w.flow.atLimit(&w.Claim)
+		if q.now-w.since > shortWait && !waitedForItsOwn {
 			w.flow.overloadedUntil = q.now + overloadedFor
 		}
 		q.answer(w, w.refusal())

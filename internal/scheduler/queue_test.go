@@ -286,10 +286,20 @@ func TestAnOverloadIsAnsweredPromptlyAndRefusedSlowly(t *testing.T) {
 
 func TestAShortQueueRefusesOnlyTheHopeless(t *testing.T) {
 	withRoom(t, 0, func(t *testing.T, q *scheduler.Queue) {
-		_, _ = q.TryAcquire(scheduler.Claim{Size: 2})
-		waited, err := ask(t.Context(), q, scheduler.Flow{}, time.Second)
-		require.ErrorIs(t, err, scheduler.ErrFull)
-		require.Equal(t, scheduler.MaxQueryWait, waited)
+		var refused atomic.Int64
+		var queries sync.WaitGroup
+		for range 120 {
+			queries.Go(func() {
+				if waited, err := ask(t.Context(), q, scheduler.Flow{}, 10*time.Second); err != nil {
+					assert.ErrorIs(t, err, scheduler.ErrFull)
+					assert.Equal(t, scheduler.MaxQueryWait, waited)
+					refused.Add(1)
+				}
+			})
+			time.Sleep(time.Second)
+		}
+		queries.Wait()
+		require.Positive(t, refused.Load())
 	})
 }
 

@@ -149,6 +149,31 @@ func TestUsualTrafficGivesWayIfItAloneIsTooMuch(t *testing.T) {
 	})
 }
 
+func TestAllBackfillTogetherLeavesHalfToLiveData(t *testing.T) {
+	grind(t, 0, func(m *mill) {
+		history := tenants(20, 200, megabyte)
+		for i := range history {
+			history[i].backfill = true
+		}
+		m.run(1, history...)
+		held, _ := m.Writes().Load()
+		require.EqualValues(t, 128*megabyte, held)
+		m.pressure.Store(0)
+		require.Len(t, grab(m.Writes(), claim("live", megabyte)), 64)
+	})
+}
+
+// After a restart no tenant has a usual rate, and agents return all at once.
+func TestSmallRequestsThatTheNodeCanTakeAreNoSurge(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		m.noise = 100
+		fleet := load{tenant: "fleet", requests: 1000, bytes: 40 << 10}
+		m.run(100, fleet, load{tenant: "relay", requests: 2, bytes: megabyte})
+		require.Greater(t, m.done["fleet"], 95*fleet.requests*fleet.bytes)
+		require.Less(t, m.waited["fleet"], stuckTicks)
+	})
+}
+
 func TestAFloodOfSmallRequestsIsPaced(t *testing.T) {
 	grind(t, 100*megabyte, func(m *mill) {
 		neighbours := tenants(10, 1, megabyte/2)
