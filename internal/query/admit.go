@@ -169,7 +169,7 @@ func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 // awaitReserve gives the read a lease in one of the reserve's places.
 func (r *read) awaitReserve(ctx context.Context, brief bool) (err error) {
 	defer r.timed(&r.stats.Queue)()
-	lease, err := r.reserve.Enter(ctx, r.id, brief)
+	lease, err := r.reserve.Enter(ctx, r.id, r.options.wasQuick, brief)
 	if err != nil {
 		return unavailableIfFull(err)
 	}

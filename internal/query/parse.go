@@ -183,6 +183,8 @@ type Prepared struct {
 	plan *plan.Plan // nil if the expression needs the engine
 	// points is how many it read when it was last evaluated by itself.
 	points atomic.Int64
+	// wasQuick says that its last evaluation succeeded within scan.BriefStay.
+	wasQuick atomic.Bool
 }
 
 // Prepare does once the work that all evaluations of expr share.

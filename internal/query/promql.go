@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/promengine"
+	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -99,9 +100,14 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 
 func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s span, o Options) (*Answer, error) {
 	a := &Answer{}
+	o.wasQuick = p.wasQuick.Load()
 	var err error
 	a.Coverage, a.Stats, err = e.run(ctx, tenant, o, func(ctx context.Context, r *read) (err error) {
-		defer func() { a.selectors = r.selectors }()
+		began := r.elapsed()
+		defer func() {
+			a.selectors = r.selectors
+			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.BriefStay)
+		}()
 		if p.plan != nil && p.plan.Fits(s.grid()) {
 			err = r.evaluatePlan(ctx, p, s, a)
 		} else {

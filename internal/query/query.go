@@ -79,7 +79,8 @@ type Options struct {
 	// Outlook, if set, has every selected series judged by it, which gives Coverage.Doubts.
 	Outlook *watermark.Outlook
 
-	spent time.Duration // on parsing, which counts towards the timeout
+	spent    time.Duration // on parsing, which counts towards the timeout
+	wasQuick bool          // see Prepared
 }
 
 // Coverage says how far an answer can be trusted.

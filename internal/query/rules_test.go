@@ -167,3 +167,32 @@ func TestAQuickRuleDoesNotWaitForTheReserveBehindASlowOne(t *testing.T) {
 		slow.Wait()
 	})
 }
+
+func TestARuleThatWasQuickDoesNotWaitForTheReserveBehindManyTenants(t *testing.T) {
+	simulateWith(t, 16<<20, func(*tenant.Settings) {}, func(w world) {
+		rule, err := query.Prepare("vector(time()) + vector(time())")
+		require.NoError(w, err)
+		evaluate := func() {
+			_, err := w.Nodes[0].EvaluateRange(w.Context(), "t", rule, time.UnixMilli(epoch), time.UnixMilli(epoch+10_000), time.Millisecond, asRule)
+			require.NoError(w, err)
+		}
+		evaluate()
+		for err := error(nil); err == nil; {
+			err = w.Nodes[0].Hold("t", 2<<20)
+		}
+		var crowd sync.WaitGroup
+		for i := range 40 {
+			id := fmt.Sprint("crowd", i)
+			w.AddTenant(id, func(*tenant.Settings) {})
+			crowd.Go(func() {
+				assert.NoError(w, w.Nodes[0].Admit(w.Context(), id, asRule, 2<<20, func(ctx context.Context) { clock.Sleep(ctx, 2*time.Second) }))
+			})
+		}
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		evaluate()
+		assert.Greater(w, time.Since(began), time.Duration(0), "the rule was not crowded out")
+		assert.Less(w, time.Since(began), time.Second)
+		crowd.Wait()
+	})
+}

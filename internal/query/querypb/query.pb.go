@@ -88,7 +88,9 @@ type ScanRequest struct {
 	Outlook []byte `protobuf:"bytes,10,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	Tasks   []byte `protobuf:"bytes,11,opt,name=tasks,proto3" json:"tasks,omitempty"`
 	// Forbids reading downsampled points.
-	Raw           bool `protobuf:"varint,15,opt,name=raw,proto3" json:"raw,omitempty"`
+	Raw bool `protobuf:"varint,15,opt,name=raw,proto3" json:"raw,omitempty"`
+	// Whether the rule took under a second the last time, which puts it ahead of others that wait for memory.
+	WasQuick      bool `protobuf:"varint,14,opt,name=was_quick,json=wasQuick,proto3" json:"was_quick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *ScanRequest) GetTasks() []byte {
 func (x *ScanRequest) GetRaw() bool {
 	if x != nil {
 		return x.Raw
+	}
+	return false
+}
+
+func (x *ScanRequest) GetWasQuick() bool {
+	if x != nil {
+		return x.WasQuick
 	}
 	return false
 }
@@ -363,7 +372,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xec\x02\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x89\x03\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -384,7 +393,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\aoutlook\x18\n" +
 	" \x01(\fR\aoutlook\x12\x14\n" +
 	"\x05tasks\x18\v \x01(\fR\x05tasks\x12\x10\n" +
-	"\x03raw\x18\x0f \x01(\bR\x03raw\"\xed\x02\n" +
+	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
+	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\"\xed\x02\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +

@@ -36,6 +36,8 @@ type Request struct {
 	// ShardSize is the number of partitions that the coordinator believes the tenant to have.
 	ShardSize  int
 	Background bool
+	// WasQuick says that the rule's last evaluation took less than BriefStay.
+	WasQuick bool
 	// Raw forbids reading downsampled points.
 	Raw bool
 	// MaxSeries and MaxPoints bound the reading of all tasks together; 0 is no limit.
@@ -99,7 +101,7 @@ func (q *Request) Results() int {
 // Encode returns the body of a call. It fails only if the tenant's ID is not UTF-8.
 func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
-		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, Raw: q.Raw,
+		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
@@ -124,7 +126,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		return nil, fmt.Errorf("%w: a negative limit, or a partition without its read index", codec.ErrMalformed)
 	}
 	q := &Request{
-		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, Raw: m.Raw,
+		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

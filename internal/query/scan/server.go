@@ -106,7 +106,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	}
 	enterReserve := func(brief bool) error {
 		lease.Release()
-		reserved, err := s.reserve.Enter(ctx, q.Tenant, brief)
+		reserved, err := s.reserve.Enter(ctx, q.Tenant, q.WasQuick, brief)
 		if err == nil {
 			lease = reserved
 		}
