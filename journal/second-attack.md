@@ -65,7 +65,11 @@ A rule that is crowded out of its tenant's memory waits for the reserve, which o
 Some of its pages had not come 50 s after the flood, even with a queue that serves the least busy tenant first, since each window waited for an evaluation of a minute.
 
 Cancelling the holder for a newcomer would let a stream of quick rules starve a slow, honest one. So the reserve has a second place, in which a rule may stay for one second, and every rule tries that first.
-The slowest page then took 23.7 s, since each of the 120 hostile rules has its second there. A later run, with [the new scheduler](scheduler.md), gave 47.2 s. That is better than never, but not good. An honest rule that is both crowded out and slower than a second still waits as before.
+The slowest page then took 23.7 s, since each of the 120 hostile rules has its second there. A later run, with [the new scheduler](scheduler.md), gave 47.2 s. That is better than never, but not good.
+
+Charging each tenant for its time in the reserve would not have helped, as we saw before building it. The delay comes in the first minute, when no hostile rule has run yet, and so every one of them has used less than the honest rule.
+What tells them apart is that the honest rule has been seen to be quick. So a rule whose last evaluation took under a second now goes ahead of the others, four to one. The slowest page then took 4.6 s, in one run.
+A rule that is new, or slower than a second, and is also crowded out, still waits as before.
 
 ## Handshakes
 
@@ -78,7 +82,12 @@ A throw-away client kept 3,000 TLS connections reconnecting to one node of two p
 
 Queueing the handshakes would not help, because a heartbeat must wait for them. So an address whose handshakes keep authenticating nobody has most of its connections closed before they cost anything.
 The first version (151d479), which the table measures, also did that to an address that tenants use, and held their watermarks. With the honest tenant at the stranger's address, 59 of its 60 requests failed, which is worse than the freeze.
-Such an address is now spared. **So behind a load balancer that passes TLS through, or with a tenant's token, this flood still freezes the watermarks**, and needs a limit in front of the node.
+Such an address is now spared, so behind a load balancer that passes TLS through, this flood still stopped every page for as long as it lasted.
+
+No order of service mends that. With 3,000 clients and an RSA key, a handshake waits over 3 s on two processors, and an honest sender's can't be told from the others. So a sender may really be late, and the mistake was in how the node said so:
+it sent no heartbeat, which stops all alerts. Now handshakes take turns on half of the processors, and a heartbeat that has waited a second for them goes out anyway and reports that senders may have been missed.
+That is an ordinary [trouble](series-watermarks.md), so only alerts that lack data wait. In `TestAFloodOfHandshakesDoesNotStopPages`, with a lateness of 3 s, the page came 5.0 s after the breach in two runs with 3,000 clients, and 5.5 s in one with 12,000.
+Before, the watermark had not moved after three minutes.
 
 Without TLS, 12,000 silent connections that reconnect left the watermark 1.8 s old, and none of 57 honest requests failed, a third of them for `/metrics`. The slowest took 2.5 s. On the peer port they did nothing.
 A node cannot keep a place in the kernel's accept queue for its operator, short of a second port.

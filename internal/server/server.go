@@ -92,7 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	p.listener = port
-	p.listener.AcceptFailed = p.missed
+	p.listener.Missed = p.missed
 	p.server = &http.Server{
 		Handler:           &p.front,
 		ReadHeaderTimeout: 10 * time.Second,

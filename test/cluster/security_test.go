@@ -127,28 +127,42 @@ func TestMistakesInFlagsAreNamed(t *testing.T) {
 	}
 }
 
-func TestANodeSetUpByItsEnvironmentServesHTTPS(t *testing.T) {
-	t.Parallel()
+// An httpsNode is a single node that was set up by its environment alone.
+type httpsNode struct {
+	dir, address string
+	client       *http.Client
+}
+
+// startHTTPS returns once the node is ready.
+func startHTTPS(t *testing.T, binary string, env ...string) httpsNode {
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
 	require.NoError(t, err)
-	dir, address := t.TempDir(), localcluster.FreeAddress()
+	n := httpsNode{dir: t.TempDir(), address: localcluster.FreeAddress(), client: donor.Client()}
 	for name, block := range map[string]*pem.Block{"cert": {Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}, "key": {Type: "PRIVATE KEY", Bytes: key}} {
-		require.NoError(t, os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(block), 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(n.dir, name), pem.EncodeToMemory(block), 0o600))
 	}
-	cmd := exec.CommandContext(t.Context(), clustertest.Binary(t), "serve")
-	cmd.Dir, cmd.Env = dir, []string{"TIDEMARK_LISTEN=" + address, "TIDEMARK_TLS_CERT=cert", "TIDEMARK_TLS_KEY=key", "TIDEMARK_PARTITIONS=4"}
+	cmd := exec.CommandContext(t.Context(), binary, "serve")
+	cmd.Dir = n.dir
+	cmd.Env = append(env, "TIDEMARK_LISTEN="+n.address, "TIDEMARK_TLS_CERT=cert", "TIDEMARK_TLS_KEY=key", "TIDEMARK_PARTITIONS=4")
+	cmd.Stderr = t.Output()
 	require.NoError(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() })
 
 	eventually(t, func(t *assert.CollectT) {
-		resp, err := donor.Client().Get("https://" + address + "/-/ready")
+		resp, err := n.client.Get("https://" + n.address + "/-/ready")
 		require.NoError(t, err)
 		defer resp.Body.Close()
 		require.Equal(t, http.StatusOK, resp.StatusCode)
 	})
-	require.DirExists(t, filepath.Join(dir, "data"))
+	return n
+}
+
+func TestANodeSetUpByItsEnvironmentServesHTTPS(t *testing.T) {
+	t.Parallel()
+	n := startHTTPS(t, clustertest.Binary(t))
+	require.DirExists(t, filepath.Join(n.dir, "data"))
 }
 
 func TestATenantCannotReadTheAddressOfItsAlertmanager(t *testing.T) {

@@ -37,6 +37,8 @@ type conn struct {
 	oversized atomic.Bool  // its headers are too large to be a write's
 	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
 	written   atomic.Bool  // something has been sent on it
+	// handshaking says that it is secure and has not yet made a request. hasTurn says that it is working on that.
+	handshaking, hasTurn atomic.Bool
 	// justAnswered says that it has not waited for its client since it last answered.
 	justAnswered atomic.Bool
 
@@ -70,6 +72,7 @@ func descriptor(socket syscall.Conn) (raw syscall.RawConn, fd int32) {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
+	c.endTurn()
 	c.buffer = p
 	err := c.raw.Read(c.attempt)
 	c.buffer = nil
@@ -90,6 +93,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.cleared.Store(c.listener.round.Load())
 		time.Sleep(oversizedPause)
 	}
+	if c.handshaking.Load() {
+		c.takeTurn()
+	}
 	return c.n, nil
 }
 
@@ -102,6 +108,7 @@ func (c *conn) largestWriteCharge() int64 {
 
 // Write charges the connection for as long as the kernel has no room for p.
 func (c *conn) Write(p []byte) (int, error) {
+	c.endTurn()
 	c.since.Store(int64(c.listener.now()))
 	c.written.Store(true)
 	sent := 0
@@ -137,7 +144,11 @@ func (c *conn) charge(bytes int64) {
 func (c *conn) awaitRequest() { c.resetCharge(0, headerFactor) }
 
 // beginRequest replaces the estimate for the headers with what they do take.
-func (c *conn) beginRequest(headerBytes int64) { c.resetCharge(headerBytes, 0) }
+func (c *conn) beginRequest(headerBytes int64) {
+	c.handshaking.Store(false)
+	c.endTurn()
+	c.resetCharge(headerBytes, 0)
+}
 
 func (c *conn) resetCharge(bytes, factor int64) {
 	if c.secure {
@@ -169,6 +180,7 @@ func (c *conn) caughtUp(round uint64) bool {
 
 // CloseWrite is how the server ends a connection on which it will read no more.
 func (c *conn) CloseWrite() error {
+	c.endTurn()
 	c.readDone.Store(true)
 	return c.Conn.(*net.TCPConn).CloseWrite()
 }
@@ -183,6 +195,7 @@ func (c *conn) evict() {
 }
 
 func (c *conn) Close() error {
+	c.endTurn()
 	c.readDone.Store(true)
 	c.closing.Store(true)
 	err := c.Conn.Close()

@@ -13,9 +13,13 @@ import (
 // authenticated is throttled: it gets Limits.Handshakes a second, and its other connections are closed at once.
 //
 // An address that tenants use is never throttled. It may be a load balancer's, and nothing tells their
-// connections from a stranger's before the handshake. There a flood still stops the heartbeats, which is safe.
+// connections from a stranger's before the handshake. So handshakes also take turns on half of the processors, which
+// leaves the rest to open connections, and CatchUp waits for them only so long. It then reports that senders may have
+// been missed. Heartbeats go on, and only the alerts that lack data wait.
 
 const (
+	// handshakePatience is how long CatchUp waits for the TLS connections that have not yet made a request.
+	handshakePatience = time.Second
 	// throttledFor is how long an address stays throttled, and how long it is remembered, after it last gave cause.
 	throttledFor = time.Minute
 	// maxAddresses bounds those that are remembered. Others are not throttled.
@@ -65,5 +69,20 @@ func (in *Listener) noteClosed(c *conn) {
 			admitted:  rate.NewLimiter(rate.Limit(perSecond), perSecond),
 			lastWaste: now,
 		}
+	}
+}
+
+// takeTurn waits until a connection may work on the part of its handshake that it has just read.
+func (c *conn) takeTurn() {
+	c.listener.awaitingTurn.Add(1)
+	c.listener.handshakeTurns <- struct{}{}
+	c.listener.awaitingTurn.Add(-1)
+	c.hasTurn.Store(true)
+}
+
+// endTurn is called before anything that may wait for the client.
+func (c *conn) endTurn() {
+	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
+		<-c.listener.handshakeTurns
 	}
 }

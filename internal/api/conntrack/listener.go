@@ -27,6 +27,7 @@ import (
 	"maps"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,7 +39,7 @@ import (
 )
 
 const (
-	firstPause, longestPause = 250 * time.Microsecond, 20 * time.Millisecond
+	firstPause, longestPause = 500 * time.Microsecond, 20 * time.Millisecond
 	// pollAtOnce is within every system's limit.
 	pollAtOnce = 1024
 )
@@ -47,8 +48,9 @@ const (
 // requests.
 type Listener struct {
 	*net.TCPListener
-	// AcceptFailed, if it is set before the first Accept, is told when the system has no room for a connection.
-	AcceptFailed func(how string)
+	// Missed, if it is set before the first Accept, is told when senders may be failing unseen: the system has no
+	// room for a connection, or TLS handshakes wait too long.
+	Missed func(how string)
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
 
@@ -66,6 +68,11 @@ type Listener struct {
 
 	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
 	open, identified, charged atomic.Int64
+
+	// secure says that the connections use TLS. handshakeTurns holds a value for each that is working on its handshake.
+	secure         atomic.Bool
+	handshakeTurns chan struct{}
+	awaitingTurn   atomic.Int64
 
 	evicting sync.Mutex
 	nextScan time.Duration
@@ -92,6 +99,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
 		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
+		handshakeTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
@@ -115,8 +123,8 @@ func (in *Listener) Accept() (net.Conn, error) {
 			continue
 		}
 		if err != nil {
-			if in.AcceptFailed != nil && !errors.Is(err, net.ErrClosed) {
-				in.AcceptFailed(err.Error())
+			if in.Missed != nil && !errors.Is(err, net.ErrClosed) {
+				in.Missed(err.Error())
 			}
 			return nil, err
 		}
@@ -177,8 +185,25 @@ func (in *Listener) Close() error {
 }
 
 // CatchUp waits until every request whose headers had reached the machine at the
-// time of the call has been Seen or answered. It reports false if ctx ends first.
+// time of the call has been Seen or answered, or Missed has been told. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
+	if !in.secure.Load() || in.Missed == nil {
+		return in.catchUpWithAll(ctx)
+	}
+	patient, cancel := context.WithTimeout(ctx, handshakePatience)
+	defer cancel()
+	if in.catchUpWithAll(patient) {
+		return true
+	}
+	if in.awaitingTurn.Load() == 0 {
+		return in.catchUpWithAll(ctx) // Something else is slow.
+	}
+	in.Missed("TLS handshakes wait for processor time")
+	established := slices.DeleteFunc(in.openConns(), func(c *conn) bool { return c.handshaking.Load() })
+	return awaitConns(ctx, established, in.round.Add(1))
+}
+
+func (in *Listener) catchUpWithAll(ctx context.Context) bool {
 	for in.readAll(ctx) {
 		if !in.backlogHigh.Load() || in.closed.Load() || in.blameOverflow() {
 			return true
@@ -216,29 +241,38 @@ func (in *Listener) readAll(ctx context.Context) bool {
 	clear(in.opened)
 	in.mu.Unlock()
 	round := in.round.Add(1)
-	pause := firstPause
-	wait := func() bool {
-		pause = min(2*pause, longestPause)
-		return clock.Sleep(ctx, pause)
-	}
-	for in.drained.Load() < round && !in.closed.Load() {
-		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
-		if !wait() {
-			return false
-		}
-	}
-	in.mu.Lock()
-	conns := slices.AppendSeq(make([]*conn, 0, len(in.conns)), maps.Keys(in.conns))
-	in.mu.Unlock()
-	for {
-		conns = behind(conns, round)
-		if len(conns) == 0 {
+	accepted := pollUntil(ctx, func() bool {
+		if in.drained.Load() >= round || in.closed.Load() {
 			return true
 		}
-		if !wait() {
+		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
+		return false
+	})
+	return accepted && awaitConns(ctx, in.openConns(), round)
+}
+
+func (in *Listener) openConns() []*conn {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.AppendSeq(make([]*conn, 0, len(in.conns)), maps.Keys(in.conns))
+}
+
+// awaitConns waits until none of the connections can have an unseen request from before a round.
+func awaitConns(ctx context.Context, conns []*conn, round uint64) bool {
+	return pollUntil(ctx, func() bool {
+		conns = behind(conns, round)
+		return len(conns) == 0
+	})
+}
+
+// pollUntil reports false if ctx ends before done is true.
+func pollUntil(ctx context.Context, done func() bool) bool {
+	for pause := firstPause; !done(); pause = min(2*pause, longestPause) {
+		if !clock.Sleep(ctx, pause) {
 			return false
 		}
 	}
+	return true
 }
 
 // behind keeps the connections that may have an unseen request from before a round.

@@ -15,6 +15,8 @@ func ConfigureServer(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		c := unwrap(accepted)
 		c.secure = accepted != net.Conn(c)
+		c.handshaking.Store(c.secure)
+		c.listener.secure.Store(c.secure)
 		c.awaitRequest()
 		if c.secure && !c.listener.admitHandshake(c) {
 			_ = c.Close()
