@@ -67,6 +67,11 @@ func (r *Replica) Watermark() *watermark.State { return r.watermark }
 // Mark returns a tenant's watermark in this replica.
 func (r *Replica) Mark(t *tenant.Tenant) int64 { return r.watermark.Mark(t) }
 
+// ChangesSince says which of a tenant's points have stayed as they were since a time on the partition's clock.
+func (r *Replica) ChangesSince(tenant string, since int64) shard.Changes {
+	return r.shard.ChangesSince(tenant, since)
+}
+
 // Rules returns the state of the rule groups that this partition owns. Callers must only read it.
 func (r *Replica) Rules() *rulestate.State { return r.rules }
 
@@ -158,6 +163,7 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		result, err = r.applyWrite(in)
 	case kindWatermark:
 		result = r.watermark.Apply(in.Rest(), r.shard)
+		r.shard.Advance(r.watermark.Clock())
 	case kindRules:
 		result = r.rules.Apply(in.Rest())
 	case kindFence:

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/promengine"
+	"github.com/harborlight/tidemark/internal/query/resultcache"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -29,6 +30,8 @@ import (
 const (
 	// syncTimeout leaves time to answer within a second when the catalog has no majority.
 	syncTimeout = 700 * time.Millisecond
+	// trimInterval is how soon cached results give way to other uses of memory.
+	trimInterval = 5 * time.Second
 )
 
 // Catalog is this node's cache of tenants and placement.
@@ -79,11 +82,14 @@ type Engine struct {
 	promEngine *promengine.Engine
 	sandboxes  *sandboxes
 	costs      costCache
+	cache      *resultcache.Cache
 	queues     queues
 	memory     *budget.Pool
 	metrics    *metrics
 	// reserve is separate from the scan server's, because its holder waits for scans that may need that one.
 	reserve *scan.Reserve
+	// worthCaching is a field so that tests can have small answers cached.
+	worthCaching func(points, values int64) bool
 }
 
 // New returns an Engine that serves its peers from now on.
@@ -95,15 +101,16 @@ func New(cfg Config) *Engine {
 		cfg.AccountChildren = func(int64) {}
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries}
-	e.metrics = newMetrics(cfg.Metrics, e.memory)
+	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries, worthCaching: worthCaching}
+	e.metrics = newMetrics(cfg.Metrics, cfg.Memory)
+	e.cache = resultcache.New(cfg.Clock, cfg.Memory.Results)
 	e.reserve = scan.NewReserve(cfg.Scheduler, e.memory)
 	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
-		Clock: cfg.Clock, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
+		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t
@@ -116,9 +123,11 @@ func New(cfg Config) *Engine {
 	return e
 }
 
-// Run waits for ctx to end, and then ends the engine's idle child processes.
+// Run trims the cache of results until ctx ends, and then ends the engine's idle child processes.
 func (e *Engine) Run(ctx context.Context) error {
-	<-ctx.Done()
+	for clock.Sleep(ctx, trimInterval) {
+		e.cache.Trim()
+	}
 	e.sandboxes.Close()
 	return nil
 }

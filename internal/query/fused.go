@@ -16,10 +16,11 @@ import (
 )
 
 // evaluatePlan answers a query without Prometheus's engine.
-func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) error {
-	results, err := r.fetch(ctx, tasksOf(p.plan, s.grid(), s.lookback))
-	if err == nil {
-		err = r.onCore(ctx, expectedTurns(p.plan), func(ctx context.Context) error { return r.finishAnswer(ctx, p.plan, s, results, a) })
+func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
+	if key, ok := r.cacheKey(p, s); ok {
+		err = r.evaluateCached(ctx, key, p.plan, s, a)
+	} else {
+		err = r.runPlan(ctx, p.plan, s, func(ctx context.Context, out plan.Output) error { return r.setAnswer(ctx, s, out, a) })
 	}
 	if err != nil {
 		p.points.Store(math.MaxInt64)
@@ -30,13 +31,24 @@ func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer)
 	return nil
 }
 
-// finishAnswer sets an answer's value, warnings and path, given the results of a plan's scans. It runs on a core.
-func (r *read) finishAnswer(ctx context.Context, p *plan.Plan, s span, results [][][]byte, a *Answer) error {
-	g := s.grid()
-	out, err := r.finishPlan(ctx, p, g, s.lookback, results)
+// runPlan has the nodes do their part of a plan. It then does the rest on a core, where it also calls use.
+func (r *read) runPlan(ctx context.Context, p *plan.Plan, s span, use func(context.Context, plan.Output) error) error {
+	results, err := r.fetch(ctx, tasksOf(p, s.grid(), s.lookback))
 	if err != nil {
 		return err
 	}
+	return r.onCore(ctx, expectedTurns(p), func(ctx context.Context) error {
+		out, err := r.finishPlan(ctx, p, s.grid(), s.lookback, results)
+		if err != nil {
+			return err
+		}
+		return use(ctx, out)
+	})
+}
+
+// setAnswer sets an answer's value, warnings and path. It runs on a core.
+func (r *read) setAnswer(ctx context.Context, s span, out plan.Output, a *Answer) (err error) {
+	g := s.grid()
 	if err := r.reserveLabels(out.Rows); err != nil {
 		return err
 	}

@@ -14,14 +14,18 @@ type metrics struct {
 	duration  *prometheus.HistogramVec
 	calls     *prometheus.CounterVec
 	sandboxed *prometheus.CounterVec
+	reuses    *prometheus.CounterVec
 	points    prometheus.Counter
 }
 
-func newMetrics(r prometheus.Registerer, memory *budget.Pool) *metrics {
+func newMetrics(r prometheus.Registerer, memory *budget.Budget) *metrics {
 	auto := promauto.With(r)
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_query_memory_bytes", Help: "Memory held by large queries on this node.",
-	}, func() float64 { return float64(memory.Used()) })
+	}, func() float64 { return float64(memory.Queries.Used()) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tidemark_query_cache_bytes", Help: "Memory held by the answers that this node keeps for their next refresh.",
+	}, func() float64 { return float64(memory.Results.Used()) })
 	return &metrics{
 		queries: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_queries_total", Help: "Queries that this node was asked, by class and outcome.",
@@ -36,10 +40,21 @@ func newMetrics(r prometheus.Registerer, memory *budget.Pool) *metrics {
 		sandboxed: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_query_sandbox_runs_total", Help: "Evaluations in a child process, by how they ended.",
 		}, []string{"outcome"}),
+		reuses: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_query_cache_reuses_total", Help: "Queries that tried to reuse steps of an earlier answer, by whether those still held.",
+		}, []string{"outcome"}),
 		points: auto.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_query_points_total", Help: "Points read for the queries that this node was asked.",
 		}),
 	}
+}
+
+func (m *metrics) observeReuse(held bool) {
+	outcome := "changed"
+	if held {
+		outcome = "reused"
+	}
+	m.reuses.WithLabelValues(outcome).Inc()
 }
 
 func (m *metrics) observe(o Options, c Coverage, s Stats, err error) {

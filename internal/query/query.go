@@ -73,6 +73,8 @@ type Options struct {
 	Lookback time.Duration
 	// Raw forbids reading downsampled points. Background work never reads them.
 	Raw bool
+	// NoCache has every step computed, and the answer not kept for the next refresh.
+	NoCache bool
 	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller
 	// that may be slow to pass the answer on.
 	HoldMemory bool
@@ -136,7 +138,9 @@ type Stats struct {
 	// and for the nodes. The rest of Total is evaluation here.
 	Probe, Queue, Fetch, Total time.Duration
 	Series, Points             int64
-	Calls                      []CallStats
+	// ReusedSteps were taken from an earlier answer. Nothing else here includes them.
+	ReusedSteps int
+	Calls       []CallStats
 }
 
 // CallStats describe one call to one node.

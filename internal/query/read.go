@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -63,6 +64,9 @@ type read struct {
 	fetched     bool
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
+	// changes is what the nodes have said of the time since changesSince, unless that is 0.
+	changes      shard.Changes
+	changesSince int64
 
 	maxSeries, maxPoints int64 // 0 is no limit
 	maxConcurrent        int
@@ -215,6 +219,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	for _, reply := range replies {
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 		r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
+		r.changes = r.changes.Union(reply.Changes)
 		r.stats.Series += reply.Work.Series
 		r.stats.Points += reply.Work.Points
 		resharded = resharded || reply.Resharded
@@ -365,6 +370,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
 		WasQuick: r.options.wasQuick,
+		ChangesSince: r.changesSince,
 	}
 }
 

@@ -89,7 +89,11 @@ func (r *read) finishPlans(ctx context.Context, queries []*Prepared, s span, res
 	err := r.onCore(ctx, 0, func(ctx context.Context) error {
 		for _, p := range queries {
 			a := &Answer{}
-			if err := r.finishAnswer(ctx, p.plan, s, results[:p.plan.Leaves()], a); err != nil {
+			out, err := r.finishPlan(ctx, p.plan, s.grid(), s.lookback, results[:p.plan.Leaves()])
+			if err == nil {
+				err = r.setAnswer(ctx, s, out, a)
+			}
+			if err != nil {
 				p.points.Store(math.MaxInt64)
 			} else {
 				answers[p] = a

@@ -58,6 +58,7 @@ type Shard struct {
 	heads           []*generation // oldest first; only the last is written
 	files           *files
 	growth          growth
+	restoredAt      int64  // the clock in the snapshot that the shard was opened from
 	period          period // the open one
 	logged          *block.List
 	served          *history
@@ -73,6 +74,7 @@ type tenant struct {
 	// sealedMaxT is the end of the latest series that is neither in memory nor in an index
 	// file. Only a query that reaches back to it has to search the indexes of blocks.
 	sealedMaxT int64
+	late       lateChanges
 }
 
 // A generation is a head with the points that were appended between two captures or cuts.
@@ -171,6 +173,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 	}
 	g := sh.heads[len(sh.heads)-1]
 	at := seconds(from.At)
+	now := sh.clock.Load()
 	find := sh.newLookup(t.number, batch, g.Head)
 	for spent := 0; spent < budget && next < len(batch); next++ {
 		s := &batch[next]
@@ -194,6 +197,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			rec.NoteLag(at, age)
 			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
+			t.late.note(now, minT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
 			sh.period.count(uint64(points), maxT, from.At)

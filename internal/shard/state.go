@@ -159,6 +159,7 @@ func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
 	sh.serial = header.Serial
 	sh.growth = growth{older: sh.serial, newer: sh.serial}
 	sh.advance(header.Clock)
+	sh.restoredAt = header.Clock
 	p := header.OpenPeriod
 	sh.period = period{
 		number: p.GetNumber(), openedAt: p.GetOpenedAt(), points: p.GetPoints(), newSeries: p.GetNewSeries(),

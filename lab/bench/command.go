@@ -41,6 +41,7 @@ type options struct {
 	victim     int
 	cpus       string
 	dialect    bool
+	noCache    bool
 	visibleLag time.Duration
 
 	// A cluster of its own.
@@ -112,6 +113,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.StringToIntVar(&o.mix, "mix", map[string]int{"host": 600, "service": 295, "tenant": 100, "largest": 5},
 		"weights of the classes of query: host, service, tenant, large, largest, million")
 	f.DurationVar(&o.span, "range", time.Hour, "what a dashboard shows, in 240 steps")
+	f.BoolVar(&o.noCache, "no-cache", false, "have every step of every panel computed, by sending Cache-Control: no-store")
 	f.DurationVar(&o.fleet.Interval, "interval", 15*time.Second, "time between scrapes; a shorter one raises the ingest")
 	f.Float64Var(&o.relayed, "relayed", 0.05, "fraction of the hosts that send through relays, in large requests")
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts, values and rules follow from")

@@ -87,7 +87,7 @@ func (r *run) dashboard(ctx context.Context, p panel.Panel, e event) (event, str
 		return e, fmt.Sprintf("%s: %s: %v", p.Tenant.ID, p.Query(), err)
 	}
 	e.took = arrived.Sub(time.Unix(0, e.at))
-	r.slowest.consider(e, p)
+	r.slowest.consider(e, p, answer.Stats)
 	return e, ""
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"encoding/json"
 	"math"
 	"slices"
 	"sync"
@@ -93,10 +94,11 @@ func filter(events []event, keep func(event) bool) (kept []event) {
 }
 
 type slowQuery struct {
-	Tenant       string    `json:"tenant"`
-	Query        string    `json:"query"`
-	At           time.Time `json:"at"`
-	Milliseconds float64   `json:"ms"`
+	Tenant       string          `json:"tenant"`
+	Query        string          `json:"query"`
+	At           time.Time       `json:"at"`
+	Milliseconds float64         `json:"ms"`
+	Stats        json.RawMessage `json:"stats,omitempty"` // the server's account of where the time went
 }
 
 // slowest keeps the few slowest queries of each class, as a start for whoever wants them faster.
@@ -105,10 +107,10 @@ type slowest struct {
 	byClass [8][]slowQuery
 }
 
-func (s *slowest) consider(e event, p panel.Panel) {
+func (s *slowest) consider(e event, p panel.Panel, stats json.RawMessage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	kept := append(s.byClass[e.class], slowQuery{p.Tenant.ID, p.Query(), time.Unix(0, e.at), round(e.took.Seconds() * 1000)})
+	kept := append(s.byClass[e.class], slowQuery{p.Tenant.ID, p.Query(), time.Unix(0, e.at), round(e.took.Seconds() * 1000), stats})
 	slices.SortFunc(kept, func(a, b slowQuery) int { return cmp.Compare(b.Milliseconds, a.Milliseconds) })
 	s.byClass[e.class] = kept[:min(len(kept), 5)]
 }

@@ -31,6 +31,7 @@ type system struct {
 	writeURLs, queryURLs []string
 	token                string
 	http                 *http.Client
+	noCache              bool
 
 	turn atomic.Uint64
 	// avoided and lost are one more than the index of a node that readers should not ask, for now or for good.
@@ -39,7 +40,7 @@ type system struct {
 
 func newSystem(o options, nodeURLs []string) *system {
 	s := &system{
-		writeURLs: o.writeURLs, queryURLs: o.queryURLs, token: o.token,
+		writeURLs: o.writeURLs, queryURLs: o.queryURLs, token: o.token, noCache: o.noCache,
 		http: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: 30 * time.Second}},
 	}
 	if len(nodeURLs) > 0 {
@@ -70,6 +71,9 @@ func (s *system) call(ctx context.Context, method, url, tenant, body string) ([]
 	if s.token != "" {
 		req.Header.Set("Authorization", "Bearer "+s.token)
 	}
+	if s.noCache {
+		req.Header.Set("Cache-Control", "no-store")
+	}
 	resp, err := s.http.Do(req)
 	if err != nil {
 		return nil, err
@@ -88,6 +92,9 @@ func (s *system) query(ctx context.Context, t *fleet.Tenant, expr string, r pane
 	defer cancel()
 	seconds := func(ms int64) []string { return []string{strconv.FormatFloat(float64(ms)/1000, 'f', -1, 64)} }
 	params := url.Values{"query": {expr}, "start": seconds(r.Start), "end": seconds(r.End), "step": seconds(r.Step)}
+	if s.tidemark {
+		params.Set("stats", "all")
+	}
 	body, err := s.call(ctx, http.MethodGet, agents.Expand(s.nextURL(), t)+"/api/v1/query_range?"+params.Encode(), t.ID, "")
 	arrived := time.Now()
 	if err != nil {

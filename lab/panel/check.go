@@ -19,7 +19,9 @@ type Range struct{ Start, End, Step int64 }
 type Answer struct {
 	// Incomplete is set if the server said that the answer may be short.
 	Incomplete bool
-	series     []answerSeries
+	// Stats is data.stats, if the server sent any.
+	Stats  json.RawMessage
+	series []answerSeries
 }
 
 type answerSeries struct {
@@ -58,10 +60,13 @@ func (p *points) UnmarshalJSON(data []byte) error {
 func ParseAnswer(body []byte) (Answer, error) {
 	var reply struct {
 		Status, Error string
-		Data          struct{ Result []answerSeries }
-		Warnings      []string
-		IsPartial     bool // VictoriaMetrics's word
-		Tidemark      *struct{ Complete bool }
+		Data          struct {
+			Result []answerSeries
+			Stats  json.RawMessage
+		}
+		Warnings  []string
+		IsPartial bool // VictoriaMetrics's word
+		Tidemark  *struct{ Complete bool }
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {
 		return Answer{}, fmt.Errorf("not a matrix: %w", err)
@@ -72,6 +77,7 @@ func ParseAnswer(body []byte) (Answer, error) {
 	warned := slices.ContainsFunc(reply.Warnings, func(w string) bool { return strings.HasPrefix(w, "incomplete:") })
 	return Answer{
 		Incomplete: warned || reply.IsPartial || (reply.Tidemark != nil && !reply.Tidemark.Complete),
+		Stats:      reply.Data.Stats,
 		series:     reply.Data.Result,
 	}, nil
 }

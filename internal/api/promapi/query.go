@@ -96,7 +96,7 @@ func describe(s query.Stats) object {
 			"evalTotalTime": (s.Total - s.Queue).Seconds(), "queryPreparationTime": (s.Probe + s.Fetch).Seconds(),
 			"innerEvalTime": evaluation.Seconds(), "probeTime": s.Probe.Seconds(), "fetchTime": s.Fetch.Seconds(),
 		},
-		"samples": object{"totalQueryableSamples": s.Points, "totalSeries": s.Series},
+		"samples": object{"totalQueryableSamples": s.Points, "totalSeries": s.Series, "reusedSteps": s.ReusedSteps},
 		"path":    s.Path,
 		"calls":   calls,
 	}

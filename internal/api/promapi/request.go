@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -138,7 +139,10 @@ func (q *request) options() query.Options {
 	if resolution != "" && resolution != "auto" && resolution != "raw" {
 		q.fail("resolution", "%q is not a resolution; give auto or raw", resolution)
 	}
-	return query.Options{Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), Raw: resolution == "raw", HoldMemory: true}
+	return query.Options{
+		Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true,
+		Raw: resolution == "raw", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
+	}
 }
 
 // search reads the parameters of the series and label endpoints.

@@ -101,6 +101,19 @@ func (p *Plan) Scans(g kernel.Grid, lookback time.Duration) []Scan {
 	return scans
 }
 
+// Span returns a range of times, both included, that holds every point on which the steps of a grid depend. The plan must Fit the grid.
+func (p *Plan) Span(g kernel.Grid, lookback time.Duration) (minT, maxT int64) {
+	minT = math.MaxInt64
+	maxT = math.MinInt64
+	for _, c := range p.leaves {
+		s := c.scan(c.selector.grid(g), lookback)
+		from, to := s.Pipeline.Span(s.Pipeline.Grid)
+		minT = min(minT, from)
+		maxT = max(maxT, to)
+	}
+	return minT, maxT
+}
+
 func (p *Plan) compile(expr parser.Expr) node {
 	switch e := unwrapParens(expr).(type) {
 	case *parser.VectorSelector:

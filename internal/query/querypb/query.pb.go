@@ -87,6 +87,8 @@ type ScanRequest struct {
 	// If it is not empty, the outlook by which to judge the selected series.
 	Outlook []byte `protobuf:"bytes,10,opt,name=outlook,proto3" json:"outlook,omitempty"`
 	Tasks   []byte `protobuf:"bytes,11,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	// Unless it is 0, a time on the partitions' clocks. The reply then says what has changed since.
+	ChangesSince int64 `protobuf:"varint,12,opt,name=changes_since,json=changesSince,proto3" json:"changes_since,omitempty"`
 	// Forbids reading downsampled points.
 	Raw bool `protobuf:"varint,15,opt,name=raw,proto3" json:"raw,omitempty"`
 	// Whether the rule took under a second the last time, which puts it ahead of others that wait for memory.
@@ -202,6 +204,13 @@ func (x *ScanRequest) GetTasks() []byte {
 	return nil
 }
 
+func (x *ScanRequest) GetChangesSince() int64 {
+	if x != nil {
+		return x.ChangesSince
+	}
+	return 0
+}
+
 func (x *ScanRequest) GetRaw() bool {
 	if x != nil {
 		return x.Raw
@@ -239,6 +248,9 @@ type ScanReply struct {
 	Behind int64 `protobuf:"varint,10,opt,name=behind,proto3" json:"behind,omitempty"`
 	Queued int64 `protobuf:"varint,11,opt,name=queued,proto3" json:"queued,omitempty"`
 	Busy   int64 `protobuf:"varint,12,opt,name=busy,proto3" json:"busy,omitempty"`
+	// No point before changes_from has been written or deleted between the request's changes_since and changes_until.
+	ChangesFrom  int64 `protobuf:"zigzag64,13,opt,name=changes_from,json=changesFrom,proto3" json:"changes_from,omitempty"`
+	ChangesUntil int64 `protobuf:"varint,14,opt,name=changes_until,json=changesUntil,proto3" json:"changes_until,omitempty"`
 	// Whether some series were read at the resolution of an hour.
 	Downsampled   bool `protobuf:"varint,15,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -359,6 +371,20 @@ func (x *ScanReply) GetBusy() int64 {
 	return 0
 }
 
+func (x *ScanReply) GetChangesFrom() int64 {
+	if x != nil {
+		return x.ChangesFrom
+	}
+	return 0
+}
+
+func (x *ScanReply) GetChangesUntil() int64 {
+	if x != nil {
+		return x.ChangesUntil
+	}
+	return 0
+}
+
 func (x *ScanReply) GetDownsampled() bool {
 	if x != nil {
 		return x.Downsampled
@@ -372,7 +398,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\x89\x03\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xae\x03\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -392,9 +418,10 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fread_indexes\x18\t \x03(\x04R\vreadIndexes\x12\x18\n" +
 	"\aoutlook\x18\n" +
 	" \x01(\fR\aoutlook\x12\x14\n" +
-	"\x05tasks\x18\v \x01(\fR\x05tasks\x12\x10\n" +
+	"\x05tasks\x18\v \x01(\fR\x05tasks\x12#\n" +
+	"\rchanges_since\x18\f \x01(\x03R\fchangesSince\x12\x10\n" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
-	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\"\xed\x02\n" +
+	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\"\xb5\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +
@@ -408,7 +435,9 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x06behind\x18\n" +
 	" \x01(\x03R\x06behind\x12\x16\n" +
 	"\x06queued\x18\v \x01(\x03R\x06queued\x12\x12\n" +
-	"\x04busy\x18\f \x01(\x03R\x04busy\x12 \n" +
+	"\x04busy\x18\f \x01(\x03R\x04busy\x12!\n" +
+	"\fchanges_from\x18\r \x01(\x12R\vchangesFrom\x12#\n" +
+	"\rchanges_until\x18\x0e \x01(\x03R\fchangesUntil\x12 \n" +
 	"\vdownsampled\x18\x0f \x01(\bR\vdownsampledB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (

@@ -70,14 +70,19 @@ func (n *Node) Set(f Fault) {
 }
 
 // Damage writes the node's replica of a partition to a block, flips a bit of that, and opens the replica again.
-func (n *Node) Damage(p model.Partition) {
+func (n *Node) Damage(p model.Partition) { n.reopen(p, true) }
+
+// Reopen opens the node's replica of a partition again, from a snapshot.
+func (n *Node) Reopen(p model.Partition) { n.reopen(p, false) }
+
+func (n *Node) reopen(p model.Partition, damage bool) {
 	t := n.cluster.t
 	r := n.replicas[p]
 	state, names, err := r.shard.Capture()()
 	require.NoError(t, err)
 	r.shard.Close()
 	for _, name := range names {
-		if strings.HasSuffix(name, "chunks") {
+		if damage && strings.HasSuffix(name, "chunks") {
 			require.NoError(t, r.dir.Corrupt(name, 20))
 		}
 	}
@@ -93,7 +98,7 @@ func (n *Node) follow(r *replica) {
 		r.commit = len(entries)
 	}
 	for ; n.fault != Behind && r.applied < r.commit; r.applied++ {
-		r.shard.Append(entries[r.applied].tenant, shard.Origin{}, entries[r.applied].batch)
+		entries[r.applied](r.shard)
 	}
 }
 
@@ -110,6 +115,10 @@ func (r *replica) Mark(*tenant.Tenant) int64 {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
 	return r.cluster.watermarks[r.partition]
+}
+
+func (r *replica) ChangesSince(id string, since int64) shard.Changes {
+	return r.shard.ChangesSince(id, since)
 }
 
 func (r *replica) Stale(id string, assumedShardSize int, maxT int64) bool {

@@ -59,10 +59,8 @@ type Cluster struct {
 	catalogDown bool
 }
 
-type entry struct {
-	tenant string
-	batch  []model.Series
-}
+// An entry is what each replica does to its shard.
+type entry func(*shard.Shard)
 
 // New starts a cluster that ends with the test.
 func New(t testing.TB, cfg Config) *Cluster {
@@ -188,12 +186,32 @@ func (c *Cluster) Write(id string, batch ...model.Series) {
 			}
 		}
 		for p, batch := range routed {
-			c.logs[p] = append(c.logs[p], entry{id, batch})
-			for _, n := range c.Holders(p) {
-				n.follow(n.replicas[p])
-			}
+			c.commit(p, func(sh *shard.Shard) { sh.Append(id, shard.Origin{}, batch) })
 		}
 	})
+}
+
+// Advance sets the clocks of all partitions, which otherwise stay at 0.
+func (c *Cluster) Advance(now int64) { c.commitEverywhere(func(sh *shard.Shard) { sh.Advance(now) }) }
+
+// Delete commits a deletion.
+func (c *Cluster) Delete(d shard.Deletion) {
+	c.commitEverywhere(func(sh *shard.Shard) { sh.Delete(&d) })
+}
+
+func (c *Cluster) commitEverywhere(e entry) {
+	c.change(func() {
+		for p := range model.Partition(c.cfg.Partitions) {
+			c.commit(p, e)
+		}
+	})
+}
+
+func (c *Cluster) commit(p model.Partition, e entry) {
+	c.logs[p] = append(c.logs[p], e)
+	for _, n := range c.Holders(p) {
+		n.follow(n.replicas[p])
+	}
 }
 
 // cache is a node's catalog.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,8 +35,9 @@ func (x *execution) turn(ctx context.Context, f func(context.Context) error) (er
 	}
 	defer func() {
 		turn.End()
-		if r := recover(); r != nil {
-			err = fmt.Errorf("unexpected error: %v", r)
+		if bug := recover(); bug != nil {
+			x.cfg.Logger.Error("a query met a bug; please report it", "tenant", x.Tenant, "panic", bug, "stack", string(debug.Stack()))
+			err = fmt.Errorf("unexpected error: %v", bug)
 		}
 	}()
 	return f(&yieldingContext{ctx, x, turn})

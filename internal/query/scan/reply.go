@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querypb"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // Reply is a node's answer for the partitions that it did not refuse.
@@ -22,6 +23,8 @@ type Reply struct {
 	Damaged []model.Partition
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
+	// Changes is also taken before reading, if the request asks for it.
+	Changes shard.Changes
 	// Resharded says that the tenant may have more partitions than the request assumed.
 	Resharded bool
 	// Err is what ended the work, and would at any node: a *budget.Excess, or
@@ -48,8 +51,8 @@ type Work struct {
 func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Watermark: p.Watermark, Resharded: p.Resharded,
-		Downsampled: p.Work.Downsampled,
-		Series:      p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
+		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled,
+		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
 		m.Limit = excess.Limit
@@ -92,6 +95,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 	}
 	p := &Reply{
 		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
+		Changes: shard.Changes{From: m.ChangesFrom, Until: m.ChangesUntil},
 		Work: Work{
 			Downsampled: m.Downsampled,
 			Series:      m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),

@@ -3,6 +3,8 @@ package scan
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -27,6 +29,8 @@ type replica struct{ onMark func() }
 
 func (*replica) Stale(string, int, int64) bool { return false }
 
+func (*replica) ChangesSince(string, int64) shard.Changes { return shard.Changes{} }
+
 func (r *replica) Mark(*tenant.Tenant) int64 {
 	if r.onMark != nil {
 		r.onMark()
@@ -39,6 +43,7 @@ type node struct {
 	*Server
 	replica *replica
 	shard   *shard.Shard
+	log     strings.Builder
 }
 
 func newNode(t testing.TB, count int) *node {
@@ -56,7 +61,7 @@ func newNode(t testing.TB, count int) *node {
 	}
 	n := &node{replica: &replica{}, shard: sh}
 	n.Server = NewServer(Config{
-		Clock: clock.System(), Store: store, Scheduler: scheduler.New(clock.System(), scheduler.Idle(4), nil),
+		Clock: clock.System(), Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Store: store, Scheduler: scheduler.New(clock.System(), scheduler.Idle(4), nil),
 		Memory:  budget.New(clock.System(), 4<<30, func() int64 { return 4 << 30 }).Queries,
 		Tenant:  func(context.Context, string) *tenant.Tenant { return &tenant.Tenant{} },
 		Replica: func(p model.Partition) (Replica, bool) { return n.replica, p == 0 },
@@ -161,4 +166,11 @@ func must(body []byte, err error) []byte {
 		panic(err)
 	}
 	return body
+}
+
+func TestABugFailsItsQueryAndIsLogged(t *testing.T) {
+	n := newNode(t, 0)
+	err := n.OnCore(t.Context(), Request{Tenant: "t"}, 0, func(context.Context) error { panic("out of range") })
+	require.ErrorContains(t, err, "out of range")
+	require.Contains(t, n.log.String(), "TestABugFailsItsQueryAndIsLogged")
 }

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math"
 	"runtime"
 	"slices"
@@ -24,6 +25,8 @@ import (
 type Replica interface {
 	// Mark is the tenant's watermark.
 	Mark(t *tenant.Tenant) int64
+	// ChangesSince says which of the tenant's points have stayed as they were.
+	ChangesSince(tenant string, since int64) shard.Changes
 	// Stale reports whether points up to maxT may lie outside the assumed shard size.
 	Stale(tenant string, assumedShardSize int, maxT int64) bool
 }
@@ -31,6 +34,7 @@ type Replica interface {
 // Config configures a Server.
 type Config struct {
 	Clock     clock.Clock
+	Logger    *slog.Logger
 	Store     *shard.Store
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Pool
@@ -90,13 +94,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	if len(partitions) == 0 {
 		return reply.encode(nil)
 	}
-	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
-		reply.Watermark = math.MaxInt64
-		for _, r := range replicas {
-			reply.Watermark = min(reply.Watermark, r.Mark(t))
-		}
-	}
-
+	s.describe(ctx, q, replicas, reply)
 	lease := s.cfg.Memory.Lease(q.Tenant)
 	defer func() { lease.Release() }()
 	var results []pieces
@@ -142,6 +140,22 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.ShardSize, maxT)
 	}
 	return reply.encode(results)
+}
+
+// describe adds to a reply what must be known of the replicas before they are read.
+func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, reply *Reply) {
+	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
+		reply.Watermark = math.MaxInt64
+		for _, r := range replicas {
+			reply.Watermark = min(reply.Watermark, r.Mark(t))
+		}
+	}
+	if q.ChangesSince != 0 {
+		reply.Changes = shard.NoChanges()
+		for _, r := range replicas {
+			reply.Changes = reply.Changes.Union(r.ChangesSince(q.Tenant, q.ChangesSince))
+		}
+	}
 }
 
 func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Partition, lease *budget.Lease, reply *Reply) (results []pieces, err error) {
