@@ -369,7 +369,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	return scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
-		WasQuick: r.options.wasQuick,
+		WasQuick:     r.options.wasQuick,
 		ChangesSince: r.changesSince,
 	}
 }

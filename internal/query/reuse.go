@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// maxCachedStep leaves out the queries that may read downsampled points, which are cheap already.
+	maxCachedStep = 15 * time.Minute
 	// firstLookBack is the time over which a query without an entry asks how late the tenant has been writing.
 	firstLookBack = 15 * time.Second
 	// expiryMargin keeps the cache away from points that are about to expire on any node's clock.
@@ -26,7 +28,7 @@ func worthCaching(points, values int64) bool { return points >= max(50_000, 4*va
 // cacheKey is false if the query may neither use the cache nor add to it.
 func (r *read) cacheKey(p *Prepared, s span) (resultcache.Key, bool) {
 	t := r.tenant
-	if o := r.options; t == nil || s.step == 0 || o.NoCache || o.Background || o.Outlook != nil {
+	if o := r.options; t == nil || s.step == 0 || s.step > maxCachedStep || o.NoCache || o.Background || o.Outlook != nil {
 		return resultcache.Key{}, false
 	}
 	minT, _ := p.plan.Span(s.grid(), s.lookback)

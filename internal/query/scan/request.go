@@ -105,7 +105,7 @@ func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		ChangesSince: q.ChangesSince,
-		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
+		MaxSeries:    q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
@@ -131,7 +131,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince,
-		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
+		MaxSeries:    m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}
 	for i, p := range m.Partitions {
