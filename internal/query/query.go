@@ -101,7 +101,7 @@ type Coverage struct {
 	Watermark int64
 	// Doubts are the selected series that are not complete up to the limit of Options.Outlook. One may be listed twice.
 	Doubts []Doubt
-	// Downsampled says that some series were read at the resolution of an hour, which does not change the answer.
+	// Downsampled says that some series were read at the resolution of an hour, so that the values of a long range may be estimates.
 	Downsampled bool
 }
 

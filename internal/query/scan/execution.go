@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/downsample"
 )
 
 const (
@@ -86,11 +87,17 @@ func TooLong(limit time.Duration) error {
 }
 
 func (x *execution) selection(t *Task) shard.Selection {
+	need, estimator := x.need(t)
+	var margin int64
+	if estimator != nil {
+		// An estimate needs the points around it.
+		margin = downsample.Resolution
+	}
 	return shard.Selection{
-		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT, MaxT: t.MaxT,
+		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
 		Hold:        func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
-		Downsampled: x.need(t),
+		Downsampled: need,
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/downsample"
 )
 
 func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
@@ -32,7 +33,8 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 	}
 	err = x.visitSeries(ctx, set, func() (visitor, error) {
 		w, err := run.NewWorker()
-		return &pipelineVisitor{Worker: w, histograms: t.Pipeline.Histograms, x: x}, err
+		_, estimator := x.need(t)
+		return &pipelineVisitor{Worker: w, estimator: estimator, histograms: t.Pipeline.Histograms, x: x}, err
 	})
 	if err != nil {
 		return nil, err
@@ -44,7 +46,8 @@ func (x *execution) runPipeline(ctx context.Context, t *Task) (pieces, error) {
 type pipelineVisitor struct {
 	*pipeline.Worker
 	x          *execution
-	histograms bool // whether the pipeline takes them
+	histograms bool                  // whether the pipeline takes them
+	estimator  *downsample.Estimator // nil unless downsampled points need one
 	// paid is the memory that it has for decoding one series of histograms.
 	paid int
 }
@@ -59,6 +62,10 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	}
 	if len(samples.Skipped) > 0 {
 		w.x.downsampled.Store(true)
+		if w.estimator != nil {
+			t, v, skipped := w.estimator.Fill(samples.T, samples.V, samples.Skipped)
+			return w.AddDownsampled(ctx, t, v, skipped, c.labels)
+		}
 	}
 	return w.AddDownsampled(ctx, samples.T, samples.V, samples.Skipped, c.labels)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,19 +66,24 @@ func seal(t *testing.T, sh *shard.Shard) {
 	}
 }
 
-func TestDownsampledPointsGiveTheSameBitsAsRawOnes(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
+// openShard returns a store with one shard, and a function that writes to its nth series.
+func openShard(t *testing.T, retention *time.Duration) (*shard.Store, *shard.Shard, func(n int, points []model.Point)) {
 	blocks, err := blockstore.New(blockstore.Config{FS: vfstest.NewMemory()})
 	require.NoError(t, err)
-	retention := 1000 * time.Hour
-	store := shard.New(shard.Config{Blocks: blocks, Retention: func(string) time.Duration { return retention }})
+	store := shard.New(shard.Config{Blocks: blocks, Retention: func(string) time.Duration { return *retention }})
 	sh, err := store.Open(0, vfstest.NewMemory(), nil)
 	require.NoError(t, err)
-	defer sh.Close()
-	write := func(n int, points []model.Point) {
+	t.Cleanup(func() { sh.Close() })
+	return store, sh, func(n int, points []model.Point) {
 		l := model.FromPrometheus(labels.FromStrings("__name__", "x", "n", string(rune('a'+n))))
 		sh.Append("a", shard.Origin{At: tenthDay}, []model.Series{{ID: model.NewHasher(1, "a").ID(l), Labels: l, Points: points}})
 	}
+}
+
+func TestDownsampledPointsGiveTheSameBitsAsRawOnes(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	retention := 1000 * time.Hour
+	store, sh, write := openShard(t, &retention)
 	for n := range 12 {
 		write(n, unevenPoints(rng, n%2 == 0))
 	}
@@ -114,12 +120,12 @@ func compareResolutions(t *testing.T, rng *rand.Rand, store *shard.Store) {
 			Range:  []int64{5 * minute, 5 * minute, hour, 6 * hour, 55 * minute, 10 * minute}[rng.IntN(6)],
 			Offset: []int64{0, 0, 0, 5 * minute, minute}[rng.IntN(5)],
 		}
-		need := new(Request).need(&Task{Kind: Pipeline, Pipeline: &pipeline.Pipeline{Grid: grid, Window: window}})
-		if need == downsample.Raw {
+		need, estimator := new(Request).need(&Task{Kind: Pipeline, Pipeline: &pipeline.Pipeline{Grid: grid, Window: window}})
+		if need == downsample.Raw || estimator != nil {
 			continue
 		}
-		want, _ := evaluateAll(t, store, grid, window, downsample.Raw)
-		got, skipped := evaluateAll(t, store, grid, window, need)
+		want, _ := evaluateAll(t, store, grid, window, downsample.Raw, nil)
+		got, skipped := evaluateAll(t, store, grid, window, need, nil)
 		require.Equal(t, want, got, "%+v %+v", window, grid)
 		downsampled[window.Func] = downsampled[window.Func] || skipped
 	}
@@ -128,9 +134,13 @@ func compareResolutions(t *testing.T, rng *rand.Rand, store *shard.Store) {
 	}
 }
 
-func evaluateAll(t *testing.T, store *shard.Store, g kernel.Grid, w kernel.Window, need downsample.Need) (bits []uint64, skipped bool) {
+func evaluateAll(t *testing.T, store *shard.Store, g kernel.Grid, w kernel.Window, need downsample.Need, e *downsample.Estimator) (bits []uint64, skipped bool) {
 	sel := shard.Selection{Tenant: "a", Partitions: []model.Partition{0}, Downsampled: need}
 	sel.MinT, sel.MaxT = w.Span(g)
+	if e != nil {
+		sel.MinT -= downsample.Resolution
+		sel.MaxT += downsample.Resolution
+	}
 	set, err := store.Select(t.Context(), sel)
 	require.NoError(t, err)
 	defer set.Close()
@@ -139,7 +149,11 @@ func evaluateAll(t *testing.T, store *shard.Store, g kernel.Grid, w kernel.Windo
 	for i := range set.Len() {
 		require.NoError(t, set.Read(t.Context(), i, &samples))
 		skipped = skipped || len(samples.Skipped) > 0
-		_, err := kernel.NewWindowEvaluator(w, g).EvaluateDownsampled(samples.T, samples.V, samples.Skipped, row)
+		times, values, left := samples.T, samples.V, samples.Skipped
+		if e != nil && len(left) > 0 {
+			times, values, left = e.Fill(times, values, left)
+		}
+		_, err := kernel.NewWindowEvaluator(w, g).EvaluateDownsampled(times, values, left, row)
 		require.NoError(t, err)
 		for _, v := range row {
 			bits = append(bits, math.Float64bits(v))
@@ -152,7 +166,66 @@ func TestRulesAndThoseWhoAskReadRawPoints(t *testing.T) {
 	task := &Task{Kind: Pipeline, Pipeline: &pipeline.Pipeline{
 		Grid: kernel.Grid{Start: firstHour, Step: hour, Count: 2}, Window: kernel.Window{Func: "rate", Range: hour},
 	}}
-	require.Equal(t, downsample.Resets, new(Request).need(task))
-	require.Equal(t, downsample.Raw, (&Request{Background: true}).need(task))
-	require.Equal(t, downsample.Raw, (&Request{Raw: true}).need(task))
+	needOf := func(q Request) downsample.Need {
+		need, _ := q.need(task)
+		return need
+	}
+	for _, grid := range []kernel.Grid{task.Pipeline.Grid, {Start: firstHour + 1, Step: 20 * minute, Count: 2000}} {
+		task.Pipeline.Grid = grid
+		require.Equal(t, downsample.Resets, needOf(Request{}))
+		require.Equal(t, downsample.Raw, needOf(Request{Background: true}))
+		require.Equal(t, downsample.Raw, needOf(Request{Raw: true}))
+	}
+	for _, short := range []kernel.Grid{{Start: firstHour + 1, Step: hour, Count: 100}, {Start: firstHour, Step: 10 * minute, Count: 5000}} {
+		task.Pipeline.Grid = short
+		require.Equal(t, downsample.Raw, needOf(Request{}))
+	}
+}
+
+// The counters here rise by 0 to 9 at every point, so an estimate is off by that noise, and by no reset or gap.
+func TestEstimatesFollowCountersThroughResetsAndGaps(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	store, sh, write := openShard(t, new(1000*time.Hour))
+	for n := range 6 {
+		write(n, unevenPoints(rng, true))
+	}
+	seal(t, sh)
+	allowed := map[string]float64{"increase": 200, "count_over_time": 2, "resets": 0, "present_over_time": 0, kernel.Latest: math.Inf(1)}
+	for name, most := range allowed {
+		for range 20 {
+			step := 20*minute + rng.Int64N(5*hour)
+			grid := kernel.Grid{Start: firstHour + rng.Int64N(10*hour), Step: step, Count: int(200 * hour / step)}
+			window := kernel.Window{Func: name, Range: []int64{5 * minute, step + 15_000, 24 * hour}[rng.IntN(3)], Offset: rng.Int64N(hour)}
+			need, estimator := new(Request).need(&Task{Kind: Pipeline, Pipeline: &pipeline.Pipeline{Grid: grid, Window: window}})
+			want, _ := evaluateAll(t, store, grid, window, downsample.Raw, nil)
+			got, skipped := evaluateAll(t, store, grid, window, need, estimator)
+			require.True(t, skipped)
+			for i := range want {
+				raw := math.Float64frombits(want[i])
+				estimate := math.Float64frombits(got[i])
+				require.Equal(t, kernel.Present(raw), kernel.Present(estimate), "%+v %+v step %d", window, grid, i)
+				if kernel.Present(raw) {
+					require.InDelta(t, raw, estimate, most, "%+v %+v step %d", window, grid, i)
+				}
+			}
+		}
+	}
+}
+
+func TestAnEstimatedGaugeShowsABlipOnlyAsAnExtreme(t *testing.T) {
+	store, sh, write := openShard(t, new(1000*time.Hour))
+	var points []model.Point
+	for at := firstHour; at < firstHour+200*hour; at += 15_000 {
+		points = append(points, model.Point{T: at, V: 1})
+	}
+	points[10*240+40].V = 0
+	write(0, points)
+	seal(t, sh)
+	grid := kernel.Grid{Start: firstHour + hour + 7001, Step: 21 * minute, Count: 500}
+	for window, zeros := range map[*kernel.Window]int{{Range: 5 * minute}: 0, {Func: "min_over_time", Range: 63 * minute}: 3} {
+		need, estimator := new(Request).need(&Task{Kind: Pipeline, Pipeline: &pipeline.Pipeline{Grid: grid, Window: *window}})
+		got, skipped := evaluateAll(t, store, grid, *window, need, estimator)
+		require.True(t, skipped)
+		require.Len(t, slices.DeleteFunc(got, func(bits uint64) bool { return math.Float64frombits(bits) == 1 }), zeros)
+	}
 }

@@ -1,10 +1,9 @@
-// Package downsample picks the few points of each hour from which long-range queries get exactly the
-// answers that all points would give.
+// Package downsample picks the few points of each hour from which long-range queries are answered.
 //
 // Time is divided at boundaries: every full hour, and five minutes before it. From the points between two
-// boundaries it keeps the first, the last, the least and the greatest, and both sides of every counter reset. It
-// also records how many it left out, since a rate's extrapolation depends on that. A window that begins and ends
-// at boundaries therefore has the same rate, count and extremes as before. For any other, the raw points are read.
+// boundaries it keeps the first, the last, the least and the greatest, and both sides of every counter reset and gap.
+// It also records how many it left out, since a rate's extrapolation depends on that. A window that begins and ends
+// at boundaries therefore has the same rate, count and extremes as before. For any other, an [Estimator] fills in the edges.
 //
 // docs/formats/block.md gives the layout of a row.
 package downsample
@@ -28,6 +27,8 @@ const (
 	minGain = 8
 	// A series that falls more often than once in so many points is taken for a gauge, and its falls are not kept.
 	pointsPerReset = 64
+	// A gap is a time without points that is longer than this, and half as long again as the series' mean interval.
+	minGap = 60 * 1000
 )
 
 // A Need says what a reader must find in downsampled points.
@@ -92,7 +93,7 @@ func (e *Encoder) AppendRows(dst []byte, p *chunk.Points) ([]byte, bool) {
 			to++
 		}
 		previous := -1
-		for _, i := range e.pick(p.V[from:to], withResets) {
+		for _, i := range e.pick(p.T[from:to], p.V[from:to], withResets) {
 			e.kept.AddFloat(p.T[from+i], p.V[from+i])
 			e.kept.Skipped = append(e.kept.Skipped, int64(i-previous-1))
 			previous = i
@@ -113,16 +114,18 @@ func (e *Encoder) AppendRows(dst []byte, p *chunk.Points) ([]byte, bool) {
 	return dst, true
 }
 
-// pick returns, in order, the positions to keep among the values between two boundaries.
-func (e *Encoder) pick(values []float64, withResets bool) []int {
+// pick returns, in order, the positions to keep among the points between two boundaries.
+func (e *Encoder) pick(times []int64, values []float64, withResets bool) []int {
 	last := len(values) - 1
 	picks := append(e.picks[:0], 0, last)
 	least := 0
 	greatest := 0
 	// Some functions see staleness markers and others do not, so no choice among their neighbours would suit all.
-	all := slices.ContainsFunc(values, math.IsNaN)
+	// Nothing can be estimated from an infinity.
+	all := slices.ContainsFunc(values, func(v float64) bool { return math.IsNaN(v) || math.IsInf(v, 0) })
+	gap := max(minGap, (times[last]-times[0])*3/int64(2*max(last, 1)))
 	for i := 1; i <= last; i++ {
-		if all || (withResets && values[i] < values[i-1]) {
+		if all || times[i]-times[i-1] > gap || (withResets && values[i] < values[i-1]) {
 			picks = append(picks, i-1, i)
 		}
 		if values[i] < values[least] {
