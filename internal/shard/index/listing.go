@@ -13,6 +13,8 @@ const (
 	scanAdvantage = 8
 	// valuesPerName is how many of a name's oldest values, and of its newest, are sampled.
 	valuesPerName = 4
+	// sampledValues is how many values of a label show whether most of them occur.
+	sampledValues = 64
 	docsPerBatch  = 16 * seriesPerLock
 )
 
@@ -60,8 +62,19 @@ func (l *Listing) Values(ctx context.Context, name string) (*LabelCounter, error
 		return l.counter, l.testAll(ctx)
 	}
 	pairs := l.search.readList(nil, id)
-	if err := l.testEnds(ctx, pairs); err != nil {
+	// If most values do not occur, as with the pods of the last hour, all their series must be tested anyway.
+	var sample []uint32
+	for i := 0; i < len(pairs); i += 1 + len(pairs)/sampledValues {
+		sample = append(sample, pairs[i])
+	}
+	sampled := len(sample)
+	if err := l.testEnds(ctx, sample); err != nil {
 		return nil, err
+	}
+	if absent := len(slices.DeleteFunc(sample, l.counter.has)); sampled < len(pairs) && absent <= sampled/2 {
+		if err := l.testEnds(ctx, pairs); err != nil {
+			return nil, err
+		}
 	}
 	return l.counter, l.testPostings(ctx, slices.DeleteFunc(pairs, l.counter.has))
 }
