@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	transferBytes  = 4 << 20
 	requestTimeout = 20 * time.Second
 )
+
+var errWrongHash = errors.New("a copy has the wrong hash")
 
 // A source returns exactly the range of a block that it is asked for.
 type source func(ctx context.Context, offset, length int64) ([]byte, error)
@@ -125,7 +128,7 @@ func (b *Block) copyFrom(ctx context.Context, from source, w io.Writer) error {
 	}
 	if hash.Sum128() != b.Hash {
 		b.store.metrics.damagedCopies.Inc()
-		return errors.New("a copy has the wrong hash")
+		return errWrongHash
 	}
 	return nil
 }
@@ -205,6 +208,17 @@ func (b *Block) Upload(ctx context.Context) error {
 // IsUploaded reports whether the bucket has a good copy.
 func (b *Block) IsUploaded(ctx context.Context) bool {
 	return b.copyFrom(ctx, b.readBucket, io.Discard) == nil
+}
+
+// IsLost reads the block from the bucket, and reports whether it is missing or damaged there.
+// If the bucket does not answer, that says nothing of the block, and is an error.
+func (b *Block) IsLost(ctx context.Context) (bool, error) {
+	err := b.copyFrom(ctx, b.readBucket, io.Discard)
+	if errors.Is(err, errWrongHash) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		// It may have been spoilt on the way.
+		return !b.IsUploaded(ctx), ctx.Err()
+	}
+	return false, err
 }
 
 // CopyFromBucket writes a block to w, and fails at the end if its hash was wrong.

@@ -1,8 +1,8 @@
 // Package compactor keeps the history of a node's replicas in order, in the background.
 //
 // On a partition's leader it cuts the log into periods, seals them into blocks, merges and
-// expires the blocks, and deletes from the bucket what is no longer needed. On every replica
-// it fetches the blocks that the log has named, and verifies those on the disk. Package shard
+// expires the blocks, verifies those in the bucket, and deletes from it what is no longer needed.
+// On every replica it fetches the blocks that the log has named, and verifies those on the disk. Package shard
 // does the work; this one decides when, and how much of it runs at once.
 //
 // Nothing waits for the compactor. While it fails, as it does when the bucket is down, the
@@ -35,6 +35,7 @@ const (
 	// planInterval is how often a leader looks for blocks to merge or expire.
 	planInterval  = 10 * time.Second
 	scrubInterval = time.Minute
+	maxScrubStep  = 10 * scrubInterval
 	// deleteDelay lets the other replicas adopt a list before the blocks that it has replaced leave the bucket.
 	deleteDelay = time.Minute
 	maxBackoff  = 30 * time.Second
@@ -80,6 +81,8 @@ type replica struct {
 	// These are versions of the list of blocks: the last that was saved in the bucket, and the last whose garbage was listed.
 	saved, listed uint64
 	garbage       []string
+	// scrubbedUntil is the time on the partition's clock up to which the bucket has been scrubbed, here or by the leader.
+	scrubbedUntil int64
 }
 
 // A schedule says when a kind of job may next run.
@@ -276,7 +279,19 @@ func (c *Compactor) collect(ctx context.Context, r *replica) error {
 
 func (c *Compactor) scrub(ctx context.Context, r *replica) error {
 	r.scrub.notBefore = c.cfg.Clock.Mono() + scrubInterval
-	return r.Shard().ScrubBlocks(ctx, scrubInterval)
+	if err := r.Shard().ScrubBlocks(ctx, scrubInterval); err != nil {
+		return err
+	}
+	now := r.Watermark().Clock()
+	if r.Status().Leading && r.scrubbedUntil != 0 {
+		// After an outage it catches up a little at a time, since sealing waits meanwhile.
+		now = min(now, r.scrubbedUntil+maxScrubStep.Milliseconds())
+		if err := r.Shard().ScrubBucket(ctx, r.scrubbedUntil, now); err != nil {
+			return err
+		}
+	}
+	r.scrubbedUntil = now
+	return nil
 }
 
 // A pool runs jobs on a bounded number of goroutines. Its queue is made afresh at every tick.

@@ -75,3 +75,32 @@ func (sh *Shard) ScrubBlocks(ctx context.Context, elapsed time.Duration) error {
 	}
 	return nil
 }
+
+// bucketScrubCycle is how long it takes to verify all of a partition's blocks in the bucket.
+const bucketScrubCycle = 30 * 24 * time.Hour
+
+// ScrubBucket verifies the blocks in the bucket whose turn comes after one time on the partition's clock, and no later than
+// another. A block's turn follows from its hash, so a new leader carries on where the last left off with nothing handed over.
+func (sh *Shard) ScrubBucket(ctx context.Context, from, to int64) error {
+	ctx, end := sh.beginCompaction(ctx)
+	defer end()
+	_, served := sh.lists()
+	cycle := bucketScrubCycle.Milliseconds()
+	for _, b := range served.blocks {
+		turn := int64(b.Hash.Lo % uint64(cycle))
+		if !served.InBucket || (to+turn)/cycle <= (from+turn)/cycle {
+			continue
+		}
+		lost, err := b.bytes.IsLost(ctx)
+		if err != nil {
+			return err
+		}
+		// A replica that is behind may name a block that has rightly been deleted.
+		if logged, _ := sh.lists(); lost && logged.Version == served.Version {
+			sh.store.metrics.damage.Inc()
+			sh.store.cfg.Logger.Error("a block in the bucket is missing or damaged; put it back from an earlier version of the object, or from a backup",
+				"partition", sh.partition, "block", b.Name, "from", time.UnixMilli(b.MinT).UTC(), "to", time.UnixMilli(b.MaxT).UTC())
+		}
+	}
+	return nil
+}
