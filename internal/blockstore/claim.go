@@ -20,10 +20,11 @@ const (
 	ClaimInterval = 10 * time.Second
 	// claimDelay gives another process with the same node ID several chances to notice a new claim.
 	claimDelay = 4 * ClaimInterval
+	tokenBytes = 8
 )
 
-// ErrShared says that two copies of one cluster have used the bucket at the same time.
-var ErrShared = errors.New("a copy of this cluster has used the same bucket")
+// ErrShared says that two copies of one cluster may have used the bucket.
+var ErrShared = errors.New("a node has moved, or a copy of this cluster has used the same bucket")
 
 // A Claim is a node's evidence that no copy of its cluster is using the bucket.
 //
@@ -32,20 +33,23 @@ var ErrShared = errors.New("a copy of this cluster has used the same bucket")
 // token under its node's ID. One that finds another's token there leaves a marker, which stops all
 // deletion by both clusters until an operator removes it.
 //
+// The original may be stopped while the copy runs, so the token is followed by the node's place. A node that starts
+// in another place than it last ran in leaves the marker too. Only an operator can tell a move from a copy.
+//
 // A Claim is for one goroutine.
 type Claim struct {
 	store   *Store
 	object  string
-	token   []byte
+	token   []byte // tokenBytes that are random, and then the place
 	written bool
 	since   time.Duration
 }
 
 // NewClaim returns a claim that has yet to be written. The store must have a bucket.
-func (s *Store) NewClaim(node rpc.NodeID) *Claim {
+func (s *Store) NewClaim(node rpc.NodeID, place string) *Claim {
 	return &Claim{
 		store: s, object: path.Join(ClusterFolder(s.cfg.Cluster), "nodes", node.String()),
-		token: binary.LittleEndian.AppendUint64(nil, rand.Uint64()),
+		token: append(binary.LittleEndian.AppendUint64(nil, rand.Uint64()), place...),
 	}
 }
 
@@ -60,7 +64,8 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 		return false, err
 	}
 	if !bytes.Equal(found, c.token) {
-		if err == nil && c.written {
+		moved := len(found) > tokenBytes && !bytes.Equal(found[tokenBytes:], c.token[tokenBytes:])
+		if err == nil && (c.written || moved) {
 			if err := bucket.WriteRecord(ctx, cfg.Bucket, marker, []byte(c.object)); err != nil {
 				return false, err
 			}
@@ -76,7 +81,7 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 	case errors.Is(err, fs.ErrNotExist):
 		return cfg.Clock.Mono()-c.since >= claimDelay, nil
 	case err == nil:
-		return false, fmt.Errorf("%w; stop the copy for good, and then delete the object %s", ErrShared, marker)
+		return false, fmt.Errorf("%w; once no other copy will ever run again, delete the object %s", ErrShared, marker)
 	}
 	return false, err
 }

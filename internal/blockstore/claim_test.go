@@ -24,10 +24,12 @@ func newClaimWorld(t *testing.T) *claimWorld {
 	return &claimWorld{T: t, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}}
 }
 
-func (w *claimWorld) start() *Claim {
+func (w *claimWorld) start() *Claim { return w.startAt("here") }
+
+func (w *claimWorld) startAt(place string) *Claim {
 	s, err := New(Config{FS: vfstest.NewMemory(), Bucket: w.bucket, Clock: w})
 	require.NoError(w, err)
-	return s.NewClaim(7)
+	return s.NewClaim(7, place)
 }
 
 // renew lets a minute pass, and counts the renewals that allowed deletion.
@@ -55,6 +57,16 @@ func TestACopyOfANodeStopsDeletionUntilTheMarkerIsRemoved(t *testing.T) {
 	require.ErrorIs(t, err, ErrShared)
 	require.NoError(t, w.bucket.Delete(t.Context(), "0000000000000000/shared"))
 	require.Positive(t, w.renew(restarted))
+}
+
+func TestACopyOfAStoppedNodeDeletesNothingUntilTheMarkerIsRemoved(t *testing.T) {
+	w := newClaimWorld(t)
+	require.Positive(t, w.renew(w.start()))
+	require.Zero(t, w.renew(w.startAt("there")))
+	moved := w.startAt("there")
+	require.Zero(t, w.renew(moved))
+	require.NoError(t, w.bucket.Delete(t.Context(), "0000000000000000/shared"))
+	require.Positive(t, w.renew(moved))
 }
 
 func TestRestartsAndFaultsOfTheBucketAreNotTakenForACopy(t *testing.T) {

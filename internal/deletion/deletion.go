@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -37,6 +38,8 @@ const (
 	// begun, before the partitions are told. A write that comes later than that belongs to the next tenant of the name.
 	settleTime = time.Second
 	maxTenants = 16
+	// resolveTimeout keeps an Alertmanager that is down from holding up a deletion. The alerts then lapse there.
+	resolveTimeout = 3 * time.Second
 )
 
 // Config connects a Service to its node.
@@ -46,6 +49,8 @@ type Config struct {
 	Replicas *partition.Set
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
+	// Resolve tells a tenant's Alertmanagers that some pages have ended.
+	Resolve func(ctx context.Context, tenant string, pages []*rulestate.Page) error
 	Logger  *slog.Logger
 }
 
@@ -79,22 +84,41 @@ func (s *Service) serve(ctx context.Context, _ rpc.NodeID, r request) (reply, er
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := propose(ctx, replica, r)
+	err := s.propose(ctx, replica, r)
 	if _, follows := errors.AsType[*multiraft.NotLeader](err); follows {
 		return reply{}, nil
 	}
 	return reply{Committed: err == nil}, err
 }
 
-func propose(ctx context.Context, replica *partition.Replica, r request) error {
+func (s *Service) propose(ctx context.Context, replica *partition.Replica, r request) error {
 	if r.Series == nil {
-		return replica.DeleteTenant(ctx, r.Tenant, r.CatalogVersion)
+		return s.deleteTenant(ctx, replica, r)
 	}
 	d, err := shard.DecodeDeletion(r.Series)
 	if err != nil {
 		return err
 	}
 	return replica.DeleteSeries(ctx, *d)
+}
+
+// deleteTenant resolves the tenant's pages only once they have left the log, so that none is sent as firing again.
+func (s *Service) deleteTenant(ctx context.Context, replica *partition.Replica, r request) error {
+	pages := replica.Rules().Pages(r.Tenant)
+	if err := replica.DeleteTenant(ctx, r.Tenant, r.CatalogVersion); err != nil {
+		return err
+	}
+	// A request that comes very late does nothing, and the pages that it finds are a later tenant's.
+	left := replica.Rules().Pages(r.Tenant)
+	if len(pages) == 0 || len(left) > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	if err := s.cfg.Resolve(ctx, r.Tenant, pages); err != nil {
+		s.cfg.Logger.Warn("a deleted tenant's alerts could not be resolved, and will lapse in Alertmanager", "tenant", r.Tenant, "error", err)
+	}
+	return nil
 }
 
 // DeleteSeries returns nil once every partition has committed the deletion. It chooses d.ID.

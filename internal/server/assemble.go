@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -35,6 +38,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
@@ -100,7 +104,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			m, _ := n.catalog.Member(id)
 			return m.State.Gone() || slices.Contains(n.lost, id)
 		},
-		Limits:   multiraft.LimitsWithin(n.cfg.MemoryBytes),
+		Limits:   n.env.logLimits(n.cfg.MemoryBytes),
 		Critical: func(g multiraft.Group) bool { return g == catalog.Group },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			if g == catalog.Group {
@@ -117,7 +121,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
 	var claim *blockstore.Claim
 	if n.bucket != nil {
-		claim = blocks.NewClaim(n.self.ID)
+		claim = blocks.NewClaim(n.self.ID, n.place())
 		n.tasks = append(n.tasks, backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger}.Run)
 	}
 	n.tasks = append(n.tasks, compactor.New(compactor.Config{
@@ -125,6 +129,17 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	}).Run)
 	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks)...)
 	return store, nil
+}
+
+// place is where the node runs, as far as that tells it from a copy of itself. The machine's name
+// counts only where the peer address says nothing, since a container gets a new one whenever it is made.
+func (n *node) place() string {
+	data, _ := filepath.Abs(n.cfg.Data)
+	machine := ""
+	if address, err := netip.ParseAddrPort(n.self.Peer); err == nil && address.Addr().IsLoopback() {
+		machine, _ = os.Hostname()
+	}
+	return machine + " " + n.self.Peer + " " + data
 }
 
 func (n *node) assembleBlocks() (*blockstore.Store, error) {
@@ -216,6 +231,9 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	n.tasks = append(n.tasks, engine.Run)
 	deleter := deletion.New(deletion.Config{
 		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
+		Resolve: func(ctx context.Context, id string, pages []*rulestate.Page) error {
+			return n.notifier.ResolveAll(ctx, id, pages)
+		},
 	})
 	n.tasks = append(n.tasks, deleter.Run)
 	n.serveAs(catalog.Query, promapi.Routes(promapi.Config{
@@ -246,12 +264,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics,
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger,
-		TenantURLs: func(id string) []string {
-			if t, ok := n.catalog.Tenant(id); ok {
-				return t.Settings.AlertmanagerURLs
-			}
-			return nil
-		},
+		TenantURLs: n.catalog.AlertmanagerURLs,
 	})
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{

@@ -2,10 +2,12 @@ package server
 
 import (
 	"net"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -13,9 +15,21 @@ import (
 // An environment is the clock, disk and network that a node uses. In a build with the "faults" tag, they can be
 // told to misbehave.
 type environment struct {
-	clock      clock.Clock
+	clock clock.Clock
+	// fast says that a benchmark is taking the clock through days in seconds.
+	fast       bool
 	disk       vfs.FS
 	wrap       func(net.Conn, rpc.NodeID) net.Conn
 	wrapBucket func(bucket.Bucket) bucket.Bucket
 	routes     func(*node) []rest.Route
+}
+
+// logLimits returns the limits of the replicated logs. Those count ticks of real time, which a fast clock does not hasten.
+func (e environment) logLimits(memory int64) multiraft.Limits {
+	limits := multiraft.LimitsWithin(memory)
+	if e.fast {
+		limits.SnapshotInterval = time.Second
+		limits.Retention = time.Second
+	}
+	return limits
 }

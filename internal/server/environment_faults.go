@@ -3,6 +3,8 @@
 package server
 
 import (
+	"os"
+
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/server/fault"
@@ -10,8 +12,13 @@ import (
 )
 
 func newEnvironment(data string) environment {
-	faults := fault.New(clock.System(), vfs.OS(data))
-	return environment{clock: faults, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, routes: func(n *node) []rest.Route {
+	base := clock.System()
+	fastClock, fast := fault.OpenFastClock(base, os.Getenv("TIDEMARK_FAST_CLOCK"))
+	if fast {
+		base = fastClock
+	}
+	faults := fault.New(base, vfs.OS(data))
+	return environment{clock: faults, fast: fast, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, routes: func(n *node) []rest.Route {
 		return faults.Routes(fault.Cluster{Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
 	}}
 }

@@ -1,11 +1,14 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -234,4 +237,32 @@ func TestAFullTenantIsRefusedUntilItDeletesAndItsBlocksLeaveTheBucket(t *testing
 	})
 	require.Equal(t, feedSeries, countPoints(t, n, "a", "cpu.load"))
 	require.Equal(t, (len(times)+1)*feedSeries, countPoints(t, n, "b", "cpu.load"))
+}
+
+func TestADeletedTenantsAlertsAreResolvedAtItsOwnAlertmanager(t *testing.T) {
+	t.Parallel()
+	var endsAt, strays atomic.Int64
+	own := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var alerts []struct{ EndsAt time.Time }
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&alerts))
+		for _, a := range alerts {
+			endsAt.Store(a.EndsAt.UnixMilli())
+		}
+	}))
+	defer own.Close()
+	clusters := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			strays.Add(1)
+		}
+	}))
+	defer clusters.Close()
+	n := start(t, 1, "--alertmanager", clusters.URL).Nodes[0]
+	require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/tenants/a", `{"lateness_seconds": 1, "alertmanager_urls": ["`+own.URL+`"]}`).status)
+	rules := "{name: g, interval: 1s, rules: [{alert: Always, expr: vector(1)}]}"
+	require.Equal(t, http.StatusAccepted, call("POST", n.URL+"/prometheus/config/v1/rules/x", rules, "X-Scope-OrgID", "a").status)
+	eventually(t, func(t *assert.CollectT) { require.Greater(t, endsAt.Load(), time.Now().UnixMilli()) })
+
+	require.Equal(t, http.StatusNoContent, call("DELETE", n.URL+"/admin/tenants/a", "").status)
+	require.LessOrEqual(t, endsAt.Load(), time.Now().UnixMilli())
+	require.Zero(t, strays.Load())
 }

@@ -23,6 +23,8 @@ type DeletedTenant struct {
 	Version uint64 `json:"version"`
 	// Pending says that some of its partitions may not have deleted it yet. Until they have, the name cannot be used.
 	Pending bool `json:"pending,omitempty"`
+	// AlertmanagerURLs are kept while it is pending, so that its alerts can be resolved.
+	AlertmanagerURLs []string `json:"alertmanager_urls,omitempty"`
 }
 
 // FinishDeletion says that all of a tenant's partitions have committed its deletion.
@@ -43,17 +45,19 @@ func (s *state) deleteTenant(id string) {
 		return
 	}
 	s.deleteGroups(DeleteGroups{Tenant: id})
+	urls := s.tenants[id].Settings.AlertmanagerURLs
 	delete(s.Tenants, id)
 	delete(s.tenants, id)
 	if s.Deleted == nil {
 		s.Deleted = map[string]DeletedTenant{}
 	}
-	s.Deleted[id] = DeletedTenant{Spans: record.Spans, ShardSize: record.ShardSize, Version: s.Version, Pending: true}
+	s.Deleted[id] = DeletedTenant{Spans: record.Spans, ShardSize: record.ShardSize, Version: s.Version, Pending: true, AlertmanagerURLs: urls}
 }
 
 func (s *state) finishDeletion(c FinishDeletion) {
 	if d, ok := s.Deleted[c.Tenant]; ok && d.Version == c.Version {
 		d.Pending = false
+		d.AlertmanagerURLs = nil
 		s.Deleted[c.Tenant] = d
 	}
 }
@@ -68,6 +72,16 @@ func (c *Catalog) PendingDeletions() map[string]DeletedTenant {
 			}
 		}
 		return pending
+	})
+}
+
+// AlertmanagerURLs returns a tenant's own Alertmanagers, also while it is being deleted.
+func (c *Catalog) AlertmanagerURLs(id string) []string {
+	return read(c, func(s *state) []string {
+		if t, ok := s.tenants[id]; ok {
+			return t.Settings.AlertmanagerURLs
+		}
+		return s.Deleted[id].AlertmanagerURLs
 	})
 }
 

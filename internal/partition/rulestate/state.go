@@ -159,8 +159,8 @@ func (s *State) Apply(entry []byte) any {
 	return applied
 }
 
-// DeleteTenant forgets a tenant's groups and pages, on the word of a catalog version that no longer holds them. Nothing
-// is resolved, since the tenant's Alertmanagers are forgotten too: its alerts lapse there. Like Apply, it follows the log.
+// DeleteTenant forgets a tenant's groups and pages, on the word of a catalog version that no longer holds them. Whoever
+// proposes it resolves the pages, since no later tenant of the name may inherit them. Like Apply, it follows the log.
 func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -23,10 +23,11 @@ import (
 )
 
 const (
-	methodStall rpc.Method = "fault.stall"
-	slowSync               = 200 * time.Millisecond
-	slowRead               = 20 * time.Millisecond
-	slowBucket             = 5 * time.Second
+	methodStall   rpc.Method = "fault.stall"
+	slowSync                 = 200 * time.Millisecond
+	slowRead                 = 20 * time.Millisecond
+	slowBucket               = 5 * time.Second
+	distantBucket            = 30 * time.Millisecond
 )
 
 // Injector holds a node's faults. It is the node's Clock.
@@ -58,10 +59,10 @@ func (in *Injector) WrapBucket(b bucket.Bucket) bucket.Bucket {
 
 func (in *Injector) failBucket(name string, d time.Duration) error {
 	fault, ok := map[string]buckettest.Fault{
-		"down": {Down: true}, "slow": {Delay: slowBucket}, "damaged": {DamageReads: true, DamageWrites: true},
+		"down": {Down: true}, "slow": {Delay: slowBucket}, "distant": {Delay: distantBucket}, "damaged": {DamageReads: true, DamageWrites: true},
 	}[name]
 	if !ok {
-		return errors.New("a bucket can be down, slow or damaged")
+		return errors.New("a bucket can be down, slow, distant or damaged")
 	}
 	number := in.bucketFaults.Add(1)
 	in.bucket.Set(fault)
@@ -161,7 +162,7 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 		in.Disk.FailSync(d)
 	default:
 		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, peer_delay_ms, peer_loss_percent, " +
-			"clock_step_seconds, bucket (down, slow, damaged), or disk (slow, slow-reads, stalled, full, failing)")
+			"clock_step_seconds, bucket (down, slow, distant, damaged), or disk (slow, slow-reads, stalled, full, failing)")
 	}
 	return nil
 }
