@@ -179,9 +179,13 @@ func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
 	return err
 }
 
-func (c *Client) encode(scrapes []fleet.Scrape) []byte {
+func (c *Client) encode(scrapes []fleet.Scrape) []byte { return c.Encode(scrapes, nil) }
+
+// Encode returns the body of a request with the scrapes' points of some slots, or of all if slots is nil.
+func (c *Client) Encode(scrapes []fleet.Scrape, slots []fleet.Slot) []byte {
 	e := c.encoders.Get().(*Encoder)
 	defer c.encoders.Put(e)
+	e.only = slots
 	e.AddScrapes(scrapes)
 	return e.Finish()
 }

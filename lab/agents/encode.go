@@ -26,6 +26,7 @@ const (
 // encoded once, in two parts. An Encoder must not be used concurrently.
 type Encoder struct {
 	slots  [fleet.SeriesPerHost][2][]byte
+	only   []fleet.Slot // nil for all
 	host   [2][]byte
 	values [][fleet.SeriesPerHost]float64
 	times  []byte // for each scrape, its sample with a blank value
@@ -84,11 +85,19 @@ func (e *Encoder) addRun(run []fleet.Scrape) {
 	e.values = slices.Grow(e.values[:0], len(run))[:len(run)]
 	e.times = e.times[:0]
 	for i, s := range run {
-		s.Values(&e.values[i])
+		if e.only == nil {
+			s.Values(&e.values[i])
+		}
+		for _, slot := range e.only {
+			e.values[i][slot] = s.Value(slot)
+		}
 		e.times = appendSample(e.times, s.T, 0)
 	}
 	b := e.raw
 	for slot, own := range &e.slots {
+		if e.only != nil && !slices.Contains(e.only, fleet.Slot(slot)) {
+			continue
+		}
 		size := len(own[0]) + len(e.host[0]) + len(own[1]) + len(e.host[1]) + len(e.times)
 		b = protowire.AppendVarint(append(b, tagSeries), uint64(size))
 		b = append(append(append(append(b, own[0]...), e.host[0]...), own[1]...), e.host[1]...)

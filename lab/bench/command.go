@@ -44,6 +44,10 @@ type options struct {
 	noCache    bool
 	visibleLag time.Duration
 
+	// The history that comes before it.
+	history                   time.Duration
+	historySeries, deadSeries int
+
 	// A cluster of its own.
 	binary, data         string
 	nodes, intakes, port int
@@ -81,6 +85,7 @@ Scenarios, for --scenario:
 ` + describeScenarios(),
 		Example: `  tidemark-lab bench --scale 0.05 --nodes 3 --duration 30s
   tidemark-lab bench --scenario kill,pause,burst --cpus 0-7
+  tidemark-lab bench --history 720h --scale 0.05 --nodes 4 --partitions 8 --scenario upkeep,lose
   tidemark-lab bench --url http://a:9400,http://b:9400 --receiver 10.0.0.9:9093
   tidemark-lab bench --url http://a:9400,http://b:9400 --receiver 10.0.0.8:9093 --scale 10 --part 2/4
   tidemark-lab bench --write-url http://127.0.0.1:9090/api/v1/write --query-url http://127.0.0.1:9090 \
@@ -118,6 +123,9 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&o.relayed, "relayed", 0.05, "fraction of the hosts that send through relays, in large requests")
 	f.Uint64Var(&o.fleet.Seed, "seed", 1, "what hosts, values and rules follow from")
 	f.DurationVar(&o.fill, "fill", time.Hour, "history to load first")
+	f.DurationVar(&o.history, "history", 0, "first live through this much time on a fast clock, with a bucket, and measure long queries (needs TAGS=faults)")
+	f.IntVar(&o.historySeries, "history-series", 10_000, "counters that are written throughout --history")
+	f.IntVar(&o.deadSeries, "dead-series", 1_000_000, "series that come and go during --history")
 	f.IntVar(&o.fillers, "fill-requests", 64, "requests under way at once while filling")
 	f.DurationVar(&o.warmup, "warmup", 0, "time under load before measuring (default 45s with rules, else 10s)")
 	f.DurationVar(&o.duration, "duration", 2*time.Minute, "length of the steady phase")
@@ -174,6 +182,8 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 	switch {
 	case (len(o.writeURLs) == 0) != (len(o.queryURLs) == 0):
 		return errors.New("--write-url and --query-url go together")
+	case o.history > 0 && (o.running() || o.history < minHistory || o.nodes < 3):
+		return errors.New("--history needs at least 48h, and three or more nodes that the benchmark starts itself")
 	case o.part.of > 0 && !o.running():
 		return errors.New("--part needs a system that is running: give --url")
 	case o.part.of > o.fleet.Tenants:

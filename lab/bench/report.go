@@ -26,6 +26,7 @@ type report struct {
 	} `json:"load"`
 	MachineCores int              `json:"machine_cores"`
 	Phases       []*phase         `json:"phases"`
+	History      []figure         `json:"history,omitempty"`
 	Pages        pager.Verdict    `json:"pages"`
 	Findings     []finding        `json:"false_pages,omitempty"`
 	PageDelay    latency          `json:"page_delay"`
@@ -89,6 +90,9 @@ func classRow(c panel.Class) string { return "queries: " + string(c) }
 
 func (r *run) report() *report {
 	rep := &report{MachineCores: runtime.NumCPU(), Phases: r.phases, Pages: r.pager.Verdict(), Points: r.points.Load()}
+	if r.past != nil {
+		rep.History = r.past.figures
+	}
 	rep.Load.Tenants = len(r.fleet.Tenants)
 	rep.Load.Series = r.fleet.Series()
 	rep.Load.Rules = r.rules
@@ -243,6 +247,9 @@ func (r *report) print(w io.Writer) {
 	l := r.Load
 	fmt.Fprintf(w, "\n%d tenants, %d series, %d points/s, %d rules, %v queries/s, on %d cores\n",
 		l.Tenants, l.Series, l.PointsPerSecond, l.Rules, l.QPS, r.MachineCores)
+	for _, f := range r.History {
+		fmt.Fprintf(w, "  %s: %.10g\n", f.Name, f.Value)
+	}
 	for _, p := range r.Phases {
 		p.print(w)
 	}

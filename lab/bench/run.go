@@ -31,6 +31,7 @@ type run struct {
 	system  *system
 	client  *agents.Client
 	meter   *meter
+	past    *past // nil without --history
 
 	origin  int64 // the oldest timestamp that is sent
 	agents  *agents.Agents
@@ -98,6 +99,12 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	defer cancel()
 	background.Go(func() { r.meter.run(ctx) })
 
+	if r.history > 0 {
+		r.past = newPast(r)
+		if err := r.past.live(ctx); err != nil {
+			return err
+		}
+	}
 	if err := r.createTenants(ctx, receiverURL); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type scenario struct {
 	play func(a *scenarioRun) error
 }
 
-type requirement uint8
+type requirement uint16
 
 const (
 	fault    requirement = 1 << iota // it befalls the victim
@@ -35,6 +35,7 @@ const (
 	ownAPI                           // Tidemark's, for rules or for its members
 	rate                             // it takes one, after "="
 	backlog                          // it leaves one, and is over only when that has been sent
+	lived                            // the cluster must have a --history
 )
 
 func scenarios() []scenario {
@@ -44,6 +45,7 @@ func scenarios() []scenario {
 		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, true) }},
 		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*scenarioRun).lose},
 		{"add", "one more node joins", byHand | ownAPI, (*scenarioRun).add},
+		{"upkeep", "a tenant of --history is deleted, so that all blocks are built again, while long queries run", lived, (*scenarioRun).upkeep},
 		{"stall", "one partition stops on all its replicas, which must be built with TAGS=faults", 0, (*scenarioRun).stall},
 		{"refuse", "every tenant is over its limit of points", 0, (*scenarioRun).refuse},
 		{"pause", "a node is frozen", fault | byHand, func(a *scenarioRun) error { return a.freeze(a.upset, time.Second) }},
@@ -117,6 +119,8 @@ func planScenarios(o options) (plan []step, err error) {
 		switch {
 		case s.needs&rate != 0 && !(s.rate > 0):
 			return nil, fmt.Errorf("the scenario %s takes a rate, as in %[1]s=1000", name)
+		case s.needs&lived != 0 && o.history == 0:
+			return nil, fmt.Errorf("the scenario %s needs --history", name)
 		case s.needs&restarts != 0 && o.running() && !remote:
 			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
 		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,15 +39,25 @@ func startServers(ctx context.Context, o options) (s *servers, err error) {
 	if slices.Contains(o.scenarios, "lose") {
 		args = append([]string{"--dead-after", deadAfter.String()}, args...)
 	}
+	var env []string
+	if o.history > 0 {
+		args = slices.Concat(args, []string{"--bucket", "file://" + s.bucket()}, patientArgs())
+		env = []string{"TIDEMARK_FAST_CLOCK=" + clockFile(s.dir)}
+		if err := setClock(s.dir, o.history); err != nil {
+			return nil, err
+		}
+	}
 	s.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary: o.binary, Dir: s.dir, Nodes: o.nodes, Intakes: o.intakes, Port: o.port, Partitions: o.partitions, Replicas: s.copies(),
-		Args: func(int) []string { return args },
+		Args: func(int) []string { return args }, Env: env,
 	})
 	if err == nil {
 		s.started.Store(new(slices.Clone(s.cluster.Nodes)))
 	}
 	return s, err
 }
+
+func (s *servers) bucket() string { return filepath.Join(s.dir, "bucket") }
 
 func (s *servers) nodes() []*localcluster.Node { return *s.started.Load() }
 
@@ -67,7 +78,7 @@ func (s *servers) stop(log io.Writer, clean bool) {
 	s.cluster.Kill()
 	doomed := []string{s.dir}
 	if !clean {
-		doomed = s.dirs()
+		doomed = append(s.dirs(), s.bucket())
 		fmt.Fprintln(log, "the nodes' logs are in", s.dir)
 	}
 	for _, dir := range doomed {

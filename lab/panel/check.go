@@ -19,6 +19,8 @@ type Range struct{ Start, End, Step int64 }
 type Answer struct {
 	// Incomplete is set if the server said that the answer may be short.
 	Incomplete bool
+	// Downsampled is set if it said that it did not read every point.
+	Downsampled bool
 	// Stats is data.stats, if the server sent any.
 	Stats  json.RawMessage
 	series []answerSeries
@@ -66,7 +68,10 @@ func ParseAnswer(body []byte) (Answer, error) {
 		}
 		Warnings  []string
 		IsPartial bool // VictoriaMetrics's word
-		Tidemark  *struct{ Complete bool }
+		Tidemark  *struct {
+			Complete   bool
+			Resolution string
+		}
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {
 		return Answer{}, fmt.Errorf("not a matrix: %w", err)
@@ -76,9 +81,10 @@ func ParseAnswer(body []byte) (Answer, error) {
 	}
 	warned := slices.ContainsFunc(reply.Warnings, func(w string) bool { return strings.HasPrefix(w, "incomplete:") })
 	return Answer{
-		Incomplete: warned || reply.IsPartial || (reply.Tidemark != nil && !reply.Tidemark.Complete),
-		Stats:      reply.Data.Stats,
-		series:     reply.Data.Result,
+		Incomplete:  warned || reply.IsPartial || (reply.Tidemark != nil && !reply.Tidemark.Complete),
+		Downsampled: reply.Tidemark != nil && reply.Tidemark.Resolution != "",
+		Stats:       reply.Data.Stats,
+		series:      reply.Data.Result,
 	}, nil
 }
 
@@ -96,11 +102,13 @@ func (a Answer) Last() (float64, bool) {
 type Expectation struct {
 	Origin  int64 // no point before this time was ever sent
 	Settled int64 // all the tenant's points from Origin to before this time had been acknowledged
+	// Tolerance is the relative error that is allowed, if more than rounding is.
+	Tolerance float64
 }
 
 const (
 	checkBudget = 240  // about how many hosts times steps a check works out
-	tolerance   = 1e-9 // relative; it covers only the order of additions
+	rounding    = 1e-9 // relative; it covers only the order of additions
 )
 
 // Check reports the first way in which an answer is wrong. Every series must be in order and
@@ -125,14 +133,14 @@ func (p Panel) Check(a Answer, r Range, k Expectation) error {
 	steps := append([]int{newest}, rand.Perm(newest)...)
 	for _, step := range steps[:min(len(steps), max(3, checkBudget/p.hosts))] {
 		t := r.Start + int64(step)*r.Step
-		if err := a.compare(names, t, p.expr.eval(k.Origin, t)); err != nil {
+		if err := a.compare(names, t, p.expr.eval(k.Origin, t), max(k.Tolerance, rounding)); err != nil {
 			return fmt.Errorf("at %d (%d ms before the settled time): %w", t, k.Settled-t, err)
 		}
 	}
 	return nil
 }
 
-func (a Answer) compare(names []string, t int64, want vector) error {
+func (a Answer) compare(names []string, t int64, want vector, tolerance float64) error {
 	for i, s := range a.series {
 		at, ok := slices.BinarySearch(s.Values.times, t)
 		if !ok {

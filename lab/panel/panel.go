@@ -190,3 +190,9 @@ func CountSeries(t *fleet.Tenant, metric string, window int64) Panel {
 	sc := scope{tenant: t, hosts: t.Hosts}
 	return Panel{Tenant: t, hosts: len(t.Hosts), expr: aggregate{"sum", "zone", sc.over("count_over_time", metric, window)}}
 }
+
+// RatesByRegion returns a panel that sums, by region, the rates of one of a tenant's metrics over window milliseconds.
+func RatesByRegion(t *fleet.Tenant, metric string, window int64) Panel {
+	sc := scope{tenant: t, hosts: t.Hosts}
+	return Panel{Tenant: t, hosts: len(t.Hosts), expr: aggregate{"sum", "region", sc.over("rate", metric, window)}}
+}
