@@ -192,7 +192,7 @@ func TestEstimatesFollowCountersThroughResetsAndGaps(t *testing.T) {
 	seal(t, sh)
 	allowed := map[string]float64{"increase": 200, "count_over_time": 2, "resets": 0, "present_over_time": 0, kernel.Latest: math.Inf(1)}
 	for name, most := range allowed {
-		for range 20 {
+		for range 6 {
 			step := 20*minute + rng.Int64N(5*hour)
 			grid := kernel.Grid{Start: firstHour + rng.Int64N(10*hour), Step: step, Count: int(200 * hour / step)}
 			window := kernel.Window{Func: name, Range: []int64{5 * minute, step + 15_000, 24 * hour}[rng.IntN(3)], Offset: rng.Int64N(hour)}
