@@ -24,9 +24,25 @@ invalid, and an invalid series is not kept: millions of tiny points would each s
 
 - **Resource attributes all become labels.** Prometheus keeps only `job` and `instance`, and puts the rest in `target_info`. Then two hosts without `service.instance.id` write the same series,
   and nothing tells their points apart. Too many labels is an error that someone sees; merged series are not.
-- **Deltas are refused.** Adding them up needs state for each series at one intake, and a request sent again after a 503 would count twice. Stored raw, they would make `rate` wrong in silence.
+- **Deltas were refused at first,** and are now [stored as they are](#deltas). Adding them up needs state for each series at one intake, and a request sent again after a 503 would count twice. Stored raw, they would make `rate` wrong in silence.
 - **Bad points get 400, not a partial success.** OTLP would answer 200 with a count of rejected points. Tidemark's promise is that 2xx means all is stored, whatever the format. Senders
   retry neither, and log both. Partial success is used only to warn of exemplars.
 - **A string field gets 400**, by the same promise, and its neighbours are stored. The price is an error in Telegraf's log until the field is excluded.
 - **A line without a timestamp is stamped on arrival**, so a retry may store it twice. Remembering bodies would not help: the retry may reach another node, and `up value=1` sent twice on purpose is two points.
   Refusing such lines would break the first thing that anyone tries with `curl`.
+
+## Deltas
+
+**Problem.** Many OpenTelemetry setups send only changes, and were turned away. A delta must count once however often and in whatever order it arrives, and people expect `rate` to work on a counter.
+
+| Option | A retry or a late point | `increase` | Other queries |
+|---|---|---|---|
+| Add them up at the intake, as the Collector does | Needs one owner for each series. A late point is dropped, or changes every total after it | Extrapolated | A running total |
+| Store them raw, as Prometheus can | Stored once | Wrong in silence: each fall is a reset | `sum_over_time` is exact |
+| Store them raw, and make running totals as they are read | Stored once | Leaves out each window's first change, and has no answer for one point | The value depends on where the read began |
+| **Store them raw, and let the three functions of counters add them up** | Stored once | Exact | `sum_over_time` is exact |
+
+We reasoned this out, and built only the last. SDKs send nothing for an interval without events, so windows with one point are common, which rules out running totals.
+The label `__temporality__` marks such a series. It is visible, so that the meaning survives an export, and a sender that changes its temporality starts a new series.
+One bit of the series' ID repeats it, so the nodes need not look at labels to choose the function, and know not to read downsampled points. Sums of floats are still done on the nodes.
+`irate` and exponential histograms go to Prometheus's engine, which is slower for many series.

@@ -314,7 +314,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
 	return decode.Rules{
 		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
-		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, Reserve: reserve,
+		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel, Reserve: reserve,
 	}
 }
 

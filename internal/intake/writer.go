@@ -312,7 +312,7 @@ func (job *write) locate(dst []int, item *forward.Item) []int {
 func (job *write) omitted() (patterns watermark.Patterns) {
 	for i, state := range job.states {
 		if state == omitted && !job.tenant.Settings.Rejects(job.sorted[i].Labels.Get(model.MetricName)) {
-			patterns = patterns.With(job.sorted[i].Labels)
+			patterns = patterns.With(job.sorted[i].Labels.WithoutHalf())
 		}
 	}
 	return patterns

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/harborlight/tidemark/internal/codec"
 )
@@ -48,6 +49,19 @@ func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
 	// Prometheus's copies of a histogram share CustomValues, so that slice is never reused.
 	into.CustomValues = readNumbers(r, nil)
 	return r.Finish()
+}
+
+// IsStaleHistogram reports whether an encoded histogram is a stale marker.
+func IsStaleHistogram(data []byte) bool {
+	r := codec.NewReader(data)
+	r.Version(histogramVersion)
+	r.Byte()
+	r.Varint()
+	// The sum follows the zero bucket's threshold and count, and the count of all buckets.
+	for range 3 {
+		readNumber(r)
+	}
+	return value.IsStaleNaN(readNumber(r))
 }
 
 // appendNumber writes a whole number n as the varint n+1, and anything else as 0 and its bits.

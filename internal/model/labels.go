@@ -13,6 +13,16 @@ import (
 // MetricName is the label that holds a series' metric.
 const MetricName = "__name__"
 
+// HalfLabel says which half of a pair of senders wrote a series. The intake puts it in place of the tenant's
+// ha_replica_label, and answers leave it out. It is not UTF-8, so no sender can use it, and it sorts last.
+const HalfLabel = "\xff"
+
+// A series whose TemporalityLabel is Delta has points that are changes, and not running totals.
+const (
+	TemporalityLabel = "__temporality__"
+	Delta            = "delta"
+)
+
 // Labels is a label set in its canonical encoding: pairs of length-prefixed name
 // and value, sorted by name, with no name twice and nothing empty.
 type Labels []byte
@@ -81,6 +91,17 @@ func (l Labels) Get(name string) []byte {
 		}
 	}
 	return nil
+}
+
+// WithoutHalf returns l without its HalfLabel, if it has one. It does not copy.
+func (l Labels) WithoutHalf() Labels {
+	for rest := l; ; {
+		name, _, next, ok := rest.Next()
+		if !ok || string(name) == HalfLabel {
+			return l[:len(l)-len(rest)]
+		}
+		rest = next
+	}
 }
 
 // Compare orders label sets as Prometheus does.

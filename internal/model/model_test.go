@@ -37,7 +37,7 @@ func TestAnIDDependsOnClusterTenantAndLabels(t *testing.T) {
 	a, b := FromStrings("ab", "c"), FromStrings("a", "bc")
 	ids := map[SeriesID]bool{NewHasher(1, "x").ID(a): true, NewHasher(2, "x").ID(a): true, NewHasher(1, "y").ID(a): true, NewHasher(1, "x").ID(b): true}
 	require.Len(t, ids, 4)
-	require.Equal(t, "8b75f9fb6939bd4a758ff4ccfc08ca49", NewHasher(1, "x").ID(a).String(), "stored data depends on this hash")
+	require.Equal(t, "8b75f9fb6938bd4a758ff4ccfc08ca49", NewHasher(1, "x").ID(a).String(), "stored data depends on this hash")
 	scraped := FromStrings("__name__", "up", "instance", "a:9100", "pod", "p")
 	require.Equal(t, "a8c275e1e64c4e0cfb3887c474a6026e", NewHasher(1, "x").ID(scraped).String(), "and on this one")
 }

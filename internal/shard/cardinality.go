@@ -110,6 +110,9 @@ func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, 
 	var text []byte
 	c := Cardinality{Series: total, ValueSketches: map[string]Sketch{}, NewValueSketches: map[string]Sketch{}}
 	err := all.Each(ctx, recent, func(name, value []byte, count, newCount int) error {
+		if string(name) == model.HalfLabel {
+			return nil
+		}
 		grown := 0
 		l := byName[string(name)]
 		if l == nil {

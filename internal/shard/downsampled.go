@@ -26,10 +26,10 @@ type downsampledRead struct {
 // A downsampledRun is the part of the points that came from one block.
 type downsampledRun struct{ from, to int }
 
-func (d *downsampledRead) begin(sel *Selection, minT int64, deleted bool) {
+func (d *downsampledRead) begin(sel *Selection, minT int64, rawOnly bool) {
 	d.reset()
 	d.need = sel.Downsampled
-	if deleted || sel.Latest {
+	if rawOnly || sel.Latest {
 		d.need = downsample.Raw
 	}
 	d.wholeFrom = math.MinInt64

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/ctxsort"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
 	"github.com/harborlight/tidemark/internal/shard/index"
@@ -65,6 +66,7 @@ func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string,
 	if err != nil {
 		return nil, err
 	}
+	delete(l.seen, model.HalfLabel)
 	list := slices.Collect(maps.Keys(l.seen))
 	return list, ctxsort.Func(ctx, list, strings.Compare)
 }

@@ -57,8 +57,17 @@ func (set *Set) Read(ctx context.Context, i int, into *Samples) error {
 
 // ReadFrom is Read for the part of the span that begins at minT.
 func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) error {
+	if _, from, to := set.Halves(i); to-from > 1 {
+		return set.readPair(ctx, i, minT, into)
+	}
 	r := set.store.readers.Get().(*reader)
 	defer set.store.putReader(r)
+	return set.read(ctx, r, i, minT, into)
+}
+
+// read is ReadFrom for one stored series.
+func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Samples) error {
+	r.deleted = nil
 	r.meter = chunk.Meter{Room: into.Room}
 	f := set.f
 	l := set.latest(i)
@@ -70,7 +79,7 @@ func (set *Set) ReadFrom(ctx context.Context, i int, minT int64, into *Samples) 
 	minT = max(minT, f.shards[l.part].minT)
 	err := r.findTombstones(ctx, set, i)
 	into.Skipped = into.Skipped[:0]
-	r.downsampled.begin(&f.sel, minT, len(r.deleted) > 0)
+	r.downsampled.begin(&f.sel, minT, len(r.deleted) > 0 || l.id.IsDelta())
 	if err == nil {
 		err = r.readSeries(ctx, f, l, minT)
 	}

@@ -19,6 +19,7 @@ import (
 type Set struct {
 	store *Store
 	f     *finder
+	pairs *pairs // nil unless some of the series were written by a pair of senders
 }
 
 // selected is the contents of a Set.
@@ -65,7 +66,12 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 			return nil, err
 		}
 	}
-	return &Set{s, f}, nil
+	set := &Set{store: s, f: f}
+	if err := set.joinPairs(ctx); err != nil {
+		set.Close()
+		return nil, err
+	}
+	return set, nil
 }
 
 func (f *finder) collect(ctx context.Context, part int) error {
@@ -204,6 +210,13 @@ func (set *Set) LastWrite(i int) LastWrite {
 // Labels appends the labels of series i to buf[:0].
 func (set *Set) Labels(i int, buf []byte) model.Labels {
 	l := set.latest(i)
+	if l.id.IsHalf() {
+		return set.storedLabels(l, buf).WithoutHalf()
+	}
+	return set.storedLabels(l, buf)
+}
+
+func (set *Set) storedLabels(l *incarnation, buf []byte) model.Labels {
 	if l.size > 0 {
 		return append(buf[:0], set.f.labels[l.at:][:l.size]...)
 	}

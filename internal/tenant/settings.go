@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // What happens to new series beyond MaxSeries.
@@ -25,6 +27,8 @@ const (
 	maxRejectedMetricBytes = 256
 )
 
+const maxReplicaLabelBytes = 64
+
 // Settings are a tenant's limits and expectations. A limit of 0 means none.
 type Settings struct {
 	Partitions int `json:"partitions"`
@@ -37,6 +41,8 @@ type Settings struct {
 	MaxPointsPerSecond    float64  `json:"max_points_per_second"`
 	MaxLabelsPerSeries    int      `json:"max_labels_per_series"`
 	MaxLabelBytes         int      `json:"max_label_bytes"`
+	// HAReplicaLabel names the label in which the halves of a pair of senders differ. If it is empty, none are a pair.
+	HAReplicaLabel string `json:"ha_replica_label"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -69,6 +75,7 @@ func Defaults() Settings {
 		MaxPointsPerSecond:    500_000,
 		MaxLabelsPerSeries:    64,
 		MaxLabelBytes:         4096,
+		HAReplicaLabel:        "__replica__",
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		RetentionDays:         15,
@@ -166,6 +173,8 @@ func (s Settings) check() error {
 		return fmt.Errorf("rejected_metrics may name %d metrics at most; over_series_limit=reject covers them all", maxRejectedMetrics)
 	case slices.ContainsFunc(s.RejectedMetrics, func(name string) bool { return name == "" || len(name) > maxRejectedMetricBytes }):
 		return fmt.Errorf("each name in rejected_metrics must have 1 to %d bytes", maxRejectedMetricBytes)
+	case s.HAReplicaLabel == model.MetricName || len(s.HAReplicaLabel) > maxReplicaLabelBytes:
+		return fmt.Errorf("ha_replica_label must name a label other than %s, in at most %d bytes", model.MetricName, maxReplicaLabelBytes)
 	case s.RetentionDays == 0 || s.RetentionDays > century:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", century)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:

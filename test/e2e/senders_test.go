@@ -180,12 +180,18 @@ func TestOpenTelemetry(t *testing.T) {
 		r.described("orders", v1.Metadata{Type: "counter", Help: "Orders taken.", Unit: "{order}"})
 	}
 
-	t.Run("a delta is refused, and what came with it is stored", func(t *testing.T) {
+	t.Run("deltas add up", func(t *testing.T) {
 		m := newMeter(t, node, "delta", exemplar.AlwaysOffFilter, otlpmetrichttp.WithTemporalitySelector(sdk.DeltaTemporalitySelector))
-		must(m.Int64Counter("orders")).Add(ctx, 7)
-		must(m.Int64Gauge("load")).Record(ctx, 3)
-		require.ErrorContains(t, m.flush(ctx), "delta temporality")
-		require.Equal(t, "3", newReader(t, node, "delta").value("orders or load"))
+		for _, n := range []int64{7, 2} {
+			must(m.Int64Counter("orders")).Add(ctx, n)
+			must(m.Float64Histogram("wait")).Record(ctx, 1)
+			must(m.Float64Histogram("basket.value")).Record(ctx, 3)
+			require.NoError(t, m.flush(ctx))
+		}
+		r := newReader(t, node, "delta")
+		require.Equal(t, "9", r.value("increase(orders[1h])"))
+		require.Equal(t, "2", r.value(`increase(wait_bucket{le="5"}[1h])`))
+		require.Equal(t, "6", r.value("histogram_sum(increase(basket.value[1h]))"))
 	})
 	t.Run("exemplars are warned of", func(t *testing.T) {
 		m := newMeter(t, node, "traced", exemplar.AlwaysOnFilter)

@@ -49,6 +49,8 @@ type Rules struct {
 	Now int64
 	// MaxLabels bounds the labels of a series, and MaxLabelBytes each name and each value. 0 is no limit.
 	MaxLabels, MaxLabelBytes int
+	// ReplicaLabel, if set, names the label in which the halves of a pair of senders differ.
+	ReplicaLabel string
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 }
@@ -110,6 +112,7 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 	if err := decode(body, b); err != nil {
 		return err
 	}
+	b.nameHalves()
 	return b.err
 }
 

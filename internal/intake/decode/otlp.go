@@ -64,6 +64,7 @@ type otlpDecoder struct {
 
 	// The current metric.
 	name    []byte
+	delta   bool
 	refusal string // why none of its points can be stored
 
 	// The current point.
@@ -109,12 +110,13 @@ func (d *otlpDecoder) metric(message []byte) error {
 	if f.err != nil || kind == 0 {
 		return f.err
 	}
-	cumulative, monotonic := aggregation(data)
+	temporality, monotonic := aggregation(data)
+	hasTemporality := kind != otlpGauge && kind != otlpSummary
 	d.name = about.Metric
+	d.delta = hasTemporality && temporality == otlp.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA
 	d.refusal = ""
-	if !cumulative && kind != otlpGauge && kind != otlpSummary {
-		d.refusal = "it has delta temporality, or none, and only cumulative is stored; set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, " +
-			"or use the Collector's deltatocumulative processor"
+	if hasTemporality && !d.delta && temporality != otlp.AggregationTemporality_AGGREGATION_TEMPORALITY_CUMULATIVE {
+		d.refusal = "it has no aggregation temporality; it must say whether it is cumulative or delta"
 	}
 	point := d.numberPoint
 	about.Type = model.TypeGauge
@@ -138,14 +140,14 @@ func (d *otlpDecoder) metric(message []byte) error {
 }
 
 // aggregation reads the settings of a Sum or a histogram. Errors are left to the walk over its points.
-func aggregation(data []byte) (cumulative, monotonic bool) {
+func aggregation(data []byte) (temporality otlp.AggregationTemporality, monotonic bool) {
 	for f := (fields{rest: data}); f.next(); {
 		switch f.tag {
 		case 2<<3 | wireVarint:
-			cumulative = f.number == uint64(otlp.AggregationTemporality_AGGREGATION_TEMPORALITY_CUMULATIVE)
+			temporality = otlp.AggregationTemporality(f.number)
 		case 3<<3 | wireVarint:
 			monotonic = f.number != 0
 		}
 	}
-	return cumulative, monotonic
+	return temporality, monotonic
 }

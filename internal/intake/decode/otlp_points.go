@@ -9,7 +9,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
+
+var temporalityLabel, deltaTemporality = []byte(model.TemporalityLabel), []byte(model.Delta)
 
 // A pointLayout gives the numbers of the fields that all kinds of point have, each in a place of its own.
 type pointLayout struct{ attributes, flags, exemplars uint64 }
@@ -45,6 +49,9 @@ func (d *otlpDecoder) open(suffix string) bool {
 		d.suffixed = append(d.suffixed, suffix...)
 	}
 	d.b.Label(metricName, d.suffixed)
+	if d.delta {
+		d.b.Label(temporalityLabel, deltaTemporality)
+	}
 	d.point.spellOver(&d.resource, d.b)
 	if d.refusal != "" {
 		d.b.Drop("%s", d.refusal)
@@ -223,6 +230,9 @@ func (d *otlpDecoder) exponentialPoint(message []byte) error {
 	})
 	h.Count = total.count
 	h.Sum = total.sum
+	if d.delta {
+		h.CounterResetHint = histogram.GaugeType // Its counts may fall without any reset.
+	}
 	if d.stale {
 		h = histogram.Histogram{Sum: math.Float64frombits(value.StaleNaN)}
 	}

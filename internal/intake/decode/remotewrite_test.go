@@ -205,7 +205,7 @@ func BenchmarkDecode(b *testing.B) {
 			b.Run(fmt.Sprint(version, "/", points), func(b *testing.B) {
 				var batch Builder
 				for b.Loop() {
-					_ = batch.Decode(v.decode, body, Rules{MaxT: 1 << 50, MaxLabels: 64, MaxLabelBytes: 4096})
+					_ = batch.Decode(v.decode, body, Rules{MaxT: 1 << 50, MaxLabels: 64, MaxLabelBytes: 4096, ReplicaLabel: "__replica__"})
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*batch.Points), "ns/point")
 			})

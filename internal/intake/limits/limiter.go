@@ -218,7 +218,7 @@ func (l *Limiter) seriesWithinLimits(ctx context.Context, t *tenant.Tenant, fres
 	defer state.mu.Unlock()
 	refusal = refuseSeries(t, &g, blame("; the metric growing fastest is", &state.growing))
 	if refusal.Final {
-		refusal.Detail += "; the first series left out is " + fresh[first].Labels.String()
+		refusal.Detail += "; the first series left out is " + fresh[first].Labels.WithoutHalf().String()
 	} else {
 		state.refusal = refusal
 		state.refusedAt = now

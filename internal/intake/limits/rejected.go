@@ -37,6 +37,6 @@ func (l *Limiter) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Se
 		return allowed, refusal
 	}
 	detail := fmt.Sprintf("tenant %s has chosen to reject new series of %s, such as %s; tidemark tenant allow undoes that. The rest of the request is stored",
-		t.ID, fresh[first].Labels.Get(model.MetricName), fresh[first].Labels)
+		t.ID, fresh[first].Labels.Get(model.MetricName), fresh[first].Labels.WithoutHalf())
 	return allowed, &Refusal{Reason: Rejected, Detail: detail, Final: true}
 }

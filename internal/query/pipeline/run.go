@@ -70,6 +70,8 @@ func NewRun(ctx context.Context, p *Pipeline, memory Memory) (*Run, error) {
 type Worker struct {
 	run    *Run
 	window *kernel.WindowEvaluator
+	// deltaSums is made when the first series of deltas comes.
+	deltaSums *kernel.WindowEvaluator
 	// splitter is made when the first native histogram comes.
 	splitter *buckets.Splitter
 	row      []float64

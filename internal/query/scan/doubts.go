@@ -103,9 +103,35 @@ func (x *execution) appendDoubt(ctx context.Context, dst []byte, c *cursor) ([]b
 }
 
 // Judge is watermark.Outlook.Series for one series of a set, which must reach back as far as watermark.History asks. It overwrites the buffer.
+//
+// The halves of a pair are judged apart, because their merged points would hide which sender stopped when. The pair is
+// complete as far as both halves are, and also as far as either has come without any gap.
 func Judge(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
+	halves, from, to := set.Halves(i)
+	mark = math.MaxInt64
+	unbroken := int64(math.MinInt64)
+	for half := from; half < to; half++ {
+		e, err := readEvidence(ctx, o, halves, half, buffer)
+		if err != nil {
+			return 0, false, err
+		}
+		own, isAwaited := o.Series(e)
+		mark = min(mark, own)
+		awaited = awaited || isAwaited
+		if to-from > 1 {
+			// With this outlook no gap is given up, so the watermark stops at the first.
+			patient := *o
+			patient.Unseen = o.Tenant
+			own, _ = patient.Series(e)
+			unbroken = max(unbroken, own)
+		}
+	}
+	return max(mark, unbroken), awaited && unbroken < o.Limit, nil
+}
+
+func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (watermark.Evidence, error) {
 	if err := set.ReadFrom(ctx, i, o.Tenant-watermark.History, buffer); err != nil {
-		return 0, false, err
+		return watermark.Evidence{}, err
 	}
 	// This comes second, so that it tells of every write whose points were read.
 	write := set.LastWrite(i)
@@ -121,8 +147,7 @@ func Judge(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buf
 		at, isFloat := slices.BinarySearch(buffer.T, e.Times[i])
 		return isFloat && value.IsStaleNaN(buffer.V[at])
 	}
-	mark, awaited = o.Series(e)
-	return mark, awaited, nil
+	return e, nil
 }
 
 // AppendDoubts decodes the last result of a request that had an outlook. The labels are parts of it.

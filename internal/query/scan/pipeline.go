@@ -57,6 +57,12 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if err != nil {
 		return 0, err
 	}
+	if c.set.ID(c.index).IsDelta() {
+		if len(samples.Histograms) > 0 {
+			return 0, kernel.ErrNeedsEngine
+		}
+		return w.AddDeltas(ctx, samples.T, samples.V, c.labels)
+	}
 	if len(samples.Histograms) > 0 {
 		return w.visitHistograms(ctx, samples, c.labels())
 	}

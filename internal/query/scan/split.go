@@ -87,7 +87,11 @@ func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte)
 		if err := cmp.Or(ctx.Err(), readFloats(it, &samples)); err != nil {
 			return nil, err
 		}
-		if _, err := w.AddPoints(ctx, samples.T, samples.V, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
+		add := w.AddPoints
+		if whole.Labels().Get(model.TemporalityLabel) == model.Delta {
+			add = w.AddDeltas
+		}
+		if _, err := add(ctx, samples.T, samples.V, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
 			return nil, err
 		}
 	}

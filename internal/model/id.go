@@ -1,0 +1,97 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// SeriesID is a 128-bit hash of a series' tenant and labels. Some of its bits say what a reader or a writer must know
+// of every series, so that neither has to look at the labels for it.
+type SeriesID struct{ Hi, Lo uint64 }
+
+// The parts of a SeriesID's high word.
+const (
+	targetBits = math.MaxUint16
+	halfBit    = 1 << 16
+	deltaBit   = 1 << 17
+	spreadBit  = 1 << 32
+	// rankBits are a hash of the HalfLabel's value, if the series has one.
+	rankBits = math.MaxUint64 &^ (targetBits | halfBit | deltaBit | spreadBit)
+)
+
+// TargetHash is the hash of the labels that say which target the series was scraped from: instance, host and pod. A
+// series that has none of them is a target by itself.
+func (id SeriesID) TargetHash() uint16 { return uint16(id.Hi) }
+
+// IsDelta reports whether each of the series' points is the change since the one before. See TemporalityLabel.
+func (id SeriesID) IsDelta() bool { return id.Hi&deltaBit != 0 }
+
+// IsHalf reports whether the series has a HalfLabel.
+func (id SeriesID) IsHalf() bool { return id.Hi&halfBit != 0 }
+
+// Rank orders the halves of a pair, in the same way for all of a tenant's series. So the buckets of a histogram, for
+// example, are read from the same scrape. A series without a HalfLabel comes before any that has one.
+func (id SeriesID) Rank() uint64 {
+	if !id.IsHalf() {
+		return 0
+	}
+	return id.Hi & (rankBits | halfBit)
+}
+
+// A PairID is the same for series whose labels differ only in the HalfLabel. It includes all the bits by which a
+// series is routed, so they are stored in the same shard.
+type PairID struct{ hi, lo uint64 }
+
+// Pair returns the ID of the pair that the series is, or could be, a half of.
+func (id SeriesID) Pair() PairID {
+	return PairID{hi: id.Hi &^ (rankBits | halfBit), lo: id.Lo ^ id.scrambledRank()}
+}
+
+// scrambledRank keeps the low words of a pair's halves apart, since some hash tables use no more than that.
+func (id SeriesID) scrambledRank() uint64 { return (id.Rank() >> 16) * 0x9e3779b97f4a7c15 }
+
+func (id SeriesID) String() string { return fmt.Sprintf("%016x%016x", id.Hi, id.Lo) }
+
+// AppendID appends the sixteen bytes that ReadID reads.
+func AppendID(dst []byte, id SeriesID) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, id.Hi), id.Lo)
+}
+
+// ReadID reads what AppendID wrote.
+func ReadID(r *codec.Reader) SeriesID { return SeriesID{Hi: r.Uint64(), Lo: r.Uint64()} }
+
+// A Hasher gives the IDs of one tenant's series.
+type Hasher struct{ seed uint64 }
+
+// NewHasher returns the Hasher of a tenant in the cluster with the given seed.
+func NewHasher(seed uint64, tenant string) Hasher {
+	return Hasher{seed: xxh3.HashStringSeed(tenant, seed)}
+}
+
+// ID hashes a label set.
+func (h Hasher) ID(l Labels) SeriesID {
+	sum := xxh3.Hash128Seed(l, h.seed)
+	id := SeriesID{Hi: sum.Hi &^ (halfBit | deltaBit), Lo: sum.Lo}
+	target := h.seed
+	for name, value, rest, ok := l.Next(); ok; name, value, rest, ok = rest.Next() {
+		switch string(name) {
+		case "host", "instance", "pod":
+			target = xxh3.HashSeed(value, target)
+			id.Hi = id.Hi&^targetBits | target&targetBits
+		case TemporalityLabel:
+			if string(value) == Delta {
+				id.Hi |= deltaBit
+			}
+		case HalfLabel:
+			id = h.ID(l.WithoutHalf())
+			id.Hi = id.Hi&^rankBits | xxh3.HashSeed(value, h.seed)&rankBits | halfBit
+			id.Lo ^= id.scrambledRank()
+		}
+	}
+	return id
+}

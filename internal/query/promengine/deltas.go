@@ -1,0 +1,67 @@
+package promengine
+
+import (
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// Prometheus's functions take a counter's points for running totals. Those of a series with delta temporality are
+// changes, so for such a series the three functions of counters add them up. The engine treats these functions
+// specially by name, so they are replaced in its table, and the expression stays as it is.
+func init() {
+	promql.FunctionCalls["increase"] = orForDeltas(promql.FunctionCalls["increase"], promql.FunctionCalls["sum_over_time"])
+	promql.FunctionCalls["rate"] = orForDeltas(promql.FunctionCalls["rate"], deltaRate)
+	promql.FunctionCalls["irate"] = orForDeltas(promql.FunctionCalls["irate"], deltaInstantRate)
+}
+
+func orForDeltas(usual, forDeltas promql.FunctionCall) promql.FunctionCall {
+	return func(vectors []promql.Vector, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		if len(in) > 0 && in[0].Metric.Get(model.TemporalityLabel) == model.Delta && readsStoredPoints(args[0]) {
+			return forDeltas(vectors, in, args, helper)
+		}
+		return usual(vectors, in, args, helper)
+	}
+}
+
+// readsStoredPoints is false for a subquery, which the engine has by now turned into a selector without matchers.
+func readsStoredPoints(arg parser.Expr) bool {
+	matrix, ok := arg.(*parser.MatrixSelector)
+	return ok && len(matrix.VectorSelector.(*parser.VectorSelector).LabelMatchers) > 0
+}
+
+func deltaRate(_ []promql.Vector, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	return sumPer(args[0].(*parser.MatrixSelector).Range, in, args, helper)
+}
+
+// deltaInstantRate divides the newest change by the time since the one before.
+func deltaInstantRate(_ []promql.Vector, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	newest := in[0]
+	var millis int64
+	if n := len(newest.Floats); n > 1 {
+		millis = newest.Floats[n-1].T - newest.Floats[n-2].T
+		newest.Floats = newest.Floats[n-1:]
+	} else if n := len(newest.Histograms); n > 1 {
+		millis = newest.Histograms[n-1].T - newest.Histograms[n-2].T
+		newest.Histograms = newest.Histograms[n-1:]
+	} else {
+		return helper.Out, nil
+	}
+	return sumPer(time.Duration(millis)*time.Millisecond, promql.Matrix{newest}, args, helper)
+}
+
+// sumPer returns the sum of a series' points, divided by the seconds of a duration.
+func sumPer(d time.Duration, in promql.Matrix, args parser.Expressions, helper *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	out, notes := promql.FunctionCalls["sum_over_time"](nil, in, args, helper)
+	for i := range out {
+		out[i].F /= d.Seconds()
+		if out[i].H != nil {
+			out[i].H.Div(d.Seconds())
+		}
+	}
+	return out, notes
+}

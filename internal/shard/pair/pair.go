@@ -1,0 +1,175 @@
+// Package pair makes one series out of those that the halves of a pair of Prometheus servers have sent.
+//
+// The halves scrape the same targets at the same interval, but not at the same moments. Taking the points of both
+// would double every count, and two that are close together could be out of order, which looks like a counter's
+// reset. So one half is preferred, and the other's points are used only in place of those that it has missed.
+//
+// Invariants:
+//   - The result depends on the timestamps alone, and not on the order or the time of their arrival.
+//   - Whether a point is used depends only on the few points around it. A reader that takes [Margin] more on either
+//     side gets the same points whatever range it reads.
+//   - A stale marker ends the series only when the other half has ended too.
+package pair
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// Margin is how far beyond a range the halves must be read, in milliseconds. It is enough for the longest scrape
+	// interval that PromQL works well with, which is two minutes.
+	Margin = 3 * 60_000
+	// deliveryTime is how long a point that is due may take to arrive, before its half counts as ended.
+	deliveryTime = 15_000
+)
+
+// A Point is the time of a measurement, and where the caller keeps its value.
+type Point struct {
+	T     int64
+	Index int
+}
+
+// A Series is the times of measurements and of stale markers, each in order.
+type Series struct {
+	Points  []Point
+	Markers []int64
+}
+
+// A Merger merges halves, and reuses its memory. The zero value is ready for use.
+type Merger struct {
+	points  []Point
+	markers []int64
+}
+
+// Merge returns one series for any number of halves, of which earlier ones are preferred. It is valid until the next
+// call.
+func (m *Merger) Merge(halves []Series) Series {
+	m.points = m.points[:0]
+	m.markers = m.markers[:0]
+	return m.mergeAll(halves)
+}
+
+// mergeAll divides the list in two, so that a tenant which sends thousands of halves cannot make the work quadratic.
+func (m *Merger) mergeAll(halves []Series) Series {
+	if len(halves) == 1 {
+		return halves[0]
+	}
+	preferred := m.mergeAll(halves[:len(halves)/2])
+	other := m.mergeAll(halves[len(halves)/2:])
+
+	points := len(m.points)
+	m.points = fillGaps(m.points, preferred.Points, other.Points)
+	markers := len(m.markers)
+	m.markers = appendEnds(m.markers, preferred, other)
+	m.markers = appendEnds(m.markers, other, preferred)
+	slices.Sort(m.markers[markers:])
+	return Series{Points: m.points[points:], Markers: slices.Compact(m.markers[markers:])}
+}
+
+// fillGaps appends all the preferred points, and those of the other half that stand in for missing ones.
+func fillGaps(dst, preferred, other []Point) []Point {
+	from := 0
+	for next := 0; next <= len(preferred); next++ {
+		to := from
+		for to < len(other) && (next == len(preferred) || other[to].T < preferred[next].T) {
+			to++
+		}
+		if to > from {
+			interval := min(intervalAt(preferred, next-1), intervalAt(preferred, next), intervalAt(other, from), intervalAt(other, to-1))
+			dst = appendStandIns(dst, preferred[:next], other[from:to], preferred[next:], interval)
+		}
+		if next < len(preferred) {
+			dst = append(dst, preferred[next])
+		}
+		from = to
+	}
+	return dst
+}
+
+// appendStandIns takes the other half's points that lie between some preferred points and the rest. It appends none
+// unless the preferred half has missed a scrape there, and then about one for each that it missed.
+func appendStandIns(dst, before, candidates, after []Point, interval int64) []Point {
+	// A point that is nearer than this to a preferred one is that same scrape. It is a little under half an interval,
+	// so that jitter cannot make a scrape count for neither side.
+	same := interval * 45 / 100
+	// Where the preferred half has yet to begin or to go on, only the other's points can show that one is overdue.
+	overdue := interval * 9 / 10
+
+	from := int64(math.MinInt64)
+	to := int64(math.MaxInt64)
+	missed := true
+	if len(before) > 0 {
+		last := before[len(before)-1].T
+		from = last + same
+		missed = candidates[len(candidates)-1].T > last+overdue
+	}
+	if len(after) > 0 {
+		to = after[0].T - same
+		missed = candidates[0].T < after[0].T-overdue
+	}
+	if len(before) > 0 && len(after) > 0 {
+		missed = after[0].T-before[len(before)-1].T > interval*3/2
+	}
+	if !missed {
+		return dst
+	}
+	for _, p := range candidates {
+		if from < p.T && p.T <= to {
+			dst = append(dst, p)
+		}
+	}
+	return dst
+}
+
+// intervalAt returns the time from a point to its nearer neighbour, or Margin if that is less or there is none.
+func intervalAt(points []Point, i int) int64 {
+	interval := int64(Margin)
+	if i > 0 && i < len(points) {
+		interval = min(interval, points[i].T-points[i-1].T)
+	}
+	if i >= 0 && i+1 < len(points) {
+		interval = min(interval, points[i+1].T-points[i].T)
+	}
+	return interval
+}
+
+// appendEnds appends the times at which one half's stale markers end the whole series. If the other half is running at
+// a marker, the series ends only when that half's next point is overdue, and not at all if either half goes on by then.
+func appendEnds(dst []int64, marked, other Series) []int64 {
+	for _, at := range marked.Markers {
+		last := countUntil(other.Points, at) - 1
+		if last < 0 || hasMarker(other, other.Points[last].T, at) {
+			dst = append(dst, at)
+			continue
+		}
+		end := max(at, other.Points[last].T+intervalAt(other.Points, last)*3/2+deliveryTime)
+		if !hasPoint(other, at, end) && !hasMarker(other, at, end) && !hasPoint(marked, at, end) {
+			dst = append(dst, end)
+		}
+	}
+	return dst
+}
+
+// countUntil counts the points at or before t.
+func countUntil(points []Point, t int64) int {
+	n, _ := slices.BinarySearchFunc(points, t, func(p Point, t int64) int {
+		if p.T <= t {
+			return -1
+		}
+		return 1
+	})
+	return n
+}
+
+// hasPoint reports whether s has a point after one time, and no later than another.
+func hasPoint(s Series, after, until int64) bool {
+	i := countUntil(s.Points, after)
+	return i < len(s.Points) && s.Points[i].T <= until
+}
+
+// hasMarker is hasPoint for stale markers.
+func hasMarker(s Series, after, until int64) bool {
+	i, _ := slices.BinarySearch(s.Markers, after+1)
+	return i < len(s.Markers) && s.Markers[i] <= until
+}

@@ -1,0 +1,137 @@
+package pair
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const second = 1000
+
+// parse reads seconds, each with an x before it if it is a stale marker. A point's Index is its half.
+func parse(half int, text string) (s Series) {
+	for word := range strings.FieldsSeq(text) {
+		number, stale := strings.CutPrefix(word, "x")
+		seconds, _ := strconv.ParseFloat(number, 64)
+		if at := int64(seconds * second); stale {
+			s.Markers = append(s.Markers, at)
+		} else {
+			s.Points = append(s.Points, Point{T: at, Index: half})
+		}
+	}
+	return s
+}
+
+func format(s Series) string {
+	var words []string
+	for _, p := range s.Points {
+		words = append(words, fmt.Sprintf("%c%v", 'a'+p.Index, float64(p.T)/second))
+	}
+	for _, at := range s.Markers {
+		words = append(words, fmt.Sprint("x", float64(at)/second))
+	}
+	return strings.Join(words, " ")
+}
+
+func TestMerge(t *testing.T) {
+	for name, c := range map[string]struct{ halves, want string }{
+		"both run":                           {"0 10 20 | 3 13 23", "a0 a10 a20"},
+		"both run, the other one first":      {"7 17 27 | 0 10 20", "a7 a17 a27"},
+		"both have the same timestamps":      {"0 10 20 | 0 10 20 30", "a0 a10 a20 b30"},
+		"each has one point":                 {"0 | 7", "a0"},
+		"the preferred one dies":             {"0 10 | 3 13 23 33", "a0 a10 b23 b33"},
+		"it dies, and the other is later":    {"0 10 | 7 17 27 37", "a0 a10 b17 b27 b37"},
+		"the other one dies":                 {"0 10 20 30 | 3 13", "a0 a10 a20 a30"},
+		"it misses one scrape":               {"0 10 30 40 | 3 13 23 33 43", "a0 a10 b23 a30 a40"},
+		"it starts late":                     {"30 40 | 3 13 23 33 43", "b3 b13 b23 a30 a40"},
+		"each dies in turn":                  {"0 10 40 50 60 | 3 13 23 33", "a0 a10 b23 b33 a40 a50 a60"},
+		"both are away":                      {"0 10 90 100 | 3 13 93 103", "a0 a10 a90 a100"},
+		"it loses the target":                {"0 10 x20 | 3 13 23 33", "a0 a10 b23 b33"},
+		"the other loses the target":         {"0 10 20 30 | 3 13 x23", "a0 a10 a20 a30"},
+		"the target goes":                    {"0 10 x20 | 3 13 x23", "a0 a10 x23"},
+		"the target goes, at one timestamp":  {"0 10 x20 | 0 10 x20", "a0 a10 x20"},
+		"the target goes and comes back":     {"0 10 x20 90 100 | 3 13 x23 93 103", "a0 a10 a90 a100 x23"},
+		"it goes long after the other died":  {"50 60 x70 | 3 13", "b3 b13 a50 a60 x70"},
+		"it goes just as the other dies":     {"0 10 x20 | 3 13", "a0 a10 x43"},
+		"it is back before the other is due": {"0 10 x20 30 | 3 13", "a0 a10 a30"},
+		"a third takes over from both":       {"0 10 | 3 13 23 | 6 16 26 36 46", "a0 a10 b23 c36 c46"},
+	} {
+		var halves []Series
+		for i, text := range strings.Split(c.halves, "|") {
+			halves = append(halves, parse(i, text))
+		}
+		require.Equal(t, c.want, format(new(Merger).Merge(halves)), name)
+	}
+}
+
+// scrapes returns an hour of a pair at random offsets. Each half is down once, but never both.
+func scrapes(r *rand.Rand, interval int64) []Series {
+	const hour, jitter = 3600 * second, 20
+	halves := make([]Series, 2)
+	first := r.IntN(2)
+	for i := range halves {
+		down := int64((i+first)%2)*hour/2 + hour/10 + r.Int64N(hour/10)
+		up := down + interval + r.Int64N(hour/6)
+		for at := r.Int64N(interval); at < hour; at += interval {
+			if at < down || at > up {
+				halves[i].Points = append(halves[i].Points, Point{T: at + r.Int64N(jitter), Index: i})
+			}
+		}
+	}
+	return halves
+}
+
+func between(points []Point, from, to int64) []Point {
+	return points[countUntil(points, from):countUntil(points, to)]
+}
+
+func TestAPairLooksLikeOneSenderThatNeverFailed(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		interval := []int64{second, 15 * second, 60 * second, 120 * second}[r.IntN(4)]
+		halves := scrapes(r, interval)
+		merged := new(Merger).Merge(halves).Points
+		require.InDelta(t, 3600*second/interval, len(merged), 1)
+		gaps := make([]int64, len(merged)-1)
+		for i := range gaps {
+			gaps[i] = merged[i+1].T - merged[i].T
+		}
+		require.Greater(t, slices.Min(gaps), interval*4/10)
+		require.Less(t, slices.Max(gaps), interval*3/2)
+
+		from := r.Int64N(3600 * second)
+		to := from + r.Int64N(300*second)
+		for i := range halves {
+			halves[i].Points = between(halves[i].Points, from-Margin, to+Margin)
+		}
+		part := between(new(Merger).Merge(halves).Points, from, to)
+		require.True(t, slices.Equal(between(merged, from, to), part), "a shorter range has other points")
+	}
+}
+
+func FuzzMergedPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
+	f.Add([]byte{1, 40, 2, 80, 3, 7, 130, 9})
+	f.Fuzz(func(t *testing.T, steps []byte) {
+		halves := make([]Series, 3)
+		var at int64
+		for i, step := range steps {
+			at += 1 + int64(step>>3)*second
+			if half := &halves[int(step&3)%3]; step&4 != 0 {
+				half.Markers = append(half.Markers, at)
+			} else {
+				half.Points = append(half.Points, Point{T: at, Index: i})
+			}
+		}
+		merged := new(Merger).Merge(halves)
+		require.True(t, slices.IsSorted(merged.Markers))
+		require.True(t, slices.IsSortedFunc(merged.Points, func(a, b Point) int { return cmp.Compare(a.T, b.T) }))
+		require.Subset(t, merged.Points, halves[0].Points)
+		require.Subset(t, slices.Concat(halves[0].Points, halves[1].Points, halves[2].Points), merged.Points)
+	})
+}
