@@ -103,6 +103,14 @@ func (f *finder) withMargin(series []int32) *finder {
 
 func lessMargin(t int64) int64 { return min(t, t-pair.Margin) }
 
+// oldestChanged returns the time from which a series may read differently once it is given points from minT on.
+func oldestChanged(id model.SeriesID, minT int64) int64 {
+	if id.IsHalf() {
+		return lessMargin(minT)
+	}
+	return minT
+}
+
 // Halves returns the stored series that series i is merged from, as those from one position up to another of a set
 // that lasts as long as this one. Unless there are several, that is series i itself.
 func (set *Set) Halves(i int) (_ *Set, from, to int) {

@@ -197,7 +197,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			rec.NoteLag(at, age)
 			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
-			t.late.note(now, minT)
+			t.late.note(now, oldestChanged(s.ID, minT))
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
 			sh.period.count(uint64(points), maxT, from.At)
