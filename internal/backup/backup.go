@@ -65,6 +65,8 @@ type Archive struct {
 	Blocks []string `json:"blocks,omitempty"`
 	// Earlier lists the archives of other backups that have the rest of the partition's blocks.
 	Earlier []EarlierArchive `json:"earlier,omitempty"`
+	// Dashboards has, in a backup of one tenant, the JSON of its dashboards in this partition, by id.
+	Dashboards map[string]json.RawMessage `json:"dashboards,omitempty"`
 }
 
 func archiveName(p model.Partition) string { return fmt.Sprintf("partition-%04d.tar", p) }

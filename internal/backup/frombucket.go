@@ -163,13 +163,13 @@ func downloadReplica(ctx context.Context, from bucket.Bucket, folder string, p m
 	if err != nil {
 		return nil, err
 	}
-	return newTempReplica(p, func(dir vfs.FS, store *shard.Store) (func(), error) {
+	return newTempReplica(p, func(dir vfs.FS, r *tempReplica) (func(), error) {
 		for _, m := range list.Blocks {
 			if err := download(ctx, from, folder, m, dir); err != nil {
 				return nil, fmt.Errorf("block %s: %w", m.Name, err)
 			}
 		}
-		sh, err := store.Open(p, dir, state)
+		sh, err := r.store.Open(p, dir, state)
 		if err != nil {
 			return nil, err
 		}

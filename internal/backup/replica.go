@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -30,14 +31,15 @@ func mayHold(p model.Partition, t *tenant.Tenant) bool {
 
 // A tempReplica is a partition's archive, unpacked into a temporary folder and opened for reading.
 type tempReplica struct {
-	partition model.Partition
-	folder    string
-	store     *shard.Store
-	close     func()
+	partition  model.Partition
+	folder     string
+	store      *shard.Store
+	dashboards *dashboard.Store
+	close      func()
 }
 
 // newTempReplica has fill put a replica's files into a temporary folder, and open it.
-func newTempReplica(p model.Partition, fill func(vfs.FS, *shard.Store) (closeReplica func(), _ error)) (*tempReplica, error) {
+func newTempReplica(p model.Partition, fill func(vfs.FS, *tempReplica) (closeReplica func(), _ error)) (*tempReplica, error) {
 	folder, err := os.MkdirTemp("", "tidemark-partition-")
 	if err != nil {
 		return nil, permanentError{err}
@@ -47,8 +49,8 @@ func newTempReplica(p model.Partition, fill func(vfs.FS, *shard.Store) (closeRep
 	if err != nil {
 		return nil, permanentError{errors.Join(err, os.RemoveAll(folder))}
 	}
-	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks})}
-	r.close, err = fill(vfs.OS(folder), r.store)
+	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks}), dashboards: new(dashboard.Store)}
+	r.close, err = fill(vfs.OS(folder), r)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(folder))
 	}
@@ -58,7 +60,7 @@ func newTempReplica(p model.Partition, fill func(vfs.FS, *shard.Store) (closeRep
 // unpackReplica reads an archive to its end, and then has addBlocks unpack those that it lacks. The checksum
 // and addBlocks are nil for an archive that comes straight from a node.
 func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBlocks func(vfs.FS) error) (*tempReplica, error) {
-	return newTempReplica(p, func(dir vfs.FS, store *shard.Store) (func(), error) {
+	return newTempReplica(p, func(dir vfs.FS, r *tempReplica) (func(), error) {
 		snapshot, err := readChecked(archive, checksum, dir, anyFile)
 		if err == nil && addBlocks != nil {
 			err = addBlocks(dir)
@@ -66,10 +68,11 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 		if err != nil {
 			return nil, err
 		}
-		machine, err := partition.NewSet(partition.Config{Store: store}).Open(multiraft.Group(p), dir, snapshot)
+		machine, err := partition.NewSet(partition.Config{Store: r.store}).Open(multiraft.Group(p), dir, snapshot)
 		if err != nil {
 			return nil, err
 		}
+		r.dashboards = machine.(*partition.Replica).Dashboards()
 		return machine.Close, nil
 	})
 }

@@ -134,7 +134,7 @@ func tenantPath(id string) string { return tenantsPath + "/" + url.PathEscape(id
 func writeLimits() []string {
 	return []string{
 		"max_series", "max_new_series_per_second", "max_points_per_second",
-		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes", "max_stored_bytes", "rejected_metrics",
+		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes", "max_stored_bytes", "max_dashboard_bytes", "rejected_metrics",
 	}
 }
 
@@ -206,6 +206,9 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 	}
 	defer body.Close()
 	if r.Tenant != "" {
+		if err := r.saveDashboards(ctx, users[0], r.Archives[p].Dashboards); err != nil {
+			return err
+		}
 		return r.resend(ctx, readExtract(body, r.Archives[p].SHA256), users[0])
 	}
 	replica, err := unpackReplica(p, body, &r.Archives[p].SHA256, func(dir vfs.FS) error {
@@ -221,6 +224,13 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users []*tenant.Tenant) error {
 	defer replica.Close()
 	for _, t := range users {
+		dashboards, err := replica.dashboardsOf(t)
+		if err != nil {
+			return err
+		}
+		if err := r.saveDashboards(ctx, t, dashboards); err != nil {
+			return err
+		}
 		if err := r.resend(ctx, replica.seriesOf(ctx, t), t); err != nil {
 			return err
 		}

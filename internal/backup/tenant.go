@@ -56,6 +56,10 @@ func copyExtract(ctx context.Context, node client.Cluster, p model.Partition, t 
 		return Archive{}, err
 	}
 	defer replica.Close()
+	dashboards, err := replica.dashboardsOf(t)
+	if err != nil {
+		return Archive{}, err
+	}
 
 	r, w := io.Pipe()
 	written := make(chan struct{})
@@ -66,6 +70,7 @@ func copyExtract(ctx context.Context, node client.Cluster, p model.Partition, t 
 	stored, err := put(ctx, to, extractName(p), r)
 	r.CloseWithError(err)
 	<-written
+	stored.Dashboards = dashboards
 	return stored, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -49,6 +51,13 @@ func (c *invocation) status([]string) (err error) {
 	}
 	if err != nil && client.StatusOf(err) != http.StatusForbidden {
 		return err
+	}
+	if s.Nodes != nil && len(s.Tenant.HeldBy) > 0 {
+		// An administrator is also told which nodes hold the watermark.
+		path := "/admin/tenants/" + url.PathEscape(cmp.Or(c.cluster.Tenant, tenant.Default)) + "/watermark"
+		if named, err := get[watermarkapi.Status](c, path); err == nil {
+			s.Tenant = named
+		}
 	}
 	for _, n := range s.Nodes {
 		if n.State == "down" || n.State == "dead" {

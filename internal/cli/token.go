@@ -20,7 +20,7 @@ func tokenCommand(c *invocation) *cobra.Command {
 		return c.createToken(grant)
 	})
 	create.Example = "  tidemark token create --tenant team-a --scopes write --name agents"
-	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules and delete, with --tenant; or admin")
+	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards and delete, with --tenant; or admin")
 	create.Flags().StringVar(&grant.Name, "name", "", "what it is for")
 
 	cmd := action("token", "Create, list and revoke tokens", 0, 0, c.listTokens)

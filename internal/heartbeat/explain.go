@@ -38,11 +38,17 @@ type explanation struct {
 	Reading   reading
 	Leader    rpc.NodeID
 	Causes    []watermark.Cause
+
+	// The node that asks counts the partition's replicas, and those of them that have answered.
+	replicas, answered int
 }
 
 func explanationOf(replica Replica, terms watermark.Terms) explanation {
 	state := replica.Watermark()
-	return explanation{replica.ID(), reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)}, replica.Status().Leader, state.ExplainFor(terms)}
+	return explanation{
+		Partition: replica.ID(), Reading: reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)},
+		Leader: replica.Status().Leader, Causes: state.ExplainFor(terms),
+	}
 }
 
 // causes adds what a replica cannot know of itself: that its log has stopped.
@@ -55,10 +61,13 @@ func (a explanation) causes(now int64) []watermark.Cause {
 	switch {
 	case a.Reading.Tick == 0:
 		c.Since, c.Detail = now, fmt.Sprintf("no replica of partition %d answers with a heartbeat", a.Partition)
+	case 2*a.answered <= a.replicas && a.answered < a.replicas:
+		c.Detail = fmt.Sprintf("partition %d has recorded no heartbeat for %s: %d of its %d nodes are down or cut off",
+			a.Partition, idle, a.replicas-a.answered, a.replicas)
 	case a.Leader == 0:
 		c.Detail = fmt.Sprintf("partition %d has recorded no heartbeat for %s, and has no leader", a.Partition, idle)
 	default:
-		c.Detail = fmt.Sprintf("partition %d has recorded no heartbeat for %s; its last known leader is node %s", a.Partition, idle, a.Leader)
+		c.Detail = fmt.Sprintf("partition %d has recorded no heartbeat for %s; it is led by node %s, which is stalled or has just gone", a.Partition, idle, a.Leader)
 	}
 	return append([]watermark.Cause{c}, a.Causes...)
 }
@@ -133,11 +142,13 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
 	best := map[model.Partition]explanation{}
+	answered := map[model.Partition]int{}
 	scatter.Gather[model.Partition, []explanation]{
 		Replicas: w.cfg.Placement.Replicas,
 		Ask:      askAbout[[]explanation](w.cfg.Network, methodExplain, q.Terms),
 		Take: func(_ []model.Partition, explanations []explanation) {
 			for _, a := range explanations {
+				answered[a.Partition]++
 				if a.Reading.after(best[a.Partition].Reading) {
 					best[a.Partition] = a
 				}
@@ -146,6 +157,11 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 		Quality: func(p model.Partition) scatter.Quality { return scatter.QualityOf(best[p].Reading.Tick != 0, false) },
 		Timeout: settleAfter,
 	}.Run(ctx, q.Partitions)
+	for p, a := range best {
+		a.replicas = len(w.cfg.Placement.Replicas(p))
+		a.answered = answered[p]
+		best[p] = a
+	}
 	return best
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -45,6 +46,8 @@ func CheckEntry(entry []byte) (err error) {
 		_, err = shard.DecodeDeletion(in.Rest())
 	case kindDeleteTenant:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.DeleteTenantEntry))
+	case kindDashboard:
+		err = dashboard.CheckEntry(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}

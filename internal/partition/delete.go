@@ -59,6 +59,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.shard.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
 		r.metadata.DeleteTenant(e.Tenant)
+		r.dashboards.DeleteTenant(e.Tenant)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -35,6 +36,7 @@ const (
 	kindBlocks
 	kindDeleteSeries
 	kindDeleteTenant
+	kindDashboard
 )
 
 // Replica is one node's copy of a partition.
@@ -50,6 +52,8 @@ type Replica struct {
 	deletedTenants map[string]uint64
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
+
+	dashboards dashboard.Store
 }
 
 // The host finds Unsaved by a type assertion, so without this line a changed signature would go unnoticed.
@@ -180,6 +184,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyDeleteSeries(in.Rest())
 	case kindDeleteTenant:
 		err = r.applyDeleteTenant(in.Rest())
+	case kindDashboard:
+		result, err = r.dashboards.Apply(in.Rest(), r.deletedTenants)
 	default:
 		err = unknownKind(kind)
 	}
@@ -209,12 +215,17 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		DeletedTenants: r.snapshotDeletedTenants(),
 	}
 	writeShard := r.shard.Capture()
+	encodeDashboards := r.dashboards.Capture()
 	return func() (multiraft.Snapshot, error) {
 		shardState, files, err := writeShard()
 		if err != nil {
 			return multiraft.Snapshot{}, err
 		}
 		snapshot.Shard = shardState
+		snapshot.Dashboards, err = encodeDashboards()
+		if err != nil {
+			return multiraft.Snapshot{}, err
+		}
 		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{FormatVersion}, snapshot)
 		return multiraft.Snapshot{State: state, Files: files}, err
 	}
@@ -261,6 +272,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	}
 	r.rules, err = rulestate.Restore(snapshot.Rules)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.dashboards.Restore(snapshot.Dashboards); err != nil {
 		return nil, err
 	}
 	return snapshot.Shard, r.metadata.Restore(snapshot.Metadata)

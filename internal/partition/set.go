@@ -2,7 +2,7 @@
 //
 // A [Replica] applies each committed entry to one of its parts: the shard, which stores the points; the watermark,
 // which says up to what time they are complete; the state of the rule groups that the partition owns; the metadata
-// store; and the fences that resharding sets. A snapshot holds all of these as of the same entry.
+// store; saved dashboards; and the fences that resharding sets. A snapshot holds all of these as of the same entry.
 //
 // Invariants:
 //   - Applying an entry depends only on the entries before it, never on the node, its clock or the catalog. Every

@@ -77,8 +77,8 @@ func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, wi
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, cause := explain(); {
 			case !p.Leading && !p.confirmed:
-				g.Wait = waitf(WaitLog, "node %s reaches no majority of partition %d. If it is the one that is cut off, the others may be evaluating on time",
-					s.cfg.Network.Self(), source.Owner)
+				g.Wait = waitf(WaitLog, "this node reaches no majority of partition %d. If it is the one that is cut off, the others may be evaluating on time",
+					source.Owner)
 			case !p.Leading:
 				g.Wait = waitf(WaitLog, "partition %d has no leader that this node can reach", source.Owner)
 			case watermark <= p.Next+p.Delay:
@@ -108,7 +108,7 @@ func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait
 	if c.Sender != "" {
 		detail += " (sender " + c.Sender + ")"
 	}
-	return watermark, &Wait{Reason: WaitWatermark, Detail: detail}
+	return watermark, waitf(WaitWatermark, "%s", detail)
 }
 
 func ruleStatuses(p progress) map[rulestate.RuleKey]RuleStatus {

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -314,7 +315,7 @@ type Wait struct {
 func (w *Wait) Error() string { return w.Reason + ": " + w.Detail }
 
 func waitf(reason, format string, args ...any) *Wait {
-	return &Wait{Reason: reason, Detail: fmt.Sprintf(format, args...)}
+	return &Wait{Reason: reason, Detail: rpc.Anonymize(fmt.Sprintf(format, args...))}
 }
 
 // A leaderStatus is what only a group's leader knows of it.

@@ -141,7 +141,7 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 	}
 	outlook := "Their alerts will be late."
 	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
-		outlook = fmt.Sprintf("Their alerts will be late, unless node %s, which says this, is only cut off from the others.", w.cfg.Network.Self())
+		outlook = "Their alerts will be late, unless the node that says this is only cut off from the others."
 	}
 	r.alert.Labels = model.FromStrings("alertname", delayedAlert, "severity", "critical")
 	r.alert.Annotations = model.FromStrings(

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/access"
 	"github.com/harborlight/tidemark/internal/api/adminapi"
 	"github.com/harborlight/tidemark/internal/api/backupapi"
+	"github.com/harborlight/tidemark/internal/api/dashboardapi"
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/api/rulesapi"
@@ -37,6 +38,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
@@ -63,6 +65,7 @@ func (n *node) assemble() error {
 	metadataService := n.assembleMetadata()
 	writer := n.assembleWrites(metadataService)
 	n.assembleRuler(watermarks, n.assembleQueries(store, watermarks, metadataService), writer)
+	n.assembleDashboards()
 	n.assembleAdministration(watermarks)
 	n.authorizer = access.NewAuthorizer(n.cfg.AdminToken, n.catalog, n.env.clock)
 	n.authorizer.OnLookupFailure = n.holdFor
@@ -169,7 +172,7 @@ func (n *node) assembleWatermarks() *heartbeat.Watermarks {
 		Replicas: local, Placement: n.catalog, Network: n.network, Clock: n.env.clock,
 	})
 	n.tasks = append(n.tasks, proposer.Run)
-	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Metrics: n.metrics})...)
+	n.routes = append(n.routes, watermarkapi.Routes(watermarkapi.Config{Watermarks: watermarks, Tenants: n.catalog, Clock: n.env.clock, Metrics: n.metrics})...)
 	return watermarks
 }
 
@@ -186,13 +189,25 @@ func (n *node) assembleMetadata() *metadata.Service {
 	metadataService := metadata.NewService(metadata.Config{
 		Catalog: n.catalog, Network: n.network,
 		Replica: func(p model.Partition) (metadata.Replica, bool) { return n.replicas.Get(p) },
-		CatchUp: func(ctx context.Context, p model.Partition) error {
-			_, err := n.host.Barrier(ctx, multiraft.Group(p))
-			return err
-		},
+		CatchUp: n.catchUpWith,
 	})
 	n.tasks = append(n.tasks, metadataService.Run)
 	return metadataService
+}
+
+func (n *node) assembleDashboards() {
+	service := dashboard.NewService(dashboard.Config{
+		Catalog: n.catalog, Network: n.network,
+		Replica: func(p model.Partition) (dashboard.Replica, bool) { return n.replicas.Get(p) },
+		CatchUp: n.catchUpWith,
+	})
+	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{Dashboards: service, Memory: n.budget.Queries, Clock: n.env.clock})...)
+}
+
+// catchUpWith returns once this node's replica of a partition has all that was committed before the call.
+func (n *node) catchUpWith(ctx context.Context, p model.Partition) error {
+	_, err := n.host.Barrier(ctx, multiraft.Group(p))
+	return err
 }
 
 func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -50,7 +51,7 @@ func (n *node) relayRefusals(routes []rest.Route) {
 	for i, route := range routes {
 		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
 			if !rest.IsBackfill(r) {
-				n.relay(refusal{tenant, r.RemoteAddr, n.self.URL})
+				n.relay(refusal{tenant, r.RemoteAddr, fmt.Sprintf("node %s (%s)", n.self.ID, n.self.URL)})
 			}
 			route.Serve(w, r, tenant)
 		}

@@ -60,6 +60,8 @@ type Settings struct {
 	MaxRuleBytes int `json:"max_rule_bytes"`
 	// MaxAlertStateBytes bounds, in each of its partitions, the alerts, unsent pages and recorded series that its rules remember.
 	MaxAlertStateBytes int `json:"max_alert_state_bytes"`
+	// MaxDashboardBytes bounds its saved dashboards, once they are compressed.
+	MaxDashboardBytes int64 `json:"max_dashboard_bytes"`
 	// AlertmanagerURLs replace the cluster's for this tenant.
 	AlertmanagerURLs []string `json:"alertmanager_urls"`
 }
@@ -86,6 +88,7 @@ func Defaults() Settings {
 		MaxRules:              100_000,
 		MaxRuleBytes:          320 << 20,
 		MaxAlertStateBytes:    32 << 20,
+		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
 	}
 }

@@ -40,6 +40,8 @@ type Cause struct {
 	// Sender and Intake are those concerned, if any.
 	Sender string
 	Intake rpc.NodeID
+	// Refusal is the reason that the sender was given, if it was refused. For a limit, that is the setting's name.
+	Refusal string
 	// Ceiling is how far this cause alone lets the watermark go.
 	Ceiling int64
 	// Limit and NewSeries are set if a limit of the tenant's refused the sender's new series, and its others were stored.
@@ -131,6 +133,7 @@ func (s *State) explainTrouble(p trouble, mark int64) Cause {
 			why += ": " + p.detail
 		}
 		c.Reason = ReasonRefused
+		c.Refusal = p.reason
 		c.Detail = fmt.Sprintf("%s refused sender %s (%s); its retry is awaited for %s more", intake, p.sender, why, span(p.until-s.Clock()))
 	case InFlight:
 		c.Reason = ReasonInFlight

@@ -93,6 +93,7 @@ func TestAWriteToANodeWithoutTheIntakeRoleHoldsItsTenant(t *testing.T) {
 		for _, cause := range markOf(t, c.Nodes[0], f.tenant).HeldBy {
 			details += cause.Detail
 		}
-		require.Contains(t, details, c.Nodes[2].URL+", which takes no writes")
+		require.Contains(t, details, "it wrote to a node, which takes no writes")
+		require.Contains(t, call("GET", c.Nodes[0].URL+"/admin/tenants/astray/watermark", "").body, c.Nodes[2].URL+"), which takes no writes")
 	})
 }

@@ -102,11 +102,11 @@ func (g Grant) check() error {
 		return nil
 	}
 	if len(g.Scopes) == 0 {
-		return errors.New("give at least one scope: write, read, rules, delete or admin")
+		return errors.New("give at least one scope: write, read, rules, dashboards, delete or admin")
 	}
 	for _, scope := range g.Scopes {
-		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules, rest.Delete}, rest.Scope(scope)) {
-			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, delete and admin", scope)
+		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules, rest.Dashboards, rest.Delete}, rest.Scope(scope)) {
+			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete and admin", scope)
 		}
 	}
 	return tenant.CheckID(g.Tenant)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // maxAnnotations bounds the warnings of one answer, and its infos.
@@ -47,7 +48,7 @@ func (q *request) result(a *query.Answer, limit int) *response {
 	r := &response{coverage: &a.Coverage}
 	r.warnings, r.infos = a.Warnings.AsStrings(q.Form.Get("query"), maxAnnotations, maxAnnotations)
 	if a.Late != "" {
-		r.warnings = append(r.warnings, a.Late)
+		r.warnings = append(r.warnings, rpc.Anonymize(a.Late))
 	}
 	switch v := a.Value.(type) {
 	case promql.Vector:

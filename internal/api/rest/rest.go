@@ -6,10 +6,13 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
+
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // Scope is the permission that a route needs.
@@ -17,12 +20,13 @@ type Scope string
 
 // The scopes. Admin includes all others.
 const (
-	Public Scope = "public"
-	Write  Scope = "write"
-	Read   Scope = "read"
-	Rules  Scope = "rules"
-	Delete Scope = "delete"
-	Admin  Scope = "admin"
+	Public     Scope = "public"
+	Write      Scope = "write"
+	Read       Scope = "read"
+	Rules      Scope = "rules"
+	Delete     Scope = "delete"
+	Dashboards Scope = "dashboards"
+	Admin      Scope = "admin"
 )
 
 // Route is one endpoint.
@@ -61,16 +65,19 @@ func Success(w http.ResponseWriter, data any) {
 	}{"success", data})
 }
 
-// Fail answers with an error in Prometheus's envelope. A 503 always carries Retry-After.
+// Fail answers with an error in Prometheus's envelope. A 503 always carries Retry-After. It may pass on what
+// went wrong between nodes, and does so without naming them.
 func Fail(w http.ResponseWriter, status int, format string, args ...any) {
-	if status == http.StatusServiceUnavailable && w.Header().Get("Retry-After") == "" {
-		w.Header().Set("Retry-After", "1")
+	message := fmt.Sprintf(format, args...)
+	if status == http.StatusServiceUnavailable {
+		message = rpc.Anonymize(message)
+		w.Header().Set("Retry-After", cmp.Or(w.Header().Get("Retry-After"), "1"))
 	}
 	JSON(w, status, struct {
 		Status    string `json:"status"`
 		ErrorType string `json:"errorType"`
 		Error     string `json:"error"`
-	}{"error", errorType(status), fmt.Sprintf(format, args...)})
+	}{"error", errorType(status), message})
 }
 
 func errorType(status int) string {

@@ -1,7 +1,7 @@
 // Package watermarkapi tells people how far behind a tenant's watermark is and why,
 // over HTTP and as metrics, and lets an operator release it.
 //
-// Asking about a tenant never creates it.
+// Asking about a tenant never creates it. Only the routes under /admin name nodes.
 package watermarkapi
 
 import (
@@ -12,11 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const syncTimeout = 3 * time.Second
@@ -25,6 +28,7 @@ const syncTimeout = 3 * time.Second
 type Watermarks interface {
 	Explain(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
 	Preview(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
+	Outlooks(context.Context, []*tenant.Tenant) []watermark.Outlook
 	Release(context.Context, *tenant.Tenant) error
 	Delay(*tenant.Tenant) (time.Duration, heartbeat.Cause)
 }
@@ -42,6 +46,7 @@ type Tenants interface {
 type Config struct {
 	Watermarks Watermarks
 	Tenants    Tenants
+	Clock      clock.Clock
 	// Metrics, if set, gets the metrics of delay.
 	Metrics prometheus.Registerer
 }
@@ -53,11 +58,13 @@ func Routes(cfg Config) []rest.Route {
 	}
 	return []rest.Route{
 		{Pattern: "GET /api/v1/watermark", Scope: rest.Read, Serve: cfg.watermark},
+		{Pattern: "GET /admin/held", Scope: rest.Admin, Serve: cfg.held},
+		{Pattern: "GET /admin/tenants/{id}/watermark", Scope: rest.Admin, Serve: cfg.tenantWatermark},
 		{Pattern: "POST /admin/tenants/{id}/release", Scope: rest.Admin, Serve: cfg.release},
 	}
 }
 
-// Status is the answer of both endpoints. Times are Unix seconds.
+// Status is a tenant's watermark, and what holds it. Times are Unix seconds.
 type Status struct {
 	Watermark float64 `json:"watermark"`
 	// HeldBy has the strictest cause first, and is empty when all is well.
@@ -73,8 +80,10 @@ type Cause struct {
 	Reason    string          `json:"reason"`
 	Partition model.Partition `json:"partition"`
 	Since     float64         `json:"since"`
-	Detail    string          `json:"detail"`
-	Sender    string          `json:"sender,omitempty"`
+	// Summary says in a few words what it means for the tenant, and Detail says what has happened.
+	Summary string `json:"summary"`
+	Detail  string `json:"detail"`
+	Sender  string `json:"sender,omitempty"`
 	// HoldsAt is how far this cause alone lets the watermark go.
 	HoldsAt float64 `json:"holds_at"`
 	// Limit is the setting that refused the sender's new series, if one did. Series gives the labels that those have
@@ -87,16 +96,33 @@ type Cause struct {
 }
 
 func (cfg Config) watermark(w http.ResponseWriter, r *http.Request, id string) {
+	if status, ok := cfg.lookUp(w, r, id); ok {
+		for i, c := range status.HeldBy {
+			status.HeldBy[i].Detail = rpc.Anonymize(c.Detail)
+		}
+		rest.JSON(w, http.StatusOK, status)
+	}
+}
+
+func (cfg Config) tenantWatermark(w http.ResponseWriter, r *http.Request, _ string) {
+	if status, ok := cfg.lookUp(w, r, r.PathValue("id")); ok {
+		rest.JSON(w, http.StatusOK, status)
+	}
+}
+
+// lookUp returns a tenant's status, or answers with the reason why it can't.
+func (cfg Config) lookUp(w http.ResponseWriter, r *http.Request, id string) (Status, bool) {
 	t, err := cfg.find(r.Context(), id)
 	switch {
 	case err != nil:
 		rest.Fail(w, http.StatusServiceUnavailable, "looking up tenant %q: %v", id, err)
+		return Status{}, false
 	case t == nil:
 		cluster := cfg.Tenants.Cluster()
-		answer(w, r, tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions), cfg.Watermarks.Preview)
-	default:
-		answer(w, r, t, cfg.Watermarks.Explain)
+		t = tenant.New(id, cfg.Tenants.Template(), cluster.Seed, cluster.Partitions)
+		return statusOf(r.Context(), t, cfg.Watermarks.Preview), true
 	}
+	return statusOf(r.Context(), t, cfg.Watermarks.Explain), true
 }
 
 func (cfg Config) release(w http.ResponseWriter, r *http.Request, _ string) {
@@ -111,7 +137,7 @@ func (cfg Config) release(w http.ResponseWriter, r *http.Request, _ string) {
 	case t == nil:
 		rest.Fail(w, http.StatusNotFound, "there is no tenant %q", id)
 	default:
-		answer(w, r, t, cfg.Watermarks.Explain)
+		rest.JSON(w, http.StatusOK, statusOf(r.Context(), t, cfg.Watermarks.Explain))
 	}
 }
 
@@ -132,20 +158,20 @@ func (cfg Config) find(ctx context.Context, id string) (*tenant.Tenant, error) {
 // An explainer is Watermarks.Explain or Watermarks.Preview.
 type explainer func(context.Context, *tenant.Tenant) (int64, []heartbeat.Cause)
 
-func answer(w http.ResponseWriter, r *http.Request, t *tenant.Tenant, explain explainer) {
-	mark, causes := explain(r.Context(), t)
+func statusOf(ctx context.Context, t *tenant.Tenant, explain explainer) Status {
+	mark, causes := explain(ctx, t)
 	status := Status{
 		Watermark: seconds(mark), HeldBy: []Cause{}, LatenessSeconds: t.Settings.LatenessSeconds,
 		OverSeriesLimit: t.Settings.OverSeriesLimit, RejectedMetrics: t.Settings.RejectedMetrics,
 	}
 	for _, c := range causes {
 		status.HeldBy = append(status.HeldBy, Cause{
-			Reason: c.Reason, Partition: c.Partition, Detail: c.Detail, Sender: c.Sender,
+			Reason: c.Reason, Partition: c.Partition, Summary: summarize(c), Detail: c.Detail, Sender: c.Sender,
 			Since: seconds(c.Since), HoldsAt: seconds(c.Ceiling),
 			Limit: c.Limit, Series: c.NewSeries.String(), Metrics: c.NewSeries.Metrics(), Remedy: serieslimit.Remedy(t, c.Cause),
 		})
 	}
-	rest.JSON(w, http.StatusOK, status)
+	return status
 }
 
 func seconds(ms int64) float64 { return float64(ms) / 1000 }

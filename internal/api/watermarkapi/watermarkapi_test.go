@@ -2,6 +2,7 @@ package watermarkapi_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/watermarkapi"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -58,6 +60,18 @@ func (f *fake) Preview(context.Context, *tenant.Tenant) (int64, []heartbeat.Caus
 	return 1_798_761_700_000, nil
 }
 
+// Outlooks has the tenants with the longest names furthest behind.
+func (f *fake) Outlooks(_ context.Context, tenants []*tenant.Tenant) (all []watermark.Outlook) {
+	for _, t := range tenants {
+		mark := time.Now().Add(-time.Duration(len(t.ID)) * time.Hour)
+		if slices.Contains(f.released, t.ID) {
+			mark = time.Now().Add(-t.Settings.Lateness())
+		}
+		all = append(all, watermark.Outlook{Tenant: mark.UnixMilli()})
+	}
+	return all
+}
+
 func (f *fake) Release(_ context.Context, t *tenant.Tenant) error {
 	f.released = append(f.released, t.ID)
 	return f.down
@@ -68,13 +82,14 @@ func (f *fake) Delay(t *tenant.Tenant) (time.Duration, heartbeat.Cause) {
 		return time.Second, heartbeat.Cause{}
 	}
 	return 100 * time.Second, heartbeat.Cause{Partition: 3, Cause: watermark.Cause{
-		Reason: watermark.ReasonRefused, Since: 1_798_761_615_500, Detail: "over the limit", Sender: "10.0.0.7", Ceiling: 1_798_761_600_250,
+		Reason: watermark.ReasonRefused, Since: 1_798_761_615_500, Ceiling: 1_798_761_600_250,
+		Detail: "intake 00000000000000a1 (http://10.1.1.1:9400) refused it", Sender: "10.0.0.7", Refusal: "max_series",
 	}}
 }
 
 func (f *fake) call(method, path, id string) *httptest.ResponseRecorder {
 	mux, w := http.NewServeMux(), httptest.NewRecorder()
-	for _, route := range watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f}) {
+	for _, route := range watermarkapi.Routes(watermarkapi.Config{Watermarks: f, Tenants: f, Clock: clock.System()}) {
 		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, id) })
 	}
 	mux.ServeHTTP(w, httptest.NewRequest(method, path, nil))
@@ -86,8 +101,10 @@ const free = `{"watermark": 1798761700, "held_by": [], "lateness_seconds": 15, "
 func TestWatermarkAndRelease(t *testing.T) {
 	f := &fake{unsynced: []*tenant.Tenant{named("acme")}}
 	require.JSONEq(t, `{"watermark": 1798761600.25, "lateness_seconds": 15, "over_series_limit": "retry", "rejected_metrics": [], "held_by": [
-		{"reason": "refused", "partition": 3, "since": 1798761615.5, "detail": "over the limit", "sender": "10.0.0.7", "holds_at": 1798761600.25}
+		{"reason": "refused", "partition": 3, "since": 1798761615.5, "sender": "10.0.0.7", "holds_at": 1798761600.25,
+		"summary": "an agent is over your limit max_series", "detail": "a node refused it"}
 	]}`, f.call("GET", "/api/v1/watermark", "acme").Body.String())
+	require.Contains(t, f.call("GET", "/admin/tenants/acme/watermark", "default").Body.String(), "http://10.1.1.1:9400")
 
 	require.JSONEq(t, free, f.call("POST", "/admin/tenants/acme/release", "default").Body.String())
 	require.Equal(t, []string{"acme"}, f.released)
@@ -104,6 +121,25 @@ func TestClusterInTrouble(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.call("GET", "/api/v1/watermark", "acme").Code, "a known tenant does not need the catalog")
 	require.Equal(t, http.StatusServiceUnavailable, f.call("GET", "/api/v1/watermark", "other").Code)
 	require.Equal(t, http.StatusServiceUnavailable, f.call("POST", "/admin/tenants/acme/release", "default").Code)
+}
+
+func TestHeldTenantsComeInPagesWithTheMostDelayedFirst(t *testing.T) {
+	f := &fake{released: []string{"team-0"}}
+	for i := range 1001 {
+		f.known = append(f.known, named(fmt.Sprint("team-", i)))
+	}
+	page := func(parameters string) (held watermarkapi.Held) {
+		require.NoError(t, json.Unmarshal(f.call("GET", "/admin/held?"+parameters, "default").Body.Bytes(), &held))
+		require.Equal(t, 1000, held.Total)
+		return held
+	}
+	first := page("limit=2").Tenants
+	require.Len(t, first, 2)
+	require.Equal(t, "team-1000", first[0].ID)
+	require.Equal(t, watermark.ReasonRefused, first[0].HeldBy[0].Reason)
+	require.Len(t, page("offset=991").Tenants, 9)
+	require.Empty(t, page("offset=5000").Tenants)
+	require.Equal(t, http.StatusBadRequest, f.call("GET", "/admin/held?offset=-1", "default").Code)
 }
 
 func TestMetricsStayFewWhenAllAreHeld(t *testing.T) {

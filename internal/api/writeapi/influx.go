@@ -37,7 +37,7 @@ func (h handlers) influx2(w http.ResponseWriter, r *http.Request, tenant string)
 	case http.StatusUnsupportedMediaType:
 		code = "unsupported media type"
 	}
-	rest.JSON(w, status, object{"code": code, "message": err.Error()})
+	rest.JSON(w, status, object{"code": code, "message": explain(err)})
 }
 
 func (h handlers) influx1(w http.ResponseWriter, r *http.Request, tenant string) {

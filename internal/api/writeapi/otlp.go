@@ -33,7 +33,7 @@ func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 	}
 	switch written, err := h.accept(r, tenant, decoder, decode.Identity); {
 	case err != nil:
-		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(err.Error(), "?"))
+		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
 	case written.DroppedExemplars > 0:
 		reply.success(w, "every point was stored, but Tidemark does not store exemplars; OTEL_METRICS_EXEMPLAR_FILTER=always_off stops sending them")
 	default:

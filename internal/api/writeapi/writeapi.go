@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
@@ -112,8 +113,11 @@ func sender(r *http.Request) string {
 
 // fail answers in plain text, which senders copy into their logs.
 func fail(w http.ResponseWriter, r *http.Request, err error) {
-	http.Error(w, err.Error(), prepareFailure(w, r, err))
+	http.Error(w, explain(err), prepareFailure(w, r, err))
 }
+
+// explain returns what a sender is told of an error.
+func explain(err error) string { return rpc.Anonymize(err.Error()) }
 
 // prepareFailure does all that an answer with err needs but its body, and returns its status.
 func prepareFailure(w http.ResponseWriter, r *http.Request, err error) (status int) {

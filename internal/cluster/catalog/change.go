@@ -462,8 +462,8 @@ func (s *state) checkRuleMemory(g *RuleGroup, others []*RuleGroup, growth int) e
 			}
 		}
 		if m.Memory > 0 && held > free {
-			return invalid("the rules of tenant %s would take %d bytes once parsed on node %s, which is over the tenant's share of that node's --memory, "+
-				"whatever its max_rule_bytes. Delete groups, shorten their regular expressions and labels, or ask an administrator for more memory", g.Tenant, held, id)
+			return invalid("the rules of tenant %s would take %d bytes once parsed on one node, which is over the tenant's share of that node's --memory, "+
+				"whatever its max_rule_bytes. Delete groups, shorten their regular expressions and labels, or ask an administrator for more memory", g.Tenant, held)
 		}
 	}
 	return nil

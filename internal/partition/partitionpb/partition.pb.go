@@ -315,6 +315,7 @@ type Snapshot struct {
 	Shard []byte `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The latest deletion of each name, sorted by tenant.
 	DeletedTenants []*DeleteTenantEntry `protobuf:"bytes,6,rep,name=deleted_tenants,json=deletedTenants,proto3" json:"deleted_tenants,omitempty"`
+	Dashboards     []byte               `protobuf:"bytes,7,opt,name=dashboards,proto3" json:"dashboards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -391,6 +392,13 @@ func (x *Snapshot) GetDeletedTenants() []*DeleteTenantEntry {
 	return nil
 }
 
+func (x *Snapshot) GetDashboards() []byte {
+	if x != nil {
+		return x.Dashboards
+	}
+	return nil
+}
+
 var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
@@ -415,14 +423,17 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"\xf3\x01\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"\x93\x02\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\fR\x05rules\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\fR\x05shard\x12N\n" +
-	"\x0fdeleted_tenants\x18\x06 \x03(\v2%.tidemark.partition.DeleteTenantEntryR\x0edeletedTenantsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"\x0fdeleted_tenants\x18\x06 \x03(\v2%.tidemark.partition.DeleteTenantEntryR\x0edeletedTenants\x12\x1e\n" +
+	"\n" +
+	"dashboards\x18\a \x01(\fR\n" +
+	"dashboardsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once

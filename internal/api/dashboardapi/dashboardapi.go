@@ -1,0 +1,196 @@
+// Package dashboardapi serves a tenant's saved dashboards over HTTP. Any node answers.
+//
+// A dashboard's ETag is its version. A client that sends it back in If-Match cannot overwrite a change that it has
+// not seen.
+//
+// Invariants:
+//   - A request holds part of its tenant's share of the node's memory before its body is read.
+//   - A tenant's requests are spaced out, because its changes share a log with other tenants' points.
+package dashboardapi
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/partition/dashboard"
+)
+
+const (
+	// requestBytes is the most memory that a request takes: the JSON, its compressed copies and the compressor.
+	requestBytes = 8 * dashboard.MaxJSONBytes
+
+	// These bound a tenant's requests at one node. The burst lets a script load a folder of dashboards.
+	requestsPerSecond = 10
+	requestBurst      = 100
+	// maxLimiters is how many tenants' rates are remembered.
+	maxLimiters = 1024
+)
+
+// Config is what the endpoints need.
+type Config struct {
+	Dashboards *dashboard.Service
+	Memory     *budget.Pool
+	Clock      clock.Clock
+}
+
+type api struct {
+	Config
+	limiters *lru.Cache[string, *rate.Limiter]
+}
+
+// Routes returns the endpoints.
+func Routes(cfg Config) []rest.Route {
+	limiters, _ := lru.New[string, *rate.Limiter](maxLimiters) // The size is valid.
+	a := api{cfg, limiters}
+	return []rest.Route{
+		{Pattern: "GET /api/v1/dashboards", Scope: rest.Read, Serve: a.admit(a.list)},
+		{Pattern: "GET /api/v1/dashboards/{id}", Scope: rest.Read, Serve: a.admit(a.get)},
+		{Pattern: "PUT /api/v1/dashboards/{id}", Scope: rest.Dashboards, Serve: a.admit(a.put)},
+		{Pattern: "DELETE /api/v1/dashboards/{id}", Scope: rest.Dashboards, Serve: a.admit(a.delete)},
+	}
+}
+
+type handler = func(w http.ResponseWriter, r *http.Request, tenant string)
+
+// admit returns a handler that runs serve if the request is within its tenant's bounds.
+func (a api) admit(serve handler) handler {
+	return func(w http.ResponseWriter, r *http.Request, tenant string) {
+		if id := r.PathValue("id"); id != "" {
+			if err := dashboard.CheckID(id); err != nil {
+				rest.Fail(w, http.StatusBadRequest, "%v", err)
+				return
+			}
+		}
+		if !a.limiter(tenant).Allow() {
+			rest.Fail(w, http.StatusServiceUnavailable, "send at most %d requests a second about dashboards", requestsPerSecond)
+			return
+		}
+		holder := budget.Holder{Tenant: tenant}
+		if !a.Memory.Take(holder, requestBytes) {
+			rest.Fail(w, http.StatusServiceUnavailable, "the tenant's share of this node's memory is in use; try again")
+			return
+		}
+		defer a.Memory.Give(holder, requestBytes)
+		serve(w, r, tenant)
+	}
+}
+
+func (a api) limiter(tenant string) *rate.Limiter {
+	fresh := rate.NewLimiter(requestsPerSecond, requestBurst)
+	if known, ok, _ := a.limiters.PeekOrAdd(tenant, fresh); ok {
+		return known
+	}
+	return fresh
+}
+
+// A Summary is one item of the list of dashboards, and the answer to a PUT.
+type Summary struct {
+	ID    string `json:"id"`
+	Title string `json:"title"`
+	// ETag has its quotes, as the header does.
+	ETag string `json:"etag"`
+	// SavedAt is in Unix seconds.
+	SavedAt float64 `json:"saved_at"`
+}
+
+func summarize(d *dashboard.Dashboard) Summary {
+	return Summary{ID: d.Id, Title: d.Title, ETag: `"` + d.Etag + `"`, SavedAt: float64(d.SavedAt) / 1000}
+}
+
+func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
+	all, err := a.Dashboards.Read(r.Context(), tenant, "")
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	summaries := make([]Summary, len(all))
+	for i, d := range all {
+		summaries[i] = summarize(d)
+	}
+	rest.Success(w, summaries)
+}
+
+func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
+	found, err := a.Dashboards.Read(r.Context(), tenant, r.PathValue("id"))
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	if len(found) == 0 {
+		rest.Fail(w, http.StatusNotFound, "this tenant has no dashboard %q", r.PathValue("id"))
+		return
+	}
+	text, err := dashboard.JSON(found[0])
+	if err != nil {
+		rest.Fail(w, http.StatusInternalServerError, "reading the dashboard: %v", err)
+		return
+	}
+	w.Header().Set("ETag", summarize(found[0]).ETag)
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	_, _ = w.Write(text) // Fails only if the client has gone.
+}
+
+func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, dashboard.MaxJSONBytes))
+	if errors.As(err, new(*http.MaxBytesError)) {
+		rest.Fail(w, http.StatusRequestEntityTooLarge, "a dashboard may have %d bytes of JSON at most: split it", dashboard.MaxJSONBytes)
+		return
+	}
+	if err != nil {
+		rest.Fail(w, http.StatusBadRequest, "reading the dashboard: %v", err)
+		return
+	}
+	d, err := dashboard.New(r.PathValue("id"), text, a.Clock.Now())
+	if err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	if err := a.Dashboards.Save(r.Context(), tenant, d, ifMatch(r)); err != nil {
+		fail(w, err)
+		return
+	}
+	w.Header().Set("ETag", summarize(d).ETag)
+	rest.Success(w, summarize(d))
+}
+
+func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
+	if err := a.Dashboards.Delete(r.Context(), tenant, r.PathValue("id"), ifMatch(r)); err != nil {
+		fail(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// ifMatch returns a request's condition, as dashboard.Service.Save takes it.
+func ifMatch(r *http.Request) *string {
+	if r.Header.Get("If-None-Match") == "*" {
+		return new("")
+	}
+	etag := r.Header.Get("If-Match")
+	if etag == "" {
+		return nil
+	}
+	// A proxy that compresses the answer marks its ETag as weak.
+	etag = strings.Trim(strings.TrimPrefix(etag, "W/"), `"`)
+	return new(strings.ToValidUTF8(etag, "?"))
+}
+
+func fail(w http.ResponseWriter, err error) {
+	status := http.StatusServiceUnavailable
+	switch {
+	case errors.Is(err, dashboard.ErrConflict):
+		status = http.StatusPreconditionFailed
+	case errors.Is(err, dashboard.ErrOverLimit):
+		status = http.StatusUnprocessableEntity
+	}
+	rest.Fail(w, status, "%v", err)
+}

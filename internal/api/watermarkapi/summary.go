@@ -1,0 +1,34 @@
+package watermarkapi
+
+import (
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// summarize says what a cause means to a tenant that knows nothing of intakes and partitions.
+func summarize(c heartbeat.Cause) string {
+	switch c.Reason {
+	case watermark.ReasonRefused:
+		if strings.HasPrefix(c.Refusal, "max_") {
+			return "an agent is over your limit " + c.Refusal
+		}
+		return "an agent was turned away, and has yet to retry"
+	case watermark.ReasonInFlight:
+		return "an agent's write is taking long"
+	case watermark.ReasonBacklog:
+		return "an agent is sending old points"
+	case watermark.ReasonIntakeLost, watermark.ReasonRollCall:
+		return "a node that your agents may have used went away"
+	case watermark.ReasonIntakeBehind:
+		return "a node that takes writes is slow or cut off"
+	case watermark.ReasonNoIntake:
+		return "no node is taking writes"
+	case watermark.ReasonLoadBalancer:
+		return "the load balancer was down"
+	case watermark.ReasonPartition:
+		return "part of your data is out of reach"
+	}
+	return c.Reason
+}

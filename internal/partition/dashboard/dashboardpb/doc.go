@@ -1,0 +1,2 @@
+// Package dashboardpb holds the protobuf messages of saved dashboards. It is generated from dashboard.proto.
+package dashboardpb
