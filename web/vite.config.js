@@ -2,7 +2,7 @@
 const node = process.env.TIDEMARK_URL ?? "http://127.0.0.1:9400";
 
 export default {
-  server: { proxy: { "/api": node, "/admin": node } },
+  server: { proxy: { "/api": node, "/admin": node, "/prometheus": node, "/alertmanager": node } },
   build: {
     outDir: "../internal/api/ui/static/built",
     emptyOutDir: true,

@@ -23,6 +23,7 @@ export interface Cause {
   reason: string;
   partition: number;
   since: number;
+  summary: string;
   detail: string;
   sender?: string;
   series?: string;
@@ -75,7 +76,7 @@ function setClock(response: Response) {
 
 /** Like fetch, with the tenant and the token. */
 export async function send(input: RequestInfo, init?: RequestInit) {
-  const headers = new Headers();
+  const headers = new Headers(init?.headers);
   if (tenantID()) headers.set("X-Scope-OrgID", tenantID());
   if (token.get()) headers.set("Authorization", `Bearer ${token.get()}`);
   const response = await fetch(input, { ...init, headers, cache: "no-store" }).catch(() => {
@@ -85,11 +86,23 @@ export async function send(input: RequestInfo, init?: RequestInit) {
   return response;
 }
 
+/** Like send, but an answer that is not a success is thrown as a Failure. */
+export async function request(path: string, init: RequestInit = {}) {
+  const response = await send(path, { signal: AbortSignal.timeout(30_000), ...init });
+  if (response.ok) return response;
+  // Alertmanager's API gives a bare string, and all the others an object.
+  const said = await response.json().catch(() => ({}));
+  const message = typeof said === "string" ? said : (said.error ?? said.message);
+  throw new Failure(response.status, message ?? `${response.status} ${response.statusText}`);
+}
+
+/** For a call's catch: what does not exist is undefined, and any other failure stays one. */
+export function unlessMissing(failure: Failure): undefined {
+  if (failure.status !== 404) throw failure;
+}
+
 /** GETs JSON, or POSTs the form if there is one. */
 export async function call<T>(path: string, signal: AbortSignal, form?: Record<string, string | number>): Promise<T> {
   const body = form && new URLSearchParams(Object.entries(form).map(([k, v]) => [k, `${v}`]));
-  const response = await send(path, { method: form ? "POST" : "GET", body, signal });
-  if (response.ok) return response.json();
-  const said = await response.json().catch(() => ({}));
-  throw new Failure(response.status, said.error ?? `${response.status} ${response.statusText}`);
+  return (await request(path, { method: form ? "POST" : "GET", body, signal })).json();
 }

@@ -25,6 +25,24 @@ export function span(seconds: number) {
   return parts.flatMap((n, i) => (n && i <= first + 1 ? n + "dhms"[i] : [])).join(" ") || "0s";
 }
 
+const unitSeconds: Record<string, number> = {
+  ms: 0.001,
+  s: 1,
+  m: 60,
+  h: 3600,
+  d: 86400,
+  w: 604800,
+  M: 2592000,
+  y: 31536000,
+};
+
+/** The seconds in a duration like "1h30m" or "90". It is 0 for anything else. */
+export function seconds(duration: string) {
+  const text = duration.replaceAll(" ", "");
+  if (!/^(\d+(\.\d+)?|(\d+(ms|[smhdwMy]))+)$/.test(text)) return 0;
+  return [...text.matchAll(/([\d.]+)(\D*)/g)].reduce((sum, [, n, unit]) => sum + +n * (unitSeconds[unit] ?? 1), 0);
+}
+
 /** Local time, like "2027-01-01 14:30:05". */
 export const moment = (t: number) => new Date(t * 1000).toLocaleString("sv");
 
@@ -38,5 +56,8 @@ export const labelName = (name: string) => (/^[a-z_][\w.]*$/i.test(name) ? name 
 
 /** PromQL that selects a metric. */
 export const selector = (name: string) => (/^[a-z_:][\w:.]*$/i.test(name) ? name : `{${JSON.stringify(name)}}`);
+
+/** A regular expression that matches just this text. */
+export const literal = (text: string) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
 
 export const pairs = (labels: Labels) => Object.entries(labels).filter(([name]) => name !== "__name__");

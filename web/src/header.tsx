@@ -12,7 +12,7 @@ export function WatermarkStatus({ live: { value, failure, at } }: { live: Live<W
     <Link
       class="tide"
       to={page("/alerts")}
-      title={cause?.detail ?? "Before the watermark, no more data is known to be on its way."}
+      title={cause?.summary ?? "Before the watermark, no more data is known to be on its way."}
     >
       {failure ? (
         <Status tone="bad">{failure.status ? "Watermark unknown" : "No answer from this node"}</Status>

@@ -13,14 +13,22 @@ export interface Live<T> {
 /**
  * Loads a value whenever key changes, and again every so many seconds unless that is 0.
  * It spares the cluster: one call at a time, fewer if they are slow, and none from a hidden tab.
+ * Each call first waits for wanted, if that is given.
  */
-export function useLive<T>(key: string, every: number, load: (signal: AbortSignal) => Promise<T>): Live<T> {
+export function useLive<T>(
+  key: string,
+  every: number,
+  load: (signal: AbortSignal) => Promise<T>,
+  wanted?: () => Promise<void>,
+): Live<T> {
   const blank = { key, at: 0, took: 0 };
   const [state, setState] = useState<Live<T> & { key: string }>(blank);
   useEffect(() => {
     const ended = new AbortController();
     let timer = 0;
     const tick = async () => {
+      await wanted?.();
+      if (ended.signal.aborted) return;
       const began = performance.now();
       const outcome = await load(AbortSignal.any([ended.signal, AbortSignal.timeout(timeoutFor(every))])).then(
         (value) => ({ value, at: now(), took: (performance.now() - began) / 1000, failure: undefined }),
@@ -48,3 +56,16 @@ export function useLive<T>(key: string, every: number, load: (signal: AbortSigna
 const timeoutFor = (every: number) => (every > 0 && every < 5 ? 10 : 300) * 1000;
 
 export const useGet = <T>(path: string, every: number) => useLive(path, every, (signal) => call<T>(path, signal));
+
+/** Runs the changes that a user asks for, and keeps why the last one failed. */
+export function useAction() {
+  const [state, setState] = useState<{ busy: boolean; failure?: Failure }>({ busy: false });
+  const run = (change: () => Promise<unknown>) => {
+    setState({ busy: true });
+    change().then(
+      () => setState({ busy: false }),
+      (failure: Failure) => setState({ busy: false, failure }),
+    );
+  };
+  return { ...state, run };
+}

@@ -9,34 +9,44 @@ import "./style.css";
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Link, here, page, tenantID } from "./address";
+import { Alerts } from "./alerting/alerts";
+import { Receivers } from "./alerting/receivers";
+import { RuleEditor } from "./alerting/rule";
+import { Silences } from "./alerting/silences";
+import { alertingPages } from "./alerting/tabs";
 import { token, type Failure, type Tenant, type Watermark } from "./api";
+import { Dashboards } from "./dashboards/dashboards";
 import { Explore } from "./explore/explore";
+import { fromPrometheus } from "./explore/prometheus";
 import { sentence } from "./format";
 import { TenantPicker, ThemeSwitch, WatermarkStatus } from "./header";
-import { useGet } from "./live";
+import { useGet, type Live } from "./live";
 import mark from "./mark.svg";
-import { Alerts } from "./pages/alerts";
 import { Cluster } from "./pages/cluster";
 import { TenantPage } from "./pages/tenant";
 import { Empty } from "./parts";
 
 const pages: Record<string, string> = {
   "/": "Explore",
+  "/dashboards": "Dashboards",
   "/alerts": "Alerts",
   "/cluster": "Cluster",
   "/tenant": "Tenant",
 };
 
+/** The item of the navigation that this page belongs to. */
+const section = () =>
+  location.pathname in alertingPages || location.pathname === "/rule" ? "/alerts" : location.pathname;
+
 function App() {
   const [, setAddress] = useState("");
   useEffect(() => addEventListener("popstate", () => setAddress(location.href)), []);
-  document.title = [pages[location.pathname], tenantID(), "Tidemark"].filter(Boolean).join(" · ");
+  document.title = [pages[section()], tenantID(), "Tidemark"].filter(Boolean).join(" · ");
   // Nothing of one tenant's is left on the page when another is picked.
   return <Frame key={tenantID()} />;
 }
 
 function Frame() {
-  const path = location.pathname;
   const watermark = useGet<Watermark>("/api/v1/watermark", 2);
   const tenant = useGet<Tenant>("/api/v1/status/tenant", 5);
   const denial = [401, 403].includes(watermark.failure?.status ?? 0) ? watermark.failure : undefined;
@@ -50,7 +60,7 @@ function Frame() {
           <>
             <nav>
               {Object.entries(pages).map(([to, name]) => (
-                <Link to={page(to)} current={to === path}>
+                <Link to={page(to)} current={to === section()}>
                   {name}
                 </Link>
               ))}
@@ -62,21 +72,30 @@ function Frame() {
         {token.get() && <button onClick={() => token.set("")}>Sign out</button>}
         <ThemeSwitch />
       </header>
-      <main class="stack">
-        {denial ? (
-          <SignIn denial={denial} />
-        ) : path === "/alerts" ? (
-          <Alerts watermark={watermark} />
-        ) : path === "/cluster" ? (
-          <Cluster tenant={tenant.value} />
-        ) : path === "/tenant" ? (
-          <TenantPage live={tenant} watermark={watermark.value} />
-        ) : (
-          <Explore />
-        )}
-      </main>
+      <main class="stack">{denial ? <SignIn denial={denial} /> : <Page watermark={watermark} tenant={tenant} />}</main>
     </>
   );
+}
+
+function Page({ watermark, tenant }: { watermark: Live<Watermark>; tenant: Live<Tenant> }) {
+  switch (location.pathname) {
+    case "/dashboards":
+      return <Dashboards lateness={watermark.value?.lateness_seconds ?? Infinity} />;
+    case "/alerts":
+      return <Alerts watermark={watermark} />;
+    case "/rule":
+      return <RuleEditor />;
+    case "/silences":
+      return <Silences />;
+    case "/receivers":
+      return <Receivers />;
+    case "/cluster":
+      return <Cluster tenant={tenant.value} />;
+    case "/tenant":
+      return <TenantPage live={tenant} watermark={watermark.value} />;
+    default:
+      return <Explore />;
+  }
 }
 
 function SignIn({ denial }: { denial: Failure }) {
@@ -113,4 +132,5 @@ function SignIn({ denial }: { denial: Failure }) {
   );
 }
 
+if (location.pathname === "/graph") history.replaceState(null, "", fromPrometheus());
 render(<App />, document.body);

@@ -8,7 +8,7 @@ import type { Live } from "./live";
 
 export type Tone = "good" | "warn" | "bad" | "quiet";
 
-interface Titled {
+export interface Titled {
   title: ComponentChildren;
   children?: ComponentChildren;
 }
@@ -44,6 +44,7 @@ const headlines: Record<number, string> = {
   400: "Not understood",
   401: "Not allowed",
   403: "Not allowed",
+  404: "Not found",
   422: "Not carried out",
 };
 
@@ -74,7 +75,7 @@ export function Incomplete({ answer }: { answer: Answer<unknown> }) {
     <div class="incomplete" role="alert">
       <strong>Incomplete answer</strong>
       <span>{sentence(why ?? "some data is missing")}.</span>
-      <Link to={page("/cluster", { partition: answer.tidemark.missing_partitions[0] ?? "" })}>See the cluster</Link>
+      <Link to={page("/alerts")}>See why</Link>
     </div>
   );
 }

@@ -5,6 +5,7 @@ import { linter } from "@codemirror/lint";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
 import { LanguageType, PromQLExtension, promQLLanguage } from "@prometheus-io/codemirror-promql";
+import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { send } from "../api";
 
@@ -12,7 +13,7 @@ import { send } from "../api";
  * PromQL with dotted names. The grammar knows none, so it is given the text with underscores for their dots.
  * The tree then fits the real text, from which completion and linting take the names.
  */
-function promQL() {
+function promQL(lint: boolean) {
   const plain = promQLLanguage(LanguageType.PromQL);
   const undot = (text: string) => text.replace(/(?<![\w.])[a-z_][\w:.]*/gi, (name) => name.replaceAll(".", "_"));
   const language = plain.configure({ wrap: (_, input) => plain.parser.startParse(undot(input.read(0, input.length))) });
@@ -23,7 +24,7 @@ function promQL() {
   return [
     language,
     autocompletion({ override: [(context) => helper.getComplete().promQL(context)], icons: false }),
-    linter((view) => (view.state.doc.length ? helper.getLinter().promQL()(view) : [])),
+    linter((view) => (lint && view.state.doc.length ? helper.getLinter().promQL()(view) : [])),
   ];
 }
 
@@ -59,10 +60,24 @@ const look = [
   }),
 ];
 
-export function Editor({ query, run }: { query: string; run: (query: string) => void }) {
+interface Props {
+  query: string;
+  run: (query: string) => void;
+  /** Whether it is a field of a form. It then has no button, and runs whenever the user leaves it. */
+  field?: boolean;
+  /** Whether the query may hold a dashboard's variables, which the linter would take for mistakes. */
+  template?: boolean;
+  /** More buttons. */
+  children?: ComponentChildren;
+}
+
+export function Editor({ query, run, field, template, children }: Props) {
   const host = useRef<HTMLDivElement>(null);
   const view = useRef<EditorView | null>(null);
-  const submit = () => (run(view.current!.state.doc.toString().trim()), true);
+  // The view is made once, and must not go on calling the first render's function.
+  const latest = useRef(run);
+  latest.current = run;
+  const submit = () => (latest.current(view.current!.state.doc.toString().trim()), true);
 
   useLayoutEffect(() => {
     // In a shadow root CodeMirror styles itself without a <style> element, which the policy would refuse.
@@ -71,7 +86,7 @@ export function Editor({ query, run }: { query: string; run: (query: string) => 
       root,
       parent: root,
       extensions: [
-        promQL(),
+        promQL(!template),
         look,
         history(),
         closeBrackets(),
@@ -88,7 +103,7 @@ export function Editor({ query, run }: { query: string; run: (query: string) => 
         ]),
       ],
     });
-    if (!query) view.current.focus();
+    if (!query && !field) view.current.focus();
     return () => view.current!.destroy();
   }, []);
 
@@ -100,10 +115,13 @@ export function Editor({ query, run }: { query: string; run: (query: string) => 
 
   return (
     <div class="query">
-      <div class="editor" ref={host} />
-      <button class="primary" onClick={submit}>
-        Run
-      </button>
+      <div class="editor" ref={host} onFocusOut={field ? submit : undefined} />
+      {children}
+      {!field && (
+        <button class="primary" onClick={submit}>
+          Run
+        </button>
+      )}
     </div>
   );
 }

@@ -4,6 +4,7 @@ import { call, type Tenant } from "../api";
 import { bytes, clock, count, plural, span } from "../format";
 import { useLive } from "../live";
 import { Await, Empty, Panel, Status, type Tone } from "../parts";
+import { HeldTenants } from "./held";
 import "./cluster.css";
 
 interface Node {
@@ -155,6 +156,7 @@ function ClusterMap({ nodes, partitions, tenant }: { nodes: Node[]; partitions: 
         </div>
       </Panel>
       <Nodes nodes={nodes} point={setLeader} />
+      <HeldTenants />
     </>
   );
 }

@@ -1,6 +1,6 @@
-import { useState } from "preact/hooks";
-import { call, type Failure, type Watermark } from "../api";
+import { call, type Watermark } from "../api";
 import { sentence } from "../format";
+import { useAction } from "../live";
 import { Notice } from "../parts";
 
 /** Shows a sender that is stuck on the series limit, and what the tenant rejects, with the buttons that change it. */
@@ -36,18 +36,14 @@ export function SeriesLimit({ watermark }: { watermark?: Watermark }) {
 }
 
 function Change({ verb, metric, label }: { verb: "reject" | "allow"; metric: string; label: string }) {
-  const [failure, setFailure] = useState("");
-  const change = () =>
-    call(`/api/v1/new_series/${verb}`, AbortSignal.timeout(30_000), { metric }).then(
-      () => setFailure(""),
-      (f: Failure) => setFailure(f.message),
-    );
+  const { run, failure } = useAction();
+  const change = () => run(() => call(`/api/v1/new_series/${verb}`, AbortSignal.timeout(30_000), { metric }));
   return (
     <>
       <button class={verb} onClick={change}>
         {label}
       </button>
-      {failure && <span class="bad toned">{sentence(failure)}</span>}
+      {failure && <span class="bad toned">{sentence(failure.message)}</span>}
     </>
   );
 }

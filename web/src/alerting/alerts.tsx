@@ -4,7 +4,9 @@ import type { Answer, Labels, Watermark } from "../api";
 import { clock, count, plural, quantity, sentence, span } from "../format";
 import { useGet, type Live } from "../live";
 import { Await, Empty, Incomplete, Notice, Panel, SeriesName, Status, type Tone } from "../parts";
-import { SeriesLimit } from "./limit";
+import { SeriesLimit } from "../pages/limit";
+import { matchersFor } from "./matchers";
+import { Tabs } from "./tabs";
 import "./alerts.css";
 
 interface Group {
@@ -13,7 +15,6 @@ interface Group {
   interval: number;
   rules: Rule[];
   tidemark: {
-    partition: number;
     evaluated_through: number;
     next_window: number;
     waiting_for: { reason: string; detail: string } | null;
@@ -55,48 +56,54 @@ const awaited: Record<string, string> = {
 
 const groupsAtOnce = 30;
 const alertsAtOnce = 20;
-const causesAtOnce = 4;
 
 export function Alerts({ watermark }: { watermark: Live<Watermark> }) {
   const live = useGet<Answer<{ groups: Group[] }>>("/api/v1/rules", 5);
   return (
-    <Await live={live}>
-      {(answer) => (
-        <>
-          <Incomplete answer={answer} />
-          <SeriesLimit watermark={watermark.value} />
-          <Holds causes={watermark.value?.held_by ?? []} at={watermark.at} />
-          {answer.data.groups.length > 0 ? (
-            <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
-          ) : (
-            <Empty title="This tenant has no rules">
-              <p>Prometheus rule groups work as they are:</p>
-              <pre>{`curl --data-binary @group.yaml -H "X-Scope-OrgID: ${tenantID() || "default"}" \\\n  ${location.origin}/prometheus/config/v1/rules/main`}</pre>
-            </Empty>
-          )}
-        </>
-      )}
-    </Await>
+    <>
+      <Tabs>
+        <Link class="button primary" to={page("/rule")}>
+          New alert
+        </Link>
+      </Tabs>
+      <Await live={live}>
+        {(answer) => (
+          <>
+            <Incomplete answer={answer} />
+            <SeriesLimit watermark={watermark.value} />
+            <Holds causes={watermark.value?.held_by ?? []} at={watermark.at} />
+            {answer.data.groups.length > 0 ? (
+              <Groups groups={answer.data.groups} watermark={watermark.value?.watermark ?? 0} at={live.at} />
+            ) : (
+              <Empty title="This tenant has no rules">
+                <p>Write an alert here, or send Prometheus's rule groups as they are:</p>
+                <pre>{`curl --data-binary @group.yaml -H "X-Scope-OrgID: ${tenantID() || "default"}" \\\n  ${location.origin}/prometheus/config/v1/rules/main`}</pre>
+              </Empty>
+            )}
+          </>
+        )}
+      </Await>
+    </>
   );
 }
 
 function Holds({ causes, at }: { causes: Watermark["held_by"]; at: number }) {
   if (causes.length === 0) return null;
+  // A tenant need not hear of one outage once for each partition and node that it has struck.
+  const kinds = causes.filter((c, i) => causes.findIndex((other) => other.summary === c.summary) === i);
   return (
     <Notice tone="warn" title="The watermark is held.">
       {causes.some((c) => c.reason === "partition_unavailable" || c.reason === "no_intake")
         ? "Rules wait for the missing data, and will then evaluate every window."
         : "Alerts that read the missing data wait for it, and no window is skipped. The others page on time."}
-      {causes.slice(0, causesAtOnce).map(({ reason, since, detail, partition }) => (
+      {kinds.map(({ summary, since, detail }) => (
         <span class="cause">
-          <Link to={page("/cluster", { partition })} title={`See partition ${partition}`}>
-            <code>{reason}</code>
-          </Link>
-          <span>{sentence(detail)}.</span>
+          <span>
+            {sentence(summary)}. <span class="muted">{sentence(detail)}.</span>
+          </span>
           <span class="muted number">{since > 0 && span(at - since)}</span>
         </span>
       ))}
-      {causes.length > causesAtOnce && <span class="muted">and {count(causes.length - causesAtOnce)} more</span>}
     </Notice>
   );
 }
@@ -109,7 +116,7 @@ function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number;
     (!state || stateOf(r) === state) &&
     `${g.file} ${g.name} ${r.name} ${r.query}`.toLowerCase().includes(search.toLowerCase());
   const found = groups
-    .map((g) => ({ ...g, rules: g.rules.filter((r) => wanted(g, r)) }))
+    .map((g) => ({ ...g, rules: g.rules.map((r, index) => ({ ...r, index })).filter((r) => wanted(g, r)) }))
     .filter((g) => g.rules.length > 0)
     .sort((a, b) => urgency(a) - urgency(b));
   return (
@@ -145,11 +152,15 @@ function Groups({ groups, watermark, at }: { groups: Group[]; watermark: number;
               <span class="muted">{g.file} /</span> {g.name}
             </>
           }
-          note={`every ${span(g.interval)} · kept in partition ${g.tidemark.partition}`}
+          note={`every ${span(g.interval)}`}
         >
           <Progress group={g} watermark={watermark} at={at} />
           {g.rules.map((r) => (
-            <RuleRow rule={r} held={!!g.tidemark.waiting_for} />
+            <RuleRow
+              rule={r}
+              held={!!g.tidemark.waiting_for}
+              editor={page("/rule", { namespace: g.file, group: g.name, index: r.index })}
+            />
           ))}
         </Panel>
       ))}
@@ -222,13 +233,16 @@ function Early({ early }: { early: Rule["tidemark"] }) {
   );
 }
 
-function RuleRow({ rule, held }: { rule: Rule; held: boolean }) {
+function RuleRow({ rule, held, editor }: { rule: Rule; held: boolean; editor: string }) {
   const state = stateOf(rule);
   const alerts = rule.alerts ?? [];
   return (
     <div class="rule">
       <Status tone={tones[state]}>{state}</Status>
       <div>
+        <Link class="edit" to={editor}>
+          Edit
+        </Link>
         <b>{rule.name}</b> {!!rule.duration && <span class="muted">for {span(rule.duration)}</span>}
         <Link class="expression" to={page("/", { query: rule.query })} title="Explore this query">
           {rule.query}
@@ -246,7 +260,10 @@ function RuleRow({ rule, held }: { rule: Rule; held: boolean }) {
             <div class="muted number">
               <b class="toned">{quantity(+a.value)}</b>
               <p>
-                {a.state}, active since {clock(Date.parse(a.activeAt) / 1000)}
+                {a.state}, active since {clock(Date.parse(a.activeAt) / 1000)} ·{" "}
+                <Link to={page("/silences", { matchers: matchersFor({ alertname: rule.name, ...labels }) })}>
+                  Silence
+                </Link>
               </p>
             </div>
           </div>

@@ -1,0 +1,148 @@
+import { Link, page } from "../address";
+import { now } from "../api";
+import { clock, count, plural, span } from "../format";
+import { ask, gridOf, maxSteps, type Result, type Series } from "../graph/result";
+import { useLive } from "../live";
+import { Await, Incomplete, Notice, Panel, SeriesName } from "../parts";
+
+const day = 86400;
+const maxSeries = 500;
+const rowsShown = 30;
+
+/** In seconds. */
+export interface Timing {
+  interval: number;
+  pendingFor: number;
+  keepFor: number;
+}
+
+/** An alert's life: active from one window, firing from another if ever, and gone at a third. */
+interface Episode {
+  active: number;
+  firing?: number;
+  end: number;
+}
+
+/** Takes one series through the windows as the ruler would. Those after until have yet to be judged. */
+function episodesOf(series: Series, { start, step }: Result["grid"], until: number, { pendingFor, keepFor }: Timing) {
+  const present = new Set(
+    [...(series.values ?? []), ...(series.histograms ?? [])].map(([t]) => Math.round((t - start) / step)),
+  );
+  const episodes: Episode[] = [];
+  let open: Episode | undefined;
+  let absentSince: number | undefined;
+  for (let i = 0, t = start; t <= until; t = start + ++i * step) {
+    absentSince = present.has(i) ? undefined : (absentSince ?? t);
+    if (absentSince === undefined && !open) episodes.push((open = { active: t, end: until }));
+    if (!open) continue;
+    if (absentSince === undefined) {
+      if (t - open.active >= pendingFor) open.firing ??= t;
+    } else if (open.firing === undefined || t - absentSince >= keepFor) {
+      open.end = t;
+      open = undefined;
+    }
+  }
+  return episodes;
+}
+
+async function backtest(expr: string, timing: Timing, signal: AbortSignal) {
+  const from = now() - day;
+  // It starts early enough for an alert to be firing when the day begins.
+  const range = day + timing.pendingFor;
+  const step = timing.interval * Math.ceil(range / maxSteps / timing.interval);
+  const result = await ask(expr, gridOf(range, 0, step), false, maxSeries, signal);
+  const until = Math.min(result.grid.end, result.answer.tidemark.watermark);
+  const alerts = result.series
+    .map((s) => {
+      const { __name__: _, ...labels } = s.metric;
+      const episodes = episodesOf(s, result.grid, until, timing).filter((e) => e.end > from);
+      const fired = episodes.filter((e) => e.firing !== undefined);
+      return {
+        labels,
+        episodes,
+        fired: fired.length,
+        length: fired.reduce((sum, e) => sum + e.end - Math.max(from, e.firing!), 0),
+      };
+    })
+    .filter((alert) => alert.episodes.length > 0)
+    .sort((a, b) => b.fired - a.fired || b.length - a.length);
+  return { result, from, until, alerts };
+}
+
+/** Shows when an alerting rule would have been pending and firing in the last day. */
+export function Backtest({ expr, timing }: { expr: string; timing: Timing }) {
+  const live = useLive(JSON.stringify([expr, timing]), 0, (signal) => backtest(expr, timing, signal));
+  return (
+    <Await live={live}>
+      {({ result: { answer, cut, grid }, from, until, alerts }) => {
+        const fired = alerts.reduce((sum, a) => sum + a.fired, 0);
+        const sure = answer.tidemark.complete && !cut && until > from;
+        const verdict =
+          fired > 0
+            ? `It would have fired ${plural(fired, "time")} in the last day`
+            : "It would not have fired in the last day";
+        return (
+          <>
+            <Incomplete answer={answer} />
+            {cut && (
+              <Notice tone="warn" title={`Only the first ${maxSeries} series`}>
+                More met the condition, so it may have fired more often.
+              </Notice>
+            )}
+            <Panel
+              title={sure ? verdict : `${verdict}, as far as is known`}
+              note={`judged every ${span(grid.step)}${grid.step > timing.interval ? `, not ${span(timing.interval)}` : ""} · ${
+                until > from ? `up to the watermark, ${clock(until)}` : "the watermark is over a day old, or unknown"
+              }`}
+            >
+              <div class="backtest">
+                {alerts.slice(0, rowsShown).map(({ labels, episodes, fired, length }) => (
+                  <>
+                    <SeriesName labels={labels} />
+                    <Timeline {...{ expr, episodes, from, until }} />
+                    <span class="muted number">
+                      {fired > 0 ? `${count(fired)}× · ${span(length)}` : "only pending"}
+                    </span>
+                  </>
+                ))}
+                <span class="muted">
+                  {alerts.length === 0 && "No series met the condition."}
+                  {alerts.length > rowsShown && `and ${count(alerts.length - rowsShown)} more series`}
+                </span>
+                {alerts.length > 0 && (
+                  <div class="row muted small">
+                    a day ago <span class="spacer" />
+                    <span class="key warn" /> pending <span class="key bad" /> firing <span class="spacer" /> now
+                  </div>
+                )}
+              </div>
+            </Panel>
+          </>
+        );
+      }}
+    </Await>
+  );
+}
+
+function Timeline({ expr, episodes, from, until }: { expr: string; episodes: Episode[]; from: number; until: number }) {
+  const place = (t: number) => Math.max(0, t - from) / day;
+  const between = (a: number, b: number) => ({ left: `${place(a) * 100}%`, width: `${(place(b) - place(a)) * 100}%` });
+  return (
+    <div class="timeline">
+      <span class="hatched" style={between(until, from + day)} />
+      {episodes.map(({ active, firing, end }) => (
+        <Link
+          to={page("/", {
+            query: expr,
+            range: Math.ceil(end - active + 1200),
+            end: Math.round(Math.min(end + 600, from + day)),
+          })}
+          title={`${firing === undefined ? "Pending" : "Firing"} from ${clock(firing ?? active)} for ${span(end - (firing ?? active))}`}
+        >
+          <span class="warn" style={between(active, firing ?? end)} />
+          {firing !== undefined && <span class="bad" style={between(firing, end)} />}
+        </Link>
+      ))}
+    </div>
+  );
+}

@@ -1,0 +1,132 @@
+import { useState } from "preact/hooks";
+import { call, request, unlessMissing } from "../api";
+import { clock } from "../format";
+import { useAction, useLive } from "../live";
+import { Refused } from "../forms";
+import { Await, Notice, Panel, Status } from "../parts";
+import { Tabs } from "./tabs";
+
+const path = "/alertmanager/config";
+
+interface Receiver {
+  name: string;
+  integrations?: { name: string; failingSince?: string; lastNotifyAttemptError?: string; lastNotified?: string }[];
+}
+
+const example = `alertmanager_config: |
+  route:
+    receiver: team
+    group_by: [alertname]
+  receivers:
+    - name: team
+      webhook_configs:
+        - url: https://example.com/hook
+`;
+
+/** It is undefined if the tenant has none. */
+const fetchConfig = async () => (await request(path).catch(unlessMissing))?.text();
+
+export function Receivers() {
+  const [changes, setChanges] = useState(0);
+  const config = useLive(`${changes}`, 0, async () => ({ text: await fetchConfig() }));
+  const { value: receivers = [] } = useLive(`${changes}`, 10, (signal) =>
+    call<Receiver[]>("/alertmanager/api/v2/receivers", signal),
+  );
+  return (
+    <>
+      <Tabs />
+      {receivers.length > 0 && (
+        <Panel title="Receivers">
+          {receivers.map((receiver) => (
+            <Health key={receiver.name} {...receiver} />
+          ))}
+        </Panel>
+      )}
+      <Await live={config}>{({ text }) => <Form saved={text} done={() => setChanges(changes + 1)} />}</Await>
+    </>
+  );
+}
+
+function Health({ name, integrations = [] }: Receiver) {
+  const failing = integrations.some((i) => i.failingSince);
+  const sent = integrations.some((i) => i.lastNotified);
+  const at = (time: string) => clock(Date.parse(time) / 1000);
+  return (
+    <div class="rule receiver">
+      <Status tone={failing ? "bad" : sent ? "good" : "quiet"}>
+        {failing ? "failing" : sent ? "working" : "idle"}
+      </Status>
+      <div>
+        <b>{name}</b>
+        {integrations.length === 0 && <p class="muted">Sends nothing.</p>}
+        {integrations.map((i) => (
+          <p class={i.failingSince ? "bad toned" : "muted"}>
+            {i.name}:{" "}
+            {i.failingSince
+              ? `failing since ${at(i.failingSince)}, with ${i.lastNotifyAttemptError}`
+              : i.lastNotified
+                ? `last sent at ${at(i.lastNotified)}`
+                : "nothing sent lately"}
+          </p>
+        ))}
+      </div>
+    </div>
+  );
+}
+
+function Form({ saved, done }: { saved?: string; done: () => void }) {
+  const [text, setText] = useState(saved ?? example);
+  const { run, busy, failure } = useAction();
+  const change = (init: RequestInit) =>
+    run(async () => {
+      if (
+        (await fetchConfig()) !== saved &&
+        !confirm("Someone else has changed this since you opened it. Replace theirs?")
+      )
+        return;
+      await request(path, init);
+      done();
+    });
+  return (
+    <>
+      {saved === undefined && (
+        <Notice tone="quiet" title="This tenant has no receivers">
+          Its alerts go only to the Alertmanager that an administrator has named, if there is one. Here is an example to
+          start from.
+        </Notice>
+      )}
+      <Panel
+        title="Routes and receivers"
+        note="Alertmanager's format. A secret is shown as <secret>, and is kept if you leave it so."
+      >
+        <textarea
+          class="config"
+          spellcheck={false}
+          wrap="off"
+          aria-label="Configuration"
+          value={text}
+          onInput={(e) => setText(e.currentTarget.value)}
+        />
+      </Panel>
+      <Refused failure={failure} />
+      <div class="row">
+        <button
+          class="primary save"
+          disabled={busy || text === saved}
+          onClick={() => change({ method: "POST", body: text })}
+        >
+          Save
+        </button>
+        {saved !== undefined && (
+          <button
+            onClick={() =>
+              confirm("Delete all routes and receivers? They will get no more pages.") && change({ method: "DELETE" })
+            }
+          >
+            Delete
+          </button>
+        )}
+      </div>
+    </>
+  );
+}

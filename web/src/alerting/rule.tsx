@@ -1,0 +1,150 @@
+import { useState } from "preact/hooks";
+import { Link, go, page, param } from "../address";
+import { Failure, type Labels } from "../api";
+import { Editor } from "../explore/editor";
+import { seconds } from "../format";
+import { useAction, useLive } from "../live";
+import { Input, Refused } from "../forms";
+import { Await } from "../parts";
+import { Backtest } from "./backtest";
+import type { Place, Rule } from "./groups";
+
+/** The YAML library is fetched only by those who edit rules. */
+const groups = () => import("./groups");
+
+const defaultInterval = "1m";
+
+/** Edits the rule that the address names by namespace, group and index, or a new one for its query. */
+export function RuleEditor() {
+  const place = { namespace: param("namespace") || "main", group: param("group") || "alerts" };
+  const index = param("index");
+  const live = useLive(JSON.stringify([place, index]), 0, async () => {
+    if (!index) return {};
+    const { rule } = await (await groups()).loadRule(place, +index);
+    if (!rule) throw new Failure(404, "there is no such rule; it may have been deleted");
+    return { rule };
+  });
+  return <Await live={live}>{({ rule }) => <Form old={rule} initialPlace={place} />}</Await>;
+}
+
+function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
+  const [rule, setRule] = useState(
+    old ?? { alert: "", expr: param("query"), for: "5m", labels: { severity: "page" }, annotations: { summary: "" } },
+  );
+  const [place, setPlace] = useState(initialPlace);
+  const [newInterval, setNewInterval] = useState(defaultInterval);
+  const { value: existing } = useLive(JSON.stringify(place), 0, async () => (await groups()).loadRule(place, 0));
+  const interval = existing?.rule ? existing.interval || defaultInterval : newInterval;
+  const { run, busy, failure } = useAction();
+  const change = (changes: Partial<Rule>) => setRule({ ...rule, ...changes });
+  const recording = rule.record !== undefined;
+  const store = (rule?: Rule) =>
+    run(async () => {
+      await (await groups()).saveRule(place, old, rule, interval);
+      go(page("/alerts"));
+    });
+  const timing = {
+    interval: seconds(interval) || 60,
+    pendingFor: seconds(rule.for ?? ""),
+    keepFor: seconds(rule.keep_firing_for ?? ""),
+  };
+  return (
+    <>
+      <div class="row">
+        <h1>
+          <Link class="muted" to={page("/alerts")}>
+            Rules /
+          </Link>{" "}
+          {old ? (old.alert ?? old.record) : "New alert"}
+          {old && <small>{`${place.namespace} / ${place.group}`}</small>}
+        </h1>
+        <span class="spacer" />
+        {old && <button onClick={() => confirm("Delete this rule?") && store(undefined)}>Delete</button>}
+        <button
+          class="primary save"
+          disabled={busy}
+          onClick={() => store({ ...rule, labels: filled(rule.labels), annotations: filled(rule.annotations) })}
+        >
+          Save
+        </button>
+      </div>
+      <Refused failure={failure} />
+      <Editor field query={rule.expr.trim()} run={(expr) => expr !== rule.expr.trim() && change({ expr })} />
+      <div class="fields">
+        <Input
+          label="Name"
+          value={rule.alert ?? rule.record}
+          set={(name) => change(recording ? { record: name } : { alert: name })}
+        />
+        {!recording && (
+          <>
+            <Input label="For" placeholder="0s" value={rule.for} set={(text) => change({ for: text || undefined })} />
+            <Input
+              label="Keep firing for"
+              placeholder="0s"
+              value={rule.keep_firing_for}
+              set={(text) => change({ keep_firing_for: text || undefined })}
+            />
+          </>
+        )}
+        {!old && (
+          <>
+            <Input
+              label="Namespace"
+              value={place.namespace}
+              set={(name) => setPlace({ ...place, namespace: name || initialPlace.namespace })}
+            />
+            <Input
+              label="Group"
+              value={place.group}
+              set={(name) => setPlace({ ...place, group: name || initialPlace.group })}
+            />
+            {!existing?.rule && (
+              <Input
+                label="The new group runs every"
+                value={newInterval}
+                set={(text) => setNewInterval(text || defaultInterval)}
+              />
+            )}
+          </>
+        )}
+      </div>
+      {!recording && rule.expr && <Backtest expr={rule.expr} timing={timing} />}
+      <div class="pairs">
+        <Pairs what="Label" pairs={rule.labels} set={(labels) => change({ labels })} />
+        {!recording && (
+          <Pairs what="Annotation" pairs={rule.annotations} set={(annotations) => change({ annotations })} />
+        )}
+      </div>
+    </>
+  );
+}
+
+function filled(pairs: Labels = {}) {
+  const kept = Object.entries(pairs).filter(([name, value]) => name && value);
+  return kept.length > 0 ? Object.fromEntries(kept) : undefined;
+}
+
+/** There is always a blank row for one more. Clearing a name removes its row. */
+function Pairs({ what, pairs = {}, set }: { what: string; pairs?: Labels; set: (pairs: Labels) => void }) {
+  const rows = Object.entries({ ...pairs, "": pairs[""] ?? "" });
+  const change = (i: number, row: [string, string]) =>
+    set(Object.fromEntries(rows.with(i, row).filter(([name], j) => name || j === rows.length - 1)));
+  return (
+    <div class="pair-list">
+      <h3>{what}s</h3>
+      {rows.map(([name, value], i) => (
+        <>
+          <Input label={`${what} name`} placeholder="Name" value={name} set={(name) => change(i, [name, value])} />
+          <textarea
+            rows={1}
+            aria-label={`${what} value`}
+            placeholder="Value"
+            value={value}
+            onInput={(e) => change(i, [name, e.currentTarget.value])}
+          />
+        </>
+      ))}
+    </div>
+  );
+}

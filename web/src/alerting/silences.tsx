@@ -1,0 +1,174 @@
+import { useState } from "preact/hooks";
+import { Link, go, here, page, param, params } from "../address";
+import { Failure, call, now, request, type Labels } from "../api";
+import { clock, plural, seconds, span } from "../format";
+import { useAction, useLive } from "../live";
+import { Input, Refused } from "../forms";
+import { Await, Empty, Notice, Panel, SeriesName, Status } from "../parts";
+import { parseMatchers, printMatcher, type Matcher } from "./matchers";
+import { Tabs } from "./tabs";
+
+const api = "/alertmanager/api/v2";
+
+interface Silence {
+  id: string;
+  matchers: Matcher[];
+  startsAt: string;
+  endsAt: string;
+  createdBy: string;
+  comment: string;
+  status: { state: keyof typeof tones };
+}
+
+const tones = { active: "warn", pending: "good", expired: "quiet" } as const;
+const timeOf = (text: string) => Date.parse(text) / 1000;
+const alertsShown = 10;
+
+/** The parameter matchers opens the form, so a page can link to a silence for itself. */
+export function Silences() {
+  const [changes, setChanges] = useState(0);
+  const live = useLive(`${changes}`, 10, (signal) => call<Silence[]>(`${api}/silences`, signal));
+  const { run, failure } = useAction();
+  const expire = ({ id }: Silence) =>
+    run(() => request(`${api}/silence/${id}`, { method: "DELETE" }).then(() => setChanges(changes + 1)));
+  const rank = (s: Silence) => Object.keys(tones).indexOf(s.status.state);
+  return (
+    <>
+      <Tabs>
+        <Link class="button primary" to={here({ matchers: [""] })}>
+          New silence
+        </Link>
+      </Tabs>
+      {params("matchers").length > 0 && <Form key={param("matchers")} done={() => setChanges(changes + 1)} />}
+      <Refused failure={failure} />
+      <Await live={live}>
+        {(silences) =>
+          silences.length === 0 ? (
+            <Empty title="Nothing is silenced">
+              <p>
+                A silence keeps the alerts that match it from reaching your receivers for a while. Their rules go on.
+              </p>
+            </Empty>
+          ) : (
+            <Panel title={plural(silences.length, "silence")}>
+              {silences
+                .toSorted(
+                  (a, b) =>
+                    rank(a) - rank(b) || Math.abs(timeOf(a.endsAt) - live.at) - Math.abs(timeOf(b.endsAt) - live.at),
+                )
+                .map((silence) => (
+                  <SilenceRow key={silence.id} silence={silence} expire={() => expire(silence)} />
+                ))}
+            </Panel>
+          )
+        }
+      </Await>
+    </>
+  );
+}
+
+function SilenceRow({ silence, expire }: { silence: Silence; expire: () => void }) {
+  const { state } = silence.status;
+  const matchers = silence.matchers.map(printMatcher).join(", ");
+  const [start, end] = [silence.startsAt, silence.endsAt].map(timeOf);
+  const when = {
+    active: `ends in ${span(end - now())}`,
+    pending: `starts at ${clock(start)}`,
+    expired: `ended at ${clock(end)}`,
+  };
+  return (
+    <div class="rule silence">
+      <Status tone={tones[state]}>{state}</Status>
+      <div>
+        <code>{matchers}</code>
+        <p class="muted">
+          {silence.comment} · {silence.createdBy} · {when[state]}
+        </p>
+      </div>
+      <div>
+        {state === "expired" ? (
+          <Link class="button" to={here({ matchers })}>
+            Silence again
+          </Link>
+        ) : (
+          <button class="expire" onClick={expire}>
+            End now
+          </button>
+        )}
+      </div>
+    </div>
+  );
+}
+
+function Form({ done }: { done: () => void }) {
+  const [text, setText] = useState(param("matchers"));
+  const [length, setLength] = useState("2h");
+  const [createdBy, setCreatedBy] = useState(localStorage.getItem("author") ?? "");
+  const [comment, setComment] = useState("");
+  const { run, busy, failure } = useAction();
+  const matchers = parseMatchers(text);
+  const create = () =>
+    run(async () => {
+      if (!matchers || !seconds(length) || !createdBy || !comment)
+        throw new Failure(400, "a silence needs matchers, a length like 2h, your name and a reason");
+      const [startsAt, endsAt] = [now(), now() + seconds(length)].map((t) => new Date(t * 1000));
+      const body = JSON.stringify({ matchers, startsAt, endsAt, createdBy, comment });
+      await request(`${api}/silences`, { method: "POST", headers: { "Content-Type": "application/json" }, body });
+      localStorage.setItem("author", createdBy);
+      go(here({ matchers: "" }), "replaceState");
+      done();
+    });
+  return (
+    <section class="panel stack form">
+      <div class="row controls">
+        <Input wide label="Matchers" placeholder='alertname="DiskFull", instance=~"db-.*"' value={text} set={setText} />
+        <Input label="For" value={length} set={setLength} />
+      </div>
+      <div class="row controls">
+        <Input wide label="Reason" value={comment} set={setComment} />
+        <Input label="Your name" value={createdBy} set={setCreatedBy} />
+      </div>
+      {matchers ? (
+        <Affected matchers={matchers} />
+      ) : (
+        text && <p class="bad toned">Write matchers like name="value", with commas between.</p>
+      )}
+      {failure?.status === 412 ? (
+        <Notice tone="bad" title="This tenant has no receivers">
+          So there is nothing to silence here. <Link to={page("/receivers")}>Set them up</Link>, or make the silence in
+          the Alertmanager that gets your alerts.
+        </Notice>
+      ) : (
+        <Refused failure={failure} />
+      )}
+      <div class="row">
+        <button class="primary save" disabled={busy} onClick={create}>
+          Silence
+        </button>
+        <Link class="button" to={here({ matchers: "" })}>
+          Cancel
+        </Link>
+      </div>
+    </section>
+  );
+}
+
+/** The alerts that a silence would cover if it were made now. */
+function Affected({ matchers }: { matchers: Matcher[] }) {
+  const filter = new URLSearchParams(matchers.map((m) => ["filter", printMatcher(m)]));
+  const { value: alerts, failure } = useLive(`${filter}`, 10, (signal) =>
+    call<{ labels: Labels }[]>(`${api}/alerts?${filter}`, signal),
+  );
+  return (
+    <div class="affected">
+      <p class="muted">
+        {alerts ? `It matches ${plural(alerts.length, "firing alert")}.` : (failure?.message ?? "Looking for alerts…")}
+      </p>
+      {alerts?.slice(0, alertsShown).map(({ labels }) => (
+        <div class="alert bad">
+          <SeriesName labels={labels} />
+        </div>
+      ))}
+    </div>
+  );
+}

@@ -1,0 +1,82 @@
+// What a panel shows: the answers to its queries, as named and styled lines.
+
+import type { Labels } from "../api";
+import { seconds } from "../format";
+import type { Line } from "../graph/line";
+import { ask, columnOf, gridOf, remarksOf, stepFor, type Grid, type Result, type Series } from "../graph/result";
+import { formatter } from "../graph/units";
+import { regexOf, type Override, type Panel } from "./model";
+import { inQuery, inText, type Resolved } from "./variables";
+
+/** What all the panels of a page share. */
+export interface View {
+  range: number;
+  end: number;
+  /** The seconds between a series' points, unless the panel says otherwise. */
+  interval: number;
+  /** How far the watermark is behind while nothing holds it. */
+  lateness: number;
+}
+
+export interface Data {
+  grid: Grid;
+  series: Series[];
+  lines: (Line & { query: number })[];
+  /** These two are the worst of the panel's answers. */
+  complete: boolean;
+  watermark: number;
+  cut: boolean;
+  remarks: string[];
+}
+
+export const maxSeries = 500;
+
+export const isOverTime = ({ type }: Panel) => type === "timeseries" || type === "heatmap";
+
+export function fetchResults(panel: Panel, scope: Resolved[], view: View, signal: AbortSignal) {
+  const interval = seconds(inText(panel.interval ?? "", scope)) || view.interval;
+  const grid = gridOf(view.range, view.end, Math.max(stepFor(view.range), Math.ceil(interval)));
+  const queries = (panel.queries ?? []).filter((q) => q.expr);
+  return Promise.all(
+    queries.map((q) =>
+      ask(inQuery(q.expr, scope, grid, interval), grid, !!q.instant && !isOverTime(panel), maxSeries, signal),
+    ),
+  );
+}
+
+const legendOf = (format: string, labels: Labels) =>
+  format.replace(/\{\{\s*(.+?)\s*\}\}/g, (_, name) => labels[name] ?? "");
+
+function lineOf(panel: Panel, query: number, series: Series, grid: Grid, scope: Resolved[]) {
+  const { metric: labels, value } = series;
+  const { legend = "" } = panel.queries!.filter((q) => q.expr)[query] ?? {};
+  const name = legendOf(inText(legend, scope), labels);
+  const applies = (o: Override) => (o.query ?? query) === query && regexOf(o.match ?? "").test(name);
+  const own: Override = Object.assign({}, ...(panel.overrides ?? []).filter(applies));
+  const number = formatter(own.unit ?? panel.unit, panel.decimals);
+  return {
+    name,
+    stacked: panel.stacked,
+    filled: panel.filled,
+    ...own,
+    labels,
+    query,
+    values: value ? [isNaN(+value[1]) ? null : +value[1]] : columnOf(series, grid),
+    format: (v: number) => panel.mappings?.[v] ?? number(v),
+  };
+}
+
+/** There must be at least one result. */
+export function dataOf(panel: Panel, results: Result[], scope: Resolved[]): Data {
+  const [{ grid }] = results;
+  const lines = results.flatMap(({ series }, query) => series.map((s) => lineOf(panel, query, s, grid, scope)));
+  return {
+    grid,
+    series: results.flatMap((r) => r.series),
+    lines: lines.filter((line) => !line.hidden),
+    complete: results.every((r) => r.answer.tidemark.complete),
+    watermark: Math.min(...results.map((r) => r.answer.tidemark.watermark)),
+    cut: results.some((r) => r.cut),
+    remarks: [...new Set(results.flatMap((r) => remarksOf(r.answer)))],
+  };
+}

@@ -1,0 +1,260 @@
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { Editor } from "../explore/editor";
+import { seconds, span } from "../format";
+import { statisticNames, type Statistic } from "../graph/line";
+import { units } from "../graph/units";
+import { Check, Dialog, Input, Select } from "../forms";
+import { Notice, type Tone } from "../parts";
+import { isOverTime, type View } from "./data";
+import { columns, panelTypes, type Dashboard, type Panel, type Query, type Variable } from "./model";
+import { Tile } from "./tile";
+import type { Resolved } from "./variables";
+
+const numberOf = (text: string) => (text === "" || isNaN(+text) ? undefined : +text);
+const within = (text: string, most: number) => Math.min(most, Math.max(1, Math.round(+text) || 1));
+const listed = (values: string[]) => Object.fromEntries(values.map((value) => [value, value]));
+
+export const repeatOptions = (scope: Resolved[]) => ({ "": "Nothing", ...listed(scope.map((r) => r.variable.name)) });
+
+interface PanelProps {
+  panel: Panel;
+  scope: Resolved[];
+  view: View;
+  set: (panel: Panel) => void;
+  close: () => void;
+}
+
+export function PanelForm({ panel, scope, view, set, close }: PanelProps) {
+  const change = (changes: Partial<Panel>) => set({ ...panel, ...changes });
+  const { queries = [] } = panel;
+  const changeQuery = (i: number, changes: Partial<Query>) =>
+    change({ queries: queries.with(i, { ...queries[i], ...changes }) });
+  return (
+    <Dialog title="Panel" close={close}>
+      <div class="tiles">
+        <Tile panel={{ ...panel, width: columns, height: 7 }} scope={scope} view={view} />
+      </div>
+      {queries.map((query, i) => (
+        <div class="row controls">
+          <div class="field wide">
+            <span class="muted small">Query {i + 1}</span>
+            <Editor field template query={query.expr} run={(expr) => expr !== query.expr && changeQuery(i, { expr })} />
+          </div>
+          <Input
+            label="Legend"
+            placeholder="{{instance}}"
+            value={query.legend}
+            set={(legend) => changeQuery(i, { legend })}
+          />
+          {!isOverTime(panel) && (
+            <Check label="Instant" on={query.instant} set={(instant) => changeQuery(i, { instant })} />
+          )}
+          <button class="quiet-button" aria-label="Remove this query" onClick={() => set(withoutQuery(panel, i))}>
+            ×
+          </button>
+        </div>
+      ))}
+      <button class="add" onClick={() => change({ queries: [...queries, { expr: "" }] })}>
+        Add a query
+      </button>
+      <div class="fields">
+        <Input label="Title" value={panel.title} set={(title) => change({ title })} />
+        <Select
+          label="Shown as"
+          value={panel.type}
+          options={panelTypes}
+          set={(type) => change({ type: type as Panel["type"] })}
+        />
+        <Input label="Unit" list="units" value={panel.unit} set={(unit) => change({ unit: unit || undefined })} />
+        <Input label="Decimals" value={panel.decimals} set={(text) => change({ decimals: numberOf(text) })} />
+        <Input label="Least" value={panel.min} set={(text) => change({ min: numberOf(text) })} />
+        <Input label="Most" value={panel.max} set={(text) => change({ max: numberOf(text) })} />
+        <Input
+          label={`Width, of ${columns}`}
+          value={panel.width}
+          set={(text) => change({ width: within(text, columns) })}
+        />
+        <Input label="Height" value={panel.height} set={(text) => change({ height: within(text, 40) })} />
+        <Select
+          label="Repeat for"
+          value={panel.repeat}
+          options={repeatOptions(scope)}
+          set={(repeat) => change({ repeat })}
+        />
+        {panel.type === "timeseries" && <GraphFields panel={panel} change={change} />}
+        {!isOverTime(panel) && <FigureFields panel={panel} change={change} />}
+        <datalist id="units">
+          {Object.keys(units).map((unit) => (
+            <option value={unit} />
+          ))}
+        </datalist>
+      </div>
+      <AsJSON summary="The panel's JSON, with its overrides" value={panel} set={set} />
+    </Dialog>
+  );
+}
+
+/** Overrides name queries by their index, so those of the later queries move up with them. */
+const withoutQuery = (panel: Panel, i: number): Panel => ({
+  ...panel,
+  queries: panel.queries?.toSpliced(i, 1),
+  overrides: panel.overrides
+    ?.filter((o) => o.query !== i)
+    .map((o) => ((o.query ?? 0) > i ? { ...o, query: o.query! - 1 } : o)),
+});
+
+type FieldsProps = { panel: Panel; change: (changes: Partial<Panel>) => void };
+
+function GraphFields({ panel: { stacked, shares, legend }, change }: FieldsProps) {
+  const legends = { none: undefined, names: [], statistics: ["min", "mean", "max", "last"] } satisfies Record<
+    string,
+    Panel["legend"]
+  >;
+  return (
+    <>
+      <Select
+        label="Stacking"
+        value={shares ? "shares" : stacked ? "stacked" : ""}
+        options={{ "": "None", stacked: "Stacked", shares: "Shares of 100%" }}
+        set={(how) => change({ stacked: how !== "", shares: how === "shares" })}
+      />
+      <Select
+        label="Legend shows"
+        value={legend?.length ? "statistics" : legend ? "names" : "none"}
+        options={{ none: "Nothing", names: "Names", statistics: "Statistics" }}
+        set={(kind) => change({ legend: legends[kind as keyof typeof legends] })}
+      />
+    </>
+  );
+}
+
+function FigureFields({ panel: { reduce = "last", thresholds = [] }, change }: FieldsProps) {
+  const threshold = (label: string, tone: Tone) => {
+    const set = (text: string) => {
+      const others = thresholds.filter((t) => t.tone !== tone || t.from === undefined);
+      const all = numberOf(text) === undefined ? others : [...others, { from: +text, tone }];
+      change({ thresholds: all.sort((a, b) => (a.from ?? -Infinity) - (b.from ?? -Infinity)) });
+    };
+    return <Input label={label} value={thresholds.findLast((t) => t.tone === tone)?.from} set={set} />;
+  };
+  return (
+    <>
+      <Select
+        label="Value"
+        value={reduce}
+        options={listed(statisticNames)}
+        set={(name) => change({ reduce: name as Statistic })}
+      />
+      {threshold("Amber from", "warn")}
+      {threshold("Red from", "bad")}
+    </>
+  );
+}
+
+interface SettingsProps {
+  dashboard: Dashboard;
+  set: (dashboard: Dashboard) => void;
+  close: () => void;
+}
+
+export function SettingsForm({ dashboard, set, close }: SettingsProps) {
+  const change = (changes: Partial<Dashboard>) => set({ ...dashboard, ...changes });
+  const { variables = [] } = dashboard;
+  return (
+    <Dialog title="Settings" close={close}>
+      <div class="row controls">
+        <Input
+          wide
+          label="Title"
+          value={dashboard.title}
+          set={(title) => change({ title: title || dashboard.title })}
+        />
+        <Input
+          label="Opens on the last"
+          value={span(dashboard.range ?? 3600)}
+          set={(text) => change({ range: seconds(text) || undefined })}
+        />
+        <Input
+          label="Points arrive every"
+          placeholder="15s"
+          value={dashboard.interval}
+          set={(interval) => change({ interval })}
+        />
+      </div>
+      <h3>Variables</h3>
+      {variables.map((variable, i) => (
+        <div class="row controls">
+          <VariableFields
+            variable={variable}
+            set={(changes) => change({ variables: variables.with(i, { ...variable, ...changes }) })}
+          />
+          <button
+            class="quiet-button"
+            aria-label="Remove this variable"
+            onClick={() => change({ variables: variables.toSpliced(i, 1) })}
+          >
+            ×
+          </button>
+        </div>
+      ))}
+      <button
+        class="add"
+        onClick={() => change({ variables: [...variables, { name: `variable${variables.length + 1}` }] })}
+      >
+        Add a variable
+      </button>
+      <AsJSON summary="The whole dashboard's JSON, to copy or change" value={dashboard} set={set} />
+    </Dialog>
+  );
+}
+
+function VariableFields({ variable, set }: { variable: Variable; set: (changes: Partial<Variable>) => void }) {
+  const setOptions = (text: string) =>
+    set(
+      /^\w+\(/.test(text)
+        ? { query: text, options: undefined }
+        : { query: undefined, options: text ? text.split(/\s*,\s*/) : undefined },
+    );
+  return (
+    <>
+      <Input label="Name" value={variable.name} set={(name) => set({ name: name.replace(/\W/g, "") })} />
+      <Input
+        wide
+        label="Options"
+        placeholder="label_values(up, job), or a list like 1m, 5m"
+        value={variable.query ?? variable.options?.join(", ")}
+        set={setOptions}
+      />
+      <Check label="Several" on={variable.multi} set={(multi) => set({ multi })} />
+      <Check label="All" on={variable.all !== undefined} set={(on) => set({ all: on ? "" : undefined })} />
+    </>
+  );
+}
+
+/** Whatever the fields leave out can be changed here. */
+function AsJSON<T>({ summary, value, set }: { summary: string; value: T; set: (value: T) => void }) {
+  const [mistake, setMistake] = useState("");
+  const area = useRef<HTMLTextAreaElement>(null);
+  useLayoutEffect(() => void (area.current!.value = JSON.stringify(value, null, 2)), [value]);
+  const parse = () => {
+    try {
+      set({ ...JSON.parse(area.current!.value) });
+      setMistake("");
+    } catch (error) {
+      setMistake((error as Error).message);
+    }
+  };
+  return (
+    <>
+      <details>
+        <summary class="muted">{summary}</summary>
+        <textarea ref={area} rows={18} spellcheck={false} aria-label="JSON" onChange={parse} />
+      </details>
+      {mistake && (
+        <Notice tone="bad" title="Not JSON">
+          {mistake}
+        </Notice>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,110 @@
+// What the pages that change things are made of.
+
+import type { ComponentChildren } from "preact";
+import { useLayoutEffect, useRef } from "preact/hooks";
+import type { Failure } from "./api";
+import { sentence } from "./format";
+import { Notice, type Titled } from "./parts";
+import "./forms.css";
+
+/** Says why a change failed, if it did. */
+export const Refused = ({ failure }: { failure?: Failure }) =>
+  failure && (
+    <Notice tone="bad" title="Not done">
+      {sentence(failure.message)}
+    </Notice>
+  );
+
+const Field = ({ label, wide, children }: { label: string; wide?: boolean; children: ComponentChildren }) => (
+  <label class={wide ? "field wide" : "field"}>
+    <span class="muted small">{label}</span>
+    {children}
+  </label>
+);
+
+type InputProps = { label: string; value?: string | number; set: (text: string) => void; wide?: boolean };
+
+/** A line of text, which is handed over once the user leaves it or presses Enter. */
+export function Input({
+  label,
+  value,
+  set,
+  wide,
+  placeholder,
+  list,
+}: InputProps & { placeholder?: string; list?: string }) {
+  // The element keeps what is being typed, whatever is drawn meanwhile.
+  const input = useRef<HTMLInputElement>(null);
+  useLayoutEffect(() => void (input.current!.value = `${value ?? ""}`), [value]);
+  return (
+    <Field label={label} wide={wide}>
+      <input
+        ref={input}
+        name={label}
+        spellcheck={false}
+        onChange={(e) => set(e.currentTarget.value.trim())}
+        type="text"
+        placeholder={placeholder}
+        list={list!}
+      />
+    </Field>
+  );
+}
+
+export const Select = ({
+  label,
+  value,
+  set,
+  options,
+}: InputProps & { options: Record<string, string> | Map<string, string> }) => (
+  <Field label={label}>
+    <select name={label} value={value ?? ""} onChange={(e) => set(e.currentTarget.value)}>
+      {(options instanceof Map ? [...options] : Object.entries(options)).map(([option, name]) => (
+        <option value={option}>{name}</option>
+      ))}
+    </select>
+  </Field>
+);
+
+export const Check = ({ label, on, set }: { label: string; on?: boolean; set: (on: boolean) => void }) => (
+  <label class="check">
+    <input type="checkbox" checked={!!on} onChange={(e) => set(e.currentTarget.checked)} /> {label}
+  </label>
+);
+
+/** A button that opens a list beneath it. A click elsewhere closes it, and so does following one of its links. */
+export function Menu({ title, children }: Titled) {
+  const menu = useRef<HTMLDetailsElement>(null);
+  useLayoutEffect(() => {
+    const close = ({ target }: MouseEvent) => {
+      if (!menu.current!.contains(target as Node) || (target as Element).closest("a")) menu.current!.open = false;
+    };
+    addEventListener("click", close, true);
+    return () => removeEventListener("click", close, true);
+  }, []);
+  return (
+    <details class="menu" ref={menu}>
+      <summary>{title}</summary>
+      <div>{children}</div>
+    </details>
+  );
+}
+
+export function Dialog({ title, close, closing = "Done", children }: Titled & { close: () => void; closing?: string }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  useLayoutEffect(() => dialog.current!.showModal(), []);
+  return (
+    <dialog ref={dialog} onClose={close}>
+      <div class="stack">
+        <div class="row">
+          <h2>{title}</h2>
+          <span class="spacer" />
+          <button class="done" onClick={close}>
+            {closing}
+          </button>
+        </div>
+        {children}
+      </div>
+    </dialog>
+  );
+}
