@@ -40,9 +40,18 @@ func TestADashboardKeepsOneOfManyEditsAndOutlivesItsNodes(t *testing.T) {
 	c.Kill()
 	require.NoError(t, c.Nodes[1].Start())
 	require.NoError(t, c.Nodes[2].Start())
-	eventually(t, func(t *assert.CollectT) { require.Equal(t, kept, call("GET", c.Nodes[1].URL+dashboardPath, "").body) })
+	eventually(t, func(t *assert.CollectT) {
+		a := call("GET", c.Nodes[1].URL+dashboardPath, "")
+		require.Equal(t, kept, a.body)
+		require.Empty(t, a.header.Get("X-Tidemark-Stale"))
+	})
 
 	c.Nodes[2].Kill()
+	eventually(t, func(t *assert.CollectT) {
+		a := call("GET", c.Nodes[1].URL+dashboardPath, "")
+		require.Equal(t, kept, a.body)
+		require.Equal(t, "true", a.header.Get("X-Tidemark-Stale"))
+	})
 	eventually(t, func(t *assert.CollectT) {
 		mark := call("GET", c.Nodes[1].URL+"/api/v1/watermark", "").body
 		require.Contains(t, mark, "2 of its 3 nodes are down")

@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 )
 
@@ -80,6 +81,21 @@ func (b *browser) click(selector string) {
 func (b *browser) press(keys string) {
 	b.t.Helper()
 	b.do(chromedp.KeyEvent(keys))
+}
+
+// fill replaces the text of a field, and leaves the field.
+func (b *browser) fill(selector, text string) {
+	b.t.Helper()
+	b.click(selector)
+	eval[any](b, "document.activeElement.select()")
+	b.do(chromedp.KeyEvent(strings.ReplaceAll(text, "\n", kb.Enter) + kb.Tab))
+}
+
+// choose picks an option of a select element.
+func (b *browser) choose(selector, value string) {
+	b.t.Helper()
+	script := fmt.Sprintf(`(e => (e.value = %q, e.value !== "" && e.dispatchEvent(new Event("change"))))(document.querySelector(%q))`, value, selector)
+	await(b.t, "the option "+value, func() bool { return eval[bool](b, script) })
 }
 
 // eval gives the value of a script, and the zero value between pages.

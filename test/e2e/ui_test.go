@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -47,15 +46,7 @@ func writeLoad(t *testing.T, node string) {
 			encoder.AddPoint(ls, time.Now().Add(-ago).UnixMilli(), load)
 		}
 	}
-	request, err := http.NewRequest("POST", node+"/api/v1/write", bytes.NewReader(encoder.Finish()))
-	require.NoError(t, err)
-	request.Header.Set("Content-Type", "application/x-protobuf")
-	request.Header.Set("Content-Encoding", "snappy")
-	request.Header.Set("X-Tidemark-Backfill", "true")
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	require.Equal(t, 2, response.StatusCode/100)
+	backfill(t, node, encoder.Finish())
 }
 
 func TestThePagesShowATenantAndKeepItsLabelsHarmless(t *testing.T) {
@@ -125,6 +116,9 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 	s.url = s.Nodes[0].URL
 	writeLoad(t, s.url)
 	putRules(t, s.url, shownRules)
+	status, _ := call("PUT", s.url+"/api/v1/dashboards/load",
+		`{"title": "Load", "rows": [{"panels": [{"type": "stat", "width": 6, "height": 3, "queries": [{"expr": "sum(cpu.load)"}]}]}]}`)
+	require.Equal(t, http.StatusOK, status)
 	b := startBrowser(t, s.url)
 	b.open("/alerts")
 	b.sees(".progress", "Evaluated through")
@@ -143,6 +137,11 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 	s.stall(stalled, time.Hour)
 	b.sees("h1", fmt.Sprintf("Partition %d is behind", stalled))
 	b.sees(".map .shown:not(.lag0)", strconv.Itoa(stalled))
+	b.sees(".held", fmt.Sprint("Partition ", stalled))
+	require.Equal(t, []string{"default"}, b.texts(".held > a"))
+
+	b.open("/dashboards", "id", "load")
+	b.sees(".tile.partial .mark", "Incomplete")
 
 	b.open("/", "query", "sum(cpu.load)")
 	b.sees(".incomplete", fmt.Sprintf("Partition %d has no working majority", stalled))
@@ -155,6 +154,8 @@ func TestThePagesShowAStalledPartitionAndADeadNode(t *testing.T) {
 	await(t, "the group to name the stalled partition", func() bool { return slices.ContainsFunc(b.texts(".waiting"), waits.MatchString) })
 	b.sees(".notice", fmt.Sprint("Partition ", stalled))
 	b.sees(".tide", "held")
+	b.sees(".cause", "Part of your data is out of reach")
+	require.NotRegexp(t, "[0-9a-f]{16}", b.texts("main")[0], "a tenant's page names a node")
 
 	b.open("/cluster")
 	s.Nodes[2].Kill()

@@ -28,10 +28,12 @@ export function WatermarkStatus({ live: { value, failure, at } }: { live: Live<W
   );
 }
 
-/** Takes any name. Only an administrator is also offered a list, which is fetched when it is first wanted. */
+/** Takes any name. Only an administrator is also offered a list, of those that begin with what has been typed. */
 export function TenantPicker({ current }: { current: string }) {
   const [wanted, setWanted] = useState(false);
-  const tenants = useLive(`${wanted}`, 0, async (signal) => (wanted ? call<Tenant[]>("/admin/tenants", signal) : []));
+  const [prefix, setPrefix] = useState("");
+  const path = `/admin/tenants?limit=50&prefix=${encodeURIComponent(prefix)}`;
+  const tenants = useLive(`${wanted} ${prefix}`, 0, async (signal) => (wanted ? call<Tenant[]>(path, signal) : []));
   return (
     <label class="picker" onPointerEnter={() => setWanted(true)}>
       <span class="muted">Tenant</span>
@@ -41,6 +43,7 @@ export function TenantPicker({ current }: { current: string }) {
         spellcheck={false}
         autocomplete="off"
         onFocus={() => setWanted(true)}
+        onInput={(e) => setPrefix(e.currentTarget.value.trim())}
         onChange={({ currentTarget: input }) => {
           const tenant = input.value.trim();
           input.value = "";

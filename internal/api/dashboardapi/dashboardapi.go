@@ -105,10 +105,25 @@ func summarize(d *dashboard.Dashboard) Summary {
 	return Summary{ID: d.Id, Title: d.Title, ETag: `"` + d.Etag + `"`, SavedAt: float64(d.SavedAt) / 1000}
 }
 
-func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
-	all, err := a.Dashboards.Read(r.Context(), tenant, "")
-	if err != nil {
+// read returns the dashboards that the path names, or answers with the reason why it can't.
+func (a api) read(w http.ResponseWriter, r *http.Request, tenant string) ([]*dashboard.Dashboard, bool) {
+	found, current, err := a.Dashboards.Read(r.Context(), tenant, r.PathValue("id"))
+	switch {
+	case err != nil:
 		fail(w, err)
+		return nil, false
+	case !current && len(found) == 0:
+		rest.Fail(w, http.StatusServiceUnavailable, "too few of the nodes that keep this tenant's dashboards answer; try again")
+		return nil, false
+	case !current:
+		w.Header().Set("X-Tidemark-Stale", "true")
+	}
+	return found, true
+}
+
+func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
+	all, ok := a.read(w, r, tenant)
+	if !ok {
 		return
 	}
 	summaries := make([]Summary, len(all))
@@ -119,9 +134,8 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 func (a api) get(w http.ResponseWriter, r *http.Request, tenant string) {
-	found, err := a.Dashboards.Read(r.Context(), tenant, r.PathValue("id"))
-	if err != nil {
-		fail(w, err)
+	found, ok := a.read(w, r, tenant)
+	if !ok {
 		return
 	}
 	if len(found) == 0 {

@@ -74,17 +74,26 @@ func NewService(cfg Config) *Service {
 func Partition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
 
 // Read returns the dashboard with an id, if there is one. With an empty id it returns all, without their documents.
-func (s *Service) Read(ctx context.Context, tenantID, id string) ([]*Dashboard, error) {
+//
+// An outage is when dashboards are wanted most. So if the partition has no majority, Read gives what one replica has,
+// and current is false.
+func (s *Service) Read(ctx context.Context, tenantID, id string) (found []*Dashboard, current bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	t, err := s.find(ctx, tenantID)
 	if t == nil {
-		return nil, err
+		return nil, err == nil, err
 	}
 	var response dashboardpb.ReadResponse
 	request := &dashboardpb.ReadRequest{Partition: uint32(Partition(t)), Tenant: t.ID, Id: id}
+	firstAttempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if s.ask(firstAttempt, Partition(t), methodRead, request, &response) == nil {
+		return response.Dashboards, true, nil
+	}
+	request.Stale = true
 	err = s.ask(ctx, Partition(t), methodRead, request, &response)
-	return response.Dashboards, err
+	return response.Dashboards, false, err
 }
 
 // Save stores a dashboard, and creates its tenant if need be. Unless ifMatch is nil, it is the etag that the stored
@@ -157,7 +166,7 @@ func (s *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, requ
 			return proto.Unmarshal(answer, response)
 		}
 		if !clock.Sleep(ctx, hedgeAfter) {
-			return errors.New("most of the nodes that keep this tenant's dashboards do not answer")
+			return errors.New("too few of the nodes that keep this tenant's dashboards answer")
 		}
 	}
 }
@@ -188,8 +197,10 @@ func (s *Service) serveRead(ctx context.Context, _ rpc.NodeID, body []byte) ([]b
 		return nil, err
 	}
 	p := model.Partition(request.Partition)
-	if err := s.cfg.CatchUp(ctx, p); err != nil {
-		return nil, err
+	if !request.Stale {
+		if err := s.cfg.CatchUp(ctx, p); err != nil {
+			return nil, err
+		}
 	}
 	r, ok := s.cfg.Replica(p)
 	if !ok {

@@ -7,7 +7,7 @@
 //   - A Store depends only on its entries. It decides conflicts and limits as it applies them, so of two changes
 //     that were made from the same version, exactly one succeeds.
 //   - Making the same change twice is not a conflict, so a call whose answer was lost can be repeated.
-//   - A read reflects every change that was acknowledged before it began, or fails.
+//   - A read reflects every change that was acknowledged before it began, or says that it may not.
 //
 // docs/formats/dashboards.md describes the encoding.
 package dashboard

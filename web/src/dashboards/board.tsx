@@ -57,6 +57,7 @@ export function Board({ loaded, begun, lateness }: Props) {
           </button>
         )}
       </div>
+      {saved.stale && <Stale />}
       <div class="row controls">
         <Pickers scope={shown.current} />
         <span class="spacer" />
@@ -85,6 +86,12 @@ export function Board({ loaded, begun, lateness }: Props) {
     </>
   );
 }
+
+export const Stale = () => (
+  <Notice tone="warn" title="The latest edits may be missing.">
+    Too few of the nodes that keep this tenant's dashboards answer. Nothing can be saved until they are back.
+  </Notice>
+);
 
 interface EditingProps {
   saved: Versioned;

@@ -1,13 +1,13 @@
 import { useErrorBoundary, useMemo, useState } from "preact/hooks";
 import { Link, go, here, page, param } from "../address";
 import { clock, plural } from "../format";
-import { useAction, useGet, useLive } from "../live";
+import { useAction, useLive } from "../live";
 import { Dialog, Refused } from "../forms";
 import { Await, Empty, Notice, Panel } from "../parts";
-import { Board } from "./board";
+import { Board, Stale } from "./board";
 import { convert, type Imported } from "./import";
 import { newPanel, type Dashboard } from "./model";
-import { load, save, unsaved } from "./store";
+import { list, load, save, unsaved } from "./store";
 import "./dashboards.css";
 
 export function Dashboards({ lateness }: { lateness: number }) {
@@ -44,7 +44,7 @@ function Opened({ id, lateness }: { id: string; lateness: number }) {
 }
 
 function List() {
-  const live = useGet<{ data: { id: string; title: string; saved_at: number }[] }>("/api/v1/dashboards", 30);
+  const live = useLive("list", 30, list);
   const [importing, setImporting] = useState(false);
   return (
     <>
@@ -58,6 +58,7 @@ function List() {
           New dashboard
         </Link>
       </div>
+      {live.value?.stale && <Stale />}
       <Await live={live}>
         {({ data }) =>
           data.length === 0 ? (

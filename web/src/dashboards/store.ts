@@ -6,15 +6,25 @@ export interface Versioned {
   id: string;
   etag: string;
   dashboard: Dashboard;
+  /** Whether it may lack the latest changes, because it was read during an outage. */
+  stale?: boolean;
 }
 
 const path = (id: string) => `/api/v1/dashboards/${encodeURIComponent(id)}`;
 
 const condition = (etag: string): HeadersInit => (etag ? { "If-Match": etag } : { "If-None-Match": "*" });
 
+const isStale = (response: Response) => response.headers.has("X-Tidemark-Stale");
+
 export async function load(id: string, signal?: AbortSignal): Promise<Versioned> {
   const response = await request(path(id), { signal });
-  return { id, etag: response.headers.get("ETag") ?? "", dashboard: await response.json() };
+  return { id, etag: response.headers.get("ETag") ?? "", dashboard: await response.json(), stale: isStale(response) };
+}
+
+export async function list(signal: AbortSignal) {
+  const response = await request("/api/v1/dashboards", { signal });
+  const { data }: { data: { id: string; title: string; saved_at: number }[] } = await response.json();
+  return { data, stale: isStale(response) };
 }
 
 /** Fails with 412 if someone else has saved it meanwhile, unless it is told to overwrite that. */

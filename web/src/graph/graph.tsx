@@ -60,6 +60,18 @@ function range(low: number, high: number, { min, max }: Look, fromZero: boolean)
   return [bottom, max ?? Math.max(high, bottom) + margin];
 }
 
+/** Has as many decimals as it takes to tell the ticks apart. */
+function tickLabels(ticks: number[], unit?: string) {
+  const attempts = [undefined, 3, 4, 5, 6, 8].map((decimals) => ticks.map((v) => formatter(unit, decimals)(v)));
+  return attempts.find((labels) => new Set(labels).size === labels.length) ?? attempts[0];
+}
+
+/** The indexes of a series' values that have no neighbour, and so would not show in a line. */
+function isolated(u: uPlot, series: number) {
+  const values = u.data[series] as (number | null)[];
+  return values.flatMap((v, i) => (v !== null && values[i - 1] == null && values[i + 1] == null ? [i] : []));
+}
+
 const powersOfTwo = Array.from({ length: 70 }, (_, i) => 2 ** (i - 6));
 
 export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: Props) {
@@ -76,7 +88,6 @@ export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: 
   const data = useMemo((): uPlot.AlignedData => [times, ...heights(drawn, times, shares)], [drawn, times, shares]);
 
   const options = () => {
-    const format = formatter(shares ? "percentunit" : look.unit);
     const fromZero = drawn.some((l) => l.stacked || l.filled);
     const mirrored = drawn.some((l) => l.below);
     const bounds = shares ? { min: 0, max: 1 } : { ...look, min: mirrored && look.min === 0 ? undefined : look.min };
@@ -85,7 +96,7 @@ export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: 
         ...axis,
         ...(isBinary(look.unit) && !shares && { incrs: powersOfTwo }),
         ...(look.axisLabel && { label: look.axisLabel, labelFont: axis.font, labelSize: 22 }),
-        values: (_, ticks) => ticks.map((v) => format(v)),
+        values: (_, ticks) => tickLabels(ticks, shares ? "percentunit" : look.unit),
       } satisfies uPlot.Axis,
       scales: { y: { range: (_: uPlot, low: number, high: number) => range(low ?? 0, high ?? 0, bounds, fromZero) } },
       bands: bands(drawn),
@@ -93,6 +104,7 @@ export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: 
         {},
         ...drawn.map(({ colour, stacked, filled, dashed }) => ({
           stroke: colour,
+          points: { show: false, filter: isolated, size: 4, fill: colour },
           width: stacked || drawn.length > 100 ? 1 : 1.5,
           dash: complete ? (dashed ? [14, 6] : []) : [5, 4],
           fill: stacked || filled ? `color-mix(in srgb, ${colour} ${stacked ? 35 : 10}%, transparent)` : undefined,

@@ -18,7 +18,7 @@ export const axis: uPlot.Axis = {
 const timeAxis: uPlot.Axis = {
   ...axis,
   size: 28,
-  space: 110,
+  space: 90,
   values: (_, ticks) => ticks.map((t) => clock(t).replace(/^\d{4}-|(?<=:\d\d):00$/g, "")),
 };
 

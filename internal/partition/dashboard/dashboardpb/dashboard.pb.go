@@ -379,10 +379,12 @@ func (x *ChangeResponse) GetOutcome() Outcome {
 
 // A ReadRequest asks a replica for one dashboard or, with no id, for the list of a tenant's.
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Tenant    string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Whether the replica may answer without first making sure that it has every committed change.
+	Stale         bool `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +438,13 @@ func (x *ReadRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *ReadRequest) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 type ReadResponse struct {
@@ -510,11 +519,12 @@ const file_internal_partition_dashboard_dashboardpb_dashboard_proto_rawDesc = ""
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x122\n" +
 	"\x06change\x18\x02 \x01(\v2\x1a.tidemark.dashboard.ChangeR\x06change\"G\n" +
 	"\x0eChangeResponse\x125\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2\x1b.tidemark.dashboard.OutcomeR\aoutcome\"S\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x1b.tidemark.dashboard.OutcomeR\aoutcome\"i\n" +
 	"\vReadRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"M\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x14\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\"M\n" +
 	"\fReadResponse\x12=\n" +
 	"\n" +
 	"dashboards\x18\x01 \x03(\v2\x1d.tidemark.dashboard.DashboardR\n" +
