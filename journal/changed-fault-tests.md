@@ -401,3 +401,30 @@ Two other tests, which inject no fault, failed at about the same time:
 
 - `TestMemoryAndDiskLevelOff` compared the second day's peak of disk use with the first day's. Since whole blocks expire at once, the daily peaks are now 1.20, 1.37, 1.36, 1.34 and 1.18 MB. It compares the higher of days 3 and 4 with the higher of days 1 and 2, with the same margin.
 - `FuzzParseResources` allows 5 s of processor time for a group. One seed takes 0.7 s, and 7 to 8 s under the race detector, where the bound is now ten times as high.
+
+## A second reader of the endless queries, the bucket's excuse and the scheduler
+
+Its author had written none of these changes.
+
+**As strict, by reading:**
+
+- **The endless queries** (ee7e5c7). The old test could pass only by winning a race with a rightful refusal. The new one keeps its demands, and asks the neighbour later, when both sandboxes are really busy.
+  The culprit no longer fills its share of memory meanwhile, which it did only by accident.
+- **`TestMemoryAndDiskLevelOff`** (a9752a0) allows the same eighth over two days that it allowed over one, so it notices a steady leak of half the size. Memory is compared over three days, where it was one.
+- **`FuzzParseResources`** (a9752a0) has a margin of about seven times for its slowest seed, with the race detector and without. CI runs it only with the detector, so a seed that the detector slows by less than ten times has more room there than it had. The bound on allocations is unchanged.
+- **The bucket's excuse** (be084ca) is the old one with one more condition, so it excuses nothing new. It adds nothing to CI: three blocks of 2 s are less than the 10 s after which a read is suspected. It takes a `--block-duration` of about 10 s to bite.
+- **Of the scheduler's tests,** those of pacing writes have their old loads and bounds. A tenant's 2,048 waiters are the documented limit, and the test still finds the exact bound. The 0.5 s for the reserve is stricter.
+  The pool's test stands in for the two of growth and huge requests, since a request now takes its whole size from a pool that is never exceeded. The tests of taking turns, of a queue that has failed and of background work differ only in ways that nothing promises.
+
+**Weaker, and restored.** The first two failed when they were ported, and the system was mended.
+
+| Old test | What had happened | Now |
+|---|---|---|
+| `TestBackfillLeavesHalfToLiveData` | Only one tenant's backfill was tried. Twenty tenants' took 255 of the 256 MiB of the queue of writes, and the pools of memory had no bound on it either. | All backfill together gets half of each. `TestAllBackfillTogetherLeavesHalfToLiveData` is in both packages. |
+| `TestAShortQueueRefusesOnlyTheHopeless` | Its 120 queries had become one. With the old load, the first timeout made the tenant count as overloaded, and others were then refused after as little as 3 s. | A query that times out behind its tenant's own is no sign of overload. The old load is back. |
+| `TestReleaseNeverWaitsForTheLock` | It had no successor, though it guarded [a bug that stalled every tenant](limits.md#the-lock-that-stopped-the-log). | `TestTheLogNeverWaitsForTheLockOfAQueue`, which fails if the log's loop releases the permits itself. |
+| `TestSmallRequestsAreNoSurge` | It had no successor, though it guarded agents that return after a restart. | `TestSmallRequestsThatTheNodeCanTakeAreNoSurge`: a new, saturated node admits 10,000 small writes a second within a second. The old demand, for 3,000 under way at once whatever the node finishes, is what made overloads collapse. |
+
+**Weaker, and not restored.** `TestAHugeJobRestsFromItsStart` demanded that a job which announces its size is paced at once. A flood now has a burst first, of 100 ms for each core, which [the limits](../docs/limits.md#the-scheduler) state. The tests of floods bound what follows it.
+
+The restored tests and the two changes to the system have had no second reader.

@@ -93,3 +93,5 @@ Memory never makes a write wait now, so a tenant that is over its share of a poo
 | `query/budget/admission_test.go`, `budget_test.go` | `queue_test.go` and `turn_test.go`. A full node makes queries wait 5 s, where it refused them at once. A short queue refuses at 20 s, not 21. |
 | `query/budget/cores_test.go` | `turn_test.go`. One pressure stands for three ways of being busy, and a flood has a second to use up its burst. `TestAHugeJobRestsFromItsStart` has no successor, since work to come no longer counts. |
 | `TestARuleWaitsForTheReserveBehindFewOfAnotherTenants` | It demands 0.5 s, where it had 1.5. |
+
+A second reader [restored four of these](changed-fault-tests.md#a-second-reader-of-the-endless-queries-the-buckets-excuse-and-the-scheduler), of which the scheduler failed two.
