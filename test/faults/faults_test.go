@@ -39,6 +39,7 @@ func mixes() []verify.Config {
 		{Seed: 9, BlockDuration: 2 * time.Second, Faults: kinds(fault.Kill, fault.KillAll, fault.Wipe, fault.BitRot, fault.Isolate, fault.SlowReads)},
 		{Seed: 10, BlockDuration: 2 * time.Second, Bucket: true,
 			Faults: kinds(fault.Kill, fault.Wipe, fault.Pause, fault.BucketDown, fault.BucketSlow, fault.BucketDamaged)},
+		{Seed: 11, BlockDuration: 2 * time.Second, Delete: true, Faults: kinds(fault.Kill, fault.KillAll, fault.OldDisk, fault.Deaf, fault.Reshard)},
 	}
 }
 

@@ -131,7 +131,7 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 func incomplete(c *query.Coverage) string {
 	const named = 32
 	if len(c.Missing) == 0 {
-		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing"
+		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing or out of date"
 	}
 	list := strings.Trim(strings.ReplaceAll(fmt.Sprint(c.Missing[:min(len(c.Missing), named)]), " ", ", "), "[]")
 	if len(c.Missing) > named {
@@ -145,9 +145,9 @@ func incomplete(c *query.Coverage) string {
 		lack += ", or " + unreadable
 	}
 	if len(c.Missing) == 1 {
-		return "incomplete: partition " + list + " has " + lack + "; its points may be missing"
+		return "incomplete: partition " + list + " has " + lack + "; its points may be missing or out of date"
 	}
-	return "incomplete: partitions " + list + " have " + lack + "; their points may be missing"
+	return "incomplete: partitions " + list + " have " + lack + "; their points may be missing or out of date"
 }
 
 func (a api) buildInfo(q *request) (*response, error) {

@@ -67,13 +67,8 @@ func (c *Checker) noteDelivery(b record.Batch, change func(*delivery)) {
 	}
 }
 
-// undeleted is the check that breaks if an answer holds a point that is gone.
-func undeleted(r *record.Read) Check {
-	if r.Complete {
-		return DeletedPoint
-	}
-	return DeletedInMarked
-}
+// mayShowDeleted reports whether an answer has said that it may come from a replica that knows nothing of a deletion.
+func mayShowDeleted(r *record.Read) bool { return !r.Complete && r.OutOfDate && !r.Strict }
 
 // fate says what an answer may hold of a metric at one scrape.
 func (c *Checker) fate(r *record.Read, host, metric, scrape int) fate {

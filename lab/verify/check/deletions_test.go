@@ -54,6 +54,15 @@ func wrongDeletions() []forgery {
 			}
 		}
 	}
+	marked := func(outOfDate bool) func(*story) {
+		return func(s *story) {
+			r, d := s.askOfDeletable()
+			s.delete(before, d, 204)
+			r.Complete = false
+			r.Warned = true
+			r.OutOfDate = outOfDate
+		}
+	}
 	counted := func(lacking int) func(*story) {
 		return func(s *story) {
 			r, d := s.askOfDeletable()
@@ -65,12 +74,8 @@ func wrongDeletions() []forgery {
 	return []forgery{
 		{"a deleted point is gone", deleted(before, []int{204}, 2), nil},
 		{"a deleted point comes", deleted(before, []int{204}), breaks(check.DeletedPoint)},
-		{"it comes in a marked answer", func(s *story) {
-			r, d := s.askOfDeletable()
-			s.delete(before, d, 204)
-			r.Complete = false
-			r.Warned = true
-		}, breaks(check.DeletedInMarked)},
+		{"it comes in an answer that may be out of date", marked(true), nil},
+		{"it comes in an answer that only may lack points", marked(false), breaks(check.DeletedPoint)},
 		{"it comes after a second try", deleted(before, []int{503, 204}), breaks(check.DeletedPoint)},
 		{"its neighbour is gone too", deleted(before, []int{204}, 3, 2), breaks(check.ShortAnswer)},
 		{"a refused deletion may have been done", deleted(before, []int{503}, 2), nil},

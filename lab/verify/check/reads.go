@@ -182,8 +182,8 @@ func (c *Checker) judgeSeries(r *record.Read, host, slot int, points map[int64]f
 		}
 		delete(points, t)
 		c.report.PointsChecked++
-		if fate == gone {
-			c.broke(undeleted(r), "%s came after its deletion; %s", c.point(host, slot, s), c.asked(r))
+		if fate == gone && !mayShowDeleted(r) {
+			c.broke(DeletedPoint, "%s came after its deletion; %s", c.point(host, slot, s), c.asked(r))
 		}
 		if want := c.w.Value(host, slot, s); v != want {
 			c.broke(WrongValue, "%s is %v, not %v; %s", c.point(host, slot, s), v, want, c.asked(r))
@@ -234,8 +234,8 @@ func (c *Checker) judgeTotals(r *record.Read, got map[seriesKey]map[int64]float6
 				complain(EarlyWatermark, "acknowledged or behind the watermark "+c.stamp(max(r.Watermark, r.TenantWatermark)), b.behindWatermark)
 			case v > b.sent+rounding:
 				complain(Duplicate, "sent in all", b.sent)
-			case v > b.undeleted+rounding:
-				complain(undeleted(r), "sent and not deleted", b.undeleted)
+			case v > b.undeleted+rounding && !mayShowDeleted(r):
+				complain(DeletedPoint, "sent and not deleted", b.undeleted)
 			}
 		}
 		if len(points) > 0 {

@@ -24,7 +24,6 @@ const (
 	PhantomPoint     Check = "phantom-point"
 	LostFromBackup   Check = "lost-from-backup"
 	DeletedPoint     Check = "deleted-point"
-	DeletedInMarked  Check = "deleted-in-marked"
 
 	ShortAnswer Check = "short-answer"
 	OutOfOrder  Check = "out-of-order"
@@ -58,7 +57,7 @@ type Promise struct {
 // Promises lists them in the order of docs/guarantees.md.
 func Promises() []Promise {
 	return []Promise{
-		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup, DeletedPoint, DeletedInMarked}},
+		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup, DeletedPoint}},
 		{"An answer is in order, and whole or marked", []Check{ShortAnswer, OutOfOrder, Unmarked, NotVisible}},
 		{"Late data never pages; a real page is never missed", []Check{EarlyWatermark, WrongWindow, FalsePage, FalseResolution,
 			DoublePage, MissedPage, StuckAlert, LostState, AlertsStalled, SilentDelay, LatePage}},

@@ -123,6 +123,7 @@ func answer(w *world.World, q world.Question, r *reply) record.Answer {
 		Complete:  r.Tidemark.Complete,
 		Watermark: millis(r.Tidemark.Watermark),
 		Warned:    slices.ContainsFunc(r.Warnings, func(s string) bool { return strings.HasPrefix(s, "incomplete:") }),
+		OutOfDate: slices.ContainsFunc(r.Warnings, func(s string) bool { return strings.Contains(s, "out of date") }),
 	}
 	for _, result := range r.Data.Result {
 		s, known := identify(w, q, result.Metric)

@@ -109,6 +109,7 @@ type Read struct {
 type Answer struct {
 	Complete  bool
 	Warned    bool     `json:",omitempty"` // a warning starts with "incomplete:"
+	OutOfDate bool     `json:",omitempty"` // a warning says that points may be so
 	Watermark int64    // of the series that the question selects
 	Series    []Series `json:",omitempty"`
 }
