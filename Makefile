@@ -23,6 +23,7 @@ test: build raced
 test-e2e: tools raced
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -timeout 30m ./test/e2e
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -run InS3 ./test/cluster
+	cd tools && go test -count=1 ./chart
 
 ## test-sim: the log, and the way from agent to page, under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500

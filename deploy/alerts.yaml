@@ -121,3 +121,13 @@ groups:
         expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_raft_damaged_replicas > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found a damaged file."}
+
+      - alert: TidemarkCertificateExpiring
+        expr: (tidemark_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
+
+      - alert: TidemarkTokensExpiring
+        expr: max by (job) (tidemark_tokens_expiring) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} tokens expire within a week."}

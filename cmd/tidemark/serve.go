@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -50,6 +53,9 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", level)
 			}
 			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: threshold}))
+			hangups := make(chan os.Signal, 1)
+			signal.Notify(hangups, syscall.SIGHUP)
+			cfg.Hangups = hangups
 			return server.Run(cmd.Context(), cfg)
 		},
 	}
@@ -80,6 +86,8 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 	f.StringVar(&cfg.TLSKey, "tls-key", "", "the PEM `file` with the key of --tls-cert")
 	f.StringVar(&cfg.ClusterSecret, "cluster-secret", "",
 		"a `secret` shared by all nodes, with which they authenticate each other and encrypt")
+	f.StringVar(&cfg.ClusterSecretFile, "cluster-secret-file", "",
+		"a `file` of such secrets, which may change while the node runs; it uses the first, and accepts any")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without credentials")
 	f.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	return cmd

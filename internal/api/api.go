@@ -8,6 +8,7 @@ package api
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -22,16 +23,16 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
-// Handler serves the routes to callers whom the authorizer allows. Routes under /api/v1 are also served under
-// /prometheus.
-func Handler(routes []rest.Route, authorizer *access.Authorizer) http.Handler {
+// Handler serves the routes to callers whom the authorizer allows, and logs who changes what. Routes under /api/v1
+// are also served under /prometheus.
+func Handler(routes []rest.Route, authorizer *access.Authorizer, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	// Below this size, compression costs more time than it saves.
 	compress, _ := gzhttp.NewWrapper(gzhttp.MinSize(4096), gzhttp.CompressionLevel(1)) // The options are valid.
 	// Without this, any web page could make a browser change a cluster that has no credentials.
 	sameSite := http.NewCrossOriginProtection()
 	for _, route := range withIndex(routes) {
-		var handler http.Handler = authorize(route, authorizer)
+		var handler http.Handler = authorize(route, authorizer, logger)
 		if route.Scope != rest.Write {
 			handler = compress(handler)
 		}
@@ -57,21 +58,25 @@ func withIndex(routes []rest.Route) []rest.Route {
 	return routes
 }
 
-func authorize(route rest.Route, authorizer *access.Authorizer) http.HandlerFunc {
+func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Logger) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if route.Scope != rest.Write {
 			conntrack.MarkSeen(r.Context())
 		}
-		tenant, denial := authorizer.Authorize(r, route.Scope)
-		if denial == nil {
-			attributeConnection(w, r, route.Scope, tenant)
-			route.Serve(w, r, tenant)
+		caller, denial := authorizer.Authorize(r, route.Scope)
+		if denial != nil {
+			if denial.Status == http.StatusUnauthorized {
+				w.Header().Set("WWW-Authenticate", `Bearer realm="tidemark"`)
+			}
+			rest.Fail(w, denial.Status, "%s", denial.Reason)
 			return
 		}
-		if denial.Status == http.StatusUnauthorized {
-			w.Header().Set("WWW-Authenticate", `Bearer realm="tidemark"`)
+		attributeConnection(w, r, route.Scope, caller.Tenant)
+		if mayChange(route, r) {
+			serveAudited(w, r, route, caller, logger)
+		} else {
+			route.Serve(w, r, caller.Tenant)
 		}
-		rest.Fail(w, denial.Status, "%s", denial.Reason)
 	}
 }
 
@@ -82,7 +87,7 @@ func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scop
 	const administrators = "/admin"
 	switch scope {
 	case rest.Public:
-	case rest.Admin:
+	case rest.Admin, rest.Metrics:
 		conntrack.Identify(w, r, administrators)
 	case rest.Read:
 		conntrack.ChargeBody(r.Context())
@@ -94,15 +99,15 @@ func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scop
 
 // Diagnostics returns the routes for a node's own metrics and profiles.
 func Diagnostics(metrics prometheus.Gatherer) []rest.Route {
-	route := func(pattern string, h http.HandlerFunc) rest.Route {
+	route := func(pattern string, scope rest.Scope, h http.HandlerFunc) rest.Route {
 		serve := func(w http.ResponseWriter, r *http.Request, _ string) { h(w, r) }
-		return rest.Route{Pattern: pattern, Scope: rest.Admin, Serve: serve}
+		return rest.Route{Pattern: pattern, Scope: scope, Serve: serve}
 	}
 	return []rest.Route{
-		route("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP),
-		route("GET /debug/pprof/", pprof.Index),
-		route("GET /debug/pprof/profile", pprof.Profile),
-		route("GET /debug/pprof/trace", pprof.Trace),
+		route("GET /metrics", rest.Metrics, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP),
+		route("GET /debug/pprof/", rest.Admin, pprof.Index),
+		route("GET /debug/pprof/profile", rest.Admin, pprof.Profile),
+		route("GET /debug/pprof/trace", rest.Admin, pprof.Trace),
 	}
 }
 

@@ -145,6 +145,12 @@ func get[Answer any](c *invocation, path string) (Answer, error) {
 	return call[Answer](c, http.MethodGet, path, nil)
 }
 
+func getAll[Item any](c *invocation, path string) ([]Item, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
+	defer cancel()
+	return client.GetAll[Item](ctx, c.cluster, path)
+}
+
 // show prints v with --json, and otherwise what forPeople writes.
 func (c *invocation) show(v any, forPeople func(t table)) error {
 	if c.json {

@@ -48,6 +48,7 @@ func tenantCommand(c *invocation) *cobra.Command {
 		action("list", "List the tenants, the largest first", 0, 0, list),
 		action("show [TENANT]", "Show usage, settings, and the metrics and labels with the most series and the most new ones",
 			0, 1, show),
+		action("usage", "Show what each tenant has used since it was created", 0, 0, c.listUsage),
 		set,
 		deleteTenantCommand(c),
 		action("reject [METRIC]", "Answer 400 to a metric's new series, or to all beyond max_series, so that their senders move on; those series are lost",
@@ -100,7 +101,7 @@ func (c *invocation) listTenants() error {
 	if err := c.refuseTenantFlag("the list is of all tenants, and tidemark tenant show is for one"); err != nil {
 		return err
 	}
-	tenants, err := get[[]adminapi.Tenant](c, "/admin/tenants")
+	tenants, err := getAll[adminapi.Tenant](c, "/admin/tenants")
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,8 @@ func tokenCommand(c *invocation) *cobra.Command {
 		return c.createToken(grant)
 	})
 	create.Example = "  tidemark token create --tenant team-a --scopes write --name agents"
-	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards and delete, with --tenant; or admin")
+	create.Flags().StringSliceVar(&grant.Scopes, "scopes", nil, "some of write, read, rules, dashboards and delete, with --tenant; or metrics, or admin")
+	create.Flags().Var(&grant.ExpiresIn, "expires-in", "how long it is valid, such as 90d (default: for ever)")
 	create.Flags().StringVar(&grant.Name, "name", "", "what it is for")
 
 	cmd := action("token", "Create, list and revoke tokens", 0, 0, c.listTokens)
@@ -43,8 +44,10 @@ func (c *invocation) createToken(grant access.Grant) error {
 
 // tokens returns all tokens, or with --tenant those of that tenant.
 func (c *invocation) tokens() ([]catalog.Token, error) {
-	tokens, err := get[[]catalog.Token](c, "/admin/tokens")
-	return slices.DeleteFunc(tokens, func(t catalog.Token) bool { return c.tenantFlag && t.Tenant != c.cluster.Tenant }), err
+	if c.tenantFlag {
+		return getAll[catalog.Token](c, "/admin/tokens?tenant="+url.QueryEscape(c.cluster.Tenant))
+	}
+	return getAll[catalog.Token](c, "/admin/tokens")
 }
 
 func (c *invocation) listTokens([]string) error {
@@ -53,9 +56,13 @@ func (c *invocation) listTokens([]string) error {
 		return err
 	}
 	return c.show(tokens, func(t table) {
-		t.row("ID", "NAME", "TENANT", "SCOPES", "CREATED")
+		t.row("ID", "NAME", "TENANT", "SCOPES", "CREATED", "EXPIRES")
 		for _, x := range tokens {
-			t.row(x.ID, x.Name, x.Tenant, strings.Join(x.Scopes, ","), time.UnixMilli(x.CreatedAt).Format(time.DateTime))
+			expires := "never"
+			if x.ExpiresAt != 0 {
+				expires = time.UnixMilli(x.ExpiresAt).Format(time.DateTime)
+			}
+			t.row(x.ID, x.Name, x.Tenant, strings.Join(x.Scopes, ","), time.UnixMilli(x.CreatedAt).Format(time.DateTime), expires)
 		}
 	})
 }

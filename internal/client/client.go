@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // Cluster is any node of a cluster, and who is calling it. Only URL is needed.
@@ -42,6 +43,14 @@ func StatusOf(err error) int {
 
 // Open sends a request with alternating header names and values, and returns the body of the answer.
 func (c Cluster) Open(ctx context.Context, method, path string, body []byte, headers ...string) (io.ReadCloser, error) {
+	resp, err := c.do(ctx, method, path, body, headers)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+func (c Cluster) do(ctx context.Context, method, path string, body []byte, headers []string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -60,7 +69,7 @@ func (c Cluster) Open(ctx context.Context, method, path string, body []byte, hea
 		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)
 	}
 	if resp.StatusCode/100 == 2 {
-		return resp.Body, nil
+		return resp, nil
 	}
 	defer resp.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
@@ -101,4 +110,24 @@ func (c Cluster) Call(ctx context.Context, method, path string, request, answer 
 // Get is Call for a GET.
 func (c Cluster) Get(ctx context.Context, path string, answer any) error {
 	return c.Call(ctx, http.MethodGet, path, nil, answer)
+}
+
+// GetAll returns the items of a list, following each page's Link header to the next.
+func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
+	all := []T{}
+	for path != "" {
+		resp, err := c.do(ctx, http.MethodGet, path, nil, nil)
+		if err != nil {
+			return nil, err
+		}
+		var page []T
+		err = json.NewDecoder(resp.Body).Decode(&page)
+		_ = resp.Body.Close()
+		if err != nil {
+			return nil, fmt.Errorf("%s does not answer as Tidemark does: %w", c.URL, err)
+		}
+		all = append(all, page...)
+		path, _, _ = strings.Cut(strings.TrimPrefix(resp.Header.Get("Link"), "<"), ">")
+	}
+	return all, nil
 }

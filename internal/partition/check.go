@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -38,6 +39,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.ForgetEntry))
 	case kindMetadata:
 		err = metadata.CheckEntry(in.Rest())
+	case kindUsage:
+		err = usage.CheckEntry(in.Rest())
 	case kindCut:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.CutEntry))
 	case kindBlocks:

@@ -57,6 +57,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 	if e.CatalogVersion > r.deletedTenants[e.Tenant] {
 		r.deletedTenants[e.Tenant] = e.CatalogVersion
 		r.shard.DeleteTenant(e.Tenant)
+		r.usage.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
 		r.metadata.DeleteTenant(e.Tenant)
 		r.dashboards.DeleteTenant(e.Tenant)

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -37,6 +38,7 @@ const (
 	kindDeleteSeries
 	kindDeleteTenant
 	kindDashboard
+	kindUsage
 )
 
 // Replica is one node's copy of a partition.
@@ -48,6 +50,7 @@ type Replica struct {
 	rules     *rulestate.State
 	fences    fences
 	metadata  metadata.Store
+	usage     usage.Store
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
 	// deleting holds a token while a deletion of series is being proposed.
@@ -82,6 +85,9 @@ func (r *Replica) Rules() *rulestate.State { return r.rules }
 // Metadata returns the metric metadata of the tenants whose first partition this is. Callers must only read it.
 func (r *Replica) Metadata() *metadata.Store { return &r.metadata }
 
+// Usage returns the usage totals of the tenants whose first partition this is. Callers must only read it.
+func (r *Replica) Usage() *usage.Store { return &r.usage }
+
 // Status reports on the partition's log. It is zero if the host does not run it.
 func (r *Replica) Status() multiraft.Status {
 	host := r.set.host.Load()
@@ -115,6 +121,12 @@ func (r *Replica) ProposeForget(before int64, done func(result any, err error)) 
 // ProposeMetadata proposes an entry for metadata.Store.Apply, and waits until it is applied.
 func (r *Replica) ProposeMetadata(ctx context.Context, entry []byte) error {
 	_, err := r.proposeAndWait(ctx, append(newEntry(kindMetadata, len(entry)), entry...))
+	return err
+}
+
+// ProposeUsage proposes an entry for usage.Store.Apply, and waits until it is applied.
+func (r *Replica) ProposeUsage(ctx context.Context, entry []byte) error {
+	_, err := r.proposeAndWait(ctx, append(newEntry(kindUsage, len(entry)), entry...))
 	return err
 }
 
@@ -176,6 +188,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyForget(in.Rest())
 	case kindMetadata:
 		err = r.metadata.Apply(in.Rest())
+	case kindUsage:
+		err = r.usage.Apply(in.Rest(), r.deletedTenants)
 	case kindCut:
 		err = r.applyCut(in.Rest())
 	case kindBlocks:
@@ -210,6 +224,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 	snapshot := &partitionpb.Snapshot{
 		Fences:         r.fences.snapshot(),
 		Watermark:      r.watermark.Snapshot(),
+		Usage:          r.usage.Snapshot(),
 		Rules:          r.rules.Snapshot(),
 		Metadata:       r.metadata.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
@@ -265,6 +280,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.fences.restore(snapshot.Fences)
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
+	}
+	if err := r.usage.Restore(snapshot.Usage); err != nil {
+		return nil, err
 	}
 	r.watermark, err = watermark.Restore(snapshot.Watermark)
 	if err != nil {

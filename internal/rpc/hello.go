@@ -76,8 +76,8 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	if n.tls != nil {
-		conn = tls.Client(conn, n.tls)
+	if n.cfg.Keyring != nil {
+		conn = tls.Client(conn, n.cfg.Keyring.tlsConfig(func(*key) {}))
 	}
 	if h.via == 0 {
 		conn = n.cfg.Wrap(conn, h.to)

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -21,9 +20,9 @@ type Config struct {
 	Resolve func(NodeID) (address string, ok bool)
 	// Alone, if set, reports whether this node is its cluster's only member. It then turns away callers that Resolve does not know.
 	Alone func() bool
-	// Secret, if set, authenticates and encrypts every connection.
-	Secret string
-	Logger *slog.Logger
+	// Keyring, if set, authenticates and encrypts every connection.
+	Keyring *Keyring
+	Logger  *slog.Logger
 
 	// Dial replaces TCP, if set.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
@@ -34,7 +33,6 @@ type Config struct {
 // Network is one node's connections to the others. It is safe for concurrent use.
 type Network struct {
 	cfg     Config
-	tls     *tls.Config
 	cluster atomic.Uint64
 	unknown chan string
 	ctx     context.Context
@@ -75,13 +73,6 @@ func Start(cfg Config) (*Network, error) {
 		clientConns: map[connKey]*clientConn{},
 		paths:       map[NodeID]*path{},
 		overrides:   map[NodeID]addressOverride{},
-	}
-	if cfg.Secret != "" {
-		var err error
-		n.tls, err = tlsFromSecret(cfg.Secret)
-		if err != nil {
-			return nil, fmt.Errorf("deriving a key from the cluster secret: %w", err)
-		}
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.Handle(methodPing, func(context.Context, NodeID, []byte) ([]byte, error) { return nil, nil })

@@ -126,10 +126,10 @@ func TestStrangersAreTurnedAway(t *testing.T) {
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			var wires rpctest.Network
-			host := wires.Start(t, rpc.Config{Self: 2, Address: "host", Secret: "salt"})
+			host := wires.Start(t, rpc.Config{Self: 2, Address: "host", Keyring: keyring(t, "salt")})
 			host.Join(7)
 			host.Handle("echo", echo)
-			guest := wires.Start(t, rpc.Config{Self: 1, Secret: c.secret, Resolve: func(rpc.NodeID) (string, bool) { return "host", true }})
+			guest := wires.Start(t, rpc.Config{Self: 1, Keyring: keyring(t, c.secret), Resolve: func(rpc.NodeID) (string, bool) { return "host", true }})
 			guest.Join(c.cluster)
 			_, err := guest.Call(t.Context(), c.wants, rpc.Control, "echo", nil)
 			if c.err == "" {
@@ -154,4 +154,14 @@ func TestANewcomerMayCallOnlyOpenMethods(t *testing.T) {
 	require.Equal(t, "hello", string(answer))
 	_, err = newcomer.CallAddress(t.Context(), "host", "echo", nil)
 	require.ErrorContains(t, err, "only for members")
+}
+
+// keyring returns nil for an empty secret.
+func keyring(t *testing.T, secret string) *rpc.Keyring {
+	if secret == "" {
+		return nil
+	}
+	k, err := rpc.NewKeyring(secret)
+	require.NoError(t, err)
+	return k
 }

@@ -39,7 +39,7 @@ func newMesh(t *testing.T, size rpc.NodeID) *mesh {
 	m := &mesh{nodes: map[rpc.NodeID]*rpc.Network{}}
 	for id := rpc.NodeID(1); id <= size; id++ {
 		wrap := func(conn net.Conn, to rpc.NodeID) net.Conn { return cuttableConn{conn, m, [2]rpc.NodeID{id, to}} }
-		n := wires.Start(t, rpc.Config{Self: id, Secret: "salt", Wrap: wrap})
+		n := wires.Start(t, rpc.Config{Self: id, Keyring: keyring(t, "salt"), Wrap: wrap})
 		n.Join(1)
 		n.Handle("who", func(_ context.Context, from rpc.NodeID, _ []byte) ([]byte, error) { return []byte(from.String()), nil })
 		m.nodes[id] = n

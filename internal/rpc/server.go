@@ -33,8 +33,9 @@ func (n *Network) accept() {
 func (n *Network) serve(pending *handshake) {
 	conn := pending.Conn
 	setMinRetransmitTimeout(conn)
-	if n.tls != nil {
-		conn = tls.Server(pending, n.tls)
+	accepted := context.Background()
+	if n.cfg.Keyring != nil {
+		conn = tls.Server(pending, n.cfg.Keyring.tlsConfig(func(k *key) { accepted = k.accepted }))
 	}
 	h, err := n.acceptHello(conn)
 	n.handshakes.end(pending)
@@ -43,6 +44,7 @@ func (n *Network) serve(pending *handshake) {
 		_ = conn.Close()
 		return
 	}
+	defer context.AfterFunc(accepted, func() { _ = pending.Close() })()
 	if h.cluster != 0 && h.cluster == n.cluster.Load() {
 		n.noteAddress(h.from, h.address)
 	}

@@ -62,6 +62,7 @@ func (n *node) assemble() error {
 		return err
 	}
 	watermarks := n.assembleWatermarks()
+	n.assembleUsage()
 	metadataService := n.assembleMetadata()
 	writer := n.assembleWrites(metadataService)
 	n.assembleRuler(watermarks, n.assembleQueries(store, watermarks, metadataService), writer)
@@ -228,7 +229,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		})
 		n.tasks = append(n.tasks, n.sender.Run)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = monitoredIntake{service.NewIntake(n.sender, metadataService), monitor}
+		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService), monitor}, n.meter}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)
@@ -251,10 +252,10 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		},
 	})
 	n.tasks = append(n.tasks, deleter.Run)
-	n.serveAs(catalog.Query, promapi.Routes(promapi.Config{
+	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
 		Deleter: deleter,
 		Engine:  engine, Metadata: metadataService, Clock: n.env.clock, Version: n.cfg.Release, Watermark: n.watermarkBy(watermarks),
-	}))
+	})))
 	return engine
 }
 
@@ -324,7 +325,7 @@ func (n *node) assembleAdministration(watermarks *heartbeat.Watermarks) {
 		Leading: n.leadsCatalog,
 	})
 	n.tasks = append(n.tasks, replicaBalancer.Run)
-	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network)...)
+	n.routes = append(n.routes, adminapi.Routes(n.catalog, n.network, n.meter)...)
 	n.routes = append(n.routes, ui.Routes()...)
 	n.routes = append(n.routes, api.Diagnostics(n.metrics)...)
 	n.routes = append(n.routes, n.env.routes(n)...)

@@ -15,13 +15,13 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/server/credentials"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
 	maxPartitions = 4096
 	maxReplicas   = 7
-	minSecret     = 16
 	// peerPortOffset gives a node's peer port from its HTTP port, unless one is named.
 	peerPortOffset = 100
 )
@@ -42,9 +42,12 @@ type Config struct {
 	CacheBytes                          int64
 	BlockDuration                       time.Duration
 	AdminToken, ClusterSecret           string
+	ClusterSecretFile                   string
 	TLSCert, TLSKey                     string
 	Insecure                            bool
 
+	// Hangups delivers SIGHUP.
+	Hangups <-chan os.Signal
 	Release string
 	Logger  *slog.Logger
 }
@@ -88,18 +91,23 @@ func (c Config) check() error {
 	return c.checkExposure()
 }
 
+func (c Config) hasSecret() bool { return c.ClusterSecret != "" || c.ClusterSecretFile != "" }
+
 func (c Config) checkExposure() error {
+	const minSecret = credentials.MinSecretLength
 	switch {
 	case (c.AdminToken != "" && len(c.AdminToken) < minSecret) || (c.ClusterSecret != "" && len(c.ClusterSecret) < minSecret):
 		return fmt.Errorf("--admin-token and --cluster-secret need at least %d characters; openssl rand -hex 32 makes a good one",
 			minSecret)
+	case c.ClusterSecret != "" && c.ClusterSecretFile != "":
+		return errors.New("give --cluster-secret or --cluster-secret-file, not both")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("give both --tls-cert and --tls-key, or neither")
 	case c.Insecure:
 	case !loopback(c.Listen) && c.AdminToken == "":
 		return fmt.Errorf("--listen %s is open to other machines; give --admin-token to require credentials, "+
 			"or --insecure to let anyone do anything", c.Listen)
-	case c.PeerListen != "" && !loopback(c.PeerListen) && c.ClusterSecret == "":
+	case c.PeerListen != "" && !loopback(c.PeerListen) && !c.hasSecret():
 		return fmt.Errorf("--peer-listen %s is open to other machines; give all nodes the same --cluster-secret, or --insecure",
 			c.PeerListen)
 	}
@@ -120,15 +128,7 @@ func (c Config) initialMembers() int {
 }
 
 // listenForClients returns the port, and the listener to serve, which is the same unless there is TLS.
-func (c Config) listenForClients(limits conntrack.Limits) (*conntrack.Listener, net.Listener, error) {
-	var secure *tls.Config
-	if c.TLSCert != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
-			return nil, nil, fmt.Errorf("--tls-cert and --tls-key must be a matching pair of PEM files: %w", err)
-		}
-		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, NextProtos: []string{"http/1.1"}}
-	}
+func (c Config) listenForClients(limits conntrack.Limits, secure *tls.Config) (*conntrack.Listener, net.Listener, error) {
 	port, err := conntrack.Listen(c.Listen, limits)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w; choose another address with --listen", err)
@@ -143,7 +143,7 @@ func (c Config) listenForClients(limits conntrack.Limits) (*conntrack.Listener, 
 // no others must never fail for it, so it falls back on any free port.
 func (c Config) listenForPeers(http net.Addr) (net.Listener, error) {
 	host := "127.0.0.1"
-	if c.Insecure || c.ClusterSecret != "" {
+	if c.Insecure || c.hasSecret() {
 		host, _, _ = net.SplitHostPort(c.Listen)
 	}
 	usual := net.JoinHostPort(host, strconv.Itoa(http.(*net.TCPAddr).Port+peerPortOffset))

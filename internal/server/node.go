@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -50,6 +51,7 @@ type node struct {
 	scheduler *scheduler.Scheduler
 	budget    *budget.Budget
 	replicas  *partition.Set
+	meter     *usage.Meter
 	sender    *heartbeat.Sender // nil without the intake role
 	notifier  *notify.Client
 	// tasks run concurrently. An error from any of them stops the node.
@@ -137,6 +139,8 @@ func (n *node) shutDown(ctx context.Context) {
 	n.stopping.Store(true)
 	n.listener.DisableKeepAlives()
 	if len(n.catalog.Members()) > 1 {
+		// The second flush, below, comes too late if the whole cluster is stopping.
+		go n.meter.Flush(ctx)
 		within(noticePeriod, func(ctx context.Context) {
 			_ = n.host.Resign(ctx) // A leadership that is not transferred in time moves by election.
 			<-ctx.Done()
@@ -153,6 +157,7 @@ func (n *node) shutDown(ctx context.Context) {
 		within(goodbyeTimeout, n.sender.Goodbye)
 	}
 	shutdown(draining)
+	within(goodbyeTimeout/3, n.meter.Flush)
 }
 
 // ready returns nil if the node should be sent requests, and otherwise the reason why not.

@@ -29,7 +29,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 		if replica, ok := n.replicas.Get(model.Partition(g)); ok {
 			r.Watermark = replica.Mark(typical)
 			if s.Leading && q != (statuspoll.Request{}) {
-				r.Usage = usage(replica, q)
+				r.Usage = tenantsIn(replica, q)
 			}
 		}
 		report.Replicas = append(report.Replicas, r)
@@ -49,10 +49,10 @@ func (n *node) requestedGroups(q statuspoll.Request) (groups []multiraft.Group) 
 	return groups
 }
 
-func usage(r *partition.Replica, q statuspoll.Request) map[string]statuspoll.Usage {
+func tenantsIn(r *partition.Replica, q statuspoll.Request) map[string]statuspoll.Usage {
 	asked := map[string]statuspoll.Usage{}
 	for id, u := range r.Shard().Usage() {
-		if q.AllTenants || id == q.Tenant {
+		if q.Wants(id) {
 			asked[id] = statuspoll.Usage{Series: u.Series, Points: u.Points, Bytes: u.Bytes}
 		}
 	}
@@ -70,6 +70,21 @@ func (n *node) exportGauges() {
 	gauge("tidemark_relayed_nodes", "Nodes that this node reaches only through another.", func() int64 { return int64(len(n.network.Relays())) })
 	gauge("tidemark_relayed_alertmanagers", "Alertmanagers that this node reaches only through another.", func() int64 {
 		return int64(len(n.notifier.Detours()))
+	})
+	gauge("tidemark_certificate_expiry_timestamp_seconds", "When the certificate of --tls-cert expires, or 0.", func() int64 {
+		if expiry, ok := n.credentials.CertificateExpiry(); ok {
+			return expiry.Unix()
+		}
+		return 0
+	})
+	gauge("tidemark_tokens_expiring", "Tokens that will expire within a week.", func() (count int64) {
+		now := n.env.clock.Now()
+		for _, t := range n.catalog.Tokens() {
+			if !t.ExpiredAt(now) && t.ExpiredAt(now.AddDate(0, 0, 7)) {
+				count++
+			}
+		}
+		return count
 	})
 	gauge("tidemark_disk_free_bytes", "Free space in the data folder.", func() int64 {
 		free, _ := n.env.disk.Free()

@@ -38,6 +38,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/credentials"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/server/footprint"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -51,14 +52,15 @@ var (
 
 // A process holds what stays the same when the node restarts under a new identity, such as the HTTP server.
 type process struct {
-	cfg      Config
-	env      environment
-	dir      datadir.Dir
-	bucket   bucket.Bucket // nil without --bucket
-	memory   *footprint.Gauge
-	front    api.FrontHandler
-	server   *http.Server
-	listener *conntrack.Listener
+	credentials *credentials.Credentials
+	cfg         Config
+	env         environment
+	dir         datadir.Dir
+	bucket      bucket.Bucket // nil without --bucket
+	memory      *footprint.Gauge
+	front       api.FrontHandler
+	server      *http.Server
+	listener    *conntrack.Listener
 	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
 	lost []rpc.NodeID
 	// witness is the peer address of the member that has displaced this node, if one has.
@@ -87,7 +89,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := p.openBucket(); err != nil {
 		return err
 	}
-	port, listener, err := cfg.listenForClients(conntrack.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles))
+	p.credentials, err = credentials.Load(credentials.Config{
+		CertFile: cfg.TLSCert, KeyFile: cfg.TLSKey, Secret: cfg.ClusterSecret, SecretFile: cfg.ClusterSecretFile, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	go p.credentials.Watch(ctx, cfg.Hangups)
+	port, listener, err := cfg.listenForClients(conntrack.LimitsFor(cfg.MemoryBytes, p.memory.Free, files.OpenFiles), p.credentials.TLSConfig())
 	if err != nil {
 		return err
 	}
@@ -208,7 +217,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	}
 	n.network, err = rpc.Start(rpc.Config{
 		Self: n.self.ID, Address: n.self.Peer, Listener: listener, Resolve: resolve, Alone: n.alone,
-		Secret: n.cfg.ClusterSecret, Wrap: n.env.wrap, Logger: n.cfg.Logger,
+		Keyring: n.credentials.Keyring, Wrap: n.env.wrap, Logger: n.cfg.Logger,
 	})
 	if err != nil {
 		return err

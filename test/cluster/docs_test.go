@@ -72,7 +72,7 @@ func TestTheReferenceAndThePackagesAgreeWithTheFlags(t *testing.T) {
 	}
 	require.ElementsMatch(t, want, rows(readFile(t, "docs/reference.md"), "\\| `(--\\S+)` \\| `(\\w+)` \\| (?:`(\\S+)` \\|)?"), "docs/reference.md is out of step")
 
-	for _, path := range []string{"deploy/tidemark.service", "deploy/kubernetes.yaml", "deploy/Dockerfile"} {
+	for _, path := range []string{"deploy/tidemark.service", "deploy/helm/tidemark/templates/statefulset.yaml", "deploy/Dockerfile"} {
 		for _, line := range rows(readFile(t, path), `(ExecStart.*|ENV.*| +- .*)`) {
 			require.Subset(t, names, regexp.MustCompile(`--[a-z-]+|TIDEMARK_\w+`).FindAllString(line[0], -1), path)
 		}

@@ -3,20 +3,25 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
+	"math"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
-func TestTheReadyMadeAlertsFollowAnOutage(t *testing.T) {
+func TestTheOperatorsDashboardAndAlertsWorkOnALiveCluster(t *testing.T) {
 	t.Parallel()
 	rules := must(filepath.Abs("../../deploy/alerts.yaml"))
 	out, err := exec.Command(program(t, "promtool"), "check", "rules", "--lint-fatal", rules).CombinedOutput()
@@ -46,6 +51,7 @@ scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%s]}]}]
 	watcher.awaits(`tidemark_cluster_nodes{state="up"}`, "5")
 	watcher.awaits(`tidemark_cluster_partitions{state!="moving"}`, "0 0 64")
 	raises()
+	requireDashboardHasData(t, c.Nodes[0].URL, watcher)
 	c.Nodes[0].Kill()
 	raises("TidemarkNodeDown", "TidemarkUnderreplicated")
 	c.Nodes[1].Kill()
@@ -54,4 +60,26 @@ scrape_configs: [{job_name: tidemark, static_configs: [{targets: [%s]}]}]
 	raises("TidemarkCatalogDown")
 	c.Kill()
 	raises("TidemarkUnreachable")
+}
+
+// requireDashboardHasData gives a node some traffic, and requires an answer to each query of the operator's dashboard.
+func requireDashboardHasData(t *testing.T, node string, watcher reader) {
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	require.NoError(t, json.Unmarshal(must(os.ReadFile("../../deploy/dashboard.json")), &dashboard))
+	call("PUT", node+"/admin/tenants/default", `{"lateness_seconds": 1}`)
+	call("POST", node+"/prometheus/config/v1/rules/n", "{name: g, interval: 1s, rules: [{record: r, expr: load_value}]}")
+	variables := strings.NewReplacer("$job", "tidemark", "$instance", ".+", "$__rate_interval", "1m")
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			await(t, "a number from "+target.Expr, func() bool {
+				call("POST", node+"/api/v2/write", "load value=1")
+				call("GET", node+"/api/v1/query?query=load_value", "")
+				value, _, err := watcher.Query(t.Context(), variables.Replace(target.Expr), time.Now())
+				require.NoError(t, err, target.Expr)
+				return slices.ContainsFunc(value.(model.Vector), func(s *model.Sample) bool { return !math.IsNaN(float64(s.Value)) })
+			})
+		}
+	}
 }

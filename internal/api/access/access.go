@@ -81,14 +81,29 @@ func deny(status int, format string, args ...any) *Denial {
 	return &Denial{status, fmt.Sprintf(format, args...)}
 }
 
-// Authorize returns the tenant that a request acts for, or a Denial.
-func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denial) {
+// A Caller is whoever sent a request that may go on.
+type Caller struct {
+	// Tenant is the one that the request acts for.
+	Tenant string
+	token  catalog.Token
+}
+
+// Name says which credential the caller used.
+func (c Caller) Name() string {
+	if c.token.ID == "" {
+		return c.token.Name
+	}
+	return strings.TrimSpace("token " + c.token.ID + " " + c.token.Name)
+}
+
+// Authorize returns the caller of a request, or a Denial.
+func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denial) {
 	if need == rest.Write && a.mayBeForgotten(credential(r)) {
-		return "", deny(http.StatusServiceUnavailable, "this node has no record of the token; "+
+		return Caller{}, deny(http.StatusServiceUnavailable, "this node has no record of the token; "+
 			"either the token is another cluster's, or the node has lost data and its cluster has yet to reach it")
 	}
 	if need == rest.Public {
-		return "", nil
+		return Caller{}, nil
 	}
 	named := r.Header.Get("X-Scope-OrgID")
 	token, denial := a.identify(r)
@@ -96,21 +111,21 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (string, *Denia
 		if denial.Status == http.StatusServiceUnavailable && need == rest.Write && !rest.IsBackfill(r) {
 			a.reportRetry(r, named, denial.Reason)
 		}
-		return "", denial
+		return Caller{}, denial
 	}
 	switch admin := slices.Contains(token.Scopes, string(rest.Admin)); {
 	case !admin && !slices.Contains(token.Scopes, string(need)):
-		return "", deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
+		return Caller{}, deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
 			need, strings.Join(token.Scopes, ", "))
-	case !admin && named != "" && named != token.Tenant:
-		return "", deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",
+	case token.Tenant != "" && named != "" && named != token.Tenant:
+		return Caller{}, deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",
 			token.Tenant)
 	}
 	id := cmp.Or(token.Tenant, named, tenant.Default)
 	if err := tenant.CheckID(id); err != nil {
-		return "", deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
+		return Caller{}, deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
 	}
-	return id, nil
+	return Caller{Tenant: id, token: token}, nil
 }
 
 // reportRetry reports a write that will be sent again, unless its token is made up.
@@ -123,8 +138,9 @@ func (a *Authorizer) reportRetry(r *http.Request, named, why string) {
 }
 
 func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
-	administrator := catalog.Token{Scopes: []string{string(rest.Admin)}}
+	administrator := catalog.Token{Name: "--admin-token", Scopes: []string{string(rest.Admin)}}
 	if a.adminHash == nil {
+		administrator.Name = "anyone"
 		return administrator, nil
 	}
 	offered := credential(r)
@@ -150,6 +166,10 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	}
 	if subtle.ConstantTimeCompare(sum, token.Hash) != 1 {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
+	}
+	if token.ExpiredAt(a.clock.Now()) {
+		return catalog.Token{}, deny(http.StatusUnauthorized, "the token expired at %s; ask an administrator for a new one",
+			time.UnixMilli(token.ExpiresAt).UTC().Format(time.RFC3339))
 	}
 	return token, nil
 }

@@ -10,6 +10,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -23,6 +26,8 @@ type Grant struct {
 	Name   string   `json:"name"`
 	Tenant string   `json:"tenant"`
 	Scopes []string `json:"scopes"`
+	// ExpiresIn is a duration such as "90d". Without one, the token never expires.
+	ExpiresIn model.Duration `json:"expires_in,omitempty"`
 }
 
 // Issued is its answer, and the only place where the token itself ever appears.
@@ -42,12 +47,16 @@ func (a *Authorizer) Routes() []rest.Route {
 
 func (a *Authorizer) list(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = a.sync(r.Context()) // This node's copy will do.
-	tokens := []catalog.Token{}
-	for _, t := range a.catalog.Tokens() {
-		t.Hash = nil
-		tokens = append(tokens, t)
+	all := a.catalog.Tokens()
+	if owner := r.URL.Query().Get("tenant"); owner != "" {
+		all = slices.DeleteFunc(slices.Clone(all), func(t catalog.Token) bool { return t.Tenant != owner })
 	}
-	rest.JSON(w, http.StatusOK, tokens)
+	if page, ok := rest.Page(w, r, all, func(t catalog.Token) string { return t.ID }); ok {
+		for i := range page {
+			page[i].Hash = nil
+		}
+		rest.JSON(w, http.StatusOK, page)
+	}
 }
 
 func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
@@ -67,6 +76,10 @@ func (a *Authorizer) issue(w http.ResponseWriter, r *http.Request, _ string) {
 		ID: id, Hash: hash(secret), Name: grant.Name, Tenant: grant.Tenant, Scopes: grant.Scopes,
 		CreatedAt: a.clock.Now().UnixMilli(),
 	}
+	if grant.ExpiresIn > 0 {
+		token.ExpiresAt = token.CreatedAt + time.Duration(grant.ExpiresIn).Milliseconds()
+	}
+	rest.Describe(r, "token", id, "name", grant.Name, "tenant", grant.Tenant, "scopes", grant.Scopes, "expires_in", grant.ExpiresIn)
 	if err := a.catalog.Apply(r.Context(), catalog.Change{Grant: &token}); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		return
@@ -95,18 +108,21 @@ func (a *Authorizer) verify(token string) (owner string, signed bool) {
 }
 
 func (g Grant) check() error {
-	if slices.Contains(g.Scopes, string(rest.Admin)) {
+	for _, scope := range []rest.Scope{rest.Admin, rest.Metrics} {
+		if !slices.Contains(g.Scopes, string(scope)) {
+			continue
+		}
 		if len(g.Scopes) > 1 || g.Tenant != "" {
-			return errors.New("the admin scope covers all tenants and all other scopes; give it alone, with no tenant")
+			return fmt.Errorf("the %s scope is for the whole cluster; give it alone, with no tenant", scope)
 		}
 		return nil
 	}
 	if len(g.Scopes) == 0 {
-		return errors.New("give at least one scope: write, read, rules, dashboards, delete or admin")
+		return errors.New("give at least one scope: write, read, rules, dashboards, delete, metrics or admin")
 	}
 	for _, scope := range g.Scopes {
 		if !slices.Contains([]rest.Scope{rest.Write, rest.Read, rest.Rules, rest.Dashboards, rest.Delete}, rest.Scope(scope)) {
-			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete and admin", scope)
+			return fmt.Errorf("there is no scope %q; the scopes are write, read, rules, dashboards, delete, metrics and admin", scope)
 		}
 	}
 	return tenant.CheckID(g.Tenant)
@@ -115,7 +131,9 @@ func (g Grant) check() error {
 func (a *Authorizer) revoke(w http.ResponseWriter, r *http.Request, _ string) {
 	id := r.PathValue("id")
 	err := a.sync(r.Context())
-	if _, known := a.catalog.Token(id); err == nil && !known {
+	token, known := a.catalog.Token(id)
+	rest.Describe(r, "name", token.Name, "tenant", token.Tenant)
+	if err == nil && !known {
 		rest.Fail(w, http.StatusNotFound, "there is no token %q; GET /admin/tokens lists them", id)
 		return
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -24,11 +25,12 @@ const refreshWithin = 500 * time.Millisecond
 type server struct {
 	catalog *catalog.Catalog
 	network *rpc.Network
+	meter   *usage.Meter
 }
 
-// Routes returns the endpoints under /admin/nodes, /admin/partitions and /admin/tenants.
-func Routes(c *catalog.Catalog, network *rpc.Network) []rest.Route {
-	s := server{c, network}
+// Routes returns the endpoints under /admin/nodes, /admin/partitions, /admin/tenants and /admin/usage.
+func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter) []rest.Route {
+	s := server{c, network, meter}
 	return []rest.Route{
 		{Pattern: "GET /admin/nodes", Scope: rest.Admin, Serve: s.nodes},
 		{Pattern: "POST /admin/nodes/{id}/drain", Scope: rest.Admin, Serve: s.setState(catalog.Draining)},
@@ -39,6 +41,7 @@ func Routes(c *catalog.Catalog, network *rpc.Network) []rest.Route {
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},
 		{Pattern: "PUT /admin/tenants/{id}", Scope: rest.Admin, Serve: s.configure},
 		{Pattern: "DELETE /admin/tenants/{id}", Scope: rest.Admin, Serve: s.deleteTenant},
+		{Pattern: "GET /admin/usage", Scope: rest.Admin, Serve: s.usage},
 		{Pattern: "GET /api/v1/status/tenant", Scope: rest.Read, Serve: s.ownTenant},
 		{Pattern: "POST /api/v1/new_series/reject", Scope: rest.Rules, Serve: s.rejectSeries(false)},
 		{Pattern: "POST /api/v1/new_series/allow", Scope: rest.Rules, Serve: s.rejectSeries(true)},

@@ -54,13 +54,29 @@ func (s server) view(t *tenant.Tenant, groups statuspoll.Groups) Tenant {
 }
 
 func (s server) tenants(w http.ResponseWriter, r *http.Request, _ string) {
-	_ = s.refresh(r.Context())
-	groups := s.pollStatus(r.Context(), statuspoll.Request{AllTenants: true}).Groups()
+	page, ok := s.pageOfTenants(w, r)
+	if !ok {
+		return
+	}
+	groups := s.pollUsage(r.Context(), page)
 	views := []Tenant{}
-	for _, t := range s.catalog.Tenants() {
+	for _, t := range page {
 		views = append(views, s.view(t, groups))
 	}
 	rest.JSON(w, http.StatusOK, views)
+}
+
+func (s server) pageOfTenants(w http.ResponseWriter, r *http.Request) ([]*tenant.Tenant, bool) {
+	_ = s.refresh(r.Context())
+	return rest.Page(w, r, s.catalog.Tenants(), func(t *tenant.Tenant) string { return t.ID })
+}
+
+// pollUsage asks the nodes what some tenants hold. They must be in the order of their IDs.
+func (s server) pollUsage(ctx context.Context, tenants []*tenant.Tenant) statuspoll.Groups {
+	if len(tenants) == 0 {
+		return nil
+	}
+	return s.pollStatus(ctx, statuspoll.Request{AllTenants: true, First: tenants[0].ID, Last: tenants[len(tenants)-1].ID}).Groups()
 }
 
 func (s server) tenant(w http.ResponseWriter, r *http.Request, _ string) {
@@ -120,6 +136,13 @@ func (s server) configure(w http.ResponseWriter, r *http.Request, _ string) {
 	for _, name := range []string{"id", "overridden", "partition_ids", "usage"} {
 		delete(overrides, name)
 	}
+	for _, name := range slices.Sorted(maps.Keys(overrides)) {
+		if name == "alertmanager_urls" {
+			rest.Describe(r, name, "<secret>")
+		} else {
+			rest.Describe(r, name, string(overrides[name]))
+		}
+	}
 	id := r.PathValue("id")
 	if s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: overrides}}) {
 		rest.JSON(w, http.StatusOK, s.withUsage(r.Context(), s.awaitShardSize(r.Context(), id)))
@@ -161,6 +184,7 @@ func (s server) rejectSeries(undo bool) func(http.ResponseWriter, *http.Request,
 			rest.Fail(w, http.StatusBadRequest, "give metric=NAME, or nothing for all new series beyond max_series: %v", err)
 			return
 		}
+		rest.Describe(r, "metric", r.Form.Get("metric"))
 		if !s.change(w, r, catalog.Change{RejectSeries: &catalog.RejectSeries{Tenant: id, Metric: r.Form.Get("metric"), Undo: undo}}) {
 			return
 		}

@@ -26,6 +26,7 @@ const (
 	Rules      Scope = "rules"
 	Delete     Scope = "delete"
 	Dashboards Scope = "dashboards"
+	Metrics    Scope = "metrics"
 	Admin      Scope = "admin"
 )
 

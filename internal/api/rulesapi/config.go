@@ -173,6 +173,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)
 		return
 	}
+	rest.Describe(r, "group", group.Name, "rules", group.Rules)
 	accepted(w, a.catalog.PutRuleGroup(r.Context(), group))
 }
 

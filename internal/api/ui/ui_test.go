@@ -17,7 +17,7 @@ import (
 // get calls, without a token, a node that asks for one.
 func get(files fs.FS, path string) *httptest.ResponseRecorder {
 	w := httptest.NewRecorder()
-	api.Handler(routes(files), access.NewAuthorizer("secret", nil, clock.System())).ServeHTTP(w, httptest.NewRequest("GET", path, nil))
+	api.Handler(routes(files), access.NewAuthorizer("secret", nil, clock.System()), nil).ServeHTTP(w, httptest.NewRequest("GET", path, nil))
 	return w
 }
 

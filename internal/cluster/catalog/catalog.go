@@ -17,6 +17,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -134,7 +135,12 @@ type Token struct {
 	Tenant    string   `json:"tenant"`
 	Scopes    []string `json:"scopes"`
 	CreatedAt int64    `json:"created_at"`
+	// ExpiresAt is 0 for a token that never expires.
+	ExpiresAt int64 `json:"expires_at,omitempty"`
 }
+
+// ExpiredAt reports whether the token is no longer valid at a time.
+func (t Token) ExpiredAt(at time.Time) bool { return t.ExpiresAt != 0 && at.UnixMilli() >= t.ExpiresAt }
 
 // Invalid is the error for a change that the catalog refuses. Sending the same change again will not help.
 type Invalid struct{ Reason string }

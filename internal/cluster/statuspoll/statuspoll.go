@@ -26,8 +26,15 @@ const (
 type Request struct {
 	// Tenant, if set, asks for that tenant's usage, and only about its partitions.
 	Tenant string `json:"tenant,omitempty"`
-	// AllTenants asks for every tenant's usage.
-	AllTenants bool `json:"all_tenants,omitempty"`
+	// AllTenants asks for every tenant's usage, or only for those from First to Last if these are set.
+	AllTenants bool   `json:"all_tenants,omitempty"`
+	First      string `json:"first,omitempty"`
+	Last       string `json:"last,omitempty"`
+}
+
+// Wants reports whether the request asks for a tenant's usage.
+func (q Request) Wants(id string) bool {
+	return id == q.Tenant || (q.AllTenants && id >= q.First && (q.Last == "" || id <= q.Last))
 }
 
 // Report is one node's answer.

@@ -1,0 +1,45 @@
+# No image is published. Build one from deploy/Dockerfile, push it, and name it here.
+image: tidemark:0.1.0
+imagePullSecrets: []
+
+# To grow, raise this. To shrink, first see docs/kubernetes.md.
+nodes: 3
+
+# The name of a Secret that you have made, with the keys admin-token and cluster-secret.
+secret: tidemark
+
+# The name of a kubernetes.io/tls Secret. With one, the nodes serve HTTPS, and pick up a renewed certificate by themselves.
+tlsSecret: ""
+
+# The address by which senders and people reach the cluster. Links in pages use it, and the nodes probe it.
+externalURL: ""
+
+# s3://BUCKET/PREFIX, for history. Put its credentials in envFrom, or use the service account.
+bucket: ""
+
+# Alertmanagers for the tenants that have no receivers of their own.
+alertmanagers: []
+
+# More flags of tidemark serve, and more of its environment.
+extraArgs: []
+envFrom: []
+serviceAccountName: ""
+
+# A node keeps to 80% of the memory limit, which leaves the rest to the kernel's cache.
+resources:
+  requests: {cpu: "2", memory: 8Gi}
+  limits: {memory: 8Gi}
+
+storage:
+  size: 100Gi
+  className: ""
+
+service:
+  type: ClusterIP
+  annotations: {}
+
+# Two nodes on one machine fail together. Allow that only to try Tidemark out.
+allowSharedMachines: false
+nodeSelector: {}
+tolerations: []
+podAnnotations: {}

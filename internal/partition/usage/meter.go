@@ -1,0 +1,258 @@
+package usage
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/usage/usagepb"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	methodPartition rpc.Method = "usage.partition"
+	methodFlush     rpc.Method = "usage.flush"
+
+	// reportInterval is how often a node reports to each partition. Its reports are spread evenly over that time.
+	reportInterval = 30 * time.Second
+	hedgeAfter     = 250 * time.Millisecond
+	// timeout bounds one report, a flush of all of them, or a reading of the totals.
+	timeout = 3 * time.Second
+	// maxConcurrentCalls is for flushing and reading.
+	maxConcurrentCalls = 128
+)
+
+// Catalog says where a tenant's first partition is.
+type Catalog interface {
+	Tenant(id string) (*tenant.Tenant, bool)
+	Replicas(p model.Partition) []rpc.NodeID
+}
+
+// Replica is a partition on this node.
+type Replica interface {
+	Usage() *Store
+	// ProposeUsage proposes an entry, and waits until it is applied.
+	ProposeUsage(ctx context.Context, entry []byte) error
+}
+
+// Config connects a Meter to its node.
+type Config struct {
+	Partitions int
+	Catalog    Catalog
+	Network    rpc.Caller
+	// Nodes lists the members that may have counts to report.
+	Nodes   func() []rpc.NodeID
+	Replica func(model.Partition) (Replica, bool)
+	// CatchUp returns once this node's replica has all that was committed before the call.
+	CatchUp func(context.Context, model.Partition) error
+}
+
+// A Meter counts on behalf of one node, and reads the cluster's totals. It is safe for concurrent use.
+type Meter struct {
+	cfg     Config
+	id      uint64
+	pending []pending // by partition
+}
+
+// pending is what a node has yet to report to one partition.
+type pending struct {
+	mu     sync.Mutex
+	counts map[account]Counts
+	// sent is a report that may not have been applied. It is sent again, unchanged, before any other.
+	sent     *usagepb.Report
+	sequence uint64
+}
+
+type account struct {
+	tenant     string
+	generation uint64
+}
+
+// NewMeter returns a Meter, which answers other nodes at once. It reports by itself only while Run is running.
+func NewMeter(cfg Config) *Meter {
+	m := &Meter{cfg: cfg, id: rand.Uint64(), pending: make([]pending, cfg.Partitions)}
+	cfg.Network.Handle(methodPartition, m.servePartition)
+	cfg.Network.Handle(methodFlush, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
+		m.Flush(ctx)
+		return nil, nil
+	})
+	return m
+}
+
+// owner returns the partition that keeps a tenant's totals. Resharding never changes it.
+func owner(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
+
+// Add counts for a tenant, if there is one of that name.
+func (m *Meter) Add(id string, c Counts) {
+	t, ok := m.cfg.Catalog.Tenant(id)
+	if !ok {
+		return
+	}
+	key := account{t.ID, t.Generation}
+	p := &m.pending[owner(t)]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.counts == nil {
+		p.counts = map[account]Counts{}
+	}
+	p.counts[key] = p.counts[key].plus(c)
+}
+
+// Run reports to one partition after another, until ctx ends.
+func (m *Meter) Run(ctx context.Context) error {
+	var reports sync.WaitGroup
+	defer reports.Wait()
+	count := m.cfg.Partitions
+	for p := 0; clock.Sleep(ctx, reportInterval/time.Duration(count)); p = (p + 1) % count {
+		reports.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			m.report(ctx, model.Partition(p))
+		})
+	}
+	return nil
+}
+
+// Flush reports all that has been counted so far, to those partitions that answer in time.
+func (m *Meter) Flush(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var all errgroup.Group
+	all.SetLimit(maxConcurrentCalls)
+	for p := range m.pending {
+		all.Go(func() error {
+			m.report(ctx, model.Partition(p))
+			return nil
+		})
+	}
+	_ = all.Wait() // None fails.
+}
+
+// report sends the report that is outstanding, if there is one, and then what has been counted since.
+func (m *Meter) report(ctx context.Context, partition model.Partition) {
+	p := &m.pending[partition]
+	for {
+		report, isNew := p.next(m.id)
+		if report == nil {
+			return
+		}
+		if _, ok := m.ask(ctx, &usagepb.Request{Partition: uint32(partition), Report: report}); !ok {
+			return
+		}
+		p.acknowledge(report)
+		if isNew {
+			return
+		}
+	}
+}
+
+// next returns the report that is to be sent, or nil.
+func (p *pending) next(meter uint64) (report *usagepb.Report, isNew bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sent != nil || len(p.counts) == 0 {
+		return p.sent, false
+	}
+	p.sequence++
+	p.sent = &usagepb.Report{Id: &usagepb.ReportID{Meter: meter, Sequence: p.sequence}}
+	for key, c := range p.counts {
+		p.sent.Counts = append(p.sent.Counts, c.message(key.tenant, key.generation))
+	}
+	clear(p.counts)
+	return p.sent, true
+}
+
+func (p *pending) acknowledge(report *usagepb.Report) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sent == report {
+		p.sent = nil
+	}
+}
+
+// Totals has every node report, and then returns the tenants' totals. A tenant whose partition has no majority is
+// left out.
+func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) map[string]Counts {
+	m.flushAllNodes(ctx)
+	byOwner := map[model.Partition][]string{}
+	for _, t := range tenants {
+		byOwner[owner(t)] = append(byOwner[owner(t)], t.ID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	totals := map[string]Counts{}
+	var mu sync.Mutex
+	var all errgroup.Group
+	all.SetLimit(maxConcurrentCalls)
+	for p, ids := range byOwner {
+		all.Go(func() error {
+			var store Store
+			if snapshot, ok := m.ask(ctx, &usagepb.Request{Partition: uint32(p)}); ok && store.Restore(snapshot) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, id := range ids {
+					totals[id] = store.totals[id]
+				}
+			}
+			return nil
+		})
+	}
+	_ = all.Wait() // None fails.
+	return totals
+}
+
+func (m *Meter) flushAllNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, node := range m.cfg.Nodes() {
+		// What a node fails to report now, it reports later.
+		all.Go(func() { _, _ = m.cfg.Network.Call(ctx, node, rpc.Bulk, methodFlush, nil) })
+	}
+	all.Wait()
+}
+
+func (m *Meter) ask(ctx context.Context, request *usagepb.Request) (answer []byte, ok bool) {
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return nil, false
+	}
+	replicas := m.cfg.Catalog.Replicas(model.Partition(request.Partition))
+	return scatter.First(ctx, replicas, hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
+		return m.cfg.Network.Call(ctx, node, rpc.Bulk, methodPartition, body)
+	})
+}
+
+func (m *Meter) servePartition(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var request usagepb.Request
+	if err := proto.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	p := model.Partition(request.Partition)
+	if request.Report == nil {
+		if err := m.cfg.CatchUp(ctx, p); err != nil {
+			return nil, err
+		}
+	}
+	r, ok := m.cfg.Replica(p)
+	if !ok {
+		return nil, errors.New("this node has no replica of the partition")
+	}
+	if request.Report == nil {
+		return r.Usage().Snapshot(), nil
+	}
+	entry, err := proto.Marshal(request.Report)
+	if err != nil {
+		return nil, err
+	}
+	return nil, r.ProposeUsage(ctx, entry)
+}

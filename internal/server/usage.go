@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/usage"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+func (n *node) assembleUsage() {
+	n.meter = usage.NewMeter(usage.Config{
+		Partitions: n.catalog.Cluster().Partitions, Catalog: n.catalog, Network: n.network, CatchUp: n.catchUpWith,
+		Replica: func(p model.Partition) (usage.Replica, bool) { return n.replicas.Get(p) },
+		Nodes: func() (ids []rpc.NodeID) {
+			for _, m := range n.catalog.Members() {
+				if m.State != catalog.Dead {
+					ids = append(ids, m.ID)
+				}
+			}
+			return ids
+		},
+	})
+	n.tasks = append(n.tasks, n.meter.Run)
+}
+
+// A meteredIntake counts each write towards its tenant's usage.
+type meteredIntake struct {
+	writeapi.Intake
+	meter *usage.Meter
+}
+
+func (in meteredIntake) Accept(ctx context.Context, r intake.Request) (intake.Written, error) {
+	written, err := in.Intake.Accept(ctx, r)
+	counts := usage.Counts{Writes: 1, Points: uint64(written.Points + written.Histograms)}
+	if err != nil {
+		counts.RefusedWrites = 1
+	}
+	in.meter.Add(r.Tenant, counts)
+	return written, err
+}
+
+// meterQueries counts the calls of those routes that read a tenant's data.
+func (n *node) meterQueries(routes []rest.Route) []rest.Route {
+	for i, route := range routes {
+		if route.Scope != rest.Read || strings.HasSuffix(route.Pattern, "_query") || strings.HasSuffix(route.Pattern, "/buildinfo") {
+			continue
+		}
+		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
+			n.meter.Add(tenant, usage.Counts{Queries: 1})
+			route.Serve(w, r, tenant)
+		}
+	}
+	return routes
+}
