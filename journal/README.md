@@ -119,6 +119,10 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [From 6 nodes to 1,000](scale.md): what gives way first at each size.
 - [Less work for each write](write-path.md): keeping a target's series together, and why there is no cache of requests and no HTTP/2.
 
+## Running it
+
+- [Usage that one can bill from](usage.md): why the totals are in the partitions, and how each request is counted once.
+
 ## How we know
 
 - [Fault testing](fault-testing.md): a checker written from the promises alone, the runs on real machines, and what they found.
