@@ -76,7 +76,7 @@ func requireDashboardHasData(t *testing.T, node string, watcher reader) {
 			await(t, "a number from "+target.Expr, func() bool {
 				call("POST", node+"/api/v2/write", "load value=1")
 				call("GET", node+"/api/v1/query?query=load_value", "")
-				value, _, err := watcher.Query(t.Context(), variables.Replace(target.Expr), time.Now())
+				value, _, _, err := watcher.Query(t.Context(), variables.Replace(target.Expr), time.Now())
 				require.NoError(t, err, target.Expr)
 				return slices.ContainsFunc(value.(model.Vector), func(s *model.Sample) bool { return !math.IsNaN(float64(s.Value)) })
 			})
