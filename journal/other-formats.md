@@ -26,7 +26,7 @@ invalid, and an invalid series is not kept: millions of tiny points would each s
   and nothing tells their points apart. Too many labels is an error that someone sees; merged series are not.
 - **Deltas were refused at first,** and are now [stored as they are](#deltas). Adding them up needs state for each series at one intake, and a request sent again after a 503 would count twice. Stored raw, they would make `rate` wrong in silence.
 - **Bad points get 400, not a partial success.** OTLP would answer 200 with a count of rejected points. Tidemark's promise is that 2xx means all is stored, whatever the format. Senders
-  retry neither, and log both. Partial success is used only to warn of exemplars.
+  retry neither, and log both.
 - **A string field gets 400**, by the same promise, and its neighbours are stored. The price is an error in Telegraf's log until the field is excluded.
 - **A line without a timestamp is stamped on arrival**, so a retry may store it twice. Remembering bodies would not help: the retry may reach another node, and `up value=1` sent twice on purpose is two points.
   Refusing such lines would break the first thing that anyone tries with `curl`.
@@ -46,3 +46,17 @@ We reasoned this out, and built only the last. SDKs send nothing for an interval
 The label `__temporality__` marks such a series. It is visible, so that the meaning survives an export, and a sender that changes its temporality starts a new series.
 One bit of the series' ID repeats it, so the nodes need not look at labels to choose the function, and know not to read downsampled points. Sums of floats are still done on the nodes.
 `irate` and exponential histograms go to Prometheus's engine, which is slower for many series.
+
+## Exemplars
+
+**Problem.** They were dropped, which broke the link from a graph to a trace, and accounted for most of our failures in the compliance suite for remote write. They must be replicated, bounded and deletable, and few requests have any.
+
+| Option | For | Against |
+|---|---|---|
+| In the batch, beside the points | One entry and one wait | Every series of every request grows by a slice's header, and the sorter, the batch and the leader's checks all learn of them. The bound would be for each partition |
+| As hidden series | Retention, blocks and deletion come free | They would count as series, and look like senders that keep stopping to the watermark |
+| As metadata is, in the background | No wait | "Written" would be a guess |
+| **In the tenant's first partition, once the points are stored** | Requests without any do no more work. One exact bound for the tenant | A request with exemplars waits for a second commit, and a busy tenant's all go through one log |
+
+Only the last was built. If the second commit fails, the request still succeeds, since a 503 would hold the tenant's alerts for the sake of a trace's ID.
+The store is in every snapshot of its partition, which is why it is limited to megabytes. Prometheus also keeps only its newest, in memory.

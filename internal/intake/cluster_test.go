@@ -97,7 +97,7 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 			c.leaders[p] = c.Replicas(model.Partition(p))[0]
 		}
 		heartbeats := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
-		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}))[0].Serve
+		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, discardExemplars{}))[0].Serve
 		for _, run := range append(runs, heartbeats.Run) {
 			running.Go(func() { _ = run(ctx) })
 		}
@@ -328,3 +328,9 @@ func (c *cluster) holds(id string) string {
 type discardMetadata struct{}
 
 func (discardMetadata) Note(_ string, all []model.Metadata) int { return len(all) }
+
+type discardExemplars struct{}
+
+func (discardExemplars) Store(_ context.Context, _ *tenant.Tenant, all []model.Exemplar) int {
+	return len(all)
+}

@@ -53,9 +53,13 @@ type Request struct {
 
 // Written counts what was stored of a request.
 type Written struct {
-	Points, Histograms int
-	// DroppedExemplars counts the request's exemplars. Tidemark does not store any.
-	DroppedExemplars int
+	Points, Histograms, Exemplars int
+}
+
+// ExemplarStore takes the exemplars that requests carry.
+type ExemplarStore interface {
+	// Store returns how many of them it has stored. It keeps nothing of its argument.
+	Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) int
 }
 
 // MetadataStore takes the metric metadata (type, help and unit) that requests carry. It must copy what it keeps.
@@ -72,6 +76,7 @@ type Intake struct {
 	memory     *budget.Budget
 	heartbeats *heartbeat.Sender
 	metadata   MetadataStore
+	exemplars  ExemplarStore
 	clock      clock.Clock
 	metrics    *metrics
 
@@ -210,7 +215,7 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		}
 	}
 	if len(b.Series) == 0 {
-		return Written{}, b.Invalid()
+		return Written{Exemplars: in.storeExemplars(ctx, b, r)}, b.Invalid()
 	}
 	err = in.store(ctx, j, r)
 	if j.created > 0 {
@@ -219,7 +224,14 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
 		return Written{}, err
 	}
-	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, b.Exemplars}, cmp.Or(b.Invalid(), err)
+	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, in.storeExemplars(ctx, b, r)}, cmp.Or(b.Invalid(), err)
+}
+
+func (in *Intake) storeExemplars(ctx context.Context, b *decode.Builder, r *request) (stored int) {
+	if len(b.Exemplars) == 0 {
+		return 0
+	}
+	return in.exemplars.Store(ctx, r.tenant, b.Exemplars)
 }
 
 // refuseUnread returns the refusal of a request whose body is not worth reading, or nil.

@@ -83,7 +83,7 @@ func TestRemoteWrite2SaysWhatWasWritten(t *testing.T) {
 		body, err := (&writev2.Request{
 			Symbols: []string{"", "__name__", "floats", "histograms"},
 			Timeseries: []writev2.TimeSeries{
-				{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: now}, {Timestamp: now + 1}, {Timestamp: 1}}, Exemplars: []writev2.Exemplar{{}}},
+				{LabelsRefs: []uint32{1, 2}, Samples: []writev2.Sample{{Timestamp: now}, {Timestamp: now + 1}, {Timestamp: 1}}, Exemplars: []writev2.Exemplar{{Timestamp: now}, {Timestamp: 1}}},
 				{LabelsRefs: []uint32{1, 3}, Histograms: []writev2.Histogram{writev2.FromIntHistogram(0, now, &histogram.Histogram{})}},
 			},
 		}).Marshal()
@@ -91,7 +91,7 @@ func TestRemoteWrite2SaysWhatWasWritten(t *testing.T) {
 		r := httptest.NewRequest(http.MethodPost, "/api/v1/write", bytes.NewReader(snappy.Encode(nil, body)))
 		r.Header.Set("Content-Type", "application/x-protobuf; proto=io.prometheus.write.v2.Request")
 		header := c.do("team", r).is(t, 400, "too old").Header()
-		for kind, want := range map[string]string{"Samples": "2", "Histograms": "1", "Exemplars": "0"} {
+		for kind, want := range map[string]string{"Samples": "2", "Histograms": "1", "Exemplars": "1"} {
 			require.Equal(t, want, header.Get("X-Prometheus-Remote-Write-"+kind+"-Written"), kind)
 		}
 		require.Len(t, c.stored("team"), 2)

@@ -91,10 +91,10 @@ func New(cfg Config) *Service {
 func (s *Service) Writer() *Writer { return s.writer }
 
 // NewIntake returns the Intake of a node that has that role. It is called at most once.
-func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore) *Intake {
+func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore, exemplars ExemplarStore) *Intake {
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
-		clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
+		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
 	}
 }
 

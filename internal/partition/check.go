@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -41,6 +42,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = metadata.CheckEntry(in.Rest())
 	case kindUsage:
 		err = usage.CheckEntry(in.Rest())
+	case kindExemplars:
+		err = exemplars.CheckEntry(in.Rest())
 	case kindCut:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.CutEntry))
 	case kindBlocks:

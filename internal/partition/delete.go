@@ -25,10 +25,21 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := r.shard.Prepare(ctx, &d); err != nil {
 		return err
 	}
+	if err := r.deleteExemplars(ctx, &d); err != nil {
+		return err
+	}
 	body := d.Encode()
 	// The next deletion must see this one's tombstone, so the wait outlasts the caller. The log ends it in any case.
 	_, err := r.proposeAndWait(context.WithoutCancel(ctx), append(newEntry(kindDeleteSeries, len(body)), body...))
 	return err
+}
+
+func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error {
+	entry, err := r.exemplars.DeletionEntry(ctx, d.Tenant, d.Selectors, d.MinT, d.MaxT)
+	if entry == nil {
+		return err
+	}
+	return r.ProposeExemplars(ctx, entry)
 }
 
 func (r *Replica) applyDeleteSeries(body []byte) error {
@@ -61,6 +72,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
 		r.metadata.DeleteTenant(e.Tenant)
 		r.dashboards.DeleteTenant(e.Tenant)
+		r.exemplars.DeleteTenant(e.Tenant)
 	}
 	return nil
 }

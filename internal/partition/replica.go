@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -39,6 +40,7 @@ const (
 	kindDeleteTenant
 	kindDashboard
 	kindUsage
+	kindExemplars
 )
 
 // Replica is one node's copy of a partition.
@@ -51,6 +53,7 @@ type Replica struct {
 	fences    fences
 	metadata  metadata.Store
 	usage     usage.Store
+	exemplars exemplars.Store
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
 	// deleting holds a token while a deletion of series is being proposed.
@@ -87,6 +90,9 @@ func (r *Replica) Metadata() *metadata.Store { return &r.metadata }
 
 // Usage returns the usage totals of the tenants whose first partition this is. Callers must only read it.
 func (r *Replica) Usage() *usage.Store { return &r.usage }
+
+// Exemplars returns those of the tenants whose first partition this is. Callers must only read it.
+func (r *Replica) Exemplars() *exemplars.Store { return &r.exemplars }
 
 // Status reports on the partition's log. It is zero if the host does not run it.
 func (r *Replica) Status() multiraft.Status {
@@ -127,6 +133,15 @@ func (r *Replica) ProposeMetadata(ctx context.Context, entry []byte) error {
 // ProposeUsage proposes an entry for usage.Store.Apply, and waits until it is applied.
 func (r *Replica) ProposeUsage(ctx context.Context, entry []byte) error {
 	_, err := r.proposeAndWait(ctx, append(newEntry(kindUsage, len(entry)), entry...))
+	return err
+}
+
+// ProposeExemplars proposes an entry for exemplars.Store.Apply, and waits until it is applied.
+func (r *Replica) ProposeExemplars(ctx context.Context, entry []byte) error {
+	if status := r.Status(); !status.Leading {
+		return &multiraft.NotLeader{Leader: status.Leader}
+	}
+	_, err := r.proposeAndWait(ctx, append(newEntry(kindExemplars, len(entry)), entry...))
 	return err
 }
 
@@ -190,6 +205,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.metadata.Apply(in.Rest())
 	case kindUsage:
 		err = r.usage.Apply(in.Rest(), r.deletedTenants)
+	case kindExemplars:
+		err = r.exemplars.Apply(in.Rest())
 	case kindCut:
 		err = r.applyCut(in.Rest())
 	case kindBlocks:
@@ -229,6 +246,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Metadata:       r.metadata.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
 	}
+	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
 	encodeDashboards := r.dashboards.Capture()
 	return func() (multiraft.Snapshot, error) {
@@ -241,6 +259,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		if err != nil {
 			return multiraft.Snapshot{}, err
 		}
+		snapshot.Exemplars = encodeExemplars()
 		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{FormatVersion}, snapshot)
 		return multiraft.Snapshot{State: state, Files: files}, err
 	}
@@ -295,7 +314,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	if err := r.dashboards.Restore(snapshot.Dashboards); err != nil {
 		return nil, err
 	}
-	return snapshot.Shard, r.metadata.Restore(snapshot.Metadata)
+	return snapshot.Shard, cmp.Or(r.metadata.Restore(snapshot.Metadata), r.exemplars.Restore(snapshot.Exemplars))
 }
 
 // Close implements multiraft.StateMachine.

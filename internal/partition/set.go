@@ -1,8 +1,9 @@
 // Package partition is the state machine of a partition's Raft group.
 //
 // A [Replica] applies each committed entry to one of its parts: the shard, which stores the points; the watermark,
-// which says up to what time they are complete; the state of the rule groups that the partition owns; the metadata
-// store; saved dashboards; and the fences that resharding sets. A snapshot holds all of these as of the same entry.
+// which says up to what time they are complete; the state of the rule groups that the partition owns; the stores of
+// metadata, exemplars and saved dashboards; and the fences that resharding sets. A snapshot holds all of these as of the
+// same entry.
 //
 // Invariants:
 //   - Applying an entry depends only on the entries before it, never on the node, its clock or the catalog. Every

@@ -65,6 +65,8 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
+	// Exemplars is needed only by the method of that name.
+	Exemplars ExemplarStore
 	// Scheduler and Memory are the node's.
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Budget

@@ -39,6 +39,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
@@ -64,6 +65,7 @@ func (n *node) assemble() error {
 	watermarks := n.assembleWatermarks()
 	n.assembleUsage()
 	metadataService := n.assembleMetadata()
+	n.assembleExemplars()
 	writer := n.assembleWrites(metadataService)
 	n.assembleRuler(watermarks, n.assembleQueries(store, watermarks, metadataService), writer)
 	n.assembleDashboards()
@@ -205,6 +207,13 @@ func (n *node) assembleDashboards() {
 	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{Dashboards: service, Memory: n.budget.Queries, Clock: n.env.clock})...)
 }
 
+func (n *node) assembleExemplars() {
+	n.exemplars = exemplars.NewService(exemplars.Config{
+		Network: n.network, Holders: n.catalog.Replicas, CatchUp: n.catchUpWith,
+		Replica: func(p model.Partition) (exemplars.Replica, bool) { return n.replicas.Get(p) },
+	})
+}
+
 // catchUpWith returns once this node's replica of a partition has all that was committed before the call.
 func (n *node) catchUpWith(ctx context.Context, p model.Partition) error {
 	_, err := n.host.Barrier(ctx, multiraft.Group(p))
@@ -229,7 +238,7 @@ func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer 
 		})
 		n.tasks = append(n.tasks, n.sender.Run)
 		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
-		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService), monitor}, n.meter}
+		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor}, n.meter}
 	}
 	n.serveAs(catalog.Intake, writeapi.Routes(accept))
 	n.routes = append(n.routes, writeapi.InfluxHandshake()...)
@@ -243,6 +252,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
 		Outlooks:        watermarks.Outlooks,
+		Exemplars:       n.exemplars,
 	})
 	n.tasks = append(n.tasks, engine.Run)
 	deleter := deletion.New(deletion.Config{

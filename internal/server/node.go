@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
@@ -52,6 +53,7 @@ type node struct {
 	budget    *budget.Budget
 	replicas  *partition.Set
 	meter     *usage.Meter
+	exemplars *exemplars.Service
 	sender    *heartbeat.Sender // nil without the intake role
 	notifier  *notify.Client
 	// tasks run concurrently. An error from any of them stops the node.

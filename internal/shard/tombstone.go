@@ -40,33 +40,16 @@ type tombstone struct {
 	tenant   uint32
 	period   uint64
 	size     int
-	matchers [][]regex.Matcher
+	matchers regex.Selectors
 }
 
 func newTombstone(d Deletion, tenant uint32, period uint64) *tombstone {
 	d.Serials = nil
-	t := &tombstone{Deletion: d, tenant: tenant, period: period, size: d.size()}
-	for _, selector := range d.Selectors {
-		t.matchers = append(t.matchers, regex.AppendMatchers(nil, selector))
-	}
-	return t
+	return &tombstone{Deletion: d, tenant: tenant, period: period, size: d.size(), matchers: regex.NewSelectors(d.Selectors)}
 }
 
-func (t *tombstone) matches(ctx context.Context, ls model.Labels) (matched bool, err error) {
-	for _, selector := range t.matchers {
-		matched = true
-		for i := 0; i < len(selector) && matched; i++ {
-			m := selector[i] // A copy, since a Matcher is not safe for concurrent use.
-			matched, err = m.Accepts(ctx, ls.Get(m.Name))
-			if err != nil {
-				return false, err
-			}
-		}
-		if matched {
-			return true, nil
-		}
-	}
-	return false, nil
+func (t *tombstone) matches(ctx context.Context, ls model.Labels) (bool, error) {
+	return t.matchers.Match(ctx, ls.Get)
 }
 
 func (t *tombstone) spans(lifetime seriestable.Lifetime) bool {

@@ -27,7 +27,11 @@ const (
 	maxRejectedMetricBytes = 256
 )
 
-const maxReplicaLabelBytes = 64
+const (
+	maxReplicaLabelBytes = 64
+	// maxExemplarBytes keeps a tenant's exemplars small enough to be part of every snapshot of a partition.
+	maxExemplarBytes = 32 << 20
+)
 
 // Settings are a tenant's limits and expectations. A limit of 0 means none.
 type Settings struct {
@@ -49,6 +53,8 @@ type Settings struct {
 	RetentionDays       float64 `json:"retention_days"`
 	// MaxStoredBytes bounds the tenant's files and blocks, not counting replicas.
 	MaxStoredBytes int64 `json:"max_stored_bytes"`
+	// ExemplarBytes is the memory for the tenant's newest exemplars. With 0, none are stored.
+	ExemplarBytes int `json:"exemplar_bytes"`
 
 	MaxQuerySeries       int     `json:"max_query_series"`
 	MaxQueryPoints       int64   `json:"max_query_points"`
@@ -81,6 +87,7 @@ func Defaults() Settings {
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		RetentionDays:         15,
+		ExemplarBytes:         4 << 20,
 		MaxQuerySeries:        2_000_000,
 		MaxQueryPoints:        2_000_000_000,
 		MaxQuerySeconds:       60,
@@ -178,6 +185,8 @@ func (s Settings) check() error {
 		return fmt.Errorf("each name in rejected_metrics must have 1 to %d bytes", maxRejectedMetricBytes)
 	case s.HAReplicaLabel == model.MetricName || len(s.HAReplicaLabel) > maxReplicaLabelBytes:
 		return fmt.Errorf("ha_replica_label must name a label other than %s, in at most %d bytes", model.MetricName, maxReplicaLabelBytes)
+	case s.ExemplarBytes > maxExemplarBytes:
+		return fmt.Errorf("exemplar_bytes must be at most %d", maxExemplarBytes)
 	case s.RetentionDays == 0 || s.RetentionDays > century:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", century)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:

@@ -86,3 +86,42 @@ groups:
 	sh.run(t, "rules diff all.yml", 3, "differs in 3 groups")
 	sh.run(t, "rules delete first", 1, "no rule groups found")
 }
+
+func TestExemplarsOutliveANodeAndAreDeletedWithTheirSeries(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	now := time.Now().UnixMilli()
+	series := func(host, half string) prompb.TimeSeries {
+		return prompb.TimeSeries{
+			Labels:    []prompb.Label{{Name: "__name__", Value: "orders"}, {Name: "__replica__", Value: half}, {Name: "host", Value: host}},
+			Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "of-" + host}}, Value: 1.5, Timestamp: now}},
+		}
+	}
+	requireHosts := func(node int, hosts ...string) {
+		want := []any{}
+		for _, host := range hosts {
+			want = append(want, map[string]any{
+				"seriesLabels": map[string]any{"__name__": "orders", "host": host},
+				"exemplars":    []any{map[string]any{"labels": map[string]any{"trace_id": "of-" + host}, "value": "1.5", "timestamp": float64(now) / 1000}},
+			})
+		}
+		eventually(t, func(t *assert.CollectT) {
+			a := call("GET", c.Nodes[node].URL+"/api/v1/query_exemplars?partial_response=false&query=sum(orders)", "")
+			require.Equal(t, want, decode[struct{ Data []any }](t, a).Data)
+		})
+	}
+	eventually(t, func(t *assert.CollectT) {
+		post(c.Nodes[0].URL, remoteWrite(series("a", "1"), series("a", "2"), series("b", "1")))
+		require.Contains(t, call("GET", c.Nodes[0].URL+"/api/v1/query_exemplars?query=orders", "").body, "of-b")
+	})
+	c.Nodes[0].Kill()
+	requireHosts(1, "a", "b")
+
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNoContent, call("POST", c.Nodes[1].URL+`/api/v1/admin/tsdb/delete_series?match[]={host="a"}`, "").status)
+	})
+	requireHosts(2, "b")
+
+	c.Nodes[1].Kill()
+	require.Contains(t, call("GET", c.Nodes[2].URL+"/api/v1/query_exemplars?query=orders", "").body, "incomplete:")
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -79,7 +80,7 @@ remote_write:
 				require.Equal(t, theirs.at(expr, at).String(), ours.at(expr, at).String())
 			}
 			_, metrics := call("GET", "http://"+address+"/metrics", "")
-			for _, kind := range []string{"samples", "histograms"} {
+			for _, kind := range []string{"samples", "histograms", "exemplars"} {
 				require.Regexp(t, `(?m)^prometheus_remote_storage_`+kind+`_total\{.*\} [1-9]`, metrics)
 				require.NotRegexp(t, `(?m)^prometheus_remote_storage_`+kind+`_failed_total\{.*\} [1-9]`, metrics)
 			}
@@ -90,12 +91,18 @@ remote_write:
 				r.described("wait_seconds", v1.Metadata{Type: "histogram", Help: "Waits."})
 			}
 			described(ours)
+			exemplars := must(theirs.QueryExemplars(t.Context(), "orders_total", at.Add(-time.Hour), at))
+			require.Len(t, exemplars, 1)
 			stop()
 			c.Kill()
 			for _, n := range c.Nodes[1:] {
 				require.NoError(t, n.Start())
 			}
 			described(newReader(t, c.Nodes[2].URL, "shop"))
+			await(t, "the exemplar", func() bool {
+				found, _ := newReader(t, c.Nodes[2].URL, "shop").QueryExemplars(t.Context(), "orders_total", at.Add(-time.Hour), at)
+				return assert.ObjectsAreEqual(exemplars, found)
+			})
 			others, err := newReader(t, c.Nodes[2].URL, "other").Metadata(t.Context(), "", "")
 			require.NoError(t, err)
 			require.Empty(t, others)
@@ -193,11 +200,15 @@ func TestOpenTelemetry(t *testing.T) {
 		require.Equal(t, "2", r.value(`increase(wait_bucket{le="5"}[1h])`))
 		require.Equal(t, "6", r.value("histogram_sum(increase(basket.value[1h]))"))
 	})
-	t.Run("exemplars are warned of", func(t *testing.T) {
+	t.Run("exemplars are stored", func(t *testing.T) {
 		m := newMeter(t, node, "traced", exemplar.AlwaysOnFilter)
 		must(m.Int64Counter("orders")).Add(ctx, 7)
-		require.ErrorContains(t, m.flush(ctx), "does not store exemplars")
-		require.Equal(t, "7", newReader(t, node, "traced").value("orders"))
+		must(m.Float64Histogram("wait", metric.WithExplicitBucketBoundaries(1, 10))).Record(ctx, 3)
+		require.NoError(t, m.flush(ctx))
+		found := must(newReader(t, node, "traced").QueryExemplars(ctx, "orders + rate(wait_bucket[1m])", time.Now().Add(-time.Hour), time.Now()))
+		require.Len(t, found, 2)
+		require.EqualValues(t, 7, found[0].Exemplars[0].Value)
+		require.EqualValues(t, "10", found[1].SeriesLabels["le"])
 	})
 	// The Go SDK does not write JSON, so this is the Collector's encoder.
 	t.Run("JSON", func(t *testing.T) {
@@ -218,7 +229,8 @@ func TestOpenTelemetry(t *testing.T) {
 		require.Equal(t, http.StatusOK, status, answer)
 		require.NoError(t, reply.UnmarshalJSON([]byte(answer)))
 		require.Zero(t, reply.PartialSuccess().RejectedDataPoints())
-		require.Contains(t, reply.PartialSuccess().ErrorMessage(), "does not store exemplars")
+		_, found := call("GET", node+"/api/v1/query_exemplars?query=my.sum", "")
+		require.Contains(t, found, `{"trace_id":"fe010000000000000000000000000000"}`)
 		require.Equal(t, "5", newReader(t, node, "").value("my.sum"))
 
 		status, answer = post("application/json", "{")

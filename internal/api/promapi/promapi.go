@@ -29,6 +29,7 @@ type Engine interface {
 	Series(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[model.Labels], error)
 	LabelNames(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[string], error)
 	LabelValues(ctx context.Context, tenant, name string, s query.Search, o query.Options) (*query.List[string], error)
+	Exemplars(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[model.Exemplar], error)
 	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Cardinality, error)
 	Admit(ctx context.Context, tenant string, o query.Options, bytes int64, f func(context.Context)) error
 }
@@ -61,7 +62,7 @@ func Routes(cfg Config) []rest.Route {
 	}{
 		{"query", a.query},
 		{"query_range", a.queryRange},
-		{"query_exemplars", exemplars},
+		{"query_exemplars", a.exemplars},
 		{"series", a.series},
 		{"labels", a.labelNames},
 		{"label/{name}/values", a.labelValues},

@@ -102,7 +102,3 @@ func describe(s query.Stats) object {
 		"calls":   calls,
 	}
 }
-
-func exemplars(q *request) (*response, error) {
-	return &response{data: value([]object{}), warnings: []string{"Tidemark does not store exemplars"}}, q.err
-}

@@ -31,27 +31,15 @@ func (h handlers) otlp(w http.ResponseWriter, r *http.Request, tenant string) {
 		fail(w, r, fmt.Errorf("%w: Content-Type is %.100q; use %s or application/json", decode.ErrUnsupported, r.Header.Get("Content-Type"), protobuf))
 		return
 	}
-	switch written, err := h.accept(r, tenant, decoder, decode.Identity); {
-	case err != nil:
+	if _, err := h.accept(r, tenant, decoder, decode.Identity); err != nil {
 		reply.failure(w, prepareFailure(w, r, err), strings.ToValidUTF8(explain(err), "?"))
-	case written.DroppedExemplars > 0:
-		reply.success(w, "every point was stored, but Tidemark does not store exemplars; OTEL_METRICS_EXEMPLAR_FILTER=always_off stops sending them")
-	default:
-		reply.success(w, "")
+		return
 	}
+	reply.send(w, http.StatusOK, object{}, nil) // An empty ExportMetricsServiceResponse.
 }
 
 // An otlpReply is in the format of its request.
 type otlpReply struct{ json bool }
-
-// success answers with an ExportMetricsServiceResponse. A partial success that rejects nothing is OTLP's way to warn.
-func (o otlpReply) success(w http.ResponseWriter, warning string) {
-	if warning == "" {
-		o.send(w, http.StatusOK, object{}, nil)
-		return
-	}
-	o.send(w, http.StatusOK, object{"partialSuccess": object{"errorMessage": warning}}, appendField(nil, 1, appendField(nil, 2, []byte(warning))))
-}
 
 // failure answers with a google.rpc.Status.
 func (o otlpReply) failure(w http.ResponseWriter, status int, message string) {
@@ -60,7 +48,7 @@ func (o otlpReply) failure(w http.ResponseWriter, status int, message string) {
 		code = unavailable
 	}
 	encoded := protowire.AppendVarint(protowire.AppendTag(nil, 1, protowire.VarintType), code)
-	o.send(w, status, object{"code": code, "message": message}, appendField(encoded, 2, []byte(message)))
+	o.send(w, status, object{"code": code, "message": message}, protowire.AppendString(protowire.AppendTag(encoded, 2, protowire.BytesType), message))
 }
 
 func (o otlpReply) send(w http.ResponseWriter, status int, asJSON object, asProtobuf []byte) {
@@ -71,8 +59,4 @@ func (o otlpReply) send(w http.ResponseWriter, status int, asJSON object, asProt
 	w.Header().Set("Content-Type", protobuf)
 	w.WriteHeader(status)
 	_, _ = w.Write(asProtobuf) // Fails only if the client has gone.
-}
-
-func appendField(dst []byte, number protowire.Number, value []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(dst, number, protowire.BytesType), value)
 }

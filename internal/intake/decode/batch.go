@@ -62,8 +62,8 @@ type Builder struct {
 	Series []model.Series
 	// Points and Histograms count what Series holds.
 	Points, Histograms int
-	// Exemplars counts those that a decoder passed over. They are not stored.
-	Exemplars int
+	// Exemplars are those of the valid series, which need have no points.
+	Exemplars []model.Exemplar
 	// Metadata is the request's metric metadata. Unlike the series, it points into the request's body.
 	Metadata []model.Metadata
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
@@ -74,7 +74,9 @@ type Builder struct {
 	labels     model.Labels
 	points     []model.Point
 	histograms []model.Histogram
-	data       []byte
+	data       []byte // of histograms and exemplars
+
+	exemplarPairs []pair
 
 	open     pendingSeries
 	symbols  [][]byte
@@ -90,6 +92,7 @@ type pendingSeries struct {
 	pairs              []pair
 	size               int // of the pairs
 	points, histograms int // where its own begin in the arenas
+	exemplars          int
 	invalid            bool
 	reason             string // left empty once the batch has a firstBad
 }
@@ -99,10 +102,11 @@ type pair struct{ name, value []byte }
 // Reset empties b for another request, and invalidates its Series.
 func (b *Builder) Reset(rules Rules) {
 	clear(b.Metadata)
+	clear(b.Exemplars)
 	*b = Builder{
 		Series: b.Series[:0], Metadata: b.Metadata[:0], Oldest: rules.MaxT, Newest: rules.MinT, rules: rules,
 		labels: b.labels[:0], points: b.points[:0], histograms: b.histograms[:0], data: b.data[:0],
-		open: pendingSeries{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0],
+		open: pendingSeries{pairs: b.open.pairs[:0]}, symbols: b.symbols[:0], Exemplars: b.Exemplars[:0],
 	}
 }
 
@@ -136,13 +140,14 @@ func (b *Builder) Size() int {
 	return len(b.labels) + len(b.data) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
+		len(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{})) +
 		len(b.Series)*int(unsafe.Sizeof(model.Series{})) +
 		len(b.points)*int(unsafe.Sizeof(model.Point{})) +
 		len(b.histograms)*int(unsafe.Sizeof(model.Histogram{}))
 }
 
 // Cost is what b counts for against a limit on points. A float is one point. So is every
-// bytesPerPoint of a histogram, and of a series' labels beyond what is usual.
+// bytesPerPoint of a histogram, and of a series' labels beyond what is usual. An exemplar is a few points.
 func (b *Builder) Cost() int {
 	const bytesPerPoint, usualLabelBytes = 16, 4 << 10
 	cost := b.Points
@@ -152,6 +157,9 @@ func (b *Builder) Cost() int {
 		for _, h := range s.Histograms {
 			cost += max(1, len(h.Data)/bytesPerPoint)
 		}
+	}
+	for _, e := range b.Exemplars {
+		cost += 1 + (len(e.Series)+len(e.Labels))/(4*bytesPerPoint)
 	}
 	return cost
 }
@@ -237,6 +245,7 @@ func (b *Builder) Drop(format string, args ...any) {
 	b.Invalidate(format, args...)
 	b.points = b.points[:b.open.points]
 	b.histograms = b.histograms[:b.open.histograms]
+	b.Exemplars = b.Exemplars[:b.open.exemplars]
 	// Dropped series take no memory, so no other limit stops them. In a format that shares labels between series, a
 	// small request full of them could keep a processor busy for hours.
 	b.wasted += b.open.size + len(b.open.pairs)
@@ -289,6 +298,9 @@ func (b *Builder) keep(start int) {
 		b.Points = b.Points + len(s.Points)
 		b.Histograms = b.Histograms + len(s.Histograms)
 	}
+	if len(b.Exemplars) > b.open.exemplars {
+		b.keepExemplars(s.Labels)
+	}
 	b.close()
 }
 
@@ -299,7 +311,7 @@ func (b *Builder) close() {
 			b.firstBad = fmt.Sprintf("series %s: %s", describe(b.open.pairs), b.open.reason)
 		}
 	}
-	b.open = pendingSeries{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms)}
+	b.open = pendingSeries{pairs: b.open.pairs[:0], points: len(b.points), histograms: len(b.histograms), exemplars: len(b.Exemplars)}
 }
 
 // encodeLabels appends the open series' labels to the arena, or else drops the series.

@@ -58,8 +58,8 @@ func show(t testing.TB, decode Decoder, body []byte) string {
 			fmt.Fprintf(&out, "%v %v @%d\n", s.Labels, number(h.Sum, &h), stored.T)
 		}
 	}
-	if b.Exemplars > 0 {
-		fmt.Fprintln(&out, "exemplars:", b.Exemplars)
+	for _, e := range b.Exemplars {
+		fmt.Fprintf(&out, "%v # %v %v @%d\n", e.Series, e.Labels, e.V, e.T)
 	}
 	if err := b.Invalid(); err != nil {
 		fmt.Fprintln(&out, "invalid:", err)

@@ -59,8 +59,8 @@ const (
 )
 
 type otlpDecoder struct {
-	b               *Builder
-	resource, point attributes
+	b                         *Builder
+	resource, point, exemplar attributes
 
 	// The current metric.
 	name    []byte
@@ -70,6 +70,8 @@ type otlpDecoder struct {
 	// The current point.
 	t     int64
 	stale bool
+	// exemplars are in falling order of value.
+	exemplars []otlpExemplar
 
 	// Memory that is reused.
 	suffixed, bound []byte

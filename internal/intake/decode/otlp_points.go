@@ -23,6 +23,7 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 	const noRecordedValue = 1
 	d.point.reset()
 	d.t, d.stale = 0, false
+	d.exemplars = d.exemplars[:0]
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
@@ -33,7 +34,7 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 		case layout.flags<<3 | wireVarint:
 			d.stale = f.number&noRecordedValue != 0
 		case layout.exemplars<<3 | wireBytes:
-			d.b.Exemplars++
+			f.check(d.noteExemplar(f.bytes))
 		default:
 			f.check(own(f))
 		}
@@ -67,6 +68,9 @@ func (d *otlpDecoder) float(suffix string, label []byte, bound, v float64) {
 	if label != nil {
 		d.bound = strconv.AppendFloat(d.bound[:0], bound, 'f', -1, 64)
 		d.b.Label(label, d.bound)
+		d.giveExemplars(bound)
+	} else {
+		d.giveExemplars(math.Inf(1))
 	}
 	if d.stale {
 		v = math.Float64frombits(value.StaleNaN)
@@ -244,6 +248,7 @@ func (d *otlpDecoder) exponentialPoint(message []byte) error {
 		if d.b.checkIntegers(d.t, h) {
 			d.b.Histogram(d.t, h.ToFloat(nil).Compact(2))
 		}
+		d.giveExemplars(math.Inf(1))
 		d.b.End()
 	}
 	return err

@@ -115,7 +115,7 @@ func timeSeries1(message []byte, b *Builder) error {
 		case 2<<3 | wireBytes:
 			f.check(sample(f.bytes, b))
 		case 3<<3 | wireBytes:
-			b.Exemplars++
+			f.check(exemplar1(f.bytes, b))
 		case 4<<3 | wireBytes:
 			f.check(nativeHistogram(f.bytes, b))
 		default:
@@ -254,7 +254,7 @@ func timeSeries2(message []byte, b *Builder) error {
 		case 3<<3 | wireBytes:
 			f.check(nativeHistogram(f.bytes, b))
 		case 4<<3 | wireBytes:
-			b.Exemplars++
+			f.check(exemplar2(f.bytes, b))
 		case 5<<3 | wireBytes:
 			metadata = f.bytes
 		default:

@@ -317,6 +317,7 @@ type Snapshot struct {
 	// The latest deletion of each name, sorted by tenant.
 	DeletedTenants []*DeleteTenantEntry `protobuf:"bytes,6,rep,name=deleted_tenants,json=deletedTenants,proto3" json:"deleted_tenants,omitempty"`
 	Dashboards     []byte               `protobuf:"bytes,7,opt,name=dashboards,proto3" json:"dashboards,omitempty"`
+	Exemplars      []byte               `protobuf:"bytes,9,opt,name=exemplars,proto3" json:"exemplars,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -407,6 +408,13 @@ func (x *Snapshot) GetDashboards() []byte {
 	return nil
 }
 
+func (x *Snapshot) GetExemplars() []byte {
+	if x != nil {
+		return x.Exemplars
+	}
+	return nil
+}
+
 var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
@@ -431,7 +439,7 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"\xa9\x02\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"\xc7\x02\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -443,7 +451,8 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x0fdeleted_tenants\x18\x06 \x03(\v2%.tidemark.partition.DeleteTenantEntryR\x0edeletedTenants\x12\x1e\n" +
 	"\n" +
 	"dashboards\x18\a \x01(\fR\n" +
-	"dashboardsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"dashboards\x12\x1c\n" +
+	"\texemplars\x18\t \x01(\fR\texemplarsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once
