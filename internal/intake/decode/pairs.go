@@ -1,20 +1,12 @@
 package decode
 
-import (
-	"bytes"
-	"encoding/binary"
-
-	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/model"
-)
+import "github.com/harborlight/tidemark/internal/model"
 
 // nameHalves renames Rules.ReplicaLabel to model.HalfLabel wherever it occurs. The shards then need not know the
 // tenant's settings, and a change of that setting leaves stored series as they are.
 func (b *Builder) nameHalves() {
-	// One search through all the labels costs a request that has no such label next to nothing.
 	name := b.rules.ReplicaLabel
-	var buffer [binary.MaxVarintLen64 + 64]byte
-	if name == "" || !bytes.Contains(b.labels, codec.AppendString(buffer[:0], name)) {
+	if name == "" {
 		return
 	}
 	for i := range b.Series {
@@ -26,7 +18,8 @@ func (b *Builder) nameHalves() {
 func nameHalf(l model.Labels, replicaLabel string) model.Labels {
 	for rest := l; ; {
 		name, value, next, ok := rest.Next()
-		if !ok {
+		// Names are sorted, so with the usual replica label this ends at a series' second name.
+		if !ok || name[0] > replicaLabel[0] {
 			return l
 		}
 		if string(name) == replicaLabel {
