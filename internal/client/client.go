@@ -58,12 +58,7 @@ func (c Cluster) do(ctx context.Context, method, path string, body []byte, heade
 	for pair := range slices.Chunk(headers, 2) {
 		req.Header.Set(pair[0], pair[1])
 	}
-	if c.Tenant != "" {
-		req.Header.Set("X-Scope-OrgID", c.Tenant)
-	}
-	if c.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.Token)
-	}
+	c.Identify(req.Header)
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)
@@ -72,10 +67,25 @@ func (c Cluster) do(ctx context.Context, method, path string, body []byte, heade
 		return resp, nil
 	}
 	defer resp.Body.Close()
+	return nil, RefusalOf(resp)
+}
+
+// Identify adds the headers that say who is calling.
+func (c Cluster) Identify(h http.Header) {
+	if c.Tenant != "" {
+		h.Set("X-Scope-OrgID", c.Tenant)
+	}
+	if c.Token != "" {
+		h.Set("Authorization", "Bearer "+c.Token)
+	}
+}
+
+// RefusalOf reads an answer other than 2xx.
+func RefusalOf(resp *http.Response) *Refusal {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
 	var envelope struct{ Error string }
 	_ = json.Unmarshal(text, &envelope) // A proxy may answer in plain text.
-	return nil, &Refusal{resp.StatusCode, cmp.Or(envelope.Error, string(bytes.TrimSpace(text)))}
+	return &Refusal{resp.StatusCode, cmp.Or(envelope.Error, string(bytes.TrimSpace(text)))}
 }
 
 // Send is Open for an answer that is read whole.

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/remoteread"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
@@ -30,6 +31,7 @@ type Engine interface {
 	LabelNames(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[string], error)
 	LabelValues(ctx context.Context, tenant, name string, s query.Search, o query.Options) (*query.List[string], error)
 	Exemplars(ctx context.Context, tenant string, s query.Search, o query.Options) (*query.List[model.Exemplar], error)
+	Points(ctx context.Context, tenant string, s []query.Selection, o query.Options, consume query.PointsConsumer) (query.Coverage, error)
 	Cardinality(ctx context.Context, tenant string, rows int, o query.Options) (*query.Cardinality, error)
 	Admit(ctx context.Context, tenant string, o query.Options, bytes int64, f func(context.Context)) error
 }
@@ -83,7 +85,7 @@ func Routes(cfg Config) []rest.Route {
 			Pattern: method + " /api/v1/admin/tsdb/delete_series", Scope: rest.Delete, Serve: a.handler(a.deleteSeries),
 		})
 	}
-	return routes
+	return append(routes, rest.Route{Pattern: "POST /api/v1/read", Scope: rest.Read, Serve: a.handler(a.remoteRead)})
 }
 
 // response is a successful answer.
@@ -91,6 +93,8 @@ type response struct {
 	data            func(*encoder)
 	warnings, infos []string
 	coverage        *query.Coverage // nil if the answer holds no data
+	// remoteRead, if set, is the whole answer.
+	remoteRead *remoteread.Response
 }
 
 func value(v any) func(*encoder) { return func(e *encoder) { e.any(v) } }
@@ -121,6 +125,8 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 			rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
 		case answer == nil:
 			w.WriteHeader(http.StatusNoContent)
+		case answer.remoteRead != nil:
+			writeRemoteRead(w, answer.remoteRead)
 		case !partial && answer.coverage != nil && !answer.coverage.Complete:
 			rest.Fail(w, http.StatusServiceUnavailable, "%s", incomplete(answer.coverage))
 		default:

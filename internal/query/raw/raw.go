@@ -120,7 +120,9 @@ type Size struct {
 	Series, Points, Bytes int
 	// LongestLabels is the most bytes of labels that any series has.
 	LongestLabels int
-	Histograms    bool
+	// LongestPart is the most bytes of points that any part of a series has.
+	LongestPart int
+	Histograms  bool
 }
 
 // Measure returns the size of batches and rows together, without taking any memory.
@@ -141,6 +143,7 @@ func Measure(batches [][]byte, rows []kernel.Row) Size {
 		for r := codec.NewReader(batch); r.Len() > 0 && r.Err() == nil; {
 			l := r.Bytes()
 			points := codec.NewReader(r.Take(int(r.Uint32())))
+			size.LongestPart = max(size.LongestPart, points.Len())
 			floats := points.Count(9)
 			add(l, floats)
 			for range floats {

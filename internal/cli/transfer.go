@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/transfer"
+	"github.com/harborlight/tidemark/internal/transfer/promdir"
+)
+
+// A transferRun is one run of import or export.
+type transferRun struct {
+	*invocation
+	match, start, end, progressFile string
+	labels                          map[string]string
+	sourceHeaders                   []string
+}
+
+func (r *transferRun) addFlags(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringVar(&r.match, "match", "", "a selector of the series to copy (default all)")
+	f.StringVar(&r.start, "start", "", "the first time to copy, in RFC 3339 or Unix seconds (default as far back as the tenant's retention)")
+	f.StringVar(&r.end, "end", "", "the last time to copy (default the latest)")
+	f.StringVar(&r.progressFile, "progress-file", "", "where to note what is done, until all is (default in your cache folder)")
+}
+
+func importCommand(c *invocation) *cobra.Command {
+	r := &transferRun{invocation: c}
+	cmd := action("import FOLDER|URL", "Copy history from a Prometheus data folder, or from any remote-read endpoint", 1, 1,
+		func(args []string) error { return r.importFrom(args[0]) })
+	cmd.Long = cmd.Short + `.
+
+The source is only read, and may be in use. The points go in as backfill, which
+delays no alerts. If an import is interrupted, the same command carries on.`
+	cmd.Example = `  tidemark import --tenant team-a --label cluster=eu-1 /var/lib/prometheus
+  tidemark import --tenant team-a --source-header 'X-Scope-OrgID: team-a' http://mimir/prometheus/api/v1/read`
+	r.addFlags(cmd)
+	cmd.Flags().StringToStringVar(&r.labels, "label", nil, "NAME=VALUE to add to each series, such as the server's external labels")
+	cmd.Flags().StringArrayVar(&r.sourceHeaders, "source-header", nil, "'NAME: VALUE' to send to a remote-read endpoint")
+	return cmd
+}
+
+func exportCommand(c *invocation) *cobra.Command {
+	r := &transferRun{invocation: c}
+	cmd := action("export FOLDER", "Copy a tenant's points into a folder of Prometheus blocks", 1, 1,
+		func(args []string) error { return r.exportTo(args[0]) })
+	cmd.Long = cmd.Short + `.
+
+Prometheus can serve the folder, and import can read it. If an export is
+interrupted, the same command carries on.`
+	cmd.Example = `  tidemark export --tenant team-a --match '{job="shop"}' ./shop-data`
+	r.addFlags(cmd)
+	return cmd
+}
+
+func (r *transferRun) importFrom(source string) error {
+	sel, err := r.selection(true)
+	if err != nil {
+		return err
+	}
+	to := transfer.Backfill{To: r.cluster, Labels: labels.FromMap(r.labels), Waiting: r.waiting}
+	if strings.Contains(source, "://") {
+		from, err := r.remote(source, sel)
+		if err != nil {
+			return err
+		}
+		return r.copy(from.Parts(sel), to, source)
+	}
+	folder, err := promdir.Open(source)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	var tooOld error
+	if oldest := transfer.Oldest(folder); r.start == "" && oldest < sel.MinT {
+		tooOld = attention("points from %v are left out, since they are beyond retention_days; raise that and import again if you want them",
+			transfer.Span{MinT: oldest, MaxT: sel.MinT - 1})
+		fmt.Fprintln(r.log, tooOld)
+	}
+	absolute, _ := filepath.Abs(source) // It only names the file of progress.
+	return cmp.Or(r.copy(transfer.FolderParts(folder, sel), to, absolute), tooOld)
+}
+
+func (r *transferRun) exportTo(folder string) error {
+	sel, err := r.selection(false)
+	if err != nil {
+		return err
+	}
+	from, err := r.remote(r.cluster.URL+"/api/v1/read", sel)
+	if err != nil {
+		return err
+	}
+	r.cluster.Identify(from.Header)
+	// The progress is kept with the blocks, so that it cannot outlive them.
+	r.progressFile = cmp.Or(r.progressFile, filepath.Join(folder, r.progressName("")))
+	return r.copy(from.Parts(sel), transfer.Blocks(folder), "")
+}
+
+func (r *transferRun) remote(address string, sel transfer.Selection) (transfer.Remote, error) {
+	from := transfer.Remote{URL: address, Header: http.Header{}, Waiting: r.waiting}
+	if u, err := url.Parse(address); err != nil || (u.Scheme != "http" && u.Scheme != "https") {
+		return from, misuse("the source must be a folder, or a URL like http://prometheus:9090/api/v1/read")
+	}
+	if sel.MinT == math.MinInt64 {
+		return from, misuse("give --start, since the tenant's retention cannot be looked up with a token that lacks the read scope")
+	}
+	for _, header := range r.sourceHeaders {
+		name, value, ok := strings.Cut(header, ":")
+		if !ok {
+			return from, misuse("--source-header must be like 'X-Scope-OrgID: team-a'")
+		}
+		from.Header.Add(name, strings.TrimSpace(value))
+	}
+	return from, nil
+}
+
+// selection begins at math.MinInt64 if neither the flags nor the cluster say where to begin.
+func (r *transferRun) selection(importing bool) (sel transfer.Selection, err error) {
+	// Points may be this far ahead of the clock.
+	const ahead = 10 * time.Minute
+	sel.MaxT = time.Now().Add(ahead).UnixMilli()
+	sel.MinT, err = r.retainedFrom(importing)
+	if err != nil {
+		return sel, err
+	}
+	for _, bound := range []struct {
+		flag, text string
+		into       *int64
+	}{{"start", r.start, &sel.MinT}, {"end", r.end, &sel.MaxT}} {
+		at, err := parseTime(bound.flag, bound.text)
+		if err != nil {
+			return sel, err
+		}
+		if bound.text != "" {
+			*bound.into = at.UnixMilli()
+		}
+	}
+	if sel.MaxT < sel.MinT {
+		return sel, misuse("--end must not be before --start, or before the tenant's retention begins")
+	}
+	if r.match == "" {
+		return sel, nil
+	}
+	sel.Matchers, err = query.Parser().ParseMetricSelector(r.match)
+	if err != nil {
+		return sel, misuse("--match: %v", err)
+	}
+	return sel, nil
+}
+
+// retainedFrom returns the oldest time that the tenant keeps, or math.MinInt64 if the cluster will not say.
+func (r *transferRun) retainedFrom(importing bool) (int64, error) {
+	const longestMargin = 10 * time.Minute
+	if importing {
+		// A write without points creates the tenant, and shows at once whether the token may write.
+		if err := (transfer.Backfill{To: r.cluster}).Check(r.ctx); err != nil {
+			return 0, err
+		}
+	}
+	t, err := get[adminapi.Tenant](r.invocation, "/api/v1/status/tenant")
+	if importing && client.StatusOf(err) == http.StatusForbidden {
+		return math.MinInt64, nil
+	}
+	kept := t.Retention()
+	if importing {
+		kept -= min(kept/10, longestMargin) // Older points would expire on their way, and be rejected.
+	}
+	return time.Now().Add(-kept).UnixMilli(), err
+}
+
+func (r *transferRun) waiting(reason error) { fmt.Fprintf(r.log, "trying again: %v\n", reason) }
+
+// progressName is the same only for runs that copy the same points to the same place.
+func (r *transferRun) progressName(source string) string {
+	return fmt.Sprintf("%.8x.progress", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", source, r.sourceHeaders, r.cluster, r.match, r.labels)))
+}
+
+func (r *transferRun) copy(parts []transfer.Part, to transfer.Sink, source string) error {
+	cache, _ := os.UserCacheDir() // Without one, the working directory will do.
+	path := cmp.Or(r.progressFile, filepath.Join(cache, "tidemark", r.progressName(source)))
+	var reported transfer.Progress
+	progress, err := transfer.Copy(r.ctx, parts, to, path, func(p transfer.Part, now transfer.Progress) {
+		if now.Resumed > reported.Resumed {
+			fmt.Fprintf(r.log, "passing over %s that %s lists as done\n", plural(now.Resumed-reported.Resumed, "part"), path)
+		}
+		for _, rejection := range now.Rejections[len(reported.Rejections):] {
+			fmt.Fprintf(r.log, "rejected: %s\n", rejection)
+		}
+		if now.Points > reported.Points {
+			fmt.Fprintf(r.log, "%d of %d: %v: %s points\n", now.Done, now.Parts, p, humanize.Comma(now.Points-reported.Points))
+		}
+		reported = now
+	})
+	if err != nil {
+		return fmt.Errorf("%w; %d of %d parts are done, and the same command carries on from there", err, progress.Done, progress.Parts)
+	}
+	err = r.show(progress, func(t table) { t.printf("Copied %s.", plural(int(progress.Points), "point")) })
+	if err == nil && len(progress.Rejections) > 0 {
+		return attention("some of the points of %s were rejected, for the reasons above", plural(len(progress.Rejections), "part"))
+	}
+	return err
+}

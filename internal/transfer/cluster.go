@@ -1,0 +1,134 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/timeseries"
+)
+
+const (
+	// requestBytes is the size at which a request is sent, before compression.
+	requestBytes     = 512 << 10
+	requestsInFlight = 4
+	writeTimeout     = time.Minute
+	// retryTimeout is long enough for a tenant's series to fall idle and make room for more.
+	retryTimeout = 30 * time.Minute
+	// silenceTimeout takes its place while there is no answer at all, which may mean a wrong address.
+	silenceTimeout = 2 * time.Minute
+	// reportEvery is how often a call that keeps failing says why.
+	reportEvery = 10 * time.Second
+)
+
+// Backfill is a Sink that writes to a cluster. Its requests hold no watermark, and yield to live ones.
+type Backfill struct {
+	To client.Cluster
+	// Labels are added to each series that lacks them, as Prometheus adds its external labels.
+	Labels labels.Labels
+	// Waiting is told now and then why a request is being sent again.
+	Waiting func(reason error)
+}
+
+// Check writes no points, and returns the error if the cluster does not accept even that. A busy cluster is no error.
+func (b Backfill) Check(ctx context.Context) error {
+	if err := b.send(ctx, snappy.Encode(nil, nil)); client.StatusOf(err) != http.StatusServiceUnavailable {
+		return err
+	}
+	return nil
+}
+
+func (b Backfill) send(ctx context.Context, body []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	_, err := b.To.Send(ctx, http.MethodPost, "/api/v1/write", body,
+		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
+	return err
+}
+
+// An upload is one call of Take.
+type upload struct {
+	Backfill
+	ctx      context.Context
+	requests *errgroup.Group
+	list     timeseries.List
+	points   int64
+
+	rejected  sync.Once
+	rejection error
+}
+
+// Take implements Sink.
+func (b Backfill) Take(ctx context.Context, p Part) (points int64, rejection, err error) {
+	u := &upload{Backfill: b}
+	u.requests, u.ctx = errgroup.WithContext(ctx)
+	u.requests.SetLimit(requestsInFlight)
+	err = p.read(u.ctx, p.Span, u.add)
+	if err == nil {
+		u.sendIfOver(0)
+	}
+	// A request that fails ends the reading, so its error is the cause.
+	err = cmp.Or(u.requests.Wait(), err)
+	return u.points, u.rejection, err
+}
+
+func (u *upload) add(s *promql.Series) error {
+	builder := labels.NewBuilder(u.Labels)
+	s.Metric.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
+	u.list.Begin(model.FromPrometheus(builder.Labels()))
+	for _, p := range s.Floats {
+		u.list.AddFloat(p.T, p.F)
+		u.sendIfOver(requestBytes)
+	}
+	for _, p := range s.Histograms {
+		u.list.AddHistogram(p.T, p.H)
+		u.sendIfOver(requestBytes)
+	}
+	u.points += int64(len(s.Floats) + len(s.Histograms))
+	return u.ctx.Err()
+}
+
+func (u *upload) sendIfOver(bytes int) {
+	if u.list.Size() <= bytes {
+		return
+	}
+	body := snappy.Encode(nil, u.list.Take())
+	u.requests.Go(func() error {
+		err := retry(u.ctx, u.Waiting, func() error { return u.send(u.ctx, body) })
+		if client.StatusOf(err) == http.StatusBadRequest {
+			u.rejected.Do(func() { u.rejection = err })
+			return nil
+		}
+		return err
+	})
+}
+
+// retry calls try until it succeeds, or gets an answer that says that it never will.
+func retry(ctx context.Context, waiting func(reason error), try func() error) error {
+	const longestPause = 5 * time.Second
+	began := time.Now()
+	reported := began
+	for pause := 100 * time.Millisecond; ; pause = min(2*pause, longestPause) {
+		err := try()
+		status := client.StatusOf(err)
+		final := status/100 == 4 && status != http.StatusTooManyRequests
+		timedOut := time.Since(began) > retryTimeout || (status == 0 && time.Since(began) > silenceTimeout)
+		if err == nil || final || timedOut || !clock.Sleep(ctx, pause) {
+			return err
+		}
+		if time.Since(reported) > reportEvery {
+			reported = time.Now()
+			waiting(err)
+		}
+	}
+}

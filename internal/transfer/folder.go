@@ -1,0 +1,54 @@
+package transfer
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/transfer/promdir"
+)
+
+// FolderParts returns the parts of a Prometheus data folder: those of its blocks, oldest first, and then its
+// write-ahead log.
+func FolderParts(f *promdir.Folder, sel Selection) (parts []Part) {
+	matches := func(ls labels.Labels) bool {
+		return !slices.ContainsFunc(sel.Matchers, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) })
+	}
+	filter := func(s Span) promdir.Filter { return promdir.Filter{MinT: s.MinT, MaxT: s.MaxT, Matches: matches} }
+	for _, b := range f.Blocks {
+		read := func(ctx context.Context, s Span, yield func(*promql.Series) error) error {
+			return b.Read(ctx, filter(s), yield)
+		}
+		for s := range (Span{max(sel.MinT, b.MinTime), min(sel.MaxT, b.MaxTime-1)}).cut() {
+			parts = append(parts, Part{Span: s, Origin: "block " + b.ULID, read: read})
+		}
+	}
+	if f.HasLog() {
+		read := func(ctx context.Context, s Span, yield func(*promql.Series) error) error {
+			return f.ReadLog(ctx, filter(s), yield)
+		}
+		parts = append(parts, Part{Span: sel.Span, Origin: "the write-ahead log", read: read})
+	}
+	return parts
+}
+
+// Oldest returns the time at which a folder's blocks begin, or math.MaxInt64 if it has none.
+func Oldest(f *promdir.Folder) int64 {
+	if len(f.Blocks) == 0 {
+		return math.MaxInt64
+	}
+	return f.Blocks[0].MinTime
+}
+
+// Blocks is a Sink that writes each part as one of Prometheus's blocks, in the folder that it names. The parts must
+// yield their series in order, as those of a Remote do.
+type Blocks string
+
+// Take implements Sink.
+func (folder Blocks) Take(ctx context.Context, p Part) (points int64, rejection, err error) {
+	points, err = promdir.WriteBlock(ctx, string(folder), func(yield func(*promql.Series) error) error { return p.read(ctx, p.Span, yield) })
+	return points, nil, err
+}

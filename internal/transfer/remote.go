@@ -1,0 +1,180 @@
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/transfer/promdir"
+)
+
+// maxFrameBytes is well over what any server sends. Prometheus's client allows about as much.
+const maxFrameBytes = 64 << 20
+
+// A Remote is a server that speaks Prometheus's remote read protocol, sampled or streamed.
+type Remote struct {
+	// URL is the whole address of the endpoint. It may have a user name and a password.
+	URL    string
+	Header http.Header
+	// Waiting is told now and then why a request is being sent again.
+	Waiting func(reason error)
+}
+
+// Parts cuts a selection into parts, oldest first. Their series come in the server's order.
+func (r Remote) Parts(sel Selection) (parts []Part) {
+	// Servers differ in what they make of a query without matchers.
+	matchers := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_NEQ, Name: labels.MetricName}}
+	for _, m := range sel.Matchers {
+		matchers = append(matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
+	}
+	read := func(ctx context.Context, s Span, yield func(*promql.Series) error) error {
+		return r.read(ctx, matchers, s, yield)
+	}
+	for s := range sel.cut() {
+		parts = append(parts, Part{Span: s, Origin: "remote read", read: read})
+	}
+	return parts
+}
+
+func (r Remote) read(ctx context.Context, matchers []*prompb.LabelMatcher, s Span, yield func(*promql.Series) error) error {
+	request, err := (&prompb.ReadRequest{
+		Queries:               []*prompb.Query{{StartTimestampMs: s.MinT, EndTimestampMs: s.MaxT, Matchers: matchers}},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
+	}).Marshal()
+	if err != nil {
+		return err
+	}
+	var response *http.Response
+	err = retry(ctx, r.Waiting, func() (err error) {
+		response, err = r.post(ctx, snappy.Encode(nil, request))
+		return err
+	})
+	switch status := client.StatusOf(err); {
+	// Each kind of server has its own status for a query that is over its limits.
+	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity:
+		return fmt.Errorf("%w: %w", errTooLarge, err)
+	case err != nil:
+		return err
+	}
+	defer response.Body.Close()
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/x-streamed-protobuf") {
+		return readFrames(bufio.NewReader(response.Body), s, yield)
+	}
+	return readSamples(response.Body, s, yield)
+}
+
+func (r Remote) post(ctx context.Context, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	for name, values := range r.Header {
+		request.Header[name] = values
+	}
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
+	request.Header.Set("X-Prometheus-Remote-Read-Version", "0.1.0")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	defer response.Body.Close()
+	return nil, client.RefusalOf(response)
+}
+
+func readSamples(body io.Reader, s Span, yield func(*promql.Series) error) error {
+	compressed, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	var response prompb.ReadResponse
+	plain, err := snappy.Decode(nil, compressed)
+	if err := cmp.Or(err, response.Unmarshal(plain)); err != nil {
+		return fmt.Errorf("the source does not answer with remote read; is the path right? %w", err)
+	}
+	if len(response.Results) != 1 {
+		return fmt.Errorf("the source gave %d results for one query", len(response.Results))
+	}
+	var scratch labels.ScratchBuilder
+	for _, sent := range response.Results[0].Timeseries {
+		series := promql.Series{Metric: sent.ToLabels(&scratch, nil)}
+		for _, p := range sent.Samples {
+			if s.MinT <= p.Timestamp && p.Timestamp <= s.MaxT {
+				series.Floats = append(series.Floats, promql.FPoint{T: p.Timestamp, F: p.Value})
+			}
+		}
+		for _, h := range sent.Histograms {
+			if s.MinT <= h.Timestamp && h.Timestamp <= s.MaxT {
+				series.Histograms = append(series.Histograms, promql.HPoint{T: h.Timestamp, H: h.ToFloatHistogram()})
+			}
+		}
+		if err := yield(&series); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readFrames(body *bufio.Reader, s Span, yield func(*promql.Series) error) error {
+	var scratch labels.ScratchBuilder
+	inSpan := func(t int64) bool { return s.MinT <= t && t <= s.MaxT }
+	for {
+		frame, err := readFrame(body)
+		if frame == nil {
+			return err
+		}
+		for _, sent := range frame.ChunkedSeries {
+			series := promql.Series{Metric: sent.ToLabels(&scratch, nil)}
+			for _, c := range sent.Chunks {
+				chunk, err := chunkenc.FromData(chunkenc.Encoding(c.Type), c.Data)
+				if err != nil {
+					return err
+				}
+				if err := promdir.AppendChunk(&series, chunk, inSpan); err != nil {
+					return err
+				}
+			}
+			if err := yield(&series); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// readFrame returns nil at the end of the stream.
+func readFrame(body *bufio.Reader) (*prompb.ChunkedReadResponse, error) {
+	const checksumBytes = 4
+	// Prometheus reports an error in the middle of a stream by writing its text there.
+	errBroken := errors.New("the source's stream broke off; its log may say why")
+	size, err := binary.ReadUvarint(body)
+	if err == io.EOF {
+		return nil, nil
+	}
+	if err != nil || size > maxFrameBytes {
+		return nil, errors.Join(errBroken, err)
+	}
+	data := make([]byte, checksumBytes+size)
+	if _, err := io.ReadFull(body, data); err != nil || binary.BigEndian.Uint32(data) != codec.Checksum(0, data[checksumBytes:]) {
+		return nil, errors.Join(errBroken, err)
+	}
+	var frame prompb.ChunkedReadResponse
+	if err := frame.Unmarshal(data[checksumBytes:]); err != nil {
+		return nil, err
+	}
+	return &frame, nil
+}
