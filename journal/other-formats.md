@@ -60,3 +60,16 @@ One bit of the series' ID repeats it, so the nodes need not look at labels to ch
 
 Only the last was built. If the second commit fails, the request still succeeds, since a 503 would hold the tenant's alerts for the sake of a trace's ID.
 The store is in every snapshot of its partition, which is why it is limited to megabytes. Prometheus also keeps only its newest, in memory.
+
+## Compliance
+
+We ran prometheus/compliance (at 67b8327) from outside the repository, once, against three nodes.
+
+| Suite | Before | Now | Prometheus itself |
+|---|---|---|---|
+| Remote-write receiver | 142 of 205 | 204 | 203 |
+| PromQL | 538 of 539 | 539 | The reference |
+
+The one failure is deliberate: the suite wants a body in gzip refused, and we accept it. For PromQL we made three hours of data with the suite's names, since its demo servers are out of reach, and brought it in with `tidemark import`.
+That is other data than gave 538, so the difference is not a gain. Two queries expect the label name `~invalid` to fail, which stops the suite against Prometheus 3, so we compared their answers instead.
+A tenant that was given the same data twice, as the two halves of a pair, also passed all 539.
