@@ -20,6 +20,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/transfer/promdir"
 )
 
@@ -38,7 +39,7 @@ type Remote struct {
 // Parts cuts a selection into parts, oldest first. Their series come in the server's order.
 func (r Remote) Parts(sel Selection) (parts []Part) {
 	// Servers differ in what they make of a query without matchers.
-	matchers := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_NEQ, Name: labels.MetricName}}
+	matchers := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_NEQ, Name: model.MetricName}}
 	for _, m := range sel.Matchers {
 		matchers = append(matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
 	}
