@@ -57,6 +57,7 @@ The decoder reads each series' first two label names to see that it has no repli
 - **A stale marker is moved, and not just dropped.** If one half marks a series stale just as the other dies, dropping the marker would keep the series alive for five minutes. It takes effect when the other's next point is overdue.
 - **Watermarks are judged for each half.** Judging the merged points looked simpler, and would page falsely: if the preferred half has ended and the other is stuck, the merged series ends with a marker or before the trouble, and nothing is awaited.
   The earlier of the two watermarks is safe, but then a stuck half delays pages, which is what a pair is there to prevent. So a half that has no gap at all carries the pair as far as it has come.
+  Our first version of that had two holes, which rereading it found. It counted a half's stale marker as a point, and it took imported history, which comes through no intake, for the output of a rule and so for complete. Either could have paged while the other half was stuck.
 - **A late write changes answers from before its own time,** since it can replace a stand-in. The cache of results is told three minutes more for such a write.
 
 ## What is still wrong

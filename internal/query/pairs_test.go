@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -107,6 +108,7 @@ func TestAPairIsInDoubtOnlyIfNeitherHalfIsWhole(t *testing.T) {
 			scraped("n", "the other is stuck", "a", 400, 700), scraped("n", "the other is stuck", "b", 404, 634),
 			scraped("n", "both are stuck", "a", 400, 650), scraped("n", "both are stuck", "b", 404, 634),
 			endedAt(610, scraped("n", "one has ended", "a", 400, 600)), scraped("n", "one has ended", "b", 404, 634),
+			endedAt(650, scraped("n", "one has just ended", "a", 400, 640)), scraped("n", "one has just ended", "b", 404, 624),
 			scraped("n", "one is dead", "a", 400, 500), scraped("n", "one is dead", "b", 404, 634))
 		outlook := watermark.Outlook{Tenant: held, Unseen: limit, Limit: limit, Troubles: []watermark.Span{{From: held + 30_000, To: limit}}}
 		a, err := w.Nodes[0].Instant(w.Context(), "t", "sum(n)", time.UnixMilli(limit), query.Options{Outlook: &outlook})
@@ -116,7 +118,15 @@ func TestAPairIsInDoubtOnlyIfNeitherHalfIsWhole(t *testing.T) {
 			require.True(w, d.Awaited)
 			got[string(d.Labels.Get("host"))] = (d.Watermark - epoch) / 1000
 		}
-		require.Equal(w, map[string]int64{"both are stuck": 657, "one has ended": 641, "one is dead": 641}, got)
+		require.Equal(w, map[string]int64{"both are stuck": 657, "one has ended": 641, "one has just ended": 647, "one is dead": 641}, got)
+
+		// Imported points came through no intake, as those of rules do. What is known of rules' output is not known of them.
+		outlook.Recorded = limit
+		w.Write("t", scraped("m", "h", "", 400, 500))
+		w.WriteFrom(shard.Origin{Via: 1}, "t", scraped("m", "h", "b", 404, 634))
+		a, err = w.Nodes[0].Instant(w.Context(), "t", "sum(m)", time.UnixMilli(limit), query.Options{Outlook: &outlook})
+		require.NoError(w, err)
+		require.Len(w, a.Doubts, 1)
 	})
 }
 

@@ -37,8 +37,8 @@ func TestSendersOfOtherSystemsChangeOnlyTheHostName(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, ping.status)
 	require.NotEmpty(t, ping.header.Get("X-Influxdb-Version"))
 	form := []string{"Content-Type", "application/x-www-form-urlencoded"}
-	require.JSONEq(t, `{"results": [{"statement_id": 0}]}`, call("POST", node.URL+"/query", "q=CREATE+DATABASE+%22telegraf%22", form...).body)
-	require.Equal(t, http.StatusBadRequest, call("POST", node.URL+"/query", "q=SELECT+*+FROM+cpu", form...).status)
+	require.JSONEq(t, `{"results": [{"statement_id": 0}]}`, call("POST", node.URL+"/query?p="+adminToken, "q=CREATE+DATABASE+%22telegraf%22", form...).body)
+	require.Equal(t, http.StatusBadRequest, call("POST", node.URL+"/query?p="+adminToken, "q=SELECT+*+FROM+cpu", form...).status)
 
 	const parameters = "?db=telegraf&rp=&precision=m&consistency=any&u=anyone&p="
 	line := fmt.Sprintf("sent influx=1 %d", now.Unix()/60)

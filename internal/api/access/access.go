@@ -189,8 +189,8 @@ func credential(r *http.Request) string {
 	if strings.EqualFold(scheme, "Bearer") || strings.EqualFold(scheme, "Token") {
 		return strings.TrimSpace(token)
 	}
-	// Those of InfluxDB 1 may put the password in the URL. No other route takes it there, since proxies log URLs.
-	if r.URL.Path == "/write" {
+	// Those of InfluxDB 1 may put the password in the URL. No route but theirs takes it there, since proxies log URLs.
+	if r.URL.Path == "/write" || r.URL.Path == "/query" {
 		return r.URL.Query().Get("p")
 	}
 	return ""

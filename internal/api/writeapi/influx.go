@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 )
@@ -57,12 +58,12 @@ func (h handlers) influx1(w http.ResponseWriter, r *http.Request, tenant string)
 }
 
 // InfluxHandshake returns the endpoints that InfluxDB's clients call before they write. They read and change nothing,
-// so they need neither a token nor an intake.
+// so they need no intake.
 func InfluxHandshake() []rest.Route {
 	return []rest.Route{
 		{Pattern: "GET /ping", Scope: rest.Public, Serve: ping},
-		{Pattern: "GET /query", Scope: rest.Public, Serve: createDatabase},
-		{Pattern: "POST /query", Scope: rest.Public, Serve: createDatabase},
+		{Pattern: "GET /query", Scope: rest.Write, Serve: createDatabase},
+		{Pattern: "POST /query", Scope: rest.Write, Serve: createDatabase},
 	}
 }
 
@@ -78,6 +79,7 @@ func ping(w http.ResponseWriter, r *http.Request, _ string) {
 // createDatabase reports success for the one statement that senders make. A tenant needs no database.
 func createDatabase(w http.ResponseWriter, r *http.Request, _ string) {
 	const maxBytes = 4 << 10
+	conntrack.MarkSeen(r.Context())
 	w.Header().Set("X-Influxdb-Version", influxVersion)
 	r.Body = http.MaxBytesReader(w, r.Body, maxBytes)
 	statement := r.FormValue("q")

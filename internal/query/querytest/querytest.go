@@ -165,7 +165,10 @@ func (c *Cluster) SetWatermark(p model.Partition, mark int64) {
 func (c *Cluster) LoseCatalog() { c.change(func() { c.catalogDown = true }) }
 
 // Write commits the series, of which it needs the labels and not the IDs.
-func (c *Cluster) Write(id string, batch ...model.Series) {
+func (c *Cluster) Write(id string, batch ...model.Series) { c.WriteFrom(shard.Origin{}, id, batch...) }
+
+// WriteFrom is Write for points that came through an intake.
+func (c *Cluster) WriteFrom(from shard.Origin, id string, batch ...model.Series) {
 	c.change(func() {
 		layout := c.tenants[id].Layout
 		hasher := model.NewHasher(seed, id)
@@ -186,7 +189,7 @@ func (c *Cluster) Write(id string, batch ...model.Series) {
 			}
 		}
 		for p, batch := range routed {
-			c.commit(p, func(sh *shard.Shard) { sh.Append(id, shard.Origin{}, batch) })
+			c.commit(p, func(sh *shard.Shard) { sh.Append(id, from, batch) })
 		}
 	})
 }

@@ -119,14 +119,26 @@ func Judge(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buf
 		mark = min(mark, own)
 		awaited = awaited || isAwaited
 		if to-from > 1 {
-			// With this outlook no gap is given up, so the watermark stops at the first.
-			patient := *o
-			patient.Unseen = o.Tenant
-			own, _ = patient.Series(e)
-			unbroken = max(unbroken, own)
+			unbroken = max(unbroken, unbrokenUntil(*o, e))
 		}
 	}
 	return max(mark, unbroken), awaited && unbroken < o.Limit, nil
+}
+
+// unbrokenUntil returns the time up to which a half has measured without a gap, since the tenant's watermark.
+func unbrokenUntil(o watermark.Outlook, e watermark.Evidence) int64 {
+	// With this outlook no gap is given up, so the watermark stops at the first.
+	o.Unseen = o.Tenant
+	// A stale marker is no measurement. Nothing is taken on trust from how the half was written, either: one that was
+	// imported, or has left memory, would pass for the output of a rule.
+	measured := watermark.Evidence{At: e.At, Lag: e.Lag, IsStale: func(int) bool { return false }}
+	for i, t := range e.Times {
+		if !e.IsStale(i) {
+			measured.Times = append(measured.Times, t)
+		}
+	}
+	mark, _ := o.Series(measured)
+	return mark
 }
 
 func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (watermark.Evidence, error) {
