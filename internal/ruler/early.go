@@ -57,7 +57,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	work := &s.work.early
 	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{
-		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: &s.cfg.ExternalURL,
+		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Wait: s.wait(), Retry: work.retryDue(began),
 	}
 	if err := pass.Run(ctx, earlyStore{s}, &work.progress); err != nil && ctx.Err() == nil {

@@ -23,6 +23,8 @@ type ownerPartition struct {
 	cancel     context.CancelFunc
 	dispatcher *notify.Dispatcher
 	quota      stateQuota
+	// parsed has each job's *rules.Group by its ID, for the links in pages.
+	parsed sync.Map
 
 	// Only the scheduler's loop uses these.
 	jobs         map[uint64]*job

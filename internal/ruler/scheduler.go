@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -151,6 +152,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
+		Expr: func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
 	})
 	s.tasks.Go(func() { h.dispatcher.Run(h.ctx) })
 	s.owned[r.ID()] = h
@@ -223,6 +225,7 @@ func (s *Scheduler) dropJob(j *job) {
 	j.queue.jobs--
 	s.groups--
 	delete(j.owner.jobs, j.id)
+	j.owner.parsed.Delete(j.id)
 	s.leaderStatuses.Delete(j.id)
 }
 

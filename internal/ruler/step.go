@@ -75,6 +75,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 			return 0, waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
 		}
 		*s.work = work{group: g, revision: s.source.Revision}
+		s.owner.parsed.Store(s.id, g)
 	}
 	s.tenantGroups.shareParsed(s.source, s.work.group)
 
@@ -187,7 +188,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 
 	if !s.work.window.Follows(state) {
-		s.work.window = rules.NewWindow(g, state, s.tenantGroups.graph(), &s.cfg.ExternalURL)
+		s.work.window = rules.NewWindow(g, state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
 	began := s.cfg.Clock.Mono()

@@ -291,6 +291,12 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger,
 		TenantURLs: n.catalog.AlertmanagerURLs,
+		ExternalLabels: func(id string) map[string]string {
+			if t, ok := n.catalog.Tenant(id); ok {
+				return t.Settings.ExternalLabels
+			}
+			return nil
+		},
 	})
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{

@@ -2,10 +2,12 @@ package tenant
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/url"
 	"reflect"
 	"slices"
@@ -70,6 +72,10 @@ type Settings struct {
 	MaxDashboardBytes int64 `json:"max_dashboard_bytes"`
 	// AlertmanagerURLs replace the cluster's for this tenant.
 	AlertmanagerURLs []string `json:"alertmanager_urls"`
+	// ReceiversMayBePrivate lets the receivers of the tenant's pager be at loopback, private and link-local addresses.
+	ReceiversMayBePrivate bool `json:"receivers_may_be_private"`
+	// ExternalLabels are added to the alerts that lack them when they are sent, and are known to templates.
+	ExternalLabels map[string]string `json:"external_labels"`
 }
 
 // Defaults returns the settings that apply when nobody has set any.
@@ -97,12 +103,18 @@ func Defaults() Settings {
 		MaxAlertStateBytes:    32 << 20,
 		MaxDashboardBytes:     512 << 10,
 		AlertmanagerURLs:      []string{},
+		ExternalLabels:        map[string]string{},
 	}
 }
 
 // Rejects reports whether a metric is one of RejectedMetrics.
 func (s *Settings) Rejects(metric []byte) bool {
 	return slices.ContainsFunc(s.RejectedMetrics, func(name string) bool { return name == string(metric) })
+}
+
+// MaxPagerBytes bounds the alerts in the tenant's pager. They are all read at once, so they get a part of MaxAlertStateBytes.
+func (s Settings) MaxPagerBytes() int64 {
+	return cmp.Or(int64(s.MaxAlertStateBytes)/4, math.MaxInt64)
 }
 
 // Lateness is how late a healthy agent's points may be.
@@ -166,6 +178,10 @@ func describe(k reflect.Kind) string {
 		return "a string"
 	case reflect.Slice:
 		return "a list of strings"
+	case reflect.Map:
+		return `an object of strings, like {"region": "eu"}`
+	case reflect.Bool:
+		return "true or false"
 	case reflect.Float64:
 		return "a number"
 	}
@@ -187,6 +203,8 @@ func (s Settings) check() error {
 		return fmt.Errorf("ha_replica_label must name a label other than %s, in at most %d bytes", model.MetricName, maxReplicaLabelBytes)
 	case s.ExemplarBytes > maxExemplarBytes:
 		return fmt.Errorf("exemplar_bytes must be at most %d", maxExemplarBytes)
+	case s.ExternalLabels[""] != "":
+		return errors.New("each of external_labels needs a name")
 	case s.RetentionDays == 0 || s.RetentionDays > century:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", century)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:

@@ -46,7 +46,7 @@ func (e Early) apply(s *State) bool {
 	r.Alerts = cloneOrMake(r.Alerts)
 	for _, t := range e.Transitions {
 		if t.Window >= g.Next && r.IsNews(t) {
-			s.recordEarly(g.Tenant, r, t)
+			s.recordEarly(&g, r, t)
 		}
 	}
 	s.groups[g.ID] = &g
@@ -63,7 +63,7 @@ func cloneOrMake[V any](m map[string]V) map[string]V {
 func (r Rule) IsNews(t Transition) bool { return t.Window > r.Early[string(t.Labels)].Window }
 
 // recordEarly moves the alert's page, if it has one, to the transition, and then opens or resolves it.
-func (s *State) recordEarly(tenant string, r *Rule, t Transition) {
+func (s *State) recordEarly(g *Group, r *Rule, t Transition) {
 	key := string(t.Labels)
 	t.page = r.Early[key].page
 	if a, ok := r.Alerts[key]; ok && a.page != 0 {
@@ -71,20 +71,20 @@ func (s *State) recordEarly(tenant string, r *Rule, t Transition) {
 		a.page = 0
 		r.Alerts[key] = a
 	}
-	t.page = s.settlePage(tenant, t.page, t.Alert, t.Window)
+	t.page = s.settlePage(g, r.Key, t.page, t.Alert, t.Window)
 	r.Early[key] = t
 }
 
 // settlePage makes an alert's page, or 0 if it has none, agree with its state. It returns the page that is left open.
-func (s *State) settlePage(tenant string, page uint64, a Alert, window int64) uint64 {
+func (s *State) settlePage(g *Group, rule RuleKey, page uint64, a Alert, window int64) uint64 {
 	switch {
 	case !a.Firing():
-		s.outbox.resolve(tenant, page, window)
+		s.outbox.resolve(g.Tenant, page, window)
 		return 0
 	case page == 0:
-		return s.outbox.open(tenant, a)
+		return s.outbox.open(g, rule, a)
 	}
-	s.outbox.annotate(tenant, page, a.Annotations)
+	s.outbox.annotate(g.Tenant, page, a.Annotations)
 	return page
 }
 
@@ -106,7 +106,7 @@ func (s *State) adopt(g *Group, r *Rule, through int64) {
 	r.Alerts = cloneOrMake(r.Alerts)
 	for _, key := range due {
 		a, active := r.Alerts[key]
-		a.page = s.settlePage(g.Tenant, r.Early[key].page, a, g.Last)
+		a.page = s.settlePage(g, r.Key, r.Early[key].page, a, g.Last)
 		if active {
 			r.Alerts[key] = a
 		}

@@ -141,7 +141,7 @@ func (s *State) changeAlerts(g *Group, r *Rule, c Change) map[string]Alert {
 	}
 	for _, a := range c.Put {
 		if _, early := r.Early[string(a.Labels)]; !early {
-			a.page = s.settlePage(g.Tenant, alerts[string(a.Labels)].page, a, g.Last)
+			a.page = s.settlePage(g, r.Key, alerts[string(a.Labels)].page, a, g.Last)
 		}
 		alerts[string(a.Labels)] = a
 	}

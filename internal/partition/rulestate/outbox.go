@@ -12,6 +12,7 @@ import (
 type Page struct {
 	// ID rises in the order in which a partition's pages were opened.
 	ID                  uint64
+	Rule                RuleID
 	Labels, Annotations model.Labels
 	StartsAt            int64
 	// EndsAt is 0 while the alert fires, and later than StartsAt afterwards.
@@ -83,10 +84,10 @@ func (o *outbox) edit(tenant string, id uint64, change func(*Page)) {
 	}
 }
 
-func (o *outbox) open(tenant string, a Alert) uint64 {
+func (o *outbox) open(g *Group, rule RuleKey, a Alert) uint64 {
 	o.lastID++
 	o.news++
-	o.put(tenant, &Page{ID: o.lastID, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt})
+	o.put(g.Tenant, &Page{ID: o.lastID, Rule: RuleID{g.ID, rule}, Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.FiredAt})
 	return o.lastID
 }
 

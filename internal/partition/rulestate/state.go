@@ -58,6 +58,12 @@ func (g *Group) find(key RuleKey) (int, bool) {
 // RuleKey identifies a rule within its group, across revisions.
 type RuleKey uint64
 
+// A RuleID identifies a rule within the cluster.
+type RuleID struct {
+	Group uint64
+	Key   RuleKey
+}
+
 // A Rule is the state of one rule. Its maps are keyed by encoded labels.
 type Rule struct {
 	Key RuleKey

@@ -11,7 +11,7 @@
 //     that Alertmanager passes it on.
 //   - A page keeps its startsAt, so sending it again does not notify anyone again.
 //   - It keeps trying until the log has recorded that the destination took the page.
-//   - If an earlier request may still arrive and undo a resolution, it repeats the resolution for a while.
+//   - It repeats a resolution for a while, as Prometheus does, and for as long as an earlier request may still arrive and undo it.
 package notify
 
 import (
@@ -38,6 +38,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler/link"
 )
 
 const (
@@ -45,12 +46,16 @@ const (
 	postTimeout = 10 * time.Second
 	// maxConns bounds the requests to one Alertmanager; others wait their turn within postTimeout.
 	maxConns = 32
+	// maxLinkedExpr is the longest expression that is put in a link. Browsers and chat services cut off much longer ones.
+	maxLinkedExpr = 4096
 )
 
 // An Alert is firing until EndsAt.
 type Alert struct {
 	Labels, Annotations series.Labels
 	StartsAt, EndsAt    int64
+	// Expr is the expression that the alert's link opens. Without one, the link opens the tenant's alerts.
+	Expr string
 }
 
 // Resolved returns the alert as having ended at a time. If that is in the future, as it is
@@ -70,7 +75,9 @@ type Config struct {
 	URLs []string
 	// TenantURLs returns a tenant's own Alertmanagers, which replace the cluster's, if it has any.
 	TenantURLs func(tenant string) []string
-	// Link is where an alert's generatorURL points. It may be empty.
+	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
+	ExternalLabels func(tenant string) map[string]string
+	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
 	// Network and Nodes give the other nodes, through which alerts go if this one cannot reach an Alertmanager.
@@ -205,20 +212,40 @@ type postable struct {
 }
 
 func (c *Client) encode(tenant string, alerts []Alert) []postable {
+	var external map[string]string
+	if c.cfg.ExternalLabels != nil {
+		external = c.cfg.ExternalLabels(tenant)
+	}
 	list := make([]postable, len(alerts))
 	for i, a := range alerts {
 		ls := toMap(a.Labels)
+		for name, value := range external {
+			if ls[name] == "" && value != "" {
+				ls[name] = value
+			}
+		}
 		// Routes trust the tenant label, so a tenant's own must not take its place.
 		if own, ok := ls["tenant"]; ok && own != tenant {
 			ls["exported_tenant"] = own
 		}
 		ls["tenant"] = tenant
 		list[i] = postable{
-			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.cfg.Link,
+			Labels: ls, Annotations: toMap(a.Annotations), GeneratorURL: c.generatorURL(tenant, a),
 			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: time.UnixMilli(a.EndsAt).UTC(),
 		}
 	}
 	return list
+}
+
+func (c *Client) generatorURL(tenant string, a Alert) string {
+	site := link.Site{URL: c.cfg.Link, Tenant: tenant}
+	switch {
+	case site.URL == "":
+		return ""
+	case a.Expr == "" || len(a.Expr) > maxLinkedExpr:
+		return site.Alerts()
+	}
+	return site.Graph(a.Expr, a.StartsAt)
 }
 
 func toMap(ls series.Labels) map[string]string {

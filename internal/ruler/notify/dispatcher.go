@@ -17,11 +17,9 @@ import (
 const (
 	// lifetime is how far ahead a firing alert's endsAt lies. Alertmanager resolves the alert at that
 	// time unless it is sent again, so Tidemark can be down for this long without resolving anything.
-	lifetime = 6 * time.Hour
-	// repeatEvery is how often a firing alert is sent again, which informs an Alertmanager that has restarted and refreshes the annotations.
-	repeatEvery = time.Minute
-	batchSize   = 128
-	minBackoff  = 250 * time.Millisecond
+	lifetime   = 6 * time.Hour
+	batchSize  = 128
+	minBackoff = 250 * time.Millisecond
 	// maxBackoff is also how soon a change of destinations is noticed.
 	maxBackoff = 5 * time.Second
 )
@@ -42,6 +40,8 @@ type DispatcherConfig struct {
 	// Now is the cluster's time, which may be behind the true time but is never ahead.
 	Now    func() int64
 	Logger *slog.Logger
+	// Expr returns the expression of a rule, or "" if there is no such rule.
+	Expr func(rulestate.RuleID) string
 }
 
 // A Dispatcher delivers the pages of one partition for as long as this node leads it.
@@ -61,8 +61,9 @@ type route struct{ tenant, destination string }
 
 // A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
 type routeState struct {
-	// While a task runs, only that task may use the holdTimer.
+	// While a task runs, only that task may use the two timers.
 	holdTimer
+	repeatTimer
 	busy, inUse       bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
@@ -106,7 +107,6 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	now := d.Now()
 	mono := d.Clock.Mono()
 	next := maxBackoff
-	mayBeInFlight := d.inFlight.at(mono)
 	idle := func(r route) (*routeState, bool) {
 		state := d.routes[r]
 		if state == nil {
@@ -122,6 +122,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 	for _, tenant := range d.State.Paging() {
 		pages := d.State.Pages(tenant)
 		destinations := d.Client.Destinations(tenant)
+		stillRepeated := d.stillRepeated(pages, now, mono)
 		for _, destination := range destinations {
 			r := route{tenant, destination}
 			state, ok := idle(r)
@@ -129,7 +130,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 				continue
 			}
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
-			repeat := state.repeatAt <= mono && (len(p.repeats) > 0 || slices.ContainsFunc(p.finished, mayBeInFlight))
+			repeat := state.repeatAt <= mono && len(state.dueRepeats(p, stillRepeated, mono)) > 0
 			if repeat || len(p.firing)+len(p.resolved) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
 			} else if p.wait > 0 {
@@ -137,7 +138,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 		if state, ok := idle(route{tenant: tenant}); ok {
-			if ids, lost := d.Client.discardable(pages, destinations, now, mayBeInFlight); len(ids) > 0 {
+			if ids, lost := d.Client.discardable(pages, destinations, now, stillRepeated); len(ids) > 0 {
 				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, ids, lost) })
 			}
 		}
@@ -167,7 +168,7 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	if err == nil {
 		state.backoff = 0
 		if repeated {
-			state.repeatAt = d.Clock.Mono() + repeatEvery
+			state.repeatAt = d.Clock.Mono() + betweenRepeats
 		}
 		return
 	}
@@ -186,16 +187,12 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	if err := d.Log.Commit(ctx); err != nil {
 		return err
 	}
-	p := state.planFor(d.State.Pages(r.tenant), d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono())
+	pages := d.State.Pages(r.tenant)
+	p := state.planFor(pages, d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono())
 	notifications := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
 	if repeat {
-		notifications = append(notifications, notificationsOf(p.repeats, asRepeat)...)
-		mayBeInFlight := d.inFlight.at(d.Clock.Mono())
-		for _, page := range p.finished {
-			if mayBeInFlight(page) {
-				notifications = append(notifications, notification{page, asResolved})
-			}
-		}
+		mono := d.Clock.Mono()
+		notifications = append(notifications, state.dueRepeats(p, d.stillRepeated(pages, d.Now(), mono), mono)...)
 	}
 	for batch := range slices.Chunk(notifications, batchSize) {
 		delivery, err := d.send(ctx, r, batch, confirmed)
@@ -203,6 +200,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 			return err
 		}
 		confirmed = d.Clock.Mono()
+		state.noteSent(batch, confirmed)
 		if err := d.Log.Commit(ctx, delivery); err != nil {
 			return err
 		}
@@ -242,6 +240,7 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {
 		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: max(now, n.StartsAt) + lifetime.Milliseconds()}
+		alerts[i].Expr = d.Expr(n.Rule)
 		switch n.purpose {
 		case asFiring:
 			delivery.Firing = append(delivery.Firing, n.ID)

@@ -104,7 +104,7 @@ func holdOf(page *rulestate.Page) time.Duration {
 }
 
 // discardable returns the pages that can be discarded, and how many of them no destination has heard of.
-func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now int64, mayBeInFlight func(*rulestate.Page) bool) (ids []uint64, lost int) {
+func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now int64, stillRepeated func(*rulestate.Page) bool) (ids []uint64, lost int) {
 	waiting := 0
 	for _, page := range slices.Backward(pages) {
 		if page.EndsAt == 0 {
@@ -122,7 +122,7 @@ func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now
 			}
 		}
 		done := finished == len(destinations) || (old && finished+untold == len(destinations))
-		if done && !mayBeInFlight(page) {
+		if done && !stillRepeated(page) {
 			ids = append(ids, page.ID)
 			continue
 		}

@@ -26,7 +26,7 @@ func (r *Rule) breaches(ctx context.Context, vector promql.Vector, e *expander) 
 		builder.Reset(s.Metric)
 		builder.Del(prommodel.MetricNameLabel)
 		for _, f := range r.labels {
-			text := e.expand(ctx, f, s)
+			text := e.expandLabel(ctx, f, s)
 			total += len(text)
 			if total > maxResultBytes {
 				return nil, tooLarge()
@@ -36,7 +36,7 @@ func (r *Rule) breaches(ctx context.Context, vector promql.Vector, e *expander) 
 		builder.Set(prommodel.AlertNameLabel, r.Name)
 		a := rulestate.Alert{Labels: model.FromPrometheus(builder.Labels()), Value: s.F, ActiveAt: e.at}
 		for _, f := range r.annotations {
-			if text := e.expand(ctx, f, s); text != "" && len(a.Annotations) <= maxResultBytes {
+			if text := e.expandAnnotation(ctx, f, s); text != "" && len(a.Annotations) <= maxResultBytes {
 				a.Annotations = model.AppendLabel(a.Annotations, f.name, text)
 			}
 		}

@@ -3,7 +3,6 @@ package rules
 import (
 	"cmp"
 	"context"
-	"net/url"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -27,11 +26,10 @@ type EarlyStore interface {
 // Each run replays the windows that the group has yet to evaluate, with one range query for each rule. So it needs no
 // memory of what it could not decide before, and a new leader simply runs it. See replay.go.
 type EarlyPass struct {
-	Group *Group
-	State *rulestate.Group
-	Graph *Graph
-	// External is what templates know as $externalURL.
-	External *url.URL
+	Group    *Group
+	State    *rulestate.Group
+	Graph    *Graph
+	External External
 	Outlook  watermark.Outlook
 	// Wait is how far a watermark must be beyond a window.
 	Wait int64

@@ -3,7 +3,6 @@ package rules
 import (
 	"context"
 	"fmt"
-	"net/url"
 	"strings"
 	"testing"
 
@@ -139,7 +138,7 @@ func hosts(n int) (v promql.Vector) {
 }
 
 func firstWindow(g *Group) *Window {
-	return NewWindow(g, &rulestate.Group{Next: 1000}, NewGraph(nil), &url.URL{})
+	return NewWindow(g, &rulestate.Group{Next: 1000}, NewGraph(nil), External{})
 }
 
 func TestAWindowGoesOnWhereItHadToWait(t *testing.T) {

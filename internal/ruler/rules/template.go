@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/template"
 
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/ruler/link"
 )
 
 // Templates are tenants' programs, run on shared nodes, and text/template can't
@@ -224,39 +225,66 @@ func (w *rewriter) meter(pipe *parse.PipeNode) {
 	pipe.Cmds = commands
 }
 
+// External is what a tenant's templates know of their surroundings.
+type External struct {
+	// Site gives $externalURL, graphLink and tableLink.
+	Site link.Site
+	// Labels is $externalLabels.
+	Labels map[string]string
+}
+
 // An expander expands the fields of one rule in one window.
 type expander struct {
 	store    Store
-	external *url.URL
+	external External
 	at       int64
 	queries  int
 	// wait is why a template's query could not be answered yet.
 	wait error
 }
 
+// expandLabel leaves the time out of links, because a label that changed with each window would make a new alert each time.
+func (e *expander) expandLabel(ctx context.Context, f field, s promql.Sample) string {
+	return e.expand(ctx, f, s, 0)
+}
+
+func (e *expander) expandAnnotation(ctx context.Context, f field, s promql.Sample) string {
+	return e.expand(ctx, f, s, e.at)
+}
+
 // expand returns the field's value for a sample. As in Prometheus, a template
 // that fails gives its error as the value, so that the alert is not lost.
-func (e *expander) expand(ctx context.Context, f field, s promql.Sample) string {
-	text, err := e.run(ctx, f, s)
+func (e *expander) expand(ctx context.Context, f field, s promql.Sample, linkTime int64) string {
+	text, err := e.run(ctx, f, s, linkTime)
 	if err != nil {
 		return fmt.Sprintf("<error expanding template: %s>", clip(err))
 	}
 	return text
 }
 
-func (e *expander) run(ctx context.Context, f field, s promql.Sample) (string, error) {
+func (e *expander) run(ctx context.Context, f field, s promql.Sample, linkTime int64) (string, error) {
 	if f.program == "" {
 		return join(f.pieces, s)
 	}
-	data := template.AlertTemplateData(s.Metric.Map(), nil, e.external.String(), s)
-	t := template.NewTemplateExpander(ctx, f.program, f.name, data, model.Time(e.at), e.query, e.external, nil)
+	site := e.external.Site
+	base, err := url.Parse(site.Base())
+	if err != nil {
+		return "", err
+	}
+	data := template.AlertTemplateData(s.Metric.Map(), e.external.Labels, site.Base(), s)
+	t := template.NewTemplateExpander(ctx, f.program, f.name, data, model.Time(e.at), e.query, base, nil)
 	m := &meter{steps: maxTemplateSteps, bytes: maxTemplateText}
-	t.Funcs(map[string]any{meterFunc: m.pass, "printf": m.printf, "match": m.match, "reReplaceAll": m.replace})
+	t.Funcs(map[string]any{
+		meterFunc: m.pass, "printf": m.printf, "match": m.match, "reReplaceAll": m.replace,
+		"graphLink": func(expr string) string { return site.Graph(expr, linkTime) },
+		"tableLink": func(expr string) string { return site.Table(expr, linkTime) },
+	})
 	text, err := t.Expand()
 	if errors.Is(err, errTemplateLimit) {
 		return "", errTemplateLimit
 	}
-	return text, err
+	// Prometheus's links are relative, so templates that were written for it put $externalURL before them.
+	return strings.ReplaceAll(text, site.Base()+site.Base(), site.Base()), err
 }
 
 func join(pieces []piece, s promql.Sample) (string, error) {

@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/template"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/ruler/link"
 )
 
 var ordinaryTemplates = []string{
@@ -34,7 +36,7 @@ func expandBoth(text string) (ours string, stock func() (string, error), err err
 	store := &cannedStore{vector: hosts(3)}
 	external := &url.URL{Scheme: "http", Host: "tidemark"}
 	s := hosts(1)[0]
-	ours, err = (&expander{store: store, external: external, at: 1000}).run(context.Background(), f, s)
+	ours, err = (&expander{store: store, external: External{Site: link.Site{URL: external.String()}}, at: 1000}).run(context.Background(), f, s, 0)
 	data := template.AlertTemplateData(s.Metric.Map(), nil, external.String(), s)
 	query := func(context.Context, string, time.Time) (promql.Vector, error) { return store.vector, nil }
 	return ours, template.NewTemplateExpander(context.Background(), preamble+text, "f", data, 1000, query, external, nil).Expand, err
@@ -99,5 +101,24 @@ func TestALabelThatPrintsTheValueIsToldFromOneThatChoosesByIt(t *testing.T) {
 		f, err := compileField("f", text)
 		require.NoError(t, err)
 		require.Equal(t, want, f.printsValue, text)
+	}
+}
+
+func TestLinksOpenTheTenantsExpressionAtTheWindow(t *testing.T) {
+	e := &expander{at: 1500, external: External{
+		Site:   link.Site{URL: "https://example.com/tidemark/", Tenant: "acme"},
+		Labels: map[string]string{"region": "eu"},
+	}}
+	const graph = "https://example.com/tidemark/?end=2&query=up+%3D%3D+0&tenant=acme"
+	for text, want := range map[string]string{
+		`{{ graphLink "up == 0" }}`:                   graph,
+		`{{ $externalURL }}{{ graphLink "up == 0" }}`: graph,
+		`{{ tableLink "up == 0" }}`:                   graph + "&view=table",
+		`{{ $externalLabels.region }}`:                "eu",
+	} {
+		f, err := compileField("f", text)
+		require.NoError(t, err)
+		require.Equal(t, want, e.expandAnnotation(t.Context(), f, hosts(1)[0]))
+		require.NotContains(t, e.expandLabel(t.Context(), f, hosts(1)[0]), "end=")
 	}
 }

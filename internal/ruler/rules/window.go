@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -68,7 +67,7 @@ func clipTo(text string, limit int) string {
 type Window struct {
 	group    *Group
 	state    *rulestate.Group
-	external *url.URL
+	external External
 
 	done    int
 	strikes int
@@ -81,7 +80,7 @@ type Window struct {
 }
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
-func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external *url.URL) *Window {
+func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External) *Window {
 	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}, gaps: map[*Rule]rulestate.Gap{}}
 	if gaps := state.Gaps(); len(gaps) > 0 {
 		for _, r := range g.Rules {

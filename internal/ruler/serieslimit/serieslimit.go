@@ -11,7 +11,6 @@ package serieslimit
 import (
 	"context"
 	"fmt"
-	"net/url"
 	"regexp"
 	"strings"
 	"time"
@@ -22,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/ruler/link"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -104,7 +104,7 @@ func (a *Announcer) annotations(t *tenant.Tenant, c watermark.Cause) model.Label
 		"series", c.NewSeries.String(),
 		"cause", c.Detail,
 		"remedy", Remedy(t, c),
-		"link", strings.TrimSuffix(a.cfg.Link, "/")+"/alerts?tenant="+url.QueryEscape(t.ID),
+		"link", link.Site{URL: a.cfg.Link, Tenant: t.ID}.Alerts(),
 	)
 }
 

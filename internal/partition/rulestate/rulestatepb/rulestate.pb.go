@@ -1332,14 +1332,17 @@ func (x *Rule) GetGap() *Gap {
 }
 
 type Page struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	Labels        []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"`
-	Annotations   []byte                 `protobuf:"bytes,4,opt,name=annotations,proto3" json:"annotations,omitempty"`
-	StartsAt      int64                  `protobuf:"varint,5,opt,name=starts_at,json=startsAt,proto3" json:"starts_at,omitempty"`
-	EndsAt        int64                  `protobuf:"varint,6,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
-	Deliveries    []*Delivery            `protobuf:"bytes,7,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id          uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Labels      []byte                 `protobuf:"bytes,3,opt,name=labels,proto3" json:"labels,omitempty"`
+	Annotations []byte                 `protobuf:"bytes,4,opt,name=annotations,proto3" json:"annotations,omitempty"`
+	StartsAt    int64                  `protobuf:"varint,5,opt,name=starts_at,json=startsAt,proto3" json:"starts_at,omitempty"`
+	EndsAt      int64                  `protobuf:"varint,6,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	Deliveries  []*Delivery            `protobuf:"bytes,7,rep,name=deliveries,proto3" json:"deliveries,omitempty"`
+	// The group and the key of the rule that opened it.
+	Group         uint64 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`
+	Rule          uint64 `protobuf:"fixed64,9,opt,name=rule,proto3" json:"rule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1424,20 @@ func (x *Page) GetDeliveries() []*Delivery {
 		return x.Deliveries
 	}
 	return nil
+}
+
+func (x *Page) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Page) GetRule() uint64 {
+	if x != nil {
+		return x.Rule
+	}
+	return 0
 }
 
 type Delivery struct {
@@ -1588,7 +1605,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06alerts\x18\x05 \x03(\v2\x19.tidemark.rulestate.AlertR\x06alerts\x124\n" +
 	"\x05early\x18\x06 \x03(\v2\x1e.tidemark.rulestate.TransitionR\x05early\x12\x18\n" +
 	"\aoutputs\x18\a \x03(\fR\aoutputs\x12)\n" +
-	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xdc\x01\n" +
+	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\x86\x02\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -1598,7 +1615,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aends_at\x18\x06 \x01(\x03R\x06endsAt\x12<\n" +
 	"\n" +
 	"deliveries\x18\a \x03(\v2\x1c.tidemark.rulestate.DeliveryR\n" +
-	"deliveries\"F\n" +
+	"deliveries\x12\x14\n" +
+	"\x05group\x18\b \x01(\x04R\x05group\x12\x12\n" +
+	"\x04rule\x18\t \x01(\x06R\x04rule\"F\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +

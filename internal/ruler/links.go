@@ -1,0 +1,44 @@
+package ruler
+
+import (
+	"maps"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/link"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// external returns what the templates of the step's tenant know of their surroundings.
+func (s *step) external() rules.External {
+	labels := map[string]string{}
+	maps.Copy(labels, s.tenant.Settings.ExternalLabels)
+	labels["tenant"] = s.tenantID
+	return rules.External{Site: link.Site{URL: s.cfg.ExternalURL.String(), Tenant: s.tenantID}, Labels: labels}
+}
+
+// exprOf returns the expression of the rule that opened a page, or "" if the rule has been deleted.
+func (s *Scheduler) exprOf(h *ownerPartition, rule rulestate.RuleID) string {
+	for _, r := range s.rulesOf(h, rule.Group) {
+		if r.Key == rule.Key {
+			return r.Expr.String()
+		}
+	}
+	return ""
+}
+
+func (s *Scheduler) rulesOf(h *ownerPartition, group uint64) []*rules.Rule {
+	if g, ok := h.parsed.Load(group); ok {
+		return g.(*rules.Group).Rules
+	}
+	// A new leader may have pages to send before it has evaluated their group.
+	for _, source := range s.cfg.Catalog.RuleGroupsAt(h.ID()) {
+		if source.Created != group {
+			continue
+		}
+		if g, err := s.parser.parse(source); err == nil {
+			h.parsed.LoadOrStore(group, g)
+			return g.Rules
+		}
+	}
+	return nil
+}
