@@ -89,6 +89,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [What if one request is hostile?](hostile-requests.md) | Weigh it before parsing | Checking afterwards; a limit for each expression |
 | [And a regular expression?](regular-expressions.md) | Pause inside a match; compile in the tenant's turn | A smaller limit on its size |
 | [And a template?](bounded-templates.md) | Meter each step | A timeout; a limit on the output |
+| [How does each team get its own pager?](pager.md) | Facts in a partition's log, a pure plan at its leader, and templates in a sandbox | An Alertmanager for each tenant; an outbox; metering; whole integrations in the sandbox |
 | [And a tenant's rules, all together?](rule-limits.md) | Measure what each parsed rule holds, and add it up in the catalog | Counting rules or text; always storing `ALERTS` |
 
 ## Running a cluster

@@ -13,11 +13,13 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/harborlight/tidemark/internal/cli"
+	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/query"
 )
 
 func main() {
 	query.ServeSandbox()
+	receiver.ServeSandbox()
 	os.Exit(cli.Run(rootCommand()))
 }
 

@@ -55,6 +55,8 @@ type Manifest struct {
 	Tenant   string           `json:"tenant,omitempty"`
 	Catalog  catalog.Snapshot `json:"catalog"`
 	Archives []Archive        `json:"archives"`
+	// Silences has those of each tenant's pager that had not expired.
+	Silences map[string][]Silence `json:"silences,omitempty"`
 }
 
 // Archive describes the file of one partition.
@@ -111,6 +113,9 @@ func Take(ctx context.Context, from client.Cluster, to Store, o Options, progres
 		err = m.takeTenant(ctx, from, to, progress)
 	default:
 		err = m.takeAll(ctx, from, to, o.Since, progress)
+	}
+	if err == nil {
+		err = m.takeSilences(ctx, from)
 	}
 	if err != nil {
 		return m, err

@@ -186,6 +186,10 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
 }
 
 func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
+	// The silences must be in place before any rule can fire.
+	if err := r.restorePager(ctx, t.ID); err != nil {
+		return err
+	}
 	for _, g := range r.catalog.RuleGroups(t.ID) {
 		path := "/prometheus/config/v1/rules/" + url.PathEscape(g.Namespace)
 		if err := send(ctx, r.to.As(t.ID), http.MethodPost, path, g.YAML); err != nil {

@@ -51,8 +51,8 @@ func misuse(format string, args ...any) error { return &Exit{Misuse, fmt.Errorf(
 func Commands() []*cobra.Command {
 	var commands []*cobra.Command
 	for _, build := range []func(*invocation) *cobra.Command{
-		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, nodeCommand, tokenCommand, backupCommand, restoreCommand,
-		importCommand, exportCommand,
+		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
+		nodeCommand, tokenCommand, backupCommand, restoreCommand, importCommand, exportCommand,
 	} {
 		c := &invocation{}
 		cmd := build(c)

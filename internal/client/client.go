@@ -84,7 +84,8 @@ func (c Cluster) Identify(h http.Header) {
 func RefusalOf(resp *http.Response) *Refusal {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
 	var envelope struct{ Error string }
-	_ = json.Unmarshal(text, &envelope) // A proxy may answer in plain text.
+	_ = json.Unmarshal(text, &envelope)       // A proxy may answer in plain text.
+	_ = json.Unmarshal(text, &envelope.Error) // Alertmanager's API answers with a bare string.
 	return &Refusal{resp.StatusCode, cmp.Or(envelope.Error, string(bytes.TrimSpace(text)))}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/partition/usage"
@@ -44,6 +45,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = usage.CheckEntry(in.Rest())
 	case kindExemplars:
 		err = exemplars.CheckEntry(in.Rest())
+	case kindPager:
+		err = pagerstate.CheckEntry(in.Rest())
 	case kindCut:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.CutEntry))
 	case kindBlocks:

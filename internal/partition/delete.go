@@ -71,6 +71,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.usage.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
 		r.metadata.DeleteTenant(e.Tenant)
+		r.pagers.DeleteTenant(e.Tenant)
 		r.dashboards.DeleteTenant(e.Tenant)
 		r.exemplars.DeleteTenant(e.Tenant)
 	}

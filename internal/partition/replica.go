@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/partition/usage"
@@ -41,6 +42,7 @@ const (
 	kindDashboard
 	kindUsage
 	kindExemplars
+	kindPager
 )
 
 // Replica is one node's copy of a partition.
@@ -54,6 +56,7 @@ type Replica struct {
 	metadata  metadata.Store
 	usage     usage.Store
 	exemplars exemplars.Store
+	pagers    pagerstate.State
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
 	// deleting holds a token while a deletion of series is being proposed.
@@ -207,6 +210,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.usage.Apply(in.Rest(), r.deletedTenants)
 	case kindExemplars:
 		err = r.exemplars.Apply(in.Rest())
+	case kindPager:
+		result, err = r.pagers.Apply(in.Rest())
 	case kindCut:
 		err = r.applyCut(in.Rest())
 	case kindBlocks:
@@ -244,6 +249,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Usage:          r.usage.Snapshot(),
 		Rules:          r.rules.Snapshot(),
 		Metadata:       r.metadata.Snapshot(),
+		Pagers:         r.pagers.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
 	}
 	encodeExemplars := r.exemplars.Capture()
@@ -305,6 +311,9 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	}
 	r.watermark, err = watermark.Restore(snapshot.Watermark)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.pagers.Restore(snapshot.Pagers); err != nil {
 		return nil, err
 	}
 	r.rules, err = rulestate.Restore(snapshot.Rules)

@@ -156,7 +156,7 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 
 // post reports whether every destination took the alert.
 func (w *watchdog) post(ctx context.Context, tenant string, a notify.Alert) bool {
-	destinations := w.cfg.Notifier.Destinations(tenant)
+	destinations := w.cfg.Notifier.OutageDestinations(tenant)
 	errs := make([]error, len(destinations))
 	var posts sync.WaitGroup
 	for i, destination := range destinations {

@@ -287,7 +287,7 @@ func (n *node) watermarkBy(watermarks *heartbeat.Watermarks) func(context.Contex
 func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
 	link := cmp.Or(n.cfg.ExternalURL, n.self.URL)
 	n.notifier = notify.NewClient(notify.Config{
-		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics,
+		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics, Pagers: n.assemblePagers(),
 		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger,
 		TenantURLs: n.catalog.AlertmanagerURLs,

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -80,9 +81,21 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 }
 
 func TestTheProgramLeavesOutHeavyAndTestOnlyLibraries(t *testing.T) {
-	unwanted := regexp.MustCompile(`^github.com/prometheus/prometheus/(tsdb|rules|notifier|storage/remote|web/.*)$|aws-sdk|azure-sdk|k8s.io|google.golang.org/grpc$|tidemark/lab/|testify|^testing$`)
+	unwanted := regexp.MustCompile(`^github.com/prometheus/prometheus/(tsdb|rules|notifier|storage/remote|web/.*)$|azure-sdk|k8s.io|tidemark/lab/|testify|^testing$`)
 	for _, path := range goList(t, "-deps", "./cmd/tidemark") {
 		assert.NotRegexp(t, unwanted, path)
+	}
+}
+
+// Alertmanager's packages bring both with them, and cannot be had without. journal/pager.md says what that costs.
+func TestOnlyAlertmanagerBringsInGRPCAndTheAWSSDK(t *testing.T) {
+	heavy := regexp.MustCompile(`aws-sdk|google.golang.org/grpc$`)
+	alertmanagers := goList(t, "-deps", "github.com/prometheus/alertmanager/config/receiver")
+	for _, line := range goList(t, "-deps", "-f", "{{.ImportPath}} {{join .Imports ` `}}", "./cmd/tidemark") {
+		paths := strings.Fields(line)
+		if slices.ContainsFunc(paths[1:], heavy.MatchString) {
+			assert.Contains(t, alertmanagers, paths[0])
+		}
 	}
 }
 

@@ -89,6 +89,9 @@ type Change struct {
 	// DeleteTenant is the ID of a tenant. Its deletion is pending until a FinishDeletion.
 	DeleteTenant   string          `json:"delete_tenant,omitempty"`
 	FinishDeletion *FinishDeletion `json:"finish_deletion,omitempty"`
+	PutPager       *Pager          `json:"put_pager,omitempty"`
+	// DeletePager is the ID of a tenant.
+	DeletePager string `json:"delete_pager,omitempty"`
 	// Revoke is the ID of a token.
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
@@ -167,6 +170,10 @@ func (s *state) apply(c Change) (err error) {
 		err = s.putGroup(*c.PutGroup)
 	case c.DeleteGroups != nil:
 		s.deleteGroups(*c.DeleteGroups)
+	case c.PutPager != nil:
+		err = s.putPager(*c.PutPager)
+	case c.DeletePager != "":
+		s.deletePager(c.DeletePager)
 	case c.SetStored != nil:
 		err = s.setStored(*c.SetStored)
 	case c.DeleteTenant != "":

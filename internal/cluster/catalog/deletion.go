@@ -46,6 +46,7 @@ func (s *state) deleteTenant(id string) {
 	}
 	s.deleteGroups(DeleteGroups{Tenant: id})
 	urls := s.tenants[id].Settings.AlertmanagerURLs
+	s.deletePager(id)
 	delete(s.Tenants, id)
 	delete(s.tenants, id)
 	if s.Deleted == nil {

@@ -32,6 +32,8 @@ type Snapshot struct {
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
 	Tokens       map[string]Token        `json:"tokens"`
+	// Pagers has the configuration of each tenant that has a pager of its own.
+	Pagers map[string]*Pager `json:"pagers,omitempty"`
 	// Revoked holds the IDs of the tokens that have been revoked.
 	Revoked []string `json:"revoked,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
@@ -97,6 +99,7 @@ func (s Snapshot) clone() Snapshot {
 	s.Deleted = maps.Clone(s.Deleted)
 	s.RuleGroups = maps.Clone(s.RuleGroups)
 	s.Tokens = maps.Clone(s.Tokens)
+	s.Pagers = maps.Clone(s.Pagers)
 	return s
 }
 
@@ -110,6 +113,8 @@ type state struct {
 	groupsByOwner   map[model.Partition][]*RuleGroup
 	// ruleBytes is the sum of the Bytes of each partition's groups.
 	ruleBytes map[model.Partition]int
+	// pagerBytes is the size of all pagers' configurations.
+	pagerBytes int
 }
 
 // CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
@@ -136,6 +141,9 @@ func newState(from Snapshot) (*state, error) {
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		if err := s.setTenant(id, s.Tenants[id]); err != nil {
 			return nil, fmt.Errorf("reading the catalog: tenant %s: %w", id, err)
+		}
+		if p := s.Pagers[id]; p != nil {
+			s.pagerBytes += len(p.Config)
 		}
 		for _, g := range s.RuleGroups[id] {
 			s.groupsByOwner[g.Owner] = append(s.groupsByOwner[g.Owner], g)

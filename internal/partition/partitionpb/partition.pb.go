@@ -312,6 +312,7 @@ type Snapshot struct {
 	Rules     []byte   `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
 	Metadata  []byte   `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	Usage     []byte   `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	Pagers    []byte   `protobuf:"bytes,12,opt,name=pagers,proto3" json:"pagers,omitempty"`
 	// Never empty. All files of the Raft snapshot belong to the shard.
 	Shard []byte `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The latest deletion of each name, sorted by tenant.
@@ -387,6 +388,13 @@ func (x *Snapshot) GetUsage() []byte {
 	return nil
 }
 
+func (x *Snapshot) GetPagers() []byte {
+	if x != nil {
+		return x.Pagers
+	}
+	return nil
+}
+
 func (x *Snapshot) GetShard() []byte {
 	if x != nil {
 		return x.Shard
@@ -439,14 +447,15 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"\xc7\x02\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"\xdf\x02\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
 	"\x05rules\x18\x03 \x01(\fR\x05rules\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x14\n" +
 	"\x05usage\x18\n" +
-	" \x01(\fR\x05usage\x12\x14\n" +
+	" \x01(\fR\x05usage\x12\x16\n" +
+	"\x06pagers\x18\f \x01(\fR\x06pagers\x12\x14\n" +
 	"\x05shard\x18\x05 \x01(\fR\x05shard\x12N\n" +
 	"\x0fdeleted_tenants\x18\x06 \x03(\v2%.tidemark.partition.DeleteTenantEntryR\x0edeletedTenants\x12\x1e\n" +
 	"\n" +

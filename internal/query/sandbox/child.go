@@ -34,7 +34,7 @@ type child struct {
 	idleTimer *time.Timer
 }
 
-func start(memory int64, account func(int64)) (*child, error) {
+func start(kind string, memory int64, account func(int64)) (*child, error) {
 	// The child's descriptors 0 to 3 are its input, its output, its errors and its lifeline, to which nothing is written.
 	var ours, theirs []*os.File
 	defer func() { closeAll(theirs) }()
@@ -52,7 +52,7 @@ func start(memory int64, account func(int64)) (*child, error) {
 	}
 	cmd := &exec.Cmd{
 		Path: executable(),
-		Args: []string{os.Args[0], childFlag, strconv.FormatInt(memory, 10)},
+		Args: []string{os.Args[0], childFlag + kind, strconv.FormatInt(memory, 10)},
 		// The child sees none of the node's secrets. With cgo, the C library would otherwise reserve 64 MiB for each thread.
 		Env:   []string{"GOMAXPROCS=2", "GOTRACEBACK=none", "GODEBUG=gcstoptheworld=2", "MALLOC_ARENA_MAX=1"},
 		Stdin: theirs[0], Stdout: theirs[1], Stderr: theirs[2], ExtraFiles: theirs[3:],

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// childFlag is a child's first argument. Its second is the limit on its memory.
+	// childFlag and its Pool's kind are a child's first argument. Its second is the limit on its memory.
 	childFlag = "--sandbox"
 	// exitUnconfined is the exit code of a child that could not limit itself.
 	exitUnconfined = 3
@@ -21,8 +21,11 @@ const (
 
 // Main returns at once, unless this process is a child. In a child it never returns: it sets
 // the limits, and calls serve for one piece of work after another until that fails.
-func Main(serve func(*Conn) error) {
-	if len(os.Args) != 3 || os.Args[1] != childFlag {
+func Main(serve func(*Conn) error) { MainOfKind("", serve) }
+
+// MainOfKind is Main for the children of a Pool that has a Config.Kind.
+func MainOfKind(kind string, serve func(*Conn) error) {
+	if len(os.Args) != 3 || os.Args[1] != childFlag+kind {
 		return
 	}
 	go exitWithParent()

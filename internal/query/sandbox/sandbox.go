@@ -43,6 +43,8 @@ var (
 
 // Config configures a Pool.
 type Config struct {
+	// Kind tells the children of this Pool from those of another in the same program. It may be empty.
+	Kind string
 	// ReusedMemory is the memory limit of the children that are kept for reuse.
 	// Work with any other limit gets a child of its own.
 	ReusedMemory int64
@@ -118,7 +120,7 @@ func (p *Pool) take(memory int64) (*child, error) {
 		}
 		c.close()
 	}
-	return start(memory, p.cfg.Account)
+	return start(p.cfg.Kind, memory, p.cfg.Account)
 }
 
 // pop returns the child that was used last, so that the others can time out.

@@ -1,7 +1,8 @@
 // Package notify sends alerts to Alertmanager.
 //
 // A Client posts a list of alerts to one Alertmanager, which is called a destination. If this node
-// cannot reach the destination and another node can, the Client posts through that node.
+// cannot reach the destination and another node can, the Client posts through that node. A tenant's own
+// pager, which package pager runs, is one more destination.
 //
 // A Dispatcher delivers the pages in the rule state of a partition that this node leads. A page is
 // one period for which an alert fires. For each destination by itself, the Dispatcher keeps these promises:
@@ -56,6 +57,8 @@ type Alert struct {
 	StartsAt, EndsAt    int64
 	// Expr is the expression that the alert's link opens. Without one, the link opens the tenant's alerts.
 	Expr string
+	// final marks the resolution of a page, which never fires again.
+	final bool
 }
 
 // Resolved returns the alert as having ended at a time. If that is in the future, as it is
@@ -75,6 +78,8 @@ type Config struct {
 	URLs []string
 	// TenantURLs returns a tenant's own Alertmanagers, which replace the cluster's, if it has any.
 	TenantURLs func(tenant string) []string
+	// Pagers, if set, take the alerts of the tenants that have one, in place of the cluster's Alertmanagers.
+	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
@@ -131,8 +136,25 @@ func NewClient(cfg Config) *Client {
 	return c
 }
 
-// Destinations returns the URLs of a tenant's Alertmanagers.
+// Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.
 func (c *Client) Destinations(tenant string) []string {
+	if pager, ok := c.pagerOf(tenant); ok {
+		return append(slices.Clone(c.cfg.TenantURLs(tenant)), pager)
+	}
+	return c.outside(tenant)
+}
+
+// OutageDestinations returns where an alert about the cluster itself goes. A pager needs its partition, so it does not
+// take the place of the cluster's Alertmanagers for that.
+func (c *Client) OutageDestinations(tenant string) []string {
+	if pager, ok := c.pagerOf(tenant); ok {
+		return append(slices.Clone(c.outside(tenant)), pager)
+	}
+	return c.outside(tenant)
+}
+
+// outside returns the URLs of the Alertmanagers that a tenant has without a pager.
+func (c *Client) outside(tenant string) []string {
 	if own := c.cfg.TenantURLs(tenant); len(own) > 0 {
 		return own
 	}
@@ -142,7 +164,9 @@ func (c *Client) Destinations(tenant string) []string {
 // Post sends a tenant's alerts to one Alertmanager, and returns nil if it took them all. It makes one
 // attempt. If that fails, later calls go through another node for as long as only that one gets through.
 func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []Alert) (err error) {
-	if relay := c.relayFor(ctx, destination, tenant); relay != 0 {
+	if isPager(destination) {
+		err = c.postToPager(ctx, tenant, alerts)
+	} else if relay := c.relayFor(ctx, destination, tenant); relay != 0 {
 		err = c.postThrough(ctx, relay, destination, tenant, c.encode(tenant, alerts))
 	} else {
 		err = c.postDirectly(ctx, destination, tenant, c.encode(tenant, alerts))

@@ -239,13 +239,14 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 	now := d.latestTime()
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {
-		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: max(now, n.StartsAt) + lifetime.Milliseconds()}
+		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: firingUntil(r.destination, max(now, n.StartsAt))}
 		alerts[i].Expr = d.Expr(n.Rule)
 		switch n.purpose {
 		case asFiring:
 			delivery.Firing = append(delivery.Firing, n.ID)
 		case asResolved:
 			alerts[i] = alerts[i].Resolved(n.EndsAt, now)
+			alerts[i].final = true
 			delivery.Resolved = append(delivery.Resolved, n.ID)
 		}
 	}

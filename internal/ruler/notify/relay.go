@@ -195,7 +195,7 @@ func (c *Client) serveRelay(ctx context.Context, _ rpc.NodeID, r relayRequest) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	for _, destination := range c.Destinations(r.Tenant) {
+	for _, destination := range c.outside(r.Tenant) {
 		if c.destinationID(destination) == r.Destination {
 			return struct{}{}, c.postDirectly(ctx, destination, r.Tenant, r.Alerts)
 		}

@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+)
+
+const silencesPath = "/alertmanager/api/v2/silences"
+
+// A Silence is one of a pager's, as Alertmanager's API takes it. It gets a new ID when it is restored.
+type Silence struct {
+	Matchers  []map[string]any `json:"matchers"`
+	StartsAt  time.Time        `json:"startsAt"`
+	EndsAt    time.Time        `json:"endsAt"`
+	CreatedBy string           `json:"createdBy"`
+	Comment   string           `json:"comment"`
+}
+
+// endsSoon reports whether the silence would be over before a restore could make it.
+func (s Silence) endsSoon() bool { return time.Until(s.EndsAt) < 10*time.Second }
+
+// takeSilences adds the silences of the tenants whose pagers are in the manifest's catalog.
+func (m *Manifest) takeSilences(ctx context.Context, from client.Cluster) error {
+	m.Silences = map[string][]Silence{}
+	var mu sync.Mutex
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(32)
+	for id := range m.Catalog.Pagers {
+		all.Go(func() error {
+			var silences []Silence
+			if err := get(ctx, from.As(id), silencesPath, &silences); err != nil {
+				return fmt.Errorf("the silences of tenant %s: %w", id, err)
+			}
+			silences = slices.DeleteFunc(silences, Silence.endsSoon)
+			mu.Lock()
+			defer mu.Unlock()
+			if len(silences) > 0 {
+				m.Silences[id] = silences
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// restorePager gives a tenant its routes and receivers, and those of its silences that it lacks.
+func (r *restore) restorePager(ctx context.Context, id string) error {
+	source := r.catalog.Pager(id)
+	if source == nil {
+		return nil
+	}
+	d, err := amconfig.Decode(source.Config)
+	if err != nil {
+		return err
+	}
+	document, err := d.YAML()
+	if err != nil {
+		return err
+	}
+	to := r.to.As(id)
+	if err := send(ctx, to, http.MethodPost, "/alertmanager/config", document); err != nil {
+		return err
+	}
+	var present []Silence
+	if err := get(ctx, to, silencesPath, &present); err != nil {
+		return err
+	}
+	for _, s := range r.Silences[id] {
+		same := func(other Silence) bool {
+			return s.EndsAt.Equal(other.EndsAt) && reflect.DeepEqual(s.Matchers, other.Matchers)
+		}
+		if s.endsSoon() || slices.ContainsFunc(present, same) {
+			continue
+		}
+		body, err := json.Marshal(s)
+		if err != nil {
+			return err
+		}
+		if err := send(ctx, to, http.MethodPost, silencesPath, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}

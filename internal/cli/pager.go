@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/api/pagerapi"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+)
+
+const (
+	pagerConfigPath = "/alertmanager/config"
+	pagerAPI        = "/alertmanager/api/v2"
+)
+
+func pagerCommand(c *invocation) *cobra.Command {
+	apply := action("apply FILE [TEMPLATE...]", "Set the routes and receivers, from an Alertmanager configuration", 1, many, c.applyPager)
+	apply.Example = "  tidemark pager apply alertmanager.yml templates/*.tmpl"
+	test := action("test [LABEL=VALUE...]", "Fire an alert with these labels, which resolves by itself", 0, many, c.testPager)
+	test.Example = "  tidemark pager test team=db severity=page"
+
+	cmd := action("pager", "Set up a tenant's own routes and receivers, and see whether they work", 0, 0, c.pagerStatus)
+	cmd.AddCommand(
+		apply, test,
+		action("status", "Show each receiver, and why it fails if it does", 0, 0, c.pagerStatus),
+		action("alerts", "List the firing alerts, and where they go", 0, 0, c.pagerAlerts),
+		action("get", "Print the configuration without its secrets; apply takes it back", 0, 0, c.getPager),
+		action("delete", "Delete the configuration and the silences", 0, 0, c.deletePager),
+	)
+	return cmd
+}
+
+// wholeDocument tells what "pager get" prints from a bare Alertmanager configuration.
+var wholeDocument = regexp.MustCompile(`(?m)^alertmanager_config:`)
+
+func (c *invocation) applyPager(args []string) error {
+	body, err := os.ReadFile(args[0])
+	if err != nil {
+		return err
+	}
+	if !wholeDocument.Match(body) {
+		body, err = documentOf(string(body), args[1:])
+	} else if len(args) > 1 {
+		err = misuse("%s has its templates in template_files; name no others", args[0])
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := c.send(http.MethodPost, pagerConfigPath, body); err != nil {
+		return err
+	}
+	return c.show(struct{}{}, func(t table) { t.printf("Applied. \"tidemark pager test\" sends a page.") })
+}
+
+func documentOf(config string, templates []string) ([]byte, error) {
+	d := amconfig.Document{Config: config, Templates: map[string]string{}}
+	for _, path := range templates {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		name := filepath.Base(path)
+		if _, twice := d.Templates[name]; twice {
+			return nil, misuse("two templates are called %s; rename one", name)
+		}
+		d.Templates[name] = string(text)
+	}
+	return d.YAML()
+}
+
+func (c *invocation) getPager([]string) error {
+	text, err := c.send(http.MethodGet, pagerConfigPath, nil)
+	if err == nil {
+		_, err = c.out.Write(text)
+	}
+	return err
+}
+
+func (c *invocation) deletePager([]string) error {
+	_, err := c.send(http.MethodDelete, pagerConfigPath, nil)
+	return err
+}
+
+func (c *invocation) pagerStatus([]string) error {
+	receivers, err := get[[]pagerapi.Receiver](c, pagerAPI+"/receivers")
+	if err != nil {
+		return err
+	}
+	failing := 0
+	for _, r := range receivers {
+		for _, in := range r.Integrations {
+			failing += min(in.FailingGroups, 1)
+		}
+	}
+	err = c.show(receivers, func(t table) {
+		if len(receivers) == 0 {
+			t.printf("This tenant has no pager of its own. \"tidemark pager apply\" gives it one.")
+			return
+		}
+		t.row("RECEIVER", "INTEGRATION", "STATE")
+		for _, r := range receivers {
+			for _, in := range r.Integrations {
+				t.row(r.Name, in.Name, describeIntegration(in))
+			}
+		}
+	})
+	if err == nil && failing > 0 {
+		return attention("%s failing", plural(failing, "integration"))
+	}
+	return err
+}
+
+func describeIntegration(in pagerapi.Integration) string {
+	since := func(t pagerapi.Time) string { return time.Since(t.Time).Round(time.Second).String() }
+	switch {
+	case in.FailingGroups > 0:
+		return "failing for " + since(in.FailingSince) + ": " + in.Error
+	case in.TemplateError != "":
+		return "notified " + since(in.LastNotified) + " ago, but a template failed: " + in.TemplateError
+	case !in.LastNotified.IsZero():
+		return "notified " + since(in.LastNotified) + " ago"
+	}
+	return "nothing to send lately"
+}
+
+func (c *invocation) pagerAlerts([]string) error {
+	alerts, err := get[[]pagerapi.Alert](c, pagerAPI+"/alerts")
+	if err != nil {
+		return err
+	}
+	return c.show(alerts, func(t table) {
+		t.row("ALERT", "STATE", "SINCE", "RECEIVERS", "LABELS")
+		for _, a := range alerts {
+			var receivers, labels []string
+			for _, r := range a.Receivers {
+				receivers = append(receivers, r.Name)
+			}
+			for _, name := range slices.Sorted(maps.Keys(a.Labels)) {
+				if name != "alertname" {
+					labels = append(labels, name+"="+a.Labels[name])
+				}
+			}
+			t.row(a.Labels["alertname"], a.Status.State, a.StartsAt.Local().Format(time.DateTime), strings.Join(receivers, ","), strings.Join(labels, " "))
+		}
+	})
+}
+
+func (c *invocation) testPager(args []string) error {
+	alert := pagerapi.PostableAlert{
+		Labels:      map[string]string{"alertname": "TidemarkTest"},
+		Annotations: map[string]string{"summary": "This is a test, from \"tidemark pager test\"."},
+	}
+	for _, arg := range args {
+		name, value, ok := strings.Cut(arg, "=")
+		if !ok {
+			return misuse("%q is not like team=db", arg)
+		}
+		alert.Labels[name] = value
+	}
+	if err := c.postJSON(pagerAPI+"/alerts", []pagerapi.PostableAlert{alert}); err != nil {
+		return err
+	}
+	return c.show(alert, func(t table) {
+		t.printf("It fires, and pages after its route's group_wait. \"tidemark pager\" then shows whether the receiver took it.")
+	})
+}
+
+// postJSON is call for a route that answers with no body.
+func (c *invocation) postJSON(path string, request any) error {
+	body, err := json.Marshal(request)
+	if err == nil {
+		_, err = c.send(http.MethodPost, path, body)
+	}
+	return err
+}

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+)
+
+// smallPagerBytes is the size up to which a pager's configuration is accepted however much the others take.
+const smallPagerBytes = 2 << 10
+
+// A Pager is the configuration of a tenant's own pager: its routes and receivers.
+type Pager struct {
+	Tenant string `json:"tenant"`
+	// Config is compressed, and is read only by package pager/amconfig. It holds secrets.
+	Config []byte `json:"config"`
+	// Created and Revision are the catalog versions that first gave the tenant a configuration, and that last changed it.
+	Created  uint64 `json:"created"`
+	Revision uint64 `json:"revision"`
+	// UpdatedAt is the time of that change, in Unix milliseconds.
+	UpdatedAt int64 `json:"updated_at"`
+}
+
+// Pager returns the configuration of a tenant's pager, or nil if it has none.
+func (c *Catalog) Pager(tenant string) *Pager {
+	return read(c, func(s *state) *Pager { return s.Pagers[tenant] })
+}
+
+// PutPager creates or replaces a configuration, given its Tenant, Config and UpdatedAt.
+func (c *Catalog) PutPager(ctx context.Context, p Pager) error {
+	if _, err := c.EnsureTenant(ctx, p.Tenant); err != nil {
+		return err
+	}
+	return c.Apply(ctx, Change{PutPager: &p})
+}
+
+func (s *state) putPager(p Pager) error {
+	if s.tenants[p.Tenant] == nil {
+		return invalid("there is no tenant %s", p.Tenant)
+	}
+	p.Created = s.Version
+	p.Revision = s.Version
+	growth := len(p.Config)
+	if old := s.Pagers[p.Tenant]; old != nil {
+		if bytes.Equal(old.Config, p.Config) {
+			return nil
+		}
+		p.Created = old.Created
+		growth -= len(old.Config)
+	}
+	// Every node keeps every configuration.
+	for _, m := range s.members {
+		if growth > 0 && len(p.Config) > smallPagerBytes && m.Memory > 0 && s.pagerBytes+growth > int(m.Memory/32) {
+			return invalid("the cluster has no room for more large pager configurations; shorten this one, or ask an administrator for more --memory")
+		}
+	}
+	if s.Pagers == nil {
+		s.Pagers = map[string]*Pager{}
+	}
+	s.Pagers[p.Tenant] = &p
+	s.pagerBytes += growth
+	return nil
+}
+
+func (s *state) deletePager(tenant string) {
+	if old := s.Pagers[tenant]; old != nil {
+		s.pagerBytes -= len(old.Config)
+		delete(s.Pagers, tenant)
+	}
+}

@@ -1,0 +1,120 @@
+package amconfig
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/alertmanager/config"
+	"github.com/prometheus/alertmanager/notify"
+	"github.com/prometheus/alertmanager/notify/email"
+)
+
+const (
+	maxIntegrationsPerReceiver = 16
+	maxNameBytes               = 256
+)
+
+// A Receiver is a named list of integrations.
+type Receiver struct {
+	Name         string
+	Integrations []*Integration
+}
+
+// An Integration is one way to reach a receiver, such as its first webhook.
+type Integration struct {
+	// Kind is like "webhook", and Name like "webhook[0]".
+	Kind, Name   string
+	SendResolved bool
+	// Templates are the settings that hold a template. Settings has {{ expanded N }} in the place of Templates[N], so
+	// whoever runs the integration runs none of the tenant's templates.
+	Templates []string
+	// Settings is a receiver that has this integration alone.
+	Settings config.Receiver
+}
+
+// Receiver returns the receiver of a name, or nil.
+func (c *Config) Receiver(name string) *Receiver {
+	if i := slices.IndexFunc(c.Receivers, func(r *Receiver) bool { return r.Name == name }); i >= 0 {
+		return c.Receivers[i]
+	}
+	return nil
+}
+
+// Integration returns the receiver's integration of a name, or nil.
+func (r *Receiver) Integration(name string) *Integration {
+	if i := slices.IndexFunc(r.Integrations, func(in *Integration) bool { return in.Name == name }); i >= 0 {
+		return r.Integrations[i]
+	}
+	return nil
+}
+
+func (c *Config) addReceivers(loaded []config.Receiver) error {
+	for _, from := range loaded {
+		if len(from.Name) > maxNameBytes || !utf8.ValidString(from.Name) {
+			return fmt.Errorf("a receiver's name must be text of %d bytes at most", maxNameBytes)
+		}
+		r := &Receiver{Name: from.Name}
+		for field, list := range reflect.ValueOf(from).Fields() {
+			kind, _, ok := strings.Cut(field.Tag.Get("yaml"), "_configs")
+			for i := 0; ok && i < list.Len(); i++ {
+				if list.Index(i).IsNil() {
+					return fmt.Errorf("receiver %q has an empty item in %s_configs: write {} to take all from global", r.Name, kind)
+				}
+				in := &Integration{Kind: kind, Name: fmt.Sprintf("%s[%d]", kind, i), Settings: config.Receiver{Name: r.Name}}
+				in.SendResolved = list.Index(i).Interface().(notify.ResolvedSender).SendResolved()
+				if settings, ok := reflect.TypeAssert[*email.EmailConfig](list.Index(i)); ok {
+					email.New(settings, nil, nil) // This adds the default headers, which are templates too.
+				}
+				reflect.ValueOf(&in.Settings).Elem().FieldByIndex(field.Index).Set(in.withoutTemplates(list.Slice(i, i+1)))
+				r.Integrations = append(r.Integrations, in)
+			}
+		}
+		if len(r.Integrations) > maxIntegrationsPerReceiver {
+			return fmt.Errorf("receiver %q has over %d integrations", r.Name, maxIntegrationsPerReceiver)
+		}
+		c.Receivers = append(c.Receivers, r)
+	}
+	return nil
+}
+
+// withoutTemplates returns a deep copy of some settings, whose templates it has moved to in.Templates.
+func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
+	copied := reflect.New(v.Type()).Elem()
+	copied.Set(v)
+	switch kind := v.Kind(); {
+	case v.IsZero():
+	case kind == reflect.String && strings.Contains(v.String(), "{{"):
+		copied.SetString(fmt.Sprintf("{{ expanded %d }}", len(in.Templates)))
+		in.Templates = append(in.Templates, v.String())
+	case kind == reflect.Interface:
+		copied.Set(in.withoutTemplates(v.Elem()))
+	case kind == reflect.Pointer:
+		copied.Set(in.withoutTemplates(v.Elem()).Addr())
+	case kind == reflect.Slice:
+		copied.Set(reflect.MakeSlice(v.Type(), v.Len(), v.Len()))
+		for i := range v.Len() {
+			copied.Index(i).Set(in.withoutTemplates(v.Index(i)))
+		}
+	case kind == reflect.Map:
+		copied.Set(reflect.MakeMap(v.Type()))
+		// A sandbox parses the same document, and must number the templates in the same way.
+		keys := v.MapKeys()
+		slices.SortFunc(keys, func(a, b reflect.Value) int { return strings.Compare(fmt.Sprintf("%#v", a), fmt.Sprintf("%#v", b)) })
+		for _, key := range keys {
+			copied.SetMapIndex(in.withoutTemplates(key), in.withoutTemplates(v.MapIndex(key)))
+		}
+	case kind == reflect.Struct:
+		for field, value := range v.Fields() {
+			if field.Tag.Get("yaml") != "" && !slices.Contains(neverExpanded, field.Name) {
+				copied.FieldByIndex(field.Index).Set(in.withoutTemplates(value))
+			}
+		}
+	}
+	return copied
+}
+
+// neverExpanded names the settings in which "{{" may well occur, and means nothing.
+var neverExpanded = []string{"HTTPConfig", "TLSConfig", "AuthPassword", "AuthSecret"}

@@ -1,0 +1,139 @@
+// Package match runs Alertmanager's matchers, which routes, inhibition rules, silences and filters are made of.
+//
+// They mean what they do in Alertmanager, but their work is bounded. A pattern that is too large is refused before it is
+// compiled, and matching calls its context's Err method often, where the work can be paused or stopped.
+package match
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/alertmanager/featurecontrol"
+	"github.com/prometheus/alertmanager/matcher/compat"
+	"github.com/prometheus/alertmanager/pkg/labels"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+// maxSteps bounds the regular expressions of one list. It has room for some 500 host names.
+const maxSteps = 10_000
+
+// AllowAnyName has Alertmanager's packages accept names such as service.name, as its own program does. They keep that
+// choice in a variable of theirs, so this must be called before they parse anything.
+var AllowAnyName = sync.OnceFunc(func() { compat.InitFromFlags(slog.New(slog.DiscardHandler), featurecontrol.NoopFlags{}) })
+
+// A List accepts the labels that all its matchers do. The zero List accepts any. It is not safe for concurrent use.
+type List struct {
+	matchers []matcher
+	steps    int
+}
+
+type matcher struct {
+	*pagerstate.Matcher
+	pattern *regex.Regexp
+}
+
+// Compile returns the List of some matchers.
+func Compile(matchers []*pagerstate.Matcher) (l List, err error) {
+	for _, m := range matchers {
+		compiled := matcher{Matcher: m}
+		if m.Regex {
+			// In Alertmanager, unlike in PromQL, a dot does not match a line break.
+			pattern := "(?-s:" + m.Value + ")"
+			l.steps += regex.Size(pattern, maxSteps)
+			if l.steps > maxSteps {
+				return List{}, fmt.Errorf("the regular expression for %s is too large; shorten it, or split it over several", m.Name)
+			}
+			compiled.pattern, err = regex.Compile(pattern)
+			if err != nil {
+				return List{}, fmt.Errorf("the matcher for %s: %w", m.Name, err)
+			}
+		}
+		l.matchers = append(l.matchers, compiled)
+	}
+	return l, nil
+}
+
+// FromAlertmanager converts matchers that Alertmanager has parsed.
+func FromAlertmanager(parsed []*labels.Matcher) (matchers []*pagerstate.Matcher) {
+	for _, m := range parsed {
+		matchers = append(matchers, &pagerstate.Matcher{
+			Name: m.Name, Value: m.Value,
+			Regex:   m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp,
+			Negated: m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp,
+		})
+	}
+	return matchers
+}
+
+// operator finds the first operator of a matcher, after a name that may be quoted.
+var operator = regexp.MustCompile(`^(\s*(?:"(?:[^"\\]|\\.)*"|[^=!~"]+)\s*)(=~|!~|!=|=)`)
+
+// Parse reads one matcher, such as job=~"api.*".
+func Parse(text string) (*pagerstate.Matcher, error) {
+	AllowAnyName()
+	text = strings.TrimSpace(text)
+	if strings.HasPrefix(text, "{") && strings.HasSuffix(text, "}") {
+		text = text[1 : len(text)-1]
+	}
+	parts := operator.FindStringSubmatch(text)
+	if parts == nil {
+		return nil, errors.New(`a matcher must be like name="value", with =, !=, =~ or !~`)
+	}
+	// Alertmanager's parser would compile a pattern of any size, so it is given an equality, and only one.
+	value := strings.TrimSpace(text[len(parts[0]):])
+	if !quoted.MatchString(value) {
+		value = `"` + strings.ReplaceAll(value, `"`, `\"`) + `"`
+	}
+	if !quoted.MatchString(value) {
+		return nil, errors.New("a matcher's value has a stray backslash; put it in double quotes")
+	}
+	m, err := compat.Matcher(parts[1]+"="+value, "api")
+	if err != nil {
+		return nil, err
+	}
+	return &pagerstate.Matcher{Name: m.Name, Value: m.Value, Regex: strings.HasSuffix(parts[2], "~"), Negated: parts[2][0] == '!'}, nil
+}
+
+var quoted = regexp.MustCompile(`^"(?:[^"\\]|\\.)*"$`)
+
+// Bytes estimates the memory of the list's regular expressions.
+func (l List) Bytes() int { return l.steps * regex.BytesPerStep }
+
+// IsPartOf reports whether each of the list's matchers is among some others.
+func (l List) IsPartOf(others []*pagerstate.Matcher) bool {
+	return !slices.ContainsFunc(l.matchers, func(m matcher) bool {
+		return !slices.ContainsFunc(others, func(other *pagerstate.Matcher) bool { return proto.Equal(m.Matcher, other) })
+	})
+}
+
+// Accepts reports whether the labels match. Once ctx has ended the answer means nothing, so the caller must check for that
+// before it acts.
+func (l List) Accepts(ctx context.Context, ls model.Labels) bool {
+	for _, m := range l.matchers {
+		if m.accepts(ctx, ls.Get(m.Name)) == m.Negated {
+			return false
+		}
+	}
+	return true
+}
+
+func (m matcher) accepts(ctx context.Context, value []byte) bool {
+	if m.pattern == nil {
+		return m.Value == string(value)
+	}
+	if ctx.Err() != nil {
+		return false
+	}
+	found, _ := m.pattern.Find(ctx, value) // The only error is the context's.
+	return found != nil
+}

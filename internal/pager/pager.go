@@ -1,0 +1,224 @@
+// Package pager gives each tenant an Alertmanager of its own, without a process or a goroutine for those that are idle.
+//
+// A tenant's configuration is in the catalog. Its alerts, silences and notification log are in the log of its first partition,
+// as package pagerstate keeps them. That partition's leader has package plan work out from the two whom to notify, has package
+// receiver do it, and commits the outcome. Any node reads and changes the state on behalf of the API and the ruler.
+//
+// Invariants:
+//   - A change is acknowledged only once it is committed, and a read sees every change that was acknowledged before it.
+//   - A notification is sent only just after the log has confirmed that this node leads.
+//   - It is recorded only after the receiver has taken it. So none is lost, and one is repeated only if its
+//     outcome is unknown: the attempt timed out, or the node failed before it could record it.
+//   - An attempt that waits for a receiver holds nothing that another tenant needs, beyond its share of memory.
+package pager
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/pager/receiver"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	// tick is how soon a change of leader or of configuration is noticed.
+	tick = 250 * time.Millisecond
+	// handover is how long a new leader lets the old one record the notifications that it had under way.
+	handover = time.Second
+)
+
+// Catalog is this node's copy of the catalog.
+type Catalog interface {
+	Tenant(id string) (*tenant.Tenant, bool)
+	Pager(tenant string) *catalog.Pager
+	Replicas(p model.Partition) []rpc.NodeID
+	Version() uint64
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Catalog  Catalog
+	Replicas *partition.Set
+	// CatchUp returns once this node's replica has all that was committed before the call.
+	CatchUp   func(context.Context, model.Partition) error
+	Network   rpc.Caller
+	Sandbox   *receiver.Sandbox
+	Scheduler *scheduler.Scheduler
+	// Memory is for the notifications under way. StateBytes bounds the state of all pagers in this node's replicas.
+	Memory     *budget.Pool
+	StateBytes int64
+	// ExternalURL returns the address to which the links in a tenant's notifications lead.
+	ExternalURL func(tenant string) string
+
+	Clock   clock.Clock
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// A Service runs the pagers whose partitions this node leads, and reaches all others.
+type Service struct {
+	cfg          Config
+	sent, failed *prometheus.CounterVec
+	refused      prometheus.Counter
+	active       prometheus.Gauge
+	tasks        sync.WaitGroup
+	// led is used only by Run.
+	led map[model.Partition]*leadership
+
+	mu      sync.Mutex
+	runners map[string]*runner
+}
+
+// A leadership is one term in which this node leads a partition.
+type leadership struct {
+	replica *partition.Replica
+	term    uint64
+	since   time.Duration
+}
+
+func (l *leadership) lasts() bool {
+	status := l.replica.Status()
+	return status.Leading && status.Term == l.term
+}
+
+// New returns a Service, which answers other nodes at once. It notifies only while Run is running.
+func New(cfg Config) *Service {
+	auto := promauto.With(cfg.Metrics)
+	s := &Service{
+		cfg: cfg, runners: map[string]*runner{},
+		sent: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",
+		}, []string{"integration"}),
+		failed: auto.NewCounterVec(prometheus.CounterOpts{
+			Name: "tidemark_pager_notification_failures_total", Help: "Attempts that a tenant's receiver did not take. They are made again.",
+		}, []string{"integration"}),
+		refused: auto.NewCounter(prometheus.CounterOpts{
+			Name: "tidemark_pager_refused_alerts_total", Help: "Alerts for which their tenant's pager had no room.",
+		}),
+		active: auto.NewGauge(prometheus.GaugeOpts{
+			Name: "tidemark_pagers_active", Help: "Tenants whose pager has alerts or silences, on the partitions that this node leads.",
+		}),
+	}
+	cfg.Network.Handle(methodRead, s.serveRead)
+	cfg.Network.Handle(methodChange, s.serveChange)
+	return s
+}
+
+// Now is the time by which pagers go.
+func (s *Service) Now() int64 { return s.cfg.Clock.Now().UnixMilli() }
+
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	defer s.cfg.Sandbox.Close()
+	defer s.tasks.Wait()
+	for clock.Sleep(ctx, tick) {
+		s.followLeadership()
+		s.followState(ctx)
+	}
+	return nil
+}
+
+func (s *Service) followLeadership() {
+	led := make(map[model.Partition]*leadership, len(s.led))
+	for _, r := range s.cfg.Replicas.All() {
+		status := r.Status()
+		if !status.Leading {
+			continue
+		}
+		l := s.led[r.ID()]
+		if l == nil || l.replica != r || l.term != status.Term {
+			l = &leadership{replica: r, term: status.Term, since: s.cfg.Clock.Mono()}
+		}
+		led[r.ID()] = l
+	}
+	s.led = led
+}
+
+// followState keeps a runner for each tenant that has state in a partition which this node leads. A runner that is no longer
+// needed is not replaced until its notifications are over.
+func (s *Service) followState(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.led {
+		if s.cfg.Clock.Mono()-l.since < handover {
+			continue
+		}
+		for _, id := range l.replica.Pagers().Tenants() {
+			if s.runners[id] == nil {
+				s.start(ctx, newRunner(s, l, id))
+			}
+		}
+	}
+	for id, r := range s.runners {
+		if s.led[r.replica.ID()] != r.leadership || s.cfg.Catalog.Pager(id) != r.source.Load() {
+			r.wakeUp()
+		}
+	}
+	s.active.Set(float64(len(s.runners)))
+}
+
+// start is called with the lock held.
+func (s *Service) start(ctx context.Context, r *runner) {
+	s.runners[r.tenant] = r
+	s.tasks.Go(func() {
+		r.run(ctx)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.runners, r.tenant)
+	})
+}
+
+func (s *Service) wake(tenant string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.runners[tenant]; r != nil {
+		r.wakeUp()
+	}
+}
+
+// Parsing runs work that parses a tenant's configuration, which cannot be paused, when the tenant may have a processor for that.
+func (s *Service) Parsing(ctx context.Context, tenant string, background bool, work func() error) error {
+	end, err := s.cfg.Scheduler.BeginParsing(ctx, tenant, background)
+	if err != nil {
+		return err
+	}
+	defer end()
+	return work()
+}
+
+// InTurns runs work that matches a tenant's alerts, taking turns for a processor with everyone else's work. The work must call
+// its context's Err method often, and must not wait for anything.
+func (s *Service) InTurns(ctx context.Context, tenant string, background bool, work func(context.Context) error) error {
+	turn, err := s.cfg.Scheduler.NewJob(tenant, background).Begin(ctx)
+	defer turn.End()
+	if err != nil {
+		return err
+	}
+	return work(&turnContext{Context: ctx, turn: turn})
+}
+
+// A turnContext gives up the processor in Err when its turn is over. Once Err has failed, it always does.
+type turnContext struct {
+	context.Context
+	turn *scheduler.Turn
+	err  error
+}
+
+func (c *turnContext) Err() error {
+	if c.err == nil {
+		c.err = c.turn.Pause()
+	}
+	return c.err
+}

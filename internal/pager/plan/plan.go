@@ -1,0 +1,275 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/alertmanager/notify"
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+const (
+	// A failed notification is tried again after firstRetry, and then after twice as long each time, up to lastRetry.
+	firstRetry, lastRetry = time.Second, 30 * time.Second
+	// giveUpAfter is how long an alert that has ended is kept for an integration that fails.
+	giveUpAfter = time.Hour
+	// keepEndedFor is how long an alert that has ended is kept in any case, so that a late request cannot make it fire again.
+	// Only the latest maxEndedBytes are kept for that.
+	keepEndedFor  = 15 * time.Minute
+	maxEndedBytes = 256 << 10
+	// The latest maxExpiredSilences are listed for keepExpiredFor, as long as Alertmanager lists them.
+	keepExpiredFor     = 5 * 24 * time.Hour
+	maxExpiredSilences = 100
+	// clockTolerance is how far in the future a stored time may be before it is put down to a wrong date.
+	clockTolerance = time.Minute
+)
+
+// A Plan is what a tenant's pager is to do now.
+type Plan struct {
+	// Notifications are to be sent, in this order if not all at once.
+	Notifications []*Notification
+	// Change records the flushes that notify nobody, and forgets what is no longer needed. It is nil if there is nothing of either.
+	Change *pagerstate.Change
+	// Next is when to plan again if the state has not changed by then.
+	Next int64
+}
+
+// A Notification is one message about a group, for one integration.
+type Notification struct {
+	// Key is that of its record in the notification log.
+	Key              uint64
+	Group            *Group
+	Integration      *amconfig.Integration
+	Firing, Resolved []*Alert
+	Reason           notify.NotifyReason
+	// Thread is the Slack message about the same incident, if there is one to update or answer.
+	Thread *pagerstate.Thread
+
+	before, after *pagerstate.Record
+}
+
+// Attempts counts the times that the notification has failed.
+func (n *Notification) Attempts() int { return int(n.before.Failure.GetAttempts()) }
+
+// Sent returns the record to store once the integration has taken the notification.
+func (n *Notification) Sent(thread *pagerstate.Thread, templateError string) *pagerstate.Record {
+	r := proto.CloneOf(n.after)
+	r.Thread = thread
+	r.TemplateError = templateError
+	return r
+}
+
+// Failed returns the record to store after an attempt that failed. It leaves the flush due.
+func (n *Notification) Failed(at int64, cause string) *pagerstate.Record {
+	r := proto.CloneOf(n.before)
+	r.Revision++
+	r.Failure = &pagerstate.Failure{Since: cmp.Or(r.Failure.GetSince(), at), AttemptedAt: at, Attempts: r.Failure.GetAttempts() + 1, Error: cause}
+	return r
+}
+
+// A planning is the making of one Plan.
+type planning struct {
+	*View
+	Plan
+	change pagerstate.Change
+	// unused has the records that no group has claimed yet.
+	unused map[uint64]*pagerstate.Record
+	// needed has the ended alerts that some integration has yet to deal with.
+	needed map[*Alert]bool
+	// busy reports whether the notification with a key is under way.
+	busy func(key uint64) bool
+}
+
+// Plan decides what to do at a time. It leaves alone the records for which busy is true, whose notifications are under way.
+func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now int64, busy func(key uint64) bool) (Plan, error) {
+	view, err := p.View(ctx, state, now)
+	if err != nil {
+		return Plan{}, err
+	}
+	w := &planning{View: view, Plan: Plan{Next: math.MaxInt64}, unused: map[uint64]*pagerstate.Record{}, needed: map[*Alert]bool{}, busy: busy}
+	for _, r := range state.Records {
+		w.unused[r.Key] = r
+	}
+	for _, g := range view.Groups {
+		groupHash := xxh3.HashSeed(g.Labels, xxh3.HashString(g.Route.ID))
+		for _, in := range g.Route.Receiver.Integrations {
+			w.consider(ctx, g, in, xxh3.HashStringSeed(in.Name, groupHash))
+			if err := ctx.Err(); err != nil {
+				return Plan{}, err
+			}
+		}
+	}
+	w.forgetRecords()
+	w.forgetAlerts()
+	w.forgetSilences()
+	if proto.Size(&w.change) > 0 {
+		w.Change = &w.change
+	}
+	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })
+	return w.Plan, nil
+}
+
+// consider flushes a group for one integration, if that is due.
+func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integration, key uint64) {
+	r := w.unused[key]
+	delete(w.unused, key)
+	if r == nil {
+		// A new route or receiver is not told of alerts that had ended before it was made.
+		r = &pagerstate.Record{Key: key, Receiver: g.Route.Receiver.Name, Integration: in.Name, FlushedAt: w.planner.configuredAt}
+	}
+	told := make(map[uint64]bool, len(r.Firing))
+	for _, id := range r.Firing {
+		told[id] = true
+	}
+	failedForLong := r.Failure != nil && w.now-r.Failure.Since > giveUpAfter.Milliseconds()
+	var members []*Alert
+	for _, a := range g.Alerts {
+		givenUp := failedForLong && w.now-a.until > giveUpAfter.Milliseconds()
+		if a.FiresAt(w.now) || (!givenUp && (told[a.id] || a.FiresAt(r.FlushedAt))) {
+			members = append(members, a)
+			w.needed[a] = true
+		}
+	}
+	if w.busy(key) || (len(members) == 0 && !r.Open && r.Failure == nil) {
+		return
+	}
+	due := w.now
+	if r.Open {
+		due = w.after(r.FlushedAt, g.Route.GroupInterval)
+	} else if len(members) > 0 {
+		due = w.after(members[0].ReceivedAt, g.Route.GroupWait)
+	}
+	if !w.reached(max(due, w.retryAt(r.Failure))) {
+		return
+	}
+	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
+	w.sort(ctx, n, members, told, due)
+	w.flush(n, members, told)
+}
+
+// sort picks the alerts that a flush which was due at a time has to report as firing and as resolved.
+func (w *planning) sort(ctx context.Context, n *Notification, members []*Alert, told map[uint64]bool, due int64) {
+	for _, a := range members {
+		switch {
+		case w.isMuted(ctx, n.Group, a, w.now):
+		case a.FiresAt(w.now):
+			n.Firing = append(n.Firing, a)
+		case told[a.id] && n.Integration.SendResolved:
+			n.Resolved = append(n.Resolved, a)
+		case told[a.id] || !a.FiresAt(due):
+		case !w.isMuted(ctx, n.Group, a, max(due, a.ReceivedAt)) && !w.isMuted(ctx, n.Group, a, a.until-1):
+			// It would have paged if the flush had been on time. The next flush resolves it.
+			n.Firing = append(n.Firing, a)
+		}
+	}
+}
+
+// flush adds the notification to the plan if there is a reason to send it, and otherwise only its record.
+func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool) {
+	r := proto.CloneOf(n.before)
+	r.Revision++
+	r.FlushedAt = w.now
+	r.Failure = nil
+	r.Firing = nil
+	r.Open = len(n.Firing) > 0 || slices.ContainsFunc(members, func(a *Alert) bool { return a.FiresAt(w.now) })
+	n.after = r
+	n.Reason = w.reason(n, told)
+	if n.Reason == notify.ReasonDoNotNotify {
+		for _, a := range members {
+			if told[a.id] && a.FiresAt(w.now) {
+				r.Firing = append(r.Firing, a.id)
+			}
+		}
+		w.change.Records = append(w.change.Records, r)
+		return
+	}
+	if n.Reason == notify.ReasonFirstNotification {
+		n.Thread = nil
+	}
+	r.NotifiedAt = w.now
+	for _, a := range n.Firing {
+		r.Firing = append(r.Firing, a.id)
+	}
+	w.Notifications = append(w.Notifications, n)
+}
+
+func (w *planning) reason(n *Notification, told map[uint64]bool) notify.NotifyReason {
+	switch {
+	case len(n.Firing) > 0 && len(told) == 0:
+		return notify.ReasonFirstNotification
+	case slices.ContainsFunc(n.Firing, func(a *Alert) bool { return !told[a.id] }):
+		return notify.ReasonNewAlertsInGroup
+	case len(n.Resolved) > 0 && len(n.Firing) == 0:
+		return notify.ReasonAllAlertsResolved
+	case len(n.Resolved) > 0:
+		return notify.ReasonNewResolvedAlerts
+	case len(n.Firing) > 0 && w.after(n.before.NotifiedAt, n.Group.Route.RepeatInterval) <= w.now:
+		return notify.ReasonRepeatIntervalElapsed
+	}
+	return notify.ReasonDoNotNotify
+}
+
+// retryAt is when to try again after a failure. A new configuration may have cured it, and is tried at once.
+func (w *planning) retryAt(f *pagerstate.Failure) int64 {
+	if f == nil || (f.AttemptedAt < w.planner.configuredAt && w.planner.configuredAt <= w.now) {
+		return 0
+	}
+	return w.after(f.AttemptedAt, min(firstRetry<<min(f.Attempts-1, 10), lastRetry))
+}
+
+// after returns a while after a stored time. Nothing waits for a time that was stored under a wrong date.
+func (w *planning) after(t int64, d time.Duration) int64 {
+	if t > w.now+clockTolerance.Milliseconds() {
+		return w.now
+	}
+	return t + d.Milliseconds()
+}
+
+// reached reports whether a time has come. If not, the next plan is made by then.
+func (w *planning) reached(t int64) bool {
+	if t > w.now {
+		w.Next = min(w.Next, t)
+	}
+	return t <= w.now
+}
+
+func (w *planning) forgetRecords() {
+	for key := range w.unused {
+		if !w.busy(key) {
+			w.change.ForgetRecords = append(w.change.ForgetRecords, key)
+		}
+	}
+	slices.Sort(w.change.ForgetRecords)
+}
+
+func (w *planning) forgetAlerts() {
+	var keptBytes int64
+	for _, a := range slices.Backward(w.Alerts) {
+		if !w.reached(a.until) || w.needed[a] {
+			continue
+		}
+		keptBytes += pagerstate.Size(a.Alert)
+		if keptBytes > maxEndedBytes || w.reached(a.until+keepEndedFor.Milliseconds()) {
+			w.change.ForgetAlerts = append(w.change.ForgetAlerts, a.id)
+		}
+	}
+}
+
+func (w *planning) forgetSilences() {
+	expired := slices.DeleteFunc(slices.Clone(w.state.Silences), func(s *pagerstate.Silence) bool { return !w.reached(s.EndsAt) })
+	slices.SortFunc(expired, func(a, b *pagerstate.Silence) int {
+		return cmp.Or(cmp.Compare(b.EndsAt, a.EndsAt), cmp.Compare(a.Id, b.Id))
+	})
+	for i, s := range expired {
+		if i >= maxExpiredSilences || w.reached(s.EndsAt+keepExpiredFor.Milliseconds()) {
+			w.change.ForgetSilences = append(w.change.ForgetSilences, s.Id)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/match"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+// epoch is a Monday's midnight.
+var epoch = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC).UnixMilli()
+
+// A world is one tenant's pager. Every plan is made by a new leader, from a snapshot, so nothing can be kept outside the state.
+type world struct {
+	t            *testing.T
+	state        *pagerstate.State
+	config       *amconfig.Config
+	configuredAt int64
+	now          int64
+	failing      map[string]bool
+	silences     int
+}
+
+func newWorld(t *testing.T) *world {
+	return &world{t: t, state: &pagerstate.State{}, now: epoch, failing: map[string]bool{}}
+}
+
+func (w *world) configure(text string) {
+	var err error
+	w.config, err = amconfig.Parse(amconfig.Document{Config: text})
+	require.NoError(w.t, err)
+	w.configuredAt = w.now
+}
+
+func (w *world) commit(c *pagerstate.Change) {
+	c.Tenant = "t"
+	c.At = w.now
+	c.MaxBytes = 1 << 30
+	_, err := w.state.Apply(codec.AppendProto(nil, c))
+	require.NoError(w.t, err)
+	snapshot := w.state.Snapshot()
+	w.state = &pagerstate.State{}
+	require.NoError(w.t, w.state.Restore(snapshot))
+}
+
+// post takes alerts like "Down host=a".
+func (w *world) post(lines []string, endsAt int64) {
+	var alerts []*pagerstate.Alert
+	for _, line := range lines {
+		pairs := append([]string{"alertname"}, strings.Fields(strings.ReplaceAll(line, "=", " "))...)
+		alerts = append(alerts, &pagerstate.Alert{Labels: model.FromStrings(pairs...), StartsAt: w.now, EndsAt: endsAt})
+	}
+	w.commit(&pagerstate.Change{Alerts: alerts})
+}
+
+// run carries out plans until a time, and returns the notifications that were taken.
+func (w *world) run(until int64) (lines []string) {
+	for state := w.state.Tenant("t"); state != nil; state = w.state.Tenant("t") {
+		p, err := New(w.config, w.configuredAt).Plan(w.t.Context(), state, w.now, func(uint64) bool { return false })
+		require.NoError(w.t, err)
+		if p.Change != nil {
+			w.commit(p.Change)
+		}
+		var sent []string
+		var records []*pagerstate.Record
+		for _, n := range p.Notifications {
+			to := n.Group.Route.Receiver.Name + "/" + n.Integration.Name
+			if w.failing[to] {
+				records = append(records, n.Failed(w.now, "down"))
+				continue
+			}
+			records = append(records, n.Sent(nil, ""))
+			sent = append(sent, fmt.Sprintf("%v %s %s%s%s (%v)", time.Duration(w.now-epoch)*time.Millisecond, to, LabelSet(n.Group.Labels),
+				list(" firing", n.Firing), list(" resolved", n.Resolved), n.Reason))
+		}
+		w.commit(&pagerstate.Change{Records: records})
+		slices.Sort(sent)
+		lines = append(lines, sent...)
+		if p.Change == nil && len(p.Notifications) == 0 {
+			require.Greater(w.t, p.Next, w.now)
+			if p.Next > until {
+				break
+			}
+			w.now = p.Next
+		}
+	}
+	w.now = until
+	return lines
+}
+
+func list(title string, alerts []*Alert) string {
+	var names []string
+	for _, a := range alerts {
+		names = append(names, string(model.Labels(a.Labels).Get("alertname"))+string(model.Labels(a.Labels).Get("host")))
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	slices.Sort(names)
+	return title + " " + strings.Join(names, ",")
+}
+
+// TestScenarios runs the files in testdata. An alert is printed as its name and its host. The commands are:
+//
+//	config            the configuration follows
+//	fire [for=1m]     one alert to a line, like "Down host=a"
+//	resolve           the same
+//	silence for=1m    one matcher to a line
+//	fail R/I, mend    an integration of a receiver stops or starts to take notifications
+//	run to=1m         prints the notifications until then
+//	skip to=1m        lets time pass with the cluster down
+//	state             counts what is stored
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		w := newWorld(t)
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			length := 1000 * time.Hour
+			var to time.Duration
+			d.MaybeScanArgs(t, "for", &length)
+			d.MaybeScanArgs(t, "to", &to)
+			switch lines := strings.Split(d.Input, "\n"); d.Cmd {
+			case "config":
+				w.configure(d.Input)
+			case "fire":
+				w.post(lines, w.now+length.Milliseconds())
+			case "resolve":
+				w.post(lines, w.now)
+			case "silence":
+				w.silences++
+				s := &pagerstate.Silence{Id: fmt.Sprint(w.silences), StartsAt: w.now, EndsAt: w.now + length.Milliseconds(), UpdatedAt: w.now}
+				for _, line := range lines {
+					m, err := match.Parse(line)
+					require.NoError(t, err)
+					s.Matchers = append(s.Matchers, m)
+				}
+				w.commit(&pagerstate.Change{Silences: []*pagerstate.Silence{s}})
+			case "fail":
+				w.failing[d.Input] = true
+			case "mend":
+				clear(w.failing)
+			case "run":
+				return strings.Join(w.run(epoch+to.Milliseconds()), "\n")
+			case "skip":
+				w.now = epoch + to.Milliseconds()
+			case "state":
+				state := w.state.Tenant("t")
+				return fmt.Sprintf("%d alerts, %d silences, %d records", len(state.GetAlerts()), len(state.GetSilences()), len(state.GetRecords()))
+			default:
+				d.Fatalf(t, "unknown command")
+			}
+			return ""
+		})
+	})
+}
+
+func TestAlertsBeyondTheLastGroupStillPage(t *testing.T) {
+	w := newWorld(t)
+	w.configure(`{route: {receiver: a, group_by: ["..."]}, receivers: [{name: a, webhook_configs: [{url: "http://a"}]}]}`)
+	var alerts []string
+	for i := range MaxGroups + 10 {
+		alerts = append(alerts, fmt.Sprint("Down host=", i))
+	}
+	w.post(alerts, epoch+time.Hour.Milliseconds())
+	notifications := w.run(epoch + time.Minute.Milliseconds())
+	require.Len(t, notifications, MaxGroups+1)
+	require.Equal(t, MaxGroups+10, len(strings.Split(strings.ReplaceAll(strings.Join(notifications, ""), `"Down"`, ""), "Down"))-1)
+}

@@ -1,0 +1,175 @@
+// Package plan decides whom a tenant's pager notifies, and when. It routes and groups alerts, applies silences,
+// inhibition and time intervals, and compares the outcome with the notification log.
+//
+// It is pure: a plan follows from the configuration, the replicated state and the time. So a new leader comes to the same
+// plan as the old one would have, and no timer or queue has to survive a failover.
+//
+// The rules are Alertmanager's, with one addition. A group that is flushed late, because the cluster or the receiver was
+// down, is flushed as of the time when it was due. An alert that has resolved in the meantime still pages.
+//
+// Every function that takes a context calls its Err method often, and returns that error if there is one.
+package plan
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	prommodel "github.com/prometheus/common/model"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/match"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+// MaxGroups bounds a tenant's groups. Beyond it, the alerts of a route share one group, so that they still page.
+const MaxGroups = 2000
+
+// A Planner plans for one revision of one tenant's configuration. It only remembers what it could work out again: how each alert is
+// routed, and each silence's compiled matchers. It is not safe for concurrent use.
+type Planner struct {
+	config *amconfig.Config
+	// configuredAt is when the revision was made.
+	configuredAt int64
+	routings     map[uint64]*routing
+	silences     map[*pagerstate.Silence]match.List
+}
+
+// A routing is what the configuration makes of one alert's labels.
+type routing struct {
+	routes []*amconfig.Route
+	// sourceOf and targetOf are indexes of inhibition rules, in order.
+	sourceOf, targetOf []int
+}
+
+// New returns a Planner for a configuration that was made at a time.
+func New(c *amconfig.Config, configuredAt int64) *Planner {
+	return &Planner{config: c, configuredAt: configuredAt}
+}
+
+// An Alert is a stored alert, and what the configuration makes of it.
+type Alert struct {
+	*pagerstate.Alert
+	*routing
+	id    uint64
+	until int64
+}
+
+// Routes returns the routes that take the alert.
+func (a *Alert) Routes() []*amconfig.Route { return a.routes }
+
+// FiresAt reports whether the alert has yet to end at a time.
+func (a *Alert) FiresAt(t int64) bool { return t < a.until }
+
+// A Group is the alerts of one route that are notified together.
+type Group struct {
+	Route  *amconfig.Route
+	Labels model.Labels
+	Alerts []*Alert
+}
+
+// Key is Alertmanager's name for the group, by which PagerDuty and Opsgenie know an incident.
+func (g *Group) Key() string { return g.Route.Key + ":" + LabelSet(g.Labels).String() }
+
+// LabelSet converts labels for Alertmanager's packages.
+func LabelSet(ls model.Labels) prommodel.LabelSet {
+	set := prommodel.LabelSet{}
+	for name, value := range ls.All() {
+		set[prommodel.LabelName(name)] = prommodel.LabelValue(value)
+	}
+	return set
+}
+
+// A View is a tenant's state at one moment, as its configuration arranges it.
+type View struct {
+	// Alerts are in the order of their arrival, and include those that have lately ended.
+	Alerts []*Alert
+	Groups []*Group
+
+	planner *Planner
+	state   *pagerstate.Tenant
+	now     int64
+	// sources has the alerts that can inhibit others.
+	sources map[sourceKey][]*Alert
+}
+
+// A sourceKey is an inhibition rule, and the values of the labels that must be equal.
+type sourceKey struct {
+	rule  int
+	equal uint64
+}
+
+// View routes and groups a tenant's alerts.
+func (p *Planner) View(ctx context.Context, state *pagerstate.Tenant, now int64) (*View, error) {
+	v := &View{planner: p, state: state, now: now, sources: map[sourceKey][]*Alert{}}
+	routings := make(map[uint64]*routing, len(state.Alerts))
+	for _, stored := range state.Alerts {
+		a := &Alert{Alert: stored, id: pagerstate.ID(stored), until: pagerstate.Until(stored)}
+		a.routing = p.routings[a.id]
+		if a.routing == nil {
+			a.routing = p.route(ctx, a.Labels)
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		routings[a.id] = a.routing
+		v.Alerts = append(v.Alerts, a)
+	}
+	p.routings = routings
+	p.forgetSilences(state.Silences, now)
+	slices.SortFunc(v.Alerts, func(a, b *Alert) int { return cmp.Or(cmp.Compare(a.ReceivedAt, b.ReceivedAt), cmp.Compare(a.id, b.id)) })
+	return v, v.arrange(ctx)
+}
+
+func (p *Planner) route(ctx context.Context, ls model.Labels) *routing {
+	r := &routing{routes: p.config.Root.Match(ctx, ls)}
+	for i, rule := range p.config.Inhibits {
+		if rule.Source.Accepts(ctx, ls) {
+			r.sourceOf = append(r.sourceOf, i)
+		}
+		if rule.Target.Accepts(ctx, ls) {
+			r.targetOf = append(r.targetOf, i)
+		}
+	}
+	return r
+}
+
+// arrange puts each alert in its groups, and among the sources of its inhibition rules.
+func (v *View) arrange(ctx context.Context) error {
+	type groupID struct {
+		route  *amconfig.Route
+		labels string
+	}
+	groups := map[groupID]*Group{}
+	for _, a := range v.Alerts {
+		for _, route := range a.routes {
+			id := groupID{route, string(groupLabels(route, a.Labels))}
+			if groups[id] == nil && len(groups) >= MaxGroups {
+				id.labels = ""
+			}
+			if groups[id] == nil {
+				groups[id] = &Group{Route: route, Labels: model.Labels(id.labels)}
+				v.Groups = append(v.Groups, groups[id])
+			}
+			groups[id].Alerts = append(groups[id].Alerts, a)
+		}
+		for _, rule := range a.sourceOf {
+			key := v.sourceKey(rule, a)
+			v.sources[key] = append(v.sources[key], a)
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func groupLabels(route *amconfig.Route, ls model.Labels) (kept model.Labels) {
+	for name, value := range ls.All() {
+		if _, ok := route.GroupBy[prommodel.LabelName(name)]; ok || route.GroupByAll {
+			kept = model.AppendLabel(kept, name, value)
+		}
+	}
+	return kept
+}

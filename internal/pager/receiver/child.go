@@ -1,0 +1,219 @@
+package receiver
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/url"
+	"runtime"
+	"slices"
+	"strings"
+	texttemplate "text/template"
+	"time"
+
+	"github.com/prometheus/alertmanager/notify"
+	"github.com/prometheus/alertmanager/template"
+	"github.com/prometheus/common/model"
+
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/query/sandbox"
+)
+
+const (
+	// maxParsedBytes bounds the memory of a parsed configuration.
+	maxParsedBytes = 8 << 20
+	// maxTextBytes bounds the text of one template. No service takes a longer message.
+	maxTextBytes = 1 << 20
+)
+
+// A request is one piece of work for a child: to accept a posted document, or else to expand a message.
+type request struct {
+	// Stored is the tenant's configuration as the catalog has it, if it has one.
+	Stored  []byte
+	Posted  []byte
+	Content *content
+}
+
+type answer struct {
+	Accepted  []byte
+	Expansion expansion
+	Error     string
+}
+
+// ServeSandbox must be among the first things that a program with a Sandbox calls. It returns at once, unless a Sandbox has
+// started this process.
+func ServeSandbox() { sandbox.MainOfKind(sandboxKind, serve) }
+
+func serve(conn *sandbox.Conn) error {
+	message, err := conn.Receive(nil)
+	if err != nil {
+		return err
+	}
+	var r request
+	if err := json.Unmarshal(message, &r); err != nil {
+		return err
+	}
+	var stored amconfig.Document
+	if r.Stored != nil {
+		stored, err = amconfig.Decode(r.Stored)
+	}
+	var a answer
+	if err == nil && r.Content != nil {
+		a.Expansion, err = expand(stored, *r.Content)
+	} else if err == nil {
+		a.Accepted, err = accept(r.Posted, stored)
+	}
+	if err != nil {
+		a.Error = err.Error()
+	}
+	encoded, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	return conn.Send(encoded)
+}
+
+// accept checks a document by doing once all that a node will do with it.
+func accept(posted []byte, previous amconfig.Document) ([]byte, error) {
+	before := readMemory(true)
+	d, c, err := amconfig.Accept(posted, previous)
+	if err != nil {
+		return nil, err
+	}
+	if readMemory(true).HeapAlloc > before.HeapAlloc+maxParsedBytes {
+		return nil, fmt.Errorf("once parsed, the configuration takes over %d bytes of memory: shorten its regular expressions", maxParsedBytes)
+	}
+	if err := tryOut(c); err != nil {
+		return nil, errors.New(c.Secrets.Hide(err.Error()))
+	}
+	return d.Encode(), nil
+}
+
+func readMemory(collect bool) (stats runtime.MemStats) {
+	if collect {
+		runtime.GC()
+	}
+	runtime.ReadMemStats(&stats)
+	return stats
+}
+
+// tryOut builds each integration, and runs its templates on a made-up alert. Only a template that does not parse is an
+// error, since one may well need a label that this alert lacks.
+func tryOut(c *amconfig.Config) error {
+	templates, err := parseTemplates(c, "")
+	if err != nil {
+		return err
+	}
+	sample := content{Alerts: []contentAlert{{Labels: model.LabelSet{model.AlertNameLabel: "Sample"}, StartsAt: time.Now()}}}
+	data := templates.Data("", nil, nil, notify.ReasonFirstNotification.String(), sample.alerts()...)
+	tried := map[string]bool{}
+	for _, r := range c.Receivers {
+		for _, in := range r.Integrations {
+			if _, err := build(in.Settings, "", expansion{}, refuseToDial); err != nil {
+				return fmt.Errorf("receiver %q, %s: %w", r.Name, in.Name, err)
+			}
+			for _, text := range in.Templates {
+				if tried[text] {
+					continue
+				}
+				tried[text] = true
+				if _, err := templates.ExecuteTextString(text, data); err != nil && !errors.As(err, new(texttemplate.ExecError)) {
+					return fmt.Errorf("receiver %q, %s: %w", r.Name, in.Name, err)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func refuseToDial(context.Context, string, string) (net.Conn, error) {
+	return nil, errors.New("a sandbox makes no connections")
+}
+
+func parseTemplates(c *amconfig.Config, externalURL string) (*template.Template, error) {
+	templates, err := template.FromGlobs(nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Templates)) {
+		if err := templates.Parse(strings.NewReader(c.Templates[name])); err != nil {
+			return nil, fmt.Errorf("template_files: %s: %w", name, err)
+		}
+	}
+	templates.ExternalURL, err = url.Parse(externalURL)
+	return templates, err
+}
+
+func expand(stored amconfig.Document, c content) (e expansion, _ error) {
+	parsed, err := amconfig.Parse(stored)
+	if err != nil {
+		return e, err
+	}
+	templates, err := parseTemplates(parsed, c.ExternalURL)
+	if err != nil {
+		return e, err
+	}
+	in := parsed.Receiver(c.Receiver).Integration(c.Integration)
+	alerts := c.alerts()
+	for _, webhook := range in.Settings.WebhookConfigs {
+		alerts = alerts[:min(uint64(len(alerts)), cmp.Or(webhook.MaxAlerts, uint64(len(alerts))))]
+	}
+	data := templates.Data(c.Receiver, c.GroupLabels, c.RouteLabels, c.Reason.String(), alerts...)
+	keep := func(text string, err error) string {
+		if err != nil {
+			e.Error = cmp.Or(e.Error, err.Error())
+			return c.fallback(parsed.Secrets.Hide(err.Error()))
+		}
+		return strings.ToValidUTF8(text[:min(len(text), maxTextBytes)], "")
+	}
+	e.RouteLabels = model.LabelSet{}
+	renderLabel := templates.RouteLabelRenderer(data)
+	for name := range c.RouteLabels {
+		e.RouteLabels[name] = model.LabelValue(keep(renderLabel(string(name))))
+	}
+	for name, value := range e.RouteLabels {
+		data.RouteLabels[string(name)] = string(value)
+	}
+	template.MarkRouteLabelsRendered(data)
+	for _, text := range in.Templates {
+		e.Text = append(e.Text, keep(templates.ExecuteTextString(text, data)))
+		if slices.Contains([]string{"email", "pushover", "telegram"}, in.Kind) {
+			// Only the integration knows which of the two it will use, and plain text need not be valid HTML.
+			html, err := templates.ExecuteHTMLString(text, data)
+			if err != nil {
+				html = texttemplate.HTMLEscapeString(e.Text[len(e.Text)-1])
+			}
+			e.HTML = append(e.HTML, keep(html, nil))
+		}
+	}
+	e.Bytes = rehearse(in, c, e)
+	return e, nil
+}
+
+// rehearse runs an integration as far as its first connection, and returns the memory that it took. Some parse what a template
+// has made as YAML, whose aliases can make a great deal of very little. Then it is the child that dies of it.
+func rehearse(in *amconfig.Integration, c content, e expansion) (bytes int64) {
+	if in.Kind == "email" { // It connects first, and only copies its texts.
+		for _, text := range slices.Concat(e.Text, e.HTML) {
+			bytes += 4 * int64(len(text))
+		}
+		return bytes
+	}
+	before := readMemory(false)
+	_ = run(context.Background(), in.Settings, c, e, refuseToDial) // It always fails.
+	return int64(readMemory(false).TotalAlloc - before.TotalAlloc)
+}
+
+// fallback stands in for the text of a template that has failed. It says enough for someone to act on.
+func (c content) fallback(cause string) string {
+	first := c.Alerts[0]
+	status := "FIRING"
+	if !first.EndsAt.IsZero() {
+		status = "RESOLVED"
+	}
+	return fmt.Sprintf("%s %.200s, in a group of %d (error expanding template - %s)", status, first.Labels[model.AlertNameLabel], len(c.Alerts), cause)
+}

@@ -1,0 +1,244 @@
+// Package receiver sends notifications, with Alertmanager's own integrations.
+//
+// Those were written for an owner who trusts the configuration, and here a tenant writes it. So a notification is sent in two
+// steps. A [Sandbox] expands its templates in a child process, which has limits and waits for no network. [Expanded.Send] then
+// runs the integration in the node, where a receiver that hangs holds only a goroutine and a socket.
+//
+// Invariants:
+//   - No template of a tenant's runs outside the sandbox.
+//   - A template that fails or is stopped expands to its error, so the notification is still sent.
+//   - Every connection is made by the firewall, and is closed when the attempt ends.
+//   - No error holds a secret, a URL or the body of an answer.
+package receiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	htmltemplate "html/template"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"regexp"
+	"strconv"
+	texttemplate "text/template"
+	"time"
+
+	"github.com/prometheus/alertmanager/alert"
+	"github.com/prometheus/alertmanager/config"
+	"github.com/prometheus/alertmanager/config/common"
+	integrations "github.com/prometheus/alertmanager/config/receiver"
+	"github.com/prometheus/alertmanager/nflog"
+	"github.com/prometheus/alertmanager/notify"
+	"github.com/prometheus/alertmanager/notify/email"
+	"github.com/prometheus/alertmanager/template"
+	httpconfig "github.com/prometheus/common/config"
+	"github.com/prometheus/common/model"
+
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/plan"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+const (
+	// attemptTimeout bounds one attempt, with all its requests.
+	attemptTimeout = 15 * time.Second
+	// attemptBytes is about the memory of an attempt that waits for its answer, apart from its message.
+	attemptBytes = 64 << 10
+	// These are the keys under which the Slack integration keeps its message.
+	slackChannel, slackTimestamp = "channelId", "threadTs"
+)
+
+// A Message is a notification, and what it takes to send it.
+type Message struct {
+	*plan.Notification
+	Tenant string
+	Config *amconfig.Config
+	// Stored is the configuration as the catalog keeps it.
+	Stored []byte
+	// ExternalURL is what templates know by that name.
+	ExternalURL string
+}
+
+// content is what an integration is given, in a form that can be sent to a sandbox.
+type content struct {
+	Receiver, Integration, GroupKey, ExternalURL string
+	GroupLabels, RouteLabels                     model.LabelSet
+	Reason                                       notify.NotifyReason
+	Alerts                                       []contentAlert
+}
+
+// A contentAlert has plain maps, because a model.LabelSet refuses to be decoded with some names that Tidemark allows.
+type contentAlert struct {
+	Labels, Annotations map[model.LabelName]model.LabelValue
+	StartsAt, EndsAt    time.Time
+	GeneratorURL        string
+}
+
+func (m Message) content() content {
+	route := m.Group.Route
+	c := content{
+		Receiver: route.Receiver.Name, Integration: m.Integration.Name, GroupKey: m.Group.Key(), ExternalURL: m.ExternalURL,
+		GroupLabels: plan.LabelSet(m.Group.Labels), RouteLabels: route.Labels, Reason: m.Reason,
+	}
+	add := func(a *plan.Alert, endsAt time.Time) {
+		c.Alerts = append(c.Alerts, contentAlert{
+			Labels: plan.LabelSet(a.Labels), Annotations: plan.LabelSet(a.Annotations), GeneratorURL: string(a.GeneratorUrl),
+			StartsAt: time.UnixMilli(a.StartsAt).UTC(), EndsAt: endsAt,
+		})
+	}
+	for _, a := range m.Firing {
+		add(a, time.Time{})
+	}
+	// The integrations tell a resolved alert by this machine's own clock.
+	now := time.Now().UnixMilli()
+	for _, a := range m.Resolved {
+		add(a, time.UnixMilli(min(a.EndsAt, now)).UTC())
+	}
+	return c
+}
+
+func (c content) alerts() (alerts []*alert.Alert) {
+	for _, a := range c.Alerts {
+		converted := model.Alert{Labels: a.Labels, Annotations: a.Annotations, StartsAt: a.StartsAt, EndsAt: a.EndsAt, GeneratorURL: a.GeneratorURL}
+		alerts = append(alerts, alert.New(converted, a.StartsAt, false))
+	}
+	return alerts
+}
+
+// An expansion is the outcome of an integration's templates, in their order.
+type expansion struct {
+	// HTML is empty for an integration that never sends any.
+	Text, HTML  []string
+	RouteLabels model.LabelSet
+	// Error is why the first template that failed did.
+	Error string
+	// Bytes is the memory that the integration takes to make its request.
+	Bytes int64
+}
+
+// An Expanded message is ready to be sent.
+type Expanded struct {
+	message   Message
+	expansion expansion
+}
+
+// Bytes estimates the memory that Send takes.
+func (e Expanded) Bytes() int64 { return attemptBytes + e.expansion.Bytes }
+
+// TemplateError says why a template could not be expanded, if one could not.
+func (e Expanded) TemplateError() string { return e.message.Config.Secrets.Hide(e.expansion.Error) }
+
+// Send makes one attempt. It returns the Slack message that later notifications are to update or answer, if there is one.
+func (e Expanded) Send(ctx context.Context, allowPrivate bool) (*pagerstate.Thread, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	store := nflog.NewStore(nil)
+	if thread := e.message.Thread; thread != nil {
+		store.SetStr(slackChannel, thread.Channel)
+		store.SetStr(slackTimestamp, thread.Timestamp)
+	}
+	f := &firewall{ctx: ctx, allowPrivate: allowPrivate}
+	settings, err := throughTunnel(e.message.Integration.Settings, f)
+	if err == nil {
+		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), e.expansion, f.dial)
+	}
+	if err != nil {
+		return nil, e.explain(ctx, err, f.lastFailure())
+	}
+	channel, _ := store.GetStr(slackChannel)
+	timestamp, _ := store.GetStr(slackTimestamp)
+	if channel == "" || len(channel)+len(timestamp) > 256 {
+		return nil, nil
+	}
+	return &pagerstate.Thread{Channel: channel, Timestamp: timestamp}, nil
+}
+
+// throughTunnel points an email integration at a tunnel to its server. It leaves any other as it is.
+func throughTunnel(settings config.Receiver, f *firewall) (config.Receiver, error) {
+	if len(settings.EmailConfigs) == 0 {
+		return settings, nil
+	}
+	mail := *settings.EmailConfigs[0]
+	port, err := f.tunnel(mail.Smarthost.String())
+	if err != nil {
+		return settings, err
+	}
+	tls := *cmp.Or(mail.TLSConfig, &httpconfig.TLSConfig{})
+	tls.ServerName = cmp.Or(tls.ServerName, mail.Smarthost.Host)
+	mail.TLSConfig = &tls
+	mail.ForceImplicitTLS = cmp.Or(mail.ForceImplicitTLS, new(mail.Smarthost.Port == "465"))
+	// Package smtp sends a password without TLS only to a host that it knows as local. It does not know this spelling.
+	host := "::ffff:127.0.0.1"
+	if mail.Smarthost.Host == "localhost" || mail.Smarthost.Host == "127.0.0.1" {
+		host = "127.0.0.1"
+	}
+	mail.Smarthost = common.HostPort{Host: host, Port: strconv.Itoa(port)}
+	settings.EmailConfigs = []*email.EmailConfig{&mail}
+	return settings, nil
+}
+
+// run builds an integration and has it notify. Nothing of it is kept, not even a connection.
+func run(ctx context.Context, settings config.Receiver, c content, e expansion, dial httpconfig.DialContextFunc) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the integration crashed: %v", cause)
+		}
+	}()
+	integration, err := build(settings, c.ExternalURL, e, dial)
+	if err != nil {
+		return err
+	}
+	ctx = notify.WithReceiverName(ctx, c.Receiver)
+	ctx = notify.WithGroupKey(ctx, c.GroupKey)
+	ctx = notify.WithGroupLabels(ctx, c.GroupLabels)
+	ctx = notify.WithRouteLabels(ctx, e.RouteLabels)
+	ctx = notify.WithNotificationReason(ctx, c.Reason)
+	return integration.Notify(ctx, c.alerts()...).Err()
+}
+
+func build(settings config.Receiver, externalURL string, e expansion, dial httpconfig.DialContextFunc) (*notify.Integration, error) {
+	templates, err := template.New(func(text *texttemplate.Template, html *htmltemplate.Template) {
+		text.Funcs(map[string]any{"expanded": func(i int) string { return e.Text[i] }})
+		html.Funcs(map[string]any{"expanded": func(i int) htmltemplate.HTML { return htmltemplate.HTML(e.HTML[i]) }})
+	})
+	if err != nil {
+		return nil, err
+	}
+	templates.ExternalURL, err = url.Parse(externalURL)
+	if err != nil {
+		return nil, err
+	}
+	built, err := integrations.BuildReceiverIntegrations(settings, templates, slog.New(slog.DiscardHandler),
+		httpconfig.WithDialContextFunc(dial), httpconfig.WithKeepAlivesDisabled())
+	if err != nil {
+		return nil, err
+	}
+	return &built[0], nil
+}
+
+var (
+	// badStatus finds the status in an integration's error. What follows is the answer's body, which may echo the request.
+	badStatus = regexp.MustCompile(`(?:status code|cannot fetch token):? (\d{3})`)
+	// refusedMail does the same for SMTP.
+	refusedMail = regexp.MustCompile(`^[\w *.:]+: \d{3}\b`)
+)
+
+// explain words a failure for the tenant.
+func (e Expanded) explain(ctx context.Context, err, connection error) error {
+	status := badStatus.FindStringSubmatch(err.Error())
+	mail := refusedMail.FindString(err.Error())
+	switch {
+	case status != nil:
+		code, _ := strconv.Atoi(status[1]) // It is three digits.
+		return fmt.Errorf("the receiver answered %d %s", code, http.StatusText(code))
+	case mail != "":
+		return fmt.Errorf("the mail server refused: %s", mail)
+	case ctx.Err() != nil:
+		return fmt.Errorf("the receiver did not answer within %v", attemptTimeout)
+	case connection != nil:
+		return fmt.Errorf("cannot reach the receiver: %w", connection)
+	}
+	return errors.New(e.message.Config.Secrets.Hide(err.Error()))
+}

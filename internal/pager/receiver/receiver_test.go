@@ -1,0 +1,224 @@
+package receiver
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/plan"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+func TestMain(m *testing.M) {
+	ServeSandbox()
+	m.Run()
+}
+
+func newSandbox(t testing.TB) *Sandbox {
+	s := NewSandbox(1, func(int64) {})
+	t.Cleanup(s.Close)
+	return s
+}
+
+func document(t testing.TB, integration string) []byte {
+	posted, err := amconfig.Document{
+		Config:    "{route: {receiver: a, labels: {who: 'db-{{ .Status }}'}}, receivers: [{name: a, " + integration + "}]}",
+		Templates: map[string]string{"t": `{{ define "mine" }}{{ .CommonLabels.alertname }} for {{ routeLabels "who" }}{{ end }}`},
+	}.YAML()
+	require.NoError(t, err)
+	return posted
+}
+
+// message returns the first notification about an alert called Down.
+func message(t testing.TB, s *Sandbox, integration string) Message {
+	stored, err := s.Accept(t.Context(), "t", document(t, integration), nil)
+	require.NoError(t, err)
+	d, err := amconfig.Decode(stored)
+	require.NoError(t, err)
+	c, err := amconfig.Parse(d)
+	require.NoError(t, err)
+	state := &pagerstate.Tenant{Alerts: []*pagerstate.Alert{{
+		Labels: model.FromStrings("alertname", "Down", "service.name", "<db>{{ 6 }}"), StartsAt: 1, EndsAt: 1e6,
+	}}}
+	p, err := plan.New(c, 0).Plan(t.Context(), state, 1e5, func(uint64) bool { return false })
+	require.NoError(t, err)
+	return Message{Notification: p.Notifications[0], Tenant: "t", Config: c, Stored: stored, ExternalURL: "http://tidemark"}
+}
+
+func send(t *testing.T, s *Sandbox, integration string, allowPrivate bool) (Expanded, error) {
+	e, err := s.Expand(t.Context(), message(t, s, integration))
+	require.NoError(t, err)
+	_, err = e.Send(t.Context(), allowPrivate)
+	return e, err
+}
+
+// startService returns the URL of a server that passes on each request, as its path, credential and body.
+func startService(t *testing.T) (string, chan string) {
+	requests := make(chan string, 16)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		switch r.URL.Path {
+		case "/s3cret/echo":
+			http.Error(w, r.URL.Path+r.Header.Get("Authorization"), http.StatusForbidden)
+		case "/endless":
+			w.WriteHeader(http.StatusInternalServerError)
+			for err := error(nil); err == nil; {
+				_, err = w.Write(make([]byte, 4096))
+			}
+		default:
+			requests <- fmt.Sprint(r.URL.Path, " ", r.Header.Get("Authorization"), " ", string(body))
+			_, _ = io.WriteString(w, "ok")
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, requests
+}
+
+// startMailServer returns the address of a server that passes on each mail. If it is silent, it never greets.
+func startMailServer(t *testing.T, silent bool) (string, chan string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	mails := make(chan string, 1)
+	go func() {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		if !silent {
+			fmt.Fprint(conn, "220 hello\r\n")
+		}
+		var mail string
+		for lines, inData := bufio.NewScanner(conn), false; lines.Scan(); {
+			switch line := lines.Text(); {
+			case line == "DATA":
+				inData = true
+				fmt.Fprint(conn, "354 go on\r\n")
+			case line == ".":
+				inData = false
+				mails <- strings.ReplaceAll(mail, "=\n", "")
+				fallthrough
+			case !inData:
+				fmt.Fprint(conn, "250 ok\r\n")
+			default:
+				mail += line + "\n"
+			}
+		}
+	}()
+	return listener.Addr().String(), mails
+}
+
+func TestEachIntegrationSendsWhatItsServiceExpects(t *testing.T) {
+	s := newSandbox(t)
+	url, requests := startService(t)
+	for integration, want := range map[string][]string{
+		`webhook_configs: [{url: "URL/{{ .Status }}"}]`:                                      {"/firing ", `"groupKey":"{}:{}"`, `"who":"db-firing"`, `"externalURL":"http://tidemark"`},
+		`webhook_configs: [{url: "URL", payload: {"{{ .Status }}": ["{{ len .Alerts }}"]}}]`: {`{"firing":[1]}`},
+		`pagerduty_configs: [{url: "URL/pd", routing_key: key}]`:                             {"/pd ", `"routing_key":"key"`, `"event_action":"trigger"`, `"summary":"[FIRING:1]  (Down`, "{{ 6 }}"},
+		`opsgenie_configs: [{api_url: "URL", api_key: key}]`:                                 {"/v2/alerts GenieKey key", `"message":"[FIRING:1]`},
+		`slack_configs: [{api_url: "URL/hook", text: '{{ template "mine" . }}'}]`:            {"/hook ", `"text":"Down for db-firing"`},
+	} {
+		e, err := send(t, s, strings.ReplaceAll(integration, "URL", url), true)
+		require.NoError(t, err, integration)
+		require.Empty(t, e.TemplateError())
+		request := <-requests
+		for _, part := range want {
+			require.Contains(t, request, part)
+		}
+	}
+	address, mails := startMailServer(t, false)
+	_, err := send(t, s, `email_configs: [{smarthost: "`+address+`", from: a@example.com, to: b@example.com, require_tls: false}]`, true)
+	require.NoError(t, err)
+	mail := <-mails
+	require.Contains(t, mail, "Subject: [FIRING:1]  (Down <db>{{ 6 }})")
+	require.Contains(t, mail, "&lt;db&gt;{{ 6 }}<br")
+}
+
+func TestNoConnectionGoesToAPrivateAddress(t *testing.T) {
+	s := newSandbox(t)
+	url, requests := startService(t)
+	for _, integration := range []string{
+		`webhook_configs: [{url: "URL"}]`,
+		`webhook_configs: [{url: "` + strings.Replace(url, "127.0.0.1", "localhost", 1) + `"}]`,
+		`webhook_configs: [{url: "http://public.example", http_config: {proxy_url: "URL"}}]`,
+		`webhook_configs: [{url: "http://public.example", http_config: {oauth2: {client_id: a, client_secret: b, token_url: "URL"}}}]`,
+		`telegram_configs: [{api_url: "URL", bot_token: token, chat_id: 1}]`,
+		`email_configs: [{smarthost: "` + strings.TrimPrefix(url, "http://") + `", from: a@example.com, to: b@example.com}]`,
+	} {
+		_, err := send(t, s, strings.ReplaceAll(integration, "URL", url), false)
+		require.ErrorIs(t, err, errPrivate, integration)
+	}
+	require.Empty(t, requests)
+
+	for address := range strings.FieldsSeq(`0.0.0.0 10.1.1.1 127.0.0.2 169.254.169.254 172.16.0.1 192.168.1.1 100.100.100.200 224.0.0.1
+		:: ::1 ::ffff:10.0.0.1 fe80::1%eth0 fd00:ec2::254 64:ff9b::a9fe:a9fe 2002:a00:1::`) {
+		require.False(t, isPublic(netip.MustParseAddr(address)), address)
+	}
+	for address := range strings.FieldsSeq("8.8.8.8 2600::1 64:ff9b::808:808") {
+		require.True(t, isPublic(netip.MustParseAddr(address)), address)
+	}
+}
+
+func TestAHostileReceiverCostsOneAttemptAndLeaksNothing(t *testing.T) {
+	s := newSandbox(t)
+	url, _ := startService(t)
+	_, err := send(t, s, `webhook_configs: [{url: "`+url+`/s3cret/echo", http_config: {basic_auth: {username: u, password: p}}}]`, true)
+	require.EqualError(t, err, "the receiver answered 403 Forbidden")
+	_, err = send(t, s, `webhook_configs: [{url: "`+url+`/endless"}]`, true)
+	require.EqualError(t, err, "the receiver answered 500 Internal Server Error")
+
+	address, _ := startMailServer(t, true)
+	e, err := s.Expand(t.Context(), message(t, s, `email_configs: [{smarthost: "`+address+`", from: a@example.com, to: b@example.com}]`))
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err = e.Send(ctx, true)
+	require.ErrorContains(t, err, "did not answer")
+}
+
+func TestATemplateThatRunsAwayStillPages(t *testing.T) {
+	url, requests := startService(t)
+	// The made-up alert on which a configuration is tried is not called Down.
+	onlyLater := func(text string) string { return `{{ if eq .CommonLabels.alertname "Down" }}` + text + `{{ end }}` }
+	const doubling = `{{ $s := "x" }}{{ range 60 }}{{ $s = print $s $s }}{{ end }}`
+	const aliases = `[&a {{ printf "%0900000d" 1 }}x {{ range 9000 }},*a{{ end }}]`
+	for text, want := range map[string]string{
+		`{{ index .Alerts 7 }}`:              "out of range",
+		`{{ range 1000000000000 }}{{ end }}`: "processor time",
+		doubling:                             "take over",
+		aliases:                              "take over",
+	} {
+		e, err := send(t, newSandbox(t), `webhook_configs: [{url: "`+url+`", payload: {text: '`+onlyLater(text)+`'}}]`, true)
+		require.NoError(t, err)
+		require.Contains(t, e.TemplateError(), want)
+		require.Contains(t, <-requests, "FIRING Down, in a group of 1")
+	}
+
+	for text, want := range map[string]string{doubling: "take over", `{{ readFile "/etc/passwd" }}`: `"readFile" not defined`} {
+		_, err := newSandbox(t).Accept(t.Context(), "t", document(t, `slack_configs: [{api_url: "http://a", text: '`+text+`'}]`), nil)
+		require.ErrorAs(t, err, new(*Invalid))
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func BenchmarkExpand(b *testing.B) {
+	s := newSandbox(b)
+	m := message(b, s, `pagerduty_configs: [{routing_key: key}]`)
+	for b.Loop() {
+		_, err := s.Expand(b.Context(), m)
+		require.NoError(b, err)
+	}
+}

@@ -1,0 +1,202 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate/pagerstatepb"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const (
+	methodRead   rpc.Method = "pager.read"
+	methodChange rpc.Method = "pager.change"
+
+	// A call is made again until callTimeout, which outlasts an election.
+	callTimeout    = 8 * time.Second
+	attemptTimeout = 3 * time.Second
+	hedgeAfter     = 500 * time.Millisecond
+	retryAfter     = 100 * time.Millisecond
+
+	// fullAlert tells a tenant that its pager has no room for other alerts. It fires for fullFor after the last refusal.
+	fullAlert = "TidemarkPagerFull"
+	fullFor   = 5 * time.Minute
+)
+
+var (
+	// ErrNotConfigured means that a tenant has no pager.
+	ErrNotConfigured = errors.New("this tenant has no pager of its own; post a configuration to /alertmanager/config first")
+	// ErrUnavailable means that the pager's partition has no leader that this node can reach. A change may still take effect.
+	ErrUnavailable = errors.New("the tenant's pager cannot be reached just now; try again")
+
+	errNotLeader = errors.New("this node does not lead the pager's partition")
+)
+
+// ownerPartition returns the partition that keeps a tenant's pager. Resharding never changes it.
+func ownerPartition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
+
+// Read returns the state of a tenant's pager.
+func (s *Service) Read(ctx context.Context, id string, withAlerts bool) (*pagerstate.Tenant, error) {
+	source := s.cfg.Catalog.Pager(id)
+	if source == nil {
+		return nil, ErrNotConfigured
+	}
+	var state pagerstate.Tenant
+	if err := s.call(ctx, id, methodRead, &pagerstatepb.ReadRequest{Tenant: id, WithoutAlerts: !withAlerts}, &state); err != nil {
+		return nil, err
+	}
+	if state.Epoch < source.Created {
+		return &pagerstate.Tenant{}, nil
+	}
+	return &state, nil
+}
+
+// Put stores alerts and silences in a tenant's pager, and says how many it had no room for.
+func (s *Service) Put(ctx context.Context, id string, alerts []*pagerstate.Alert, silences []*pagerstate.Silence) (*pagerstate.Result, error) {
+	source := s.cfg.Catalog.Pager(id)
+	if source == nil {
+		return nil, ErrNotConfigured
+	}
+	var result pagerstate.Result
+	return &result, s.call(ctx, id, methodChange, &pagerstate.Change{Tenant: id, Epoch: source.Created, Alerts: alerts, Silences: silences}, &result)
+}
+
+// Epoch tells a tenant's pager from any that it had before. It is 0 if the tenant has none.
+func (s *Service) Epoch(id string) uint64 {
+	if source := s.cfg.Catalog.Pager(id); source != nil {
+		return source.Created
+	}
+	return 0
+}
+
+// call asks the replicas of a tenant's partition until one answers. Every call may safely be served twice.
+func (s *Service) call(ctx context.Context, id string, m rpc.Method, request, answer proto.Message) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	body := codec.AppendProto(nil, request)
+	for {
+		t, ok := s.cfg.Catalog.Tenant(id)
+		if !ok {
+			return ErrNotConfigured
+		}
+		nodes := s.cfg.Catalog.Replicas(ownerPartition(t))
+		encoded, ok := scatter.First(ctx, nodes, hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			return s.cfg.Network.Call(ctx, node, rpc.Read, m, body)
+		})
+		if ok {
+			return proto.Unmarshal(encoded, answer)
+		}
+		if !clock.Sleep(ctx, retryAfter) {
+			return ErrUnavailable
+		}
+	}
+}
+
+func (s *Service) replicaOf(id string) (*tenant.Tenant, *partition.Replica, error) {
+	t, ok := s.cfg.Catalog.Tenant(id)
+	if !ok {
+		return nil, nil, ErrNotConfigured
+	}
+	r, ok := s.cfg.Replicas.Get(ownerPartition(t))
+	if !ok {
+		return nil, nil, errNotLeader
+	}
+	return t, r, nil
+}
+
+func (s *Service) serveRead(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var request pagerstatepb.ReadRequest
+	if err := proto.Unmarshal(body, &request); err != nil {
+		return nil, err
+	}
+	_, r, err := s.replicaOf(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.cfg.CatchUp(ctx, r.ID()); err != nil {
+		return nil, err
+	}
+	// Catching up may have replaced the replica by one made from a snapshot.
+	if _, r, err = s.replicaOf(request.Tenant); err != nil {
+		return nil, err
+	}
+	state := r.Pagers().Tenant(request.Tenant)
+	if state != nil && request.WithoutAlerts {
+		state.Alerts = nil
+	}
+	return proto.Marshal(state)
+}
+
+func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	var c pagerstate.Change
+	if err := proto.Unmarshal(body, &c); err != nil {
+		return nil, err
+	}
+	t, r, err := s.replicaOf(c.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	if !r.Status().Leading {
+		return nil, errNotLeader
+	}
+	c.At = s.Now()
+	c.MaxBytes = s.roomFor(t)
+	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
+	c.Alerts = r.Pagers().News(&c)
+	result, err := r.ProposePager(ctx, &c)
+	if err != nil {
+		return nil, err
+	}
+	if result.RefusedAlerts > 0 {
+		s.refused.Add(float64(result.RefusedAlerts))
+		_, err = r.ProposePager(ctx, fullChange(&c))
+	}
+	if len(c.Alerts)+len(c.Silences)+len(c.Records) > 0 {
+		s.wake(c.Tenant)
+	}
+	return codec.AppendProto(nil, result), err
+}
+
+// roomFor returns how much a tenant's alerts may take. It may hold as much of this node's StateBytes as it leaves free, so
+// there is always room for another's.
+func (s *Service) roomFor(t *tenant.Tenant) int64 {
+	// Even on a node that is full, a tenant's first few alerts page.
+	const least = 16 << 10
+	free := s.cfg.StateBytes
+	for _, r := range s.cfg.Replicas.All() {
+		own, all := r.Pagers().Bytes(t.ID)
+		free -= all - own
+	}
+	room := max(least, free/2)
+	return min(room, t.Settings.MaxPagerBytes())
+}
+
+// fullChange raises fullAlert, for which there is always room.
+func fullChange(refused *pagerstate.Change) *pagerstate.Change {
+	return &pagerstate.Change{
+		Tenant: refused.Tenant, Epoch: refused.Epoch, At: refused.At, MaxBytes: math.MaxInt64,
+		Alerts: []*pagerstate.Alert{{
+			Labels: model.FromStrings("alertname", fullAlert, "severity", "critical", "tenant", refused.Tenant),
+			Annotations: model.FromStrings(
+				"summary", "The pager has no room for more alerts, so new ones page nobody until others have resolved.",
+				"remedy", "Fix the rule with the most alerts, or have max_alert_state_bytes raised.",
+				"room_bytes", strconv.FormatInt(refused.MaxBytes, 10),
+			),
+			StartsAt: refused.At, EndsAt: refused.At + fullFor.Milliseconds(),
+		}},
+	}
+}

@@ -1,0 +1,229 @@
+package pager
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/plan"
+	"github.com/harborlight/tidemark/internal/pager/receiver"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+const (
+	// maxAttemptsAtOnce bounds the notifications under way to one integration, and maxTenantAttempts those of a tenant.
+	// So a receiver that hangs leaves room for the tenant's others.
+	maxAttemptsAtOnce = 8
+	maxTenantAttempts = 64
+	// maxRecordsPerEntry keeps an entry small. What is left over is in the next plan.
+	maxRecordsPerEntry = 2000
+	// betweenPlans lets the changes that come close together share a plan.
+	betweenPlans = 20 * time.Millisecond
+	// maxSleep is how soon a step of the wall clock is noticed.
+	maxSleep = 30 * time.Second
+	// troublePause is the wait after a failure that is not the receiver's.
+	troublePause = time.Second
+)
+
+// A runner carries out one tenant's plans, for as long as the tenant has state and the leadership lasts.
+type runner struct {
+	*Service
+	*leadership
+	tenant string
+	wake   chan struct{}
+	// source is the configuration that the latest plan went by.
+	source atomic.Pointer[catalog.Pager]
+	// finished takes the key of each notification that is over.
+	finished chan uint64
+
+	// Only run uses these. config is nil while the tenant has no alerts.
+	config   *amconfig.Config
+	planner  *plan.Planner
+	underWay map[uint64]*amconfig.Integration
+}
+
+func newRunner(s *Service, l *leadership, tenant string) *runner {
+	return &runner{
+		Service: s, leadership: l, tenant: tenant, wake: make(chan struct{}, 1),
+		finished: make(chan uint64, maxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
+	}
+}
+
+func (r *runner) wakeUp() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *runner) run(ctx context.Context) {
+	defer func() {
+		for range r.underWay {
+			<-r.finished
+		}
+	}()
+	for r.lasts() {
+		// A notification is forgotten before the state is read, so the state has its record.
+		for len(r.finished) > 0 {
+			delete(r.underWay, <-r.finished)
+		}
+		state := r.replica.Pagers().Tenant(r.tenant)
+		if state == nil {
+			return
+		}
+		sleep, err := r.step(ctx, state)
+		if err != nil {
+			r.cfg.Logger.Debug("a pager could not plan, and will try again", "tenant", r.tenant, "error", err)
+			sleep = troublePause
+		}
+		if !clock.Sleep(ctx, betweenPlans) {
+			return
+		}
+		select {
+		case <-r.wake:
+		case <-time.After(sleep - betweenPlans):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// step makes one plan and sets it going. It returns how long the next may wait.
+func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Duration, error) {
+	// The version is read first. A catalog that has reached it and lacks the pager has then truly deleted it.
+	version := r.cfg.Catalog.Version()
+	source := r.cfg.Catalog.Pager(r.tenant)
+	if r.source.Swap(source) != source || len(state.Alerts) == 0 {
+		r.config = nil
+		r.planner = plan.New(nil, 0) // Without alerts, it needs no configuration.
+	}
+	switch {
+	case version < state.Epoch:
+		return tick, nil
+	case source == nil || source.Created != state.Epoch:
+		return 0, r.commit(ctx, state.Epoch, &pagerstate.Change{ForgetAll: true})
+	}
+	if len(state.Alerts) > 0 && r.config == nil {
+		if err := r.Parsing(ctx, r.tenant, true, func() error { return r.load(source) }); err != nil {
+			return 0, err
+		}
+	}
+	var p plan.Plan
+	now := r.Now()
+	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
+		p, err = r.planner.Plan(ctx, state, now, func(key uint64) bool { return r.underWay[key] != nil })
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	r.startAttempts(ctx, source, p.Notifications)
+	if p.Change != nil {
+		p.Change.Records = p.Change.Records[:min(len(p.Change.Records), maxRecordsPerEntry)]
+		return 0, r.commit(ctx, state.Epoch, p.Change)
+	}
+	return time.Duration(min(p.Next-r.Now(), maxSleep.Milliseconds())) * time.Millisecond, nil
+}
+
+// load parses the configuration, and makes its planner.
+func (r *runner) load(source *catalog.Pager) error {
+	d, err := amconfig.Decode(source.Config)
+	var parsed *amconfig.Config
+	if err == nil {
+		parsed, err = amconfig.Parse(d)
+	}
+	if err != nil {
+		// The error is left out, since it may quote a secret.
+		r.cfg.Logger.Error("a tenant's stored pager configuration is not valid, so it pages nobody; post it again", "tenant", r.tenant)
+		return errors.New("the stored configuration is not valid")
+	}
+	r.config = parsed
+	r.planner = plan.New(parsed, source.UpdatedAt)
+	return nil
+}
+
+// commit returns nil only if the change was committed within this leadership.
+func (r *runner) commit(ctx context.Context, epoch uint64, c *pagerstate.Change) error {
+	c.Tenant = r.tenant
+	c.Epoch = epoch
+	c.At = r.Now()
+	if !r.lasts() {
+		return errNotLeader
+	}
+	_, err := r.replica.ProposePager(ctx, c)
+	if err == nil && !r.lasts() {
+		return errNotLeader
+	}
+	return err
+}
+
+// startAttempts starts as many notifications as there is room for. The end of each leads to another plan.
+func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) {
+	attempts := map[*amconfig.Integration]int{}
+	for _, in := range r.underWay {
+		attempts[in]++
+	}
+	for _, n := range notifications {
+		if len(r.underWay) == maxTenantAttempts || attempts[n.Integration] == maxAttemptsAtOnce {
+			continue
+		}
+		attempts[n.Integration]++
+		r.underWay[n.Key] = n.Integration
+		m := receiver.Message{Notification: n, Tenant: r.tenant, Config: r.config, Stored: source.Config, ExternalURL: r.cfg.ExternalURL(r.tenant)}
+		go func() {
+			if record := r.attempt(ctx, source, m); record != nil {
+				r.record(ctx, source.Created, record)
+			} else {
+				clock.Sleep(ctx, troublePause)
+			}
+			r.finished <- n.Key
+			r.wakeUp()
+		}()
+	}
+}
+
+// attempt returns what to record of a notification, or nil if it was not sent for a reason that is not the receiver's.
+func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.Message) *pagerstate.Record {
+	expanded, err := r.cfg.Sandbox.Expand(ctx, m)
+	if err != nil {
+		return m.Failed(r.Now(), "the server could not expand the templates just now")
+	}
+	// All tenants' failing integrations have one share of the memory between them, so they cannot crowd out those that work.
+	holder := budget.Holder{Tenant: r.tenant}
+	if m.Attempts() > 0 {
+		holder = budget.Holder{}
+	}
+	bytes := min(expanded.Bytes(), r.cfg.Memory.Most()/4)
+	if !r.cfg.Memory.Take(holder, bytes) {
+		return nil
+	}
+	defer r.cfg.Memory.Give(holder, bytes)
+
+	// A deposed leader would send what its successor has sent already, or has since resolved.
+	t, ok := r.cfg.Catalog.Tenant(r.tenant)
+	if !ok || r.Epoch(r.tenant) != source.Created || r.commit(ctx, source.Created, &pagerstate.Change{}) != nil {
+		return nil
+	}
+	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate)
+	if err == nil {
+		r.sent.WithLabelValues(m.Integration.Kind).Inc()
+		return m.Sent(thread, expanded.TemplateError())
+	}
+	r.failed.WithLabelValues(m.Integration.Kind).Inc()
+	r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
+		"tenant", r.tenant, "receiver", m.Group.Route.Receiver.Name, "integration", m.Integration.Name, "error", err)
+	return m.Failed(r.Now(), err.Error())
+}
+
+// record commits the outcome of an attempt through whichever node leads by now. It tries for as long as that takes,
+// because without the record the notification would be sent again.
+func (r *runner) record(ctx context.Context, epoch uint64, record *pagerstate.Record) {
+	change := &pagerstate.Change{Tenant: r.tenant, Epoch: epoch, Records: []*pagerstate.Record{record}}
+	for ctx.Err() == nil && errors.Is(r.call(ctx, r.tenant, methodChange, change, new(pagerstate.Result)), ErrUnavailable) {
+	}
+}

@@ -1,0 +1,48 @@
+package pagerstate
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ID identifies an alert among its tenant's.
+func ID(a *Alert) uint64 { return xxh3.Hash(a.Labels) }
+
+// Until is when an alert stops firing as far as the pager is concerned: when it lapses, or when its resolution arrived.
+// A late alert may have ended long before that.
+func Until(a *Alert) int64 { return max(a.EndsAt, a.UpdatedAt) }
+
+// merge returns what is to be stored when an alert is posted at a time. That is old itself, which may be nil, if nothing changes.
+func merge(old, posted *Alert, at int64) *Alert {
+	firing := old != nil && Until(old) > at
+	resolves := posted.EndsAt <= at || posted.Final
+	merged := &Alert{
+		Labels: posted.Labels, Annotations: posted.Annotations, GeneratorUrl: posted.GeneratorUrl,
+		StartsAt: posted.StartsAt, EndsAt: posted.EndsAt, ReceivedAt: at, UpdatedAt: at, Final: posted.Final,
+	}
+	switch {
+	case !firing && resolves:
+		return old
+	case !firing && old.GetFinal() && posted.StartsAt == old.StartsAt:
+		return old // It was on its way when it was resolved.
+	case !firing:
+		return merged
+	case posted.Final && posted.EndsAt < old.StartsAt && old.StartsAt <= at:
+		return old // It resolves an earlier spell of firing.
+	}
+	merged.ReceivedAt = old.ReceivedAt
+	if resolves {
+		merged.EndsAt = min(posted.EndsAt, at)
+		if !posted.Final {
+			merged.StartsAt = min(old.StartsAt, merged.EndsAt)
+		}
+		return merged
+	}
+	merged.StartsAt = min(old.StartsAt, posted.StartsAt)
+	if merged.StartsAt == old.StartsAt && merged.EndsAt == old.EndsAt &&
+		bytes.Equal(merged.Annotations, old.Annotations) && bytes.Equal(merged.GeneratorUrl, old.GeneratorUrl) {
+		return old
+	}
+	return merged
+}

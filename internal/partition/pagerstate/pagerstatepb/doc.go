@@ -1,0 +1,2 @@
+// Package pagerstatepb holds the messages of package pagerstate.
+package pagerstatepb

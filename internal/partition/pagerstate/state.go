@@ -1,0 +1,178 @@
+// Package pagerstate is the replicated memory of the pagers that live on one partition: each tenant's alerts, its
+// silences, and its notification log, which says what each receiver has been told.
+//
+// It holds facts and makes no decisions, so applying an entry never depends on a tenant's configuration. Package
+// pager/plan decides from these facts whom to notify.
+//
+// Invariants:
+//   - A State is a pure function of the partition's log.
+//   - Applying a change again, or late, does no harm. So whoever is unsure of a change may send it again.
+//   - Alerts, silences and records are immutable once they are stored; a change replaces them.
+//   - A tenant without alerts, silences or records takes no memory.
+//
+// docs/formats/pager.md describes the entries and the snapshot.
+package pagerstate
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	pb "github.com/harborlight/tidemark/internal/partition/pagerstate/pagerstatepb"
+)
+
+// The state is kept in the messages in which it is stored and sent.
+type (
+	Alert   = pb.Alert
+	Silence = pb.Silence
+	Matcher = pb.Matcher
+	Record  = pb.Record
+	Thread  = pb.Thread
+	Failure = pb.Failure
+	Change  = pb.Change
+	Result  = pb.Result
+	Tenant  = pb.Tenant
+)
+
+// A State is the pager state of one partition. Its zero value is empty. It is safe for concurrent reads beside Apply.
+type State struct {
+	mu      sync.RWMutex
+	tenants map[string]*tenantState
+	bytes   int64
+}
+
+// CheckEntry returns the error for which Apply would refuse an entry.
+func CheckEntry(entry []byte) error { return codec.UnmarshalStrict(entry, new(Change)) }
+
+// Apply applies one log entry, which is an encoded Change.
+func (s *State) Apply(entry []byte) (*Result, error) {
+	var c Change
+	if err := codec.UnmarshalStrict(entry, &c); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tenants[c.Tenant]
+	if t != nil && c.Epoch < t.epoch {
+		return &Result{}, nil
+	}
+	s.remove(c.Tenant)
+	if t == nil || c.Epoch > t.epoch || c.ForgetAll {
+		t = newTenantState(c.Epoch)
+	}
+	result := t.apply(&c)
+	s.add(c.Tenant, t)
+	return result, nil
+}
+
+// DeleteTenant forgets all of a tenant. Like Apply, it follows the log.
+func (s *State) DeleteTenant(id string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remove(id)
+}
+
+func (s *State) add(id string, t *tenantState) {
+	if t.bytes() == 0 {
+		return
+	}
+	if s.tenants == nil {
+		s.tenants = map[string]*tenantState{}
+	}
+	s.tenants[id] = t
+	s.bytes += t.bytes()
+}
+
+func (s *State) remove(id string) {
+	if t := s.tenants[id]; t != nil {
+		s.bytes -= t.bytes()
+		delete(s.tenants, id)
+	}
+}
+
+// Tenants returns the tenants that have any state, in no order.
+func (s *State) Tenants() []string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Collect(maps.Keys(s.tenants))
+}
+
+// Tenant returns a tenant's state with its lists in no order, or nil if it has none.
+func (s *State) Tenant(id string) *Tenant {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	t := s.tenants[id]
+	if t == nil {
+		return nil
+	}
+	return &Tenant{
+		Id: id, Epoch: t.epoch,
+		Alerts:   slices.Collect(maps.Values(t.alerts.byKey)),
+		Silences: slices.Collect(maps.Values(t.silences.byKey)),
+		Records:  slices.Collect(maps.Values(t.records.byKey)),
+	}
+}
+
+// Bytes estimates the memory of one tenant's state, and that of all tenants'.
+func (s *State) Bytes(id string) (own, all int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if t := s.tenants[id]; t != nil {
+		own = t.bytes()
+	}
+	return own, s.bytes
+}
+
+// News returns those of a change's alerts that would alter the state. Most alerts that are posted are only repeats.
+func (s *State) News(c *Change) []*Alert {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var stored map[uint64]*Alert
+	if t := s.tenants[c.Tenant]; t != nil && t.epoch == c.Epoch {
+		stored = t.alerts.byKey
+	}
+	var news []*Alert
+	changed := map[uint64]bool{}
+	for _, a := range c.Alerts {
+		if id := ID(a); changed[id] || merge(stored[id], a, c.At) != stored[id] {
+			changed[id] = true
+			news = append(news, a)
+		}
+	}
+	return news
+}
+
+// Snapshot encodes the whole state. Equal states give equal bytes.
+func (s *State) Snapshot() []byte {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return codec.AppendProto(nil, &pb.Snapshot{Tenants: codec.ConvertMap(s.tenants, func(id string, t *tenantState) *Tenant {
+		return &Tenant{Id: id, Epoch: t.epoch, Alerts: t.alerts.sorted(), Silences: t.silences.sorted(), Records: t.records.sorted()}
+	})})
+}
+
+// Restore gives an empty State what Snapshot encoded.
+func (s *State) Restore(snapshot []byte) error {
+	var m pb.Snapshot
+	if err := codec.UnmarshalStrict(snapshot, &m); err != nil {
+		return fmt.Errorf("pager state: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, saved := range m.Tenants {
+		t := newTenantState(saved.Epoch)
+		for _, a := range saved.Alerts {
+			t.alerts.put(ID(a), a)
+		}
+		for _, silence := range saved.Silences {
+			t.silences.put(silence.Id, silence)
+		}
+		for _, r := range saved.Records {
+			t.records.put(r.Key, r)
+		}
+		s.add(saved.Id, t)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package notify
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+const (
+	// pagerScheme begins the destination that stands for a tenant's own pager.
+	pagerScheme = "pager:"
+	// pagerLifetime takes the place of lifetime there. The pager forgets nothing and is told of every resolution, so an
+	// alert lapses there only if its rule state was lost.
+	pagerLifetime = 7 * 24 * time.Hour
+	// maxPagerAnnotation is where an annotation is cut, so that one alert cannot take a pager's room.
+	maxPagerAnnotation = 16 << 10
+)
+
+// Pagers are the tenants' own Alertmanagers, within the cluster.
+type Pagers interface {
+	// Epoch is 0 for a tenant without a pager, and differs for each pager that a tenant has had.
+	Epoch(tenant string) uint64
+	Put(ctx context.Context, tenant string, alerts []*pagerstate.Alert, silences []*pagerstate.Silence) (*pagerstate.Result, error)
+}
+
+// pagerOf returns the destination for a tenant's pager, if it has one. A new pager is a new destination, so it is told at once what fires.
+func (c *Client) pagerOf(tenant string) (destination string, ok bool) {
+	if c.cfg.Pagers == nil {
+		return "", false
+	}
+	epoch := c.cfg.Pagers.Epoch(tenant)
+	return fmt.Sprint(pagerScheme, epoch), epoch != 0
+}
+
+func isPager(destination string) bool { return strings.HasPrefix(destination, pagerScheme) }
+
+// firingUntil returns the endsAt of an alert that fires at a time. For a pager it changes only once a
+// day, so that repeating an alert adds nothing to the pager's log.
+func firingUntil(destination string, now int64) int64 {
+	if isPager(destination) {
+		return time.UnixMilli(now).Truncate(24 * time.Hour).Add(pagerLifetime).UnixMilli()
+	}
+	return now + lifetime.Milliseconds()
+}
+
+// postToPager takes a pager that has no room for some alerts to have taken them. It raises an alert of its own about that, and
+// their repeats find room when there is some. An error would hold up the resolutions that make it.
+func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert) error {
+	stored := make([]*pagerstate.Alert, len(alerts))
+	for i, encoded := range c.encode(tenant, alerts) {
+		for name, text := range encoded.Annotations {
+			encoded.Annotations[name] = strings.ToValidUTF8(text[:min(len(text), maxPagerAnnotation)], "")
+		}
+		stored[i] = &pagerstate.Alert{
+			Labels:       model.FromPrometheus(labels.FromMap(encoded.Labels)),
+			Annotations:  model.FromPrometheus(labels.FromMap(encoded.Annotations)),
+			GeneratorUrl: []byte(encoded.GeneratorURL),
+			StartsAt:     alerts[i].StartsAt, EndsAt: alerts[i].EndsAt, Final: alerts[i].final,
+		}
+	}
+	if _, err := c.cfg.Pagers.Put(ctx, tenant, stored, nil); err != nil {
+		return fmt.Errorf("%w; %w", err, errUnknownOutcome)
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/harborlight/tidemark/internal/api/pagerapi"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/pager"
+	"github.com/harborlight/tidemark/internal/pager/receiver"
+)
+
+// memoryPerTemplateChild is the node's memory for each process in which it expands the templates of notifications.
+const memoryPerTemplateChild = 512 << 20
+
+func (n *node) assemblePagers() *pager.Service {
+	externalURL := cmp.Or(n.cfg.ExternalURL, n.self.URL)
+	children := min(max(2, n.scheduler.Cores()/4), int(n.cfg.MemoryBytes/memoryPerTemplateChild))
+	sandbox := receiver.NewSandbox(max(1, children), n.memory.AccountChildren)
+	pagers := pager.New(pager.Config{
+		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
+		Memory: n.budget.Notifications, StateBytes: n.cfg.MemoryBytes / 16,
+		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
+		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
+		CatchUp: func(ctx context.Context, p model.Partition) error {
+			_, err := n.host.Barrier(ctx, multiraft.Group(p))
+			return err
+		},
+	})
+	n.tasks = append(n.tasks, pagers.Run)
+	n.routes = append(n.routes, pagerapi.Routes(pagerapi.Config{
+		Catalog: n.catalog, Pagers: pagers, Sandbox: sandbox, Memory: n.budget.Queries, ExternalURL: externalURL,
+	})...)
+	return pagers
+}
