@@ -31,6 +31,8 @@ type list struct {
 	filed    int
 	captured int
 	outdated bool // it cannot apply novelEntry
+	// wanted is what LogPerSnapshot says.
+	wanted atomic.Int64
 }
 
 const (
@@ -89,6 +91,8 @@ func (l *list) Unsaved() (bytes int64) {
 	}
 	return bytes
 }
+
+func (l *list) LogPerSnapshot() int64 { return l.wanted.Load() }
 
 func (l *list) Close() {}
 

@@ -18,6 +18,7 @@ type (
 	Snapshot     = core.Snapshot
 	Status       = core.Status
 	UnsavedSizer = core.UnsavedSizer
+	LogSizer     = core.LogSizer
 	Limits       = core.Limits
 	NotLeader    = core.NotLeader
 	Inspector    = core.Inspector

@@ -183,6 +183,27 @@ func TestTheLogStaysBoundedWhileAReplicaIsAway(t *testing.T) {
 	})
 }
 
+func TestMachinesWithCostlySnapshotsGetALongerLog(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.limits.WALBytes, c.limits.SegmentBytes = 256<<10, 16<<10
+		c.bootstrapped(2, 1)
+		segmentsIfEachWants := func(bytes int64) int {
+			for _, machine := range c.nodes[1].lists.Range {
+				machine.(*list).wanted.Store(bytes)
+			}
+			for i := range 400 {
+				c.write(multiraft.Group(i%2), strings.Repeat("x", 4<<10))
+				time.Sleep(50 * time.Millisecond)
+			}
+			segments, err := c.nodes[1].memory.List("wal")
+			require.NoError(t, err)
+			return len(segments)
+		}
+		require.InDelta(t, 32, segmentsIfEachWants(256<<10), 8)
+		require.LessOrEqual(t, segmentsIfEachWants(200<<10), 32)
+	})
+}
+
 func TestTheLargestMachineTakesItsSnapshotEarly(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.limits.SnapshotInterval, c.limits.UnsavedBytes = 1000*time.Hour, 1000

@@ -65,8 +65,11 @@ type Replica struct {
 	dashboards dashboard.Store
 }
 
-// The host finds Unsaved by a type assertion, so without this line a changed signature would go unnoticed.
-var _ multiraft.UnsavedSizer = (*Replica)(nil)
+// The host finds these by type assertions, so without these lines a changed signature would go unnoticed.
+var (
+	_ multiraft.UnsavedSizer = (*Replica)(nil)
+	_ multiraft.LogSizer     = (*Replica)(nil)
+)
 
 // ID names the partition.
 func (r *Replica) ID() model.Partition { return r.id }
@@ -273,6 +276,12 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 
 // Unsaved implements multiraft.UnsavedSizer.
 func (r *Replica) Unsaved() int64 { return r.shard.Unsaved() }
+
+// LogPerSnapshot implements multiraft.LogSizer. A snapshot pays for each series, so it should have several points of each.
+func (r *Replica) LogPerSnapshot() int64 {
+	const pointsPerSeries, loggedPerPoint = 8, 20
+	return int64(r.shard.SeriesInMemory()) * pointsPerSeries * loggedPerPoint
+}
 
 func (r *Replica) restore(dir vfs.FS, state []byte) error {
 	shardState, err := r.restoreAllButShard(state)

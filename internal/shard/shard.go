@@ -353,6 +353,13 @@ func (sh *Shard) Newest(tenant string) int64 {
 // Like Append, it follows the log.
 func (sh *Shard) Unsaved() int64 { return sh.unsaved }
 
+// SeriesInMemory counts the series that a snapshot would go through.
+func (sh *Shard) SeriesInMemory() int {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.table.Len()
+}
+
 // Usage is what a tenant holds in a shard.
 type Usage struct {
 	Series int    // known

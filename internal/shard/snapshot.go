@@ -253,7 +253,10 @@ func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*generatio
 		w := chunkfile.NewWriter(t)
 		var points chunk.Points
 		var stream []byte
-		for _, m := range captured {
+		for i, m := range captured {
+			if i%PrefetchBatch == 0 {
+				prefetchStreams(heads, captured[i:min(i+PrefetchBatch, len(captured))])
+			}
 			points.Reset()
 			for _, g := range heads {
 				stream = g.Stream(stream[:0], m.slot)
@@ -267,6 +270,17 @@ func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*generatio
 	})
 	c.next[chunkFiles] = append(c.next[chunkFiles], created...)
 	return err
+}
+
+// prefetchStreams reads ahead for some series. Files go by metric and memory by target, so each is a cache miss or more.
+func prefetchStreams(heads []*generation, series []*capturedSeries) {
+	slots := make([]uint32, 0, PrefetchBatch)
+	for _, m := range series {
+		slots = append(slots, m.slot)
+	}
+	for _, g := range heads {
+		g.PrefetchStreams(slots)
+	}
 }
 
 // discard removes the files that this snapshot created and that are not kept.

@@ -30,13 +30,17 @@ func (n *Node) scheduleIn(fraction float64) snapshotSchedule {
 	limits := n.cfg.Limits
 	return snapshotSchedule{
 		time:   n.now + ticks(fraction*float64(ticksIn(limits.SnapshotInterval))),
-		offset: n.wal.end() + wal.Offset(fraction*float64(limits.WALBytes/2)),
+		offset: n.wal.end() + wal.Offset(fraction*float64(n.walLimit()/2)),
 	}
 }
 
+// walLimit is the size of the WAL at which proposals are refused. If it were the same for every node, one with twice
+// the data would take snapshots of twice the cost twice as often.
+func (n *Node) walLimit() int64 { return max(n.cfg.Limits.WALBytes, 2*n.wal.wanted) }
+
 // shortOfSpace reports whether the oldest WAL segment should be deleted as soon as possible.
 func (n *Node) shortOfSpace() bool {
-	return n.health&diskFull != 0 || n.wal.bytes() > n.cfg.Limits.WALBytes*3/4
+	return n.health&diskFull != 0 || n.wal.bytes() > n.walLimit()*3/4
 }
 
 // planSnapshots picks the replicas that take a snapshot next: first those that keep the WAL from being
@@ -45,8 +49,10 @@ func (n *Node) planSnapshots() {
 	w := &n.wal
 	running := 0
 	unsaved := int64(0)
+	w.wanted = 0
 	for _, r := range n.replicaList {
 		m := &r.machine
+		w.wanted += m.logPerSnapshot
 		if m.writingSnapshot || (m.snapshotDue && m.applied >= r.members.Index) {
 			running++
 		}
@@ -186,7 +192,7 @@ func (n *Node) trim() {
 	for len(w.segments) > 1 {
 		next := w.segments[1]
 		urgent := n.shortOfSpace()
-		if n.now-next.opened < ticksIn(limits.Retention) && w.bytes() <= limits.WALBytes/2 && !urgent {
+		if n.now-next.opened < ticksIn(limits.Retention) && w.bytes() <= n.walLimit()/2 && !urgent {
 			return
 		}
 		needed := false

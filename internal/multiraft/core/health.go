@@ -39,10 +39,10 @@ func (n *Node) updateHealth() {
 		c |= diskStalled
 	}
 	// The headroom grows with the log, as the snapshots that replace it do.
-	if w.outOfSpace || (w.free >= 0 && w.free < limits.Headroom+min(w.bytes(), limits.WALBytes/2)/4) {
+	if w.outOfSpace || (w.free >= 0 && w.free < limits.Headroom+min(w.bytes(), n.walLimit()/2)/4) {
 		c |= diskFull
 	}
-	if w.bytes() >= limits.WALBytes {
+	if w.bytes() >= n.walLimit() {
 		c |= walFull
 	}
 	if w.unsynced() >= limits.PendingBytes/2 {

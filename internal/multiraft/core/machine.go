@@ -53,6 +53,8 @@ type machine struct {
 	files                     []snapshot.File
 	// bytes is the size of that snapshot, and unsaved the memory that the next would free.
 	bytes, unsaved int64
+	// logPerSnapshot is what the machine last said, if it is a LogSizer.
+	logPerSnapshot int64
 	// forMemory says that the snapshot under way was taken ahead of its schedule, to free memory.
 	forMemory                    bool
 	schedule                     snapshotSchedule
@@ -150,8 +152,9 @@ type applyJob struct {
 	entries []*pb.Entry
 	collect bool
 	results []any
-	unsaved int64
-	err     error // from reading the log
+	// unsaved and logPerSnapshot are what the machine says after the entries.
+	unsaved, logPerSnapshot int64
+	err                     error // from reading the log
 	// applyErr is why the entry after the last in entries could not be applied.
 	applyErr error
 }
@@ -178,6 +181,9 @@ func (j *applyJob) run() {
 	if h, ok := j.machine.(UnsavedSizer); ok {
 		j.unsaved = h.Unsaved()
 	}
+	if h, ok := j.machine.(LogSizer); ok {
+		j.logPerSnapshot = h.LogPerSnapshot()
+	}
 }
 
 func (r *replica) applied(job *applyJob) {
@@ -187,6 +193,7 @@ func (r *replica) applied(job *applyJob) {
 	}
 	m.applied = m.applied + uint64(len(job.entries))
 	m.unsaved = job.unsaved
+	m.logPerSnapshot = job.logPerSnapshot
 	if r.leading != nil {
 		r.leading.storeResults(job.from, job.results)
 	}

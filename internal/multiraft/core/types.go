@@ -49,6 +49,12 @@ type UnsavedSizer interface {
 	Unsaved() int64
 }
 
+// A LogSizer is a StateMachine whose snapshots cost much, however little has changed since the last.
+type LogSizer interface {
+	// LogPerSnapshot is how many bytes of entries make a snapshot worth its cost. It is called as Unsaved is.
+	LogPerSnapshot() int64
+}
+
 // Env is a Node's access to the network and to other goroutines.
 type Env interface {
 	// Send may lose, delay or reorder body, and takes it over.
@@ -104,7 +110,7 @@ type Limits struct {
 	// unless the space is needed.
 	Retention time.Duration
 	// WALBytes is the size of the write-ahead log at which proposals are refused.
-	// Snapshots are paced to keep it at half of that.
+	// Snapshots are paced to keep it at half of that. LogSizers may raise it.
 	WALBytes     int64
 	SegmentBytes int64
 	// UnsavedBytes is what UnsavedSizers may hold between them before the largest take

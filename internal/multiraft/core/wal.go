@@ -40,6 +40,8 @@ type walWriter struct {
 	retrying bool
 	// free is the disk's free space in bytes, or -1 until it has been measured.
 	free int64
+	// wanted is the sum of what the machines want to be logged between two of their snapshots.
+	wanted int64
 
 	// Segments before trimTo may be deleted, and those before trimmed have been.
 	trimTo, trimmed wal.Offset
