@@ -9,8 +9,9 @@ const (
 	// MaxWriteWait is about as long as a failover holds up the writes ahead.
 	MaxWriteWait = 5 * time.Second
 
-	// A saturated node admits the writes that it finishes in writeDelay, and always minWriteWindow bytes of them.
-	writeDelay, minWriteWindow = 250 * time.Millisecond, 2 << 20
+	// A saturated node admits the writes that it finishes in writeDelay, and always minWindowPerCore bytes of them for
+	// each core. That is about a hundred of an agent's requests, or some tens of milliseconds of work.
+	writeDelay, minWindowPerCore = 250 * time.Millisecond, 4 << 20
 	// More than maxWriteBytes under way stores nothing sooner, however much memory there is.
 	maxWriteBytes = 256 << 20
 
@@ -37,7 +38,8 @@ func (s *Scheduler) Writes() *Queue { return s.writes }
 // undecoded. The lower the pressure, the wider the window: writes that are slow while the processors are idle are
 // waiting for a failover, and keeping others out would not help them.
 func (s *Scheduler) writeWindow(releasedPerSecond float64) int64 {
-	return int64(max(minWriteWindow, releasedPerSecond*writeDelay.Seconds()) / max(s.writes.pressure, minPressure))
+	floor := float64(minWindowPerCore * s.Cores())
+	return int64(max(floor, releasedPerSecond*writeDelay.Seconds()) / max(s.writes.pressure, minPressure))
 }
 
 // hasSettledWriters reports whether other tenants are writing at about their usual rates. After a start or an outage
