@@ -232,6 +232,7 @@ func (r *run) loadRules(ctx context.Context) error {
 			return fmt.Errorf("the system does not hold this load: the agents are %.0f s behind: %v", r.backlog().Seconds(), r.writes.problems())
 		}
 	}
+	r.meet(ctx, "filled")
 	agents.Sleep(ctx, r.visibleLag)
 	if r.rulesDir != "" {
 		loaded.Store(int64(len(r.pager.Groups)))
