@@ -46,6 +46,8 @@ type Config struct {
 	Varied bool
 	// Delete has series and ranges of them deleted throughout.
 	Delete bool
+	// Panels has a few tenants keep a dashboard open, if the load has any that are large enough.
+	Panels bool
 	// Prometheus and VMAgent are the paths of real senders. Each that is given carries the points of one tenant.
 	Prometheus, VMAgent string
 
@@ -251,6 +253,9 @@ func (r *run) perform(ctx context.Context) error {
 	clients.Go(func() error { senders.Run(sending, reading.Done()); return nil })
 	clients.Go(func() error { readers.Run(reading, r.Load.QueriesPerSecond); return nil })
 	clients.Go(func() error { readers.Delete(reading); return nil })
+	if r.Panels {
+		clients.Go(func() error { readers.RefreshPanels(reading); return nil })
+	}
 	clients.Go(func() error { client.RunControl(reading, r.world, r.nodes, r.recorder); return nil })
 
 	err := r.injectFaults(ctx)
