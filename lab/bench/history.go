@@ -16,10 +16,12 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// A node writes a snapshot every five minutes, and on a fast clock every second. So in strides of
-	// slowStride, each of which takes at least strideTime, it writes the files that it would in real time.
+	// A node writes a snapshot every five minutes, and on a fast clock every second. A stride takes a second
+	// too, so in strides of slowStride it writes the files that it would in real time.
 	slowStride = 5 * time.Minute
-	strideTime = 1200 * time.Millisecond
+	// The clock leaps at this point of a second, and by whole seconds. A leap between the intakes' heartbeats and the
+	// leaders' tick would make those heartbeats stale, and the partitions' clocks would stand still.
+	leapPhase = 600 * time.Millisecond
 	// The first hours are lived slowly, to count the bytes written. The last have an outage of the bucket and an absent node.
 	slowHours   = 3 * time.Hour
 	outageHours = 12 * time.Hour
@@ -104,18 +106,17 @@ func (p *past) days() float64 { return float64(p.ended-p.began) / float64(day.Mi
 
 // advance lives through a span of time in strides.
 func (p *past) advance(ctx context.Context, span, stride time.Duration) error {
-	for target := max(p.behind-span, 0); p.behind > target; {
-		began := time.Now()
-		p.behind = max(p.behind-stride, target)
+	for target := max(p.behind-span, 0).Truncate(time.Second); p.behind > target; {
+		began := time.Now().Add(time.Second - leapPhase).Truncate(time.Second).Add(leapPhase)
+		if !agents.Sleep(ctx, time.Until(began)) {
+			return ctx.Err()
+		}
+		p.behind = max(p.behind-stride.Truncate(time.Second), target)
 		if err := setClock(p.servers.dir, p.behind); err != nil {
 			return err
 		}
 		if err := p.writeUntil(ctx, began.Add(-p.behind).UnixMilli()); err != nil {
 			return err
-		}
-		// The partitions' clocks follow the heartbeats, which come once a second.
-		if !agents.Sleep(ctx, strideTime-time.Since(began)) {
-			return ctx.Err()
 		}
 	}
 	return nil
@@ -123,7 +124,8 @@ func (p *past) advance(ctx context.Context, span, stride time.Duration) error {
 
 // catchUp waits until every node reads from blocks all the periods that have ended, and no block has been built for a while.
 func (p *past) catchUp(ctx context.Context) error {
-	const quiet = 3 * time.Second
+	// A leader looks for blocks to merge every ten seconds.
+	const quiet = 11 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, settleWithin)
 	defer cancel()
 	for built := -1.0; agents.Sleep(ctx, quiet); {
@@ -140,7 +142,7 @@ func (p *past) liveFirstHours(ctx context.Context) error {
 	if err := p.advance(ctx, slowHours, slowStride); err != nil {
 		return err
 	}
-	agents.Sleep(ctx, 2*strideTime)
+	agents.Sleep(ctx, 2*time.Second)
 	m := p.scrape(ctx)
 	p.ownFilesPerPoint = (m.sum("tidemark_shard_written_bytes_total") - m[blocksWritten]) / float64(p.servers.copies()) / float64(p.written)
 	return nil
@@ -148,7 +150,7 @@ func (p *past) liveFirstHours(ctx context.Context) error {
 
 // liveDays stops three times to see whether a node's needs grow with its history.
 func (p *past) liveDays(ctx context.Context) error {
-	const strides = 150
+	const strides = 240
 	span := p.history - slowHours - lastHours
 	stride := max(span/strides, time.Hour)
 	stop := showProgress(p.log, "history", func() (float64, string) {

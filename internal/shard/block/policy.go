@@ -123,11 +123,17 @@ func (p Policy) Plan(blocks []*Meta, now int64, retentions []Retention) [][]*Met
 			groups = groupBy(g.blocks, func(m *Meta) Window { return p.window(shortWindow, m.MinT) })
 		}
 		for _, g := range groups {
-			if !p.IsClosed(g.window, now) && len(g.blocks) < maxOpenWindowBlocks {
+			closed := p.IsClosed(g.window, now)
+			if !closed && len(g.blocks) < maxOpenWindowBlocks {
 				continue
 			}
 			for _, run := range splitByNewSeries(g.blocks) {
-				if inputs := worthMerging(run); len(inputs) > 0 {
+				inputs := worthMerging(run)
+				// A block that was built while its window was open is built again however little that saves, to be downsampled.
+				if first := slices.IndexFunc(run, func(m *Meta) bool { return !m.Downsampled }); closed && first >= 0 {
+					inputs = run[min(first, len(run)-len(inputs)):]
+				}
+				if len(inputs) > 0 {
 					plans = append(plans, withConflicts(blocks, inputs))
 				}
 			}

@@ -21,7 +21,7 @@ var policy = Policy{Duration: time.Hour}
 
 // meta describes a block of an hour, with some bytes for each of tenants 0, 1 and so on.
 func meta(from int64, retention time.Duration, bytes ...int64) *Meta {
-	m := &Meta{MinT: from, MaxT: from + hour - 1, Retention: retention}
+	m := &Meta{MinT: from, MaxT: from + hour - 1, Retention: retention, Downsampled: true}
 	for tenant, size := range bytes {
 		if size > 0 {
 			m.Tenants = append(m.Tenants, Share{Tenant: uint32(tenant), Bytes: size})
@@ -45,6 +45,15 @@ func TestADayIsMergedOnceAndLatePointsDoNotRewriteIt(t *testing.T) {
 	late := []*Meta{meta(0, week, 2400), meta(hour, week, 1), meta(2*hour, week, 1)}
 	require.Empty(t, policy.Plan(late[:2], 2*day, retentions))
 	require.Equal(t, [][]*Meta{late[1:]}, policy.Plan(late, 2*day, retentions))
+}
+
+func TestADayIsDownsampledEvenIfOneBlockHasMostOfIt(t *testing.T) {
+	retentions := []Retention{kept(week)}
+	blocks := []*Meta{meta(0, week, 2400), meta(hour, week, 100)}
+	blocks[0].Downsampled = false
+	require.Empty(t, policy.Plan(blocks, day, retentions))
+	require.Equal(t, [][]*Meta{blocks}, policy.Plan(blocks, 2*day, retentions))
+	require.Equal(t, [][]*Meta{blocks[:1]}, policy.Plan(blocks[:1], 2*day, retentions))
 }
 
 func TestOnlySmallDaysOfLongRetentionsAreMergedFurther(t *testing.T) {
