@@ -117,6 +117,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has not been able to move old points into blocks for an hour."}
 
+      - alert: TidemarkBucketNotCleaned
+        expr: increase(tidemark_compactor_failures_total{job="claim"}[5m]) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has not been allowed to delete from the bucket for an hour."}
+
       - alert: TidemarkDataDamaged
         expr: increase(tidemark_shard_damage_total[1h]) > 0 or tidemark_raft_damaged_replicas > 0
         labels: {severity: warning}

@@ -67,9 +67,11 @@ type Compactor struct {
 
 // New returns a Compactor, which does nothing until Run.
 func New(cfg Config) *Compactor {
-	return &Compactor{cfg: cfg, failures: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
+	c := &Compactor{cfg: cfg, failures: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "tidemark_compactor_failures_total", Help: "Jobs on blocks that failed, and will be tried again.",
 	}, []string{"job"})}
+	c.failures.WithLabelValues("claim") // An alert reads it.
+	return c
 }
 
 // A replica is the compactor's state for one partition. It belongs to the job that has set busy.
