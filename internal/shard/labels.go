@@ -118,11 +118,19 @@ func (l *lister) countOccurring(ctx context.Context) (*index.LabelCounter, error
 			return nil, err
 		}
 	}
-	listing := l.view.NewListing(l.sel.Partitions, l.keepAlive)
+	listing := l.view.NewListing(l.sel.Partitions, l.mayBeAlive, l.keepAlive)
 	if l.names {
 		return listing.Names(ctx)
 	}
 	return listing.Values(ctx, l.name)
+}
+
+// mayBeAlive rules out most of the ith shard's series that ended before the span.
+func (l *lister) mayBeAlive(i int) seriestable.SlotFilter {
+	p := &l.shards[i]
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.table.LivingFrom(seriestable.Between(p.minT, l.sel.MaxT))
 }
 
 // keepAlive returns those of some series of the ith shard that have lived in the span.

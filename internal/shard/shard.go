@@ -195,7 +195,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 				age = 0 // A backfill is no sign of a sender that is catching up.
 			}
 			rec.NoteLag(at, age)
-			rec.Lifetime = rec.Lifetime.Union(seriestable.Between(minT, maxT))
+			sh.table.Extend(slot, seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
 			t.late.note(now, oldestChanged(s.ID, minT))
 			g.Append(slot, s.Points, s.Histograms)

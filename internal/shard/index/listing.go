@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 const (
@@ -25,6 +26,7 @@ const (
 type Listing struct {
 	search  Search
 	counter *LabelCounter
+	filter  func(partition int) seriestable.SlotFilter
 	passes  func(partition int, series []Candidate) []Candidate
 
 	byPartition [][]Candidate
@@ -39,8 +41,11 @@ type Candidate struct {
 
 // NewListing returns a Listing, for use until the view is closed. passes is given some series of the ith partition,
 // and returns those that pass. It may filter them in place, and is called without the index's lock.
-func (v View) NewListing(partitions []model.Partition, passes func(i int, series []Candidate) []Candidate) *Listing {
-	l := &Listing{search: Search{view: v}, counter: v.NewLabelCounter(), passes: passes, byPartition: make([][]Candidate, len(partitions))}
+// filter is a quick first test, for when all the series must be gone through.
+func (v View) NewListing(
+	partitions []model.Partition, filter func(i int) seriestable.SlotFilter, passes func(i int, series []Candidate) []Candidate,
+) *Listing {
+	l := &Listing{search: Search{view: v}, counter: v.NewLabelCounter(), filter: filter, passes: passes, byPartition: make([][]Candidate, len(partitions))}
 	l.search.rank(partitions)
 	return l
 }
@@ -176,12 +181,22 @@ func (l *Listing) testPostings(ctx context.Context, pairs []uint32) error {
 }
 
 func (l *Listing) testAll(ctx context.Context) error {
+	v := l.search.view
+	// The first filter is for the series of other partitions, and passes none.
+	byRank := []seriestable.SlotFilter{nil}
+	for i := range l.byPartition {
+		byRank = append(byRank, l.filter(i))
+	}
 	docs := make([]Doc, 0, docsPerBatch)
-	for start, end := 0, l.search.view.Len(); start < end; start += docsPerBatch {
+	for start, end := 0, v.Len(); start < end; start += docsPerBatch {
 		docs = docs[:0]
+		v.ix.mu.RLock()
 		for d := start; d < min(start+docsPerBatch, end); d++ {
-			docs = append(docs, Doc(d))
+			if byRank[l.search.rankOf(v.owners[d])].Passes(v.docs[d].slot) {
+				docs = append(docs, Doc(d))
+			}
 		}
+		v.ix.mu.RUnlock()
 		if err := l.test(ctx, docs); err != nil {
 			return err
 		}

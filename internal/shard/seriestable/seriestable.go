@@ -101,6 +101,8 @@ type Table struct {
 	byID      hashtab.Table
 	count     int
 	firstFree int // no slot before it is free
+	// groupEnds has, for each group of slots, a time that is no earlier than the end of any lifetime in it.
+	groupEnds []int32
 }
 
 // New returns an empty Table.
@@ -164,6 +166,7 @@ func (r *Table) Add(rec Record) uint32 {
 	}
 	r.records = slab.Grow(r.pool, r.records, slot+1)
 	r.records[slot] = rec
+	r.noteEnd(uint32(slot), rec.Lifetime.Last)
 	r.byID.Insert(r.pool, r.hash(rec.ID), uint32(slot))
 	r.firstFree = slot + 1
 	r.count++
@@ -224,6 +227,7 @@ func (r *Table) Free() {
 	slab.Free(r.pool, r.records)
 	r.byID.Free(r.pool)
 	r.records = nil
+	r.groupEnds = nil
 	r.count = 0
 	r.firstFree = 0
 }
