@@ -28,7 +28,7 @@ type environment struct {
 func (e environment) logLimits(memory int64) multiraft.Limits {
 	limits := multiraft.LimitsWithin(memory)
 	if e.fast {
-		limits.SnapshotInterval = time.Second
+		limits.SnapshotInterval = 2 * time.Second
 		limits.Retention = time.Second
 	}
 	return limits

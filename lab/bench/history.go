@@ -16,12 +16,13 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// A node writes a snapshot every five minutes, and on a fast clock every second. A stride takes a second
-	// too, so in strides of slowStride it writes the files that it would in real time.
+	// A node writes a snapshot every five minutes, and on a fast clock once in strideTime.
+	// So in strides of slowStride it writes the files that it would in real time.
 	slowStride = 5 * time.Minute
-	// The clock leaps at this point of a second, and by whole seconds. A leap between the intakes' heartbeats and the
-	// leaders' tick would make those heartbeats stale, and the partitions' clocks would stand still.
-	leapPhase = 600 * time.Millisecond
+	// An intake takes a leap for a pause, and the partitions' clocks follow only its second heartbeat after that.
+	// So the clock leaps every other second, by whole seconds, and halfway between two heartbeats.
+	strideTime = 2 * time.Second
+	leapPhase  = 600 * time.Millisecond
 	// The first hours are lived slowly, to count the bytes written. The last have an outage of the bucket and an absent node.
 	slowHours   = 3 * time.Hour
 	outageHours = 12 * time.Hour
@@ -107,7 +108,7 @@ func (p *past) days() float64 { return float64(p.ended-p.began) / float64(day.Mi
 // advance lives through a span of time in strides.
 func (p *past) advance(ctx context.Context, span, stride time.Duration) error {
 	for target := max(p.behind-span, 0).Truncate(time.Second); p.behind > target; {
-		began := time.Now().Add(time.Second - leapPhase).Truncate(time.Second).Add(leapPhase)
+		began := time.Now().Add(strideTime - leapPhase).Truncate(strideTime).Add(leapPhase)
 		if !agents.Sleep(ctx, time.Until(began)) {
 			return ctx.Err()
 		}
@@ -142,7 +143,7 @@ func (p *past) liveFirstHours(ctx context.Context) error {
 	if err := p.advance(ctx, slowHours, slowStride); err != nil {
 		return err
 	}
-	agents.Sleep(ctx, 2*time.Second)
+	agents.Sleep(ctx, 2*strideTime)
 	m := p.scrape(ctx)
 	p.ownFilesPerPoint = (m.sum("tidemark_shard_written_bytes_total") - m[blocksWritten]) / float64(p.servers.copies()) / float64(p.written)
 	return nil
@@ -150,7 +151,7 @@ func (p *past) liveFirstHours(ctx context.Context) error {
 
 // liveDays stops three times to see whether a node's needs grow with its history.
 func (p *past) liveDays(ctx context.Context) error {
-	const strides = 240
+	const strides = 120
 	span := p.history - slowHours - lastHours
 	stride := max(span/strides, time.Hour)
 	stop := showProgress(p.log, "history", func() (float64, string) {
