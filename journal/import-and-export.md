@@ -38,3 +38,9 @@ A sampled response is one snappy block, which would need the uncompressed respon
 | **Prometheus's blocks** | The index of each block is built in memory |
 
 Prometheus serves such a folder as it is, and Thanos and Mimir have tools that upload its blocks. We tested only Prometheus.
+
+## What was measured
+
+These are single runs on a shared machine. An import of 2.9 million points of 2,000 series into three nodes was killed after four of its seven parts, and the same command then finished it: the count was exact, and the rate about 2 million points a second, within the tenant's burst allowance.
+A longer one is paced by `max_points_per_second`. Exporting them took 1.9 s. A node of 512 MiB that was asked for up to all of them by 60 slow readers at once peaked at 270 MiB: it answered 97 of 400 reads, and gave the rest 422.
+No folder of a large server has been tried.

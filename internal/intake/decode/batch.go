@@ -147,7 +147,7 @@ func (b *Builder) Size() int {
 }
 
 // Cost is what b counts for against a limit on points. A float is one point. So is every
-// bytesPerPoint of a histogram, and of a series' labels beyond what is usual. An exemplar is a few points.
+// bytesPerPoint of a histogram, of an exemplar, and of a series' labels beyond what is usual.
 func (b *Builder) Cost() int {
 	const bytesPerPoint, usualLabelBytes = 16, 4 << 10
 	cost := b.Points
@@ -159,7 +159,7 @@ func (b *Builder) Cost() int {
 		}
 	}
 	for _, e := range b.Exemplars {
-		cost += 1 + (len(e.Series)+len(e.Labels))/(4*bytesPerPoint)
+		cost += 1 + (len(e.Series)+len(e.Labels))/bytesPerPoint
 	}
 	return cost
 }
