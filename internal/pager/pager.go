@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -45,6 +46,7 @@ type Catalog interface {
 	Pager(tenant string) *catalog.Pager
 	Replicas(p model.Partition) []rpc.NodeID
 	Version() uint64
+	Sync(ctx context.Context) error
 }
 
 // Config is what a Service needs.
@@ -76,28 +78,25 @@ type Service struct {
 	tasks        sync.WaitGroup
 	// led is used only by Run.
 	led map[model.Partition]*leadership
+	// inMemory is the state of the pagers that run without a log, and fellBack has the tenants for which this node uses one.
+	inMemory pagerstate.State
+	fellBack sync.Map
 
 	mu      sync.Mutex
-	runners map[string]*runner
+	runners map[runnerKey]*runner
 }
 
-// A leadership is one term in which this node leads a partition.
-type leadership struct {
-	replica *partition.Replica
-	term    uint64
-	since   time.Duration
-}
-
-func (l *leadership) lasts() bool {
-	status := l.replica.Status()
-	return status.Leading && status.Term == l.term
+// A runnerKey names a tenant's pager, or the one that stands in for it without a log.
+type runnerKey struct {
+	tenant   string
+	unlogged bool
 }
 
 // New returns a Service, which answers other nodes at once. It notifies only while Run is running.
 func New(cfg Config) *Service {
 	auto := promauto.With(cfg.Metrics)
 	s := &Service{
-		cfg: cfg, runners: map[string]*runner{},
+		cfg: cfg, runners: map[runnerKey]*runner{},
 		sent: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",
 		}, []string{"integration"}),
@@ -113,6 +112,7 @@ func New(cfg Config) *Service {
 	}
 	cfg.Network.Handle(methodRead, s.serveRead)
 	cfg.Network.Handle(methodChange, s.serveChange)
+	cfg.Network.Handle(methodPutUnlogged, s.servePutUnlogged)
 	return s
 }
 
@@ -139,7 +139,7 @@ func (s *Service) followLeadership() {
 		}
 		l := s.led[r.ID()]
 		if l == nil || l.replica != r || l.term != status.Term {
-			l = &leadership{replica: r, term: status.Term, since: s.cfg.Clock.Mono()}
+			l = &leadership{Service: s, replica: r, term: status.Term, since: s.cfg.Clock.Mono()}
 		}
 		led[r.ID()] = l
 	}
@@ -152,38 +152,43 @@ func (s *Service) followState(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, l := range s.led {
-		if s.cfg.Clock.Mono()-l.since < handover {
-			continue
-		}
-		for _, id := range l.replica.Pagers().Tenants() {
-			if s.runners[id] == nil {
-				s.start(ctx, newRunner(s, l, id))
+		if s.cfg.Clock.Mono()-l.since >= handover {
+			for _, id := range l.replica.Pagers().Tenants() {
+				s.ensureRunner(ctx, runnerKey{tenant: id}, l)
 			}
 		}
 	}
-	for id, r := range s.runners {
-		if s.led[r.replica.ID()] != r.leadership || s.cfg.Catalog.Pager(id) != r.source.Load() {
+	for _, id := range s.inMemory.Tenants() {
+		s.ensureRunner(ctx, runnerKey{tenant: id, unlogged: true}, unlogged{s})
+	}
+	for key, r := range s.runners {
+		l, logged := r.store.(*leadership)
+		if (logged && s.led[l.replica.ID()] != l) || s.cfg.Catalog.Pager(key.tenant) != r.source.Load() {
 			r.wakeUp()
 		}
 	}
 	s.active.Set(float64(len(s.runners)))
 }
 
-// start is called with the lock held.
-func (s *Service) start(ctx context.Context, r *runner) {
-	s.runners[r.tenant] = r
+// ensureRunner is called with the lock held.
+func (s *Service) ensureRunner(ctx context.Context, key runnerKey, store store) {
+	if s.runners[key] != nil {
+		return
+	}
+	r := newRunner(s, store, key.tenant)
+	s.runners[key] = r
 	s.tasks.Go(func() {
 		r.run(ctx)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.runners, r.tenant)
+		delete(s.runners, key)
 	})
 }
 
-func (s *Service) wake(tenant string) {
+func (s *Service) wake(key runnerKey) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r := s.runners[tenant]; r != nil {
+	if r := s.runners[key]; r != nil {
 		r.wakeUp()
 	}
 }

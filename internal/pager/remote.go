@@ -30,6 +30,8 @@ const (
 	hedgeAfter     = 500 * time.Millisecond
 	retryAfter     = 100 * time.Millisecond
 
+	// leastRoom lets a tenant's first few alerts page even on a node that is full.
+	leastRoom = 16 << 10
 	// fullAlert tells a tenant that its pager has no room for other alerts. It fires for fullFor after the last refusal.
 	fullAlert = "TidemarkPagerFull"
 	fullFor   = 5 * time.Minute
@@ -69,8 +71,9 @@ func (s *Service) Put(ctx context.Context, id string, alerts []*pagerstate.Alert
 	if source == nil {
 		return nil, ErrNotConfigured
 	}
+	change := &pagerstate.Change{Tenant: id, Epoch: source.Created, Revision: source.Revision, Alerts: alerts, Silences: silences}
 	var result pagerstate.Result
-	return &result, s.call(ctx, id, methodChange, &pagerstate.Change{Tenant: id, Epoch: source.Created, Alerts: alerts, Silences: silences}, &result)
+	return &result, s.call(ctx, id, methodChange, change, &result)
 }
 
 // Epoch tells a tenant's pager from any that it had before. It is 0 if the tenant has none.
@@ -87,22 +90,34 @@ func (s *Service) call(ctx context.Context, id string, m rpc.Method, request, an
 	defer cancel()
 	body := codec.AppendProto(nil, request)
 	for {
-		t, ok := s.cfg.Catalog.Tenant(id)
-		if !ok {
-			return ErrNotConfigured
-		}
-		nodes := s.cfg.Catalog.Replicas(ownerPartition(t))
-		encoded, ok := scatter.First(ctx, nodes, hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-			defer cancel()
-			return s.cfg.Network.Call(ctx, node, rpc.Read, m, body)
-		})
-		if ok {
+		encoded, err := s.ask(ctx, id, m, body)
+		if err == nil {
 			return proto.Unmarshal(encoded, answer)
 		}
-		if !clock.Sleep(ctx, retryAfter) {
-			return ErrUnavailable
+		if !errors.Is(err, ErrUnavailable) || !clock.Sleep(ctx, retryAfter) {
+			return err
 		}
+	}
+}
+
+// ask asks each of the replicas once at most, and returns the first answer.
+func (s *Service) ask(ctx context.Context, id string, m rpc.Method, body []byte) ([]byte, error) {
+	t, ok := s.cfg.Catalog.Tenant(id)
+	if !ok {
+		return nil, ErrNotConfigured
+	}
+	answer, ok := scatter.First(ctx, s.cfg.Catalog.Replicas(ownerPartition(t)), hedgeAfter, s.caller(m, body))
+	if !ok {
+		return nil, ErrUnavailable
+	}
+	return answer, nil
+}
+
+func (s *Service) caller(m rpc.Method, body []byte) func(context.Context, rpc.NodeID) ([]byte, error) {
+	return func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		return s.cfg.Network.Call(ctx, node, rpc.Read, m, body)
 	}
 }
 
@@ -153,6 +168,13 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 	if !r.Status().Leading {
 		return nil, errNotLeader
 	}
+	// An alert that was posted after a change of configuration should not be routed by the one before. But
+	// if this node is cut off from the catalog, that is better than no page.
+	if s.cfg.Catalog.Version() < c.Revision {
+		syncing, cancel := context.WithTimeout(ctx, hedgeAfter)
+		_ = s.cfg.Catalog.Sync(syncing)
+		cancel()
+	}
 	c.At = s.Now()
 	c.MaxBytes = s.roomFor(t)
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
@@ -166,7 +188,7 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 		_, err = r.ProposePager(ctx, fullChange(&c))
 	}
 	if len(c.Alerts)+len(c.Silences)+len(c.Records) > 0 {
-		s.wake(c.Tenant)
+		s.wake(runnerKey{tenant: c.Tenant})
 	}
 	return codec.AppendProto(nil, result), err
 }
@@ -174,14 +196,12 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 // roomFor returns how much a tenant's alerts may take. It may hold as much of this node's StateBytes as it leaves free, so
 // there is always room for another's.
 func (s *Service) roomFor(t *tenant.Tenant) int64 {
-	// Even on a node that is full, a tenant's first few alerts page.
-	const least = 16 << 10
 	free := s.cfg.StateBytes
 	for _, r := range s.cfg.Replicas.All() {
 		own, all := r.Pagers().Bytes(t.ID)
 		free -= all - own
 	}
-	room := max(least, free/2)
+	room := max(leastRoom, free/2)
 	return min(room, t.Settings.MaxPagerBytes())
 }
 

@@ -30,10 +30,10 @@ const (
 	troublePause = time.Second
 )
 
-// A runner carries out one tenant's plans, for as long as the tenant has state and the leadership lasts.
+// A runner carries out one tenant's plans, for as long as the tenant has state and its store lasts.
 type runner struct {
 	*Service
-	*leadership
+	store  store
 	tenant string
 	wake   chan struct{}
 	// source is the configuration that the latest plan went by.
@@ -47,9 +47,9 @@ type runner struct {
 	underWay map[uint64]*amconfig.Integration
 }
 
-func newRunner(s *Service, l *leadership, tenant string) *runner {
+func newRunner(s *Service, store store, tenant string) *runner {
 	return &runner{
-		Service: s, leadership: l, tenant: tenant, wake: make(chan struct{}, 1),
+		Service: s, store: store, tenant: tenant, wake: make(chan struct{}, 1),
 		finished: make(chan uint64, maxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
 	}
 }
@@ -67,12 +67,12 @@ func (r *runner) run(ctx context.Context) {
 			<-r.finished
 		}
 	}()
-	for r.lasts() {
+	for r.store.lasts() {
 		// A notification is forgotten before the state is read, so the state has its record.
 		for len(r.finished) > 0 {
 			delete(r.underWay, <-r.finished)
 		}
-		state := r.replica.Pagers().Tenant(r.tenant)
+		state := r.store.read(r.tenant)
 		if state == nil {
 			return
 		}
@@ -106,7 +106,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	case version < state.Epoch:
 		return tick, nil
 	case source == nil || source.Created != state.Epoch:
-		return 0, r.commit(ctx, state.Epoch, &pagerstate.Change{ForgetAll: true})
+		return 0, r.store.commit(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: state.Epoch, ForgetAll: true})
 	}
 	if len(state.Alerts) > 0 && r.config == nil {
 		if err := r.Parsing(ctx, r.tenant, true, func() error { return r.load(source) }); err != nil {
@@ -125,7 +125,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	r.startAttempts(ctx, source, p.Notifications)
 	if p.Change != nil {
 		p.Change.Records = p.Change.Records[:min(len(p.Change.Records), maxRecordsPerEntry)]
-		return 0, r.commit(ctx, state.Epoch, p.Change)
+		return 0, r.store.commit(ctx, p.Change)
 	}
 	return time.Duration(min(p.Next-r.Now(), maxSleep.Milliseconds())) * time.Millisecond, nil
 }
@@ -147,21 +147,6 @@ func (r *runner) load(source *catalog.Pager) error {
 	return nil
 }
 
-// commit returns nil only if the change was committed within this leadership.
-func (r *runner) commit(ctx context.Context, epoch uint64, c *pagerstate.Change) error {
-	c.Tenant = r.tenant
-	c.Epoch = epoch
-	c.At = r.Now()
-	if !r.lasts() {
-		return errNotLeader
-	}
-	_, err := r.replica.ProposePager(ctx, c)
-	if err == nil && !r.lasts() {
-		return errNotLeader
-	}
-	return err
-}
-
 // startAttempts starts as many notifications as there is room for. The end of each leads to another plan.
 func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) {
 	attempts := map[*amconfig.Integration]int{}
@@ -177,7 +162,7 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		m := receiver.Message{Notification: n, Tenant: r.tenant, Config: r.config, Stored: source.Config, ExternalURL: r.cfg.ExternalURL(r.tenant)}
 		go func() {
 			if record := r.attempt(ctx, source, m); record != nil {
-				r.record(ctx, source.Created, record)
+				r.store.record(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created, Records: []*pagerstate.Record{record}})
 			} else {
 				clock.Sleep(ctx, troublePause)
 			}
@@ -204,9 +189,12 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 	}
 	defer r.cfg.Memory.Give(holder, bytes)
 
-	// A deposed leader would send what its successor has sent already, or has since resolved.
+	// A deposed leader would send what its successor has sent already, or has since resolved. The attempt's time runs
+	// from before the log is asked, so a node that has been paused since then sends nothing.
+	ctx, cancel := context.WithTimeout(ctx, receiver.AttemptTimeout)
+	defer cancel()
 	t, ok := r.cfg.Catalog.Tenant(r.tenant)
-	if !ok || r.Epoch(r.tenant) != source.Created || r.commit(ctx, source.Created, &pagerstate.Change{}) != nil {
+	if !ok || r.Epoch(r.tenant) != source.Created || r.store.commit(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created}) != nil {
 		return nil
 	}
 	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate)
@@ -218,12 +206,4 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 	r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
 		"tenant", r.tenant, "receiver", m.Group.Route.Receiver.Name, "integration", m.Integration.Name, "error", err)
 	return m.Failed(r.Now(), err.Error())
-}
-
-// record commits the outcome of an attempt through whichever node leads by now. It tries for as long as that takes,
-// because without the record the notification would be sent again.
-func (r *runner) record(ctx context.Context, epoch uint64, record *pagerstate.Record) {
-	change := &pagerstate.Change{Tenant: r.tenant, Epoch: epoch, Records: []*pagerstate.Record{record}}
-	for ctx.Err() == nil && errors.Is(r.call(ctx, r.tenant, methodChange, change, new(pagerstate.Result)), ErrUnavailable) {
-	}
 }

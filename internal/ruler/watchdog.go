@@ -156,6 +156,7 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 
 // post reports whether every destination took the alert.
 func (w *watchdog) post(ctx context.Context, tenant string, a notify.Alert) bool {
+	a.AboutOutage = true
 	destinations := w.cfg.Notifier.OutageDestinations(tenant)
 	errs := make([]error, len(destinations))
 	var posts sync.WaitGroup

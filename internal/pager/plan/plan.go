@@ -110,6 +110,8 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now int64,
 	w.forgetAlerts()
 	w.forgetSilences()
 	if proto.Size(&w.change) > 0 {
+		w.change.Tenant = state.Id
+		w.change.Epoch = state.Epoch
 		w.Change = &w.change
 	}
 	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })

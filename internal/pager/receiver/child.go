@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	texttemplate "text/template"
 	"time"
 
@@ -79,12 +80,12 @@ func serve(conn *sandbox.Conn) error {
 
 // accept checks a document by doing once all that a node will do with it.
 func accept(posted []byte, previous amconfig.Document) ([]byte, error) {
-	before := readMemory(true)
+	before := readMemory()
 	d, c, err := amconfig.Accept(posted, previous)
 	if err != nil {
 		return nil, err
 	}
-	if readMemory(true).HeapAlloc > before.HeapAlloc+maxParsedBytes {
+	if readMemory().TotalAlloc > before.TotalAlloc+maxParsedBytes && liveBytes(d) > maxParsedBytes {
 		return nil, fmt.Errorf("once parsed, the configuration takes over %d bytes of memory: shorten its regular expressions", maxParsedBytes)
 	}
 	if err := tryOut(c); err != nil {
@@ -93,10 +94,17 @@ func accept(posted []byte, previous amconfig.Document) ([]byte, error) {
 	return d.Encode(), nil
 }
 
-func readMemory(collect bool) (stats runtime.MemStats) {
-	if collect {
-		runtime.GC()
-	}
+// liveBytes measures the memory of a document once it is parsed.
+func liveBytes(d amconfig.Document) int64 {
+	runtime.GC()
+	before := readMemory().HeapAlloc
+	c, _ := amconfig.Parse(d) // It has been parsed before.
+	runtime.GC()
+	defer runtime.KeepAlive(c)
+	return int64(readMemory().HeapAlloc) - int64(before)
+}
+
+func readMemory() (stats runtime.MemStats) {
 	runtime.ReadMemStats(&stats)
 	return stats
 }
@@ -134,8 +142,17 @@ func refuseToDial(context.Context, string, string) (net.Conn, error) {
 	return nil, errors.New("a sandbox makes no connections")
 }
 
+func parseDefaultTemplates() (*template.Template, error) { return template.FromGlobs(nil) }
+
+// defaultTemplates serves one configuration after another, as long as they have no templates to add.
+var defaultTemplates = sync.OnceValues(parseDefaultTemplates)
+
 func parseTemplates(c *amconfig.Config, externalURL string) (*template.Template, error) {
-	templates, err := template.FromGlobs(nil)
+	load := defaultTemplates
+	if len(c.Templates) > 0 {
+		load = parseDefaultTemplates
+	}
+	templates, err := load()
 	if err != nil {
 		return nil, err
 	}
@@ -203,9 +220,9 @@ func rehearse(in *amconfig.Integration, c content, e expansion) (bytes int64) {
 		}
 		return bytes
 	}
-	before := readMemory(false)
+	before := readMemory()
 	_ = run(context.Background(), in.Settings, c, e, refuseToDial) // It always fails.
-	return int64(readMemory(false).TotalAlloc - before.TotalAlloc)
+	return int64(readMemory().TotalAlloc - before.TotalAlloc)
 }
 
 // fallback stands in for the text of a template that has failed. It says enough for someone to act on.

@@ -42,8 +42,8 @@ import (
 )
 
 const (
-	// attemptTimeout bounds one attempt, with all its requests.
-	attemptTimeout = 15 * time.Second
+	// AttemptTimeout bounds one attempt, with all its requests.
+	AttemptTimeout = 15 * time.Second
 	// attemptBytes is about the memory of an attempt that waits for its answer, apart from its message.
 	attemptBytes = 64 << 10
 	// These are the keys under which the Slack integration keeps its message.
@@ -132,7 +132,7 @@ func (e Expanded) TemplateError() string { return e.message.Config.Secrets.Hide(
 
 // Send makes one attempt. It returns the Slack message that later notifications are to update or answer, if there is one.
 func (e Expanded) Send(ctx context.Context, allowPrivate bool) (*pagerstate.Thread, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	store := nflog.NewStore(nil)
 	if thread := e.message.Thread; thread != nil {
@@ -236,7 +236,7 @@ func (e Expanded) explain(ctx context.Context, err, connection error) error {
 	case mail != "":
 		return fmt.Errorf("the mail server refused: %s", mail)
 	case ctx.Err() != nil:
-		return fmt.Errorf("the receiver did not answer within %v", attemptTimeout)
+		return fmt.Errorf("the receiver did not answer within %v", AttemptTimeout)
 	case connection != nil:
 		return fmt.Errorf("cannot reach the receiver: %w", connection)
 	}

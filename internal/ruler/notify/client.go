@@ -57,6 +57,8 @@ type Alert struct {
 	StartsAt, EndsAt    int64
 	// Expr is the expression that the alert's link opens. Without one, the link opens the tenant's alerts.
 	Expr string
+	// AboutOutage marks an alert that must page even when no log works. It must be posted by itself.
+	AboutOutage bool
 	// final marks the resolution of a page, which never fires again.
 	final bool
 }
@@ -144,8 +146,8 @@ func (c *Client) Destinations(tenant string) []string {
 	return c.outside(tenant)
 }
 
-// OutageDestinations returns where an alert about the cluster itself goes. A pager needs its partition, so it does not
-// take the place of the cluster's Alertmanagers for that.
+// OutageDestinations returns where an alert about the cluster itself goes. The operator should hear of that too,
+// so a pager does not take the place of the cluster's Alertmanagers.
 func (c *Client) OutageDestinations(tenant string) []string {
 	if pager, ok := c.pagerOf(tenant); ok {
 		return append(slices.Clone(c.outside(tenant)), pager)

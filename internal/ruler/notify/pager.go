@@ -27,6 +27,7 @@ type Pagers interface {
 	// Epoch is 0 for a tenant without a pager, and differs for each pager that a tenant has had.
 	Epoch(tenant string) uint64
 	Put(ctx context.Context, tenant string, alerts []*pagerstate.Alert, silences []*pagerstate.Silence) (*pagerstate.Result, error)
+	PutDespiteOutage(ctx context.Context, tenant string, alert *pagerstate.Alert) error
 }
 
 // pagerOf returns the destination for a tenant's pager, if it has one. A new pager is a new destination, so it is told at once what fires.
@@ -63,6 +64,9 @@ func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert)
 			GeneratorUrl: []byte(encoded.GeneratorURL),
 			StartsAt:     alerts[i].StartsAt, EndsAt: alerts[i].EndsAt, Final: alerts[i].final,
 		}
+	}
+	if len(alerts) == 1 && alerts[0].AboutOutage {
+		return c.cfg.Pagers.PutDespiteOutage(ctx, tenant, stored[0])
 	}
 	if _, err := c.cfg.Pagers.Put(ctx, tenant, stored, nil); err != nil {
 		return fmt.Errorf("%w; %w", err, errUnknownOutcome)

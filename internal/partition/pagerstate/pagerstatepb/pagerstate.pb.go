@@ -566,7 +566,9 @@ type Change struct {
 	ForgetSilences []string `protobuf:"bytes,9,rep,name=forget_silences,json=forgetSilences,proto3" json:"forget_silences,omitempty"`
 	ForgetRecords  []uint64 `protobuf:"fixed64,10,rep,packed,name=forget_records,json=forgetRecords,proto3" json:"forget_records,omitempty"`
 	// Forgets all of the tenant's state.
-	ForgetAll     bool `protobuf:"varint,11,opt,name=forget_all,json=forgetAll,proto3" json:"forget_all,omitempty"`
+	ForgetAll bool `protobuf:"varint,11,opt,name=forget_all,json=forgetAll,proto3" json:"forget_all,omitempty"`
+	// The catalog version of the sender's copy of the configuration. A leader that is behind tries to catch up first.
+	Revision      uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *Change) GetForgetAll() bool {
 		return x.ForgetAll
 	}
 	return false
+}
+
+func (x *Change) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // A Result counts what a Change had no room for.
@@ -960,7 +969,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12!\n" +
 	"\fattempted_at\x18\x02 \x01(\x03R\vattemptedAt\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x9c\x03\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xb8\x03\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -974,7 +983,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x0eforget_records\x18\n" +
 	" \x03(\x06R\rforgetRecords\x12\x1d\n" +
 	"\n" +
-	"forget_all\x18\v \x01(\bR\tforgetAll\"Z\n" +
+	"forget_all\x18\v \x01(\bR\tforgetAll\x12\x1a\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\"Z\n" +
 	"\x06Result\x12%\n" +
 	"\x0erefused_alerts\x18\x01 \x01(\rR\rrefusedAlerts\x12)\n" +
 	"\x10refused_silences\x18\x02 \x01(\rR\x0frefusedSilences\"\xd3\x01\n" +

@@ -1,0 +1,71 @@
+package pager
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/receiver"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// cutOff is the catalog and the network of a node that reaches no other.
+type cutOff struct{ pager *catalog.Pager }
+
+func (cutOff) Tenant(id string) (*tenant.Tenant, bool) {
+	return &tenant.Tenant{ID: id, Settings: tenant.Settings{ReceiversMayBePrivate: true}, Layout: tenant.NewLayout(id, 1, 1, tenant.FirstSpan(1))}, true
+}
+func (c cutOff) Pager(string) *catalog.Pager         { return c.pager }
+func (cutOff) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{2, 3} }
+func (cutOff) Version() uint64                       { return 1 }
+func (cutOff) Sync(context.Context) error            { return rpc.ErrUnreachable }
+func (cutOff) Self() rpc.NodeID                      { return 1 }
+func (cutOff) Handle(rpc.Method, rpc.Handler)        {}
+func (cutOff) Call(context.Context, rpc.NodeID, rpc.Class, rpc.Method, []byte) ([]byte, error) {
+	return nil, rpc.ErrUnreachable
+}
+
+func TestAnAlertAboutAnOutagePagesWithoutALog(t *testing.T) {
+	statuses := make(chan string, 10)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var message struct{ Status string }
+		_ = json.NewDecoder(r.Body).Decode(&message)
+		statuses <- message.Status
+	}))
+	defer hook.Close()
+	node := cutOff{&catalog.Pager{Created: 1, Config: amconfig.Document{
+		Config: `{route: {receiver: a, group_wait: 0s, group_interval: 1s}, receivers: [{name: a, webhook_configs: [{url: "` + hook.URL + `"}]}]}`,
+	}.Encode()}}
+	plenty := func() int64 { return 1 << 30 }
+	s := New(Config{
+		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}), Sandbox: receiver.NewSandbox(1, nil),
+		Scheduler: scheduler.New(clock.System(), scheduler.Idle(4), plenty), Memory: budget.New(clock.System(), plenty(), plenty).Notifications,
+		ExternalURL: func(string) string { return "" }, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+	})
+	go s.Run(t.Context())
+
+	put := func(lasts time.Duration) {
+		alert := &pagerstate.Alert{Labels: model.FromStrings("alertname", "Delayed"), StartsAt: 1, EndsAt: s.Now() + lasts.Milliseconds()}
+		require.NoError(t, s.PutDespiteOutage(t.Context(), "t", alert))
+	}
+	put(time.Hour)
+	require.Equal(t, "firing", <-statuses)
+	put(time.Hour)
+	put(-time.Second)
+	require.Equal(t, "resolved", <-statuses)
+}
