@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/alertmanager/config"
@@ -184,10 +185,12 @@ var quotation = regexp.MustCompile("[a-z]+://[^\\s\"]+|`[^`]*`")
 
 // Hide returns the start of an error's text, without secrets or URLs.
 func (s Secrets) Hide(text string) string {
-	const maxBytes = 500
-	for _, value := range s {
-		quoted := fmt.Sprintf("%q", value)
-		text = strings.NewReplacer(value, "\x00", quoted[1:len(quoted)-1], "\x00").Replace(text)
+	const maxBytes, maxSearchedBytes = 500, 16 << 10
+	text = text[:min(len(text), maxSearchedBytes)]
+	for i := 0; i < len(s) && text != ""; i++ {
+		quoted := strconv.Quote(s[i])
+		// A short mark stands in until the end, so that the placeholder is not searched itself.
+		text = strings.ReplaceAll(strings.ReplaceAll(text, s[i], "\x00"), quoted[1:len(quoted)-1], "\x00")
 	}
 	text = strings.ReplaceAll(quotation.ReplaceAllString(text, "\x00"), "\x00", placeholder)
 	return strings.ToValidUTF8(text[:min(len(text), maxBytes)], "")

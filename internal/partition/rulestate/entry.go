@@ -63,7 +63,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		m := op.Deliver
 		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved}
 	case *rulestatepb.Op_Discard:
-		return Discard{Tenant: op.Discard.Tenant, Pages: op.Discard.Pages}
+		return Discard{Tenant: op.Discard.Tenant, Pages: op.Discard.Pages, Settled: op.Discard.Settled}
 	}
 	d.err = fmt.Errorf("a rule operation of an unknown kind was %w", codec.ErrVersion)
 	return nil
@@ -104,7 +104,7 @@ func (d Deliver) toProto() *rulestatepb.Op {
 }
 
 func (d Discard) toProto() *rulestatepb.Op {
-	return &rulestatepb.Op{Op: &rulestatepb.Op_Discard{Discard: &rulestatepb.Discard{Tenant: d.Tenant, Pages: d.Pages}}}
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Discard{Discard: &rulestatepb.Discard{Tenant: d.Tenant, Pages: d.Pages, Settled: d.Settled}}}
 }
 
 func (c Change) toProto() *rulestatepb.Change {

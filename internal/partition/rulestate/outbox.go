@@ -18,6 +18,8 @@ type Page struct {
 	// EndsAt is 0 while the alert fires, and later than StartsAt afterwards.
 	EndsAt     int64
 	Deliveries []Delivery
+	// Settled marks a resolved page that is kept only to repeat its resolution. No further destination is to be told of it.
+	Settled bool
 }
 
 // A Delivery says that a destination has taken a page as firing.
@@ -129,13 +131,16 @@ func (d Deliver) apply(s *State) bool {
 	return true
 }
 
-// Discard forgets pages. One that still fires is kept.
+// Discard forgets some pages, and marks others as settled. One that still fires is left as it is.
 type Discard struct {
-	Tenant string
-	Pages  []uint64
+	Tenant         string
+	Pages, Settled []uint64
 }
 
 func (d Discard) apply(s *State) bool {
+	for _, id := range d.Settled {
+		s.outbox.edit(d.Tenant, id, func(p *Page) { p.Settled = p.EndsAt != 0 })
+	}
 	pages := s.outbox.pages[d.Tenant]
 	for _, id := range d.Pages {
 		if p := pages[id]; p != nil && p.EndsAt != 0 {

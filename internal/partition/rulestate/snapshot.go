@@ -105,7 +105,7 @@ func (d *decoder) rule(m *rulestatepb.Rule) Rule {
 func (p *Page) toProto(tenant string) *rulestatepb.Page {
 	return &rulestatepb.Page{
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
-		Group: p.Rule.Group, Rule: uint64(p.Rule.Key),
+		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
 			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved}
 		}),
@@ -115,7 +115,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 func (d *decoder) page(m *rulestatepb.Page) *Page {
 	return &Page{
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
-		Rule:       RuleID{m.Group, RuleKey(m.Rule)},
+		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled,
 		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery { return Delivery{To: m.To, At: m.At, Resolved: m.Resolved} }),
 	}
 }

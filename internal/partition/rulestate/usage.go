@@ -51,7 +51,7 @@ func (s *State) Usage(tenant string) Usage {
 	}
 	for _, p := range s.outbox.pages[tenant] {
 		if p.EndsAt != 0 {
-			size := p.resolvedBytes()
+			size := p.Bytes()
 			u.Total += size
 			u.Resolved[string(p.Labels.Get(model.AlertNameLabel))] += size
 		}
@@ -59,7 +59,8 @@ func (s *State) Usage(tenant string) Usage {
 	return u
 }
 
-func (p *Page) resolvedBytes() int { return pageOverhead + len(p.Labels) + len(p.Annotations) }
+// Bytes estimates the memory of a resolved page.
+func (p *Page) Bytes() int { return pageOverhead + len(p.Labels) + len(p.Annotations) }
 
 // AddUsage adds each tenant's Usage.Total to a map, in time proportional to the size of the state.
 func (s *State) AddUsage(byTenant map[string]int) {
@@ -74,7 +75,7 @@ func (s *State) AddUsage(byTenant map[string]int) {
 	for tenant, pages := range s.outbox.pages {
 		for _, p := range pages {
 			if p.EndsAt != 0 {
-				byTenant[tenant] += p.resolvedBytes()
+				byTenant[tenant] += p.Bytes()
 			}
 		}
 	}

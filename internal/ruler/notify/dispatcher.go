@@ -138,8 +138,8 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 		if state, ok := idle(route{tenant: tenant}); ok {
-			if ids, lost := d.Client.discardable(pages, destinations, now, stillRepeated); len(ids) > 0 {
-				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, ids, lost) })
+			if op, lost := d.Client.discardable(pages, destinations, now, stillRepeated); len(op.Pages)+len(op.Settled) > 0 {
+				d.start(ctx, route{tenant: tenant}, state, false, func() error { return d.discard(ctx, tenant, op, lost) })
 			}
 		}
 	}
@@ -262,9 +262,10 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 // do harm, as it would by making Alertmanager resolve an alert or by shortening a hold.
 func (d *Dispatcher) latestTime() int64 { return max(d.Clock.Now().UnixMilli(), d.Now()) }
 
-func (d *Dispatcher) discard(ctx context.Context, tenant string, ids []uint64, lost int) error {
+func (d *Dispatcher) discard(ctx context.Context, tenant string, op rulestate.Discard, lost int) error {
 	if lost > 0 {
 		d.Logger.Error("giving up resolved alerts that no Alertmanager has taken: the outbox is full", "tenant", tenant, "alerts", lost)
 	}
-	return d.Log.Commit(ctx, rulestate.Discard{Tenant: tenant, Pages: ids})
+	op.Tenant = tenant
+	return d.Log.Commit(ctx, op)
 }

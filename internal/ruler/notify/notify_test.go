@@ -87,19 +87,19 @@ func TestTheOutboxIsBounded(t *testing.T) {
 		{ID: 5},
 	}
 	noneInFlight := func(*rulestate.Page) bool { return false }
-	ids, _ := c.discardable(pages, both, 1000, noneInFlight)
-	require.Equal(t, []uint64{1}, ids)
-	ids, _ = c.discardable(pages, both, 2*otherDestinationsTimeout.Milliseconds(), noneInFlight)
-	require.Equal(t, []uint64{2, 1}, ids, "only a page that b never heard of, and a did, may be given up")
-	ids, _ = c.discardable(pages, nil, 1000, noneInFlight)
-	require.Equal(t, []uint64{4, 3, 2, 1}, ids)
+	op, _ := c.discardable(pages, both, 1000, noneInFlight)
+	require.Equal(t, []uint64{1}, op.Pages)
+	op, _ = c.discardable(pages, both, 2*otherDestinationsTimeout.Milliseconds(), noneInFlight)
+	require.Equal(t, []uint64{2, 1}, op.Pages, "only a page that b never heard of, and a did, may be given up")
+	op, _ = c.discardable(pages, nil, 1000, noneInFlight)
+	require.Equal(t, []uint64{4, 3, 2, 1}, op.Pages)
 
 	pages = pages[3:]
 	for i := range uint64(maxResolved) {
 		pages = append(pages, &rulestate.Page{ID: 6 + i, EndsAt: 2})
 	}
-	ids, lost := c.discardable(pages, both, 1000, noneInFlight)
-	require.Equal(t, []uint64{4}, ids)
+	op, lost := c.discardable(pages, both, 1000, noneInFlight)
+	require.Equal(t, []uint64{4}, op.Pages)
 	require.Equal(t, 1, lost)
 }
 

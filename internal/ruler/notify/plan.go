@@ -70,7 +70,7 @@ func (h *holdTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
 		}
-		if delivery.Resolved || unfinished[string(page.Labels)] {
+		if delivery.Resolved || page.Settled || unfinished[string(page.Labels)] {
 			continue
 		}
 		if page.EndsAt != 0 {
@@ -103,8 +103,8 @@ func holdOf(page *rulestate.Page) time.Duration {
 	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, maxHold)
 }
 
-// discardable returns the pages that can be discarded, and how many of them no destination has heard of.
-func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now int64, stillRepeated func(*rulestate.Page) bool) (ids []uint64, lost int) {
+// discardable returns the pages that can be discarded or settled, and how many of them no destination has heard of.
+func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now int64, stillRepeated func(*rulestate.Page) bool) (d rulestate.Discard, lost int) {
 	waiting := 0
 	for _, page := range slices.Backward(pages) {
 		if page.EndsAt == 0 {
@@ -121,20 +121,23 @@ func (c *Client) discardable(pages []*rulestate.Page, destinations []string, now
 				untold++
 			}
 		}
-		done := finished == len(destinations) || (old && finished+untold == len(destinations))
+		done := page.Settled || finished == len(destinations) || (old && finished+untold == len(destinations))
 		if done && !stillRepeated(page) {
-			ids = append(ids, page.ID)
+			d.Pages = append(d.Pages, page.ID)
 			continue
+		}
+		if done && !page.Settled {
+			d.Settled = append(d.Settled, page.ID)
 		}
 		waiting++
 		if waiting > maxResolved {
-			ids = append(ids, page.ID)
-			if len(page.Deliveries) == 0 {
+			d.Pages = append(d.Pages, page.ID)
+			if len(page.Deliveries) == 0 && !done {
 				lost++
 			}
 		}
 	}
-	return ids, lost
+	return d, lost
 }
 
 // Waiting counts the pages of a rule state that have a destination, and of which none has heard.
@@ -144,7 +147,7 @@ func (c *Client) Waiting(state *rulestate.State) (n int) {
 			continue
 		}
 		for _, page := range state.Pages(tenant) {
-			if len(page.Deliveries) == 0 {
+			if len(page.Deliveries) == 0 && !page.Settled {
 				n++
 			}
 		}

@@ -15,9 +15,9 @@ const (
 	// betweenRepeats lets the repeats that come due at about the same time share a request.
 	betweenRepeats = 15 * time.Second
 	// repeatResolvedFor is how long a resolution is repeated, as in Prometheus. A page takes up its tenant's room until
-	// then, so only the latest maxRepeatedResolved of a tenant in a partition are.
-	repeatResolvedFor   = 15 * time.Minute
-	maxRepeatedResolved = 1000
+	// then, so only those of the latest maxRepeatedBytes of its pages in a partition are.
+	repeatResolvedFor = 15 * time.Minute
+	maxRepeatedBytes  = 128 << 10
 )
 
 // A repeatTimer knows which pages this leader has sent to a destination within repeatEvery.
@@ -57,16 +57,18 @@ func (t *repeatTimer) dueRepeats(p plan, stillRepeated func(*rulestate.Page) boo
 func (d *Dispatcher) stillRepeated(pages []*rulestate.Page, now int64, mono time.Duration) func(*rulestate.Page) bool {
 	recent := map[uint64]bool{}
 	seen := map[string]bool{}
+	room := maxRepeatedBytes
 	for _, page := range slices.Backward(pages) {
-		if len(recent) == maxRepeatedResolved {
-			break
-		}
 		// An end in the future comes from a wrong date. Alertmanager might take such an alert for a firing one.
 		age := now - page.EndsAt
 		if page.EndsAt == 0 || age < 0 || age >= repeatResolvedFor.Milliseconds() || seen[string(page.Labels)] {
 			continue
 		}
 		seen[string(page.Labels)] = true
+		room -= page.Bytes()
+		if room < 0 {
+			break
+		}
 		if d.isInactive(page) {
 			recent[page.ID] = true
 		}

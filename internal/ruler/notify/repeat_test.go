@@ -25,6 +25,14 @@ type recorder struct {
 	firing, resolved []time.Duration
 }
 
+// destinations gains one more when the alert has resolved, which must not be paged for it.
+func (r *recorder) destinations() []string {
+	if time.Since(r.began) > 5*time.Minute {
+		return []string{"http://a", "http://new"}
+	}
+	return []string{"http://a"}
+}
+
 func (r *recorder) Commit(_ context.Context, ops ...rulestate.Op) error {
 	r.state.Apply(rulestate.Entry(ops...))
 	return nil
@@ -50,7 +58,7 @@ func TestAlertsAreRepeatedAMinuteApartAndResolutionsForAQuarterOfAnHour(t *testi
 		r := &recorder{state: rulestate.New(), began: time.Now()}
 		now := func() int64 { return time.Now().UnixMilli() }
 		d := NewDispatcher(DispatcherConfig{
-			Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a"} }, Transport: r}),
+			Client: NewClient(Config{TenantURLs: func(string) []string { return r.destinations() }, Transport: r}),
 			State:  r.state, Log: r, Clock: clock.System(), Now: now, Expr: func(rulestate.RuleID) string { return "" },
 		})
 		go d.Run(t.Context())

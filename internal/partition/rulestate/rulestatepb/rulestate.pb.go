@@ -1013,6 +1013,7 @@ type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Pages         []uint64               `protobuf:"varint,2,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	Settled       []uint64               `protobuf:"varint,3,rep,packed,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *Discard) GetTenant() string {
 func (x *Discard) GetPages() []uint64 {
 	if x != nil {
 		return x.Pages
+	}
+	return nil
+}
+
+func (x *Discard) GetSettled() []uint64 {
+	if x != nil {
+		return x.Settled
 	}
 	return nil
 }
@@ -1343,6 +1351,7 @@ type Page struct {
 	// The group and the key of the rule that opened it.
 	Group         uint64 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`
 	Rule          uint64 `protobuf:"fixed64,9,opt,name=rule,proto3" json:"rule,omitempty"`
+	Settled       bool   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1447,13 @@ func (x *Page) GetRule() uint64 {
 		return x.Rule
 	}
 	return 0
+}
+
+func (x *Page) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
 }
 
 type Delivery struct {
@@ -1578,10 +1594,11 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06firing\x18\x04 \x03(\x04R\x06firing\x12\x1a\n" +
-	"\bresolved\x18\x05 \x03(\x04R\bresolved\"7\n" +
+	"\bresolved\x18\x05 \x03(\x04R\bresolved\"Q\n" +
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05pages\x18\x02 \x03(\x04R\x05pages\"\xa9\x01\n" +
+	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"\xa9\x01\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
@@ -1605,7 +1622,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06alerts\x18\x05 \x03(\v2\x19.tidemark.rulestate.AlertR\x06alerts\x124\n" +
 	"\x05early\x18\x06 \x03(\v2\x1e.tidemark.rulestate.TransitionR\x05early\x12\x18\n" +
 	"\aoutputs\x18\a \x03(\fR\aoutputs\x12)\n" +
-	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\x86\x02\n" +
+	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xa0\x02\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -1617,7 +1634,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"deliveries\x18\a \x03(\v2\x1c.tidemark.rulestate.DeliveryR\n" +
 	"deliveries\x12\x14\n" +
 	"\x05group\x18\b \x01(\x04R\x05group\x12\x12\n" +
-	"\x04rule\x18\t \x01(\x06R\x04rule\"F\n" +
+	"\x04rule\x18\t \x01(\x06R\x04rule\x12\x18\n" +
+	"\asettled\x18\n" +
+	" \x01(\bR\asettled\"F\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
