@@ -1,19 +1,17 @@
-import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { Link, go, here, numberParam, page, params } from "../address";
-import { count, seconds } from "../format";
+import { seconds } from "../format";
 import { gridOf, stepFor } from "../graph/result";
 import { TimeControls } from "../graph/time";
 import { useAction, useLive } from "../live";
-import { Check, Input, Refused, Select } from "../forms";
+import { Refused } from "../forms";
 import { Await, Empty, Notice } from "../parts";
-import type { View } from "./data";
-import { PanelForm, SettingsForm, repeatOptions } from "./forms";
-import { newPanel, type Dashboard, type Panel, type Row } from "./model";
+import { SettingsForm } from "./forms";
+import type { Dashboard, Row } from "./model";
 import { Pickers, ShortOptions } from "./pickers";
+import { RowOf, editorOf } from "./rows";
 import { remove, save, unsaved, type Versioned } from "./store";
-import { Tile } from "./tile";
-import { inText, maxRepeats, repeated, resolve, type Resolved } from "./variables";
+import { resolve, type Resolved } from "./variables";
 
 interface Props {
   loaded: Versioned;
@@ -100,14 +98,27 @@ interface EditingProps {
   setDraft: (draft?: Dashboard) => void;
 }
 
+/** Asks before the tab is closed, or a link to another page is followed, while there are changes to lose. */
+function useLeavingGuard(changed: boolean) {
+  useEffect(() => {
+    if (!changed) return;
+    const ended = new AbortController();
+    const ask = (e: MouseEvent) => {
+      const leaving = (e.target as Element).closest(".top a, h1 a");
+      if (!leaving || confirm("Discard your changes?")) return;
+      e.preventDefault();
+      e.stopPropagation();
+    };
+    addEventListener("click", ask, { capture: true, signal: ended.signal });
+    addEventListener("beforeunload", (e) => e.preventDefault(), { signal: ended.signal });
+    return () => ended.abort();
+  }, [changed]);
+}
+
 function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
   const [settingsOpen, setSettingsOpen] = useState(false);
   const { run, busy, failure } = useAction();
-  useEffect(() => {
-    const warn = (e: Event) => draft !== saved.dashboard && e.preventDefault();
-    addEventListener("beforeunload", warn);
-    return () => removeEventListener("beforeunload", warn);
-  }, [draft]);
+  useLeavingGuard(draft !== saved.dashboard);
   const leave = (id: string) => {
     setDraft(undefined);
     go(id ? here({ id, new: "", add: "", view: "" }) : page("/dashboards"), "replaceState");
@@ -149,130 +160,5 @@ function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
       )}
       {settingsOpen && <SettingsForm dashboard={draft} set={setDraft} close={() => setSettingsOpen(false)} />}
     </>
-  );
-}
-
-/** Changes one item of a list. */
-interface ItemEditor<T> {
-  set: (item: T) => void;
-  remove: () => void;
-  move: (by: number) => void;
-}
-
-const editorOf = <T,>(list: T[], i: number, set: (list: T[]) => void): ItemEditor<T> => ({
-  set: (item) => set(list.with(i, item)),
-  remove: () => set(list.toSpliced(i, 1)),
-  move: (by) => set(list.toSpliced(i, 1).toSpliced(Math.max(0, i + by), 0, list[i])),
-});
-
-const Arrange = ({ what, edit }: { what: string; edit: Omit<ItemEditor<never>, "set"> }) =>
-  Object.entries({ "‹": () => edit.move(-1), "›": () => edit.move(1), "×": edit.remove }).map(([sign, act], i) => {
-    const label = [`Move this ${what} earlier`, `Move this ${what} later`, `Remove this ${what}`][i];
-    return (
-      <button class="quiet-button" title={label} aria-label={label} onClick={act}>
-        {sign}
-      </button>
-    );
-  });
-
-const Omitted = ({ omitted }: { omitted: number }) =>
-  omitted > 0 && (
-    <div class="whole">
-      <Notice tone="warn" title={`Repeated for only the first ${maxRepeats} values`}>
-        There are {count(omitted)} more. Pick fewer.
-      </Notice>
-    </div>
-  );
-
-interface RowProps {
-  row: Row;
-  scope: Resolved[];
-  view: View;
-  edit?: ItemEditor<Row>;
-}
-
-function RowOf({ row, scope, view, edit }: RowProps) {
-  const { scopes, omitted } = repeated(scope, row.repeat);
-  if (edit) return <EditedRow {...{ row, view, edit }} scope={scopes[0]} />;
-  return (
-    <>
-      {scopes.map((scope) => (
-        <Section title={inText(row.title ?? "", scope)} collapsed={row.collapsed}>
-          {row.panels?.map((panel) => {
-            const { scopes, omitted } = repeated(scope, panel.repeat);
-            return [...scopes.map((scope) => <Tile {...{ panel, scope, view }} />), <Omitted omitted={omitted} />];
-          })}
-        </Section>
-      ))}
-      <Omitted omitted={omitted} />
-    </>
-  );
-}
-
-function Section({ title, collapsed, children }: { title: string; collapsed?: boolean; children: ComponentChildren }) {
-  const [open, setOpen] = useState(!collapsed || !title);
-  return (
-    <div class="section">
-      {title && (
-        <button class="heading" aria-expanded={open} onClick={() => setOpen(!open)}>
-          {title}
-        </button>
-      )}
-      {open && <div class="tiles">{children}</div>}
-    </div>
-  );
-}
-
-/** While a dashboard is edited, what is repeated appears once. */
-function EditedRow({ row, scope, view, edit }: Required<RowProps>) {
-  const [opened, setOpened] = useState(-1);
-  const { panels = [] } = row;
-  const setPanels = (panels: Panel[]) => edit.set({ ...row, panels });
-  const add = () => {
-    setPanels([...panels, newPanel()]);
-    setOpened(panels.length);
-  };
-  const once = (panel: Panel) => repeated(scope, panel.repeat).scopes[0];
-  return (
-    <div class="section">
-      <div class="row controls">
-        <Input label="Row" value={row.title} set={(title) => edit.set({ ...row, title })} />
-        {scope.length > 0 && (
-          <Select
-            label="Repeat for"
-            value={row.repeat}
-            options={repeatOptions(scope)}
-            set={(repeat) => edit.set({ ...row, repeat })}
-          />
-        )}
-        <Check label="Closed at first" on={row.collapsed} set={(collapsed) => edit.set({ ...row, collapsed })} />
-        <span class="spacer" />
-        <button class="add-panel" onClick={add}>
-          Add a panel
-        </button>
-        <Arrange what="row" edit={edit} />
-      </div>
-      <div class="tiles">
-        {panels.map((panel, i) => (
-          <Tile {...{ panel, view }} scope={once(panel)}>
-            <div class="tools">
-              <button class="quiet-button open" onClick={() => setOpened(i)}>
-                Edit
-              </button>
-              <Arrange what="panel" edit={editorOf(panels, i, setPanels)} />
-            </div>
-          </Tile>
-        ))}
-      </div>
-      {panels[opened] && (
-        <PanelForm
-          panel={panels[opened]}
-          scope={once(panels[opened])}
-          view={view}
-          set={editorOf(panels, opened, setPanels).set}
-          close={() => setOpened(-1)}
-        />
-      )}
-    </div>
   );
 }

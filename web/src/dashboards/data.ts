@@ -77,6 +77,7 @@ export function dataOf(panel: Panel, results: Result[], scope: Resolved[]): Data
     complete: results.every((r) => r.answer.tidemark.complete),
     watermark: Math.min(...results.map((r) => r.answer.tidemark.watermark)),
     cut: results.some((r) => r.cut),
-    remarks: [...new Set(results.flatMap((r) => remarksOf(r.answer)))],
+    // PromQL's hints are for whoever writes a query, who sees them in Explore.
+    remarks: [...new Set(results.flatMap((r) => remarksOf(r.answer)))].filter((r) => !r.startsWith("PromQL info")),
   };
 }

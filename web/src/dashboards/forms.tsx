@@ -34,29 +34,6 @@ export function PanelForm({ panel, scope, view, set, close }: PanelProps) {
       <div class="tiles">
         <Tile panel={{ ...panel, width: columns, height: 7 }} scope={scope} view={view} />
       </div>
-      {queries.map((query, i) => (
-        <div class="row controls">
-          <div class="field wide">
-            <span class="muted small">Query {i + 1}</span>
-            <Editor field template query={query.expr} run={(expr) => expr !== query.expr && changeQuery(i, { expr })} />
-          </div>
-          <Input
-            label="Legend"
-            placeholder="{{instance}}"
-            value={query.legend}
-            set={(legend) => changeQuery(i, { legend })}
-          />
-          {!isOverTime(panel) && (
-            <Check label="Instant" on={query.instant} set={(instant) => changeQuery(i, { instant })} />
-          )}
-          <button class="quiet-button" aria-label="Remove this query" onClick={() => set(withoutQuery(panel, i))}>
-            ×
-          </button>
-        </div>
-      ))}
-      <button class="add" onClick={() => change({ queries: [...queries, { expr: "" }] })}>
-        Add a query
-      </button>
       <div class="fields">
         <Input label="Title" value={panel.title} set={(title) => change({ title })} />
         <Select
@@ -89,6 +66,29 @@ export function PanelForm({ panel, scope, view, set, close }: PanelProps) {
           ))}
         </datalist>
       </div>
+      {queries.map((query, i) => (
+        <div class="row controls">
+          <div class="field wide">
+            <span class="muted small">Query {i + 1}</span>
+            <Editor field template query={query.expr} run={(expr) => expr !== query.expr && changeQuery(i, { expr })} />
+          </div>
+          <Input
+            label="Legend"
+            placeholder="{{instance}}"
+            value={query.legend}
+            set={(legend) => changeQuery(i, { legend })}
+          />
+          {!isOverTime(panel) && (
+            <Check label="Instant" on={query.instant} set={(instant) => changeQuery(i, { instant })} />
+          )}
+          <button class="quiet-button" aria-label="Remove this query" onClick={() => set(withoutQuery(panel, i))}>
+            ×
+          </button>
+        </div>
+      ))}
+      <button class="add" onClick={() => change({ queries: [...queries, { expr: "" }] })}>
+        Add a query
+      </button>
       <AsJSON summary="The panel's JSON, with its overrides" value={panel} set={set} />
     </Dialog>
   );

@@ -72,6 +72,12 @@ function isolated(u: uPlot, series: number) {
   return values.flatMap((v, i) => (v !== null && values[i - 1] == null && values[i + 1] == null ? [i] : []));
 }
 
+function widthOf({ stacked, values }: Line, lines: number) {
+  // A stacked line that is all zeros would be drawn on top of the one beneath it, and seem to have that one's value.
+  if (stacked) return values.some(Boolean) ? 1 : 0;
+  return lines > 100 ? 1 : 1.5;
+}
+
 const powersOfTwo = Array.from({ length: 70 }, (_, i) => 2 ** (i - 6));
 
 export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: Props) {
@@ -81,7 +87,10 @@ export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: 
   const only = names.indexOf(picked);
   const times = useMemo(() => timesOf(grid), [grid]);
   const drawn = useMemo(
-    () => lines.map((l, i) => ({ ...l, colour: colourOf(l, i) })).filter((_, i) => only < 0 || only === i),
+    () =>
+      lines
+        .map((l, i) => ({ ...l, colour: colourOf(l, i), width: widthOf(l, lines.length) }))
+        .filter((_, i) => only < 0 || only === i),
     [lines, only],
   );
   const shares = look.shares && only < 0;
@@ -102,10 +111,10 @@ export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: 
       bands: bands(drawn),
       series: [
         {},
-        ...drawn.map(({ colour, stacked, filled, dashed }) => ({
+        ...drawn.map(({ colour, width, stacked, filled, dashed }) => ({
           stroke: colour,
           points: { show: false, filter: isolated, size: 4, fill: colour },
-          width: stacked || drawn.length > 100 ? 1 : 1.5,
+          width,
           dash: complete ? (dashed ? [14, 6] : []) : [5, 4],
           fill: stacked || filled ? `color-mix(in srgb, ${colour} ${stacked ? 35 : 10}%, transparent)` : undefined,
         })),
@@ -113,7 +122,8 @@ export function Graph({ lines, grid, trust: { complete, watermark }, ...look }: 
     };
   };
   const shape = useMemo(
-    () => JSON.stringify([complete, look, drawn.map((l) => [l.colour, l.stacked, l.filled, l.dashed, l.below])]),
+    () =>
+      JSON.stringify([complete, look, drawn.map((l) => [l.colour, l.width, l.stacked, l.filled, l.dashed, l.below])]),
     [complete, drawn, JSON.stringify(look)],
   );
 

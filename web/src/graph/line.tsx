@@ -30,10 +30,13 @@ const palette = [
   "#e0655a",
 ];
 
-/** A colour that a dashboard asks for was picked for one theme, so it keeps its hue and gets a middling lightness. */
+/**
+ * A colour that a dashboard asks for was picked for one theme, so it keeps its hue and gets a middling lightness.
+ * Two shades of one hue then differ in their chroma instead.
+ */
 export const colourOf = ({ colour }: Line, index: number) =>
   colour && CSS.supports("color", colour)
-    ? `oklch(from ${colour} clamp(0.55, l, 0.74) min(c, 0.17) h / 1)`
+    ? `oklch(from ${colour} calc(0.42 + l * 0.38) clamp(0, c * 3 - 0.2, 0.17) h / 1)`
     : palette[index % palette.length];
 
 export const LineName = ({ line }: { line: Pick<Line, "name" | "labels"> }) =>

@@ -95,6 +95,7 @@ export const units: Record<string, Format> = {
   wps: counted("writes/s"),
   iops: counted("io/s"),
   pps: counted("p/s"),
+  cps: counted("/s"),
   eps: counted("events/s"),
   hertz: si("Hz"),
   watt: si("W"),
