@@ -25,6 +25,9 @@ import (
 //go:embed rules.yaml
 var rules string
 
+//go:embed dashboard.json
+var dashboard string
+
 const (
 	// shownTenant is the largest of the simulated ones.
 	shownTenant = "team-0000"
@@ -81,7 +84,10 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	if err := loadRules(ctx, cluster.Nodes[0].URL); err != nil {
+	if err := load(ctx, http.MethodPost, cluster.Nodes[0].URL+"/prometheus/config/v1/rules/demo", rules); err != nil {
+		return err
+	}
+	if err := load(ctx, http.MethodPut, cluster.Nodes[0].URL+"/api/v1/dashboards/fleet", dashboard); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "Tidemark is running at %s/?tenant=%s&query=%s\n\n", cluster.Nodes[0].URL, shownTenant, url.QueryEscape(shownQuery))
@@ -103,8 +109,9 @@ func run(ctx context.Context, cfg localcluster.Config, out io.Writer) (err error
 	return senders.ExecuteContext(ctx)
 }
 
-func loadRules(ctx context.Context, base string) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, base+"/prometheus/config/v1/rules/demo", strings.NewReader(rules))
+// load gives the shown tenant a rule group or a dashboard.
+func load(ctx context.Context, method, address, body string) error {
+	req, err := http.NewRequestWithContext(ctx, method, address, strings.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -115,7 +122,7 @@ func loadRules(ctx context.Context, base string) error {
 	}
 	defer resp.Body.Close()
 	if why, _ := io.ReadAll(resp.Body); resp.StatusCode/100 != 2 {
-		return fmt.Errorf("loading the rules: %s", why)
+		return fmt.Errorf("%s %s: %s", method, address, why)
 	}
 	return nil
 }

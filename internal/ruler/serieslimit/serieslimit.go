@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -102,7 +103,7 @@ func (a *Announcer) annotations(t *tenant.Tenant, c watermark.Cause) model.Label
 			c.Sender, t.ID, c.NewSeries),
 		"sender", c.Sender,
 		"series", c.NewSeries.String(),
-		"cause", c.Detail,
+		"cause", rpc.Anonymize(c.Detail),
 		"remedy", Remedy(t, c),
 		"link", link.Site{URL: a.cfg.Link, Tenant: t.ID}.Alerts(),
 	)

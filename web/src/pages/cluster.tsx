@@ -155,8 +155,8 @@ function ClusterMap({ nodes, partitions, tenant }: { nodes: Node[]; partitions: 
           </aside>
         </div>
       </Panel>
-      <Nodes nodes={nodes} point={setLeader} />
       <HeldTenants />
+      <Nodes nodes={nodes} point={setLeader} />
     </>
   );
 }
