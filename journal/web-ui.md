@@ -21,7 +21,7 @@ any string as markup. CodeMirror wants to add a `<style>` element, which would h
 
 - An incomplete graph said "data after 04:35:04 may still be on its way", which suggests that the earlier data is right. With a partition missing it may not be, and now it says so.
 - With two nodes of three dead, the tenant page said "0 points": usage counts only partitions that have a leader. It now says "at least". The node that survived was called "starting".
-- In that outage nine causes hold the watermark, and a box for each would have pushed the rules off the screen. They share one, which lists four.
+- In that outage nine causes hold the watermark, and a box for each would have pushed the rules off the screen. They share one, which lists each kind once.
 - Counting a metric's label values one label after another took many seconds during a stall, because each call waits for the missing partition.
 
 **The tests can fail.** We broke the UI four ways: labels as HTML, no dotted names, no banner, and an image from another host. Each failed a test in `test/e2e`, and the browser's policy blocked the first and the last by itself.
@@ -29,7 +29,20 @@ any string as markup. CodeMirror wants to add a `<style>` element, which would h
 **A wrong test.** It expected a group to wait for the watermark once a partition stalls, and failed in one run of three. If the watermark has just passed a window, the group starts that window and waits for a whole
 answer instead; twelve stalls made at about the same phase of the interval all ended so. The test now accepts either, or a wait for the group's own write, and demands that the page name the stalled partition.
 
-**Cost.** One script of 549 kB, or 181 kB through gzip, and three fonts. Node.js is needed only to build them; without it the program still compiles, and its page says how to get the UI.
+**Statistics end at the watermark.** Over the whole graph, a sender that is only late would be every legend's minimum. The rule editor stops there too, as the ruler does.
 
-**Not done.** Only Chromium has been tried. A graph shows one query and at most 100 series, and says when there are more. Native histograms appear in the table but are not drawn. The rates on the tenant page
-are differences between the page's own readings, so they have no history. The pages only read: nothing can be changed from them.
+**When a rule would have fired** is one range query and a loop in the browser that applies `for` and `keep_firing_for`. A route that ran the real ruler over a day would be exact about labels that merge series,
+but it would be a new way for a tenant to use a node, with limits of its own to get right. The range query has them already.
+
+**A tenant's own terms.** Causes named nodes by id and address, which a tenant can do nothing with. Rewording them where they are made was not enough: a cause quotes the refusal, which quotes a call's error, which quotes the socket,
+and the operator needs all of that. So the text stays whole, and `rpc.Anonymize` takes the nodes out where it leaves for a tenant. Each cause also got a summary of a few words, and a partition that has stopped says how many of its nodes are down.
+The `calls` in a query's `stats` still name nodes, since they are asked for to debug the cluster.
+
+**Every held tenant.** Asking each node for the tenants that it sees held would miss a partition with no replica left. So one node reads all watermarks, as the ruler does, and explains only one page of them.
+With 30,006 tenants, all held, a page of 50 took 0.18, 0.10 and 0.13 s on a busy machine. That was three nodes, where every watermark is local; on 30 most are fetched, which has not been measured.
+
+**Cost.** One script of 611 kB, or 207 kB through gzip, and three fonts. Before dashboards and the editors it was 549 and 181. The YAML library, another 30 kB through gzip, is loaded only by the rule editor.
+Node.js is needed only to build them; without it the program still compiles, and its page says how to get the UI. [Dashboards](dashboards.md) have a page of their own.
+
+**Not done.** Only Chromium has been tried. Explore gives each query a graph of its own, and draws no exemplars. The rates on the tenant page are differences between the page's own readings, so they have no history.
+Rule groups and receivers have no version to compare, so their editors fetch again just before they save; two saves within that moment can still lose one.
