@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"net/http"
 	"strings"
@@ -79,4 +81,12 @@ func TestDashboardsAreBoundedBackedUpAndDeletedWithTheirTenant(t *testing.T) {
 		shell{node: n}.run(t, "restore "+place, 0)
 		require.Equal(t, text, call("GET", n.URL+dashboardPath, "").body)
 	}
+
+	noise := make([]byte, 700<<10)
+	rand.Read(noise)
+	large := fmt.Sprintf(`{"title": "Noise", "noise": %q}`, base64.StdEncoding.EncodeToString(noise))
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, call("PUT", n.URL+dashboardPath, large).body, "fewer if they are large")
+	})
+	require.Equal(t, http.StatusOK, call("PUT", n.URL+dashboardPath, text, "X-Scope-OrgID", "neighbour").status)
 }

@@ -217,3 +217,44 @@ func TestTheRuleEditorShowsWhenARuleWouldHaveFired(t *testing.T) {
 	b.click(".save")
 	b.sees(".rule", "Deeper")
 }
+
+func TestReceiversAndSilencesAreSetUpInTheBrowser(t *testing.T) {
+	t.Parallel()
+	p := newPast()
+	p.add(constant(1), "depth", "queue", hostile)
+	b := p.browse(t)
+	call("PUT", b.node+"/admin/tenants/default", `{"lateness_seconds": 1}`)
+
+	b.open("/receivers")
+	b.fill(".config", "alertmanager_config: 'route: {receiver: nobody}'")
+	b.click(".save")
+	b.sees(".notice.bad", "nobody")
+	b.fill(".config", "alertmanager_config: '{route: {receiver: team, group_wait: 0s}, "+
+		`receivers: [{name: team, webhook_configs: [{url: "http://127.0.0.1:1/secret-path"}]}]}'`)
+	b.click(".save")
+	b.sees(".receiver", "team")
+	b.sees(".config", "")
+	require.NotContains(t, eval[string](b, `document.querySelector(".config").value`), "secret-path")
+	putRules(t, b.node, "{name: queues, interval: 1s, rules: [{alert: Deep, expr: depth > 0}]}")
+
+	silenced := func() bool {
+		_, alerts := call("GET", b.node+"/alertmanager/api/v2/alerts", "")
+		return strings.Contains(alerts, "suppressed")
+	}
+	b.open("/alerts")
+	b.click(".alert a")
+	b.sees(".affected", "It matches 1 firing alert")
+	b.fill("[name=Reason]", "Draining")
+	b.fill(`[name="Your name"]`, "Ada")
+	b.click(".save")
+	b.sees(".silence", "Draining · Ada · ends in")
+	await(t, "the silence to cover the alert", silenced)
+	b.click(".expire")
+	b.sees(".silence", "expired")
+	require.False(t, silenced())
+
+	b.do(chromedp.Navigate(b.node + `/alertmanager/tenants/default/#/silences/new?filter={alertname=~"D.*"}`))
+	b.sees(".affected", "It matches 1 firing alert")
+	b.open("/receivers")
+	b.sees(".receiver", "failing since")
+}

@@ -133,4 +133,8 @@ function SignIn({ denial }: { denial: Failure }) {
 }
 
 if (location.pathname === "/graph") history.replaceState(null, "", fromPrometheus());
+// Alertmanager's templates link to a new silence like this.
+const [, silence] = location.hash.split("#/silences/new?");
+if (silence)
+  history.replaceState(null, "", page("/silences", { matchers: new URLSearchParams(silence).getAll("filter") }));
 render(<App />, document.body);

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
@@ -30,6 +31,8 @@ const (
 	// These bound a tenant's requests at one node. The burst lets a script load a folder of dashboards.
 	requestsPerSecond = 10
 	requestBurst      = 100
+	// bytesPerRequest makes a large save count as several requests, so that the rate also bounds what enters the log.
+	bytesPerRequest = 16 << 10
 	// maxLimiters is how many tenants' rates are remembered.
 	maxLimiters = 1024
 )
@@ -69,8 +72,7 @@ func (a api) admit(serve handler) handler {
 				return
 			}
 		}
-		if !a.limiter(tenant).Allow() {
-			rest.Fail(w, http.StatusServiceUnavailable, "send at most %d requests a second about dashboards", requestsPerSecond)
+		if !a.allow(w, tenant, 1) {
 			return
 		}
 		holder := budget.Holder{Tenant: tenant}
@@ -83,12 +85,18 @@ func (a api) admit(serve handler) handler {
 	}
 }
 
-func (a api) limiter(tenant string) *rate.Limiter {
-	fresh := rate.NewLimiter(requestsPerSecond, requestBurst)
-	if known, ok, _ := a.limiters.PeekOrAdd(tenant, fresh); ok {
-		return known
+// allow counts so many requests against a tenant's rate, or answers that they are too many.
+func (a api) allow(w http.ResponseWriter, tenant string, requests int) bool {
+	limiter := rate.NewLimiter(requestsPerSecond, requestBurst)
+	if known, ok, _ := a.limiters.PeekOrAdd(tenant, limiter); ok {
+		limiter = known
 	}
-	return fresh
+	// The rate goes by the monotonic clock, since the wall clock may jump.
+	if limiter.AllowN(time.Unix(0, 0).Add(a.Clock.Mono()), requests) {
+		return true
+	}
+	rest.Fail(w, http.StatusServiceUnavailable, "send at most %d requests a second about dashboards, and fewer if they are large", requestsPerSecond)
+	return false
 }
 
 // A Summary is one item of the list of dashboards, and the answer to a PUT.
@@ -166,6 +174,9 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	d, err := dashboard.New(r.PathValue("id"), text, a.Clock.Now())
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	if !a.allow(w, tenant, len(d.Document)/bytesPerRequest) {
 		return
 	}
 	if err := a.Dashboards.Save(r.Context(), tenant, d, ifMatch(r)); err != nil {
