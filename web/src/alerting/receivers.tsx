@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { call, request, unlessMissing } from "../api";
-import { clock } from "../format";
+import { clock, sentence } from "../format";
 import { useAction, useLive } from "../live";
 import { Refused } from "../forms";
 import { Await, Notice, Panel, Status } from "../parts";
@@ -63,7 +63,7 @@ function Health({ name, integrations = [] }: Receiver) {
           <p class={i.failingSince ? "bad toned" : "muted"}>
             {i.name}:{" "}
             {i.failingSince
-              ? `failing since ${at(i.failingSince)}, with ${i.lastNotifyAttemptError}`
+              ? `failing since ${at(i.failingSince)}. ${sentence(i.lastNotifyAttemptError ?? "")}`
               : i.lastNotified
                 ? `last sent at ${at(i.lastNotified)}`
                 : "nothing sent lately"}

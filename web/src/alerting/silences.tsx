@@ -81,9 +81,7 @@ function SilenceRow({ silence, expire }: { silence: Silence; expire: () => void 
       <Status tone={tones[state]}>{state}</Status>
       <div>
         <code>{matchers}</code>
-        <p class="muted">
-          {silence.comment} · {silence.createdBy} · {when[state]}
-        </p>
+        <p class="muted">{[silence.comment, silence.createdBy, when[state]].filter(Boolean).join(" · ")}</p>
       </div>
       <div>
         {state === "expired" ? (

@@ -44,8 +44,8 @@ export function PanelForm({ panel, scope, view, set, close }: PanelProps) {
         />
         <Input label="Unit" list="units" value={panel.unit} set={(unit) => change({ unit: unit || undefined })} />
         <Input label="Decimals" value={panel.decimals} set={(text) => change({ decimals: numberOf(text) })} />
-        <Input label="Least" value={panel.min} set={(text) => change({ min: numberOf(text) })} />
-        <Input label="Most" value={panel.max} set={(text) => change({ max: numberOf(text) })} />
+        <Input label="Minimum" value={panel.min} set={(text) => change({ min: numberOf(text) })} />
+        <Input label="Maximum" value={panel.max} set={(text) => change({ max: numberOf(text) })} />
         <Input
           label={`Width, of ${columns}`}
           value={panel.width}
