@@ -435,3 +435,10 @@ The first runs of `verify --delete` failed: a node that was cut off showed delet
 That cannot be kept together with two other promises: that a marked answer has what the surviving replicas have, and that a deletion does not wait for a dead node.
 **So the promise was narrowed, and the check with it.** An answer may show deleted points only if it is incomplete, its warning says that points may be out of date, and it was not asked for with `partial_response=false`.
 The warning had said only that points may be missing. The check of complete answers is unchanged.
+
+## Causes that no longer name a node
+
+A tenant is no longer shown the ids and addresses of nodes, and two tests had expected them. Only the expected text changed. Neither has had a second reader.
+
+- `TestAWriteToANodeWithoutTheIntakeRoleHoldsItsTenant` looked for the node's URL in the tenant's `held_by`. It now looks for the cause there, and for the same URL at `/admin/tenants/{id}/watermark`.
+- In the ruler's scenario `cut-off`, the delayed alert's cause says "this node" where it gave the node's id.
