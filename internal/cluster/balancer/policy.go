@@ -21,11 +21,14 @@ import (
 const (
 	// loadTimeConstant smooths each partition's load, so that a short burst of series moves no replicas.
 	loadTimeConstant = 30 * time.Minute
-	// A tenant is resharded once it has had more than maxSeriesPerPartition for reshardAfter. One that has n times as
-	// many waits only an nth of that time, so a very large tenant soon spreads over the cluster. At the default
-	// max_series the wait is 48 minutes, which is longer than the series of a burst stay active after it.
-	maxSeriesPerPartition = 100_000
-	reshardAfter          = 2 * time.Hour
+	// A tenant is resharded once it has had too many series in each partition for reshardAfter. One that has n times
+	// too many waits only an nth of that time. At the default max_series the wait is at least 48 minutes, which is longer
+	// than the series of a burst stay active after it.
+	reshardAfter = 2 * time.Hour
+	// Too many is over smallPartition, and over one part in partsOfNode of what a node holds for the other tenants.
+	// Resharding makes every series again while its senders wait, so it is left until moving replicas can no
+	// longer even out the nodes.
+	smallPartition, partsOfNode = 100_000, 16
 )
 
 // InitialCluster chooses a new cluster's ID and hash seed, and places its Raft groups on its first members.
@@ -202,21 +205,23 @@ func (j *policy) updateLoad(v view, elapsed time.Duration) {
 }
 
 // reshardings raises the shard size of the tenants that have stayed large. It doubles the size until each partition
-// has at most half of maxSeriesPerPartition.
+// has at most half of what is too many.
 func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
 	large := map[string]time.Duration{}
+	total, nodes := v.totalSeries(), v.storageNodes()
 	for _, t := range tenants {
 		usage, _ := v.groups.Usage(t)
 		series := usage.Series
 		shardSize := t.Settings.Partitions
-		if series <= maxSeriesPerPartition*shardSize || shardSize == v.cluster.Partitions {
+		most := max(smallPartition, (total-series)*min(v.cluster.Replicas, nodes)/max(nodes, 1)/partsOfNode)
+		if series <= most*shardSize || shardSize == v.cluster.Partitions {
 			continue
 		}
-		large[t.ID] = j.large[t.ID] + time.Duration(float64(elapsed)*float64(series)/float64(maxSeriesPerPartition*shardSize))
+		large[t.ID] = j.large[t.ID] + time.Duration(float64(elapsed)*float64(series)/float64(most*shardSize))
 		if large[t.ID] < reshardAfter {
 			continue
 		}
-		for 2*series > maxSeriesPerPartition*shardSize {
+		for 2*series > most*shardSize {
 			shardSize *= 2
 		}
 		overrides := tenant.Overrides{"partitions": json.RawMessage(strconv.Itoa(min(shardSize, v.cluster.Partitions)))}
@@ -224,6 +229,24 @@ func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Dura
 	}
 	j.large = large
 	return changes
+}
+
+func (v view) totalSeries() (total int) {
+	for _, g := range v.groups {
+		for _, u := range g.Usage {
+			total += u.Series
+		}
+	}
+	return total
+}
+
+func (v view) storageNodes() (nodes int) {
+	for _, m := range v.members {
+		if m.State == catalog.Active && m.Has(catalog.Storage) {
+			nodes++
+		}
+	}
+	return nodes
 }
 
 // storageChanges records which of some tenants have reached max_stored_bytes, and which are below it again. A partition

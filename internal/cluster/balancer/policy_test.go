@@ -104,3 +104,17 @@ func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
 	require.Empty(t, observe(8_000_000, 2*time.Minute))
 	require.Len(t, observe(8_000_000, time.Minute), 1, "forty times too large, so it waits three minutes")
 }
+
+func TestATenantIsNotReshardedWhileItsPartitionsAreASmallPartOfANode(t *testing.T) {
+	v, j := healthy(t, 3), newPolicy(time.Minute)
+	settings := tenant.Defaults()
+	settings.Partitions = 2
+	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
+	beside := func(others int) []catalog.Change {
+		usage := map[string]statuspoll.Usage{"a": {Series: 2_000_000}, "b": {Series: others}}
+		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: usage}}
+		return j.reshardings(v, tenants, 24*time.Hour)
+	}
+	require.Empty(t, beside(20_000_000))
+	require.JSONEq(t, "8", string(beside(10_000_000)[0].Configure.Overrides["partitions"]))
+}
