@@ -143,20 +143,6 @@ func addCounts(state, other []float64, steps int) {
 	}
 }
 
-// mergeSums merges states that have a column of counts and then the terms of some exact sums for each step.
-func mergeSums(state, other []float64, steps, sums int) []float64 {
-	addCounts(state, other, steps)
-	stride := sums * steps
-	for terms := range slices.Chunk(other[steps:], stride) {
-		for i, v := range terms {
-			if v != 0 {
-				state = addExactly(state, steps+i, stride, v)
-			}
-		}
-	}
-	return state
-}
-
 // sumReducer keeps a count, and then the terms of the exact sum.
 type sumReducer struct{ mean bool }
 
@@ -204,12 +190,40 @@ func addToTwoTerms(state, row []float64, i int) int {
 func isHuge(v float64) bool { return math.Abs(v) >= huge && !math.IsInf(v, 0) }
 
 func (sumReducer) merge(state, other []float64, steps int) []float64 {
-	return mergeSums(state, other, steps, 1)
+	addCounts(state, other, steps)
+	for terms := range slices.Chunk(other[steps:], steps) {
+		for i := mergeIntoTwoTerms(state, terms, 0); i < steps; i = mergeIntoTwoTerms(state, terms, i+1) {
+			state = addExactly(state, steps+i, steps, terms[i])
+		}
+	}
+	return state
+}
+
+// mergeIntoTwoTerms is addToTwoTerms for terms of another sum, which are not counted and are never absent.
+func mergeIntoTwoTerms(state, terms []float64, i int) int {
+	steps := len(terms)
+	firsts := state[steps:][:steps]
+	seconds := state[2*steps:][:steps]
+	for ; uint(i) < uint(steps); i++ {
+		first, lost := twoSum(firsts[i], terms[i])
+		second := seconds[i] + lost
+		if second-lost != seconds[i] || second-seconds[i] != lost {
+			return i
+		}
+		firsts[i] = first
+		seconds[i] = second
+	}
+	return i
 }
 
 func (s sumReducer) finish(state []float64, steps int) {
 	var buffer [maxColumns]float64
+	twoTerms := len(state) == 3*steps && !s.mean
 	for i, n := range state[:steps] {
+		if twoTerms && n > 0 {
+			state[i] = state[steps+i] + state[2*steps+i] // The processor rounds the sum of two floats as round would.
+			continue
+		}
 		sum, rest := round(appendTerms(buffer[:0], state, steps+i, steps))
 		switch {
 		case n == 0:
@@ -298,7 +312,15 @@ func (varianceReducer) add(state, row []float64) ([]float64, error) {
 }
 
 func (varianceReducer) merge(state, other []float64, steps int) []float64 {
-	return mergeSums(state, other, steps, 2)
+	addCounts(state, other, steps)
+	for terms := range slices.Chunk(other[steps:], 2*steps) {
+		for i, v := range terms {
+			if v != 0 {
+				state = addExactly(state, steps+i, 2*steps, v)
+			}
+		}
+	}
+	return state
 }
 
 func (s varianceReducer) finish(state []float64, steps int) {

@@ -203,16 +203,17 @@ func FuzzMerge(f *testing.F) {
 // BenchmarkSeries takes one series through a five-minute window and into a sum, at 241 steps.
 func BenchmarkSeries(b *testing.B) {
 	for _, name := range []string{kernel.Latest, "rate", "avg_over_time", "max_over_time", "stddev_over_time"} {
-		for _, jitter := range []int64{40, 2000} {
-			b.Run(fmt.Sprintf("func=%s/jitter=%d", name, jitter), func(b *testing.B) {
+		for _, c := range []struct{ jitter, perTarget int64 }{{40, 1}, {40, 4}, {2000, 1}} {
+			b.Run(fmt.Sprintf("func=%s/%+v", name, c), func(b *testing.B) {
 				random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
 				var times [256][]int64
 				var values [256][]float64
 				for i := range times {
-					times[i], values[i] = counter(random, jitter)
+					times[i], values[i] = counter(random, c.jitter)
 					for j := range times[i] {
 						times[i][j] += int64(i) * 58
 					}
+					copy(times[i], times[i-i%int(c.perTarget)])
 				}
 				window, table := evaluator(name), kernel.NewAggregator(kernel.Aggregation{Op: "sum"}, hour.Count)
 				for i := uint8(0); b.Loop(); i++ {
@@ -252,4 +253,29 @@ func FuzzMetrics(f *testing.F) {
 			metric.Get(model.MetricName)
 		}
 	})
+}
+
+// BenchmarkMerge does what a coordinator does for a sum of 400 groups that six nodes have parts of.
+func BenchmarkMerge(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 1))
+	sum := kernel.Aggregation{Op: "sum", Grouping: kernel.Grouping{Labels: []string{"service"}}}
+	var encoding []byte
+	for range 6 {
+		node := kernel.NewAggregator(sum, hour.Count)
+		row := make([]float64, hour.Count)
+		for i := range 1200 {
+			for step := range row {
+				row[step] = random.ExpFloat64() / 3
+			}
+			_ = node.Add(model.FromStrings("service", fmt.Sprint(i%400)), row)
+		}
+		encoding, _ = node.AppendTo(b.Context(), encoding)
+	}
+	for b.Loop() {
+		merged := kernel.NewAggregator(sum, hour.Count)
+		for r := codec.NewReader(encoding); r.Len() > 0; {
+			_ = merged.Merge(r)
+		}
+		_, _ = merged.Rows(b.Context())
+	}
 }
