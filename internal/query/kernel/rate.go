@@ -8,8 +8,14 @@ import (
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
 func (s *WindowEvaluator) extrapolate(row []float64) error {
+	t := s.t
 	v := s.v
+	width := s.window.Range
 	counter := s.window.Func != "delta"
+	per := 1.0
+	if s.window.Func == "rate" {
+		per = (time.Duration(width) * time.Millisecond).Seconds()
+	}
 	// Resets are found once for the series, not once for each window that has them.
 	resets := s.indexes[:0]
 	for i := max(1, s.rising); counter && i < len(v); i++ {
@@ -20,103 +26,44 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 	resets = append(resets, math.MaxInt32)
 	s.indexes = resets
 	if len(resets) > maxEffort/len(row) {
+		s.findBounds()
 		if err := s.spend(1); err != nil {
 			return err
 		}
 	}
 
-	all := s.bounds[:len(row)]
-	for i := 0; ; i++ {
-		i += stretchRises(row[i:], all[i:], v[:min(len(v), int(resets[0]))])
-		if i == len(row) {
-			return nil
-		}
-		b := all[i]
-		if b.hi-b.lo < 2 {
+	lo, hi := 0, 0
+	for i := 0; i < len(row); i++ {
+		end := s.grid.At(i) - s.window.Offset
+		was := hi
+		lo, hi = indexAfter(t, lo, end-width), indexAfter(t, hi, end)
+		if hi-lo < 2 {
 			row[i] = Absent()
 			continue
 		}
-		for resets[0] <= b.lo {
+		for int(resets[0]) <= lo {
 			resets = resets[1:]
 		}
-		first := v[b.lo]
-		rise := v[b.hi-1] - first
-		for r := 0; resets[r] < b.hi; r++ {
+		if stride := hi - was; hi <= int(resets[0]) && len(s.skipped) == 0 {
+			if n := s.extrapolateRegular(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
+				i = i + n - 1
+				lo += (n - 1) * stride
+				hi += (n - 1) * stride
+				continue
+			}
+		}
+		first := v[lo]
+		toZero := math.Inf(1)
+		rise := v[hi-1] - first
+		for r := 0; int(resets[r]) < hi; r++ {
 			rise += v[resets[r]-1]
 		}
 		if counter && first >= 0 && first < 2*rise {
-			b.factor = s.factorAt(i, first/rise)
+			toZero = first / rise
 		}
-		row[i] = rise * b.factor
+		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / per)
 	}
-}
-
-// stretchRises fills the row for as long as the windows are of the usual kind, and counts those steps. Such a window
-// has two points or more, all among the values before the next reset, and they are far from zero.
-func stretchRises(row []float64, all []bounds, v []float64) int {
-	all = all[:len(row)]
-	for i, b := range all {
-		first := uint(b.lo)
-		last := uint(b.hi - 1)
-		if first >= last || last >= uint(len(v)) {
-			return i
-		}
-		rise := v[last] - v[first]
-		if v[first] < 2*rise {
-			return i
-		}
-		row[i] = rise * b.factor
-	}
-	return len(row)
-}
-
-// findFactors gives each window that has two points or more its factor.
-//
-// Most windows have points near both their ends, so that none of the cases in extrapolationFactor applies. The
-// arithmetic that is left must stay as it is there: dividing the width by the span gives the same number on paper, but
-// not always the same last bit.
-func (s *WindowEvaluator) findFactors() {
-	t := s.t
-	all := s.bounds
-	width := s.window.Range
-	step := s.grid.Step
-	per := s.per()
-	plain := width <= maxShortMillis && len(s.skipped) == 0
-	end := s.grid.Start - s.window.Offset
-	for i := 0; i < len(all); i, end = i+1, end+step {
-		b := &all[i]
-		gaps := int64(b.hi - b.lo - 1)
-		if gaps < 1 {
-			continue
-		}
-		before := t[b.lo] - (end - width)
-		span := t[b.hi-1] - t[b.lo]
-		after := end - t[b.hi-1]
-		// An end is near if it is at most a sixteenth more than a gap away, which is safely less than the tenth that is allowed.
-		if plain && max(before, after)*gaps <= span+span>>4 {
-			seconds := shortSeconds(span)
-			b.factor = (seconds + shortSeconds(before) + shortSeconds(after)) / seconds / per
-		} else {
-			b.factor = s.factorAt(i, math.Inf(1))
-		}
-	}
-}
-
-// factorAt is the factor of any window that has two points or more.
-func (s *WindowEvaluator) factorAt(step int, toZero float64) float64 {
-	lo := int(s.bounds[step].lo)
-	hi := int(s.bounds[step].hi)
-	end := s.grid.At(step) - s.window.Offset
-	before := s.t[lo] - (end - s.window.Range)
-	return extrapolationFactor(before, s.t[hi-1]-s.t[lo], end-s.t[hi-1], s.rawPoints(lo, hi)-1, toZero) / s.per()
-}
-
-// per is what the stretched rise is divided by.
-func (s *WindowEvaluator) per() float64 {
-	if s.window.Func != "rate" {
-		return 1
-	}
-	return (time.Duration(s.window.Range) * time.Millisecond).Seconds()
+	return nil
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the
@@ -138,6 +85,42 @@ func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, 
 		after = gap / 2
 	}
 	return (span + before + after) / span
+}
+
+// extrapolateRegular fills the row for as long as the windows are of the usual kind, and counts
+// those steps. The first has the points from lo to last, and each next one is stride
+// points on. They end before the next reset, are far from zero, and have points near both ends,
+// so none of the cases in extrapolationFactor applies. The arithmetic that is left must stay as it is there:
+// dividing the width by the span gives the same number on paper, but not always the same last bit.
+func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
+	n := min(nextReset, len(s.t)-1) - last
+	if lo == 0 || n <= 0 || s.window.Range > maxShortMillis {
+		return 0
+	}
+	earlier := s.t[lo-1:][:n]
+	firstT := s.t[lo:][:n]
+	firstV := s.v[lo:][:n]
+	later := s.t[last+1:][:n]
+	lastT := s.t[last:][:n]
+	lastV := s.v[last:][:n]
+	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
+	// the tenth that extrapolationFactor allows. The span is then at least the width less two such distances.
+	width := s.window.Range
+	step := s.grid.Step
+	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))
+	for i, j := 0, 0; ; i, j = i+1, j+stride {
+		if i >= len(row) || uint(j) >= uint(n) {
+			return i
+		}
+		start := end - width
+		rise := lastV[j] - firstV[j]
+		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
+			return i
+		}
+		span := shortSeconds(lastT[j] - firstT[j])
+		row[i] = rise * ((span + shortSeconds(firstT[j]-start) + shortSeconds(end-lastT[j])) / span / per)
+		end += step
+	}
 }
 
 // maxShortMillis is about 50 days.

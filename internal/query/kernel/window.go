@@ -100,11 +100,8 @@ type WindowEvaluator struct {
 	v       []float64
 	skipped []int64 // empty, unless the points are downsampled
 	rising  int
+	bounds  []bounds // for each step, unless the window extrapolates
 	effort  int
-	// The series of one target are scraped together, and are read one after another. So what follows from the
-	// timestamps alone is kept, and is worked out again only for a series that has other timestamps.
-	bounds   []bounds // for each step
-	boundsOf []int64  // the timestamps, unless it is empty
 
 	indexes    []int32
 	prefixes   [][2]float64
@@ -113,11 +110,7 @@ type WindowEvaluator struct {
 }
 
 // bounds are the points of one step's window, as a slice's are.
-type bounds struct {
-	lo, hi int32
-	// factor, in a window that extrapolates, turns the rise of a series that is far from zero into the result.
-	factor float64
-}
+type bounds struct{ lo, hi int32 }
 
 // NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
 func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
@@ -147,7 +140,9 @@ func (s *WindowEvaluator) EvaluateDownsampled(t []int64, v []float64, skipped []
 	s.t = t
 	s.v = v
 	s.effort = len(row)
-	s.updateBounds()
+	if !s.window.extrapolates() {
+		s.findBounds()
+	}
 	err = s.loop(s, row)
 	return s.effort, err
 }
@@ -187,24 +182,6 @@ func withoutMarkers(t []int64, v []float64, n int) ([]int64, []float64) {
 	return t[:n], v[:n]
 }
 
-// updateBounds makes the bounds those of the current series.
-func (s *WindowEvaluator) updateBounds() {
-	// A copy of the timestamps is not worth its time for one step, nor its memory for very many points.
-	const maxKept = 8192
-	keep := s.grid.Count > 1 && len(s.t) > 0 && len(s.t) <= maxKept && len(s.skipped) == 0
-	if keep && slices.Equal(s.t, s.boundsOf) {
-		return
-	}
-	s.findBounds()
-	if s.window.extrapolates() {
-		s.findFactors()
-	}
-	s.boundsOf = s.boundsOf[:0]
-	if keep {
-		s.boundsOf = append(s.boundsOf, s.t...)
-	}
-}
-
 // findBounds finds the points of every window.
 func (s *WindowEvaluator) findBounds() {
 	t := s.t
@@ -219,8 +196,7 @@ func (s *WindowEvaluator) findBounds() {
 	step := s.grid.Step
 	for i := range all {
 		hi, lo = indexAfter(t, hi, end), indexAfter(t, lo, end-width)
-		all[i].lo = int32(lo)
-		all[i].hi = int32(hi)
+		all[i] = bounds{int32(lo), int32(hi)}
 		end += step
 	}
 }
