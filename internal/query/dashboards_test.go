@@ -231,3 +231,31 @@ func reportProcessorTime(b *testing.B) func() {
 	before := used()
 	return func() { b.ReportMetric(float64(used()-before)/float64(b.N), "cpu-ns/op") }
 }
+
+func TestVeryManyGroupsAreNotCalledFused(t *testing.T) {
+	t.Parallel()
+	cluster := querytest.New(t, querytest.Config{Nodes: 1, Partitions: 1})
+	cluster.AddTenant("t", func(*tenant.Settings) {})
+	var fleet []model.Series
+	for i := range 10_001 {
+		fleet = append(fleet, model.Series{Labels: model.FromStrings(model.MetricName, "up", "pod", fmt.Sprint(i)), Points: []model.Point{{T: epoch}}})
+	}
+	cluster.Write("t", fleet...)
+	for expr, want := range map[string]query.Path{"sum(up)": query.Fused, "max(sum by (pod) (up))": query.Gathered} {
+		_, path := question{expr: expr, start: time.UnixMilli(epoch)}.askCluster(t, cluster.Nodes[0], "t")
+		require.Equal(t, want, path, expr)
+	}
+}
+
+// BenchmarkAcrossResharding sums the rates of 21,000 series over an hour in the middle of which they moved.
+func BenchmarkAcrossResharding(b *testing.B) {
+	cluster := querytest.New(b, querytest.Config{Nodes: 3, Partitions: 32})
+	cluster.AddTenant("t", func(*tenant.Settings) {})
+	cluster.Reshard("t", tenant.Span{From: epoch + hour/2, ShardSize: 32})
+	cluster.Write("t", kubernetes(7000, 15_000)...)
+	for b.Loop() {
+		_, err := cluster.Nodes[0].Range(b.Context(), "t", `sum by (namespace) (rate(cpu_total[5m]))`,
+			time.UnixMilli(epoch), time.UnixMilli(epoch+hour), 15*time.Second, query.Options{NoCache: true})
+		require.NoError(b, err)
+	}
+}

@@ -54,7 +54,7 @@ func (r *read) setAnswer(ctx context.Context, s span, out plan.Output, a *Answer
 	}
 	a.Warnings = out.Annotations
 	a.Stats.Path = Fused
-	if out.Gathered {
+	if out.Gathered || r.split {
 		a.Stats.Path = Gathered
 	}
 	if s.step == 0 {

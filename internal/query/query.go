@@ -126,7 +126,7 @@ type Path string
 // The paths, fastest first.
 const (
 	Fused    Path = "fused"    // by the nodes that hold the series, so that the coordinator combined only groups
-	Gathered Path = "gathered" // without Prometheus's engine, but single series were combined on the coordinator
+	Gathered Path = "gathered" // without Prometheus's engine, but single series or very many groups were combined on the coordinator
 	Mixed    Path = "mixed"    // in part like those, and the rest by Prometheus's engine
 	Raw      Path = "raw"      // by Prometheus's engine, from all the points
 )

@@ -28,6 +28,8 @@ const (
 	// laterCatchUpTimeout once they have all been behind.
 	firstCatchUpTimeout = 20 * time.Millisecond
 	laterCatchUpTimeout = 200 * time.Millisecond
+	// A read that costs patientAbove or more spends a small part of that on waiting for nodes, so as to use them all.
+	patientAbove = 100 * time.Millisecond
 	// recheckAfter is when a slow read probes again to learn which nodes are alive, so that it has the answer
 	// ready if its calls fail.
 	recheckAfter = 150 * time.Millisecond
@@ -62,6 +64,7 @@ type read struct {
 	readIndexes *probe.Result
 	coverage    Coverage
 	fetched     bool
+	split bool // whether points were fetched for steps that span a resharding
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// changes is what the nodes have said of the time since changesSince, unless that is 0.
@@ -196,6 +199,7 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 			return nil, err
 		}
 		results[i] = append(results[i], joined)
+		r.split = true
 	}
 	byTask := make([][][]byte, len(tasks))
 	for i, place := range places {
@@ -281,7 +285,7 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 			}
 		}
 		timer, awaitRecheck := r.recheck(ctx, partitions)
-		result := fanout.Run(ctx, r.fanout, r.job(tasks, alive, timeout), partitions)
+		result := fanout.Run(ctx, r.fanout, r.job(ctx, tasks, alive, timeout), partitions)
 		unfired := timer.Stop()
 		replies = append(replies, result.Replies...)
 		partitions = result.Unserved
@@ -376,14 +380,19 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 
 // job describes the calls for package fanout. A partition without a majority has no read index, so it is read as
 // far as a surviving replica has it.
-func (r *read) job(tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
-	t := r.tenant
+func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
+	cost := r.costs.estimate(shapeOf(r.id, tasks), r.options.Background)
+	var replicas fanout.Replicas = alive
+	if cost >= patientAbove {
+		replicas = alive.Patient(ctx, min(cost/32, firstCatchUpTimeout))
+		timeout = min(max(timeout, cost/16), laterCatchUpTimeout)
+	}
 	readIndexes := r.readIndexes
 	missing := slices.Clone(r.coverage.Missing)
 	request := r.request(tasks)
 	request.CatchUpTimeout = timeout
 	return fanout.Job[*scan.Reply]{
-		Replicas: alive, Cost: r.costs.estimate(shapeOf(t.ID, tasks), r.options.Background), Background: r.options.Background,
+		Replicas: replicas, Cost: cost, Background: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))

@@ -41,7 +41,7 @@ type Output struct {
 	// Rows has no empty row.
 	Rows        []kernel.Row
 	Annotations annotations.Annotations
-	// Gathered says that single series, and not just groups of them, had to be sent to the coordinator and combined there.
+	// Gathered says that single series or very many groups had to be sent to the coordinator and combined there.
 	Gathered bool
 }
 

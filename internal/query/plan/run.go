@@ -19,6 +19,8 @@ const (
 	maxBroadcastBytes = 32 << 20
 	// rowBytesPerMillisecond is about how fast a core takes encoded rows through a pipeline.
 	rowBytesPerMillisecond = 512 << 10
+	// manyEntries are so many rows or groups that merging them on one core takes longer than the nodes took to make them.
+	manyEntries = 10_000
 	// bytesPerEncodedRow is the size of a kernel.EncodedRow, with the spare room of its slice.
 	bytesPerEncodedRow = 64
 )
@@ -35,12 +37,15 @@ func (c *chain) evaluate(e *evaluation) ([]kernel.Row, error) {
 		steps = 1
 	}
 	merger := kernel.NewAggregator(c.pipeline.Aggregation, steps)
+	entries := 0
 	err = eachEntry(results, func(r *codec.Reader) error {
+		entries++
 		return e.take(merger, func() error { return merger.Merge(r) })
 	})
 	if err != nil {
 		return nil, err
 	}
+	e.out.Gathered = e.out.Gathered || entries > manyEntries
 	rows, err := merger.Rows(e.ctx)
 	// The nodes' rows come in any order. Those of another source keep theirs, which may be a ranking.
 	if err == nil && c.givesSeries() {

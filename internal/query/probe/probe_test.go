@@ -148,3 +148,30 @@ func TestAWideProbeAsksMajoritiesFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeReadUsesEveryReplicaThatIsKeepingUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		behind    int64
+		delay     time.Duration
+		preferred int
+	}{
+		"a little slow and behind": {3, 5 * time.Millisecond, 3},
+		"far behind":               {500, 0, 2},
+		"stalled":                  {0, time.Minute, 2},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			p, replicas := start(t, 2, 3, 4)
+			for _, r := range replicas {
+				r.commit.Store(1000)
+			}
+			replicas[4].commit.Add(-c.behind)
+			replicas[4].delay.Store(int64(c.delay))
+			p.Suspect(3)
+			began := time.Now()
+			_, preferred := probe(t, p).Patient(t.Context(), 10*time.Millisecond).Candidates(nil, 0)
+			require.Equal(t, c.preferred, preferred, name)
+			require.Equal(t, min(c.delay, 10*time.Millisecond), time.Since(began), name)
+			time.Sleep(callTimeout)
+		})
+	}
+}

@@ -30,6 +30,7 @@ type Result struct {
 	suspects      map[rpc.NodeID]bool
 	decided       chan struct{} // closed once every partition has a majority
 	nearlyDecided chan struct{} // signalled when a probe of bare majorities lacks only stragglers
+	allHeard      chan struct{} // signalled when no node owes an answer
 
 	mu      sync.Mutex
 	tracker *quorum.Tracker
@@ -53,7 +54,7 @@ func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Resu
 	}
 	s := &Result{
 		replicas: p.cfg.Replicas, suspects: p.currentSuspects(), decided: make(chan struct{}), nearlyDecided: make(chan struct{}, 1),
-		tracker: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
+		allHeard: make(chan struct{}, 1), tracker: quorum.NewTracker(groups), pending: map[rpc.NodeID]bool{},
 	}
 	if len(groups) == 0 {
 		return s, nil
@@ -134,7 +135,7 @@ func (s *Result) keepBareMajorities(questions map[rpc.NodeID][]uint32) {
 func (s *Result) recordAnswer(node rpc.NodeID, groups []uint32, positions []quorum.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.pending, node)
+	s.hear(node)
 	s.answers = append(s.answers, answer{node, positions})
 	before := s.tracker.Done()
 	for _, g := range groups {
@@ -153,7 +154,14 @@ func (s *Result) recordAnswer(node rpc.NodeID, groups []uint32, positions []quor
 func (s *Result) recordFailure(node rpc.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.hear(node)
+}
+
+func (s *Result) hear(node rpc.NodeID) {
 	delete(s.pending, node)
+	if len(s.pending) == 0 && len(s.allHeard) == 0 {
+		s.allHeard <- struct{}{}
+	}
 }
 
 func find(positions []quorum.Position, group uint32) (int, bool) {

@@ -55,13 +55,15 @@ type part struct {
 	points []byte
 }
 
+func readPart(r *codec.Reader) part { return part{labels: r.Bytes(), points: r.Take(int(r.Uint32()))} }
+
 // Join returns the series of some batches, which it keeps, sorted by their labels.
 func Join(batches [][]byte) ([]storage.Series, error) {
 	var parts []part
 	for _, batch := range batches {
 		r := codec.NewReader(batch)
 		for r.Len() > 0 {
-			parts = append(parts, part{labels: r.Bytes(), points: r.Take(int(r.Uint32()))})
+			parts = append(parts, readPart(r))
 		}
 		if err := r.Err(); err != nil {
 			return nil, err

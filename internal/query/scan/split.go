@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
-	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -67,50 +65,39 @@ func (s *Server) EvaluateSplit(ctx context.Context, q Request, lease *budget.Lea
 }
 
 func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte) (pieces, error) {
-	joined, err := raw.Join(points)
-	if err != nil {
-		return nil, err
-	}
+	// A turn takes about so many bytes of points through a pipeline.
+	const bytesPerTurn = 128 << 10
 	run, err := pipeline.NewRun(ctx, t.Pipeline, x)
 	if err != nil {
 		return nil, err
 	}
 	run.Mask = t.Split.clearOthers
-	w, err := run.NewWorker()
+	turns := pieces(points).size() / bytesPerTurn
+	shares, err := raw.Divide(ctx, points, Workers(ctx, turns))
 	if err != nil {
 		return nil, err
 	}
-	var it chunkenc.Iterator
-	var samples shard.Samples
-	for _, whole := range joined {
-		it = whole.Iterator(it)
-		if err := cmp.Or(ctx.Err(), readFloats(it, &samples)); err != nil {
-			return nil, err
-		}
-		add := w.AddPoints
-		if whole.Labels().Get(model.TemporalityLabel) == model.Delta {
-			add = w.AddDeltas
-		}
-		if _, err := add(ctx, samples.T, samples.V, func() model.Labels { return model.FromPrometheus(whole.Labels()) }); err != nil {
+	workers := make([]*pipeline.Worker, len(shares))
+	for i, share := range shares {
+		workers[i], err = run.NewWorker()
+		if err := cmp.Or(err, x.Grow(int64(len(share))*raw.BytesPerPart)); err != nil {
 			return nil, err
 		}
 	}
-	return run.Finish(ctx, len(joined))
-}
-
-func readFloats(it chunkenc.Iterator, into *shard.Samples) error {
-	into.T = into.T[:0]
-	into.V = into.V[:0]
-	for {
-		switch it.Next() {
-		case chunkenc.ValNone:
-			return it.Err()
-		case chunkenc.ValFloat:
-			t, v := it.At()
-			into.T = append(into.T, t)
-			into.V = append(into.V, v)
-		default:
-			return kernel.ErrNeedsEngine
-		}
+	var series atomic.Int64
+	err = Parallel(ctx, len(shares), turns, func(ctx context.Context, i int) error {
+		return shares[i].Each(ctx, func(l model.Labels, t []int64, v []float64) error {
+			series.Add(1)
+			add := workers[i].AddPoints
+			if string(l.Get(model.TemporalityLabel)) == model.Delta {
+				add = workers[i].AddDeltas
+			}
+			_, err := add(ctx, t, v, func() model.Labels { return l })
+			return err
+		})
+	})
+	if err != nil {
+		return nil, err
 	}
+	return run.Finish(ctx, int(series.Load()))
 }

@@ -1,0 +1,92 @@
+package raw
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+// BytesPerPart is about the memory that Share.Each and Divide take for each part of a series.
+const BytesPerPart = 160
+
+// partsPerCheck lie between two looks at the context.
+const partsPerCheck = 64
+
+// A Share is some whole series, which are still in parts. It is for kernels, which unlike Prometheus's engine need no
+// order among the series, so that each share can be joined on a core of its own.
+type Share []hashedPart
+
+type hashedPart struct {
+	part
+	hash xxh3.Uint128 // of the labels
+}
+
+// Divide divides the series of some batches, which it keeps, into so many shares.
+func Divide(ctx context.Context, batches [][]byte, count int) ([]Share, error) {
+	shares := make([]Share, count)
+	for _, batch := range batches {
+		r := codec.NewReader(batch)
+		for i := 0; r.Len() > 0; i++ {
+			p := hashedPart{part: readPart(r)}
+			p.hash = xxh3.Hash128(p.labels)
+			share := &shares[p.hash.Lo%uint64(count)]
+			*share = append(*share, p)
+			if i%partsPerCheck == 0 && ctx.Err() != nil {
+				return nil, context.Cause(ctx)
+			}
+		}
+		if err := r.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return shares, nil
+}
+
+// Each shows every series to visit, which may change the points but not keep them. It returns kernel.ErrNeedsEngine
+// if it meets a native histogram.
+func (s Share) Each(ctx context.Context, visit func(l model.Labels, t []int64, v []float64) error) error {
+	// last has each series' last part, and previous the one before each part. Both count from 1.
+	last := make(map[xxh3.Uint128]int32, len(s))
+	previous := make([]int32, len(s))
+	for i, p := range s {
+		previous[i] = last[p.hash]
+		last[p.hash] = int32(i + 1)
+		if i%partsPerCheck == 0 && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+	}
+	var points chunk.Points
+	for _, n := range last {
+		labels := s[n-1].labels
+		points.Reset()
+		for ; n != 0; n = previous[n-1] {
+			if err := s[n-1].appendFloats(&points); err != nil {
+				return err
+			}
+		}
+		points.Normalize()
+		if err := cmp.Or(visit(labels, points.T, points.V), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p part) appendFloats(to *chunk.Points) error {
+	r := codec.NewReader(p.points)
+	var t int64
+	for range r.Count(9) {
+		t += int64(r.Uvarint())
+		to.AddFloat(t, r.Float())
+	}
+	if r.Count(2) > 0 {
+		return kernel.ErrNeedsEngine
+	}
+	return r.Finish()
+}
