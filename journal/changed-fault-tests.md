@@ -442,3 +442,11 @@ A tenant is no longer shown the ids and addresses of nodes, and two tests had ex
 
 - `TestAWriteToANodeWithoutTheIntakeRoleHoldsItsTenant` looked for the node's URL in the tenant's `held_by`. It now looks for the cause there, and for the same URL at `/admin/tenants/{id}/watermark`.
 - In the ruler's scenario `cut-off`, the delayed alert's cause says "this node" where it gave the node's id.
+
+## The path across a resharding, and the share of many tenants' queries
+
+`TestAReshardingThatThisNodeHasNotHeardOf` demanded the path `fused` for a window that spans a resharding. Single series travel to the coordinator there, so it is now called `gathered`, and the test demands that.
+It still shows that Prometheus's engine was not needed, and its checks of the answer are unchanged.
+
+`TestManyModestTenantsTogetherAreAFlood` allowed all large queries together less than one of eight saturated cores. [They now keep a sixth](dashboards-under-load.md#pacing), and it demands 1.23 to 1.43. **That is a looser bound**, by design.
+Neither change has had a second reader.

@@ -340,7 +340,7 @@ func TestAReshardingThatThisNodeHasNotHeardOf(t *testing.T) {
 		a := w.ask("sum(idelta(up[1m]))")
 		require.True(w, a.Complete)
 		require.EqualValues(w, 4*hosts, sumOf(a))
-		require.Equal(w, query.Fused, a.Stats.Path)
+		require.Equal(w, query.Gathered, a.Stats.Path)
 		require.EqualValues(w, 4*hosts, sumOf(w.ask("sum(idelta(up[1m] @ end()))")))
 
 		list, err := w.Nodes[0].Series(w.Context(), "t", everything, query.Options{})

@@ -99,6 +99,9 @@ func (q *Queue) isPaced(f *flow) bool {
 		return false
 	}
 	extra := spare(q.scheduler.Cores(), q.cfg.spareShare, q.pressure)
+	if !f.Background {
+		extra = max(extra, float64(q.scheduler.Cores())*q.cfg.leastShare)
+	}
 	f.rate = max(2*f.usual, f.class.minus(f.usage).recent/4) + extra
 	f.class.rate = 2*f.class.usual + classShares*extra
 	return true

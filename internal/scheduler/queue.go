@@ -57,6 +57,8 @@ type QueueConfig struct {
 	pacesAll bool
 	// spareShare is the share of a saturated node that a paced tenant gets.
 	spareShare float64
+	// leastShare is what its foreground work gets if that is more.
+	leastShare float64
 }
 
 // A Flow is the claims in a Queue that are counted together and served in order.

@@ -30,6 +30,9 @@ const (
 	// These are the shares of a saturated node that a flood gets. That of writes is smaller, because a write is flushed
 	// together with its neighbours' and cannot yield to them.
 	readShare, writeShare = 1.0 / 64, 1.0 / 192
+	// dashboardShare is about what a flood of large queries gets of a node that is half idle. Pressure that remains
+	// when a tenant is down to that has another cause, and holding its dashboards back further would help nobody.
+	dashboardShare = 1.0 / 24
 )
 
 // A Scheduler shares one node's processors. It is safe for concurrent use.
@@ -59,7 +62,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.large = s.NewQueue(QueueConfig{
 		window:   func(float64) int64 { return max(1, int64(m.Cores())-s.small.used.Load()) },
 		pacesAll: true,
-		paces:    s.hasSeveralReaders, spareShare: readShare,
+		paces:    s.hasSeveralReaders, spareShare: readShare, leastShare: dashboardShare,
 	})
 	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
 	s.writes = s.NewQueue(QueueConfig{Room: writeBytes, window: s.writeWindow, favoursUsual: true, paces: hasSettledWriters, spareShare: writeShare})

@@ -205,7 +205,23 @@ func TestManyModestTenantsTogetherAreAFlood(t *testing.T) {
 			go n.work(fmt.Sprint(i), false, 1<<30, done)
 		}
 		time.Sleep(time.Second)
-		require.Less(t, busy(done)[0], 1.0)
+		require.InDelta(t, 8.0/6, busy(done)[0], 0.1)
+	})
+}
+
+// A node that has just started knows nothing of what is usual, and while it is saturated it learns nothing of a tenant that it delays.
+func TestOrdinaryDashboardsRecoverFromABurstOnANodeThatOtherWorkSaturates(t *testing.T) {
+	withCores(t, 8, func(n node) {
+		n.pressure.Store(100)
+		n.NewJob("neighbour", false)
+		for range 50 {
+			go n.work("t", false, 110, &meter{})
+		}
+		for range 300 {
+			go n.work("t", false, 110, &meter{})
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(t, 110*step, n.work("t", false, 110, &meter{}))
 	})
 }
 
