@@ -64,7 +64,7 @@ type read struct {
 	readIndexes *probe.Result
 	coverage    Coverage
 	fetched     bool
-	split bool // whether points were fetched for steps that span a resharding
+	split       bool // whether points were fetched for steps that span a resharding
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// changes is what the nodes have said of the time since changesSince, unless that is 0.

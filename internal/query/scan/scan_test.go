@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
@@ -168,9 +169,20 @@ func must(body []byte, err error) []byte {
 	return body
 }
 
+// The node has four cores, so it would have no turn left if the failed queries kept theirs.
 func TestABugFailsItsQueryAndIsLogged(t *testing.T) {
-	n := newNode(t, 0)
-	err := n.OnCore(t.Context(), Request{Tenant: "t"}, 0, func(context.Context) error { panic("out of range") })
-	require.ErrorContains(t, err, "out of range")
-	require.Contains(t, n.log.String(), "TestABugFailsItsQueryAndIsLogged")
+	alone := func(context.Context) error { panic("out of range") }
+	inWorkers := func(ctx context.Context) error {
+		return Parallel(ctx, 4, 100, func(ctx context.Context, _ int) error { return alone(ctx) })
+	}
+	for _, bug := range []func(context.Context) error{alone, inWorkers} {
+		bubble.Test(t, func(t *testing.T) {
+			n := newNode(t, 0)
+			for range 20 {
+				require.ErrorContains(t, n.OnCore(t.Context(), Request{Tenant: "shop"}, 0, bug), "out of range")
+			}
+			require.Contains(t, n.log.String(), "tenant=shop")
+			require.Contains(t, n.log.String(), "TestABugFailsItsQueryAndIsLogged")
+		})
+	}
 }
