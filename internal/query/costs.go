@@ -65,3 +65,11 @@ func (c *costCache) record(shape uint64, cost time.Duration) {
 	}
 	c.slots[shape%uint64(len(c.slots))].Store(shape>>32<<32 | uint64(min(cost.Microseconds()+1, math.MaxUint32)))
 }
+
+// recordUnfinished takes a new shape for a large one if its read was given up after a long time. Otherwise a panel that
+// always times out would never be known, and so many would be let in at once that they all went on timing out.
+func (c *costCache) recordUnfinished(shape uint64, after time.Duration) {
+	if after > time.Second && c.get(shape) == 0 {
+		c.record(shape, patientAbove)
+	}
+}

@@ -214,6 +214,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	for partitions := range slices.Chunk(r.tenant.Layout.Partitions(), r.partitionsPerRead) {
 		more, err := r.gather(ctx, tasks, partitions)
 		if err != nil {
+			r.costs.recordUnfinished(shapeOf(r.id, tasks), r.stats.Fetch)
 			return nil, err
 		}
 		replies = append(replies, more...)

@@ -12,6 +12,7 @@ package fanout
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -103,6 +104,8 @@ type run[R any] struct {
 	partitions int
 	// queueingTime is how long a call may wait behind the job's other calls. That wait is no sign of a stall.
 	queueingTime time.Duration
+	// pace is the nanoseconds that a partition has been seen to take. It stays 0 while calls end within lateAfter.
+	pace atomic.Int64
 }
 
 func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Why) (calls []Call, unserved []model.Partition) {
@@ -129,16 +132,20 @@ func (r *run[R]) cover(ctx context.Context, calls []Call, unserved []model.Parti
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	began := r.cfg.Clock.Mono()
 	results := make(chan Result[R], len(calls))
 	for _, c := range calls {
-		go func() { results <- r.callWithFailover(ctx, c, tried, &group) }()
+		go func() {
+			result := r.callWithFailover(ctx, c, tried, &group)
+			r.noteEnd(&group, c, r.cfg.Clock.Mono()-began)
+			results <- result
+		}()
 	}
 	for range calls {
 		all.add(<-results)
 		if all.Err != nil {
 			break
 		}
-		group.ended.Add(1)
 	}
 	return all
 }
@@ -165,7 +172,6 @@ func (r *run[R]) callWithFailover(ctx context.Context, c Call, tried []rpc.NodeI
 // hedge was started and has not won, the returned function waits for its result.
 func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, f *siblings) (_ Result[R], hedge func() Result[R]) {
 	began := r.cfg.Clock.Mono()
-	cost := r.job.Cost * time.Duration(len(c.Partitions)) / time.Duration(r.partitions)
 	own := make(chan Result[R], 1)
 	go func() { own <- r.do(ctx, c) }()
 	var hedgeResult chan Result[R]
@@ -188,7 +194,7 @@ func (r *run[R]) callWithHedge(ctx context.Context, c Call, tried []rpc.NodeID, 
 				return Result[R]{Unserved: c.Partitions}, hedge
 			}
 			check.Reset(nextCheck(elapsed, r.job.Background) + r.queueingTime)
-			if why, budget, price := r.reasonToHedge(cost, f.lateness(elapsed-r.queueingTime), silence-r.queueingTime, r.job.Background); budget != nil && hedge == nil {
+			if why, budget, price := r.reasonToHedge(c, f, elapsed-r.queueingTime, silence-r.queueingTime); budget != nil && hedge == nil {
 				if calls, unserved := r.assign(c.Partitions, tried, why); len(unserved) == 0 && budget.take(price) {
 					hedgeResult = make(chan Result[R], 1)
 					go func() { hedgeResult <- r.cover(ctx, calls, nil, tried) }()

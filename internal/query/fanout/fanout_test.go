@@ -159,6 +159,34 @@ func TestOnlyAStragglerIsHedgedSoon(t *testing.T) {
 	}
 }
 
+// Two of six nodes have two partitions, and every node is busy enough to leave a probe unanswered now and then.
+func TestAJobFarLargerThanItsEstimateIsDoneOnce(t *testing.T) {
+	for _, stuck := range []rpc.NodeID{0, 3} {
+		bubble.Test(t, func(t *testing.T) {
+			began := time.Now()
+			busy := func(rpc.NodeID) time.Duration {
+				return max(0, time.Since(began)%(100*time.Millisecond)-70*time.Millisecond)
+			}
+			var read atomic.Int64
+			result := fanout.Run(t.Context(), newFanout(busy), job{
+				Replicas: ring(6), Cost: 50 * time.Millisecond,
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
+					if c.Node == stuck {
+						wait(ctx, time.Hour)
+					} else {
+						read.Add(int64(len(c.Partitions)))
+						wait(ctx, time.Duration(len(c.Partitions))*time.Second)
+					}
+					return c.Partitions, nil, nil
+				},
+			}, upTo(8))
+			require.ElementsMatch(t, upTo(8), slices.Concat(result.Replies...))
+			require.EqualValues(t, 8, read.Load())
+			require.Less(t, time.Since(began), 6*time.Second)
+		})
+	}
+}
+
 func TestHedgesAddATenthWhenEveryNodeIsSlow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const jobs = 3000

@@ -20,8 +20,6 @@ const (
 	perCall, fewCalls = 100 * time.Microsecond, 16
 	// backgroundFactor stretches the waits of a background job.
 	backgroundFactor = 10
-	// togetherFactor stretches the wait for a call whose siblings are just as late.
-	togetherFactor = 8
 )
 
 // Why says why a call was made.
@@ -49,27 +47,38 @@ type siblings struct {
 	ended atomic.Int64
 }
 
-// lateness returns how much of a call's elapsed time counts towards a hedge. While most of its siblings are
-// unanswered too, the job is slow and not the node, and a hedge would only add to the work.
-func (f *siblings) lateness(elapsed time.Duration) time.Duration {
-	if int(f.ended.Load()) < f.calls/2 {
-		return elapsed / togetherFactor
+// mostlyOut reports whether most of the calls are unanswered. The job is then slow and not any one node, and a hedge
+// would only add to the work.
+func (f *siblings) mostlyOut() bool { return int(f.ended.Load()) < f.calls/2 }
+
+// noteEnd learns from the quicker half of some siblings how long a partition takes. An estimate knows nothing of a
+// query that is new to this node, nor of how busy the cluster is.
+func (r *run[R]) noteEnd(f *siblings, c Call, took time.Duration) {
+	if int(f.ended.Add(1)) <= f.calls/2 {
+		r.pace.Store(max(r.pace.Load(), int64(took-lateAfter)/int64(len(c.Partitions))))
 	}
-	return elapsed
 }
 
-// reasonToHedge decides whether a call with the given expected cost is due a hedge. If so, it returns the budget
-// that must pay for the hedge, and its price. Otherwise the budget is nil.
-func (f *Fanout) reasonToHedge(cost, elapsed, silence time.Duration, background bool) (Why, *hedgeBudget, int) {
-	if background {
+// expected is how long a call may well take.
+func (r *run[R]) expected(c Call) time.Duration {
+	return max(r.job.Cost/time.Duration(r.partitions), time.Duration(r.pace.Load())) * time.Duration(len(c.Partitions))
+}
+
+// reasonToHedge decides whether a call is due a hedge. If so, it returns the budget that must pay for the hedge, and
+// its price. Otherwise the budget is nil.
+func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Duration) (Why, *hedgeBudget, int) {
+	if r.job.Background {
 		elapsed = elapsed / backgroundFactor
 		silence = silence / backgroundFactor
 	}
+	expected := r.expected(c)
+	// A hedge must do again whatever the node did before it fell silent.
+	worked := elapsed - silence - firstCheck
 	switch {
-	case silence > stalledAfter+cost/8:
-		return Stalled, &f.stalls, 1
-	case elapsed > lateAfter+2*cost:
-		return Late, &f.delays, 1 + weight(cost)
+	case silence > stalledAfter+max(expected/8, worked/2):
+		return Stalled, &r.stalls, 1
+	case elapsed > lateAfter+2*expected && !f.mostlyOut():
+		return Late, &r.delays, 1 + weight(expected)
 	}
 	return "", nil, 0
 }
