@@ -106,17 +106,21 @@ func (s *Store) match(ctx context.Context, sel Selection) (*finder, error) {
 	}
 	err = f.search.Match(ctx, f.view, sel.Partitions, sel.Matchers)
 	if err == nil && sel.Room != nil {
-		matched := 0
-		for i := range f.shards {
-			matched += len(f.search.Of(i))
-		}
-		err = sel.Room(matched)
+		err = sel.Room(f.matched())
 	}
 	if err != nil {
 		s.release(f)
 		return nil, err
 	}
 	return f, nil
+}
+
+// matched counts the series in memory that the index has found.
+func (f *finder) matched() (n int) {
+	for i := range f.shards {
+		n += len(f.search.Of(i))
+	}
+	return n
 }
 
 func (s *Store) release(f *finder) {

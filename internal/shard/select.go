@@ -51,8 +51,12 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.incarnations = f.incarnations[:0]
-	f.series = f.series[:0]
+	expected := f.matched()
+	if sel.MaxSeries > 0 {
+		expected = min(expected, sel.MaxSeries)
+	}
+	f.incarnations = slices.Grow(f.incarnations[:0], expected)
+	f.series = slices.Grow(f.series[:0], expected)
 	f.labels = f.labels[:0]
 	for i, p := range f.shards {
 		if len(f.search.Of(i)) == 0 && p.evictedMaxT.Load() < p.minT {
@@ -127,8 +131,39 @@ func (f *finder) collect(ctx context.Context, part int) error {
 	if !withinLimit() {
 		return ErrTooManySeries
 	}
-	slices.SortFunc(f.series[start:], func(a, b int32) int { return cmp.Compare(f.incarnations[a].key, f.incarnations[b].key) })
+	f.sortByKey(f.series[start:])
 	return nil
+}
+
+// sortByKey puts series in the order of the disk. Those of one metric are nearly always found in that order, so
+// once many series have been dealt out by the top of their keys, little is left to sort.
+func (f *selected) sortByKey(series []int32) {
+	const piles, topShift = 256, 56
+	byKey := func(a, b int32) int { return cmp.Compare(f.incarnations[a].key, f.incarnations[b].key) }
+	if slices.IsSortedFunc(series, byKey) {
+		return
+	}
+	if len(series) <= piles {
+		slices.SortFunc(series, byKey)
+		return
+	}
+	var next [piles + 1]int
+	for _, i := range series {
+		next[f.incarnations[i].key>>topShift+1]++
+	}
+	for pile := range piles {
+		next[pile+1] += next[pile]
+	}
+	for _, i := range slices.Clone(series) {
+		pile := f.incarnations[i].key >> topShift
+		series[next[pile]] = i
+		next[pile]++
+	}
+	start := 0
+	for _, end := range next[:piles] {
+		slices.SortFunc(series[start:end], byKey)
+		start = end
+	}
 }
 
 // link puts an incarnation among those of its series, by age, unless it is there already.

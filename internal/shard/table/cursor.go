@@ -16,6 +16,7 @@ type Cursor struct {
 	middle  page // of a two-level table's directory
 	leaf    page
 	lastKey []byte // in leaf
+	behind  []byte // no row before the cursor has a higher key
 	valid   bool
 	err     error
 }
@@ -61,14 +62,13 @@ func (c *Cursor) Seek(key []byte) bool {
 	if c.err != nil {
 		return false
 	}
-	if c.valid {
-		order := bytes.Compare(c.leaf.key, key)
-		if order == 0 && !c.leaf.repeat {
-			return true
-		}
-		if order < 0 && bytes.Compare(key, c.lastKey) <= 0 {
-			return c.setResult(c.leaf.seek(key))
-		}
+	ahead := c.valid && bytes.Compare(key, c.behind) > 0
+	if ahead && bytes.Compare(key, c.leaf.key) <= 0 {
+		return true
+	}
+	c.behind = append(c.behind[:0], key...)
+	if ahead && bytes.Compare(key, c.lastKey) <= 0 {
+		return c.setResult(c.leaf.seek(key))
 	}
 	c.top = c.table.root.search(key)
 	if c.top == len(c.table.root.entries) {
@@ -106,6 +106,7 @@ func (c *Cursor) Next() bool {
 	if !c.valid {
 		return false
 	}
+	c.behind = append(c.behind[:0], c.leaf.key...)
 	if len(c.leaf.rest) > 0 {
 		return c.setResult(c.leaf.next())
 	}
@@ -122,7 +123,6 @@ func (c *Cursor) Next() bool {
 		c.valid = false
 		return false
 	}
-	c.leaf.repeat = true // for all that is known, the last page ended on this key
 	return c.setResult(err)
 }
 

@@ -17,7 +17,6 @@ type page struct {
 	stored, plain []byte
 	rows, rest    []byte
 	key, value    []byte
-	repeat        bool // the row has the key of the row before it
 }
 
 // load goes to the start of a page, and reads it unless it is the one already held.
@@ -100,7 +99,6 @@ func (p *page) next() error {
 	if end == 0 || shared > len(p.key) {
 		return errBadRow
 	}
-	p.repeat = shared == len(p.key) && suffix == value
 	p.key = append(p.key[:shared], b[suffix:value]...)
 	p.value = b[value:end]
 	p.rest = b[end:]
@@ -126,7 +124,6 @@ func (p *page) seek(target []byte) error {
 				p.key = append(append(p.key[:0], target[:shared]...), own...)
 				p.value = b[value:end]
 				p.rest = b[end:]
-				p.repeat = false
 				return nil
 			}
 		}
