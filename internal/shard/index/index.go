@@ -52,15 +52,16 @@ type Index struct {
 
 // An version is an index's contents between two copies.
 type version struct {
-	users   atomic.Int32 // the Index while it is current, and each View
-	docs    []doc
-	owners  []uint32 // by Doc: its partition plus one, or zero once removed
-	forward []byte   // for each doc in turn, the numbers of its pairs as varints
-	pairs   []pair
-	text    []byte // the pairs, as they appear in model.Labels
-	byText  hashtab.Table
-	lists   arena.Arena
-	removed int
+	users    atomic.Int32 // the Index while it is current, and each View
+	docs     []doc
+	owners   []uint32 // by Doc: its partition plus one, or zero once removed
+	forward  []byte   // for each doc in turn, the numbers of its pairs as varints
+	pairs    []pair
+	openings []opening // by pair
+	text     []byte    // the pairs, as they appear in model.Labels
+	byText   hashtab.Table
+	lists    arena.Arena
+	removed  int
 }
 
 type doc struct {
@@ -76,6 +77,22 @@ type pair struct {
 	size, name  uint32
 	count, last uint32
 	list        arena.Buffer // ascending, as varint differences
+}
+
+// An opening sums up how a value begins, with a byte of hash for each of its first eight runs of four bytes. Dashboards
+// often ask for pod=~"checkout-.*" among hundreds of thousands of pods. The openings lie side by side, so they rule out
+// nearly all of those without the two cache misses that reading a value costs.
+type opening uint64
+
+// openingOf also returns a mask for the part that every longer value with this prefix shares.
+func openingOf(value []byte) (s, mask opening) {
+	for shift := 0; shift < 64 && len(value) >= 4; shift += 8 {
+		const odd = 0x9e3779b1
+		s |= opening(binary.LittleEndian.Uint32(value)*odd>>24) << shift
+		mask |= 0xff << shift
+		value = value[4:]
+	}
+	return s, mask
 }
 
 // New returns an empty Index. The seed keeps senders from choosing labels that collide.
@@ -135,6 +152,9 @@ func (ix *Index) intern(e *version, text []byte) (id uint32, isNew bool) {
 	}
 	id = uint32(len(e.pairs))
 	e.pairs = slab.Append(ix.pool, e.pairs, pair{text: uint64(len(e.text)), size: uint32(len(text))})
+	_, value, _, _ := model.Labels(text).Next()
+	first, _ := openingOf(value)
+	e.openings = slab.Append(ix.pool, e.openings, first)
 	e.text = slab.Append(ix.pool, e.text, text...)
 	e.byText.Insert(ix.pool, hash, id)
 	return id, true
@@ -247,6 +267,7 @@ func (e *version) release(pool *slab.Pool) {
 	slab.Free(pool, e.owners)
 	slab.Free(pool, e.forward)
 	slab.Free(pool, e.pairs)
+	slab.Free(pool, e.openings)
 	slab.Free(pool, e.text)
 	e.byText.Free(pool)
 	e.lists.Free(pool)
@@ -258,5 +279,5 @@ func (ix *Index) Bytes() int64 {
 	defer ix.mu.RUnlock()
 	e := ix.current
 	return slab.Bytes(e.docs) + slab.Bytes(e.owners) + slab.Bytes(e.forward) + slab.Bytes(e.pairs) +
-		slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes()
+		slab.Bytes(e.openings) + slab.Bytes(e.text) + e.byText.Bytes() + e.lists.Bytes()
 }

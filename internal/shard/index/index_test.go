@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -17,7 +18,7 @@ import (
 )
 
 func labelsOf(n int) model.Labels {
-	pairs := []string{"id", fmt.Sprint(n), "ten", fmt.Sprint(n % 10), "many", fmt.Sprint(n % 701), "all", "yes"}
+	pairs := []string{"id", fmt.Sprint(n), "ten", fmt.Sprint(n % 10), "many", fmt.Sprint(n % 701), "all", "yes", "pod", fmt.Sprintf("app-%d-%d", n%13*1111, n)}
 	if n%97 == 0 {
 		pairs = append(pairs, "rare", fmt.Sprint(n%2))
 	}
@@ -55,10 +56,10 @@ func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 	defer v.Close()
 
 	rng := rand.New(rand.NewPCG(1, 1))
-	names := []string{"id", "ten", "many", "all", "rare", "none"}
-	values := []string{"", "1", "7", "yes", "1|7|8000", "1|", ".*", ".+", "1.*", ".*99", "[0-3]"}
+	names := []string{"id", "ten", "many", "all", "rare", "none", "pod", "pod"}
+	values := []string{"", "1", "7", "yes", "1|7|8000", "1|", ".*", ".+", "1.*", ".*99", "[0-3]", "app-.*7", "app-1111-1.*", "(?i)APP-2222.*", "app-3333-3.?", "100.*", "1001.*"}
 	var s Search
-	for range 400 {
+	for range 800 {
 		var matchers []*labels.Matcher
 		for range rng.IntN(4) {
 			matchers = append(matchers, labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), names[rng.IntN(len(names))], values[rng.IntN(len(values))]))
@@ -117,4 +118,39 @@ func TestMatchStopsWhenItsCallerHasGone(t *testing.T) {
 	cancel()
 	err := new(Search).Match(ctx, v, []model.Partition{0}, []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, "id", ".*1")})
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// BenchmarkMatch has what one node holds of a tenant with 100,000 hosts.
+func BenchmarkMatch(b *testing.B) {
+	const hosts, seriesPerHost = 100_000, 24
+	kinds := []string{"api", "billing", "checkout", "gateway", "inventory", "mailer", "search", "worker"}
+	ix := New(&slab.Pool{}, 1)
+	rng := rand.New(rand.NewPCG(1, 1))
+	for host := range hosts {
+		n := rng.IntN(hosts / 20)
+		service := fmt.Sprintf("%s-%d", kinds[n%len(kinds)], n)
+		zone := fmt.Sprint(rng.IntN(15))
+		entries := make([]Entry, seriesPerHost)
+		for i := range entries {
+			entries[i].Labels = model.FromStrings("__name__", fmt.Sprint("m", i/3), "code", fmt.Sprint(200+150*(i%3)),
+				"host", fmt.Sprintf("%s-%d", service, host), "job", "agent", "service", service, "zone", zone)
+		}
+		ix.Add(model.Partition(host%3), entries)
+	}
+	v := ix.View()
+	defer v.Close()
+	for name, selector := range map[string]string{
+		"hosts-by-prefix": `m1{host=~"checkout-850-.*"}`,
+		"zone-and-kind":   `m1{zone="3",service=~"mailer-.*"}`,
+		"errors-of-zone":  `m1{zone="3",service=~"mailer-.*",code=~"5.."}`,
+	} {
+		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
+		require.NoError(b, err)
+		b.Run(name, func(b *testing.B) {
+			var s Search
+			for b.Loop() {
+				require.NoError(b, s.Match(b.Context(), v, []model.Partition{0}, matchers))
+			}
+		})
+	}
 }

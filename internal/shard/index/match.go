@@ -52,6 +52,12 @@ type term struct {
 
 const unlisted = math.MaxInt
 
+// accepts is for a term that is listed.
+func (t *term) accepts(pair uint32) bool {
+	_, ok := slices.BinarySearch(t.pairs, pair)
+	return ok
+}
+
 // Of returns the series found in the ith partition asked for, oldest first.
 func (s *Search) Of(i int) []Doc { return s.docs[s.ends[i]:s.ends[i+1]] }
 
@@ -159,8 +165,7 @@ func (s *Search) narrow(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		s.spare = s.union(s.spare[:0], rest[0].pairs)
-		s.docs = intersect(s.docs, s.spare)
+		s.intersect(&rest[0])
 	}
 	s.keepOwned()
 	for i := range rest {
@@ -194,6 +199,9 @@ func (s *Search) keepOwned() {
 // listValues tries a term on every value of its name.
 func (s *Search) listValues(ctx context.Context, t *term) error {
 	s.spare = s.readList(s.spare[:0], t.name)
+	if t.matcher.Type == labels.MatchRegexp {
+		s.spare = s.view.keepPossible(s.spare, t.matcher.Prefix())
+	}
 	start := len(s.pairs)
 	t.cost = 0
 	for ids := range slices.Chunk(s.spare, seriesPerLock) {
@@ -215,6 +223,22 @@ func (s *Search) listValues(ctx context.Context, t *term) error {
 	}
 	t.pairs = s.pairs[start:]
 	return nil
+}
+
+// keepPossible drops from some pairs most of those whose values lack a prefix.
+func (v View) keepPossible(pairs []uint32, prefix string) []uint32 {
+	want, mask := openingOf([]byte(prefix))
+	kept := pairs[:0]
+	for some := range slices.Chunk(pairs, 32*seriesPerLock) {
+		v.ix.mu.RLock()
+		for _, id := range some {
+			if v.openings[id]&mask == want {
+				kept = append(kept, id)
+			}
+		}
+		v.ix.mu.RUnlock()
+	}
+	return kept
 }
 
 // A batch is labels copied out of the index, so that no regular expression runs under its lock.
@@ -246,14 +270,18 @@ func (s *Search) readList(dst []uint32, id uint32) []uint32 {
 	v.ix.mu.RLock()
 	s.text = v.lists.Read(s.text[:0], v.pairs[id].list)
 	v.ix.mu.RUnlock()
-	start := len(dst)
-	dst = appendVarints(slices.Grow(dst, len(s.text)), s.text)
-	var sum uint32
-	for i, step := range dst[start:] {
-		sum += step
-		dst[start+i] = sum
+	dst = slices.Grow(dst, len(s.text))
+	// Steps of one byte and of two are mixed without pattern, so this loop has no branch for the processor to guess.
+	room := dst[len(dst):][:len(s.text)]
+	var sum, shift, n uint32
+	for _, b := range s.text {
+		sum += uint32(b&0x7f) << (shift & 31)
+		room[n] = sum
+		more := uint32(b >> 7)
+		shift = (shift + 7) * more
+		n += 1 - more
 	}
-	return dst
+	return dst[:len(dst)+int(n)]
 }
 
 // union fills the empty dst with the docs that have any of some pairs of one name, ascending.
@@ -282,8 +310,32 @@ func (s *Search) union(dst []Doc, pairs []uint32) []Doc {
 	return dst
 }
 
-// intersect overwrites a.
-func intersect(a, b []Doc) []Doc {
+// intersect keeps the docs that are on one of a term's lists. Where those are dense, a bitmap spares putting them in
+// order, and the branches of a merge, which the processor cannot guess.
+func (s *Search) intersect(t *term) {
+	words := s.docs[len(s.docs)-1]/64 + 1
+	if int(words) > 4*t.cost {
+		s.spare = s.union(s.spare[:0], t.pairs)
+		s.docs = inBoth(s.docs, s.spare)
+		return
+	}
+	s.bitmap = append(s.bitmap[:0], make([]uint64, words+1)...)
+	for _, id := range t.pairs {
+		s.spare = s.readList(s.spare[:0], id)
+		for _, d := range s.spare {
+			s.bitmap[min(d/64, words)] |= 1 << (d % 64)
+		}
+	}
+	kept := 0
+	for _, d := range s.docs {
+		s.docs[kept] = d
+		kept += int(s.bitmap[d/64] >> (d % 64) & 1)
+	}
+	s.docs = s.docs[:kept]
+}
+
+// inBoth overwrites a.
+func inBoth(a, b []Doc) []Doc {
 	both, j := a[:0], 0
 	for _, d := range a {
 		for j < len(b) && b[j] < d {
@@ -310,10 +362,10 @@ func (s *Search) filter(ctx context.Context, t *term) error {
 			return err
 		}
 		s.view.Prefetch(docs)
-		if len(t.pairs) == 1 {
+		if t.cost != unlisted {
 			s.view.each(docs, func(d Doc) {
 				s.spare = e.pairsOf(s.spare[:0], d)
-				if slices.Contains(s.spare, t.pairs[0]) {
+				if slices.ContainsFunc(s.spare, t.accepts) {
 					s.docs = append(s.docs, d)
 				}
 			})

@@ -70,7 +70,11 @@ func (c *Cursor) Seek(key []byte) bool {
 	if ahead && bytes.Compare(key, c.lastKey) <= 0 {
 		return c.setResult(c.leaf.seek(key))
 	}
-	c.top = c.table.root.search(key)
+	top := c.table.root.search(key)
+	if ahead && top == c.top && c.table.twoLevel {
+		return c.setResult(c.seekInMiddle(key))
+	}
+	c.top = top
 	if c.top == len(c.table.root.entries) {
 		c.valid = false
 		return false
@@ -87,6 +91,11 @@ func (c *Cursor) descend(key []byte) error {
 	if err := c.middle.load(c.table, at); err != nil {
 		return err
 	}
+	return c.seekInMiddle(key)
+}
+
+// seekInMiddle goes on from the middle page's row to the first row of the table at or after key.
+func (c *Cursor) seekInMiddle(key []byte) error {
 	if err := c.middle.seek(key); err != nil {
 		return err
 	}
