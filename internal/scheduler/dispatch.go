@@ -45,6 +45,7 @@ func (q *Queue) flowOf(key Flow) *flow {
 func (q *Queue) try(f *flow, c *Claim) (Permit, bool) {
 	c.Size = max(1, min(c.Size, q.cfg.Room()/4))
 	c.cost = cmp.Or(c.cost, turnLength)
+	f.shareOfSeries = c.shareOfSeries
 	if len(f.waiters)+len(q.foreground.ready)+len(q.background.ready) > 0 || q.windowIsFull(f) || !q.fits(f, c) || q.pause(f) > 0 {
 		return Permit{}, false
 	}
@@ -88,8 +89,9 @@ func (q *Queue) pause(f *flow) time.Duration {
 // isPaced reports whether a flow is paced just now, and if so sets the rates that it and its class are allowed.
 //
 // A tenant is entitled to twice its usual usage, and to a quarter of what all the others use together, so that none is
-// paced for being large. Background work and large queries are also paced as a whole, since many modest tenants
-// can make a flood together.
+// paced for being large. A node that has just started knows neither, so dashboards are also entitled to cores in
+// proportion to their tenant's series. Background work and large queries are paced as a whole too, since many modest
+// tenants can make a flood together.
 func (q *Queue) isPaced(f *flow) bool {
 	others := q.foreground.usage
 	if !f.Background {
@@ -98,11 +100,14 @@ func (q *Queue) isPaced(f *flow) bool {
 	if q.cfg.paces == nil || !q.cfg.paces(others) {
 		return false
 	}
-	extra := spare(q.scheduler.Cores(), q.cfg.spareShare, q.pressure)
+	cores := q.scheduler.Cores()
+	entitled := max(2*f.usual, f.class.minus(f.usage).recent/4)
+	extra := spare(cores, q.cfg.spareShare, q.pressure)
 	if !f.Background {
-		extra = max(extra, float64(q.scheduler.Cores())*q.cfg.leastShare)
+		entitled = max(entitled, float64(cores)*f.shareOfSeries/2)
+		extra = max(extra, float64(cores)*q.cfg.leastShare)
 	}
-	f.rate = max(2*f.usual, f.class.minus(f.usage).recent/4) + extra
+	f.rate = entitled + extra
 	f.class.rate = 2*f.class.usual + classShares*extra
 	return true
 }

@@ -91,6 +91,8 @@ type Claim struct {
 	cost time.Duration
 	// Within a flow, claims of a lower rank go first.
 	rank uint64
+	// shareOfSeries is the fraction of the node's series that are the tenant's.
+	shareOfSeries float64
 }
 
 // A Queue holds work back until there is room for it, and is fair between tenants. It is safe for concurrent use.
@@ -132,6 +134,7 @@ type flow struct {
 	account
 	class           *class
 	held            int64
+	shareOfSeries   float64 // that of its latest claim
 	waiters         waiterHeap
 	overloadedUntil time.Duration
 	// position is the flow's index in its class's ready heap, or -1, and priority is its key there.

@@ -23,6 +23,7 @@ type Job struct {
 	number    uint64
 	limit     time.Duration
 	overLimit func()
+	share     float64 // of the node's series
 
 	served, expected, waited atomic.Int64 // nanoseconds
 }
@@ -37,6 +38,9 @@ func (j *Job) Limit(d time.Duration, f func()) {
 	j.limit = d
 	j.overLimit = f
 }
+
+// SetShareOfSeries, before the first turn, says what fraction of the node's series are the tenant's.
+func (j *Job) SetShareOfSeries(share float64) { j.share = share }
 
 // Expect says about how many more turns the job needs, so that it waits behind smaller jobs from now on, and not only
 // once it has had more than they.
@@ -53,7 +57,7 @@ func (j *Job) size() time.Duration { return time.Duration(max(j.served.Load(), j
 func (j *Job) nextClaim() (*Queue, Claim) {
 	// The level rises each time the size has quadrupled.
 	level := uint64(bits.Len64(uint64(j.size()/turnLength)) / 2)
-	claim := Claim{Flow: j.flow, rank: level<<56 | j.number}
+	claim := Claim{Flow: j.flow, rank: level<<56 | j.number, shareOfSeries: j.share}
 	if level == 0 {
 		return j.scheduler.small, claim
 	}

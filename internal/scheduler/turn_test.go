@@ -67,8 +67,12 @@ func withCores(t *testing.T, count int, test func(n node)) {
 
 // work does a job of so many steps, and says how long it took.
 func (n node) work(tenant string, background bool, steps int, done *meter) time.Duration {
+	return n.do(n.NewJob(tenant, background), steps, done)
+}
+
+func (n node) do(job *scheduler.Job, steps int, done *meter) time.Duration {
 	began := time.Now()
-	turn, err := n.NewJob(tenant, background).Begin(n.ctx)
+	turn, err := job.Begin(n.ctx)
 	defer turn.End()
 	for ; err == nil && steps > 0; steps-- {
 		time.Sleep(step)
@@ -223,6 +227,24 @@ func TestOrdinaryDashboardsRecoverFromABurstOnANodeThatOtherWorkSaturates(t *tes
 		}
 		require.Equal(t, 110*step, n.work("t", false, 110, &meter{}))
 	})
+}
+
+func TestALargeTenantNeedsNoHistoryToGetItsShareOfASaturatedNode(t *testing.T) {
+	for share, want := range map[float64]float64{0: 8.0 / 24, 0.2: 8.0/24 + 0.8, 1: 8.0 / 6} {
+		withCores(t, 8, func(n node) {
+			n.pressure.Store(100)
+			n.NewJob("neighbour", false)
+			done := &meter{}
+			for range 4 {
+				job := n.NewJob("t", false)
+				job.SetShareOfSeries(share)
+				go n.do(job, 1<<30, done)
+			}
+			time.Sleep(2 * time.Second)
+			// The first burst is not delayed, so a little of it has become usual.
+			require.InDelta(t, want+0.1, busy(done)[0], 0.15)
+		})
+	}
 }
 
 func TestQueriesStartFewAtATimeOnlyWhileProcessorsAreShort(t *testing.T) {

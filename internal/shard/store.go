@@ -44,6 +44,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +89,7 @@ type Store struct {
 	cfg     Config
 	metrics *metrics
 	pool    slab.Pool
+	indexed atomic.Int64 // series
 	finders sync.Pool
 	readers sync.Pool
 
@@ -170,10 +172,20 @@ func (s *Store) indexOf(tenant string) *index.Index {
 	defer s.mu.Unlock()
 	ix := s.indexes[tenant]
 	if ix == nil {
-		ix = index.New(&s.pool, rand.Uint64())
+		ix = index.New(&s.pool, &s.indexed, rand.Uint64())
 		s.indexes[tenant] = ix
 	}
 	return ix
+}
+
+// ShareOfSeries returns the fraction of the series in memory that are a tenant's.
+func (s *Store) ShareOfSeries(tenant string) float64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if ix := s.indexes[tenant]; ix != nil {
+		return ix.Share()
+	}
+	return 0
 }
 
 // retentionCutoff is the time before which points have expired. Both the partition's clock

@@ -45,7 +45,9 @@ type Doc = uint32
 type Index struct {
 	pool     *slab.Pool
 	seed     uint64
-	removing sync.Mutex // one removal, with the copy that it may cause, at a time
+	series   atomic.Int64
+	all      *atomic.Int64 // the series of this index and its neighbours
+	removing sync.Mutex    // one removal, with the copy that it may cause, at a time
 	mu       sync.RWMutex
 	current  *version
 }
@@ -95,9 +97,20 @@ func openingOf(value []byte) (s, mask opening) {
 	return s, mask
 }
 
-// New returns an empty Index. The seed keeps senders from choosing labels that collide.
-func New(pool *slab.Pool, seed uint64) *Index {
-	return &Index{pool: pool, seed: seed, current: newVersion()}
+// New returns an empty Index. The seed keeps senders from choosing labels that collide. A node's indexes count
+// their series together in all.
+func New(pool *slab.Pool, all *atomic.Int64, seed uint64) *Index {
+	return &Index{pool: pool, all: all, seed: seed, current: newVersion()}
+}
+
+// Share returns the fraction of the node's series that are in this index.
+func (ix *Index) Share() float64 {
+	return min(1, float64(ix.series.Load())/float64(max(1, ix.all.Load())))
+}
+
+func (ix *Index) count(series int) {
+	ix.series.Add(int64(series))
+	ix.all.Add(int64(series))
 }
 
 func newVersion() *version {
@@ -108,6 +121,7 @@ func newVersion() *version {
 
 // Add indexes series of one partition.
 func (ix *Index) Add(p model.Partition, entries []Entry) {
+	ix.count(len(entries))
 	for some := range slices.Chunk(entries, seriesPerLock) {
 		ix.mu.Lock()
 		for _, entry := range some {
@@ -213,6 +227,7 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 	defer v.Close()
 	e := v.version
 	docs := v.Owned(nil, p)
+	before := e.removed
 	for some := range slices.Chunk(docs, seriesPerLock) {
 		ix.mu.Lock()
 		for _, d := range some {
@@ -223,6 +238,7 @@ func (ix *Index) Remove(p model.Partition, gone func(seriestable.Key) bool) {
 		}
 		ix.mu.Unlock()
 	}
+	ix.count(before - e.removed)
 	ix.mu.RLock()
 	wasteful := e.removed > len(e.docs)/4
 	ix.mu.RUnlock()

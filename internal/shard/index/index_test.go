@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -42,7 +43,7 @@ func keys(v View, docs []Doc) (found []int) {
 
 func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 	const each = 3000
-	ix := New(&slab.Pool{}, 1)
+	ix := New(&slab.Pool{}, new(atomic.Int64), 1)
 	var all []model.Labels
 	for p := range 3 {
 		add(ix, model.Partition(p), p*each, (p+1)*each)
@@ -81,7 +82,9 @@ func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 
 func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
 	var pool slab.Pool
-	ix := New(&pool, 1)
+	var all atomic.Int64
+	ix := New(&pool, &all, 1)
+	add(New(&slab.Pool{}, &all, 1), 0, 0, 30_000)
 	add(ix, 0, 0, 40_000)
 	add(ix, 1, 40_000, 45_000)
 	old, before := ix.View(), ix.Bytes()
@@ -95,6 +98,7 @@ func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
 	ix.Remove(0, func(seriestable.Key) bool { return true })
 	adding.Wait()
 	require.Less(t, ix.Bytes(), before/3)
+	require.Equal(t, 0.25, ix.Share())
 	require.Equal(t, labelsOf(123), old.Labels(nil, 123))
 	old.Close()
 
@@ -110,7 +114,7 @@ func TestRemovalFreesMemoryAndLosesNothingAddedMeanwhile(t *testing.T) {
 }
 
 func TestMatchStopsWhenItsCallerHasGone(t *testing.T) {
-	ix := New(&slab.Pool{}, 1)
+	ix := New(&slab.Pool{}, new(atomic.Int64), 1)
 	add(ix, 0, 0, 100)
 	v := ix.View()
 	defer v.Close()
@@ -124,7 +128,7 @@ func TestMatchStopsWhenItsCallerHasGone(t *testing.T) {
 func BenchmarkMatch(b *testing.B) {
 	const hosts, seriesPerHost = 100_000, 24
 	kinds := []string{"api", "billing", "checkout", "gateway", "inventory", "mailer", "search", "worker"}
-	ix := New(&slab.Pool{}, 1)
+	ix := New(&slab.Pool{}, new(atomic.Int64), 1)
 	rng := rand.New(rand.NewPCG(1, 1))
 	for host := range hosts {
 		n := rng.IntN(hosts / 20)
