@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
@@ -189,6 +190,25 @@ func TestAHedgeIsMadeOnlyWhenANodeStalls(t *testing.T) {
 		require.True(w, a.Complete)
 		require.EqualValues(w, 2*hosts, sumOf(a))
 		require.True(w, made(a, fanout.Stalled))
+	})
+}
+
+func TestAPanelThatHasOnlyEverTimedOutCountsAsLarge(t *testing.T) {
+	simulate(t, func(w world) {
+		for _, n := range w.Nodes {
+			n.Set(querytest.SlowToRead)
+		}
+		ask := func() {
+			_, err := w.Nodes[0].Instant(w.Context(), "t", "sum(up)", time.UnixMilli(epoch), query.Options{Timeout: 2 * time.Second})
+			assert.Error(w, err)
+		}
+		ask()
+		for range 8 {
+			go ask()
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(w, 2, w.Nodes[1].Reading.Load())
+		time.Sleep(time.Minute)
 	})
 }
 
