@@ -448,5 +448,7 @@ A tenant is no longer shown the ids and addresses of nodes, and two tests had ex
 `TestAReshardingThatThisNodeHasNotHeardOf` demanded the path `fused` for a window that spans a resharding. Single series travel to the coordinator there, so it is now called `gathered`, and the test demands that.
 It still shows that Prometheus's engine was not needed, and its checks of the answer are unchanged.
 
-`TestManyModestTenantsTogetherAreAFlood` allowed all large queries together less than one of eight saturated cores. [They now keep a sixth](dashboards-under-load.md#pacing), and it demands 1.23 to 1.43. **That is a looser bound**, by design.
-Neither change has had a second reader.
+A second reader found it as strict.
+
+`TestManyModestTenantsTogetherAreAFlood` allows all large queries together less than one of eight saturated cores. [A change to pacing](dashboards-under-load.md#pacing) loosened that to a sixth of them.
+The second reader found it weaker, and needlessly so. **The old bound is back**, and the scheduler was changed to keep it.

@@ -22,6 +22,7 @@ func (q *Queue) lock() {
 	q.background.advance(now, q.pressure)
 	if now-q.prunedAt > usualPeriod {
 		q.prunedAt = now
+		q.foreground.shareOfSeries = 0
 		maps.DeleteFunc(q.flows, func(_ Flow, f *flow) bool {
 			return f.held == 0 && len(f.waiters) == 0 && now-f.updated > 3*usualPeriod
 		})
@@ -46,6 +47,7 @@ func (q *Queue) try(f *flow, c *Claim) (Permit, bool) {
 	c.Size = max(1, min(c.Size, q.cfg.Room()/4))
 	c.cost = cmp.Or(c.cost, turnLength)
 	f.shareOfSeries = c.shareOfSeries
+	f.class.shareOfSeries = max(f.class.shareOfSeries, c.shareOfSeries)
 	if len(f.waiters)+len(q.foreground.ready)+len(q.background.ready) > 0 || q.windowIsFull(f) || !q.fits(f, c) || q.pause(f) > 0 {
 		return Permit{}, false
 	}
@@ -100,15 +102,15 @@ func (q *Queue) isPaced(f *flow) bool {
 	if q.cfg.paces == nil || !q.cfg.paces(others) {
 		return false
 	}
-	cores := q.scheduler.Cores()
+	cores := float64(q.scheduler.Cores())
 	entitled := max(2*f.usual, f.class.minus(f.usage).recent/4)
-	extra := spare(cores, q.cfg.spareShare, q.pressure)
-	if !f.Background {
-		entitled = max(entitled, float64(cores)*f.shareOfSeries/2)
-		extra = max(extra, float64(cores)*q.cfg.leastShare)
-	}
+	extra := spare(q.scheduler.Cores(), q.cfg.spareShare, q.pressure)
 	f.rate = entitled + extra
 	f.class.rate = 2*f.class.usual + classShares*extra
+	if !f.Background {
+		f.rate = max(entitled, cores*f.shareOfSeries/2) + max(extra, cores*q.cfg.leastShare)
+		f.class.rate += cores * f.class.shareOfSeries / 2
+	}
 	return true
 }
 

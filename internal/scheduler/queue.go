@@ -127,6 +127,8 @@ type class struct {
 	served time.Duration
 	// held is the room that all of its flows hold.
 	held int64
+	// shareOfSeries is the largest that one of its flows has had lately.
+	shareOfSeries float64
 }
 
 type flow struct {
