@@ -174,8 +174,10 @@ func (r *run) fillHistory(ctx context.Context) (filled int64, err error) {
 		if err := agents.Backfill(ctx, r.client, r.fleet, filled, began.UnixMilli(), r.fillers, r.count); err != nil {
 			return 0, err
 		}
+		// The first round also makes the series, so it says little about the next.
+		first := filled == r.origin
 		filled = began.UnixMilli()
-		if took := time.Since(began); took < time.Second || took > behind*9/10 {
+		if took := time.Since(began); took < time.Second || (took > behind*9/10 && !first) {
 			break
 		}
 	}
