@@ -75,10 +75,9 @@ type doc struct {
 // A pair is a label with a list of the docs that have it. A name is kept as a
 // pair with an empty value, whose list is of the pairs that have that name.
 type pair struct {
-	text        uint64
-	size, name  uint32
-	count, last uint32
-	list        arena.Buffer // ascending, as varint differences
+	text       uint64
+	size, name uint32
+	list
 }
 
 // An opening sums up how a value begins, with a byte of hash for each of its first eight runs of four bytes. Dashboards
@@ -144,9 +143,9 @@ func (ix *Index) add(e *version, owner uint32, entry Entry) {
 			var buf [64]byte
 			nameID, _ := ix.intern(e, model.AppendLabel(buf[:0], name, nil))
 			e.pairs[id].name = nameID
-			ix.list(e, nameID, id)
+			e.pairs[nameID].add(ix.pool, &e.lists, id)
 		}
-		ix.list(e, id, d)
+		e.pairs[id].add(ix.pool, &e.lists, d)
 		numbers = binary.AppendUvarint(numbers, uint64(id))
 		l = rest
 	}
@@ -172,15 +171,6 @@ func (ix *Index) intern(e *version, text []byte) (id uint32, isNew bool) {
 	e.text = slab.Append(ix.pool, e.text, text...)
 	e.byText.Insert(ix.pool, hash, id)
 	return id, true
-}
-
-// list appends n to a pair's list.
-func (ix *Index) list(e *version, id, n uint32) {
-	p := &e.pairs[id]
-	var buf [binary.MaxVarintLen32]byte
-	e.lists.Append(ix.pool, &p.list, binary.AppendUvarint(buf[:0], uint64(n-p.last)))
-	p.last = n
-	p.count++
 }
 
 func (e *version) textOf(id uint32) model.Labels {

@@ -20,6 +20,8 @@ import (
 
 func labelsOf(n int) model.Labels {
 	pairs := []string{"id", fmt.Sprint(n), "ten", fmt.Sprint(n % 10), "many", fmt.Sprint(n % 701), "all", "yes", "pod", fmt.Sprintf("app-%d-%d", n%13*1111, n)}
+	// Targets have from a few to some hundreds of consecutive series.
+	pairs = append(pairs, "target", fmt.Sprint(n*n/40_000%23))
 	if n%97 == 0 {
 		pairs = append(pairs, "rare", fmt.Sprint(n%2))
 	}
@@ -57,7 +59,7 @@ func TestMatchAgreesWithTryingEverySeries(t *testing.T) {
 	defer v.Close()
 
 	rng := rand.New(rand.NewPCG(1, 1))
-	names := []string{"id", "ten", "many", "all", "rare", "none", "pod", "pod"}
+	names := []string{"id", "ten", "many", "all", "rare", "none", "pod", "pod", "target", "target"}
 	values := []string{"", "1", "7", "yes", "1|7|8000", "1|", ".*", ".+", "1.*", ".*99", "[0-3]", "app-.*7", "app-1111-1.*", "(?i)APP-2222.*", "app-3333-3.?", "100.*", "1001.*"}
 	var s Search
 	for range 800 {
@@ -145,6 +147,7 @@ func BenchmarkMatch(b *testing.B) {
 	defer v.Close()
 	for name, selector := range map[string]string{
 		"hosts-by-prefix": `m1{host=~"checkout-850-.*"}`,
+		"zone":            `m1{zone="3"}`,
 		"zone-and-kind":   `m1{zone="3",service=~"mailer-.*"}`,
 		"errors-of-zone":  `m1{zone="3",service=~"mailer-.*",code=~"5.."}`,
 	} {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -33,10 +32,12 @@ type Search struct {
 	docs    []Doc
 	spare   []uint32
 	pairs   []uint32
-	bitmap  []uint64
 	text    []byte
 	strings []string
 	batch   batch
+	// found is the docs that satisfy the terms so far, and listed those of the next term.
+	found, listed, both []run
+	sorter              runSorter
 }
 
 // A term is a matcher, as far as the index has resolved it.
@@ -157,15 +158,16 @@ func (s *Search) narrow(ctx context.Context) error {
 	if cheapest == unlisted {
 		s.docs = s.view.scan(s.docs, func(owner uint32) bool { return s.rankOf(owner) > 0 })
 	} else {
-		s.docs = s.union(s.docs, rest[0].pairs)
-		rest = rest[1:]
-	}
-	// Reading a list costs about a twentieth as much, for each doc, as reading labels.
-	for ; len(rest) > 0 && rest[0].cost < 20*len(s.docs); rest = rest[1:] {
-		if err := ctx.Err(); err != nil {
-			return err
+		s.found = s.union(s.found[:0], rest[0].pairs)
+		// Reading a list costs at most a twentieth as much, for each doc, as reading labels.
+		for rest = rest[1:]; len(rest) > 0 && rest[0].cost < 20*countNumbers(s.found); rest = rest[1:] {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			s.listed = s.union(s.listed[:0], rest[0].pairs)
+			s.found, s.both = intersect(s.both[:0], s.found, s.listed), s.found
 		}
-		s.intersect(&rest[0])
+		s.docs = appendNumbers(s.docs, s.found)
 	}
 	s.keepOwned()
 	for i := range rest {
@@ -266,86 +268,28 @@ func (b *batch) add(e *version, id uint32) {
 func (b *batch) value(l label) []byte { return b.values[l.start:l.end] }
 
 func (s *Search) readList(dst []uint32, id uint32) []uint32 {
-	v := s.view
-	v.ix.mu.RLock()
-	s.text = v.lists.Read(s.text[:0], v.pairs[id].list)
-	v.ix.mu.RUnlock()
-	dst = slices.Grow(dst, len(s.text))
-	// Steps of one byte and of two are mixed without pattern, so this loop has no branch for the processor to guess.
-	room := dst[len(dst):][:len(s.text)]
-	var sum, shift, n uint32
-	for _, b := range s.text {
-		sum += uint32(b&0x7f) << (shift & 31)
-		room[n] = sum
-		more := uint32(b >> 7)
-		shift = (shift + 7) * more
-		n += 1 - more
-	}
-	return dst[:len(dst)+int(n)]
+	s.listed = s.readRuns(s.listed[:0], id)
+	return appendNumbers(dst, s.listed)
 }
 
-// union fills the empty dst with the docs that have any of some pairs of one name, ascending.
-func (s *Search) union(dst []Doc, pairs []uint32) []Doc {
+func (s *Search) readRuns(dst []run, id uint32) []run {
+	v := s.view
+	v.ix.mu.RLock()
+	l := v.pairs[id].list
+	s.text = v.lists.Read(s.text[:0], l.stored)
+	v.ix.mu.RUnlock()
+	return appendRuns(dst, s.text, l.more)
+}
+
+// union fills the empty dst with the docs that have any of some distinct pairs of one name, ascending.
+func (s *Search) union(dst []run, pairs []uint32) []run {
 	for _, id := range pairs {
-		dst = s.readList(dst, id)
+		dst = s.readRuns(dst, id)
 	}
 	if len(pairs) < 2 {
 		return dst
 	}
-	words := int(slices.Max(dst))/64 + 1
-	if words > 16*len(dst) {
-		slices.Sort(dst)
-		return dst
-	}
-	s.bitmap = append(s.bitmap[:0], make([]uint64, words)...)
-	for _, d := range dst {
-		s.bitmap[d/64] |= 1 << (d % 64)
-	}
-	dst = dst[:0]
-	for i, word := range s.bitmap {
-		for ; word != 0; word &= word - 1 {
-			dst = append(dst, Doc(64*i+bits.TrailingZeros64(word)))
-		}
-	}
-	return dst
-}
-
-// intersect keeps the docs that are on one of a term's lists. Where those are dense, a bitmap spares putting them in
-// order, and the branches of a merge, which the processor cannot guess.
-func (s *Search) intersect(t *term) {
-	words := s.docs[len(s.docs)-1]/64 + 1
-	if int(words) > 4*t.cost {
-		s.spare = s.union(s.spare[:0], t.pairs)
-		s.docs = inBoth(s.docs, s.spare)
-		return
-	}
-	s.bitmap = append(s.bitmap[:0], make([]uint64, words+1)...)
-	for _, id := range t.pairs {
-		s.spare = s.readList(s.spare[:0], id)
-		for _, d := range s.spare {
-			s.bitmap[min(d/64, words)] |= 1 << (d % 64)
-		}
-	}
-	kept := 0
-	for _, d := range s.docs {
-		s.docs[kept] = d
-		kept += int(s.bitmap[d/64] >> (d % 64) & 1)
-	}
-	s.docs = s.docs[:kept]
-}
-
-// inBoth overwrites a.
-func inBoth(a, b []Doc) []Doc {
-	both, j := a[:0], 0
-	for _, d := range a {
-		for j < len(b) && b[j] < d {
-			j++
-		}
-		if j < len(b) && b[j] == d {
-			both = append(both, d)
-		}
-	}
-	return both
+	return s.sorter.sort(dst)
 }
 
 // filter keeps the docs whose labels satisfy a term.
