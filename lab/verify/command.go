@@ -81,6 +81,7 @@ func Command() *cobra.Command {
 	f.BoolVar(&cfg.Varied, "varied", false, "replace pods, vary intervals and reorder backlogs, as the scenarios of page delay do")
 	f.BoolVar(&cfg.Delete, "delete", false, "delete some series, or a range of them, every two seconds")
 	f.BoolVar(&cfg.Panels, "panels", false, "keep refreshing a panel of a few tenants of 1,000 to 8,000 series, so that nodes reuse their answers")
+	f.BoolVar(&cfg.Items, "items", false, "also add, remove and list dashboards, silences, alerts, rule groups, exemplars and tenants, and check usage and retention")
 	f.StringVar(&cfg.Prometheus, "prometheus", "", "the path of a Prometheus, which then sends one tenant's points")
 	f.StringVar(&cfg.VMAgent, "vmagent", "", "the path of a vmagent, which then sends one tenant's points")
 	f.StringVar(&cfg.Binary, "binary", "", "the tidemark program to test, if it is not the one built with this")

@@ -48,6 +48,8 @@ type Config struct {
 	Delete bool
 	// Panels has a few tenants keep a dashboard open, if the load has any that are large enough.
 	Panels bool
+	// Items has dashboards, silences and the other things that a cluster keeps added, removed and listed throughout.
+	Items bool
 	// Prometheus and VMAgent are the paths of real senders. Each that is given carries the points of one tenant.
 	Prometheus, VMAgent string
 
@@ -155,6 +157,7 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	routes := http.NewServeMux()
 	routes.Handle("POST /api/v2/alerts", &r.receiver)
 	routes.Handle("POST /from/{node}/api/v2/alerts", &r.receiver)
+	routes.HandleFunc("POST /pages", r.receiver.ServePages)
 	routes.Handle("POST /tap", &r.tap)
 	r.outside.register(routes)
 	server := &http.Server{Handler: routes, ReadHeaderTimeout: time.Minute}
@@ -184,7 +187,7 @@ func (r *run) runAt(ctx context.Context, self string) (check.Report, error) {
 	if err := r.prepare(ctx); err != nil {
 		return check.Report{}, err
 	}
-	return r.record(ctx)
+	return r.record(ctx, self)
 }
 
 // outstays reports whether a node is to stay dead until it is replaced.
@@ -209,7 +212,7 @@ func (c Config) validate() error {
 }
 
 // record runs the test proper, and leaves its evidence in Dir.
-func (r *run) record(ctx context.Context) (check.Report, error) {
+func (r *run) record(ctx context.Context, self string) (check.Report, error) {
 	file, err := os.Create(filepath.Join(r.Dir, "record.jsonl.zst"))
 	if err != nil {
 		return check.Report{}, err
@@ -221,7 +224,7 @@ func (r *run) record(ctx context.Context) (check.Report, error) {
 	}
 	r.receiver.Record(r.world, r.recorder)
 	r.outside.begin(r.recorder, r.nodes)
-	err = errors.Join(r.writeJSON("run.json", map[string]any{"Config": r.Config, "Plan": r.plan}), r.perform(ctx))
+	err = errors.Join(r.writeJSON("run.json", map[string]any{"Config": r.Config, "Plan": r.plan}), r.perform(ctx, self))
 	report, closeErr := r.recorder.close()
 	return report, errors.Join(err, closeErr, r.writeJSON("report.json", report))
 }
@@ -235,7 +238,7 @@ func (r *run) writeJSON(name string, v any) error {
 }
 
 // perform takes the run through its phases.
-func (r *run) perform(ctx context.Context) error {
+func (r *run) perform(ctx context.Context, self string) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, abort := context.WithCancel(ctx)
@@ -257,19 +260,28 @@ func (r *run) perform(ctx context.Context) error {
 		clients.Go(func() error { readers.RefreshPanels(reading); return nil })
 	}
 	clients.Go(func() error { client.RunControl(reading, r.world, r.nodes, r.recorder); return nil })
+	items := client.NewItems(r.world, r.nodes, r.recorder)
+	calm := make(chan struct{})
+	if r.Items {
+		clients.Go(func() error { return items.Run(reading, self+"/pages", calm) })
+	}
 
 	err := r.injectFaults(ctx)
 	if err != nil {
 		abort()
 	}
+	close(calm)
 	r.enter(ctx, record.Calm)
 	r.settle(ctx, senders)
 	r.enter(ctx, record.Drain)
 	stop()
 	defer time.AfterFunc(r.world.Horizon+time.Minute, giveUp).Stop()
-	_ = clients.Wait() // no client returns an error
+	err = errors.Join(err, clients.Wait())
 	r.enter(ctx, record.Audit)
 	readers.Audit(ctx, senders)
+	if r.Items {
+		items.Audit(ctx)
+	}
 	if err == nil && ctx.Err() == nil && r.machines != nil && r.machines.backedUp {
 		err = r.auditBackup(ctx, senders)
 	}

@@ -246,7 +246,7 @@ func (c *Checker) CaughtUp() bool {
 		}
 		r.delivered = true
 	}
-	return true
+	return c.pagersCaughtUp()
 }
 
 // episodes yields the pages that a rack's rules owe for the windows before the given one.

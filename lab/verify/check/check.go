@@ -32,6 +32,9 @@ type Checker struct {
 	deletions  map[int][]deletion // by host
 	deliveries map[hostScrape]delivery
 
+	items map[record.Store]map[int]*item
+	usage usage
+
 	tardy  map[record.Batch]bool // of one scrape each
 	backup time.Duration         // when the last began
 }
@@ -60,6 +63,7 @@ func New(b record.Begin) *Checker {
 		},
 		deletions:  map[int][]deletion{},
 		deliveries: map[hostScrape]delivery{},
+		items:      map[record.Store]map[int]*item{},
 		tardy:      map[record.Batch]bool{},
 	}
 }
@@ -80,6 +84,14 @@ func (c *Checker) Observe(e record.Event) []Violation {
 		c.read(e.Read)
 	case e.Delete != nil:
 		c.delete(e.Delete)
+	case e.Change != nil:
+		c.change(e.Change)
+	case e.Listing != nil:
+		c.listing(e.Listing)
+	case e.Usage != nil:
+		c.readUsage(e.Usage)
+	case e.Page != nil:
+		c.page(e.Page)
 	case e.Notice != nil && c.judgingAlerts():
 		c.notice(e.Notice)
 	case e.Control != nil && c.judgingAlerts():
@@ -109,6 +121,7 @@ func (c *Checker) enter(p record.Phase) {
 		c.alerts.calm = c.now
 	case record.Drain:
 		c.judgeAlerts()
+		c.judgePagers()
 		c.judgeDelays()
 	case record.Audit:
 		c.judgeBacklog()

@@ -73,6 +73,7 @@ func (c *Checker) fault(f record.Fault) {
 		fs.first = cmp.Or(fs.first, c.now)
 		c.report.Faults[f.Kind]++
 		c.countPending()
+		c.forgetUnsavedUsage()
 		fs.allTouched = fs.allTouched || len(f.Tenants) == 0 || len(f.Nodes) > 0
 		for _, t := range f.Tenants {
 			fs.touched[t] = true

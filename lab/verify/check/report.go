@@ -24,6 +24,9 @@ const (
 	PhantomPoint     Check = "phantom-point"
 	LostFromBackup   Check = "lost-from-backup"
 	DeletedPoint     Check = "deleted-point"
+	LostItem         Check = "lost-item"
+	StrayItem        Check = "stray-item"
+	WrongUsage       Check = "wrong-usage"
 
 	ShortAnswer Check = "short-answer"
 	OutOfOrder  Check = "out-of-order"
@@ -57,7 +60,8 @@ type Promise struct {
 // Promises lists them in the order of docs/guarantees.md.
 func Promises() []Promise {
 	return []Promise{
-		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup, DeletedPoint}},
+		{"An acknowledged point survives, and is stored once", []Check{LostPoint, AckWithoutQuorum, Duplicate, WrongValue, PhantomPoint, LostFromBackup, DeletedPoint,
+			LostItem, StrayItem, WrongUsage}},
 		{"An answer is in order, and whole or marked", []Check{ShortAnswer, OutOfOrder, Unmarked, NotVisible}},
 		{"Late data never pages; a real page is never missed", []Check{EarlyWatermark, WrongWindow, FalsePage, FalseResolution,
 			DoublePage, MissedPage, StuckAlert, LostState, AlertsStalled, SilentDelay, LatePage}},
@@ -106,6 +110,9 @@ type Report struct {
 	RecentIncomplete            int   // those of them that were marked, refused or unanswered
 	Deletions                   int   // that got a 204
 	DeletedChecked              int64 // deleted points that answers would otherwise have held
+	Items, Listings             int   // that were acknowledged; that were not marked
+	PagerPages, RepeatedPages   int   // items that paged through a tenant's pager; pages that came again
+	UsageReadings               int
 	Notices, Windows, Pages     int
 	TenantsWarned               int           // that got TidemarkAlertsDelayed
 	PendingAtFault              int           // alerts that were in the middle of their `for` when a fault began
@@ -147,6 +154,10 @@ func (r Report) Print(out io.Writer) error {
 		r.Reads, r.PointsChecked, r.Incomplete, r.IncompleteWithMajority, short(r.SlowestRead))
 	if r.Deletions > 0 {
 		fmt.Fprintf(w, "Deletions\t%d; queries covered %d points that had to be gone\n", r.Deletions, r.DeletedChecked)
+	}
+	if r.Items > 0 {
+		fmt.Fprintf(w, "Items\t%d, in %d listings; %d pages through tenants' pagers, and %d repeats; %d readings of usage\n",
+			r.Items, r.Listings, r.PagerPages, r.RepeatedPages, r.UsageReadings)
 	}
 	fmt.Fprintf(w, "Alerts\t%d windows, %d real pages; delay %s at p99 in good health, %s where no fault was, %s at most; caught up in %s; %d tenants told of a long wait\n",
 		r.Windows, r.Pages, short(r.HealthyDelay), short(r.UntouchedDelay), short(r.LongestDelay), short(r.CatchUp), r.TenantsWarned)

@@ -8,8 +8,10 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -193,26 +195,65 @@ func (e *StatusError) Error() string { return fmt.Sprintf("status %d: %s", e.Sta
 
 // Call makes one request of one node, and returns the body of a 2xx reply.
 func (n *Nodes) Call(ctx context.Context, node int, method, path, tenant string, body []byte) ([]byte, error) {
+	header := http.Header{}
+	if bytes.HasPrefix(body, []byte("{")) || bytes.HasPrefix(body, []byte("[{")) {
+		header.Set("Content-Type", "application/json")
+	}
+	_, reply, err := n.exchange(ctx, node, method, path, tenant, header, body)
+	return reply, err
+}
+
+// exchange is Call with headers both ways.
+func (n *Nodes) exchange(ctx context.Context, node int, method, path, tenant string, header http.Header, body []byte) (http.Header, []byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, n.URL(node)+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	maps.Copy(req.Header, header)
 	if tenant != "" {
 		req.Header.Set("X-Scope-OrgID", tenant)
 	}
-	if bytes.HasPrefix(body, []byte("{")) {
-		req.Header.Set("Content-Type", "application/json")
-	}
 	resp, err := n.http.Do(req)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(resp.Body)
 	if resp.StatusCode/100 != 2 {
-		return nil, &StatusError{resp.StatusCode, clip(string(bytes.TrimSpace(reply)))}
+		return nil, nil, &StatusError{resp.StatusCode, clip(string(bytes.TrimSpace(reply)))}
 	}
-	return reply, err
+	return resp.Header, reply, err
+}
+
+func (n *Nodes) getJSON(ctx context.Context, node int, path, tenant string, reply any) (http.Header, error) {
+	header, body, err := n.exchange(ctx, node, http.MethodGet, path, tenant, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return header, garbled(json.Unmarshal(body, reply))
+}
+
+// garbled turns a failure to decode a 2xx reply into a status that the checker never excuses.
+func garbled(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &StatusError{http.StatusBadGateway, "a 2xx that can't be read: " + err.Error()}
+}
+
+func (n *Nodes) sendJSON(ctx context.Context, node int, method, path, tenant string, request any) error {
+	body, _ := json.Marshal(request) // plain values
+	_, err := n.Call(ctx, node, method, path, tenant, body)
+	return err
+}
+
+// delete takes a 404 for success, since an earlier attempt that seemed to fail may have done the work.
+func (n *Nodes) delete(ctx context.Context, node int, path, tenant string) error {
+	_, err := n.Call(ctx, node, http.MethodDelete, path, tenant, nil)
+	if status(err) == http.StatusNotFound {
+		return nil
+	}
+	return err
 }
 
 // Insist repeats a request on whichever node is ready until it succeeds, is

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -83,13 +82,9 @@ func status(err error) int {
 func (n *Nodes) query(ctx context.Context, node int, tenant, path string, params url.Values) (*reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	body, err := n.Call(ctx, node, http.MethodGet, path+"?"+params.Encode(), tenant, nil)
-	if err != nil {
-		return nil, err
-	}
 	var r reply
-	if err := json.Unmarshal(body, &r); err != nil {
-		return nil, &StatusError{http.StatusBadGateway, "a 200 that is not a Prometheus answer: " + err.Error()}
+	if _, err := n.getJSON(ctx, node, path+"?"+params.Encode(), tenant, &r); err != nil {
+		return nil, err
 	}
 	return &r, nil
 }
@@ -122,7 +117,7 @@ func answer(w *world.World, q world.Question, r *reply) record.Answer {
 	a := record.Answer{
 		Complete:  r.Tidemark.Complete,
 		Watermark: millis(r.Tidemark.Watermark),
-		Warned:    slices.ContainsFunc(r.Warnings, func(s string) bool { return strings.HasPrefix(s, "incomplete:") }),
+		Warned:    warned(r.Warnings),
 		OutOfDate: slices.ContainsFunc(r.Warnings, func(s string) bool { return strings.Contains(s, "out of date") }),
 	}
 	for _, result := range r.Data.Result {
@@ -140,6 +135,10 @@ func answer(w *world.World, q world.Question, r *reply) record.Answer {
 		a.Series = append(a.Series, s)
 	}
 	return a
+}
+
+func warned(warnings []string) bool {
+	return slices.ContainsFunc(warnings, func(s string) bool { return strings.HasPrefix(s, "incomplete:") })
 }
 
 func identify(w *world.World, q world.Question, ls map[string]string) (record.Series, bool) {

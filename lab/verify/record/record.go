@@ -27,6 +27,10 @@ type Event struct {
 	Write    *Write    `json:",omitempty"`
 	Read     *Read     `json:",omitempty"`
 	Delete   *Delete   `json:",omitempty"`
+	Change   *Change   `json:",omitempty"`
+	Listing  *Listing  `json:",omitempty"`
+	Page     *Page     `json:",omitempty"`
+	Usage    *Usage    `json:",omitempty"`
 	Notice   *Notice   `json:",omitempty"`
 	Control  *Control  `json:",omitempty"`
 	Fault    *Fault    `json:",omitempty"`
