@@ -95,6 +95,7 @@ func Command() *cobra.Command {
 	f.BoolVar(&cfg.Bucket, "bucket", false, "keep the blocks in a bucket, which is a folder beside the nodes' disks")
 	f.StringSliceVar(&cfg.URLs, "url", nil, "every node of a running cluster")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:0", "where to take alerts, as Alertmanager would")
+	f.StringVar(&cfg.Advertise, "advertise", "", "where the pagers of --items reach this program (default: --listen)")
 	f.StringVar(&cfg.Dir, "dir", "", "where to keep the evidence (default: a temporary directory, removed if all is well)")
 	cmd.PersistentFlags().Bool("json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("scenario", "faults")

@@ -62,6 +62,8 @@ type Config struct {
 	// URLs are instead the nodes of a running cluster, which must send its alerts to Listen.
 	URLs   []string
 	Listen string
+	// Advertise is the address at which the nodes reach Listen, if that is not the same.
+	Advertise string
 
 	// Dir gets the record, the report, and the nodes' logs and disks.
 	Dir      string
@@ -164,7 +166,7 @@ func Run(ctx context.Context, cfg Config) (check.Report, error) {
 	go func() { _ = server.Serve(listener) }() // it ends with Close
 	defer server.Close()
 
-	return r.runAt(ctx, "http://"+listener.Addr().String())
+	return r.runAt(ctx, "http://"+cmp.Or(r.Advertise, listener.Addr().String()))
 }
 
 // runAt starts the cluster and the programs around it, which reach the test at the given URL, and carries the run out.

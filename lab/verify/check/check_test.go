@@ -368,7 +368,8 @@ func (s *story) hold() {
 
 func TestEachForgeryBreaksItsCheck(t *testing.T) {
 	tripped := map[check.Check]bool{}
-	for _, f := range slices.Concat(wrongAnswers(), wrongDeletions(), wrongService(), wrongRestarts(), wrongAlerts(), latePages()) {
+	for _, f := range slices.Concat(wrongAnswers(), wrongDeletions(), wrongService(), wrongRestarts(), wrongAlerts(), latePages(),
+		wrongListings(), wrongPagers(), wrongBills()) {
 		t.Run(f.name, func(t *testing.T) {
 			s := flawless()
 			f.doctor(s)
