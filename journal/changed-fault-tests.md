@@ -427,7 +427,7 @@ Its author had written none of these changes.
 
 **Weaker, and not restored.** `TestAHugeJobRestsFromItsStart` demanded that a job which announces its size is paced at once. A flood now has a burst first, of 100 ms for each core, which [the limits](../docs/limits.md#the-scheduler) state. The tests of floods bound what follows it.
 
-The restored tests and the two changes to the system have had no second reader.
+[A second reader](#a-second-reader-of-the-restored-tests-and-the-causes) has judged the restored tests and the two changes to the system.
 
 ## Deleted points in marked answers
 
@@ -438,10 +438,25 @@ The warning had said only that points may be missing. The check of complete answ
 
 ## Causes that no longer name a node
 
-A tenant is no longer shown the ids and addresses of nodes, and two tests had expected them. Only the expected text changed. Neither has had a second reader.
+A tenant is no longer shown the ids and addresses of nodes, and two tests had expected them. Only the expected text changed. [A second reader](#a-second-reader-of-the-restored-tests-and-the-causes) has judged both.
 
 - `TestAWriteToANodeWithoutTheIntakeRoleHoldsItsTenant` looked for the node's URL in the tenant's `held_by`. It now looks for the cause there, and for the same URL at `/admin/tenants/{id}/watermark`.
 - In the ruler's scenario `cut-off`, the delayed alert's cause says "this node" where it gave the node's id.
+
+## A second reader of the restored tests and the causes
+
+Its author had written none of these changes. It compared each of the tests of 96d16bf with the one from before e3b58b4, and broke the system in the way that the test is meant to notice. **All five then failed.**
+
+| Test | Breakage | Verdict |
+|---|---|---|
+| `TestAllBackfillTogetherLeavesHalfToLiveData`, in `budget` and in `scheduler` | The bound on all backfill is taken out, in each package in turn | As strict. Backfill gets exactly half, a second tenant's gets no more, and live data gets half of the rest, as in the old test. |
+| `TestAShortQueueRefusesOnlyTheHopeless` | A query that times out behind its tenant's own counts as overload again | As strict. It has the old 120 queries, and still demands that each refusal comes after exactly the longest wait. |
+| `TestTheLogNeverWaitsForTheLockOfAQueue` | The log's callback releases its permits itself | As strict about the log's loop, which is what had stalled. It knows that loop by the name `(*node).Propose` in a stack trace, so renaming that method would silence it. |
+| `TestSmallRequestsThatTheNodeCanTakeAreNoSurge` | The window of writes never grows beyond its floor | Weaker than the old test, as its entry says, and as strict as the limits promise. It has a node that can keep up. No test of the scheduler has agents return to one that can't. |
+
+The two changes to the system are sound. A claim is cut to a quarter of the room, so the bound of a half cannot shut one out for good. A client that hangs up still counts as a sign of overload, even behind its tenant's own queries.
+
+**The causes** (b478135) are as strict. The test of the intake role demands the same URL of the administrator's route, and the cause of the tenant's. In `cut-off` only the node's name is gone, and the times and the resolution are the same. The page on rules still said that the alert names the node, and has been corrected.
 
 ## The path across a resharding, and the share of many tenants' queries
 

@@ -40,6 +40,7 @@ func mixes() []verify.Config {
 		{Seed: 10, BlockDuration: 2 * time.Second, Bucket: true,
 			Faults: kinds(fault.Kill, fault.Wipe, fault.Pause, fault.BucketDown, fault.BucketSlow, fault.BucketDamaged)},
 		{Seed: 11, BlockDuration: 2 * time.Second, Delete: true, Faults: kinds(fault.Kill, fault.KillAll, fault.OldDisk, fault.Deaf, fault.Reshard)},
+		{Seed: 20, Items: true, Faults: kinds(fault.Kill, fault.KillAll, fault.Wipe, fault.Isolate, fault.ReceiverDown)},
 	}
 }
 
@@ -55,6 +56,11 @@ func TestPromises(t *testing.T) {
 			cfg.Duration = 2 * time.Minute
 			cfg.Speed = 5
 			report := run(t, cfg)
+			if cfg.Items {
+				require.Positive(t, report.Listings)
+				require.Positive(t, report.PagerPages)
+				require.Positive(t, report.UsageReadings)
+			}
 			for _, kind := range cfg.Faults {
 				require.Positive(t, report.Faults[string(kind)], "the run never got to %s", kind)
 			}
