@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"go.yaml.in/yaml/v3"
+
 	"github.com/harborlight/tidemark/lab/verify/record"
 )
 
@@ -174,5 +176,20 @@ func (it *Items) ruleGroups() store {
 		}
 		return numbers, warned(answer.Warnings), err
 	}
-	return store{name: record.RuleGroups, backlog: itemsAtOnce, add: add, remove: remove, views: map[string]view{"list": list}}
+	definitions := func(ctx context.Context, node int) (numbers []int, marked bool, err error) {
+		body, err := it.nodes.Call(ctx, node, http.MethodGet, path, tenant, nil)
+		if status(err) == http.StatusNotFound {
+			return nil, false, nil
+		}
+		if err != nil {
+			return nil, false, err
+		}
+		var namespaces map[string][]struct{ Name string }
+		err = yaml.Unmarshal(body, &namespaces)
+		for _, g := range namespaces["items"] {
+			numbers = append(numbers, itemNumber(g.Name))
+		}
+		return numbers, false, garbled(err)
+	}
+	return store{name: record.RuleGroups, backlog: itemsAtOnce, add: add, remove: remove, views: map[string]view{"list": list, "YAML": definitions}}
 }
