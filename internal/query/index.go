@@ -96,22 +96,41 @@ func list[T string | model.Labels](ctx context.Context, e *Engine, tenant string
 
 // mergeLists returns the items of the nodes' lists in order, each once.
 func (r *read) mergeLists(ctx context.Context, lists [][]byte, compare func(a, b []byte) int) ([][]byte, error) {
-	const bytesPerItem = 72 // for its place here, with room to grow, and in the answer
-	var items [][]byte
-	err := scan.DecodeLists(lists, func(item []byte) error {
+	sorted := make([][][]byte, len(lists))
+	for i, list := range lists {
+		var err error
+		sorted[i], err = r.decodeList(ctx, list)
+		if err != nil {
+			return nil, err
+		}
+		// Labels come in order already, and then this takes one pass.
+		if err := ctxsort.Func(ctx, sorted[i], compare); err != nil {
+			return nil, err
+		}
+	}
+	items, err := ctxsort.Merge(ctx, sorted, compare)
+	return slices.CompactFunc(items, bytes.Equal), err
+}
+
+func (r *read) decodeList(ctx context.Context, list []byte) (items [][]byte, _ error) {
+	const (
+		bytesPerItem = 96 // for its place here, with room to grow, in the merge and in the answer
+		itemsAtOnce  = 64
+	)
+	if err := r.lease.Grow(int64(len(list))); err != nil {
+		return nil, err
+	}
+	err := scan.DecodeLists([][]byte{list}, func(item []byte) error {
 		items = append(items, item)
-		return cmp.Or(r.lease.Grow(int64(bytesPerItem+len(item))), ctx.Err())
+		if len(items)%itemsAtOnce != 0 {
+			return nil
+		}
+		return cmp.Or(r.lease.Grow(itemsAtOnce*bytesPerItem), ctx.Err())
 	})
 	if errors.Is(err, codec.ErrMalformed) {
 		return nil, failure{ErrUnavailable, err}
 	}
-	if err != nil {
-		return nil, err
-	}
-	if err := ctxsort.Func(ctx, items, compare); err != nil {
-		return nil, err
-	}
-	return slices.CompactFunc(items, bytes.Equal), nil
+	return items, err
 }
 
 // Cardinality describes a tenant's active series. Counts of series are sums over the

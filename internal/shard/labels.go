@@ -36,6 +36,8 @@ type lister struct {
 	names bool
 	name  string
 	seen  map[string]struct{}
+	// unheld is the bytes in seen that the Selection has not been told of.
+	unheld int
 }
 
 func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string, err error) {
@@ -72,12 +74,18 @@ func (s *Store) list(ctx context.Context, sel Selection, l *lister) (_ []string,
 }
 
 func (l *lister) add(item []byte) error {
-	const bytesPerEntry = 64
+	const bytesPerEntry, bytesAtOnce = 64, 16 << 10
 	if _, ok := l.seen[string(item)]; ok {
 		return nil
 	}
 	l.seen[string(item)] = struct{}{}
-	return l.sel.hold(bytesPerEntry + len(item))
+	l.unheld += bytesPerEntry + len(item)
+	if l.unheld < bytesAtOnce {
+		return nil
+	}
+	bytes := l.unheld
+	l.unheld = 0
+	return l.sel.hold(bytes)
 }
 
 func (l *lister) addLabel(name, value []byte) error {

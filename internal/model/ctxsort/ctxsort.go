@@ -6,9 +6,10 @@ import (
 	"slices"
 )
 
+const comparisonsPerCheck = 256
+
 // Func is slices.SortFunc, but it calls ctx.Err between comparisons. After an error the order is undefined.
 func Func[E any](ctx context.Context, items []E, compare func(a, b E) int) (err error) {
-	const comparisonsPerCheck = 256
 	comparisons := 0
 	slices.SortFunc(items, func(a, b E) int {
 		if err != nil {
@@ -21,4 +22,36 @@ func Func[E any](ctx context.Context, items []E, compare func(a, b E) int) (err 
 		return compare(a, b)
 	})
 	return err
+}
+
+// Merge returns the items of some sorted lists in order. It calls ctx.Err as Func does, and may return one of the lists.
+func Merge[E any](ctx context.Context, lists [][]E, compare func(a, b E) int) ([]E, error) {
+	switch len(lists) {
+	case 0:
+		return nil, nil
+	case 1:
+		return lists[0], nil
+	}
+	a, err := Merge(ctx, lists[:len(lists)/2], compare)
+	if err != nil {
+		return nil, err
+	}
+	b, err := Merge(ctx, lists[len(lists)/2:], compare)
+	if err != nil {
+		return nil, err
+	}
+	merged := make([]E, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if compare(b[0], a[0]) < 0 {
+			a, b = b, a
+		}
+		merged = append(merged, a[0])
+		a = a[1:]
+		if len(merged)%comparisonsPerCheck == 0 {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return append(append(merged, a...), b...), nil
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -122,7 +123,7 @@ func seriesLister(t *Task) func(context.Context, []byte, *cursor) ([]byte, error
 
 // fromIndex runs a task that reads no points.
 func (x *execution) fromIndex(ctx context.Context, t *Task) (_ pieces, err error) {
-	const bytesPerMatched = 16
+	const bytesPerMatched, itemsAtOnce = 16, 64
 	var list []string
 	selection := x.selection(t)
 	selection.Room = func(matched int) error { return x.lease.Grow(bytesPerMatched * int64(matched)) }
@@ -138,9 +139,11 @@ func (x *execution) fromIndex(ctx context.Context, t *Task) (_ pieces, err error
 		list = list[:min(len(list), t.Limit)]
 	}
 	var result []byte
-	for _, item := range list {
+	for items := range slices.Chunk(list, itemsAtOnce) {
 		before := len(result)
-		result = codec.AppendString(result, item)
+		for _, item := range items {
+			result = codec.AppendString(result, item)
+		}
 		if err := cmp.Or(x.ReserveResult(len(result)-before), ctx.Err()); err != nil {
 			return nil, err
 		}
