@@ -25,14 +25,14 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A cluster's bucket has its blocks, each partition's list of them, and its catalog. That is
+// A cluster's bucket has its blocks, each partition's list of them and its documents, and its catalog. That is
 // enough to restore all but the points that had not been sealed, when every disk is lost.
 
 const (
 	catalogsFolder = "catalogs"
-	// catalogSaveInterval bounds how often a catalog that keeps changing is saved.
-	catalogSaveInterval = 10 * time.Second
-	catalogSaveTimeout  = 5 * time.Minute
+	// saveInterval bounds how often a catalog, or a partition's documents, are saved while they keep changing.
+	saveInterval = 10 * time.Second
+	saveTimeout  = 5 * time.Minute
 )
 
 // WithoutSecrets returns the catalog as it goes into backups and buckets.
@@ -56,7 +56,7 @@ type CatalogSaver struct {
 func (s CatalogSaver) Run(ctx context.Context) error {
 	var saved uint64
 	var failing bool
-	for clock.Sleep(ctx, catalogSaveInterval) {
+	for clock.Sleep(ctx, saveInterval) {
 		version := s.Catalog.Version()
 		if version == saved || !s.Leading() {
 			continue
@@ -73,7 +73,7 @@ func (s CatalogSaver) Run(ctx context.Context) error {
 }
 
 func (s CatalogSaver) save(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, catalogSaveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return err
@@ -126,9 +126,14 @@ func RestoreBucket(ctx context.Context, from bucket.Bucket, cluster string, to c
 		return Restored{}, err
 	}
 	source := m.Catalog.InitialCluster.Cluster
+	m.Silences = map[string][]Silence{}
 	r := &restore{Manifest: m, to: to}
 	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
-		if err := r.replayLists(ctx, from, blockstore.PartitionFolder(source.ID, p), p, users); err != nil {
+		err := r.replayDocuments(ctx, from, documentsName(source.ID, p), users)
+		if err == nil {
+			err = r.replayLists(ctx, from, blockstore.PartitionFolder(source.ID, p), p, users)
+		}
+		if err != nil {
 			return fmt.Errorf("partition %d: %w", p, err)
 		}
 		return nil

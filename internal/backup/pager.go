@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
 const silencesPath = "/alertmanager/api/v2/silences"
@@ -25,6 +26,14 @@ type Silence struct {
 	EndsAt    time.Time        `json:"endsAt"`
 	CreatedBy string           `json:"createdBy"`
 	Comment   string           `json:"comment"`
+}
+
+func silenceOf(stored *pagerstate.Silence) Silence {
+	s := Silence{StartsAt: time.UnixMilli(stored.StartsAt).UTC(), EndsAt: time.UnixMilli(stored.EndsAt).UTC(), CreatedBy: stored.CreatedBy, Comment: stored.Comment}
+	for _, m := range stored.Matchers {
+		s.Matchers = append(s.Matchers, map[string]any{"name": m.Name, "value": m.Value, "isRegex": m.Regex, "isEqual": !m.Negated})
+	}
+	return s
 }
 
 // endsSoon reports whether the silence would be over before a restore could make it.
@@ -52,6 +61,13 @@ func (m *Manifest) takeSilences(ctx context.Context, from client.Cluster) error 
 		})
 	}
 	return all.Wait()
+}
+
+// addSilences notes more silences for restorePager. Several partitions may call it at once.
+func (r *restore) addSilences(id string, silences []Silence) {
+	r.adding.Lock()
+	defer r.adding.Unlock()
+	r.Silences[id] = append(r.Silences[id], silences...)
 }
 
 // restorePager gives a tenant its routes and receivers, and those of its silences that it lacks.

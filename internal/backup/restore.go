@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +34,7 @@ type restore struct {
 	to      client.Cluster
 	tenants []*tenant.Tenant
 	points  atomic.Int64
+	adding  sync.Mutex // to the manifest's silences
 }
 
 // Restore sends a backup's settings, points and rules to a cluster: those of some tenants, or with none named, of all.

@@ -128,7 +128,10 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	var claim *blockstore.Claim
 	if n.bucket != nil {
 		claim = blocks.NewClaim(n.self.ID, n.place())
-		n.tasks = append(n.tasks, backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger}.Run)
+		n.tasks = append(n.tasks,
+			backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger}.Run,
+			backup.DocumentSaver{Catalog: n.catalog, Replicas: n.replicas, Host: n.host, Bucket: n.bucket, Logger: n.cfg.Logger}.Run,
+		)
 	}
 	n.tasks = append(n.tasks, compactor.New(compactor.Config{
 		Replicas: n.replicas, Claim: claim, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,

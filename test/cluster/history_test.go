@@ -193,12 +193,24 @@ func TestALostClusterIsRestoredFromItsBucket(t *testing.T) {
 	lost := start(t, 3, "--block-duration", "2s", "--bucket", "file://"+root)
 	base := lost.Nodes[0].URL
 	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/a", `{"max_series": 4321}`).status)
+	a := team{t, base, "a"}
+	a.configure("http://127.0.0.1:1", true)
+	a.silence("Noisy")
+	a.must("PUT", dashboardPath, `{"title":"kept"}`)
+	requireDocuments := func(t require.TestingT, n *localcluster.Node) {
+		restored := team{url: n.URL, id: "a"}
+		require.Contains(t, restored.call("GET", dashboardPath, "").body, "kept")
+		require.Equal(t, 1, strings.Count(restored.call("GET", "/alertmanager/api/v2/silences", "").body, "Noisy"))
+	}
 	f := &feed{tenant: "a"}
 	f.write(t, base)
 	f.write(t, base)
 	points := fmt.Sprintf("%d points", feedSeries*len(f.acked))
 	probe := start(t, 1).Nodes[0]
-	eventually(t, func(t *assert.CollectT) { shell{node: probe}.run(t, "restore --from-bucket file://"+root, 0, points) })
+	eventually(t, func(t *assert.CollectT) {
+		shell{node: probe}.run(t, "restore --from-bucket file://"+root, 0, points)
+		requireDocuments(t, probe)
+	})
 	for _, n := range lost.Nodes {
 		n.Kill()
 		require.NoError(t, n.Wipe())
@@ -208,6 +220,7 @@ func TestALostClusterIsRestoredFromItsBucket(t *testing.T) {
 	shell{node: fresh}.run(t, "restore --from-bucket file://"+root, 0, "1 tenant", points, "not in the bucket")
 	f.check(t, fresh)
 	require.Contains(t, call("GET", fresh.URL+"/admin/tenants/a", "").body, "4321")
+	requireDocuments(t, fresh)
 }
 
 func TestLongRangesAreAnsweredFromDownsampledPoints(t *testing.T) {

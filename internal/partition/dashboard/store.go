@@ -100,6 +100,13 @@ func (s *Store) DeleteTenant(tenant string) {
 	delete(s.tenants, tenant)
 }
 
+// Tenants returns the tenants that have a dashboard, in no order.
+func (s *Store) Tenants() []string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Collect(maps.Keys(s.tenants))
+}
+
 // All returns a tenant's dashboards, in order of id.
 func (s *Store) All(tenant string) []*Dashboard {
 	s.mu.RLock()
