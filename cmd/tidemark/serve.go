@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
-	"github.com/harborlight/tidemark/internal/cli"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/server"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -23,7 +22,7 @@ import (
 const minMemory = 128 << 20
 
 func serveCommand() *cobra.Command {
-	cfg := server.Config{Release: cli.Version()}
+	var cfg server.Config
 	var roles []string
 	var memory, cache, level string
 	cmd := &cobra.Command{

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -43,4 +44,14 @@ func FuzzManifest(f *testing.F) {
 			_ = (&restore{Manifest: m}).plan(nil)
 		}
 	})
+}
+
+func TestTheBackupOfALaterReleaseIsRefused(t *testing.T) {
+	store, err := OpenStore(t.TempDir())
+	require.NoError(t, err)
+	m := Manifest{Format: formatVersion}
+	m.Catalog.Versions.Target = release.Supported().Newest + 1
+	require.NoError(t, m.save(t.Context(), store))
+	_, err = loadManifest(t.Context(), store)
+	require.ErrorContains(t, err, "use a later release")
 }

@@ -37,6 +37,7 @@ import (
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 const (
@@ -225,8 +226,17 @@ func loadManifest(ctx context.Context, from Store) (m Manifest, err error) {
 	if err := json.NewDecoder(r).Decode(&s); err != nil || crc32.ChecksumIEEE(s.Manifest) != s.CRC32 {
 		return m, fmt.Errorf("%s is damaged", manifestName)
 	}
-	if err := json.Unmarshal(s.Manifest, &m); err != nil || m.Format != formatVersion {
+	return decodeManifest(s.Manifest)
+}
+
+// decodeManifest refuses that of a later release. Those of earlier releases can always be restored.
+func decodeManifest(data []byte) (m Manifest, err error) {
+	if err := json.Unmarshal(data, &m); err != nil || m.Format != formatVersion {
 		return m, fmt.Errorf("the backup has format %d, and this build reads %d", m.Format, formatVersion)
+	}
+	if version, newest := m.Catalog.Versions.Target, release.Supported().Newest; version > newest {
+		return m, fmt.Errorf("the backup is of a cluster at version %d, and this release supports none after %d; use a later release",
+			version, newest)
 	}
 	return m, nil
 }

@@ -101,9 +101,9 @@ func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manif
 		if err != nil {
 			return Manifest{}, err
 		}
-		var m Manifest
-		if err := json.Unmarshal(data, &m); err != nil || m.Format != formatVersion {
-			return m, fmt.Errorf("the catalog of cluster %s has format %d, and this build reads %d", name, m.Format, formatVersion)
+		m, err := decodeManifest(data)
+		if err != nil {
+			return m, fmt.Errorf("the catalog of cluster %s: %w", name, err)
 		}
 		if len(m.Catalog.Tenants) > 0 {
 			found = m

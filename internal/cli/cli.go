@@ -1,4 +1,4 @@
-// Package cli holds the everyday commands: status, query, tenant, rules, node, token, backup, restore, import and export.
+// Package cli holds the everyday commands: status, query, tenant, rules, node, upgrade, token, backup, restore, import and export.
 //
 // They are clients of the HTTP API like any other. Each prints a table for
 // people, or with --json what a script needs, and ends with one of the exit codes below.
@@ -52,7 +52,7 @@ func Commands() []*cobra.Command {
 	var commands []*cobra.Command
 	for _, build := range []func(*invocation) *cobra.Command{
 		statusCommand, queryCommand, deleteCommand, tenantCommand, rulesCommand, pagerCommand, silenceCommand,
-		nodeCommand, tokenCommand, backupCommand, restoreCommand, importCommand, exportCommand,
+		nodeCommand, upgradeCommand, tokenCommand, backupCommand, restoreCommand, importCommand, exportCommand,
 	} {
 		c := &invocation{}
 		cmd := build(c)

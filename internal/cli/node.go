@@ -54,13 +54,13 @@ type nodeChange struct {
 }
 
 func printNodes(t table, nodes []adminapi.Node) {
-	t.row("ID", "URL", "STATE", "ZONE", "REPLICAS", "LEADERS", "MOVING", "STORED", "FREE")
+	t.row("ID", "URL", "STATE", "ZONE", "REPLICAS", "LEADERS", "MOVING", "STORED", "FREE", "RELEASE")
 	for _, n := range nodes {
 		moving := ""
 		if n.Arriving+n.Leaving > 0 {
 			moving = fmt.Sprintf("+%d -%d", n.Arriving, n.Leaving)
 		}
-		t.row(n.ID, n.URL, n.State, n.Zone, n.Replicas, n.Leaders, moving, byteSize(n.DiskBytes), byteSize(n.DiskFreeBytes))
+		t.row(n.ID, n.URL, n.State, n.Zone, n.Replicas, n.Leaders, moving, byteSize(n.DiskBytes), byteSize(n.DiskFreeBytes), n.Release)
 	}
 }
 

@@ -6,10 +6,11 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // Run executes a program's root command and returns its exit code. An interrupt
@@ -18,7 +19,7 @@ func Run(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
-	root.Version = Version()
+	root.Version = release.Name()
 	root.SilenceUsage = true
 	root.SilenceErrors = true
 	root.Args = cobra.ArbitraryArgs
@@ -46,13 +47,4 @@ func suggestCommand(root *cobra.Command, args []string) error {
 	root.SuggestionsMinimumDistance = 2
 	suggestions := append(root.SuggestionsFor(args[0]), "--help")
 	return misuse("there is no command %q; try: %s %s", args[0], root.Name(), suggestions[0])
-}
-
-// Version returns the module's version, or the commit that it was built from.
-func Version() string {
-	info, ok := debug.ReadBuildInfo()
-	if !ok || info.Main.Version == "(devel)" || info.Main.Version == "" {
-		return "devel"
-	}
-	return info.Main.Version
 }

@@ -23,9 +23,10 @@ const (
 )
 
 type status struct {
-	// Nodes and Partitions are left out for a tenant's token.
+	// Nodes, Partitions and Upgrade are left out for a tenant's token.
 	Nodes      []adminapi.Node      `json:"nodes,omitempty"`
 	Partitions []adminapi.Partition `json:"partitions,omitempty"`
+	Upgrade    adminapi.Upgrade     `json:"upgrade,omitzero"`
 	Tenant     watermarkapi.Status  `json:"tenant,omitzero"`
 	Problems   []string             `json:"problems"`
 }
@@ -48,6 +49,9 @@ func (c *invocation) status([]string) (err error) {
 	s.Nodes, err = get[[]adminapi.Node](c, "/admin/nodes")
 	if err == nil {
 		s.Partitions, err = get[[]adminapi.Partition](c, "/admin/partitions")
+	}
+	if err == nil {
+		s.Upgrade, err = get[adminapi.Upgrade](c, upgradePath)
 	}
 	if err != nil && client.StatusOf(err) != http.StatusForbidden {
 		return err
@@ -100,6 +104,7 @@ func (s status) print(t table, tenant string, lagging []adminapi.Partition) {
 	if s.Nodes != nil {
 		printNodes(t, s.Nodes)
 		t.row()
+		t.row(describeUpgrade(s.Upgrade))
 		t.printf("%d of %d partitions are current.", len(s.Partitions)-len(lagging), len(s.Partitions))
 		for _, p := range lagging[:min(len(lagging), shownRows)] {
 			leader := "no leader"

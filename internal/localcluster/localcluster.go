@@ -90,7 +90,7 @@ func plan(cfg Config) (_ *Cluster, err error) {
 		return nil, errors.New("a cluster needs at least 1 node")
 	}
 	if cfg.Binary == "" {
-		cfg.Binary, err = siblingBinary()
+		cfg.Binary, err = SiblingBinary()
 		if err != nil {
 			return nil, err
 		}
@@ -126,8 +126,8 @@ func plan(cfg Config) (_ *Cluster, err error) {
 	return c, nil
 }
 
-// siblingBinary finds the tidemark program in the folder of the running one.
-func siblingBinary() (string, error) {
+// SiblingBinary finds the tidemark program in the folder of the running one.
+func SiblingBinary() (string, error) {
 	self, err := os.Executable()
 	if err != nil {
 		return "", err

@@ -217,6 +217,15 @@ func (n *Node) Restart(ctx context.Context) error {
 	return n.WaitReady(ctx)
 }
 
+// Try runs another program with the arguments of a node that is not running, until it ends or ctx does.
+// It returns what the program has printed.
+func (n *Node) Try(ctx context.Context, binary string) (string, error) {
+	cmd := exec.CommandContext(ctx, binary, n.Command[1:]...)
+	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
+	output, err := cmd.CombinedOutput()
+	return strings.TrimSpace(string(output)), err
+}
+
 // Pause freezes the process.
 func (n *Node) Pause() { n.signal(syscall.SIGSTOP, false) }
 

@@ -14,7 +14,8 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc/rpcpb"
 )
 
-// protocolVersion covers the frames and everything that they carry.
+// protocolVersion covers the frames and the hello. Nodes that differ in it cannot talk at all, so it stays as it is
+// when a message changes: the cluster version says which messages may be sent.
 const protocolVersion = 9
 
 const (

@@ -43,6 +43,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/metadata"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
@@ -267,7 +268,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	n.tasks = append(n.tasks, deleter.Run)
 	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
 		Deleter: deleter,
-		Engine:  engine, Metadata: metadataService, Clock: n.env.clock, Version: n.cfg.Release, Watermark: n.watermarkBy(watermarks),
+		Engine:  engine, Metadata: metadataService, Clock: n.env.clock, Version: release.Name(), Watermark: n.watermarkBy(watermarks),
 	})))
 	return engine
 }

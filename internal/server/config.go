@@ -48,7 +48,6 @@ type Config struct {
 
 	// Hangups delivers SIGHUP.
 	Hangups <-chan os.Signal
-	Release string
 	Logger  *slog.Logger
 }
 

@@ -78,8 +78,12 @@ type savedCatalog struct {
 	next uint64
 }
 
-// saveCatalog returns once s, or a newer catalog, is on the disk.
+// saveCatalog returns once s, or a newer catalog, is on the disk. It refuses that of a cluster which has moved on
+// to a later release, because this one would leave out the fields that it does not know.
 func (n *node) saveCatalog(s catalog.Snapshot) error {
+	if err := s.Versions.Admit(n.self.Supports); err != nil {
+		return err
+	}
 	n.saved.mu.Lock()
 	defer n.saved.mu.Unlock()
 	if s.Version < n.saved.next {
@@ -158,18 +162,28 @@ func holdsReplica(s catalog.Snapshot, id rpc.NodeID) bool {
 	return false
 }
 
-// announce tells the catalog if the node has restarted with other addresses, another zone or other roles.
+// announce keeps the catalog's entry for this node true. A node may have restarted with other addresses, another zone,
+// other roles or another release, and it must confirm each upgrade that is finalized while it runs.
 func (n *node) announce(ctx context.Context) error {
-	for {
+	for ctx.Err() == nil {
+		changed := n.catalog.Changed()
 		listed, _ := n.catalog.Member(n.self.ID)
 		self := n.self
 		self.State = listed.State
 		self.Joined = listed.Joined
+		self.Confirmed = n.catalog.Versions().Target
 		if reflect.DeepEqual(self, listed) || listed.State.Gone() {
-			return nil
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			continue
 		}
-		if n.catalog.Apply(ctx, catalog.Change{Join: &self}) == nil || !clock.Sleep(ctx, time.Second) {
-			return nil
+		// The version must be on the disk before it is confirmed. If either step fails, the next turn tries again.
+		if n.saveCatalog(n.catalog.Snapshot()) == nil {
+			_ = n.catalog.Apply(ctx, catalog.Change{Join: &self})
 		}
+		clock.Sleep(ctx, time.Second)
 	}
+	return nil
 }

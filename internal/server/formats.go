@@ -10,13 +10,14 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// checkFormats refuses a data folder that holds anything in another release's format. It only reads, and
-// runs before anything else opens the folder, because a normal start truncates, deletes and rewrites files.
+// checkFormats refuses a data folder whose cluster version this release does not support, or that holds anything in
+// an unknown format all the same. It only reads, and runs before anything else opens the folder, because a normal
+// start truncates, deletes and rewrites files.
 func checkFormats(data string) error {
 	dir := datadir.Dir{FS: vfs.OS(data)}
 	if err := dir.CheckFormat(multiraft.Inspector{Entry: checkEntry, Snapshot: checkSnapshot}); err != nil {
 		return fmt.Errorf("%s was written by another release of Tidemark, and has been left untouched (%w); "+
-			"run the release that wrote it, or start this one with an empty --data and send the data again", data, err)
+			"run the release that wrote it", data, err)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/usage"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -82,7 +84,7 @@ func (n *node) run(ctx context.Context) error {
 		}
 		if working.Err() == nil {
 			n.cfg.Logger.Info("ready", "url", n.self.URL, "peer", n.self.Peer,
-				"node", n.self.ID, "members", len(n.catalog.Members()))
+				"node", n.self.ID, "members", len(n.catalog.Members()), "release", release.Name())
 		}
 		return nil
 	})
@@ -106,6 +108,9 @@ var errLeft = errors.New("this node has left its cluster")
 func (n *node) awaitEnd(ctx, working context.Context) error {
 	for {
 		changed := n.catalog.Changed()
+		if err := n.catalog.Versions().Admit(n.self.Supports); err != nil {
+			return fmt.Errorf("%w; run the same release as the other nodes", err)
+		}
 		switch m, _ := n.catalog.Member(n.self.ID); {
 		case m.State == catalog.Replaced:
 			return errReplaced

@@ -8,12 +8,13 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // report answers a status poll.
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
-	report := statuspoll.Report{Ready: n.ready() == nil, Release: n.cfg.Release, PlacementVersion: n.placementVersion.Load()}
+	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
 	report.Detours = n.detours()
 	report.DiskFreeBytes, _ = n.env.disk.Free()
 	typical := &tenant.Tenant{ID: tenant.Template, Settings: n.catalog.Template()}
@@ -65,6 +66,12 @@ func (n *node) exportGauges() {
 		opts := prometheus.GaugeOpts{Name: name, Help: help}
 		promauto.With(n.metrics).NewGaugeFunc(opts, func() float64 { return float64(value()) })
 	}
+	gauge("tidemark_cluster_version", "The cluster version whose formats this node writes.", func() int64 {
+		return int64(n.catalog.Versions().Current)
+	})
+	gauge("tidemark_newest_supported_version", "The newest cluster version that this node's release supports.", func() int64 {
+		return int64(n.self.Supports.Newest)
+	})
 	gauge("tidemark_memory_limit_bytes", "This node's --memory.", func() int64 { return n.cfg.MemoryBytes })
 	gauge("tidemark_memory_used_bytes", "Memory that this node cannot do without: not garbage, nor cached files.", n.memory.Used)
 	gauge("tidemark_relayed_nodes", "Nodes that this node reaches only through another.", func() int64 { return int64(len(n.network.Relays())) })

@@ -7,7 +7,7 @@
 //
 // The files, in the order of a start:
 //   - config.go checks the flags and opens the ports.
-//   - formats.go refuses a data folder that another release wrote.
+//   - formats.go refuses a data folder that this release cannot use.
 //   - server.go joins or bootstraps the cluster.
 //   - assemble.go creates the components and connects them.
 //   - node.go runs them, reports readiness, and shuts down gracefully.
@@ -37,6 +37,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/credentials"
 	"github.com/harborlight/tidemark/internal/server/datadir"
@@ -186,6 +187,7 @@ func (p *process) runNode(ctx context.Context) error {
 	}
 	self := p.cfg.member(p.listener.Addr(), listener.Addr())
 	self.ID = id
+	self.Supports = release.Supported()
 
 	displaced, err := p.dir.Displaced()
 	if err != nil {

@@ -41,6 +41,7 @@ const examples = `  tidemark-lab verify
   tidemark-lab verify --seed 7 --faults kill,pause,wipe --duration 5m
   tidemark-lab verify --scenario lagging-partition --speed 1 --scale 1 --series 600000
   tidemark-lab verify --scenario quick-restart --prometheus bin/prometheus
+  tidemark-lab verify --scenario upgrade --old-binary old/tidemark --speed 1
   tidemark-lab verify --scale 1 --speed 1 --nodes 6 --partitions 512 --duration 1h
   tidemark-lab verify --url http://a:9400,http://b:9400,http://c:9400 --listen :9093 --faults none`
 
@@ -85,6 +86,7 @@ func Command() *cobra.Command {
 	f.StringVar(&cfg.Prometheus, "prometheus", "", "the path of a Prometheus, which then sends one tenant's points")
 	f.StringVar(&cfg.VMAgent, "vmagent", "", "the path of a vmagent, which then sends one tenant's points")
 	f.StringVar(&cfg.Binary, "binary", "", "the tidemark program to test, if it is not the one built with this")
+	f.StringVar(&cfg.OldBinary, "old-binary", "", "the tidemark program of the release before, for the scenario upgrade")
 	f.Float64Var(&scale, "scale", 0, "load as a fraction of 5 million series and 15,000 rules (default: 2,000 series)")
 	f.IntVar(&series, "series", 0, "send about so many series instead, with the tenants and rules of --scale")
 	f.IntVar(&cfg.Nodes, "nodes", 0, "nodes to start (default: 3, or the scenario's)")
@@ -150,7 +152,7 @@ func listCommand() *cobra.Command {
 		Use: "list", Short: "List the scenarios and the kinds of fault", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			for _, s := range Scenarios() {
+			for _, s := range append(Scenarios(), upgradeScenario()) {
 				fmt.Fprintf(w, "%s\t%s\n", s.Name, s.Story)
 			}
 			fmt.Fprintln(w, "\nScenarios of page delay, which need HAProxy:")

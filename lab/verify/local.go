@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -31,7 +32,13 @@ const shortDeadAfter = "20s"
 
 // startLocal starts the cluster. Each node has its own URL for Alertmanager, so that a fault can tell whose alerts are whose.
 func (r *run) startLocal(ctx context.Context, self string) (err error) {
-	cfg := localcluster.Config{Binary: r.Binary, Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
+	if r.Binary == "" {
+		r.Binary, err = localcluster.SiblingBinary()
+		if err != nil {
+			return err
+		}
+	}
+	cfg := localcluster.Config{Binary: cmp.Or(r.OldBinary, r.Binary), Dir: r.Dir, Nodes: r.Nodes, Partitions: r.Partitions, Replicas: r.Replicas}
 	bucket, err := filepath.Abs(filepath.Join(r.Dir, "bucket"))
 	if err != nil {
 		return err
@@ -67,7 +74,7 @@ func (r *run) startLocal(ctx context.Context, self string) (err error) {
 	if err != nil {
 		return err
 	}
-	r.machines = &local{ctx: ctx, cluster: cluster, binary: cluster.Nodes[0].Command[0], dir: r.Dir, nodes: slices.Clone(cluster.Nodes)}
+	r.machines = &local{ctx: ctx, cluster: cluster, binary: r.Binary, dir: r.Dir, nodes: slices.Clone(cluster.Nodes)}
 	return nil
 }
 

@@ -49,6 +49,9 @@ func (r *run) prepare(ctx context.Context) error {
 func (r *run) drawPlan(ctx context.Context) error {
 	usual := fault.Kinds(r.machines != nil, fault.HasEndpoint(ctx, r.nodes))
 	possible := slices.Concat(usual, fault.OnRequest(r.machines != nil))
+	if r.OldBinary != "" {
+		possible = append(possible, fault.OfUpgrade()...)
+	}
 	wanted := r.Faults
 	switch {
 	case r.Scenario != "":

@@ -56,6 +56,8 @@ type Config struct {
 	// These describe a cluster to start on this machine.
 	Binary                             string
 	Nodes, Partitions, Replicas, Zones int
+	// OldBinary is the release before Binary, with which the scenario "upgrade" begins.
+	OldBinary string
 	// BlockDuration, unless 0, has points sealed so often. Bucket gives the cluster a folder for its blocks.
 	BlockDuration time.Duration
 	Bucket        bool
@@ -203,6 +205,8 @@ func (c Config) validate() error {
 		return errors.New("the speed must be from 1 to 10")
 	case c.Replicas > c.Nodes || (c.Replicas < 3 && c.Scenario != "single-node"):
 		return errors.New("a fault test needs at least 3 replicas, and as many nodes, unless it is the scenario single-node")
+	case (c.OldBinary != "") != (c.Scenario == "upgrade"), c.OldBinary != "" && len(c.URLs) > 0:
+		return errors.New("--scenario upgrade and --old-binary go together, and start their own cluster")
 	case c.Zones != 0 && c.Zones < c.Replicas:
 		return errors.New("there must be as many zones as replicas")
 	case c.Load.Tenants < 2 || c.Load.SeriesPerHost < 2 || c.Load.QueriesPerSecond < 1:
@@ -327,7 +331,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 		startBy += time.Hour // none of its steps may be left out
 	}
 	cfg := fault.Config{World: r.world, Nodes: r.nodes, Receiver: &r.receiver, Recorder: r.recorder, Log: r.log,
-		Replicas: r.Replicas, BlockDuration: r.BlockDuration}
+		Replicas: r.Replicas, BlockDuration: r.BlockDuration, OldBinary: r.OldBinary, NewBinary: r.Binary}
 	if r.machines != nil {
 		cfg.Machines = r.machines
 	}

@@ -95,12 +95,27 @@ func Scenarios() []Scenario {
 	}
 }
 
+// upgradeScenario stands apart from the others, because it needs a second program.
+func upgradeScenario() Scenario {
+	return Scenario{
+		Name: "upgrade", Story: "from --old-binary, the nodes are upgraded in turn, rolled back and upgraded again; once that is finalized, one is refused the way back",
+		tracks: [][]scenarioStep{{
+			{fault.Upgrade, 45, 45, 0},
+			{fault.RollBack, 0, 30, 0},
+			{fault.Upgrade, 0, 15, 1},
+			{fault.Finalize, 0, 0, 0},
+			{fault.LateRollBack, 45, 0, 2},
+			{fault.RollingRestart, 0, 0, 0},
+		}},
+	}
+}
+
 // findScenario takes no name to mean a mixed run, in which a quarter of the tenants have no load balancer.
 func findScenario(name string) (Scenario, error) {
 	if name == "" {
 		return Scenario{world: world.Spec{PinnedEvery: 4}}, nil
 	}
-	all := slices.Concat(Scenarios(), PageScenarios())
+	all := slices.Concat(Scenarios(), PageScenarios(), []Scenario{upgradeScenario()})
 	i := slices.IndexFunc(all, func(s Scenario) bool { return s.Name == name })
 	if i < 0 {
 		return Scenario{}, fmt.Errorf("there is no scenario called %q; `tidemark-lab verify list` shows them", name)

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
@@ -44,6 +45,13 @@ func TestANodeRefusesAnotherReleasesDataAndLeavesItUntouched(t *testing.T) {
 		"the catalog, beside a damaged identity": func() {
 			setEnvelopeVersion(t, filepath.Join(n.Data, "catalog"))
 			require.NoError(t, os.WriteFile(filepath.Join(n.Data, "node", "identity"), []byte("rubbish"), 0o644))
+		},
+		"the cluster version": func() {
+			dir := datadir.Dir{FS: vfs.OS(n.Data)}
+			saved, err := dir.Catalog()
+			require.NoError(t, err)
+			saved.Versions.Target = unknownVersion
+			require.NoError(t, dir.SaveCatalog(*saved))
 		},
 		"a snapshot": func() {
 			folder := snapshot.Folder{FS: logsOf(n), Path: fmt.Sprint("groups/", partition)}

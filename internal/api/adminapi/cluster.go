@@ -28,7 +28,7 @@ type server struct {
 	meter   *usage.Meter
 }
 
-// Routes returns the endpoints under /admin/nodes, /admin/partitions, /admin/tenants and /admin/usage.
+// Routes returns the endpoints under /admin/nodes, /admin/upgrade, /admin/partitions, /admin/tenants and /admin/usage.
 func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter) []rest.Route {
 	s := server{c, network, meter}
 	return []rest.Route{
@@ -36,6 +36,8 @@ func Routes(c *catalog.Catalog, network *rpc.Network, meter *usage.Meter) []rest
 		{Pattern: "POST /admin/nodes/{id}/drain", Scope: rest.Admin, Serve: s.setState(catalog.Draining)},
 		{Pattern: "POST /admin/nodes/{id}/resume", Scope: rest.Admin, Serve: s.setState(catalog.Active)},
 		{Pattern: "DELETE /admin/nodes/{id}", Scope: rest.Admin, Serve: s.setState(catalog.Leaving)},
+		{Pattern: "GET /admin/upgrade", Scope: rest.Admin, Serve: s.upgrade},
+		{Pattern: "POST /admin/upgrade/finalize", Scope: rest.Admin, Serve: s.finalize},
 		{Pattern: "GET /admin/partitions", Scope: rest.Admin, Serve: s.partitions},
 		{Pattern: "GET /admin/tenants", Scope: rest.Admin, Serve: s.tenants},
 		{Pattern: "GET /admin/tenants/{id}", Scope: rest.Admin, Serve: s.tenant},

@@ -106,6 +106,8 @@ type discoverResponse struct {
 	InCluster   bool           `json:"in_cluster,omitempty"`
 	Coordinator string         `json:"coordinator,omitempty"`
 	Promised    bool           `json:"promised,omitempty"`
+	// Versions are those of the cluster, if the node is in one.
+	Versions catalog.Versions `json:"cluster_version,omitzero"`
 }
 
 // New returns a Bootstrapper, which answers other nodes from now on.
@@ -140,6 +142,9 @@ func (b *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, e
 		var s catalog.Snapshot
 		var tryErr error
 		if i := slices.IndexFunc(responses, func(x discoverResponse) bool { return x.InCluster }); i >= 0 {
+			if err := responses[i].Versions.Admit(b.cfg.Self.Supports); err != nil {
+				return catalog.Snapshot{}, fmt.Errorf("cannot join: %w; run the same release as %s", err, responses[i].Member.Peer)
+			}
 			s, tryErr = b.join(ctx, responses[i].Member.Peer)
 		} else {
 			s, tryErr = b.bootstrap(ctx, b.chooseCoordinator(responses))
@@ -338,7 +343,7 @@ func (b *Bootstrapper) recordCaller(g discoverRequest) (discoverResponse, error)
 	defer b.mu.Unlock()
 	switch mine := b.flags(); {
 	case b.catalog != nil:
-		return discoverResponse{Member: b.cfg.Self, InCluster: true}, nil
+		return discoverResponse{Member: b.cfg.Self, InCluster: true, Versions: b.catalog.Versions()}, nil
 	case mine.Expect == 0 || g.Flags.Expect == 0:
 		return discoverResponse{Member: b.cfg.Self}, nil
 	case g.Flags != mine:

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
@@ -114,6 +115,19 @@ func TestNoClusterIsCreatedShortOfNodesOrOfAgreement(t *testing.T) {
 		f.start(4, 0, Config{Expect: 0, Partitions: 8}, 1, 2, 3)
 		f.nodes.Wait()
 		require.Zero(t, f.created)
+	})
+}
+
+func TestANodeWhoseReleaseDoesNotFitGivesUpAtOnce(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		f.start(1, 0, Config{Expect: 1})
+		f.nodes.Wait()
+		newcomer := f.node(2, Config{}, 1)
+		newcomer.cfg.Self.Supports = release.Range{Oldest: 8, Newest: 9}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := newcomer.JoinOrBootstrap(ctx)
+		require.ErrorContains(t, err, "supports none before 8")
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -83,6 +84,10 @@ type Member struct {
 	Memory int64 `json:"memory,omitempty"`
 	// Joined is when it became a member, in Unix milliseconds by the clock of the node that let it in.
 	Joined int64 `json:"joined,omitempty"`
+	// Supports gives the cluster versions of the release that it last ran.
+	Supports release.Range `json:"supports"`
+	// Confirmed is the cluster version that its disk has recorded, so that no older release starts there. See Versions.
+	Confirmed release.Version `json:"confirmed"`
 }
 
 // Has reports whether the member has a role.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -74,7 +75,7 @@ func (s *state) applyAttempt(a attempt) error {
 
 // Change is one change of the catalog. Exactly one field is set.
 type Change struct {
-	// Join adds a member, or updates the addresses, zone and roles of a known one.
+	// Join adds a member, or updates the addresses, zone, roles and versions of a known one.
 	// A new member at the peer address of an old one inherits its replicas.
 	Join         *Member       `json:"join,omitempty"`
 	SetState     *SetState     `json:"set_state,omitempty"`
@@ -96,6 +97,8 @@ type Change struct {
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
 	Lost []rpc.NodeID `json:"lost,omitempty"`
+	// Finalize is the cluster version to rise to. Every member must support it.
+	Finalize release.Version `json:"finalize,omitempty"`
 }
 
 // SetState moves a member to another State, provided that it is in From, if that is set.
@@ -186,6 +189,8 @@ func (s *state) apply(c Change) (err error) {
 		s.revoke(c.Revoke)
 	case c.Lost != nil:
 		s.removeLost(c.Lost)
+	case c.Finalize != 0:
+		err = s.finalize(c.Finalize)
 	default:
 		err = invalid("the change is empty")
 	}
@@ -207,9 +212,16 @@ func (s *state) join(m Member) error {
 	if m.ID == 0 || known.State.Gone() {
 		return invalid("node %s was %s; start it with an empty --data to join as a new node", m.ID, known.State)
 	}
+	if err := s.Versions.Admit(m.Supports); err != nil {
+		return invalid("%v", err)
+	}
 	m.State = cmp.Or(known.State, Active)
 	if returning {
 		m.Joined = known.Joined
+		m.Confirmed = max(m.Confirmed, known.Confirmed)
+	} else {
+		// A newcomer saves the catalog that admits it before it does anything else.
+		m.Confirmed = s.Versions.Target
 	}
 	for _, old := range s.members {
 		if !returning && old.Peer == m.Peer {
@@ -220,6 +232,7 @@ func (s *state) join(m Member) error {
 	}
 	s.Members[m.ID] = m
 	s.indexMembers()
+	s.advanceVersion()
 	return nil
 }
 
@@ -241,6 +254,7 @@ func (s *state) setState(c SetState) error {
 		m.State = c.To
 		s.Members[c.ID] = m
 		s.indexMembers()
+		s.advanceVersion()
 	}
 	return nil
 }

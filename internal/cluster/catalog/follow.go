@@ -235,7 +235,7 @@ func (c *Catalog) applyChanges(rep reply) error {
 	}
 	for _, entry := range rep.Changes[uint64(len(rep.Changes))-missed:] {
 		if err := c.state.applyEntry(entry); err != nil {
-			c.cfg.Logger.Error("this node cannot apply a change of the catalog; run the same release on all nodes", "error", err)
+			c.cfg.Logger.Error("this node cannot apply a change of the catalog; check that its release is no older than the cluster's", "error", err)
 			return err
 		}
 	}

@@ -38,6 +38,8 @@ type Snapshot struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
+	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
+	Versions Versions `json:"cluster_version"`
 }
 
 // TenantRecord is what has been decided about a tenant.
@@ -56,6 +58,7 @@ func InitialSnapshot(c InitialCluster) Snapshot {
 	s := Snapshot{
 		Format:         formatVersion,
 		InitialCluster: c,
+		Versions:       initialVersions(c.Members),
 		Members:        map[rpc.NodeID]Member{},
 		Placements:     map[multiraft.Group]Placement{},
 		Tenants:        map[string]TenantRecord{},
@@ -64,6 +67,7 @@ func InitialSnapshot(c InitialCluster) Snapshot {
 	}
 	for _, m := range c.Members {
 		m.State = Active
+		m.Confirmed = s.Versions.Target
 		s.Members[m.ID] = m
 	}
 	for g, voters := range c.Voters {

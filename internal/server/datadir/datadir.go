@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -38,9 +39,8 @@ const (
 	discardedDir   = "discarded"
 )
 
-// FormatVersion is the version of the whole data folder. Raise it with any change to what a node keeps
-// on disk: snapshots, blocks, the write-ahead log, log entries or the catalog. A node refuses a
-// folder of any other version before it touches it.
+// FormatVersion is the version of the envelope around this package's files. A node refuses a folder with any other
+// before it touches it. What else the folder may hold is decided by the cluster version in its catalog.
 //
 // It is the first byte of both the identity and the catalog, under their checksums, so damage to one
 // file neither hides the version nor passes for another.
@@ -68,19 +68,24 @@ func Lock(path string) (unlock func(), err error) {
 // Dir is a data folder.
 type Dir struct{ FS vfs.FS }
 
-// CheckFormat returns an error that matches codec.ErrVersion if the folder has another FormatVersion,
-// or holds a file or a log entry in another release's format all the same. It only reads. A missing
-// or damaged file is no error here, and is reported when the file is needed.
+// CheckFormat returns an error if this release does not support the folder's cluster version, or if the folder holds a
+// file or a log entry in an unknown format all the same. It only reads. A missing or damaged file is no error here, and
+// is reported when the file is needed.
 func (d Dir) CheckFormat(logs multiraft.Inspector) error {
-	for _, name := range []string{identityFile, catalogFile, lostFile} {
-		var body json.RawMessage
-		err := d.load(name, &body)
-		if err == nil && name == catalogFile {
-			err = catalog.CheckSnapshot(body)
-		}
-		if errors.Is(err, codec.ErrVersion) {
+	for _, name := range []string{identityFile, lostFile} {
+		if err := d.load(name, new(json.RawMessage)); errors.Is(err, codec.ErrVersion) {
 			return err
 		}
+	}
+	saved, err := d.Catalog()
+	if saved != nil {
+		if err := saved.Versions.Admit(release.Supported()); err != nil {
+			return err
+		}
+		err = saved.Check()
+	}
+	if errors.Is(err, codec.ErrVersion) {
+		return err
 	}
 	return multiraft.Inspect(vfs.Sub(d.FS, logDir), logs)
 }

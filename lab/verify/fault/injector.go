@@ -43,6 +43,8 @@ type Config struct {
 	Replicas int
 	// BlockDuration is that of the nodes, or 0 for their default.
 	BlockDuration time.Duration
+	// OldBinary and NewBinary are the two programs of an upgrade.
+	OldBinary, NewBinary string
 
 	// Machines is nil for a cluster elsewhere. Such a cluster has faults of
 	// its own as well, so a step that can't be carried out there is left out.

@@ -19,6 +19,14 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 		return in.onProcesses(ctx, s, victims)
 	case RollingRestart:
 		return in.roll(ctx, s, victims)
+	case Upgrade:
+		return in.rollTo(ctx, s, victims, in.NewBinary)
+	case RollBack:
+		return in.rollTo(ctx, s, victims, in.OldBinary)
+	case Finalize:
+		return in.finalize(ctx, s)
+	case LateRollBack:
+		return in.lateRollBack(ctx, s, victims[0])
 	case ZoneDown:
 		return in.zoneDown(ctx, s, victims)
 	case CatalogDown:

@@ -1,0 +1,51 @@
+// Package release names this build of Tidemark, and says which other builds it can share a cluster with.
+//
+// Each format on disk and between nodes has a version of its own, which tells a reader what it is looking at. The
+// cluster version tells a writer which of those it may use. A cluster has one, in its catalog, and it rises only on
+// the operator's word. So a new release behaves as the one before it did until then, and can be exchanged for it.
+//
+// Invariants:
+//   - A build reads all that is written at any cluster version in its Supported range, whatever the cluster's is now.
+//   - A build writes a format only if the cluster's version is at least the one that introduced it.
+//   - A release supports the newest cluster version of the release before it.
+//
+// CONTRIBUTING.md has the steps for changing a format.
+package release
+
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// number is that of the first heading in CHANGELOG.md.
+const number = "0.1.0-dev"
+
+// Name returns the release's number, followed by the commit that it was built from if that is known.
+func Name() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.7s", number, setting.Value)
+			}
+		}
+	}
+	return number
+}
+
+// A Version is a cluster version: a set of formats that all nodes of a cluster can read.
+type Version int
+
+// The cluster versions, each named for what it introduced.
+const (
+	// FirstFormats are those of release 0.1.0.
+	FirstFormats Version = 1
+)
+
+// A Range is the cluster versions at which a build can run, both ends included.
+type Range struct {
+	Oldest Version `json:"oldest"`
+	Newest Version `json:"newest"`
+}
+
+// Supported returns this build's Range.
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: FirstFormats} }
