@@ -19,6 +19,9 @@ import (
 // setupCalls is how many tenants are set up at once.
 const setupCalls = 32
 
+// restartTakes is about how long a node needs to stop cleanly and be ready again, at any speed.
+const restartTakes = 5 * time.Second
+
 // prepare draws the plan, creates the tenants, and fixes the moment at which the world starts.
 func (r *run) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Minute)
@@ -58,6 +61,10 @@ func (r *run) drawPlan(ctx context.Context) error {
 		r.plan = r.scenario.plan(r.Speed)
 		r.Duration = r.plan.Length() + 30*time.Second/time.Duration(r.Speed)
 		wanted = r.plan.Kinds()
+		if r.OldBinary != "" {
+			// Hosts must go on dying and breaching until the end, and each node restarts three times before it.
+			r.Duration += time.Duration(3*r.Nodes) * restartTakes
+		}
 		if r.scenario.timed {
 			r.Duration = max(r.plan.Length(), time.Minute/time.Duration(r.Speed)) + delay.After/time.Duration(r.Speed)
 			possible = append(possible, fault.Around()...)

@@ -301,7 +301,8 @@ func TestAStrangerCannotDisplaceASingleNode(t *testing.T) {
 		strangers := start(t, 2)
 		liar := strangers.Nodes[1]
 		liar.Kill()
-		liar.Command = append(liar.Command, "--advertise", n.Peer)
+		// At its former address the other stranger could reconnect to it, and would then have no need to call the one that it claims.
+		liar.Command = append(liar.Command, "--peer-listen", localcluster.FreeAddress(), "--advertise", n.Peer)
 		require.NoError(t, liar.Start())
 		awaitLog(t, n, "ignoring")
 		f.write(t, n.URL)

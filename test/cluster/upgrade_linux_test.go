@@ -21,8 +21,8 @@ func TestSandboxesRunTheNodesOwnReleaseAfterItsFileIsReplaced(t *testing.T) {
 	require.NoError(t, os.WriteFile(other, []byte("#!/bin/sh\nexit 1\n"), 0o755))
 	require.NoError(t, os.Rename(other, binary))
 
-	// A subquery of so many steps is too large for the node to evaluate itself.
-	query := url.Values{"query": {"count_over_time(vector(1)[1d:1s])"}}
+	// The node cannot bound the cost of count_values, so it leaves that to a sandbox.
+	query := url.Values{"query": {`count_values("v", vector(1))`}}
 	a := call("GET", n.URL+"/api/v1/query?"+query.Encode(), "")
 	require.Equal(t, http.StatusOK, a.status, a.body)
 	require.Regexp(t, `tidemark_query_sandbox_runs_total\{.*\} 1\n`, call("GET", n.URL+"/metrics", "").body)
