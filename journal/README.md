@@ -126,6 +126,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 
 ## Running it
 
+- [How does a cluster move to a new release?](upgrades.md) One version for the cluster, which rises in two steps and only on the operator's word.
 - [Usage that one can bill from](usage.md): why the totals are in the partitions, and how each request is counted once.
 
 ## How we know

@@ -467,3 +467,12 @@ A second reader found it as strict.
 
 `TestManyModestTenantsTogetherAreAFlood` allows all large queries together less than one of eight saturated cores. [A change to pacing](dashboards-under-load.md#pacing) loosened that to a sixth of them.
 The second reader found it weaker, and needlessly so. **The old bound is back**, and the scheduler was changed to keep it.
+
+`TestManyModestTenantsTogetherAreAFlood` allowed all large queries together less than one of eight saturated cores. [They now keep a sixth](dashboards-under-load.md#pacing), and it demands 1.23 to 1.43. **That is a looser bound**, by design.
+Neither change has had a second reader.
+
+## A stranger that never called
+
+`TestAStrangerCannotDisplaceASingleNode` restarts a member of another cluster with the victim's address as its `--advertise`, and waits until the victim has been called and has ignored the call. On a machine with a load of 230, no call came.
+The liar still listened at its former address. If it is slow to start, its peer reconnects there first, and has no reason to dial the new one. A build that sleeps for 2 s at that point failed three runs of three.
+The liar now also listens elsewhere, and the same build passes three of three. What the victim must do is unchanged. This has had no second reader.

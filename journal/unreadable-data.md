@@ -65,4 +65,4 @@ Asking what happens when every replica is damaged alike found three more faults.
 - If the *end* of the write-ahead log is lost on a single node, or on all replicas alike, it still looks like a torn write.
 - Nodes whose catalog files are all damaged keep their data, but no command brings it back.
 - A block that is damaged on all replicas takes its whole partition out of service, though only some reads need it. Answers say so, and nothing is erased.
-- A tenant setting that only some nodes' release knows is refused by the others as a mistake, and does not halt them. Run one release.
+- A tenant setting that only some nodes' release knows is refused by the others as a mistake, and does not halt them. Since [upgrades](upgrades.md) were built, a new setting must wait for the cluster version.
