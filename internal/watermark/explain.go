@@ -62,9 +62,9 @@ func (s *State) RefusedBy(limit string) map[string]Cause {
 	return causes
 }
 
-func latestRefusedBy(troubles []trouble, limit string) (latest trouble, ok bool) {
+func latestRefusedBy(troubles []*trouble, limit string) (latest *trouble, ok bool) {
 	for _, p := range troubles {
-		if p.limit() == limit && p.until >= latest.until {
+		if p.limit() == limit && (!ok || p.until >= latest.until) {
 			latest, ok = p, true
 		}
 	}
@@ -72,7 +72,7 @@ func latestRefusedBy(troubles []trouble, limit string) (latest trouble, ok bool)
 }
 
 // limit returns the setting that refused a request's new series, if that is all that befell it.
-func (t trouble) limit() string {
+func (t *trouble) limit() string {
 	if len(t.newSeries) == 0 {
 		return ""
 	}
@@ -112,15 +112,15 @@ func (s *State) ExplainFor(t Terms) []Cause {
 }
 
 // strictestOfEachKind takes the one that lasts longest among those that are equally strict. Each limit counts as a kind.
-func strictestOfEachKind(troubles []trouble, t Terms) []trouble {
+func strictestOfEachKind(troubles []*trouble, t Terms) []*trouble {
 	troubles = slices.Clone(troubles)
-	slices.SortStableFunc(troubles, func(a, b trouble) int {
+	slices.SortStableFunc(troubles, func(a, b *trouble) int {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.limit(), b.limit()), cmp.Compare(a.from.watermark(t), b.from.watermark(t)), cmp.Compare(b.until, a.until))
 	})
-	return slices.CompactFunc(troubles, func(a, b trouble) bool { return a.kind == b.kind && a.limit() == b.limit() })
+	return slices.CompactFunc(troubles, func(a, b *trouble) bool { return a.kind == b.kind && a.limit() == b.limit() })
 }
 
-func (s *State) explainTrouble(p trouble, mark int64) Cause {
+func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 	intake := describe(p.intake, "")
 	if i, ok := s.find(p.intake); ok {
 		intake = describe(p.intake, s.intakes[i].Name)

@@ -197,7 +197,7 @@ func (s *State) isReplaced(in *Intake) bool {
 }
 
 func (s *State) refused(tenant string) bool {
-	return slices.ContainsFunc(s.troubles[tenant], func(t trouble) bool { return t.kind == Refused || t.kind == Failed })
+	return slices.ContainsFunc(s.troubles[tenant], func(t *trouble) bool { return t.kind == Refused || t.kind == Failed })
 }
 
 // recordOutage starts a freeze when service resumes, however cleanly it ended.

@@ -84,7 +84,7 @@ func ceilingFromProto(m *watermarkpb.Ceiling) ceiling {
 	return ceiling{mark: m.GetMark(), clock: m.GetClock()}
 }
 
-func (t trouble) toProto(tenant string) *watermarkpb.Trouble {
+func (t *trouble) toProto(tenant string) *watermarkpb.Trouble {
 	return &watermarkpb.Trouble{
 		Tenant: []byte(tenant), Kind: uint32(t.kind), From: t.from.toProto(), Own: t.own.toProto(), To: t.to, Since: t.since, Until: t.until,
 		Unread: t.unread, Upload: t.upload.toProto(), NewSeries: t.newSeries.toProto(), Witness: t.witness.toProto(),
@@ -92,8 +92,8 @@ func (t trouble) toProto(tenant string) *watermarkpb.Trouble {
 	}
 }
 
-func (d *decoder) trouble(m *watermarkpb.Trouble) trouble {
-	return trouble{
+func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
+	return &trouble{
 		kind: d.kind(m.Kind), from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), to: m.To, since: m.Since, until: m.Until,
 		unread: m.Unread, upload: uploadFromProto(m.Upload), newSeries: codec.Convert(m.NewSeries, d.pattern), witness: witnessFromProto(m.Witness),
 		intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail),

@@ -56,7 +56,7 @@ type State struct {
 	now            int64                // of the last tick
 	intakes        []Intake             // by ID
 	intakesVersion uint64               // changes when an intake comes or goes
-	troubles       map[string][]trouble // by tenant
+	troubles       map[string][]*trouble // by tenant
 	losses         []*loss              // oldest first
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
@@ -64,7 +64,7 @@ type State struct {
 
 // New returns the state of a partition that has heard nothing yet.
 func New() *State {
-	return &State{troubles: map[string][]trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{}}
+	return &State{troubles: map[string][]*trouble{}, releases: map[string]int64{}, lateStreams: map[string]map[uint32]lateStream{}}
 }
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
@@ -295,7 +295,7 @@ func (s *State) rewind(to int64) {
 func (s *State) expire() {
 	clock := s.Clock()
 	for id, troubles := range s.troubles {
-		s.troubles[id] = slices.DeleteFunc(troubles, func(t trouble) bool { return t.until <= clock })
+		s.troubles[id] = slices.DeleteFunc(troubles, func(t *trouble) bool { return t.until <= clock })
 		if len(s.troubles[id]) == 0 {
 			delete(s.troubles, id)
 		}

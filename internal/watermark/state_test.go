@@ -116,3 +116,26 @@ func BenchmarkMark(b *testing.B) {
 		s.state.MarkFor(s.terms)
 	}
 }
+
+// An overload gives every tenant as many troubles as it may have, in each of its partitions, and more each second.
+func BenchmarkHoldsOfManyBacklogs(b *testing.B) {
+	s := New()
+	s.clock.Store(zero)
+	tenants := make([]Terms, 3000)
+	for i := range tenants {
+		tenants[i] = Terms{Tenant: fmt.Sprint("tenant-", i), Lateness: 15 * second, Horizon: 90 * second}
+	}
+	turn := int64(0)
+	add := func() {
+		const holdsInARow = 12
+		at := zero + turn
+		s.addHold(Hold{Terms: tenants[int(turn)/holdsInARow%len(tenants)], Kind: Backlog, From: at, To: at, Seen: at, Until: at + minute}, 1)
+		turn++
+	}
+	for range 2 * maxTroubles * len(tenants) {
+		add()
+	}
+	for b.Loop() {
+		add()
+	}
+}

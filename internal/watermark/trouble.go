@@ -49,7 +49,7 @@ func (s *State) Needs(h Hold) bool {
 	if ok && !slices.ContainsFunc(s.troubles[h.Tenant], t.isCoveredBy) {
 		return true
 	}
-	prolongs := func(old trouble) bool { return old.isRetriedBy(h) && old.until < h.Until }
+	prolongs := func(old *trouble) bool { return old.isRetriedBy(&h) && old.until < h.Until }
 	return (ok && slices.ContainsFunc(s.troubles[h.Tenant], prolongs)) || s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
@@ -119,17 +119,17 @@ func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 }
 
 // passedOn is what a trouble passes on to a later one: all of its own span, and of what it inherited only the last reachBack.
-func (t trouble) passedOn(clock int64) ceiling {
+func (t *trouble) passedOn(clock int64) ceiling {
 	return t.own.lower(t.from.notBefore(clock - reachBack))
 }
 
 // isRetriedBy reports whether a hold is for the same unread request, whose sender is thus known to be still trying.
-func (t trouble) isRetriedBy(h Hold) bool {
+func (t *trouble) isRetriedBy(h *Hold) bool {
 	return t.unread && t.upload.Key != 0 && t.upload.Key == h.Upload.Key
 }
 
 // isEndedBy reports whether a request that was stored had all the points that the trouble awaits.
-func (t trouble) isEndedBy(stored Upload) bool {
+func (t *trouble) isEndedBy(stored Upload) bool {
 	return t.kind == Failed && !t.unread && t.upload.Key == stored.Key && t.upload.Length <= stored.Length
 }
 
@@ -152,18 +152,21 @@ func (s *State) Awaited(keys []uint64) []uint64 {
 func (s *State) endRetried(stored []Upload) {
 	for _, u := range stored {
 		for tenant, troubles := range s.troubles {
-			s.troubles[tenant] = slices.DeleteFunc(troubles, func(t trouble) bool { return u.Key != 0 && t.isEndedBy(u) })
+			s.troubles[tenant] = slices.DeleteFunc(troubles, func(t *trouble) bool { return u.Key != 0 && t.isEndedBy(u) })
 		}
 	}
 }
 
-func (t trouble) isCoveredBy(other trouble) bool {
+func (t *trouble) isCoveredBy(other *trouble) bool {
+	if other.until < t.until || other.to < t.to {
+		return false
+	}
 	stricter := other.kind == t.kind || other.kind == Refused
-	wider := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own && other.to >= t.to
+	earlier := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own
 	// Troubles that a retry can end or prolong stand only for their own request.
 	sameRequest := t.upload.Key == other.upload.Key && t.upload.Length <= other.upload.Length
-	asLong := other.until >= t.until && (t.witness.longest <= other.until || t.witness == other.witness)
-	return stricter && wider && sameRequest && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
+	asLong := t.witness.longest <= other.until || t.witness == other.witness
+	return stricter && earlier && sameRequest && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
 }
 
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
@@ -174,9 +177,8 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	}
 	t.intake = intake
 	troubles := s.troubles[h.Tenant]
-	for i := range troubles {
-		old := &troubles[i]
-		if old.isRetriedBy(h) {
+	for _, old := range troubles {
+		if old.isRetriedBy(&h) {
 			// Only the first try is prolonged. It has the points at which the sender's series stopped.
 			old.until = max(old.until, h.Until)
 			t.upload = Upload{}
@@ -191,7 +193,7 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	if slices.ContainsFunc(troubles, t.isCoveredBy) {
 		return
 	}
-	troubles = append(slices.DeleteFunc(troubles, func(old trouble) bool { return old.isCoveredBy(t) }), t)
+	troubles = append(slices.DeleteFunc(troubles, func(old *trouble) bool { return old.isCoveredBy(&t) }), new(t))
 	if len(troubles) > maxTroubles {
 		troubles = mergeNearest(troubles)
 	}
@@ -204,8 +206,7 @@ func (s *State) awaitBacklogs(shard Shard) {
 	// The hold of the sender's next request reaches the log within this time of its points.
 	const nextHold = 3 * second
 	for tenant, troubles := range s.troubles {
-		for i := range troubles {
-			t := &troubles[i]
+		for _, t := range troubles {
 			if t.until >= min(t.witness.longest, s.now+nextHold) {
 				continue
 			}
@@ -218,9 +219,15 @@ func (s *State) awaitBacklogs(shard Shard) {
 
 // mergeNearest joins the two troubles of one kind that end closest together. It prefers two that name new series of
 // the same source, or none, since a pattern that has lost its source holds the alerts of every source.
-func mergeNearest(troubles []trouble) []trouble {
-	slices.SortStableFunc(troubles, func(a, b trouble) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), a.newSeries.compareSources(b.newSeries), cmp.Compare(a.to, b.to))
+func mergeNearest(troubles []*trouble) []*trouble {
+	slices.SortStableFunc(troubles, func(a, b *trouble) int {
+		if a.kind != b.kind {
+			return cmp.Compare(a.kind, b.kind)
+		}
+		if order := a.newSeries.compareSources(b.newSeries); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.to, b.to)
 	})
 	nearest := 0
 	least := int64(math.MaxInt64)
@@ -234,7 +241,7 @@ func mergeNearest(troubles []trouble) []trouble {
 			nearest, least = i, distance
 		}
 	}
-	a := &troubles[nearest]
+	a := troubles[nearest]
 	b := troubles[nearest+1]
 	a.from = a.from.lower(b.from)
 	a.own = a.own.lower(b.own)
@@ -251,7 +258,7 @@ func mergeNearest(troubles []trouble) []trouble {
 }
 
 // outlook returns what the trouble alone makes of a tenant's outlook.
-func (t trouble) outlook(terms Terms, limit int64) Outlook {
+func (t *trouble) outlook(terms Terms, limit int64) Outlook {
 	mark := t.from.watermark(terms)
 	o := Outlook{Tenant: mark, Unseen: mark, Limit: limit, Troubles: []Span{{From: mark + 1, To: t.to}}}
 	// When Tidemark refuses, any sender may be waiting. One sender's own trouble holds back
