@@ -53,11 +53,11 @@ type State struct {
 	clock atomic.Int64 // written under mu
 
 	mu             sync.RWMutex
-	now            int64                // of the last tick
-	intakes        []Intake             // by ID
-	intakesVersion uint64               // changes when an intake comes or goes
+	now            int64                 // of the last tick
+	intakes        []Intake              // by ID
+	intakesVersion uint64                // changes when an intake comes or goes
 	troubles       map[string][]*trouble // by tenant
-	losses         []*loss              // oldest first
+	losses         []*loss               // oldest first
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
 }

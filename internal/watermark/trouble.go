@@ -150,10 +150,12 @@ func (s *State) Awaited(keys []uint64) []uint64 {
 // endRetried ends the troubles of requests whose retries have been stored. If a retry
 // came late, its intake has placed a hold for the backlog that may follow it.
 func (s *State) endRetried(stored []Upload) {
-	for _, u := range stored {
-		for tenant, troubles := range s.troubles {
-			s.troubles[tenant] = slices.DeleteFunc(troubles, func(t *trouble) bool { return u.Key != 0 && t.isEndedBy(u) })
-		}
+	if len(stored) == 0 {
+		return
+	}
+	ended := func(t *trouble) bool { return t.upload.Key != 0 && slices.ContainsFunc(stored, t.isEndedBy) }
+	for tenant, troubles := range s.troubles {
+		s.troubles[tenant] = slices.DeleteFunc(troubles, ended)
 	}
 }
 
