@@ -98,6 +98,7 @@ func (r *run) spec() world.Spec {
 	s.Surges, s.Mishap = r.plan.Surges(s.Hosts), r.plan.Mishap()
 	s.Varied = s.Varied || r.Varied
 	s.Deleting = r.Delete
+	s.Pairs = r.Pairs
 	for _, relay := range r.relays() {
 		s.Relays = append(s.Relays, relay.name)
 	}

@@ -50,6 +50,8 @@ type Config struct {
 	Panels bool
 	// Items has dashboards, silences and the other things that a cluster keeps added, removed and listed throughout.
 	Items bool
+	// Pairs has every other tenant's hosts scraped by pairs of servers.
+	Pairs bool
 	// Prometheus and VMAgent are the paths of real senders. Each that is given carries the points of one tenant.
 	Prometheus, VMAgent string
 

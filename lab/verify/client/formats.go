@@ -52,13 +52,27 @@ func newEncoder(w *world.World) *encoder {
 }
 
 func (e *encoder) remoteWrite1(b record.Batch, off float64) []byte {
-	var ls [5]labels.Label
-	for slot := range e.w.SeriesPerHost {
-		for i, l := range e.w.Labels(b.Host, slot) {
-			ls[i] = labels.Label(l)
+	healthy, _ := e.w.Halves(b.Host, b.From)
+	return e.remoteWriteOfHalf(b, off, healthy)
+}
+
+// appendLabels appends a series' labels, with the replica label if the half is not empty.
+func (e *encoder) appendLabels(ls []labels.Label, host, slot int, half world.Half) []labels.Label {
+	for i, l := range e.w.Labels(host, slot) {
+		ls = append(ls, labels.Label(l))
+		if i == 0 && half != "" {
+			ls = append(ls, labels.Label{Name: "__replica__", Value: string(half)})
 		}
+	}
+	return ls
+}
+
+func (e *encoder) remoteWriteOfHalf(b record.Batch, off float64, half world.Half) []byte {
+	var ls []labels.Label
+	for slot := range e.w.SeriesPerHost {
+		ls = e.appendLabels(ls[:0], b.Host, slot, half)
 		for scrape := b.From; scrape < b.To; scrape++ {
-			e.v1.AddPoint(ls[:], e.w.Timestamp(b.Host, scrape), e.w.Value(b.Host, slot, scrape)+off)
+			e.v1.AddPoint(ls, e.w.Timestamp(b.Host, scrape), e.w.Value(b.Host, slot, scrape)+off)
 		}
 	}
 	return e.v1.Finish()
@@ -66,12 +80,11 @@ func (e *encoder) remoteWrite1(b record.Batch, off float64) []byte {
 
 // staleMarkers ends the series of a host that has been replaced, in remote write 1.0.
 func (e *encoder) staleMarkers(host int) []byte {
-	var ls [5]labels.Label
+	healthy, _ := e.w.Halves(host, e.w.Hosts[host].Ends)
+	var ls []labels.Label
 	for slot := range e.w.SeriesPerHost {
-		for i, l := range e.w.Labels(host, slot) {
-			ls[i] = labels.Label(l)
-		}
-		e.v1.AddPoint(ls[:], e.w.Timestamp(host, e.w.Hosts[host].Ends), math.Float64frombits(value.StaleNaN))
+		ls = e.appendLabels(ls[:0], host, slot, healthy)
+		e.v1.AddPoint(ls, e.w.Timestamp(host, e.w.Hosts[host].Ends), math.Float64frombits(value.StaleNaN))
 	}
 	return e.v1.Finish()
 }

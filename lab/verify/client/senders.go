@@ -109,6 +109,12 @@ func (s *Senders) runHost(ctx, scraping context.Context, host int) {
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	var twin chan record.Batch
+	if s.w.Paired(host) {
+		twin = make(chan record.Batch, maxTwinBacklog)
+		defer close(twin)
+		wg.Go(func() { s.runTwin(ctx, scraping, style, twin) })
+	}
 	slots := make(chan struct{}, style.Parallel)
 	for next := 0; ctx.Err() == nil; {
 		if h.Ends != 0 && next == h.Ends {
@@ -136,6 +142,10 @@ func (s *Senders) runHost(ctx, scraping context.Context, host int) {
 		}
 		next, s.sent[host] = b.To, b.To
 		s.rec.Note(record.Event{Sent: &b})
+		select {
+		case twin <- b:
+		default:
+		}
 		wg.Go(func() {
 			if relayed {
 				s.relay(ctx, b, slots)

@@ -84,9 +84,9 @@ const (
 	Formats = iota
 )
 
-// Format deals the formats to the steady hosts in turn. A surge takes the one that is cheapest to send, and a relay the one that all relays take.
+// Format deals the formats to the steady hosts in turn. A surge takes the one that is cheapest to send, and a relay or a pair the one that all of them take.
 func (w *World) Format(host int) Format {
-	if h := &w.Hosts[host]; h.Role != Steady || w.Tenants[h.Tenant].Relay != "" {
+	if h := &w.Hosts[host]; h.Role != Steady || w.Tenants[h.Tenant].Relay != "" || w.Paired(host) {
 		return RemoteWrite1
 	}
 	return Format(host % Formats)

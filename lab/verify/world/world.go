@@ -40,6 +40,7 @@ type Spec struct {
 	Skewed      bool // each tenant gets hosts whose clocks are minutes off
 	SlowReplay  bool // a backlog drains at twice real time
 	Deleting    bool `json:",omitempty"` // some hosts' points are deleted meanwhile
+	Pairs       bool `json:",omitempty"` // some tenants' hosts are scraped by two servers, of which one is often dead or late
 
 	Surges []Surge // all by the last tenant
 
