@@ -2,7 +2,7 @@ package cluster
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"net/url"
@@ -29,7 +29,7 @@ func TestFloods(t *testing.T) {
 	chosen := regexp.MustCompile(*floodNames)
 	for _, f := range floods() {
 		if chosen.MatchString(f.name) && (f.usual || *floodNames != "") {
-			t.Run(f.name, func(t *testing.T) { startSiege(t, binary, cmp.Or(f.honestRule, "breach")).endure(t, f) })
+			t.Run(f.name, func(t *testing.T) { startSiege(t, binary, f).endure(t, f) })
 		}
 	}
 }
@@ -68,7 +68,16 @@ func floods() []flood {
 		{name: "new series", tenants: 6, clients: 30, next: newSeries},
 		{name: "late points", tenants: 6, clients: 30, next: latePoints},
 		{name: "watermarks", tenants: 6, clients: 600, next: anyOf(request{method: "GET", path: "/api/v1/watermark"}, request{method: "GET", path: "/api/v1/alerts"})},
+		{name: "many tenants' metadata", tenants: 120, prepare: func() []request { return longHelp()[:4] }},
+		{name: "many tenants' exemplars", tenants: 60, prepare: manyExemplars},
+		{name: "many tenants' dashboards", tenants: 500, prepare: sending(largeDashboard(rand.New(rand.NewPCG(1, 1))))},
+		{name: "exemplar writes", tenants: 6, clients: 60, next: exemplarsOf},
+		{name: "exemplar reads", tenants: 3, clients: 120, prepare: manyExemplars, next: anyOf(ask("query_exemplars", "query", "traced"))},
+		{name: "dashboard edits", tenants: 20, clients: 120, next: largeDashboard},
+		{name: "remote reads", tenants: 1, clients: 30, prepare: denseSeries, next: anyOf(remoteReads("dense")...)},
+		{name: "cached panels", tenants: 6, clients: 60, prepare: manyPoints, next: newPanel},
 	}
+	all = append(all, pagerFloods()...)
 	return append(all, flood{name: "random", tenants: 6, clients: 60, prepare: longValues, next: mutationsOf(all)})
 }
 
@@ -170,7 +179,7 @@ func denseSeries() (all []request) {
 
 func bombs() (all []request) {
 	encoder, _ := zstd.NewWriter(nil)
-	for path, unit := range map[string]string{"/api/v1/write": "\x0a\x00", "/v1/metrics": "\x0a\x00", "/api/v2/write": "m f=1\n"} {
+	for path, unit := range map[string]string{"/api/v1/write": "\x0a\x00", "/v1/metrics": "\x0a\x00", "/api/v2/write": "m f=1\n", "/write": "m f=1\n"} {
 		for _, size := range []int{4 << 20, 14 << 20, 31 << 20} {
 			plain := bytes.Repeat([]byte(unit), size/len(unit))
 			var zipped bytes.Buffer
@@ -250,4 +259,61 @@ func latePoints(r *rand.Rand) request {
 		s.Samples = append(s.Samples, prompb.Sample{Timestamp: s.Samples[0].Timestamp - r.Int64N(3_000_000), Value: r.Float64()})
 	}
 	return writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{s}})
+}
+
+// exemplarsOf has nearly all that is kept of one request.
+func exemplarsOf(r *rand.Rand) request {
+	s := pointOf("traced")
+	for range 900 {
+		s.Exemplars = append(s.Exemplars, prompb.Exemplar{
+			Timestamp: s.Samples[0].Timestamp, Labels: []prompb.Label{{Name: "id", Value: fmt.Sprintf("%900d", r.Int64())}},
+		})
+	}
+	return writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{s}})
+}
+
+func manyExemplars() (all []request) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 5 {
+		all = append(all, exemplarsOf(r))
+	}
+	return all
+}
+
+// largeDashboard does not compress to much less than a tenant may keep.
+func largeDashboard(r *rand.Rand) request {
+	noise := make([]byte, 480<<10)
+	_, _ = rand.NewChaCha8([32]byte{byte(r.Int())}).Read(noise)
+	return request{method: "PUT", path: "/api/v1/dashboards/d", body: `{"title":"d","noise":"` + base64.StdEncoding.EncodeToString(noise) + `"}`}
+}
+
+// remoteReads ask for a metric once and a hundred times, in both kinds of answer.
+func remoteReads(metric string) (all []request) {
+	q := &prompb.Query{EndTimestampMs: time.Now().Add(time.Hour).UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: metric}}}
+	for _, kind := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
+		for _, times := range []int{1, 100} {
+			read := prompb.ReadRequest{Queries: slices.Repeat([]*prompb.Query{q}, times), AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}
+			body, _ := read.Marshal()
+			all = append(all, request{method: "POST", path: "/api/v1/read?timeout=1", body: string(snappy.Encode(nil, body))})
+		}
+	}
+	return all
+}
+
+// manyPoints are enough for a panel's answer to be cached.
+func manyPoints() []request {
+	var w prompb.WriteRequest
+	for i := range 100 {
+		s := pointOf("panel", prompb.Label{Name: "id", Value: fmt.Sprint(i)})
+		for age := range int64(1000) {
+			s.Samples = append(s.Samples, prompb.Sample{Timestamp: s.Samples[0].Timestamp - 1000*age})
+		}
+		w.Timeseries = append(w.Timeseries, s)
+	}
+	return []request{writeOf(w)}
+}
+
+func newPanel(r *rand.Rand) request {
+	now := time.Now().Unix()
+	return ask("query_range", "query", fmt.Sprint("rate(panel[1m]) + ", r.Int64()), "start", fmt.Sprint(now-1000), "end", fmt.Sprint(now), "step", "5")
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -31,7 +32,11 @@ var (
 	floodSeed  = flag.Uint64("flood.seed", 1, "the seed of the floods' random choices")
 )
 
-const floodMemory = 256 << 20
+const (
+	floodMemory = 256 << 20
+	// receiversURL stands, in a pager's configuration, for the server that has the receivers /fickle and /silent.
+	receiversURL = "http://receivers"
+)
 
 // A flood is requests that some tenants send without pause, to all nodes.
 type flood struct {
@@ -41,6 +46,8 @@ type flood struct {
 	usual bool
 	// honestRule is the expression of the honest tenant's alert, if it is not a plain selector.
 	honestRule string
+	// honestPager has the honest tenant paged by a pager of its own.
+	honestPager bool
 	// prepare is sent once for each tenant, before the flood.
 	prepare func() []request
 	next    func(*rand.Rand) request
@@ -58,10 +65,13 @@ type siege struct {
 	nodes  []*localcluster.Node
 	honest string
 	client *http.Client
+	// receivers is the true receiversURL.
+	receivers string
 
 	mu sync.Mutex
 	// unpaged has the timestamp of each breach for which no page has come.
 	unpaged                    map[string]time.Time
+	refusedOnce                map[string]bool
 	slowestPage, slowestHonest time.Duration
 	honestFailures             int
 	outcomes                   map[string]int
@@ -69,12 +79,13 @@ type siege struct {
 	peak                       uint64
 }
 
-func startSiege(t *testing.T, binary, honestRule string) *siege {
-	s := &siege{unpaged: map[string]time.Time{}, outcomes: map[string]int{}}
+func startSiege(t *testing.T, binary string, f flood) *siege {
+	s := &siege{unpaged: map[string]time.Time{}, refusedOnce: map[string]bool{}, outcomes: map[string]int{}}
 	s.client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000, DisableCompression: true}}
 	t.Cleanup(s.client.CloseIdleConnections)
 	alertmanager := httptest.NewServer(http.HandlerFunc(s.receivePages))
 	t.Cleanup(alertmanager.Close)
+	s.receivers = alertmanager.URL
 	args := []string{
 		fmt.Sprintf("--memory=%dMiB", floodMemory>>20), "--alertmanager", alertmanager.URL,
 		"--admin-token", adminToken, "--cluster-secret", "a-secret-shared-by-the-nodes",
@@ -89,11 +100,21 @@ func startSiege(t *testing.T, binary, honestRule string) *siege {
 	t.Cleanup(watchers.Wait)
 
 	base := s.nodes[0].URL
-	s.honest = issue(t, base, "honest", "write", "read", "rules").Token
-	decode[any](t, call("PUT", base+"/admin/tenants/honest", `{"lateness_seconds": 1}`, bearer(adminToken)...))
-	group := "name: g\ninterval: 1s\nrules:\n- {alert: Honest, expr: '" + honestRule + "'}\n"
+	s.honest = s.addTenant(t, "honest")
+	if f.honestPager {
+		require.Equal(t, http.StatusCreated, s.send(t.Context(), s.nodes[0], s.honest, putPager(honestPager)))
+		clear(s.outcomes)
+	}
+	group := "name: g\ninterval: 1s\nrules:\n- {alert: Honest, expr: '" + cmp.Or(f.honestRule, "breach") + "'}\n"
 	decode[any](t, call("POST", base+"/prometheus/config/v1/rules/n", group, bearer(s.honest)...))
 	return s
+}
+
+// addTenant returns its token. With the usual lateness, its rules would not run before the flood was over.
+func (s *siege) addTenant(t *testing.T, id string) string {
+	token := issue(t, s.nodes[0].URL, id, "write", "read", "rules", "dashboards").Token
+	decode[any](t, call("PUT", s.nodes[0].URL+"/admin/tenants/"+id, `{"lateness_seconds": 1, "receivers_may_be_private": true}`, bearer(adminToken)...))
+	return token
 }
 
 // watchMemory kills a node that passes its --memory, so that it can't take the machine with it.
@@ -111,12 +132,29 @@ func (s *siege) watchMemory(t *testing.T, n *localcluster.Node) {
 	}
 }
 
-func (s *siege) receivePages(_ http.ResponseWriter, r *http.Request) {
-	var alerts []struct{ Labels map[string]string }
-	_ = json.NewDecoder(r.Body).Decode(&alerts) // A page that is lost here is missed by the test.
+func (s *siege) receivePages(w http.ResponseWriter, r *http.Request) {
+	var message struct {
+		GroupKey string
+		Alerts   []struct{ Labels map[string]string }
+	}
+	// A page that is lost here is missed by the test.
+	switch r.URL.Path {
+	case "/silent":
+		_, _ = io.Copy(io.Discard, r.Body)
+		<-r.Context().Done()
+	case "/fickle":
+		_ = json.NewDecoder(r.Body).Decode(&message)
+	default:
+		_ = json.NewDecoder(r.Body).Decode(&message.Alerts)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, a := range alerts {
+	if message.GroupKey != "" && !s.refusedOnce[message.GroupKey] {
+		s.refusedOnce[message.GroupKey] = true
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	for _, a := range message.Alerts {
 		if at, ok := s.unpaged[a.Labels["breach"]]; ok {
 			s.slowestPage = max(s.slowestPage, time.Since(at))
 			delete(s.unpaged, a.Labels["breach"])
@@ -174,6 +212,9 @@ func (s *siege) awaitPages(t *testing.T) {
 
 // send returns the status of the answer, or 0 if there was none.
 func (s *siege) send(ctx context.Context, n *localcluster.Node, token string, r request) int {
+	if r.path == "/alertmanager/config" {
+		r.body = strings.ReplaceAll(r.body, receiversURL, s.receivers)
+	}
 	req, err := http.NewRequestWithContext(ctx, r.method, n.URL+r.path, strings.NewReader(r.body))
 	if err != nil {
 		return 0
@@ -214,15 +255,14 @@ func (s *siege) endure(t *testing.T, f flood) {
 
 	var tokens []string
 	for i := range f.tenants {
-		tenant := fmt.Sprint("hostile", i)
-		tokens = append(tokens, issue(t, s.nodes[0].URL, tenant, "write", "read", "rules").Token)
-		// With the usual lateness, its rules would not run before the flood was over.
-		decode[any](t, call("PUT", s.nodes[0].URL+"/admin/tenants/"+tenant, `{"lateness_seconds": 1}`, bearer(adminToken)...))
+		tokens = append(tokens, s.addTenant(t, fmt.Sprint("hostile", i)))
 	}
 	if f.prepare != nil {
 		for i, r := range f.prepare() {
 			for _, token := range tokens {
-				s.send(t.Context(), s.nodes[i%3], token, r)
+				if !t.Failed() {
+					s.send(t.Context(), s.nodes[i%3], token, r)
+				}
 			}
 		}
 		t.Logf("preparing got %v, and left at most %d MiB resident", s.outcomes, s.peak>>20)
