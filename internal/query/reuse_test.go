@@ -184,3 +184,34 @@ func TestAnIncompleteAnswerNeitherUsesTheCacheNorEntersIt(t *testing.T) {
 		require.Zero(t, next())
 	})
 }
+
+// The other half's point at 35 s stands in for a missed scrape only as long as the points after it stay as they are.
+func TestAChangeToAPairReachesBeforeItsOwnTime(t *testing.T) {
+	const changedAt = epoch + 19*minute
+	at := func(half string, seconds ...int64) model.Series {
+		s := model.Series{Labels: model.FromStrings(model.MetricName, "up", "host", "pair", model.HalfLabel, half)}
+		for _, second := range seconds {
+			s.Points = append(s.Points, model.Point{T: changedAt + (second-95)*1000, V: 1})
+		}
+		return s
+	}
+	for name, change := range map[string]func(*dashboard){
+		"a deletion":                      func(d *dashboard) { d.Delete(deletionOf("pair", changedAt, changedAt)) },
+		"a point that is of neither half": func(d *dashboard) { d.Write("t", at("", 60)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				d := newDashboard(t, 1)
+				d.pass(19*minute, nil)
+				d.Write("t", at("", -60, 0), at("b", -25, 35, 95))
+				const expr = "count_over_time(up[10m])"
+				for range 3 {
+					d.pass(5000, nil)
+					d.refresh(d.Nodes[0], expr)
+				}
+				change(d)
+				d.refresh(d.Nodes[0], expr)
+			})
+		})
+	}
+}

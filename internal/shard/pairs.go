@@ -103,12 +103,14 @@ func (f *finder) withMargin(series []int32) *finder {
 
 func lessMargin(t int64) int64 { return min(t, t-pair.Margin) }
 
-// oldestChanged returns the time from which a series may read differently once it is given points from minT on.
-func oldestChanged(id model.SeriesID, minT int64) int64 {
-	if id.IsHalf() {
-		return lessMargin(minT)
+// noteWrite records that a series is given points from minT on. Those of a pair may then read differently from earlier
+// still, and any series of a tenant that has pairs may be part of one.
+func (t *tenant) noteWrite(now int64, id model.SeriesID, minT int64) {
+	t.hasPairs = t.hasPairs || id.IsHalf()
+	if t.hasPairs {
+		minT = lessMargin(minT)
 	}
-	return minT
+	t.late.note(now, minT)
 }
 
 // Halves returns the stored series that series i is merged from, as those from one position up to another of a set

@@ -75,6 +75,8 @@ type tenant struct {
 	// file. Only a query that reaches back to it has to search the indexes of blocks.
 	sealedMaxT int64
 	late       lateChanges
+	// hasPairs says that a half of a pair has been written since the shard was opened.
+	hasPairs bool
 }
 
 // A generation is a head with the points that were appended between two captures or cuts.
@@ -197,7 +199,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			rec.NoteLag(at, age)
 			sh.table.Extend(slot, seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
-			t.late.note(now, oldestChanged(s.ID, minT))
+			t.noteWrite(now, s.ID, minT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
 			sh.period.count(uint64(points), maxT, from.At)

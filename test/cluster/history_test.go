@@ -251,6 +251,21 @@ func TestLongRangesAreAnsweredFromDownsampledPoints(t *testing.T) {
 	data, rest := ask("raw")
 	require.Equal(t, before, data)
 	require.NotContains(t, rest, "resolution")
+
+	// A subquery is estimated even in a panel whose own step is short enough for the cache of results.
+	end := time.Now().Truncate(time.Minute)
+	panel := func(resolution string, headers ...string) string {
+		query := url.Values{
+			"query": {"sum(sum_over_time(max_over_time(cpu.load[1h])[8d:23m]) + sum_over_time(rate(cpu.load[20m])[8d:23m])) + 0 * sum(sum_over_time(cpu.load[5d]))"}, "step": {"1m"}, "resolution": {resolution},
+			"start": {fmt.Sprint(end.Add(-5 * time.Minute).Unix())}, "end": {fmt.Sprint(end.Unix())},
+		}
+		data, _, _ := strings.Cut(call("GET", n.URL+"/api/v1/query_range?"+query.Encode(), "", append(headers, "X-Scope-OrgID", "a")...).body, `"tidemark"`)
+		return data
+	}
+	for range 3 {
+		require.Contains(t, panel("auto"), `"values"`)
+	}
+	require.Equal(t, panel("raw", "Cache-Control", "no-store"), panel("raw"))
 }
 
 func TestACopyOfAClusterOnTheSameBucketIsNoticed(t *testing.T) {

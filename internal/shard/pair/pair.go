@@ -76,8 +76,10 @@ func fillGaps(dst, preferred, other []Point) []Point {
 			to++
 		}
 		if to > from {
-			interval := min(intervalAt(preferred, next-1), intervalAt(preferred, next), intervalAt(other, from), intervalAt(other, to-1))
-			dst = appendStandIns(dst, preferred[:next], other[from:to], preferred[next:], interval)
+			// A gap may be longer than Margin, so each of its ends goes by the interval there.
+			atStart := min(intervalAt(preferred, next-1), intervalAt(other, from))
+			atEnd := min(intervalAt(preferred, next), intervalAt(other, to-1))
+			dst = appendStandIns(dst, preferred[:next], other[from:to], preferred[next:], atStart, atEnd)
 		}
 		if next < len(preferred) {
 			dst = append(dst, preferred[next])
@@ -89,27 +91,27 @@ func fillGaps(dst, preferred, other []Point) []Point {
 
 // appendStandIns takes the other half's points that lie between some preferred points and the rest. It appends none
 // unless the preferred half has missed a scrape there, and then about one for each that it missed.
-func appendStandIns(dst, before, candidates, after []Point, interval int64) []Point {
+func appendStandIns(dst, before, candidates, after []Point, intervalAtStart, intervalAtEnd int64) []Point {
 	// A point that is nearer than this to a preferred one is that same scrape. It is a little under half an interval,
 	// so that jitter cannot make a scrape count for neither side.
-	same := interval * 45 / 100
+	const samePercent = 45
 	// Where the preferred half has yet to begin or to go on, only the other's points can show that one is overdue.
-	overdue := interval * 9 / 10
+	const overduePercent = 90
 
 	from := int64(math.MinInt64)
 	to := int64(math.MaxInt64)
 	missed := true
 	if len(before) > 0 {
 		last := before[len(before)-1].T
-		from = last + same
-		missed = candidates[len(candidates)-1].T > last+overdue
+		from = last + intervalAtStart*samePercent/100
+		missed = candidates[len(candidates)-1].T > last+intervalAtStart*overduePercent/100
 	}
 	if len(after) > 0 {
-		to = after[0].T - same
-		missed = candidates[0].T < after[0].T-overdue
+		to = after[0].T - intervalAtEnd*samePercent/100
+		missed = candidates[0].T < after[0].T-intervalAtEnd*overduePercent/100
 	}
 	if len(before) > 0 && len(after) > 0 {
-		missed = after[0].T-before[len(before)-1].T > interval*3/2
+		missed = after[0].T-before[len(before)-1].T > min(intervalAtStart, intervalAtEnd)*3/2
 	}
 	if !missed {
 		return dst

@@ -51,6 +51,7 @@ func TestMerge(t *testing.T) {
 		"it misses one scrape":               {"0 10 30 40 | 3 13 23 33 43", "a0 a10 b23 a30 a40"},
 		"it starts late":                     {"30 40 | 3 13 23 33 43", "b3 b13 b23 a30 a40"},
 		"each dies in turn":                  {"0 10 40 50 60 | 3 13 23 33", "a0 a10 b23 b33 a40 a50 a60"},
+		"it returns with a shorter interval": {"0 10 40 41 | 1 11 21 31 41", "a0 a10 b21 b31 a40 a41"},
 		"both are away":                      {"0 10 90 100 | 3 13 93 103", "a0 a10 a90 a100"},
 		"it loses the target":                {"0 10 x20 | 3 13 23 33", "a0 a10 b23 b33"},
 		"the other loses the target":         {"0 10 20 30 | 3 13 x23", "a0 a10 a20 a30"},
