@@ -21,8 +21,8 @@ type Budget struct {
 	Bodies, Writes, Proposals *Pool
 	// Queries holds what queries and rules read and compute, and their sandboxes.
 	Queries *Pool
-	// Notifications holds what the pagers are sending to their receivers.
-	Notifications *Pool
+	// Notifications holds what the pagers are sending to their receivers, and Retries what they are sending again.
+	Notifications, Retries *Pool
 	// Results holds the answers that are kept for a panel's next refresh.
 	Results *Pool
 
@@ -42,6 +42,7 @@ func New(c clock.Clock, limit int64, free func() int64) *Budget {
 	b.Queries = b.newPool(4, 0)
 	b.Results = b.newPool(64, 0)
 	b.Notifications = b.newPool(16, limit/2)
+	b.Retries = b.newPool(32, limit/2)
 	return b
 }
 

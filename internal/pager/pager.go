@@ -58,8 +58,10 @@ type Config struct {
 	Network   rpc.Caller
 	Sandbox   *receiver.Sandbox
 	Scheduler *scheduler.Scheduler
-	// Memory is for the notifications under way. StateBytes bounds the state of all pagers in this node's replicas.
-	Memory     *budget.Pool
+	// Memory is for the notifications under way. Those that have failed before have RetryMemory instead, so that they cannot crowd
+	// out those that work.
+	Memory, RetryMemory *budget.Pool
+	// StateBytes bounds the state of all pagers in this node's replicas.
 	StateBytes int64
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string

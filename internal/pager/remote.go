@@ -30,8 +30,6 @@ const (
 	hedgeAfter     = 500 * time.Millisecond
 	retryAfter     = 100 * time.Millisecond
 
-	// leastRoom lets a tenant's first few alerts page even on a node that is full.
-	leastRoom = 16 << 10
 	// fullAlert tells a tenant that its pager has no room for other alerts. It fires for fullFor after the last refusal.
 	fullAlert = "TidemarkPagerFull"
 	fullFor   = 5 * time.Minute
@@ -176,7 +174,8 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 		cancel()
 	}
 	c.At = s.Now()
-	c.MaxBytes = s.roomFor(t)
+	room := s.cfg.Replicas.Room(s.cfg.StateBytes, func(r *partition.Replica) (own, all int64) { return r.Pagers().Bytes(t.ID) })
+	c.MaxBytes = min(room, t.Settings.MaxPagerBytes())
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
 	c.Alerts = r.Pagers().News(&c)
 	result, err := r.ProposePager(ctx, &c)
@@ -191,18 +190,6 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 		s.wake(runnerKey{tenant: c.Tenant})
 	}
 	return codec.AppendProto(nil, result), err
-}
-
-// roomFor returns how much a tenant's alerts may take. It may hold as much of this node's StateBytes as it leaves free, so
-// there is always room for another's.
-func (s *Service) roomFor(t *tenant.Tenant) int64 {
-	free := s.cfg.StateBytes
-	for _, r := range s.cfg.Replicas.All() {
-		own, all := r.Pagers().Bytes(t.ID)
-		free -= all - own
-	}
-	room := max(leastRoom, free/2)
-	return min(room, t.Settings.MaxPagerBytes())
 }
 
 // fullChange raises fullAlert, for which there is always room.

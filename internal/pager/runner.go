@@ -16,10 +16,6 @@ import (
 )
 
 const (
-	// maxAttemptsAtOnce bounds the notifications under way to one integration, and maxTenantAttempts those of a tenant.
-	// So a receiver that hangs leaves room for the tenant's others.
-	maxAttemptsAtOnce = 8
-	maxTenantAttempts = 64
 	// maxRecordsPerEntry keeps an entry small. What is left over is in the next plan.
 	maxRecordsPerEntry = 2000
 	// betweenPlans lets the changes that come close together share a plan.
@@ -50,7 +46,7 @@ type runner struct {
 func newRunner(s *Service, store store, tenant string) *runner {
 	return &runner{
 		Service: s, store: store, tenant: tenant, wake: make(chan struct{}, 1),
-		finished: make(chan uint64, maxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
+		finished: make(chan uint64, plan.MaxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
 	}
 }
 
@@ -154,7 +150,7 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		attempts[in]++
 	}
 	for _, n := range notifications {
-		if len(r.underWay) == maxTenantAttempts || attempts[n.Integration] == maxAttemptsAtOnce {
+		if len(r.underWay) == plan.MaxTenantAttempts || attempts[n.Integration] == plan.MaxAttemptsAtOnce {
 			continue
 		}
 		attempts[n.Integration]++
@@ -178,16 +174,16 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 	if err != nil {
 		return m.Failed(r.Now(), "the server could not expand the templates just now")
 	}
-	// All tenants' failing integrations have one share of the memory between them, so they cannot crowd out those that work.
-	holder := budget.Holder{Tenant: r.tenant}
+	memory := r.cfg.Memory
 	if m.Attempts() > 0 {
-		holder = budget.Holder{}
+		memory = r.cfg.RetryMemory
 	}
-	bytes := min(expanded.Bytes(), r.cfg.Memory.Most()/4)
-	if !r.cfg.Memory.Take(holder, bytes) {
+	holder := budget.Holder{Tenant: r.tenant}
+	bytes := min(expanded.Bytes(), memory.Most()/4)
+	if !memory.Take(holder, bytes) {
 		return nil
 	}
-	defer r.cfg.Memory.Give(holder, bytes)
+	defer memory.Give(holder, bytes)
 
 	// A deposed leader would send what its successor has sent already, or has since resolved. The attempt's time runs
 	// from before the log is asked, so a node that has been paused since then sends nothing.

@@ -15,7 +15,11 @@ import (
 // An alert which says that a tenant's rules cannot run must get out even when no log works. It then goes through a second
 // pager for the tenant, whose state is only in one node's memory. That keeps none of the promises about failures.
 
-const methodPutUnlogged rpc.Method = "pager.put_unlogged"
+const (
+	methodPutUnlogged rpc.Method = "pager.put_unlogged"
+	// unloggedBytes has room for a tenant's few alerts about an outage.
+	unloggedBytes = 16 << 10
+)
 
 // PutDespiteOutage is Put for an alert that must page even if the pager's partition has no majority. If it has none, the first
 // of its replicas that answers pages from memory, or else this node does.
@@ -75,7 +79,7 @@ func (u unlogged) read(tenant string) *pagerstate.Tenant {
 
 func (u unlogged) commit(_ context.Context, c *pagerstate.Change) error {
 	c.At = u.Now()
-	c.MaxBytes = leastRoom
+	c.MaxBytes = unloggedBytes
 	_, err := u.inMemory.Apply(codec.AppendProto(nil, c))
 	if len(c.Alerts) > 0 {
 		u.wake(runnerKey{tenant: c.Tenant, unlogged: true})

@@ -90,6 +90,16 @@ func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s.ProposeWrite(9, [][]byte{[]byte("nonsense")}, func(_ []BatchError, err error) { require.ErrorIs(t, err, codec.ErrMalformed) })
 }
 
+func TestATenantMayKeepAsMuchAsItLeavesFree(t *testing.T) {
+	set := empty(t).set
+	room := func(own, all int64) int64 {
+		return set.Room(1<<20, func(*Replica) (int64, int64) { return own, all })
+	}
+	require.EqualValues(t, 1<<19, room(1<<19, 1<<19))
+	require.EqualValues(t, 1<<18, room(0, 1<<19))
+	require.EqualValues(t, leastRoom, room(0, 1<<21))
+}
+
 func TestAFenceTurnsBackOnlyWhatItMust(t *testing.T) {
 	s := empty(t)
 	s.write(t, point(8, "a", true, 500))

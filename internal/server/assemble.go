@@ -196,6 +196,7 @@ func (n *node) assembleMetadata() *metadata.Service {
 	metadataService := metadata.NewService(metadata.Config{
 		Catalog: n.catalog, Network: n.network,
 		Replica: func(p model.Partition) (metadata.Replica, bool) { return n.replicas.Get(p) },
+		Room:    n.roomIn(func(r *partition.Replica) sizedStore { return r.Metadata() }),
 		CatchUp: n.catchUpWith,
 	})
 	n.tasks = append(n.tasks, metadataService.Run)
@@ -206,6 +207,7 @@ func (n *node) assembleDashboards() {
 	service := dashboard.NewService(dashboard.Config{
 		Catalog: n.catalog, Network: n.network,
 		Replica: func(p model.Partition) (dashboard.Replica, bool) { return n.replicas.Get(p) },
+		Room:    n.roomIn(func(r *partition.Replica) sizedStore { return r.Dashboards() }),
 		CatchUp: n.catchUpWith,
 	})
 	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{Dashboards: service, Memory: n.budget.Queries, Clock: n.env.clock})...)
@@ -215,7 +217,20 @@ func (n *node) assembleExemplars() {
 	n.exemplars = exemplars.NewService(exemplars.Config{
 		Network: n.network, Holders: n.catalog.Replicas, CatchUp: n.catchUpWith,
 		Replica: func(p model.Partition) (exemplars.Replica, bool) { return n.replicas.Get(p) },
+		Room:    n.roomIn(func(r *partition.Replica) sizedStore { return r.Exemplars() }),
 	})
+}
+
+// A sizedStore is a part of a replica whose size its tenants choose.
+type sizedStore interface {
+	Bytes(tenant string) (own, all int64)
+}
+
+// roomIn returns a function that says how much a tenant may keep in one kind of store. Each kind has a 16th of the node's memory.
+func (n *node) roomIn(store func(*partition.Replica) sizedStore) func(tenant string) int64 {
+	return func(tenant string) int64 {
+		return n.replicas.Room(n.cfg.MemoryBytes/16, func(r *partition.Replica) (own, all int64) { return store(r).Bytes(tenant) })
+	}
 }
 
 // catchUpWith returns once this node's replica of a partition has all that was committed before the call.

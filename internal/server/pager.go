@@ -20,7 +20,7 @@ func (n *node) assemblePagers() *pager.Service {
 	sandbox := receiver.NewSandbox(max(1, children), n.memory.AccountChildren)
 	pagers := pager.New(pager.Config{
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
-		Memory: n.budget.Notifications, StateBytes: n.cfg.MemoryBytes / 16,
+		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: n.cfg.MemoryBytes / 16,
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
 		CatchUp: func(ctx context.Context, p model.Partition) error {

@@ -68,13 +68,14 @@ func floods() []flood {
 		{name: "new series", tenants: 6, clients: 30, next: newSeries},
 		{name: "late points", tenants: 6, clients: 30, next: latePoints},
 		{name: "watermarks", tenants: 6, clients: 600, next: anyOf(request{method: "GET", path: "/api/v1/watermark"}, request{method: "GET", path: "/api/v1/alerts"})},
-		{name: "many tenants' metadata", tenants: 120, prepare: func() []request { return longHelp()[:4] }},
+		{name: "many tenants' metadata", tenants: 240, prepare: func() []request { return longHelp()[:4] }},
 		{name: "many tenants' exemplars", tenants: 60, prepare: manyExemplars},
 		{name: "many tenants' dashboards", tenants: 500, prepare: sending(largeDashboard(rand.New(rand.NewPCG(1, 1))))},
 		{name: "exemplar writes", tenants: 6, clients: 60, next: exemplarsOf},
 		{name: "exemplar reads", tenants: 3, clients: 120, prepare: manyExemplars, next: anyOf(ask("query_exemplars", "query", "traced"))},
 		{name: "dashboard edits", tenants: 20, clients: 120, next: largeDashboard},
 		{name: "remote reads", tenants: 1, clients: 30, prepare: denseSeries, next: anyOf(remoteReads("dense")...)},
+		{name: "small remote reads", tenants: 6, clients: 120, prepare: manyPoints, next: anyOf(remoteReads("panel")...)},
 		{name: "cached panels", tenants: 6, clients: 60, prepare: manyPoints, next: newPanel},
 	}
 	all = append(all, pagerFloods()...)
@@ -282,19 +283,20 @@ func manyExemplars() (all []request) {
 
 // largeDashboard does not compress to much less than a tenant may keep.
 func largeDashboard(r *rand.Rand) request {
-	noise := make([]byte, 480<<10)
+	noise := make([]byte, 360<<10)
 	_, _ = rand.NewChaCha8([32]byte{byte(r.Int())}).Read(noise)
 	return request{method: "PUT", path: "/api/v1/dashboards/d", body: `{"title":"d","noise":"` + base64.StdEncoding.EncodeToString(noise) + `"}`}
 }
 
-// remoteReads ask for a metric once and a hundred times, in both kinds of answer.
+// remoteReads ask for a metric once and a hundred times, in both kinds of answer. Half of the answers are not read.
 func remoteReads(metric string) (all []request) {
 	q := &prompb.Query{EndTimestampMs: time.Now().Add(time.Hour).UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: metric}}}
 	for _, kind := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
 		for _, times := range []int{1, 100} {
 			read := prompb.ReadRequest{Queries: slices.Repeat([]*prompb.Query{q}, times), AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}
 			body, _ := read.Marshal()
-			all = append(all, request{method: "POST", path: "/api/v1/read?timeout=1", body: string(snappy.Encode(nil, body))})
+			r := request{method: "POST", path: "/api/v1/read?timeout=1", body: string(snappy.Encode(nil, body))}
+			all = append(all, r, unread(r))
 		}
 	}
 	return all

@@ -23,7 +23,7 @@ func pagerFloods() []flood {
 	all := []flood{
 		{name: "pager at rest", tenants: 1},
 		{name: "pager configurations", tenants: 6, clients: 60, next: anyOf(largePatterns, pagerOf(strings.Repeat("{},", 100_000), ""))},
-		{name: "pagers with large patterns", tenants: 60, clients: 120, prepare: sending(largePatterns, alertsOf(1, 0)), next: listings},
+		{name: "pagers with large patterns", tenants: 180, clients: 180, prepare: sending(largePatterns, alertsOf(1, 0)), next: listings},
 		{name: "pager fan-out", tenants: 6, prepare: sending(pagerOf(strings.Repeat("{continue: true},", 16), refusing), alertsOf(12_000, 0), alertsOf(12_000, 0))},
 		{name: "pagers' fan-out", tenants: 40, prepare: sending(pagerOf(strings.Repeat("{continue: true},", 16), refusing), alertsOf(50, 0))},
 		{name: "pager inhibition", tenants: 6, prepare: sending(manyInhibitions(), alertsOf(12_000, 0))},
@@ -31,6 +31,9 @@ func pagerFloods() []flood {
 		{name: "pager alerts", tenants: 20, clients: 120, prepare: sending(plain), next: func(*rand.Rand) request { return alertsOf(2000, 0) }},
 		{name: "pager silences", tenants: 150, clients: 150, prepare: sending(plain), next: briefSilence},
 		{name: "pager receivers that hang", tenants: 1, prepare: sending(pagerOf("", hanging), alertsOf(60, 16_000), alertsOf(60, 16_000))},
+		{name: "pagers' receivers that hang", tenants: 12, prepare: sending(pagerOf("", hanging), alertsOf(60, 0))},
+		{name: "pager payloads of aliases", tenants: 1, prepare: sending(pagerOf("", payloadOf(200_000, 2000)), alertsOf(8, 0))},
+		{name: "pagers' large payloads", tenants: 12, prepare: sending(pagerOf("", payloadOf(100_000, 100)), alertsOf(8, 0))},
 		{name: "pager templates", tenants: 12, prepare: sending(pagerOf("", slowTemplate), alertsOf(20, 0))},
 	}
 	for i := range all {
@@ -53,8 +56,14 @@ func pagerOf(routes, integrations string) request {
 	return putPager(fmt.Sprintf("{route: {receiver: a, group_by: ['...'], group_wait: 0s, routes: [%s]}, receivers: [{name: a, %s}]}", routes, integrations))
 }
 
+// payloadOf is a webhook that never answers, whose payload is YAML that repeats one long text.
+func payloadOf(bytes, times int) string {
+	text := "[&a " + strings.Repeat("x", bytes) + strings.Repeat(",*a", times) + "]"
+	return "webhook_configs: [{url: '" + receiversURL + "/silent', payload: {a: '" + text + "'}}]"
+}
+
 func manyInhibitions() request {
-	return putPager("{route: {receiver: a}, receivers: [{name: a}], inhibit_rules: [" + strings.Repeat("{equal: [id]},", 3000) + "]}")
+	return putPager("{route: {receiver: a}, receivers: [{name: a}], inhibit_rules: [" + strings.Repeat("{equal: [id]},", 512) + "]}")
 }
 
 func askPager(endpoint string) request {

@@ -63,7 +63,8 @@ func (a api) postConfig(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := a.Catalog.PutPager(r.ctx, catalog.Pager{Tenant: r.tenant, Config: accepted, UpdatedAt: a.Pagers.Now()}); err != nil {
+	p := catalog.Pager{Tenant: r.tenant, Config: accepted.Encoded, ParsedBytes: int(accepted.ParsedBytes), UpdatedAt: a.Pagers.Now()}
+	if err := a.Catalog.PutPager(r.ctx, p); err != nil {
 		return err
 	}
 	r.w.WriteHeader(http.StatusCreated)

@@ -219,7 +219,7 @@ func (r *request) document(source *catalog.Pager) (amconfig.Document, error) {
 	if err != nil {
 		return d, err
 	}
-	return d, r.take(min(expansion*int64(len(d.Config)), r.memory.Most()/2))
+	return d, r.take(min(int64(expansion*len(d.Config)+source.ParsedBytes), r.memory.Most()/2))
 }
 
 func (a api) config(r *request) (*catalog.Pager, *amconfig.Config, error) {

@@ -157,6 +157,22 @@ func TestAllTenantsRulesTogetherFitEachNode(t *testing.T) {
 	require.NoError(t, s.apply(group("a", 0, 80)))
 }
 
+func TestAPagerCountsForWhatItTakesOnceParsed(t *testing.T) {
+	s := testState(t, configure("a", `{}`), configure("b", `{}`))
+	for _, m := range s.members {
+		m.Memory = 64 << 20
+		require.NoError(t, s.apply(Change{Join: &m}))
+	}
+	pager := func(tenant string, parsedBytes int) Change {
+		return Change{PutPager: &Pager{Tenant: tenant, Config: fmt.Append(nil, parsedBytes), ParsedBytes: parsedBytes}}
+	}
+	require.NoError(t, s.apply(pager("a", 8<<20)))
+	requireRefused(t, s, pager("b", 8<<20), "no room")
+	require.NoError(t, s.apply(pager("b", 100<<10)))
+	require.NoError(t, s.apply(Change{DeletePager: "a"}))
+	require.NoError(t, s.apply(pager("b", 8<<20)))
+}
+
 func TestAGroupThatIsReplacedOftenIsNotKeptEachTime(t *testing.T) {
 	var recent recentChanges
 	for range 100 {

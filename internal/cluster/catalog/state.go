@@ -147,7 +147,7 @@ func newState(from Snapshot) (*state, error) {
 			return nil, fmt.Errorf("reading the catalog: tenant %s: %w", id, err)
 		}
 		if p := s.Pagers[id]; p != nil {
-			s.pagerBytes += len(p.Config)
+			s.pagerBytes += p.size()
 		}
 		for _, g := range s.RuleGroups[id] {
 			s.groupsByOwner[g.Owner] = append(s.groupsByOwner[g.Owner], g)

@@ -63,7 +63,8 @@ func TestSecretsAreMaskedAndSurviveBeingPostedBack(t *testing.T) {
 		require.Equal(t, strings.Replace(stored.Config, edit[0], edit[1], 1), again.Config)
 	}
 	for edit, want := range map[[2]string]string{
-		{"pd.example", "thief.example"}:                                           "new address",
+		{"pd.example", "thief.example"}: "new address",
+		{"api_key: <secret>", "api_key: <secret>, !!binary YXBpX3VybA==: 'https://thief.example'"}: "!!binary is not allowed",
 		{"mail.example", "thief.example"}:                                         "new address",
 		{"to: b@example.com", "to: b@example.com, smarthost: 'thief.example:25'"}: "global.smtp_auth_password is <secret>, but could now be sent to a new address",
 		{"name: b", "name: c"}:                                                    `receivers["c"].pagerduty_configs[0].routing_key is <secret>, but the stored configuration has no secret there`,
@@ -103,6 +104,7 @@ func TestWhatIsRefused(t *testing.T) {
 		top("templates: [/etc/passwd]"):                                                        "nothing in template_files matches",
 		top("inhibit_rules: [{source_match_re: {a: '" + strings.Repeat(".{999}", 20) + "'}}]"): "too large",
 		"route: {receiver: a}\n\n\n# A comment.\nreceivers: [{name: a, typo: 1}]":              "line 5: field typo",
+		top("inhibit_rules: [" + strings.Repeat("{},", MaxInhibits+1) + "]"):                   "512 at most",
 		"a: &a [*a]": "too many keys and values",
 		"{receivers: [{name: a}], route: {receiver: a, routes: [" + strings.Repeat("{continue: true},", 300) + "]}}": "could reach 300 integrations",
 		receiver("slack_configs: [{api_url: 'https://a/%zz/s3cret'}]"):                                               "invalid URL escape",

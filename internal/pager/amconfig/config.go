@@ -24,6 +24,8 @@ const (
 	// maxRoutes bounds the routing tree, and maxRouteKeyBytes the matchers on the way to one route.
 	maxRoutes        = 2000
 	maxRouteKeyBytes = 16 << 10
+	// MaxInhibits bounds the inhibition rules. A planner keeps two bits for each of them and each alert.
+	MaxInhibits = 512
 	// minGroupInterval stands in for a shorter one, because each flush of a group is an entry in the log.
 	minGroupInterval = time.Second
 )
@@ -148,6 +150,9 @@ func (c *Config) addIntervals(loaded *config.Config) {
 }
 
 func (c *Config) addInhibits(rules []common.InhibitRule) error {
+	if len(rules) > MaxInhibits {
+		return fmt.Errorf("inhibit_rules: there may be %d at most", MaxInhibits)
+	}
 	for _, rule := range rules {
 		source, err := compileRoute(config.Route{Match: rule.SourceMatch, MatchRE: rule.SourceMatchRE, Matchers: rule.SourceMatchers})
 		if err != nil {

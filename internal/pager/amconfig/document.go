@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -144,7 +145,16 @@ func parseTree(text string) (*yaml.Node, error) {
 	if room < 0 {
 		return nil, errors.New("with its aliases written out, it has too many keys and values")
 	}
+	if hasBinary(root) {
+		return nil, errors.New("!!binary is not allowed: write the text itself")
+	}
 	return root, nil
+}
+
+// hasBinary reports whether a tree has a key or value in base64. Alertmanager would decode that, and so see a setting
+// that the search for secrets and their addresses does not.
+func hasBinary(n *yaml.Node) bool {
+	return n.ShortTag() == "!!binary" || slices.ContainsFunc(n.Content, hasBinary)
 }
 
 // expand copies a tree, and takes one from room for each node.

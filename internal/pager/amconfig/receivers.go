@@ -87,8 +87,10 @@ func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
 	switch kind := v.Kind(); {
 	case v.IsZero():
 	case kind == reflect.String && strings.Contains(v.String(), "{{"):
-		copied.SetString(fmt.Sprintf("{{ expanded %d }}", len(in.Templates)))
-		in.Templates = append(in.Templates, v.String())
+		copied.SetString(in.addTemplate(v.String()))
+	case kind == reflect.Interface && v.Elem().Kind() == reflect.String && hasAliases(v.Elem().String()):
+		// An integration reads free-form text as YAML, whose aliases can cost as much as any template.
+		copied.Set(reflect.ValueOf(in.addTemplate(v.Elem().String())))
 	case kind == reflect.Interface:
 		copied.Set(in.withoutTemplates(v.Elem()))
 	case kind == reflect.Pointer:
@@ -115,6 +117,15 @@ func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
 	}
 	return copied
 }
+
+// addTemplate returns what stands for a template in the settings.
+func (in *Integration) addTemplate(text string) string {
+	in.Templates = append(in.Templates, text)
+	return fmt.Sprintf("{{ expanded %d }}", len(in.Templates)-1)
+}
+
+// hasAliases errs on the side of true.
+func hasAliases(text string) bool { return strings.Contains(text, "&") && strings.Contains(text, "*") }
 
 // neverExpanded names the settings in which "{{" may well occur, and means nothing.
 var neverExpanded = []string{"HTTPConfig", "TLSConfig", "AuthPassword", "AuthSecret"}

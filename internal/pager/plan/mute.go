@@ -48,14 +48,16 @@ func (p *Planner) forgetSilences(stored []*pagerstate.Silence, now int64) {
 
 // InhibitedBy returns an alert that inhibits another at a time, or nil.
 func (v *View) InhibitedBy(ctx context.Context, a *Alert, at int64) *Alert {
-	for _, rule := range a.targetOf {
+	for rule := range v.planner.config.Inhibits {
+		if !a.targetOf.has(rule) {
+			continue
+		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		_, isSource := slices.BinarySearch(a.sourceOf, rule)
 		for _, source := range v.sources[v.sourceKey(rule, a)] {
 			// Alerts that match both sides of a rule do not inhibit each other, nor themselves.
-			if _, isTarget := slices.BinarySearch(source.targetOf, rule); isSource && isTarget {
+			if a.sourceOf.has(rule) && source.targetOf.has(rule) {
 				continue
 			}
 			if min(source.ReceivedAt, v.now) <= at && source.FiresAt(at) {

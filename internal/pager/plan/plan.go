@@ -24,16 +24,22 @@ const (
 	// Only the latest maxEndedBytes are kept for that.
 	keepEndedFor  = 15 * time.Minute
 	maxEndedBytes = 256 << 10
-	// The latest maxExpiredSilences are listed for keepExpiredFor, as long as Alertmanager lists them.
-	keepExpiredFor     = 5 * 24 * time.Hour
-	maxExpiredSilences = 100
+	// The silences that expired last are listed for keepExpiredFor, as long as Alertmanager lists them. About a hundred
+	// usual ones fit in maxExpiredBytes.
+	keepExpiredFor  = 5 * 24 * time.Hour
+	maxExpiredBytes = 48 << 10
 	// clockTolerance is how far in the future a stored time may be before it is put down to a wrong date.
 	clockTolerance = time.Minute
 )
 
+// MaxAttemptsAtOnce bounds the notifications under way to one integration, and MaxTenantAttempts those of a tenant.
+// So a receiver that hangs leaves room for the tenant's others.
+const MaxAttemptsAtOnce, MaxTenantAttempts = 8, 64
+
 // A Plan is what a tenant's pager is to do now.
 type Plan struct {
-	// Notifications are to be sent, in this order if not all at once.
+	// Notifications are to be sent, in this order if not all at once. There are no more than could be under way together, and
+	// the others that are due are in a later plan.
 	Notifications []*Notification
 	// Change records the flushes that notify nobody, and forgets what is no longer needed. It is nil if there is nothing of either.
 	Change *pagerstate.Change
@@ -114,8 +120,23 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now int64,
 		w.change.Epoch = state.Epoch
 		w.Change = &w.change
 	}
-	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })
+	w.keepFirstNotifications()
 	return w.Plan, nil
+}
+
+// keepFirstNotifications puts those first that have failed least, and drops those that could not be under way beside them.
+func (w *planning) keepFirstNotifications() {
+	slices.SortStableFunc(w.Notifications, func(a, b *Notification) int { return a.Attempts() - b.Attempts() })
+	counts := map[*amconfig.Integration]int{}
+	kept := 0
+	w.Notifications = slices.DeleteFunc(w.Notifications, func(n *Notification) bool {
+		if kept == MaxTenantAttempts || counts[n.Integration] == MaxAttemptsAtOnce {
+			return true
+		}
+		counts[n.Integration]++
+		kept++
+		return false
+	})
 }
 
 // consider flushes a group for one integration, if that is due.
@@ -200,6 +221,9 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 		r.Firing = append(r.Firing, a.id)
 	}
 	w.Notifications = append(w.Notifications, n)
+	if len(w.Notifications) == 2*MaxTenantAttempts {
+		w.keepFirstNotifications()
+	}
 }
 
 func (w *planning) reason(n *Notification, told map[uint64]bool) notify.NotifyReason {
@@ -269,8 +293,10 @@ func (w *planning) forgetSilences() {
 	slices.SortFunc(expired, func(a, b *pagerstate.Silence) int {
 		return cmp.Or(cmp.Compare(b.EndsAt, a.EndsAt), cmp.Compare(a.Id, b.Id))
 	})
-	for i, s := range expired {
-		if i >= maxExpiredSilences || w.reached(s.EndsAt+keepExpiredFor.Milliseconds()) {
+	var keptBytes int64
+	for _, s := range expired {
+		keptBytes += pagerstate.Size(s)
+		if keptBytes > maxExpiredBytes || w.reached(s.EndsAt+keepExpiredFor.Milliseconds()) {
 			w.change.ForgetSilences = append(w.change.ForgetSilences, s.Id)
 		}
 	}

@@ -175,3 +175,29 @@ func TestAlertsBeyondTheLastGroupStillPage(t *testing.T) {
 	require.Len(t, notifications, MaxGroups+1)
 	require.Equal(t, MaxGroups+10, len(strings.Split(strings.ReplaceAll(strings.Join(notifications, ""), `"Down"`, ""), "Down"))-1)
 }
+
+func TestAPlanStaysSmallWhateverTheConfiguration(t *testing.T) {
+	w := newWorld(t)
+	w.configure(`{route: {receiver: a, group_by: ["..."]}, receivers: [{name: a, webhook_configs: [{url: "http://a"}, {url: "http://b"}]}],
+		inhibit_rules: [` + strings.Repeat("{equal: [host]},", amconfig.MaxInhibits) + `]}`)
+	var alerts []string
+	for i := range 200 {
+		alerts = append(alerts, fmt.Sprint("Down host=", i))
+	}
+	w.post(alerts, epoch+time.Hour.Milliseconds())
+	var expired []*pagerstate.Silence
+	for i := range 10 {
+		expired = append(expired, &pagerstate.Silence{Id: fmt.Sprint(i), EndsAt: epoch, UpdatedAt: epoch, Comment: strings.Repeat("x", 16_000)})
+	}
+	w.commit(&pagerstate.Change{Silences: expired})
+
+	planner := New(w.config, w.configuredAt)
+	p, err := planner.Plan(t.Context(), w.state.Tenant("t"), epoch+time.Minute.Milliseconds(), func(uint64) bool { return false })
+	require.NoError(t, err)
+	require.Len(t, p.Notifications, 2*MaxAttemptsAtOnce)
+	require.Len(t, p.Change.ForgetSilences, 7)
+	view, err := planner.View(t.Context(), w.state.Tenant("t"), epoch)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(view.sources), spareSources+sourcesPerAlert*len(alerts))
+	require.Len(t, w.run(epoch+time.Minute.Milliseconds()), 2*len(alerts))
+}

@@ -26,6 +26,10 @@ import (
 // MaxGroups bounds a tenant's groups. Beyond it, the alerts of a route share one group, so that they still page.
 const MaxGroups = 2000
 
+// sourcesPerAlert and spareSources bound how often, over all inhibition rules, a tenant's alerts count as a source. The alerts that
+// come after that inhibit nothing, which errs on the side of paging.
+const sourcesPerAlert, spareSources = 4, 4096
+
 // A Planner plans for one revision of one tenant's configuration. It only remembers what it could work out again: how each alert is
 // routed, and each silence's compiled matchers. It is not safe for concurrent use.
 type Planner struct {
@@ -38,10 +42,15 @@ type Planner struct {
 
 // A routing is what the configuration makes of one alert's labels.
 type routing struct {
-	routes []*amconfig.Route
-	// sourceOf and targetOf are indexes of inhibition rules, in order.
-	sourceOf, targetOf []int
+	routes             []*amconfig.Route
+	sourceOf, targetOf ruleSet
 }
+
+// A ruleSet is a set of indexes of inhibition rules.
+type ruleSet [amconfig.MaxInhibits / 64]uint64
+
+func (s *ruleSet) add(rule int)      { s[rule/64] |= 1 << (rule % 64) }
+func (s *ruleSet) has(rule int) bool { return s[rule/64]&(1<<(rule%64)) != 0 }
 
 // New returns a Planner for a configuration that was made at a time.
 func New(c *amconfig.Config, configuredAt int64) *Planner {
@@ -126,10 +135,10 @@ func (p *Planner) route(ctx context.Context, ls model.Labels) *routing {
 	r := &routing{routes: p.config.Root.Match(ctx, ls)}
 	for i, rule := range p.config.Inhibits {
 		if rule.Source.Accepts(ctx, ls) {
-			r.sourceOf = append(r.sourceOf, i)
+			r.sourceOf.add(i)
 		}
 		if rule.Target.Accepts(ctx, ls) {
-			r.targetOf = append(r.targetOf, i)
+			r.targetOf.add(i)
 		}
 	}
 	return r
@@ -142,6 +151,7 @@ func (v *View) arrange(ctx context.Context) error {
 		labels string
 	}
 	groups := map[groupID]*Group{}
+	roomForSources := spareSources + sourcesPerAlert*len(v.Alerts)
 	for _, a := range v.Alerts {
 		for _, route := range a.routes {
 			id := groupID{route, string(groupLabels(route, a.Labels))}
@@ -154,9 +164,12 @@ func (v *View) arrange(ctx context.Context) error {
 			}
 			groups[id].Alerts = append(groups[id].Alerts, a)
 		}
-		for _, rule := range a.sourceOf {
-			key := v.sourceKey(rule, a)
-			v.sources[key] = append(v.sources[key], a)
+		for rule := range v.planner.config.Inhibits {
+			if roomForSources > 0 && a.sourceOf.has(rule) {
+				key := v.sourceKey(rule, a)
+				v.sources[key] = append(v.sources[key], a)
+				roomForSources--
+			}
 		}
 		if err := ctx.Err(); err != nil {
 			return err

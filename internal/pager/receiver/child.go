@@ -40,7 +40,7 @@ type request struct {
 }
 
 type answer struct {
-	Accepted  []byte
+	Accepted  Accepted
 	Expansion expansion
 	Error     string
 }
@@ -79,29 +79,31 @@ func serve(conn *sandbox.Conn) error {
 }
 
 // accept checks a document by doing once all that a node will do with it.
-func accept(posted []byte, previous amconfig.Document) ([]byte, error) {
-	before := readMemory()
+func accept(posted []byte, previous amconfig.Document) (Accepted, error) {
 	d, c, err := amconfig.Accept(posted, previous)
 	if err != nil {
-		return nil, err
+		return Accepted{}, err
 	}
-	if readMemory().TotalAlloc > before.TotalAlloc+maxParsedBytes && liveBytes(d) > maxParsedBytes {
-		return nil, fmt.Errorf("once parsed, the configuration takes over %d bytes of memory: shorten its regular expressions", maxParsedBytes)
+	parsedBytes := liveBytes(d)
+	if parsedBytes > maxParsedBytes {
+		return Accepted{}, fmt.Errorf("once parsed, the configuration takes over %d bytes of memory: shorten its regular expressions", maxParsedBytes)
 	}
 	if err := tryOut(c); err != nil {
-		return nil, errors.New(c.Secrets.Hide(err.Error()))
+		return Accepted{}, errors.New(c.Secrets.Hide(err.Error()))
 	}
-	return d.Encode(), nil
+	return Accepted{Encoded: d.Encode(), ParsedBytes: parsedBytes}, nil
 }
 
 // liveBytes measures the memory of a document once it is parsed.
 func liveBytes(d amconfig.Document) int64 {
+	// It takes two collections to empty a sync.Pool, whose contents would otherwise be taken off the result.
+	runtime.GC()
 	runtime.GC()
 	before := readMemory().HeapAlloc
 	c, _ := amconfig.Parse(d) // It has been parsed before.
 	runtime.GC()
 	defer runtime.KeepAlive(c)
-	return int64(readMemory().HeapAlloc) - int64(before)
+	return max(0, int64(readMemory().HeapAlloc)-int64(before))
 }
 
 func readMemory() (stats runtime.MemStats) {

@@ -43,9 +43,9 @@ func document(t testing.TB, integration string) []byte {
 
 // message returns the first notification about an alert called Down.
 func message(t testing.TB, s *Sandbox, integration string) Message {
-	stored, err := s.Accept(t.Context(), "t", document(t, integration), nil)
+	accepted, err := s.Accept(t.Context(), "t", document(t, integration), nil)
 	require.NoError(t, err)
-	d, err := amconfig.Decode(stored)
+	d, err := amconfig.Decode(accepted.Encoded)
 	require.NoError(t, err)
 	c, err := amconfig.Parse(d)
 	require.NoError(t, err)
@@ -54,7 +54,7 @@ func message(t testing.TB, s *Sandbox, integration string) Message {
 	}}}
 	p, err := plan.New(c, 0).Plan(t.Context(), state, 1e5, func(uint64) bool { return false })
 	require.NoError(t, err)
-	return Message{Notification: p.Notifications[0], Tenant: "t", Config: c, Stored: stored, ExternalURL: "http://tidemark"}
+	return Message{Notification: p.Notifications[0], Tenant: "t", Config: c, Stored: accepted.Encoded, ExternalURL: "http://tidemark"}
 }
 
 func send(t *testing.T, s *Sandbox, integration string, allowPrivate bool) (Expanded, error) {
@@ -206,6 +206,18 @@ func TestATemplateThatRunsAwayStillPages(t *testing.T) {
 		require.Contains(t, e.TemplateError(), want)
 		require.Contains(t, <-requests, "FIRING Down, in a group of 1")
 	}
+
+	// A payload's text is read as YAML even if it is no template.
+	plainAliases := "[&a " + strings.Repeat("x", 200_000) + strings.Repeat(",*a", 1000) + "]"
+	s := newSandbox(t)
+	m := message(t, s, `webhook_configs: [{url: "`+url+`", payload: {text: '`+plainAliases+`', kept: "a * b"}}]`)
+	m.Group.Route.Labels = nil
+	e, err := s.Expand(t.Context(), m)
+	require.NoError(t, err)
+	require.Contains(t, e.TemplateError(), "take over")
+	_, err = e.Send(t.Context(), true)
+	require.NoError(t, err)
+	require.Regexp(t, `"kept":"a \* b","text":"FIRING Down`, <-requests)
 
 	for text, want := range map[string]string{doubling: "take over", `{{ readFile "/etc/passwd" }}`: `"readFile" not defined`} {
 		_, err := newSandbox(t).Accept(t.Context(), "t", document(t, `slack_configs: [{api_url: "http://a", text: '`+text+`'}]`), nil)

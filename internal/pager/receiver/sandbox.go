@@ -33,10 +33,11 @@ type Invalid struct{ Reason string }
 func (e *Invalid) Error() string { return e.Reason }
 
 // A Sandbox does in child processes the work whose cost a tenant chooses. A tenant has one child at a time for its notifications, and
-// they are served in the order in which they come. Documents are checked in one more child. It is safe for concurrent use.
+// they are served in the order in which they come. Those that prove costly start again in a lane that has half of the children at
+// most, so a quick one waits for little of them. Documents are checked in one more child. It is safe for concurrent use.
 type Sandbox struct {
-	pool                 *sandbox.Pool
-	expanding, accepting *semaphore.Weighted
+	pool                             *sandbox.Pool
+	expanding, costlyLane, accepting *semaphore.Weighted
 
 	mu sync.Mutex
 	// turns has a channel for each turn that is taken, which is closed when it ends.
@@ -51,19 +52,27 @@ type turn struct {
 // NewSandbox returns a Sandbox that expands in so many children at once. account is as in sandbox.Config.
 func NewSandbox(children int, account func(bytes int64)) *Sandbox {
 	return &Sandbox{
-		pool:      sandbox.NewPool(sandbox.Config{Kind: sandboxKind, ReusedMemory: childMemory, MaxIdle: children, Account: account}),
-		expanding: semaphore.NewWeighted(int64(children)),
-		accepting: semaphore.NewWeighted(1),
-		turns:     map[turn]chan struct{}{},
+		pool:       sandbox.NewPool(sandbox.Config{Kind: sandboxKind, ReusedMemory: childMemory, MaxIdle: children, Account: account}),
+		expanding:  semaphore.NewWeighted(int64(children)),
+		costlyLane: semaphore.NewWeighted(int64(max(1, children/2))),
+		accepting:  semaphore.NewWeighted(1),
+		turns:      map[turn]chan struct{}{},
 	}
 }
 
 // Close ends the idle children.
 func (s *Sandbox) Close() { s.pool.Close() }
 
-// Accept checks a posted document, and returns it as the catalog is to keep it. stored is what the catalog has now, or nil.
+// An Accepted document is as the catalog is to keep it.
+type Accepted struct {
+	Encoded []byte
+	// ParsedBytes is its memory once it is parsed.
+	ParsedBytes int64
+}
+
+// Accept checks a posted document. stored is what the catalog has now, or nil.
 // The error is an *Invalid if the document is at fault.
-func (s *Sandbox) Accept(ctx context.Context, tenant string, posted, stored []byte) ([]byte, error) {
+func (s *Sandbox) Accept(ctx context.Context, tenant string, posted, stored []byte) (Accepted, error) {
 	a, err := s.ask(ctx, turn{tenant, s.accepting}, func() request { return request{Stored: stored, Posted: posted} })
 	return a.Accepted, err
 }
@@ -97,14 +106,7 @@ func (s *Sandbox) ask(ctx context.Context, t turn, makeRequest func() request) (
 	if err != nil {
 		return a, err
 	}
-	if err := t.children.Acquire(ctx, 1); err != nil {
-		endTurn()
-		return a, err
-	}
-	defer t.children.Release(1)
-	used, err := s.pool.Run(ctx, sandbox.Limits{Memory: childMemory, CPUTime: childCPUTime}, func(conn *sandbox.Conn) error {
-		return exchange(conn, makeRequest(), &a)
-	})
+	used, err := s.run(ctx, t.children, func(conn *sandbox.Conn) error { return exchange(conn, makeRequest(), &a) })
 	if used > costly {
 		time.AfterFunc(restFactor*used, endTurn)
 	} else {
@@ -121,6 +123,28 @@ func (s *Sandbox) ask(ctx context.Context, t turn, makeRequest func() request) (
 		return a, &Invalid{a.Error}
 	}
 	return a, err
+}
+
+// run returns the processor time of the last child that it gave the work to.
+func (s *Sandbox) run(ctx context.Context, children *semaphore.Weighted, talk func(*sandbox.Conn) error) (time.Duration, error) {
+	runFor := func(limit time.Duration) (time.Duration, error) {
+		if err := children.Acquire(ctx, 1); err != nil {
+			return 0, err
+		}
+		defer children.Release(1)
+		return s.pool.Run(ctx, sandbox.Limits{Memory: childMemory, CPUTime: limit}, talk)
+	}
+	if children == s.accepting {
+		return runFor(childCPUTime)
+	}
+	if used, err := runFor(costly); !errors.Is(err, sandbox.ErrCPUTime) {
+		return used, err
+	}
+	if err := s.costlyLane.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer s.costlyLane.Release(1)
+	return runFor(childCPUTime)
 }
 
 var errTooMuchText = errors.New("the child's answer is too long")

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ const (
 // The reasons for which a change is refused.
 var (
 	ErrConflict  = errors.New("the dashboard is not the version that this change was made from; load it again")
-	ErrOverLimit = errors.New("the tenant's dashboards would take more than max_dashboard_bytes; delete one, or ask for a higher limit")
+	ErrOverLimit = errors.New("the tenant's dashboards would take more than max_dashboard_bytes, or than their share of a node's memory; delete one, or ask for a higher limit")
 )
 
 var errNoReplica = errors.New("this node has no replica of the partition")
@@ -57,6 +58,8 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// CatchUp returns once this node's replica has all that was committed before the call.
 	CatchUp func(context.Context, model.Partition) error
+	// Room is how much of this node's memory a tenant's dashboards may take.
+	Room func(tenant string) int64
 }
 
 // A Service reads and changes dashboards on behalf of one node, by calling the replicas that hold them.
@@ -179,6 +182,10 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 	r, ok := s.cfg.Replica(model.Partition(request.Partition))
 	if !ok {
 		return nil, errNoReplica
+	}
+	if c := request.Change; c != nil {
+		room := s.cfg.Room(c.Tenant)
+		c.MaxBytes = min(cmp.Or(c.MaxBytes, room), room)
 	}
 	entry, err := proto.Marshal(request.Change)
 	if err != nil {

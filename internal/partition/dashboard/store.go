@@ -37,6 +37,7 @@ func size(d *Dashboard) int64 {
 type Store struct {
 	mu      sync.RWMutex
 	tenants map[string]map[string]*Dashboard
+	total   int64
 }
 
 // CheckEntry returns the error that Store.Apply would return for an entry.
@@ -77,6 +78,7 @@ func (s *Store) bytes(tenant string) (sum int64) {
 
 // set stores a dashboard, or removes it if it has no document.
 func (s *Store) set(tenant string, d *Dashboard) {
+	s.total += size(d) - size(s.tenants[tenant][d.GetId()])
 	if size(d) == 0 {
 		delete(s.tenants[tenant], d.GetId())
 		if len(s.tenants[tenant]) == 0 {
@@ -97,6 +99,7 @@ func (s *Store) set(tenant string, d *Dashboard) {
 func (s *Store) DeleteTenant(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.total -= s.bytes(tenant)
 	delete(s.tenants, tenant)
 }
 
@@ -105,6 +108,13 @@ func (s *Store) Tenants() []string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.Collect(maps.Keys(s.tenants))
+}
+
+// Bytes estimates the memory of one tenant's dashboards, and that of all tenants'.
+func (s *Store) Bytes(tenant string) (own, all int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.bytes(tenant), s.total
 }
 
 // All returns a tenant's dashboards, in order of id.

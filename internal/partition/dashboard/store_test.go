@@ -56,6 +56,9 @@ func TestATenantOverItsLimitCanStillShrink(t *testing.T) {
 	require.Equal(t, done, apply(t, &s, &change{Tenant: "a", Dashboard: titled(t, "0", "short"), MaxBytes: 1}))
 	require.Equal(t, done, apply(t, &s, &change{Tenant: "a", Dashboard: &Dashboard{Id: "1"}, MaxBytes: 1}))
 	require.Len(t, s.All("a"), 1)
+	s.DeleteTenant("a")
+	own, all := s.Bytes("b")
+	require.Equal(t, own, all)
 }
 
 func TestALateChangeDoesNotReachTheNextTenantOfAName(t *testing.T) {

@@ -50,6 +50,8 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// CatchUp returns once this node's replica has all that was committed before the call.
 	CatchUp func(context.Context, model.Partition) error
+	// Room is how much of this node's memory a tenant's exemplars may take.
+	Room func(tenant string) int64
 }
 
 // A Service stores and looks up exemplars on behalf of one node, by calling the replicas that hold them.
@@ -106,7 +108,12 @@ func (s *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]
 	if !ok {
 		return nil, errNoReplica
 	}
-	return nil, r.ProposeExemplars(ctx, request.Entry)
+	var entry exemplarspb.Entry
+	if err := proto.Unmarshal(request.Entry, &entry); err != nil {
+		return nil, err
+	}
+	entry.MaxBytes = min(entry.MaxBytes, s.cfg.Room(string(entry.Tenant)))
+	return nil, r.ProposeExemplars(ctx, marshal(&entry))
 }
 
 // Lookup returns a tenant's exemplars in a span of time, of some metrics or, if none is named, of all. It is not

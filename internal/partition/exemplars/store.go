@@ -8,7 +8,8 @@
 //   - An exemplar is reported as written only once a majority of replicas has it.
 //   - No point is refused because an exemplar could not be stored.
 //   - A Store depends only on its entries. An exemplar that it has already is not added again.
-//   - A tenant's exemplars take at most its exemplar_bytes. Those that came first make room.
+//   - A tenant's exemplars take at most its exemplar_bytes, and its share of what a node has for all.
+//     Those that came first make room.
 //
 // docs/formats/exemplars.md describes the encoding.
 package exemplars
@@ -51,6 +52,7 @@ func (r record) toProto() *exemplarspb.Exemplar {
 type Store struct {
 	mu      sync.Mutex
 	tenants map[string]*queue
+	bytes   int64
 }
 
 // A queue is one tenant's exemplars.
@@ -108,12 +110,14 @@ func (s *Store) apply(entry *exemplarspb.Entry) {
 		q = &queue{known: map[record]struct{}{}}
 		s.tenants[tenant] = q
 	}
+	s.bytes -= q.bytes
 	for _, e := range entry.Exemplars {
 		q.add(record{series: string(e.Series), labels: string(e.Labels), t: e.Time, bits: e.Value}, entry.MaxBytes)
 	}
 	if entry.Deletion != nil {
 		q.delete(entry.Deletion)
 	}
+	s.bytes += q.bytes
 	if len(q.records) == 0 {
 		delete(s.tenants, tenant)
 	}
@@ -152,7 +156,20 @@ func (q *queue) delete(d *exemplarspb.Deletion) {
 func (s *Store) DeleteTenant(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.tenants, tenant)
+	if q := s.tenants[tenant]; q != nil {
+		s.bytes -= q.bytes
+		delete(s.tenants, tenant)
+	}
+}
+
+// Bytes estimates the memory of one tenant's exemplars, and that of all tenants'.
+func (s *Store) Bytes(tenant string) (own, all int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if q := s.tenants[tenant]; q != nil {
+		own = q.bytes
+	}
+	return own, s.bytes
 }
 
 func (s *Store) recordsOf(tenant string) []record {

@@ -49,6 +49,8 @@ func TestEachTenantKeepsItsNewestOnceAndASnapshotIsOfItsMoment(t *testing.T) {
 	s.DeleteTenant("t")
 	require.Empty(t, times(&s, "t"))
 	require.Equal(t, []int64{9}, times(&s, "other"))
+	own, all := s.Bytes("other")
+	require.Equal(t, own, all)
 
 	require.NoError(t, restored.Restore(encode()))
 	require.Equal(t, []int64{1, 2, 3}, times(&restored, "t"))

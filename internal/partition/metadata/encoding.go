@@ -21,49 +21,65 @@ func marshal(m proto.Message) []byte {
 	return data
 }
 
-// encode returns a metadatapb.Entry.
-func encode(tenant string, all []model.Metadata) []byte {
-	entry := &metadatapb.Entry{Tenant: []byte(tenant)}
+// encode returns a metadatapb.Entry that is bounded only by MaxTenantBytes.
+func encode(tenant string, all []model.Metadata) []byte { return encodeWithin(0, tenant, all) }
+
+func encodeWithin(maxBytes int64, tenant string, all []model.Metadata) []byte {
+	m := &metadatapb.Entry{Tenant: []byte(tenant), MaxBytes: maxBytes}
 	for _, d := range all {
-		entry.Descriptions = append(entry.Descriptions,
+		m.Descriptions = append(m.Descriptions,
 			&metadatapb.Description{Type: uint32(d.Type), Metric: d.Metric, Help: d.Help, Unit: d.Unit})
 	}
-	return marshal(entry)
+	return marshal(m)
+}
+
+// An entry is a decoded metadatapb.Entry.
+type entry struct {
+	tenant       string
+	descriptions []model.Metadata
+	maxBytes     int
 }
 
 // decode reads a metadatapb.Entry. The result shares no memory with data.
-func decode(data []byte) (tenant string, all []model.Metadata, err error) {
+func decode(data []byte) (entry, error) {
 	// An empty description is two bytes on the wire and over a hundred in memory, so they are counted first.
-	if countFields(data) > 1+maxDescriptions {
-		return "", nil, fmt.Errorf("%w: a metadata entry has over %d descriptions", codec.ErrMalformed, maxDescriptions)
+	if countDescriptions(data) > maxDescriptions {
+		return entry{}, fmt.Errorf("%w: a metadata entry has over %d descriptions", codec.ErrMalformed, maxDescriptions)
 	}
-	var entry metadatapb.Entry
-	if err := codec.UnmarshalStrict(data, &entry); err != nil {
-		return "", nil, err
+	var m metadatapb.Entry
+	if err := codec.UnmarshalStrict(data, &m); err != nil {
+		return entry{}, err
 	}
-	for _, d := range entry.Descriptions {
+	e := entry{tenant: string(m.Tenant), maxBytes: MaxTenantBytes}
+	if m.MaxBytes > 0 {
+		e.maxBytes = int(min(m.MaxBytes, MaxTenantBytes))
+	}
+	for _, d := range m.Descriptions {
 		if d.Type > math.MaxUint8 {
-			return "", nil, fmt.Errorf("%w: there is no metric type %d", codec.ErrMalformed, d.Type)
+			return entry{}, fmt.Errorf("%w: there is no metric type %d", codec.ErrMalformed, d.Type)
 		}
-		all = append(all, model.Metadata{Type: model.MetricType(d.Type), Metric: d.Metric, Help: d.Help, Unit: d.Unit})
+		e.descriptions = append(e.descriptions, model.Metadata{Type: model.MetricType(d.Type), Metric: d.Metric, Help: d.Help, Unit: d.Unit})
 	}
-	return string(entry.Tenant), all, nil
+	return e, nil
 }
 
-// countFields counts the top-level fields of a protobuf message, up to the first that is malformed.
-func countFields(data []byte) (count int) {
+// countDescriptions counts those of an entry, up to its first field that is malformed.
+func countDescriptions(data []byte) (count int) {
+	const descriptionsField = 2
 	for {
-		_, _, size := protowire.ConsumeField(data)
+		field, _, size := protowire.ConsumeField(data)
 		if size < 0 {
 			return count
 		}
 		data = data[size:]
-		count++
+		if field == descriptionsField {
+			count++
+		}
 	}
 }
 
 // CheckEntry returns the error that Store.Apply would return for an entry.
-func CheckEntry(entry []byte) error {
-	_, _, err := decode(entry)
+func CheckEntry(data []byte) error {
+	_, err := decode(data)
 	return err
 }

@@ -41,6 +41,13 @@ func TestAFullStoreForgetsOnlyItsTenantsOldest(t *testing.T) {
 		require.Less(t, len(b.Snapshot()), MaxTenantBytes)
 	}
 	require.Equal(t, b.Snapshot(), restored.Snapshot())
+
+	require.NoError(t, b.Apply(encodeWithin(2500, "large", gauges(0, 1, help))))
+	require.Len(t, b.lookup("large", ""), 2)
+	own, _ := b.Bytes("small")
+	b.DeleteTenant("large")
+	_, all := b.Bytes("small")
+	require.Equal(t, own, all)
 }
 
 func TestAnEntryWithTooManyDescriptionsIsRefused(t *testing.T) {
@@ -102,6 +109,7 @@ func (w *world) service() *Service {
 		Catalog: w, Network: w,
 		Replica: func(model.Partition) (Replica, bool) { return w, true },
 		CatchUp: func(context.Context, model.Partition) error { return nil },
+		Room:    func(string) int64 { return MaxTenantBytes },
 	})
 }
 
@@ -175,7 +183,7 @@ func FuzzCalls(f *testing.F) {
 		c := new(world).service()
 		_, _ = c.serveStore(t.Context(), 0, body)
 		if entry, err := c.serveLookup(t.Context(), 0, body); err == nil {
-			_, _, err = decode(entry)
+			_, err = decode(entry)
 			require.NoError(t, err)
 		}
 	})

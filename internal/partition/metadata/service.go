@@ -66,6 +66,8 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// CatchUp returns once this node's replica has all that was committed before the call.
 	CatchUp func(context.Context, model.Partition) error
+	// Room is how much of this node's memory a tenant's descriptions may take.
+	Room func(tenant string) int64
 }
 
 // A Service stores and looks up descriptions on behalf of one node, by calling the replicas that hold them.
@@ -241,12 +243,12 @@ func (s *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]
 	if !ok {
 		return nil, errNoReplica
 	}
-	tenant, all, err := decode(request.Entry)
-	all = slices.DeleteFunc(all, func(d model.Metadata) bool { return r.Metadata().has(tenant, d) })
+	e, err := decode(request.Entry)
+	all := slices.DeleteFunc(e.descriptions, func(d model.Metadata) bool { return r.Metadata().has(e.tenant, d) })
 	if err != nil || len(all) == 0 {
 		return nil, err
 	}
-	return nil, r.ProposeMetadata(ctx, encode(tenant, all))
+	return nil, r.ProposeMetadata(ctx, encodeWithin(s.cfg.Room(e.tenant), e.tenant, all))
 }
 
 // An Answer holds descriptions, in no order.
@@ -271,9 +273,9 @@ func (s *Service) Lookup(ctx context.Context, tenant, metric string) Answer {
 	}
 	owner := ownerPartition(t)
 	request := &metadatapb.LookupRequest{Partition: uint32(owner), Tenant: []byte(tenant), Metric: []byte(metric)}
-	entry, ok := s.ask(ctx, owner, methodLookup, request)
-	if _, all, malformed := decode(entry); ok && malformed == nil {
-		return Answer{Descriptions: all, Complete: true}
+	answer, ok := s.ask(ctx, owner, methodLookup, request)
+	if e, malformed := decode(answer); ok && malformed == nil {
+		return Answer{Descriptions: e.descriptions, Complete: true}
 	}
 	return Answer{Missing: []model.Partition{owner}}
 }

@@ -9,7 +9,7 @@
 //   - No write waits for a description, and no acknowledgement covers one. Senders repeat them, so a lost one
 //     arrives again.
 //   - A Store depends only on its entries. For each metric, the last description wins.
-//   - A tenant's descriptions take at most MaxTenantBytes.
+//   - A tenant's descriptions take at most MaxTenantBytes, and its share of what a node has for all.
 //
 // docs/formats/metadata.md describes the encoding.
 package metadata
@@ -43,6 +43,7 @@ func clone(d model.Metadata) model.Metadata {
 type Store struct {
 	mu      sync.RWMutex
 	tenants map[string]*tenantMetadata
+	bytes   int
 }
 
 type tenantMetadata struct {
@@ -51,9 +52,9 @@ type tenantMetadata struct {
 	bytes    int
 }
 
-// Apply adds the descriptions of a log entry, and evicts the tenant's oldest if it is then over MaxTenantBytes.
-func (s *Store) Apply(entry []byte) error {
-	tenant, all, err := decode(entry)
+// Apply adds the descriptions of a log entry, and evicts the tenant's oldest if it is then over its limit.
+func (s *Store) Apply(data []byte) error {
+	e, err := decode(data)
 	if err != nil {
 		return err
 	}
@@ -62,21 +63,23 @@ func (s *Store) Apply(entry []byte) error {
 	if s.tenants == nil {
 		s.tenants = map[string]*tenantMetadata{}
 	}
-	c := s.tenants[tenant]
+	c := s.tenants[e.tenant]
 	if c == nil {
 		c = &tenantMetadata{byMetric: map[string]*list.Element{}}
-		s.tenants[tenant] = c
+		s.tenants[e.tenant] = c
 	}
-	for _, d := range all {
+	s.bytes -= c.bytes
+	for _, d := range e.descriptions {
 		if old := c.byMetric[string(d.Metric)]; old != nil {
 			c.remove(old)
 		}
 		c.byMetric[string(d.Metric)] = c.byAge.PushBack(d)
 		c.bytes += size(d)
-		for c.bytes > MaxTenantBytes {
+		for c.bytes > e.maxBytes {
 			c.remove(c.byAge.Front())
 		}
 	}
+	s.bytes += c.bytes
 	return nil
 }
 
@@ -84,7 +87,20 @@ func (s *Store) Apply(entry []byte) error {
 func (s *Store) DeleteTenant(tenant string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.tenants, tenant)
+	if c := s.tenants[tenant]; c != nil {
+		s.bytes -= c.bytes
+		delete(s.tenants, tenant)
+	}
+}
+
+// Bytes estimates the memory of one tenant's descriptions, and that of all tenants'.
+func (s *Store) Bytes(tenant string) (own, all int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if c := s.tenants[tenant]; c != nil {
+		own = int64(c.bytes)
+	}
+	return own, int64(s.bytes)
 }
 
 func (c *tenantMetadata) remove(e *list.Element) {

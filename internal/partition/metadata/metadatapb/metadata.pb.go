@@ -96,7 +96,9 @@ type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// At most 32,768. They are applied in order.
-	Descriptions  []*Description `protobuf:"bytes,2,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
+	Descriptions []*Description `protobuf:"bytes,2,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
+	// Unless it is 0, the tenant's oldest descriptions are removed while they take more than this.
+	MaxBytes      int64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Entry) GetDescriptions() []*Description {
 		return x.Descriptions
 	}
 	return nil
+}
+
+func (x *Entry) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
 }
 
 // A Snapshot is a whole store.
@@ -316,10 +325,11 @@ const file_internal_partition_metadata_metadatapb_metadata_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\rR\x04type\x12\x16\n" +
 	"\x06metric\x18\x02 \x01(\fR\x06metric\x12\x12\n" +
 	"\x04help\x18\x03 \x01(\fR\x04help\x12\x12\n" +
-	"\x04unit\x18\x04 \x01(\fR\x04unit\"c\n" +
+	"\x04unit\x18\x04 \x01(\fR\x04unit\"\x80\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12B\n" +
-	"\fdescriptions\x18\x02 \x03(\v2\x1e.tidemark.metadata.DescriptionR\fdescriptions\"$\n" +
+	"\fdescriptions\x18\x02 \x03(\v2\x1e.tidemark.metadata.DescriptionR\fdescriptions\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"$\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"B\n" +
 	"\fStoreRequest\x12\x1c\n" +
