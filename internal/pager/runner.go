@@ -179,7 +179,7 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 		memory = r.cfg.RetryMemory
 	}
 	holder := budget.Holder{Tenant: r.tenant}
-	bytes := min(expanded.Bytes(), memory.Most()/4)
+	bytes := min(expanded.Bytes(), memory.Most()/2)
 	if !memory.Take(holder, bytes) {
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	texttemplate "text/template"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	maxParsedBytes = 8 << 20
 	// maxTextBytes bounds the text of one template. No service takes a longer message.
 	maxTextBytes = 1 << 20
+	// maxWaitingBytes bounds what templates may add to the memory of an attempt that waits for its answer.
+	maxWaitingBytes = 4 << 20
 )
 
 // A request is one piece of work for a child: to accept a posted document, or else to expand a message.
@@ -96,14 +99,17 @@ func accept(posted []byte, previous amconfig.Document) (Accepted, error) {
 
 // liveBytes measures the memory of a document once it is parsed.
 func liveBytes(d amconfig.Document) int64 {
-	// It takes two collections to empty a sync.Pool, whose contents would otherwise be taken off the result.
-	runtime.GC()
-	runtime.GC()
-	before := readMemory().HeapAlloc
+	before := liveHeap()
 	c, _ := amconfig.Parse(d) // It has been parsed before.
-	runtime.GC()
 	defer runtime.KeepAlive(c)
-	return max(0, int64(readMemory().HeapAlloc)-int64(before))
+	return max(0, liveHeap()-before)
+}
+
+func liveHeap() int64 {
+	// It takes two collections to empty a sync.Pool.
+	runtime.GC()
+	runtime.GC()
+	return int64(readMemory().HeapAlloc)
 }
 
 func readMemory() (stats runtime.MemStats) {
@@ -210,7 +216,21 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 		}
 	}
 	e.Bytes = rehearse(in, c, e)
+	if most := maxWaitingBytes + c.Bytes; in.Kind != "email" && e.Bytes > most && waitingBytes(in, c, e) > most {
+		return e, fmt.Errorf("the templates make a message that takes over %d MiB of memory", most>>20)
+	}
 	return e, nil
+}
+
+// waitingBytes measures the memory that an integration holds once it has made its request.
+func waitingBytes(in *amconfig.Integration, c content, e expansion) int64 {
+	before := liveHeap()
+	var held atomic.Int64
+	_ = run(context.Background(), in.Settings, c, e, func(ctx context.Context, network, address string) (net.Conn, error) {
+		held.Store(liveHeap() - before)
+		return refuseToDial(ctx, network, address)
+	}) // It always fails.
+	return held.Load()
 }
 
 // rehearse runs an integration as far as its first connection, and returns the memory that it took. Some parse what a template

@@ -21,6 +21,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	texttemplate "text/template"
 	"time"
@@ -67,6 +68,8 @@ type content struct {
 	GroupLabels, RouteLabels                     model.LabelSet
 	Reason                                       notify.NotifyReason
 	Alerts                                       []contentAlert
+	// Bytes is what the alerts are expected to take in an attempt.
+	Bytes int64
 }
 
 // A contentAlert has plain maps, because a model.LabelSet refuses to be decoded with some names that Tidemark allows.
@@ -76,11 +79,19 @@ type contentAlert struct {
 	GeneratorURL        string
 }
 
+// alertBytes allows for the alerts being converted to maps, copied for the templates, and encoded.
+func (m Message) alertBytes() (bytes int64) {
+	for _, a := range slices.Concat(m.Firing, m.Resolved) {
+		bytes += 4 * pagerstate.Size(a.Alert)
+	}
+	return bytes
+}
+
 func (m Message) content() content {
 	route := m.Group.Route
 	c := content{
 		Receiver: route.Receiver.Name, Integration: m.Integration.Name, GroupKey: m.Group.Key(), ExternalURL: m.ExternalURL,
-		GroupLabels: plan.LabelSet(m.Group.Labels), RouteLabels: route.Labels, Reason: m.Reason,
+		GroupLabels: plan.LabelSet(m.Group.Labels), RouteLabels: route.Labels, Reason: m.Reason, Bytes: m.alertBytes(),
 	}
 	add := func(a *plan.Alert, endsAt time.Time) {
 		c.Alerts = append(c.Alerts, contentAlert{

@@ -195,7 +195,9 @@ func TestATemplateThatRunsAwayStillPages(t *testing.T) {
 	onlyLater := func(text string) string { return `{{ if eq .CommonLabels.alertname "Down" }}` + text + `{{ end }}` }
 	const doubling = `{{ $s := "x" }}{{ range 60 }}{{ $s = print $s $s }}{{ end }}`
 	const aliases = `[&a {{ printf "%0900000d" 1 }}x {{ range 9000 }},*a{{ end }}]`
+	const fewerAliases = `[&a {{ printf "%0100000d" 1 }}x {{ range 60 }},*a{{ end }}]`
 	for text, want := range map[string]string{
+		fewerAliases:                         " over ",
 		`{{ index .Alerts 7 }}`:              "out of range",
 		`{{ range 1000000000000 }}{{ end }}`: "processor time",
 		doubling:                             "take over",

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/query/sandbox"
 )
 
@@ -79,11 +78,7 @@ func (s *Sandbox) Accept(ctx context.Context, tenant string, posted, stored []by
 
 // Expand runs a message's templates. It fails only if ctx ends or no child can be started.
 func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
-	e := Expanded{message: m}
-	// The alerts are converted to maps, copied for the templates, and encoded.
-	for _, a := range slices.Concat(m.Firing, m.Resolved) {
-		e.expansion.Bytes += 4 * pagerstate.Size(a.Alert)
-	}
+	e := Expanded{message: m, expansion: expansion{Bytes: m.alertBytes()}}
 	if len(m.Integration.Templates) == 0 && len(m.Group.Route.Labels) == 0 {
 		return e, nil
 	}
