@@ -20,8 +20,8 @@ const (
 	waitingPerPermit, maxPermitWait = 4, 5 * time.Second
 	// largeQuery is the processor time from which a query waits for its tenant's others of about its size.
 	largeQuery = 8 * time.Millisecond
-	// sandboxGroup is the Group of the claims for a sandbox. The Group of a large query is its size class.
-	sandboxGroup = -1
+	// These are the Groups of the claims for a sandbox, and for a lookup of exemplars. The Group of a large query is its size class.
+	sandboxGroup, exemplarGroup = -1, -2
 )
 
 // queues are where a query waits besides its turns on the processors.

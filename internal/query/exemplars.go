@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/ctxsort"
 	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -29,6 +30,15 @@ func (e *Engine) Exemplars(ctx context.Context, tenant string, s Search, o Optio
 		if r.tenant == nil || len(s.Selectors) == 0 {
 			return nil
 		}
+		// A lookup may copy all the tenant's exemplars several times before the lease hears of them.
+		r.leaveAdmission()
+		leave, err := r.wait(ctx, r.queues.perTenant, scheduler.Claim{
+			Flow: scheduler.Flow{Group: exemplarGroup}, Limit: 1, MaxWait: scheduler.MaxQueryWait, Interactive: true,
+		})
+		if err != nil {
+			return err
+		}
+		defer leave()
 		oldest := e.cfg.Clock.Now().Add(-r.tenant.Settings.Retention()).UnixMilli()
 		found, complete := e.cfg.Exemplars.Lookup(ctx, r.tenant, metricsOf(s.Selectors), max(s.MinT, oldest), s.MaxT)
 		if !complete {

@@ -203,11 +203,16 @@ func (s *siege) untilServed(t *testing.T, send func() answer) answer {
 }
 
 func (s *siege) awaitPages(t *testing.T) {
-	assert.EventuallyWithT(t, func(c *assert.CollectT) {
+	paged := assert.EventuallyWithT(t, func(c *assert.CollectT) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		require.True(c, len(s.unpaged) == 0 || t.Failed(), "no page for %v", s.unpaged)
 	}, *floodWait, 100*time.Millisecond)
+	if !paged {
+		for _, path := range []string{"/api/v1/watermark", "/api/v1/rules?exclude_alerts=true", "/alertmanager/api/v2/receivers", "/alertmanager/api/v2/alerts"} {
+			t.Logf("%s: %.20000s", path, call("GET", s.nodes[0].URL+path, "", bearer(s.honest)...).body)
+		}
+	}
 }
 
 // send returns the status of the answer, or 0 if there was none.

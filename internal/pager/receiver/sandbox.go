@@ -138,8 +138,10 @@ func (s *Sandbox) run(ctx context.Context, children *semaphore.Weighted, talk fu
 	if err := s.costlyLane.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	defer s.costlyLane.Release(1)
-	return runFor(childCPUTime)
+	used, err := runFor(childCPUTime)
+	// The lane rests for as long as it has worked, so that it leaves quick work some time even if there is only one child.
+	time.AfterFunc(used, func() { s.costlyLane.Release(1) })
+	return used, err
 }
 
 var errTooMuchText = errors.New("the child's answer is too long")
