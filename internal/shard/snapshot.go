@@ -135,12 +135,7 @@ func (c *snapshot) begin() bool {
 }
 
 func (c *snapshot) writeFiles() error {
-	slices.SortFunc(c.series, func(a, b capturedSeries) int {
-		if a.Tenant != b.Tenant {
-			return cmp.Compare(a.Tenant, b.Tenant)
-		}
-		return cmp.Compare(a.Key.Serial(), b.Key.Serial())
-	})
+	c.sortBySerial()
 	c.dropSealedFiles()
 	c.chooseEvictions()
 	if err := c.writeLabels(); err != nil {
@@ -194,6 +189,29 @@ func (c *snapshot) keepBlocks() (names []string, err error) {
 		names = append(names, b.Name)
 	}
 	return names, nil
+}
+
+// sortBySerial orders the captured series by tenant and then by serial number. It deals them out to their tenants
+// first, since slots are mostly given in the order of serial numbers, and little is then left to sort.
+func (c *snapshot) sortBySerial() {
+	next := make([]int, len(c.tenants)+1)
+	for i := range c.series {
+		next[c.series[i].Tenant+1]++
+	}
+	for t := range c.tenants {
+		next[t+1] += next[t]
+	}
+	sorted := make([]capturedSeries, len(c.series))
+	for _, s := range c.series {
+		sorted[next[s.Tenant]] = s
+		next[s.Tenant]++
+	}
+	start := 0
+	for _, end := range next[:len(c.tenants)] {
+		slices.SortFunc(sorted[start:end], func(a, b capturedSeries) int { return cmp.Compare(a.Key.Serial(), b.Key.Serial()) })
+		start = end
+	}
+	c.series = sorted
 }
 
 // byKey returns the captured series in the order of chunk files and index files.
