@@ -36,8 +36,6 @@ func ConfigureServer(server *http.Server) {
 			notify(accepted, state)
 		}
 	}
-	// Only so many requests begin in each round of Go's run queue, so that the logs do not wait behind thousands.
-	turnstile := make(chan struct{}, 64*runtime.GOMAXPROCS(0))
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(key{}).(*conn)
@@ -46,9 +44,6 @@ func ConfigureServer(server *http.Server) {
 		if c.justAnswered.Load() {
 			runtime.Gosched()
 		}
-		turnstile <- struct{}{}
-		runtime.Gosched()
-		<-turnstile
 		c.setKeepAlive(w)
 		handler.ServeHTTP(w, r)
 		c.cleared.Store(c.listener.round.Load())
