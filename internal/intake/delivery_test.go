@@ -202,6 +202,24 @@ func TestADistantLeaderIsNotTakenForAPausedOneForGood(t *testing.T) {
 	})
 }
 
+// If all were asked back in a second, a node that is short of processors would do nothing but refuse them again.
+func TestASaturatedNodeAsksRefusedSendersBackOneAfterAnother(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		stuck := c.configure("stuck", func(s *tenant.Settings) { s.Partitions = 1 }).Layout.Partitions()[0]
+		c.change(func() { c.stalled[stuck] = true })
+		c.machine.saturated.Store(true)
+		answers := make(chan response, 1500)
+		for range cap(answers) {
+			go func() { answers <- c.post("stuck", hosts("up", 0, 1, time.Now(), 1)) }()
+		}
+		due := map[string]int{}
+		for range cap(answers) {
+			due[(<-answers).is(t, 503, "").Header().Get("Retry-After")]++
+		}
+		require.Equal(t, map[string]int{"1": 1000, "2": 500}, due, "250 a second for each of four cores")
+	})
+}
+
 func TestAStalledPartitionDelaysNoOther(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		narrow := func(s *tenant.Settings) { s.Partitions = 1 }

@@ -116,7 +116,7 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	written, err := in.process(ctx, r)
-	err = r.report(ctx, err)
+	err = r.report(ctx, in.postpone(err))
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// A tenant that is refused very often gets its answers late, to slow its retries. The refusal has been
 		// reported already, so that it holds the watermark at once. It is reported again after the delay, because the
@@ -128,6 +128,17 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		}
 	}
 	return written, err
+}
+
+// postpone lengthens the Retry-After of a refusal that is the node's doing, if so many senders are due back already.
+func (in *Intake) postpone(err error) error {
+	refusal, ok := errors.AsType[*limits.Refusal](err)
+	if !ok || (refusal.Reason != limits.Overload && refusal.Reason != limits.Unavailable) {
+		return err
+	}
+	later := *refusal
+	later.RetryAfter = max(refusal.RetryAfter, in.scheduler.BookRetry())
+	return &later
 }
 
 // findTenant sets r.tenant, and creates the tenant if it is new. Creating it waits for the catalog, so the request is
@@ -253,9 +264,7 @@ func (in *Intake) refuseUnread(r *request) *limits.Refusal {
 
 func (in *Intake) overloaded(r *request) *limits.Refusal {
 	held, waiting := in.scheduler.Writes().Load()
-	// The more senders there are, the longer each must stay away, or their retries alone would fill the node.
-	retryAfter := 5*time.Second + time.Duration(waiting)*10*time.Millisecond
-	return limits.Refuse(limits.Overload, retryAfter, "this node is taking all the writes that it can from tenant %s: it has %d KiB under way and %d requests waiting",
+	return limits.Refuse(limits.Overload, 5*time.Second, "this node is taking all the writes that it can from tenant %s: it has %d KiB under way and %d requests waiting",
 		r.Tenant, held>>10, waiting)
 }
 

@@ -16,8 +16,8 @@ import (
 // A watchedMachine can tell who takes the lock of a scheduler's queue, because a queue reads the pressure whenever it is locked.
 type watchedMachine struct {
 	scheduler.Idle
-	watching          atomic.Bool
-	locks, locksByLog atomic.Int64
+	watching, saturated atomic.Bool
+	locks, locksByLog   atomic.Int64
 }
 
 func (m *watchedMachine) Pressure() float64 {
@@ -26,6 +26,9 @@ func (m *watchedMachine) Pressure() float64 {
 		if bytes.Contains(debug.Stack(), []byte("(*node).Propose")) {
 			m.locksByLog.Add(1)
 		}
+	}
+	if m.saturated.Load() {
+		return 1
 	}
 	return 0
 }

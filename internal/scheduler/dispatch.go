@@ -20,6 +20,9 @@ func (q *Queue) lock() {
 	q.pressure = q.scheduler.machine.Pressure()
 	q.foreground.advance(now, q.pressure)
 	q.background.advance(now, q.pressure)
+	if q.foreground.recent < seldom {
+		q.resumingUntil = now + resumingFor
+	}
 	if now-q.prunedAt > usualPeriod {
 		q.prunedAt = now
 		q.foreground.shareOfSeries = 0
@@ -59,7 +62,18 @@ func (q *Queue) windowIsFull(f *flow) bool {
 	if q.isFavoured(f) {
 		return q.favoured >= favouredWindows*window
 	}
+	if q.isPressed(f) {
+		window *= pressedWindows
+	}
 	return q.used.Load() >= window
+}
+
+// isPressed reports whether a flow is to go ahead because its oldest claim has waited long. That is so only while the
+// queue is resuming. Every tenant then has a backlog and none has a usual rate, so equal shares would leave the largest
+// until last, and refuse it though there may be time for all. A flow that has been refused is too large for that.
+func (q *Queue) isPressed(f *flow) bool {
+	resuming := q.cfg.favoursUsual && q.now < q.resumingUntil
+	return resuming && !f.Background && q.now >= f.overloadedUntil && len(f.waiters) > 0 && q.now-f.waiters[0].since > shortWait
 }
 
 func (q *Queue) isFavoured(f *flow) bool { return q.cfg.favoursUsual && !f.Background && f.isUsual() }
@@ -205,7 +219,7 @@ func (q *Queue) refuseLate(f *flow) {
 }
 
 func (q *Queue) isLate(w *waiter) bool {
-	patience := shortWait
+	patience := cmp.Or(w.patience, shortWait)
 	if w.Interactive {
 		patience = overdue
 	}
@@ -260,10 +274,16 @@ func (q *Queue) reconsider(f *flow) {
 
 // priorityOf is lowest for the flow that is to go first.
 func (q *Queue) priorityOf(f *flow) float64 {
-	if q.cfg.favoursUsual {
-		return f.excess()
+	switch {
+	case !q.cfg.favoursUsual:
+		return f.recent
+	case f.isUsual():
+		return f.excess() - seldom
+	case q.isPressed(f):
+		// This lies between the other two, and is lowest for the claim that came first.
+		return 1 - 1/(1+f.waiters[0].since.Seconds())
 	}
-	return f.recent
+	return 1 + f.excess()
 }
 
 // dispatch grants claims for as long as there is room.

@@ -26,6 +26,10 @@ const (
 	backgroundWeight = 4
 	// favouredWindows is how many times as wide the window of favoursUsual is.
 	favouredWindows = 4
+	// A Queue is resuming for resumingFor after it was last idle. pressedWindows is how many times as wide its window
+	// then is for the claims that have waited long.
+	resumingFor    = 2 * usualPeriod
+	pressedWindows = 3
 	// A Queue that has waiters looks at them at least this often, since room and pressure change unannounced.
 	reviewEvery = 25 * time.Millisecond
 )
@@ -89,6 +93,8 @@ type Claim struct {
 
 	// cost is the processor time that is charged when the claim is granted. 0 counts as one turn.
 	cost time.Duration
+	// patience is how long the claim waits once its flow is overloaded. 0 counts as shortWait.
+	patience time.Duration
 	// Within a flow, claims of a lower rank go first.
 	rank uint64
 	// shareOfSeries is the fraction of the node's series that are the tenant's.
@@ -113,6 +119,8 @@ type Queue struct {
 	arrivals uint64
 	favoured int64   // the part of used that is in the window of favoursUsual
 	released float64 // size in each second
+	// resumingUntil is when the tenants' usual rates will be known again, after a start or a silence.
+	resumingUntil time.Duration
 
 	timer              *time.Timer
 	reviewAt           time.Duration // when the timer fires; 0 if it is not set
@@ -198,7 +206,7 @@ func (q *Queue) Overloaded(key Flow) bool {
 	if f == nil || len(f.waiters) == 0 {
 		return false
 	}
-	tooSlow := q.now < f.overloadedUntil && q.now-f.waiters[0].since > shortWait/2
+	tooSlow := q.now < f.overloadedUntil && q.now-f.waiters[0].since > cmp.Or(f.waiters[0].patience, shortWait)-shortWait/2
 	if tooSlow || q.tooLong(f, 0) {
 		f.overloadedUntil = q.now + overloadedFor
 		return true

@@ -3,7 +3,8 @@
 // All work that a client asks for waits in a [Queue] before it starts. Every Queue follows the same rules:
 //
 //   - Order. Dashboards and live writes go before background work, which is rules and backfill. Within each of the
-//     two, the tenant that has lately used least goes first.
+//     two, the tenant that has lately used least goes first. Just after a start, writes that have waited long go
+//     before those that have not.
 //   - Room. A Queue lets only so much be under way, and a tenant may hold no more of that than it leaves free.
 //   - Refusal. A request that has waited too long is refused, and from then on its tenant's requests wait only briefly.
 //
@@ -48,6 +49,8 @@ type Scheduler struct {
 	jobs        uint64
 	lastReader  string
 	sharedUntil time.Duration
+	// lastRetry is the latest time that BookRetry has given out.
+	lastRetry time.Duration
 }
 
 // New returns a Scheduler. The writes under way will hold only a part of the memory for writes, since what each will

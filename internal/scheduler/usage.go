@@ -14,6 +14,8 @@ const (
 	burstPerCore = 100 * time.Millisecond
 	// A class that is paced as a whole has as much of the spare processor time as classShares tenants.
 	classShares = 4
+	// seldom is the usage of a tenant that works too seldom to have a usual rate.
+	seldom = 0.001
 	// No bound is divided by a pressure lower than minPressure.
 	minPressure = 1.0 / 256
 )
@@ -25,10 +27,7 @@ type usage struct{ recent, usual float64 }
 func (u usage) excess() float64 { return u.recent - 2*u.usual }
 
 // isUsual allows a little more for a tenant that works too seldom to have a usual rate.
-func (u usage) isUsual() bool {
-	const seldom = 0.001
-	return u.excess() <= seldom
-}
+func (u usage) isUsual() bool { return u.excess() <= seldom }
 
 func (u usage) minus(other usage) usage {
 	return usage{recent: max(0, u.recent-other.recent), usual: max(0, u.usual-other.usual)}

@@ -8,6 +8,12 @@ import (
 const (
 	// MaxWriteWait is about as long as a failover holds up the writes ahead.
 	MaxWriteWait = 5 * time.Second
+	// writePatience is how long the writes of an overloaded tenant wait. Waiting slows a sender at no cost, and refusing
+	// it costs a third of what storing does. This leaves a sender that gives up after 5 seconds time for its answer.
+	writePatience = 3 * time.Second
+
+	// A saturated node asks refused senders to come back at retriesPerCore a second, within maxRetryWait.
+	retriesPerCore, maxRetryWait = 250, 30 * time.Second
 
 	// A saturated node admits the writes that it finishes in writeDelay, and always minWindowPerCore bytes of them for
 	// each core. That is about a hundred of an agent's requests, or some tens of milliseconds of work.
@@ -25,9 +31,22 @@ const (
 // the write has its answer.
 func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool, bytes int) (Permit, error) {
 	return s.writes.Acquire(ctx, Claim{
-		Flow: Flow{Tenant: tenant, Background: backfill}, Size: int64(bytes), MaxWait: MaxWriteWait,
+		Flow: Flow{Tenant: tenant, Background: backfill}, Size: int64(bytes), MaxWait: MaxWriteWait, patience: writePatience,
 		cost: costPerWrite + time.Duration(bytes)*costPerByte,
 	})
+}
+
+// BookRetry returns how long the sender of a refused write should stay away. Each is given a time after the last
+// one's, because the retries of many senders would otherwise take all of the processors, and keep the node refusing
+// long after the cause has gone. The lower the pressure, the closer together those times are.
+func (s *Scheduler) BookRetry() time.Duration {
+	gap := time.Duration(s.machine.Pressure() * float64(time.Second) / float64(retriesPerCore*s.Cores()))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.clock.Mono()
+	wait := min(max(s.lastRetry-now, 0)+gap, maxRetryWait)
+	s.lastRetry = now + wait
+	return wait
 }
 
 // Writes returns the queue of AdmitWrite.

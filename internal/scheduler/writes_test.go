@@ -225,3 +225,44 @@ func TestRequestsThatAreStalledDoNotFillTheWindow(t *testing.T) {
 		require.Greater(t, m.done["other"], 20*megabyte)
 	})
 }
+
+// The large tenant's backlog is two seconds of work. With an equal share it would take forty.
+func TestAfterAStartALargeTenantIsNotLeftUntilLast(t *testing.T) {
+	grind(t, 20*megabyte, func(m *mill) {
+		m.noise = 100
+		others := tenants(20, 1, megabyte)
+		m.run(1, append(others, load{tenant: "large", requests: 400, bytes: megabyte})...)
+		stored := m.done["large"]
+		m.run(100, others...)
+		require.Equal(t, 400*megabyte, stored+m.done["large"])
+	})
+}
+
+func TestAnOverloadedTenantsWritesStillWaitSomeSeconds(t *testing.T) {
+	grind(t, 10*megabyte, func(m *mill) {
+		flood := load{tenant: "flood", requests: 30, bytes: megabyte}
+		m.run(200, flood)
+		m.run(100, flood)
+		require.InDelta(t, 30, m.waited["flood"], 2)
+		require.True(t, m.Writes().Overloaded(scheduler.Flow{Tenant: "flood"}))
+	})
+}
+
+func TestASaturatedNodeSpreadsRetriesOut(t *testing.T) {
+	withCores(t, 2, func(n node) {
+		book := func(senders int) (last time.Duration) {
+			for range senders {
+				last = n.BookRetry()
+			}
+			return last
+		}
+		require.Zero(t, book(100_000), "an idle node can hear them all")
+		n.pressure.Store(100)
+		require.Equal(t, 10*time.Second, book(5000))
+		time.Sleep(4 * time.Second)
+		require.Equal(t, 7*time.Second, book(500))
+		require.Equal(t, 30*time.Second, book(100_000))
+		time.Sleep(30 * time.Second)
+		require.Less(t, book(1), time.Second)
+	})
+}
