@@ -8,12 +8,15 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
+	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -28,32 +31,60 @@ type source interface {
 
 // A seriesList holds one tenant's series while its part of some blocks is written.
 type seriesList struct {
+	// series begins with those that are in memory, in order of key. A partition may have millions, so their labels are
+	// left in the view, and they are not in positions.
 	series    []listedSeries
+	inMemory  int
+	view      index.View
 	positions map[seriestable.Key]int
+	labels    model.Labels
 }
 
 type listedSeries struct {
 	diskindex.Series
-	slot uint32 // in the series table, if it is still there
+	slot uint32    // in the series table, if it is still there
+	doc  index.Doc // in the list's view, if Labels is nil
 	// deleted are the tombstones that match it, while it is being read.
 	deleted tombstones
 }
 
-func (l *seriesList) add(s diskindex.Series, slot uint32) {
-	if i, ok := l.positions[s.Key]; ok {
+func (l *seriesList) sort() {
+	slices.SortFunc(l.series, func(x, y listedSeries) int { return cmp.Compare(x.Key, y.Key) })
+}
+
+func findListed(sorted []listedSeries, key seriestable.Key) (int, bool) {
+	return sort.Find(len(sorted), func(i int) int { return cmp.Compare(key, sorted[i].Key) })
+}
+
+// labelsOf is for a series of a list that has been sorted. The result is valid until the next call.
+func (l *seriesList) labelsOf(key seriestable.Key) model.Labels {
+	i, _ := findListed(l.series, key)
+	if s := &l.series[i]; s.Labels != nil {
+		return s.Labels
+	}
+	l.labels = l.view.Labels(l.labels[:0], l.series[i].doc)
+	return l.labels
+}
+
+func (l *seriesList) add(s diskindex.Series) {
+	i, ok := l.positions[s.Key]
+	if !ok {
+		i, ok = findListed(l.series[:l.inMemory], s.Key)
+	}
+	if ok {
 		l.series[i].Lifetime = l.series[i].Lifetime.Union(s.Lifetime)
 		return
 	}
 	s.Labels = slices.Clone(s.Labels)
 	l.positions[s.Key] = len(l.series)
-	l.series = append(l.series, listedSeries{Series: s, slot: slot})
+	l.series = append(l.series, listedSeries{Series: s})
 }
 
 // addFrom adds all that an on-disk index has of a tenant.
 func (l *seriesList) addFrom(ctx context.Context, index *table.Table, tenant uint32) error {
 	all := diskindex.Query{Tenant: tenant, During: seriestable.Between(math.MinInt64, math.MaxInt64)}
 	return new(diskindex.Search).Find(ctx, index, all, func(s diskindex.Series) error {
-		l.add(s, 0)
+		l.add(s)
 		return ctx.Err()
 	})
 }
@@ -117,18 +148,21 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 }
 
 func (b *builder) addTenant(t *tenant) error {
-	list := seriesList{positions: map[seriestable.Key]int{}}
+	list := seriesList{view: t.index.View(), positions: map[seriestable.Key]int{}}
+	defer list.view.Close()
 	if err := b.from.list(b.ctx, t, &list); err != nil {
 		return err
 	}
-	slices.SortFunc(list.series, func(x, y listedSeries) int { return cmp.Compare(x.Key, y.Key) })
+	list.sort()
 	cutoff := b.retentions[t.number].Cutoff
 	stones := b.tombstones.overlapping(t.name, cutoff, math.MaxInt64)
 	var deleted tombstones
 	for i := range list.series {
 		s := &list.series[i]
 		var err error
-		deleted, err = stones.matching(b.ctx, deleted[:0], s.Labels)
+		if len(stones) > 0 {
+			deleted, err = stones.matching(b.ctx, deleted[:0], list.labelsOf(s.Key))
+		}
 		if err != nil {
 			return err
 		}
@@ -139,7 +173,7 @@ func (b *builder) addTenant(t *tenant) error {
 		}
 	}
 	for _, w := range b.writers {
-		w.EndTenant(t.number, t.name)
+		w.EndTenant(t.number, t.name, list.labelsOf)
 	}
 	return nil
 }
@@ -217,7 +251,7 @@ type periodSource struct {
 }
 
 func (p *periodSource) list(ctx context.Context, t *tenant, into *seriesList) error {
-	p.listMemory(t, into)
+	p.listMemory(into)
 	for {
 		p.mu.RLock()
 		closed := p.closed
@@ -238,23 +272,25 @@ func (p *periodSource) list(ctx context.Context, t *tenant, into *seriesList) er
 	}
 }
 
-func (p *periodSource) listMemory(t *tenant, into *seriesList) {
-	view := t.index.View()
-	defer view.Close()
-	docs := view.Owned(nil, p.partition)
-	var labels []byte
-	for i, ref := range view.Refs(nil, docs) {
-		var rec seriestable.Record
+// listMemory begins an empty list.
+func (p *periodSource) listMemory(into *seriesList) {
+	docs := into.view.Owned(nil, p.partition)
+	into.series = make([]listedSeries, 0, len(docs))
+	var refs []index.Ref
+	for some := range slices.Chunk(docs, seriesPerLock) {
+		refs = into.view.Refs(refs[:0], some)
 		p.mu.RLock()
-		if p.table.HasKey(ref.Slot, ref.Key) {
-			rec = *p.table.Get(ref.Slot)
+		for i, ref := range refs {
+			if p.table.HasKey(ref.Slot, ref.Key) {
+				rec := p.table.Get(ref.Slot)
+				series := diskindex.Series{Key: rec.Key, ID: rec.ID, Lifetime: rec.Lifetime}
+				into.series = append(into.series, listedSeries{Series: series, slot: ref.Slot, doc: some[i]})
+			}
 		}
 		p.mu.RUnlock()
-		if rec.Key != 0 {
-			labels = view.Labels(labels[:0], docs[i])
-			into.add(diskindex.Series{Key: rec.Key, ID: rec.ID, Lifetime: rec.Lifetime, Labels: labels}, ref.Slot)
-		}
 	}
+	into.sort()
+	into.inMemory = len(into.series)
 }
 
 func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error {

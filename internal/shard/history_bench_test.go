@@ -2,6 +2,7 @@ package shard
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -139,4 +141,30 @@ func (n *node) benchmarkScan(b *testing.B, sel Selection, cold bool) {
 
 func containsBlock(list []*block.Meta, name string) bool {
 	return slices.ContainsFunc(list, func(m *block.Meta) bool { return m.Name == name })
+}
+
+// BenchmarkSealManySeries seals one partition of a very large tenant.
+func BenchmarkSealManySeries(b *testing.B) {
+	const hosts, seriesPerHost = 20_000, 30
+	blocks, dir := newBlockStore(b, unsynced{vfs.OS(b.TempDir())}, nil)
+	sh := openShard(b, New(Config{Blocks: blocks}), 0, dir, nil)
+	now := int64(start)
+	b.ReportAllocs()
+	for b.Loop() {
+		b.StopTimer()
+		now += 15_000
+		for h := range hosts {
+			host := fmt.Sprintf("checkout-%d-%d", h/20, h)
+			var batch []model.Series
+			for i := range seriesPerHost {
+				batch = append(batch, point("a", now, 1, "__name__", fmt.Sprint("node_network_receive_bytes_total", i/3), "device", fmt.Sprint("eth", i%3),
+					"host", host, "instance", host+":9100", "job", "agent", "region", "us-east-1", "service", fmt.Sprint("checkout-", h/20), "zone", "us-east-1a"))
+			}
+			sh.Append("a", Origin{}, batch)
+		}
+		period, _ := sh.CutDue(now)
+		sh.Cut(period)
+		b.StartTimer()
+		settleBlocks(b, sh, now)
+	}
 }

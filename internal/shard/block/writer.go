@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/diskindex"
@@ -86,7 +87,8 @@ func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) e
 }
 
 // EndTenant writes the index of the series that have been added since it was last called, if there are any.
-func (w *Writer) EndTenant(tenant uint32, name string) {
+// It asks for their labels only now, so that those of millions of series need not be in memory together.
+func (w *Writer) EndTenant(tenant uint32, name string, labelsOf func(seriestable.Key) model.Labels) {
 	if len(w.series) == 0 {
 		return
 	}
@@ -95,6 +97,7 @@ func (w *Writer) EndTenant(tenant uint32, name string) {
 	for _, e := range w.series {
 		s := *e.series
 		s.Lifetime = e.lifetime
+		s.Labels = labelsOf(s.Key)
 		index.Add(tenant, s)
 		if s.Key.Serial() > w.sealedSerial {
 			w.meta.NewSeries++
