@@ -62,18 +62,23 @@ func (q *Queue) windowIsFull(f *flow) bool {
 	if q.isFavoured(f) {
 		return q.favoured >= favouredWindows*window
 	}
-	if q.isPressed(f) {
-		window *= pressedWindows
+	if q.isResuming(f) {
+		window *= resumingWindows
 	}
 	return q.used.Load() >= window
 }
 
-// isPressed reports whether a flow is to go ahead because its oldest claim has waited long. That is so only while the
-// queue is resuming. Every tenant then has a backlog and none has a usual rate, so equal shares would leave the largest
-// until last, and refuse it though there may be time for all. A flow that has been refused is too large for that.
+// isResuming reports whether a flow is live writes soon after a start or a silence. No tenant has a usual rate then,
+// and each may have a backlog, so going beyond the usual is no sign of a surge.
+func (q *Queue) isResuming(f *flow) bool {
+	return q.cfg.favoursUsual && !f.Background && q.now < q.resumingUntil
+}
+
+// isPressed reports whether a resuming flow goes ahead because its oldest claim has waited long. Equal shares would
+// leave the largest tenant until last, and refuse it though there may be time for all. A flow that has been refused
+// loses that right, or a flood would have it.
 func (q *Queue) isPressed(f *flow) bool {
-	resuming := q.cfg.favoursUsual && q.now < q.resumingUntil
-	return resuming && !f.Background && q.now >= f.overloadedUntil && len(f.waiters) > 0 && q.now-f.waiters[0].since > shortWait
+	return q.isResuming(f) && q.now >= f.overloadedUntil && q.now-f.waiters[0].since > shortWait
 }
 
 func (q *Queue) isFavoured(f *flow) bool { return q.cfg.favoursUsual && !f.Background && f.isUsual() }

@@ -26,10 +26,8 @@ const (
 	backgroundWeight = 4
 	// favouredWindows is how many times as wide the window of favoursUsual is.
 	favouredWindows = 4
-	// A Queue is resuming for resumingFor after it was last idle. pressedWindows is how many times as wide its window
-	// then is for the claims that have waited long.
-	resumingFor    = 2 * usualPeriod
-	pressedWindows = 3
+	// For resumingFor after a Queue was last idle, its window is resumingWindows times as wide.
+	resumingFor, resumingWindows = 2 * usualPeriod, 3
 	// A Queue that has waiters looks at them at least this often, since room and pressure change unannounced.
 	reviewEvery = 25 * time.Millisecond
 )

@@ -238,6 +238,17 @@ func TestAfterAStartALargeTenantIsNotLeftUntilLast(t *testing.T) {
 	})
 }
 
+// The node is busy with its logs, and its writes are slow because other nodes are.
+func TestANodeThatReturnsToABusyClusterRefusesNothing(t *testing.T) {
+	grind(t, 100*megabyte, func(m *mill) {
+		m.noise = 100
+		m.idling = 4 * tick
+		fleet := tenants(10, 8, 64<<10)
+		m.run(600, fleet...)
+		require.Greater(t, m.total(), 590*80*64<<10)
+	})
+}
+
 func TestAnOverloadedTenantsWritesStillWaitSomeSeconds(t *testing.T) {
 	grind(t, 10*megabyte, func(m *mill) {
 		flood := load{tenant: "flood", requests: 30, bytes: megabyte}
