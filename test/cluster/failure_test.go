@@ -27,7 +27,8 @@ func TestOneThenTwoThenAllNodesAreKilled(t *testing.T) {
 	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3}), &feed{tenant: "a"}
 	f.write(t, c.Nodes[0].URL)
 	f.send(c.Nodes[1].URL, f.acked[0])
-	require.Equal(t, 2, f.send(c.Nodes[2].URL, f.acked[0]-60_000).status/100)
+	late := f.send(c.Nodes[2].URL, f.acked[0]-60_000)
+	require.Equal(t, 2, late.status/100, late.body)
 	f.check(t, c.Nodes...)
 
 	c.Nodes[0].Kill()
