@@ -270,3 +270,49 @@ func TestAPagerIsBackedUpRestoredAndDeletedWithItsTenant(t *testing.T) {
 	m.configure(hook.URL, true)
 	require.Equal(t, "[]\n", m.must("GET", "/alertmanager/api/v2/silences", "").body)
 }
+
+func TestAPagerRefusesWhatIsTooMuchAndSaysWhenItIsFull(t *testing.T) {
+	t.Parallel()
+	node := start(t, 1).Nodes[0]
+	hook := startWebhook(t)
+	m := team{t, node.URL, "acme"}
+	const silences = "/alertmanager/api/v2/silences"
+	silence := func(pattern string) string {
+		return `{"matchers": [{"name": "a", "isRegex": true, "value": "` + pattern + `"}], "endsAt": "2999-01-01T00:00:00Z"}`
+	}
+	require.Equal(t, http.StatusPreconditionFailed, m.call("POST", silences, silence("b")).status)
+	m.configure(hook.URL, true)
+	for _, c := range []struct{ method, path, body, want string }{
+		{"POST", silences, silence(strings.Repeat(".{999}", 20)), "too large"},
+		{"POST", silences, silence(".*"), "does not match the empty string"},
+		{"POST", silences, strings.Replace(silence("b"), "2999", "2001", 1), "must be in the future"},
+		{"GET", "/alertmanager/api/v2/alerts?filter=a=~" + strings.Repeat(".%7B999%7D", 20), "", "too large"},
+		{"POST", "/alertmanager/api/v2/alerts", `[{"labels": {}}]`, "at least one label"},
+		{"POST", "/alertmanager/config", "route: {receiver: a}", "alertmanager_config"},
+		{"POST", "/alertmanager/config", `alertmanager_config: "{route: {receiver: a, routes: [null]}, receivers: [{name: a}]}"`, "empty item"},
+		{"POST", "/alertmanager/config", strings.Repeat(" ", 1<<20+1), "bytes at most"},
+	} {
+		a := m.call(c.method, c.path, c.body)
+		require.Equal(t, 4, a.status/100, a.body)
+		require.Contains(t, a.body, c.want)
+	}
+
+	m.must("PUT", "/admin/tenants/acme", `{"max_alert_state_bytes": 4000}`)
+	m.post("First", time.Hour)
+	many := `[{"labels": {"alertname": "A"}}, {"labels": {"alertname": "B"}}, {"labels": {"alertname": "C"}}]`
+	require.Contains(t, m.call("POST", "/alertmanager/api/v2/alerts", many).body, "no room for 1 of the alerts")
+	hook.await(t, "firing TidemarkPagerFull")
+	hook.await(t, "firing First")
+	groups := decode[[]struct {
+		Labels map[string]string
+		Alerts []struct{}
+	}](t, m.must("GET", `/alertmanager/api/v2/alerts/groups?filter={alertname=~"F.*"}`, ""))
+	require.Len(t, groups, 1)
+	require.Equal(t, map[string]string{"alertname": "First"}, groups[0].Labels)
+
+	// This is where the links of Alertmanager's default templates lead.
+	landed, err := http.Get(node.URL + "/alertmanager/tenants/acme/#/alerts")
+	require.NoError(t, err)
+	defer landed.Body.Close()
+	require.Equal(t, "/alerts?tenant=acme", landed.Request.URL.RequestURI())
+}
