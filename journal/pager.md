@@ -31,3 +31,30 @@ Email goes through a tunnel on the loopback interface, whose far end the firewal
 
 **Posting back a masked configuration** was first only a matter of putting the old values in again. But whoever may post could then keep `routing_key: <secret>`, point `url` at their own server, and read the key. So a placeholder is refused if its secret could reach a new address.
 For the same reason an error never has the body of an answer: many servers echo the path, which is the secret of a webhook.
+
+## Thirty thousand idle configurations
+
+Three nodes with 30,000 tenants and no traffic were measured for 90 s. Then each tenant posted a configuration with two routes, Slack and PagerDuty, and random secrets, which took a minute. This is one run, on a busy machine.
+
+| | Cores of all three, in two spans of 45 s | Live heap of a node | Its goroutines |
+|---|---|---|---|
+| Tenants alone | 0.18, 0.19 | 60 MiB | 260 |
+| With a configuration each | 0.22, 0.19 | 93 MiB | 260 |
+
+So an idle pager costs each node about 1.2 kB.
+
+## The compliance suite for alert generators
+
+We ran that suite of prometheus/compliance (at 67b8327) once against each of two single nodes, at a lateness of 0. The second node's alerts went through a proxy that removed the label `tenant`, and moved a firing alert's `endsAt` to four minutes ahead.
+
+| | Groups that pass, of 4 |
+|---|---|
+| As Tidemark sends them | 1, the one that sends no alert |
+| Through the proxy | 3 |
+
+Every check of the rules API, the alerts API and `ALERTS` passed for as long as its group ran. Two old differences are gone: the first repeat now comes after a minute, and a resolution is repeated for 15. Three remain, each on purpose:
+
+- **The label `tenant`.** Tenants may share an Alertmanager, which knows an alert by its labels alone. Without that label, one tenant's resolution would end another's page.
+- **`endsAt` is six hours ahead.** With four minutes, any longer outage of Tidemark would resolve every alert, and then page for it again.
+- **Repeats keep their own time.** Prometheus repeats an alert only when it has just evaluated it. Tidemark must go on repeating while a group waits for data, so that an Alertmanager which restarts meanwhile hears of what fires.
+  The fourth group failed on one such repeat, which came 16 s after the value had fallen and 10 s before the window that resolved the alert. Whether that happens depends on the group's phase.
