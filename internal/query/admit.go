@@ -70,7 +70,7 @@ func unavailableIfFull(err error) error {
 }
 
 // admit probes, waits for the scheduler and takes a permit to run. The probe comes first, so that waiting queries share
-// probes and hold nothing while a majority is lost. A rule only probes, since the ruler bounds those.
+// probes and hold nothing while a majority is lost. A rule only probes, since its group has been admitted.
 func (r *read) admit(ctx context.Context) (leave func(), err error) {
 	r.leaveAdmission = func() {}
 	if err := r.probe(ctx); err != nil || r.options.Background {
@@ -90,6 +90,11 @@ func (r *read) admit(ctx context.Context) (leave func(), err error) {
 		r.releasePermit()
 		r.leaveAdmission()
 	}, nil
+}
+
+// AdmitRules waits until a group's queries may start. See scheduler.Scheduler.AdmitRules.
+func (e *Engine) AdmitRules(ctx context.Context, tenant string) (leave func(), err error) {
+	return e.cfg.Scheduler.AdmitRules(ctx, tenant)
 }
 
 // acquirePermit takes a permit to run, unless the read has one.

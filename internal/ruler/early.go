@@ -54,6 +54,11 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 
 // evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
 func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
+	if err != nil {
+		return // This node no longer leads.
+	}
+	defer leave()
 	work := &s.work.early
 	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{

@@ -85,6 +85,8 @@ func (w *world) View(context.Context, string, time.Time, []*query.Prepared) (*qu
 	return nil, nil
 }
 
+func (w *world) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
+
 func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error) {
 	return w.answer(ctx, p, o, func(source storage.Queryable) (promql.Query, error) {
 		return w.engine.NewInstantQuery(ctx, source, nil, p.String(), at)

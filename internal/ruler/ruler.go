@@ -75,6 +75,7 @@ type Watermarks interface {
 
 // Engine answers PromQL.
 type Engine interface {
+	AdmitRules(ctx context.Context, tenant string) (leave func(), err error)
 	View(ctx context.Context, tenant string, at time.Time, coming []*query.Prepared) (*query.View, error)
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
 	EvaluateRange(ctx context.Context, tenant string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)

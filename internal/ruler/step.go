@@ -191,8 +191,13 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		s.work.window = rules.NewWindow(g, state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
+	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
+	if err != nil {
+		return err
+	}
 	began := s.cfg.Clock.Mono()
 	op, err := s.work.window.Run(ctx, s)
+	leave()
 	if err != nil {
 		return err
 	}

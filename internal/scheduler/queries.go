@@ -36,7 +36,16 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 // AdmitQuery waits until a query may start, and returns a function that makes room for the next. That happens by
 // itself after queryHold, and the function may be called more than once.
 func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func(), err error) {
-	permit, err := s.queries.Acquire(ctx, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true})
+	return s.queries.admit(ctx, Claim{Flow: Flow{Tenant: tenant}, MaxWait: maxStartWait, Interactive: true})
+}
+
+// AdmitRules is AdmitQuery for all the queries of one window of a rule group. It never refuses.
+func (s *Scheduler) AdmitRules(ctx context.Context, tenant string) (leave func(), err error) {
+	return s.rules.admit(ctx, Claim{Flow: Flow{Tenant: tenant, Background: true}})
+}
+
+func (q *Queue) admit(ctx context.Context, c Claim) (leave func(), err error) {
+	permit, err := q.Acquire(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -52,4 +61,10 @@ func (s *Scheduler) AdmitQuery(ctx context.Context, tenant string) (leave func()
 // overload of them would starve the logs, and no query would finish in time.
 func (s *Scheduler) queryWindow(float64) int64 {
 	return int64(max(2, float64(s.Cores())/4) / max(s.queries.pressure, minPressure))
+}
+
+// ruleWindow does the same for groups, all of which come due at once when a failed node's senders have caught up. It is
+// wider, so that even a small node whose every window outlasts queryHold starts a hundred a second.
+func (s *Scheduler) ruleWindow(float64) int64 {
+	return int64(float64(max(4, s.Cores())) / max(s.rules.pressure, minPressure))
 }

@@ -42,8 +42,8 @@ type Scheduler struct {
 	machine Machine
 
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
-	small, large    *Queue
-	queries, writes *Queue
+	small, large           *Queue
+	queries, rules, writes *Queue
 
 	mu          sync.Mutex
 	jobs        uint64
@@ -68,6 +68,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 		paces:    s.hasSeveralReaders, spareShare: readShare, leastShare: dashboardShare,
 	})
 	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
+	s.rules = s.NewQueue(QueueConfig{window: s.ruleWindow})
 	s.writes = s.NewQueue(QueueConfig{Room: writeBytes, window: s.writeWindow, favoursUsual: true, paces: hasSettledWriters, spareShare: writeShare})
 	return s
 }

@@ -264,6 +264,34 @@ func TestQueriesStartFewAtATimeOnlyWhileProcessorsAreShort(t *testing.T) {
 	}
 }
 
+func TestABacklogOfGroupsStartsFewAtATimeAndHoldsUpNobodyElse(t *testing.T) {
+	for pressure, want := range map[int64]int64{0: 500, 100: 8} {
+		withCores(t, 8, func(n node) {
+			n.pressure.Store(pressure)
+			var started atomic.Int64
+			for range 500 {
+				go func() {
+					if _, err := n.AdmitRules(n.ctx, "stuck"); err == nil {
+						started.Add(1)
+					}
+				}()
+			}
+			synctest.Wait()
+			require.Equal(t, want, started.Load())
+
+			began := time.Now()
+			_, err := n.AdmitQuery(n.ctx, "stuck")
+			require.NoError(t, err)
+			require.Zero(t, time.Since(began))
+			_, err = n.AdmitRules(n.ctx, "other")
+			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(began), 40*time.Millisecond)
+			time.Sleep(3 * time.Second)
+			require.EqualValues(t, 500, started.Load())
+		})
+	}
+}
+
 func TestRulesThatCatchUpLeaveABusyMachineToOthers(t *testing.T) {
 	withCores(t, 8, func(n node) {
 		n.pressure.Store(100)

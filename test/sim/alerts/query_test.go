@@ -22,6 +22,8 @@ func (l *life) View(context.Context, string, time.Time, []*query.Prepared) (*que
 	return nil, nil
 }
 
+func (l *life) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
+
 // Evaluate has Prometheus's engine read one replica of each partition, which has all that was committed.
 func (l *life) Evaluate(ctx context.Context, id string, expr *query.Prepared, at time.Time, _ query.Options) (*query.Answer, error) {
 	key := fmt.Sprint("query ", id, expr, at.UnixMilli())
