@@ -121,15 +121,11 @@ func (q *Queue) isPaced(f *flow) bool {
 	if q.cfg.paces == nil || !q.cfg.paces(others) {
 		return false
 	}
-	cores := float64(q.scheduler.Cores())
-	entitled := max(2*f.usual, f.class.minus(f.usage).recent/4)
-	extra := spare(q.scheduler.Cores(), q.cfg.spareShare, q.pressure)
-	f.rate = entitled + extra
-	f.class.rate = 2*f.class.usual + classShares*extra
-	if !f.Background {
-		f.rate = max(entitled, cores*f.shareOfSeries/2) + max(extra, cores*q.cfg.leastShare)
-		f.class.rate += cores * f.class.shareOfSeries / 2
-	}
+	cores := q.scheduler.Cores()
+	extra := spare(cores, q.cfg.spareShare, q.pressure)
+	forDashboards := dashboardShare * float64(cores)
+	f.rate = max(2*f.usual, f.class.minus(f.usage).recent/4, forDashboards*f.shareOfSeries) + extra
+	f.class.rate = 2*f.class.usual + forDashboards*f.class.shareOfSeries + classShares*extra
 	return true
 }
 

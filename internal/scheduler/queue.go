@@ -59,8 +59,6 @@ type QueueConfig struct {
 	pacesAll bool
 	// spareShare is the share of a saturated node that a paced tenant gets.
 	spareShare float64
-	// leastShare is what its foreground work gets if that is more.
-	leastShare float64
 }
 
 // A Flow is the claims in a Queue that are counted together and served in order.
@@ -95,7 +93,7 @@ type Claim struct {
 	patience time.Duration
 	// Within a flow, claims of a lower rank go first.
 	rank uint64
-	// shareOfSeries is the fraction of the node's series that are the tenant's.
+	// shareOfSeries is the fraction of the node's series that are the tenant's, for a dashboard's turn.
 	shareOfSeries float64
 }
 

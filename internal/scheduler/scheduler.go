@@ -31,9 +31,8 @@ const (
 	// These are the shares of a saturated node that a flood gets. That of writes is smaller, because a write is flushed
 	// together with its neighbours' and cannot yield to them.
 	readShare, writeShare = 1.0 / 64, 1.0 / 192
-	// dashboardShare is about what a flood of large queries gets of a node that is half idle. Pressure that remains
-	// when a tenant is down to that has another cause, and holding its dashboards back further would help nobody.
-	dashboardShare = 1.0 / 24
+	// dashboardShare is the part of a node that is divided between the tenants' dashboards by their series.
+	dashboardShare = 1.0 / 3
 )
 
 // A Scheduler shares one node's processors. It is safe for concurrent use.
@@ -65,7 +64,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.large = s.NewQueue(QueueConfig{
 		window:   func(float64) int64 { return max(1, int64(m.Cores())-s.small.used.Load()) },
 		pacesAll: true,
-		paces:    s.hasSeveralReaders, spareShare: readShare, leastShare: dashboardShare,
+		paces:    s.hasSeveralReaders, spareShare: readShare,
 	})
 	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
 	s.rules = s.NewQueue(QueueConfig{window: s.ruleWindow})

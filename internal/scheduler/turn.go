@@ -40,7 +40,12 @@ func (j *Job) Limit(d time.Duration, f func()) {
 }
 
 // SetShareOfSeries, before the first turn, says what fraction of the node's series are the tenant's.
-func (j *Job) SetShareOfSeries(share float64) { j.share = share }
+// It counts only for dashboards.
+func (j *Job) SetShareOfSeries(share float64) {
+	if !j.flow.Background {
+		j.share = share
+	}
+}
 
 // Expect says about how many more turns the job needs, so that it waits behind smaller jobs from now on, and not only
 // once it has had more than they.

@@ -218,19 +218,24 @@ func TestOrdinaryDashboardsRecoverFromABurstOnANodeThatOtherWorkSaturates(t *tes
 	withCores(t, 8, func(n node) {
 		n.pressure.Store(100)
 		n.NewJob("neighbour", false)
+		panel := func() time.Duration {
+			job := n.NewJob("t", false)
+			job.SetShareOfSeries(0.1)
+			return n.do(job, 110, &meter{})
+		}
 		for range 50 {
-			go n.work("t", false, 110, &meter{})
+			go panel()
 		}
 		for range 300 {
-			go n.work("t", false, 110, &meter{})
+			go panel()
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.Equal(t, 110*step, n.work("t", false, 110, &meter{}))
+		require.Equal(t, 110*step, panel())
 	})
 }
 
 func TestALargeTenantNeedsNoHistoryToGetItsShareOfASaturatedNode(t *testing.T) {
-	for share, want := range map[float64]float64{0: 8.0 / 24, 0.2: 8.0/24 + 0.8} {
+	for share, want := range map[float64]float64{0: 8.0 / 64, 0.3: 8.0/64 + 0.8} {
 		withCores(t, 8, func(n node) {
 			n.pressure.Store(100)
 			n.NewJob("neighbour", false)
