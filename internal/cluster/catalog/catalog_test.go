@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
@@ -289,6 +290,29 @@ func TestAnAttemptThatWasGivenUpCannotUndoALaterChange(t *testing.T) {
 			require.Empty(t, nodes[1].Snapshot().Tokens, name)
 		})
 	}
+}
+
+func TestChangesMadeTogetherAreNotSentBackToEachCaller(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const callers = 100
+		nodes, log := copies(t)
+		var sent atomic.Int64
+		rpc.HandleJSON(nodes[1].cfg.Network, methodExchange, func(ctx context.Context, _ rpc.NodeID, req request) (reply, error) {
+			time.Sleep(10 * time.Millisecond)
+			rep, err := log.replica.exchange(ctx, log, req)
+			sent.Add(int64(len(rep.Changes)))
+			return rep, err
+		})
+		var wg sync.WaitGroup
+		for i := range callers {
+			wg.Go(func() {
+				_, err := nodes[2].EnsureTenant(t.Context(), fmt.Sprint("team-", i))
+				assert.NoError(t, err)
+			})
+		}
+		wg.Wait()
+		require.LessOrEqual(t, sent.Load(), int64(3*callers))
+	})
 }
 
 func TestACopyFarBehindTakesASnapshot(t *testing.T) {

@@ -26,10 +26,12 @@ type Config struct {
 
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.
 type Catalog struct {
-	cfg         Config
-	cluster     Cluster
-	leader      atomic.Uint64
-	syncs       coalescer
+	cfg     Config
+	cluster Cluster
+	leader  atomic.Uint64
+	syncs   coalescer
+	// changing is held by the one call of sendChange whose reply has changes.
+	changing    sync.Mutex
 	reshardings singleflight.Group
 
 	mu      sync.RWMutex

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -97,7 +98,7 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		if err != nil {
 			return reply{Invalid: err.Error()}, nil
 		}
-		rep, err := c.exchange(ctx, leader, request{Change: entry}, attemptTimeout)
+		rep, err := c.sendChange(ctx, leader, entry)
 		if err != nil {
 			c.mu.Lock()
 			c.neededFence = max(c.neededFence, a.After+1)
@@ -105,6 +106,21 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		}
 		return rep, err
 	})
+}
+
+// sendChange proposes a change, and brings this copy up to it. Only one call at a time has the changes that the copy
+// lacks in its reply, and the others share a Sync. If each had them, a copy that fell behind would be sent them
+// hundreds of times over, and fall further behind.
+func (c *Catalog) sendChange(ctx context.Context, leader rpc.NodeID, entry []byte) (reply, error) {
+	if c.changing.TryLock() {
+		defer c.changing.Unlock()
+		return c.exchange(ctx, leader, request{Change: entry}, attemptTimeout)
+	}
+	rep, err := c.call(ctx, leader, request{After: math.MaxUint64, Change: entry}, attemptTimeout)
+	if err == nil && rep.Version > c.Version() {
+		err = c.Sync(ctx)
+	}
+	return rep, err
 }
 
 // Sync returns once this copy has every change that was complete when it was called.
@@ -175,11 +191,15 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 	return ErrUnavailable
 }
 
-func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, timeout time.Duration) (reply, error) {
-	call, cancel := context.WithTimeout(ctx, timeout)
+func (c *Catalog) call(ctx context.Context, to rpc.NodeID, req request, timeout time.Duration) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	return rpc.CallJSON[reply](ctx, c.cfg.Network, to, rpc.Control, methodExchange, req)
+}
+
+func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, timeout time.Duration) (reply, error) {
 	req.After = c.Version()
-	rep, err := rpc.CallJSON[reply](call, c.cfg.Network, with, rpc.Control, methodExchange, req)
+	rep, err := c.call(ctx, with, req, timeout)
 	if err != nil {
 		return reply{}, err
 	}
