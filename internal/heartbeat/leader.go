@@ -156,12 +156,14 @@ func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *w
 }
 
 // awaited leaves out the requests that the partition is not waiting for.
-func awaited(state *watermark.State, stored []watermark.Upload) []watermark.Upload {
+func awaited(state *watermark.State, stored []watermark.Retry) []watermark.Retry {
 	if len(stored) == 0 {
 		return nil
 	}
 	keys := state.Awaited(nil)
-	return slices.DeleteFunc(slices.Clone(stored), func(u watermark.Upload) bool { return !slices.Contains(keys, u.Key) })
+	return slices.DeleteFunc(slices.Clone(stored), func(r watermark.Retry) bool {
+		return !slices.Contains(keys, r.Key) && !slices.Contains(keys, r.Prefix)
+	})
 }
 
 // needed leaves out the holds that would change nothing, such as a refusal that another intake has reported.

@@ -52,19 +52,39 @@ func (s *Sender) begin(f *activeRequest) Request {
 	return Request{s, f, f.began}
 }
 
-// SetLength gives the length that the request's headers promise, if they do. It helps to recognise a retry.
-func (r Request) SetLength(length int64) {
-	if r.sender == nil || length <= 0 {
+// Headers gives what helps to recognise the request's sender and its retry: the tag of its
+// address, and the length that it promises. Either is zero or less if it is not known.
+func (r Request) Headers(address model.SenderTag, length int64) {
+	if r.sender == nil {
 		return
 	}
 	r.sender.mu.Lock()
 	defer r.sender.mu.Unlock()
+	r.active.identity.Address = address
+	if length <= 0 {
+		return
+	}
 	// A retry comes from the same host, but another port.
 	host := r.active.sender
 	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
 		host = withoutPort
 	}
 	r.active.upload = watermark.Upload{Key: xxh3.HashStringSeed(host, uint64(length)), Length: length}
+}
+
+// Received gives the start of the body, as PrefixOf cuts it. If the rest did not arrive, and these bytes
+// could just as well be another sender's, ambiguous must be set. Then no stored request passes for the retry.
+func (r Request) Received(prefix []byte, ambiguous bool) {
+	if r.sender == nil || len(prefix) == 0 {
+		return
+	}
+	hash := xxh3.HashSeed(prefix, xxh3.HashStringSeed(r.active.terms.Tenant, uint64(r.active.upload.Length)))
+	if ambiguous {
+		hash = ^hash
+	}
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.upload.Prefix = hash
 }
 
 // Again watches a request that has been reported as refused once more, for as long as its answer is held back.
@@ -95,10 +115,11 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	s, f := r.sender, r.active
 	var first, last []watermark.Stream
 	var witness model.SeriesID
+	hasher := model.NewHasher(s.cfg.Seed, f.terms.Tenant)
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
 		stream, labels := streamOf(batch, newest-lateness, newest)
 		last = []watermark.Stream{{ID: stream, Age: r.began - newest}}
-		witness = model.NewHasher(s.cfg.Seed, f.terms.Tenant).ID(labels)
+		witness = hasher.ID(labels)
 		first = last
 		if oldest < newest-lateness {
 			// The same series may be at both ends, and each end has an age of its own.
@@ -107,8 +128,10 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 		}
 	}
 	key := firstPointKey(f.terms.Tenant, batch)
+	identity := withTargets(f.identity, batch, hasher)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	f.identity = identity
 	f.upload.Key = key
 	if f.upload.Length == 0 {
 		f.upload.Key = 0 // Nothing would show that a retry is whole.
@@ -119,6 +142,18 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.first, f.last = first, last
 	f.witness = witness
 	s.time.vote(newest, s.mono())
+}
+
+// withTargets adds a request's targets to an identity. It goes by the first and the last series, since it runs for every request.
+func withTargets(id watermark.Identity, batch []model.Series, hasher model.Hasher) watermark.Identity {
+	if len(batch) == 0 {
+		return id
+	}
+	target := hasher.ID(batch[0].Labels).TargetHash()
+	if hasher.ID(batch[len(batch)-1].Labels).TargetHash() != target {
+		return watermark.Identity{Address: id.Address, Targets: watermark.SeveralTargets}
+	}
+	return watermark.Identity{Address: id.Address, Targets: watermark.OneTarget, Target: target}
 }
 
 // streamOf returns the least hash of the series that have a point between two times, and that series.
@@ -179,7 +214,7 @@ func (r Request) Accepted() {
 	r.end(func(tr *tracker, now int64) {
 		tr.accept(r.active, now)
 		if r.active.covered && r.active.upload.Key != 0 {
-			tr.retries.accept(r.active.upload, now)
+			tr.retries.accept(watermark.Retry{Upload: r.active.upload, Identity: r.active.identity}, now)
 		}
 	})
 }

@@ -19,6 +19,8 @@ const (
 	acceptedMemory = 4 * second
 	// maxAwaited bounds the requests that one ack lists. The troubles of the others run out in time.
 	maxAwaited = 1024
+	// maxPrefix bounds the bytes of a body that are hashed.
+	maxPrefix = 1024
 )
 
 // firstPointKey knows a request by its tenant and its first point, which even an upload that was cut short may have delivered.
@@ -37,15 +39,25 @@ func firstPointKey(tenant string, batch []model.Series) uint64 {
 	return xxh3.HashSeed(timestamp[:], xxh3.HashSeed(batch[0].Labels, xxh3.HashString(tenant)))
 }
 
+// PrefixOf returns the bytes by which a body of the given length is known if it is cut short before its
+// first point can be decoded: its first half, or a kibibyte. It returns nil if fewer have arrived.
+func PrefixOf(body []byte, length int64) []byte {
+	n := min(length/2, maxPrefix)
+	if n <= 0 || int64(len(body)) < n {
+		return nil
+	}
+	return body[:n]
+}
+
 // retries is an intake's part in this. It is pure, and not safe for concurrent use.
 type retries struct {
 	// accepted has the requests of each second, the latest last.
-	accepted [acceptedMemory/second + 1][]watermark.Upload
+	accepted [acceptedMemory/second + 1][]watermark.Retry
 	second   int64
 	awaited  map[uint64]bool
 }
 
-func (r *retries) accept(u watermark.Upload, now int64) {
+func (r *retries) accept(u watermark.Retry, now int64) {
 	r.age(now)
 	latest := &r.accepted[len(r.accepted)-1]
 	*latest = append(*latest, u)
@@ -71,13 +83,13 @@ func (r *retries) await(keys []uint64) {
 }
 
 // stored returns the accepted requests that acks have listed since the last call.
-func (r *retries) stored(now int64) (uploads []watermark.Upload) {
+func (r *retries) stored(now int64) (uploads []watermark.Retry) {
 	r.age(now)
 	if len(r.awaited) == 0 {
 		return nil
 	}
 	for _, u := range slices.Concat(r.accepted[:]...) {
-		if r.awaited[u.Key] && len(uploads) < maxAwaited {
+		if (r.awaited[u.Key] || r.awaited[u.Prefix]) && len(uploads) < maxAwaited {
 			uploads = append(uploads, u)
 		}
 	}

@@ -48,6 +48,8 @@ type activeRequest struct {
 
 	// upload identifies the request across its tries, as far as it has been read.
 	upload watermark.Upload
+	// identity is what it has shown of its sender.
+	identity watermark.Identity
 
 	covered        bool // its timestamps are known
 	coveredAt      int64
@@ -97,6 +99,7 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 	if p == nil {
 		h.Terms = f.terms
 		h.Sender = clip(f.sender)
+		h.Identity = f.identity
 		h.Streams = slices.Clip(h.Streams)
 		s[key] = &pendingHold{Hold: h, partitions: f.partitions}
 		return
@@ -111,6 +114,7 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 		p.Witness = h.Witness
 		p.Longest = h.Longest
 	}
+	p.Identity = p.Identity.Common(f.identity)
 	p.To = max(p.To, h.To)
 	p.Seen = max(p.Seen, h.Seen)
 	p.Until = max(p.Until, h.Until)

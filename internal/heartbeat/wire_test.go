@@ -50,7 +50,7 @@ func FuzzQuestions(f *testing.F) {
 }
 
 func FuzzReadings(f *testing.F) {
-	fuzzCodec(f, []reading{{Outlook: watermark.Outlook{Tenant: 20_000, Unseen: 30_000, Limit: 35_000, Troubles: []watermark.Span{{From: 20_001, To: 21_000}}}, Tick: 50_000}, {}}, encodeReadings, decodeReadings)
+	fuzzCodec(f, []reading{{Outlook: watermark.Outlook{Tenant: 20_000, Unseen: 30_000, Limit: 35_000, Troubles: []watermark.Trouble{{Span: watermark.Span{From: 20_001, To: 21_000}}}}, Tick: 50_000}, {}}, encodeReadings, decodeReadings)
 }
 
 // A loop is a network on which every node has the same handlers.

@@ -39,6 +39,8 @@ type Request struct {
 	Tenant string
 	// Sender is the client's address. It is shown to operators when the request holds a watermark.
 	Sender string
+	// SenderTag stands for that address if it is sure to be the sender's own, and is zero otherwise.
+	SenderTag model.SenderTag
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
 	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
@@ -153,7 +155,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 	}
 	if !r.Backfill {
 		r.watch = in.heartbeats.BeginUnidentified(r.Tenant, r.Sender)
-		r.watch.SetLength(r.Length)
+		r.watch.Headers(r.SenderTag, r.Length)
 	}
 	r.seen(ctx)
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
@@ -172,7 +174,7 @@ func (in *Intake) findTenant(ctx context.Context, r *request) (err error) {
 func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
-		r.watch.SetLength(r.Length)
+		r.watch.Headers(r.SenderTag, r.Length)
 	}
 }
 
@@ -289,6 +291,7 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		}
 		return nil, err
 	}
+	r.watch.Received(heartbeat.PrefixOf(a.body.Bytes(), r.Length), false)
 	expected := a.body.Expected(r.Encoding)
 	estimate := min(requestOverhead+3*expected, int(in.memory.Writes.Most()))
 	began := in.clock.Mono()
@@ -318,8 +321,10 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	return j, in.decode(plain, j, r)
 }
 
-// coverPrefix tells the heartbeat sender which points an interrupted request began with.
+// coverPrefix tells the heartbeat sender which bytes and points an interrupted request began with.
 func (in *Intake) coverPrefix(a *bodyBuffer, r *request) {
+	start := heartbeat.PrefixOf(a.body.Bytes(), r.Length)
+	r.watch.Received(start, !decode.NamesTarget(start, r.Encoding, a.reserve))
 	var prefix decode.Builder
 	if prefix.DecodePrefix(r.Decoder, &a.body, r.Encoding, in.rulesFor(r, a.reserve)) {
 		// The points that did not arrive may be older than those that did.
@@ -376,7 +381,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		if err := r.watch.Await(ctx); err != nil {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 		}
-		err := in.writer.write(ctx, &j.write, r.tenant, class, j.builder.Series, in.limiter)
+		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiter)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
 			return cmp.Or(in.writer.handOver(ctx, &j.write, in.heartbeats.Now()), err)
 		}

@@ -53,12 +53,12 @@ func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Seri
 	const bytesPerSeries = 256
 	job := w.writes.get(len(batch) * bytesPerSeries)
 	quota := &derivedQuota{limiter: w.limiter, headroom: headroom}
-	err := w.write(ctx, job, t, forward.Derived, batch, quota)
+	err := w.write(ctx, job, t, forward.Derived, 0, batch, quota)
 	for errors.Is(err, errStale) {
 		t, err = w.awaitResharded(ctx, t)
 		if err == nil {
 			quota.leftOut = nil
-			err = w.write(ctx, job, t, forward.Derived, batch, quota)
+			err = w.write(ctx, job, t, forward.Derived, 0, batch, quota)
 		}
 	}
 	if !job.stillInUse {
@@ -116,6 +116,7 @@ type write struct {
 	sorter
 	request forward.Request
 	tenant  *tenant.Tenant
+	sender  model.SenderTag
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
 	// its pool.
 	stillInUse bool
@@ -150,8 +151,9 @@ const (
 
 // write sorts series by partition and delivers them. New series need the consent of the limiter, unless that is nil.
 // The error is errStale if the tenant has been resharded, and a *limits.Refusal if a limit or an outage was the cause.
-func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, batch []model.Series, limiter seriesLimiter) error {
+func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, sender model.SenderTag, batch []model.Series, limiter seriesLimiter) error {
 	job.sort(model.NewHasher(w.seed, t.ID), t.Layout, batch)
+	job.sender = sender.For(job.sorted)
 	return w.deliver(ctx, job, t, class, limiter)
 }
 
@@ -248,7 +250,7 @@ func (job *write) encode(item *forward.Item) {
 	for i := range job.scratch {
 		size += maxEncodedSize(&job.scratch[i])
 	}
-	job.encoded = batch.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.scratch)
+	job.encoded = batch.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, job.scratch)
 	item.Batch = job.encoded[start:]
 	job.outgoing = append(job.outgoing, item)
 }

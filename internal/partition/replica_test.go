@@ -75,7 +75,7 @@ func point(shardSize int, name string, labelled bool, at int64) []byte {
 	if labelled {
 		s.Labels = labels
 	}
-	return batch.Append(nil, "team", shardSize, []model.Series{s})
+	return batch.Append(nil, "team", shardSize, 0, []model.Series{s})
 }
 
 func TestAWriteSaysWhatItLeftOut(t *testing.T) {

@@ -82,6 +82,7 @@ func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) 
 		if err := p.Decode(data); err != nil {
 			return nil, fmt.Errorf("batch %d: %w", i, err)
 		}
+		from.Sender = p.Sender
 		if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
 			failed = append(failed, BatchError{Batch: i, Stale: true})
 		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 && !p.Empty() {

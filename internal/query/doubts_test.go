@@ -26,7 +26,7 @@ func TestAnAnswerNamesTheSelectedSeriesThatAreInDoubt(t *testing.T) {
 		write("load", "late", held-100*second, held+20*second)
 		write("load", "gone", epoch, epoch+100*second)
 		write("other", "late", held-100*second, held+20*second)
-		outlook := watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Span{{From: held + 1, To: limit}}}
+		outlook := watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: limit}}}}
 
 		late := map[string]int64{"late": held + 23*second - 1}
 		for expr, want := range map[string]map[string]int64{

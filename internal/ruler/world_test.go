@@ -205,7 +205,7 @@ func (w *world) outlook() watermark.Outlook {
 	if since := w.refusedSince(); since != 0 {
 		o.Tenant = min(at(since), limit)
 		o.Unseen = o.Tenant
-		o.Troubles = []watermark.Span{{From: o.Tenant + 1, To: limit}}
+		o.Troubles = []watermark.Trouble{{Span: watermark.Span{From: o.Tenant + 1, To: limit}}}
 	}
 	return o
 }

@@ -77,7 +77,7 @@ func (m reference) census(via uint32, since int64, roamers bool) map[string]int 
 	}
 	census := map[string]int{}
 	for _, s := range m {
-		sticky := s.trail.Roaming == 0 || (roaming[s.tenant] <= 0 && !s.trail.Roams())
+		sticky := s.trail.Habits.Roaming() == 0 || (roaming[s.tenant] <= 0 && !s.trail.Roams())
 		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 && (roamers || sticky) {
 			census[s.tenant]++
 		}

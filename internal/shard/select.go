@@ -239,7 +239,7 @@ func (set *Set) LastWrite(i int) LastWrite {
 		return LastWrite{}
 	}
 	rec := sh.table.Get(l.slot)
-	return LastWrite{Origin: Origin{Via: rec.Via, At: int64(rec.At) * 1000}, Lag: int64(rec.Lag) * 1000}
+	return LastWrite{Origin: Origin{Via: rec.Via, At: int64(rec.At) * 1000, Sender: rec.Habits.Sender()}, Lag: int64(rec.Lag) * 1000}
 }
 
 // Labels appends the labels of series i to buf[:0].

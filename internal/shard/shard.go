@@ -138,6 +138,8 @@ func (sh *Shard) addTenant(name string, newest int64) *tenant {
 type Origin struct {
 	Via uint32 // low bits of the intake's id; 0 is none
 	At  int64  // the partition's clock, in milliseconds
+	// Sender counts only for points that came through an intake.
+	Sender model.SenderTag
 }
 
 func seconds(t int64) uint32 { return uint32(min(max(t/1000, 0), math.MaxUint32)) }
@@ -195,6 +197,8 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			age := int64(at) - minT/1000
 			if from.Via == 0 {
 				age = 0 // A backfill is no sign of a sender that is catching up.
+			} else {
+				rec.NoteSender(from.Sender)
 			}
 			rec.NoteLag(at, age)
 			sh.table.Extend(slot, seriestable.Between(minT, maxT))

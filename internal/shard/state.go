@@ -25,7 +25,7 @@ import (
 // The records change with every write, so they are encoded by hand, in about five bytes each.
 // The layout is in docs/formats/shard.md.
 const (
-	stateVersion = 3
+	stateVersion = 4
 	roamings     = seriestable.MaxRoaming + 1
 )
 
@@ -94,11 +94,11 @@ func (c *snapshot) appendState(b []byte) []byte {
 				via = len(vias)
 				vias[m.Via] = via
 			}
-			b = codec.AppendCount(b, via*roamings+int(m.Roaming))
+			b = codec.AppendCount(b, via*roamings+m.Habits.Roaming())
 			if !named {
 				b = binary.LittleEndian.AppendUint32(b, m.Via)
 			}
-			b = appendLastWrite(b, int32(m.At-last.At), m.Lag, last.Lag)
+			b = appendLastWrite(b, &m, &last)
 			b = codec.AppendVarints(b, int64(m.Lifetime.First-last.Lifetime.First), int64(m.Lifetime.Last-last.Lifetime.Last))
 			last = m
 		}
@@ -315,12 +315,14 @@ func (r *restorer) readTenant(header *shardpb.Tenant) error {
 	return nil
 }
 
-// appendLastWrite leaves out a lag that is the same as that of the series before, as it is among the series of one sender.
-func appendLastWrite(b []byte, atStep int32, lag, lagBefore uint8) []byte {
-	if lag == lagBefore {
-		return binary.AppendVarint(b, int64(atStep)<<1)
+// appendLastWrite leaves out a lag and a sender that are the same as those of the series before, as they are among the series of one sender.
+func appendLastWrite(b []byte, rec, before *seriestable.Record) []byte {
+	atStep := int64(int32(rec.At - before.At))
+	if rec.Lag == before.Lag && rec.Habits.Sender() == before.Habits.Sender() {
+		return binary.AppendVarint(b, atStep<<1)
 	}
-	return append(binary.AppendVarint(b, int64(atStep)<<1|1), lag)
+	b = append(binary.AppendVarint(b, atStep<<1|1), rec.Lag)
+	return codec.AppendCount(b, int(rec.Habits.Sender()))
 }
 
 func (r *restorer) readRecord() seriestable.Record {
@@ -329,12 +331,15 @@ func (r *restorer) readRecord() seriestable.Record {
 	if via >= uint64(len(r.vias)) {
 		via, r.vias = uint64(len(r.vias)), append(r.vias, r.state.Uint32())
 	}
-	r.last.Via, r.last.Roaming = r.vias[via], uint8(both%roamings)
+	r.last.Via = r.vias[via]
 	at := r.state.Varint()
 	r.last.At += uint32(at >> 1)
+	sender := r.last.Habits.Sender()
 	if at&1 != 0 {
 		r.last.Lag = r.state.Byte()
+		sender = model.SenderTag(r.state.Uvarint() % (1 << model.SenderTagBits))
 	}
+	r.last.Habits = seriestable.NewHabits(sender, int(both%roamings))
 	r.last.Lifetime.First += int32(r.state.Varint())
 	r.last.Lifetime.Last += int32(r.state.Varint())
 	return r.last

@@ -80,7 +80,7 @@ func (hb Heartbeat) ToProto() *watermarkpb.Heartbeat {
 	return &watermarkpb.Heartbeat{
 		Intake: uint64(hb.Intake), At: hb.At, EpochAge: hb.At - hb.Epoch, Name: []byte(hb.Name),
 		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split, Unreachable: hb.Unreachable,
-		Holds: appendHolds(nil, hb.Holds, hb.At), Stored: codec.Convert(hb.Stored, Upload.toProto),
+		Holds: appendHolds(nil, hb.Holds, hb.At), Stored: codec.Convert(hb.Stored, Retry.toProto),
 	}
 }
 
@@ -98,7 +98,7 @@ func (d *decoder) heartbeat(m *watermarkpb.Heartbeat) Heartbeat {
 	return Heartbeat{
 		Intake: rpc.NodeID(m.Intake), At: m.At, Epoch: m.At - m.EpochAge, Name: string(m.Name),
 		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split, Unreachable: m.Unreachable,
-		Holds: d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, uploadFromProto),
+		Holds: d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, retryFromProto),
 	}
 }
 
@@ -123,11 +123,19 @@ func (u Upload) toProto() *watermarkpb.Upload {
 	if u == (Upload{}) {
 		return nil
 	}
-	return &watermarkpb.Upload{Key: u.Key, Length: u.Length}
+	return &watermarkpb.Upload{Key: u.Key, Prefix: u.Prefix, Length: u.Length}
 }
 
 func uploadFromProto(m *watermarkpb.Upload) Upload {
-	return Upload{Key: m.GetKey(), Length: m.GetLength()}
+	return Upload{Key: m.GetKey(), Prefix: m.GetPrefix(), Length: m.GetLength()}
+}
+
+func (r Retry) toProto() *watermarkpb.Retry {
+	return &watermarkpb.Retry{Upload: r.Upload.toProto(), Identity: r.Identity.pack()}
+}
+
+func retryFromProto(m *watermarkpb.Retry) Retry {
+	return Retry{Upload: uploadFromProto(m.Upload), Identity: unpackIdentity(m.Identity)}
 }
 
 func (w witness) toProto() *watermarkpb.Witness {

@@ -38,13 +38,21 @@ type Heartbeat struct {
 	Unreachable bool
 	Holds       []Hold
 	// Stored are requests that it has accepted, and that a partition may be awaiting as retries.
-	Stored []Upload
+	Stored []Retry
+}
+
+// A Retry is a request that was stored, and resembles one that had failed.
+type Retry struct {
+	Upload
+	Identity Identity
 }
 
 // An Upload identifies a write request across its tries.
 type Upload struct {
 	// Key is a hash of its first point or, if it was not read, of its sender and length. It is zero if nothing is known.
 	Key uint64
+	// Prefix is a hash of its length and the start of its body, or zero if too little arrived.
+	Prefix uint64
 	// Length is that of its body. A retry may have gained points, but a shorter one does not stand for it.
 	Length int64
 }
@@ -66,6 +74,8 @@ type Hold struct {
 	Kind Kind
 	// Points between From and To are on their way. A refusal has no To: it holds all that come later.
 	From, To int64
+	// Identity says whose they are. A refusal has none.
+	Identity Identity
 	// Unread says that those times are a guess, since the request was not decoded. It may be a retry, with older points.
 	Unread bool
 	// Upload is the request that failed or is unread, if the hold is for only one.

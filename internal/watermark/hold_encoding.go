@@ -49,7 +49,8 @@ func (h *Hold) texts() [3]*string { return [...]*string{&h.Sender, &h.Reason, &h
 
 // appendPoints appends what a hold says of its points, of which a refusal says nothing.
 func appendPoints(b []byte, h *Hold) []byte {
-	b = codec.AppendVarints(binary.AppendUvarint(b, h.Upload.Key), h.Upload.Length, h.To-h.From, h.Longest)
+	b = binary.AppendUvarint(h.Identity.append(b), h.Upload.Key)
+	b = codec.AppendVarints(binary.AppendUvarint(b, h.Upload.Prefix), h.Upload.Length, h.To-h.From, h.Longest)
 	if h.Longest != 0 {
 		b = model.AppendID(b, h.Witness)
 	}
@@ -99,7 +100,8 @@ func (d *decoder) holds(encoded []byte, at int64) []Hold {
 }
 
 func (d *decoder) points(r *codec.Reader, h *Hold) {
-	h.Upload = Upload{Key: r.Uvarint(), Length: r.Varint()}
+	h.Identity = readIdentity(r)
+	h.Upload = Upload{Key: r.Uvarint(), Prefix: r.Uvarint(), Length: r.Varint()}
 	h.To = h.From + r.Varint()
 	h.Longest = r.Varint()
 	if h.Longest != 0 {

@@ -104,7 +104,7 @@ func (l *loss) outlook(t Terms, clock int64, outageFollowed bool) Outlook {
 	if r := l.rolls[t.Tenant]; r != nil {
 		end = max(end, min(r.horizonFrom, clock))
 	}
-	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Span{{From: mark + 1, To: end + loadBalancerDelay}}}
+	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{{Span: Span{From: mark + 1, To: end + loadBalancerDelay}}}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
 	inherits := mark < l.clock-t.Lateness
 	if l.back != 0 && !l.total && !outageFollowed && !inherits && clock >= l.retriedBy(l.clock) {

@@ -26,6 +26,17 @@ func SourceLabels() []string { return []string{"instance", "host", "pod"} }
 // A Span is the timestamps from From to To, both included.
 type Span struct{ From, To int64 }
 
+// A Trouble is a span in which one sender, or any, may have stopped or left a hole.
+type Trouble struct {
+	Span
+	Identity Identity
+	// NoHoles says that only series which have been silent ever since are awaited. No request is known to
+	// have left a hole in the span, but the sender may have stopped there, with all its later points in its queue.
+	NoHoles bool
+	// Stuck says that the sender has been failing for over a horizon, so that its series may have stopped outside the span too.
+	Stuck bool
+}
+
 // An Outlook says which of a tenant's points may still be on their way. Its three times are in
 // order, and are equal in good health. Like a watermark, it stays true of every read that begins later.
 type Outlook struct {
@@ -38,11 +49,8 @@ type Outlook struct {
 	Limit int64
 	// Lateness and Horizon are the tenant's.
 	Lateness, Horizon int64
-	// Troubles are the spans in which a point that is missing is still awaited. They are in order, and do not touch.
-	Troubles []Span
-	// Stalls are spans in which only a series that has been silent ever since is awaited. No request is known to have
-	// left a hole there, but a sender that is stuck may have stopped there, with all its later points in its queue.
-	Stalls []Span
+	// Troubles say where a point that is missing is still awaited.
+	Troubles []Trouble
 	// Refused describes series that have never been seen because a limit refused them. Their watermarks may be before Unseen.
 	Refused []Refusal
 	// Refusal names the sender and the reason of the earliest request that is awaited because it failed, if there is one.
@@ -74,7 +82,6 @@ func (o Outlook) Merge(other Outlook) Outlook {
 		Lateness: max(o.Lateness, other.Lateness),
 		Horizon:  max(o.Horizon, other.Horizon),
 		Troubles: union(slices.Concat(o.Troubles, other.Troubles)),
-		Stalls:   union(slices.Concat(o.Stalls, other.Stalls)),
 		Refused:  withRefusals(o.Refused, other.Refused),
 	}
 }
@@ -99,15 +106,18 @@ func withRefusals(known, more []Refusal) []Refusal {
 	return known
 }
 
-// union sorts spans and joins those that touch, in place.
-func union(spans []Span) []Span {
-	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
-	joined := spans[:0]
-	for _, s := range spans {
-		if n := len(joined); n > 0 && s.From-1 <= joined[n-1].To {
-			joined[n-1].To = max(joined[n-1].To, s.To)
+// union joins the troubles that touch and differ in nothing but their spans, in place.
+func union(troubles []Trouble) []Trouble {
+	slices.SortStableFunc(troubles, func(a, b Trouble) int { return cmp.Compare(a.From, b.From) })
+	joined := troubles[:0]
+	for _, t := range troubles {
+		i := slices.IndexFunc(joined, func(earlier Trouble) bool {
+			return t.From-1 <= earlier.To && t.Identity == earlier.Identity && t.NoHoles == earlier.NoHoles && t.Stuck == earlier.Stuck
+		})
+		if i < 0 {
+			joined = append(joined, t)
 		} else {
-			joined = append(joined, s)
+			joined[i].To = max(joined[i].To, t.To)
 		}
 	}
 	return joined
@@ -121,6 +131,9 @@ type Evidence struct {
 	IsStale func(int) bool
 	// At is when it was last written, and Lag the age then of the oldest point that it had been given lately.
 	At, Lag int64
+	// Target is the hash of its target, and Sender what its writes have had in common.
+	Target uint16
+	Sender model.SenderTag
 	// Recorded says that it was written by a rule, and not through an intake.
 	Recorded bool
 }
@@ -153,8 +166,14 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 	watermark = o.Limit
 	// A point may come a quarter of an interval early.
 	spacing := max(shortestInterval(times)*3/4, 1)
+	// The first points of a new series may come last.
 	if times[0]-spacing > o.Unseen {
-		watermark = o.Unseen // The first points of a new series may come last.
+		watermark = o.Unseen
+	}
+	for _, t := range o.Troubles {
+		if t.Identity.names(e) && !t.NoHoles && times[0]-spacing >= t.From {
+			return o.Tenant, true
+		}
 	}
 
 	var longest int64
@@ -176,7 +195,7 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		if i+1 >= leastPoints {
 			dueBy = min(dueBy, t+longest*5/4)
 		}
-		if !e.IsStale(i) && (catchingUp || o.awaits(t, dueBy, gap, spacing == 1)) {
+		if !e.IsStale(i) && (catchingUp || o.awaits(e, t, dueBy, gap, spacing == 1)) {
 			return max(gap.From-1, o.Tenant), true
 		}
 		if gap.To > o.Unseen {
@@ -197,14 +216,34 @@ func (o *Outlook) recordedSeries(e Evidence) (watermark int64, awaited bool) {
 }
 
 // awaits reports whether a trouble explains the gap after a point, whose successor was due by the given time.
-func (o *Outlook) awaits(point, dueBy int64, gap Span, irregular bool) bool {
+func (o *Outlook) awaits(e Evidence, point, dueBy int64, gap Span, irregular bool) bool {
 	// Every stretch of an irregular series is a gap. One of ordinary length is given up after a horizon, since the sender has gone on.
 	if irregular && gap.To < dueBy && gap.To < o.Limit-o.Horizon {
 		return false
 	}
-	// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
-	explains := func(t Span) bool { return t.From <= min(dueBy, gap.To) && point <= t.To }
-	return slices.ContainsFunc(o.Troubles, explains) || (gap.To == math.MaxInt64 && slices.ContainsFunc(o.Stalls, explains))
+	silent := gap.To == math.MaxInt64
+	return slices.ContainsFunc(o.Troubles, func(t Trouble) bool {
+		if !t.Identity.mayHaveSent(e) || (t.NoHoles && !silent) {
+			return false
+		}
+		if t.Stuck && silent {
+			t.Span = t.stoppedIn(e, o.Horizon)
+		}
+		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
+		return t.From <= min(dueBy, gap.To) && point <= t.To
+	})
+}
+
+// stoppedIn returns when a series of a stuck sender may have stopped. The sender may have been down just before
+// its trouble began. If it carries several targets it may have several queues, which stop only when the first is full.
+func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
+	switch {
+	case t.Identity.names(e):
+		return Span{To: math.MaxInt64}
+	case t.Identity.Targets == SeveralTargets && !e.Sender.SelfReported():
+		return Span{From: t.From - horizon, To: t.To + horizon}
+	}
+	return Span{From: t.From - horizon, To: t.To}
 }
 
 // shortestInterval returns the least time between two points, which errs towards seeing gaps. It returns
@@ -237,8 +276,10 @@ func (o *Outlook) Append(b []byte) []byte {
 	b = codec.AppendList(b, o.Refused, func(b []byte, r Refusal) []byte {
 		return binary.AppendVarint(codec.AppendBytes(b, r.Pattern), o.Limit-r.Watermark)
 	})
-	appendSpan := func(b []byte, s Span) []byte { return codec.AppendVarints(b, o.Limit-s.From, s.To-s.From) }
-	return codec.AppendList(codec.AppendList(b, o.Troubles, appendSpan), o.Stalls, appendSpan)
+	return codec.AppendList(b, o.Troubles, func(b []byte, t Trouble) []byte {
+		b = t.Identity.append(codec.AppendVarints(b, o.Limit-t.From, t.To-t.From))
+		return codec.AppendBool(codec.AppendBool(b, t.NoHoles), t.Stuck)
+	})
 }
 
 // ReadOutlook reads what Outlook.Append wrote.
@@ -256,12 +297,10 @@ func ReadOutlook(r *codec.Reader) Outlook {
 		}
 		return Refusal{Pattern: pattern, Watermark: o.Limit - r.Varint()}
 	})
-	readSpan := func(r *codec.Reader) Span {
+	o.Troubles = codec.ReadList(r, func(r *codec.Reader) Trouble {
 		from := o.Limit - r.Varint()
-		return Span{From: from, To: from + r.Varint()}
-	}
-	o.Troubles = codec.ReadList(r, readSpan)
-	o.Stalls = codec.ReadList(r, readSpan)
+		return Trouble{Span: Span{From: from, To: from + r.Varint()}, Identity: readIdentity(r), NoHoles: r.Bool(), Stuck: r.Bool()}
+	})
 	return o
 }
 

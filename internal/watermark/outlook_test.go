@@ -13,7 +13,7 @@ import (
 
 func TestSeriesWatermark(t *testing.T) {
 	// Times are seconds. The trouble is from 101 to 120, and series that are not running are awaited from 150.
-	o := Outlook{Tenant: 100 * second, Unseen: 150 * second, Limit: 200 * second, Lateness: 15 * second, Horizon: 50 * second, Troubles: []Span{{101 * second, 120 * second}}}
+	o := Outlook{Tenant: 100 * second, Unseen: 150 * second, Limit: 200 * second, Lateness: 15 * second, Horizon: 50 * second, Troubles: []Trouble{{Span: Span{101 * second, 120 * second}}}}
 	every := func(interval, from, to int64) (times []int64) {
 		for t := from; t <= to; t += interval {
 			times = append(times, t*second)
@@ -50,8 +50,8 @@ func TestSeriesWatermark(t *testing.T) {
 	}
 }
 
-func TestAStallHoldsOnlySeriesThatAreStillSilent(t *testing.T) {
-	o := Outlook{Tenant: 35, Unseen: 150, Limit: 200, Stalls: []Span{{36, 50}}}
+func TestATroubleWithoutHolesHoldsOnlySeriesThatAreStillSilent(t *testing.T) {
+	o := Outlook{Tenant: 35, Unseen: 150, Limit: 200, Troubles: []Trouble{{Span: Span{36, 50}, NoHoles: true}}}
 	silent := Evidence{Times: []int64{0, 10, 20, 30}, IsStale: func(int) bool { return false }}
 	mark, _ := o.Series(silent)
 	require.EqualValues(t, 36, mark)
@@ -64,10 +64,48 @@ func TestAStallHoldsOnlySeriesThatAreStillSilent(t *testing.T) {
 	require.Equal(t, o.Limit, mark)
 }
 
+func TestAStuckSenderHoldsOnlySeriesThatCouldBeItsOwn(t *testing.T) {
+	const stuckAt, horizon, limit = 10 * minute, 90 * second, 20 * minute
+	here, elsewhere := model.TagAddress("10.0.0.7"), model.TagAddress("10.0.0.8")
+	self := model.SenderTag(0).For([]model.Series{{Labels: model.FromStrings("host", "a")}})
+	named := Identity{Targets: OneTarget, Target: 7}
+	for name, c := range map[string]struct {
+		failed  Identity
+		target  uint16
+		sender  model.SenderTag
+		stopped int64
+		awaited bool
+	}{
+		"the target that it named":                       {named, 7, self, stuckAt, true},
+		"that target, silent since long before":          {named, 7, self, stuckAt - 4*minute, true},
+		"that target, silent only later":                 {named, 7, self, stuckAt + 4*minute, true},
+		"that target, last sent from another address":    {Identity{here, OneTarget, 7}, 7, elsewhere, stuckAt, true},
+		"another target that reports for itself":         {named, 8, self, stuckAt, false},
+		"the same, from the same address":                {Identity{here, OneTarget, 7}, 8, self | here, stuckAt, true},
+		"another target that is scraped":                 {named, 8, 0, stuckAt, true},
+		"the same, from another address":                 {Identity{here, OneTarget, 7}, 8, elsewhere, stuckAt, false},
+		"anyone, if nothing is known":                    {Identity{}, 8, self | elsewhere, stuckAt, true},
+		"but not one that stopped later":                 {Identity{}, 8, self, stuckAt + minute, false},
+		"another address, if the body never came":        {Identity{Address: here}, 8, elsewhere, stuckAt, false},
+		"a relay's target, whose queue filled later":     {Identity{Targets: SeveralTargets}, 8, 0, stuckAt + minute, true},
+		"a target that reports for itself has no queues": {Identity{Targets: SeveralTargets}, 8, self, stuckAt + minute, false},
+	} {
+		o := Outlook{Tenant: stuckAt, Unseen: limit, Limit: limit, Horizon: horizon}
+		o.Troubles = []Trouble{{Span: Span{stuckAt + 1, stuckAt + 15*second}, Identity: c.failed, Stuck: true}}
+		e := Evidence{Target: c.target, Sender: c.sender, IsStale: func(int) bool { return false }}
+		for at := int64(stuckAt - History); at <= c.stopped; at += 15 * second {
+			e.Times = append(e.Times, at)
+		}
+		mark, awaited := o.Series(e)
+		require.Equal(t, c.awaited, awaited, name)
+		require.Equal(t, c.awaited, mark < limit, name)
+	}
+}
+
 // Whichever points of a trouble are missing, and in whatever order the others came, the watermark stops before the first.
 func TestSeriesWatermarkStopsBeforeEveryMissingPoint(t *testing.T) {
 	const held, limit = 10 * minute, 13 * minute
-	o := Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []Span{{held + 1, limit}}}
+	o := Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []Trouble{{Span: Span{held + 1, limit}}}}
 	ahead := 0
 	for seed := range uint64(20_000) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -101,6 +139,7 @@ func TestMergedRefusalsKeepTheirSources(t *testing.T) {
 	for i := range int64(4 * maxTroubles) {
 		s.addHold(Hold{
 			Terms: terms, Kind: Failed, From: now + i, To: now + i, Seen: now, Until: now + terms.Horizon, Upload: Upload{Key: uint64(i + 1), Length: 1},
+			Identity:  Identity{Targets: OneTarget, Target: uint16(i % hosts)},
 			NewSeries: Patterns{model.FromStrings("__name__", "load", "host", fmt.Sprint(i%hosts))},
 		}, 1)
 	}

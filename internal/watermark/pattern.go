@@ -60,19 +60,6 @@ func (ps Patterns) cover(other Patterns) bool {
 	return !slices.ContainsFunc(other, func(ls model.Labels) bool { return !ps.match(ls) })
 }
 
-// compareSources orders lists of patterns by the source labels of their first. An empty list comes before all others.
-func (ps Patterns) compareSources(other Patterns) int {
-	if len(ps) == 0 || len(other) == 0 {
-		return min(len(ps), 1) - min(len(other), 1)
-	}
-	for _, name := range SourceLabels() {
-		if order := bytes.Compare(ps[0].Get(name), other[0].Get(name)); order != 0 {
-			return order
-		}
-	}
-	return 0
-}
-
 // common returns a copy of the labels that a and b share, as far as they fit in a pattern.
 func common(a, b model.Labels) model.Labels {
 	shared := model.Labels{}

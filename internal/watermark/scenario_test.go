@@ -34,7 +34,8 @@ const zero = 1_800_000_000 * second
 //	late I FROM TO      so does a hold of 10 s on points between two times
 //	lag I AT N          and one on points at a time, with series N as its witness
 //	deny I AT           a refusal of a request that was decoded, with points from that time
-//	abandon I KEY       the sender of an unread request goes away
+//	abandon I KEY [P]   the sender of an unread request goes away, after a prefix P of its body
+//	resend I P TARGET   a request of one target that begins with that prefix is stored
 //	exceed I AT         a request with points at that time has a series beyond the limit
 //	store I AT LENGTH   a retry of that request, whose length was 100, is stored
 //	outlook             print the tenant's outlook
@@ -129,12 +130,14 @@ func (s *scenario) play(words []string) {
 	case "deny":
 		s.hold(id, Hold{Kind: Refused, From: zero + n[1]*second, Until: s.now + s.terms.Horizon, Reason: "unavailable"})
 	case "abandon":
-		s.hold(id, Hold{Kind: Failed, From: s.now - s.terms.Lateness, To: s.now, Unread: true, Upload: Upload{Key: uint64(n[1])}, Until: s.now + s.terms.Horizon, Reason: "gone"})
+		s.hold(id, Hold{Kind: Failed, From: s.now - s.terms.Lateness, To: s.now, Unread: true, Upload: Upload{Key: uint64(n[1]), Prefix: uint64(n[2])}, Until: s.now + s.terms.Horizon, Reason: "gone"})
 	case "exceed":
 		at, refused := zero+n[1]*second, Patterns{model.FromStrings("__name__", "burst")}
 		s.hold(id, Hold{Kind: Failed, From: at, To: at + s.terms.Lateness, NewSeries: refused, Upload: Upload{Key: uint64(at), Length: 100}, Until: s.now + s.terms.Horizon, Reason: "max_series"})
 	case "store":
-		s.intakes[id].Stored = []Upload{{Key: uint64(zero + n[1]*second), Length: n[2]}}
+		s.intakes[id].Stored = []Retry{{Upload: Upload{Key: uint64(zero + n[1]*second), Length: n[2]}}}
+	case "resend":
+		s.intakes[id].Stored = []Retry{{Upload{Prefix: uint64(n[1])}, Identity{Targets: OneTarget, Target: uint16(n[2])}}}
 	case "outlook":
 		s.outlook()
 	case "horizon":
@@ -221,11 +224,17 @@ func relative(t int64) float64 { return (time.Duration(t-zero) * time.Millisecon
 func (s *scenario) outlook() {
 	o := s.state.Outlook(s.terms)
 	fmt.Fprintf(&s.out, "%4.0f tenant %.0f, unseen %.0f, limit %.0f", relative(s.now), relative(o.Tenant), relative(o.Unseen), relative(o.Limit))
-	for _, span := range o.Troubles {
-		fmt.Fprintf(&s.out, ", trouble %.0f to %.0f", relative(span.From), relative(span.To))
-	}
-	for _, span := range o.Stalls {
-		fmt.Fprintf(&s.out, ", stall %.0f to %.0f", relative(span.From), relative(span.To))
+	for _, t := range o.Troubles {
+		fmt.Fprintf(&s.out, ", trouble %.0f to %.0f", relative(t.From), relative(t.To))
+		if t.Identity.Targets == OneTarget {
+			fmt.Fprintf(&s.out, " of target %d", t.Identity.Target)
+		}
+		if t.Stuck {
+			s.out.WriteString(" stuck")
+		}
+		if t.NoHoles {
+			s.out.WriteString(" without holes")
+		}
 	}
 	for _, r := range o.Refused {
 		fmt.Fprintf(&s.out, ", %v refused after %.0f", r.Pattern, relative(r.Watermark))

@@ -159,7 +159,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 		}
 	}
 	for _, hb := range heartbeats {
-		s.endRetried(hb.Stored)
+		s.noteRetries(hb.Stored)
 	}
 	if t.All != 0 && t.IntakesVersion == s.intakesVersion {
 		for i := range s.intakes {

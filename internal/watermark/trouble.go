@@ -23,11 +23,14 @@ type trouble struct {
 	// The span begins after from, and ends at to. It begins after own if earlier troubles are left out of account.
 	from, own ceiling
 	to        int64
-	// These three are as in a Hold.
+	// These four are as in a Hold.
+	identity  Identity
 	unread    bool
 	upload    Upload
 	newSeries Patterns
 	witness   witness
+	// retried says that the request was not read, and that one which begins with the same bytes has been stored.
+	retried bool
 
 	since, until           int64
 	intake                 rpc.NodeID
@@ -77,7 +80,8 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 	}
 	own := markCeiling(max(h.From-1, mark))
 	t := trouble{
-		kind: h.Kind, from: own, own: own, to: max(h.To, mark+1), unread: h.Unread, upload: h.Upload, newSeries: h.NewSeries,
+		kind: h.Kind, from: own, own: own, to: max(h.To, mark+1),
+		identity: h.Identity, unread: h.Unread, upload: h.Upload, newSeries: h.NewSeries,
 		since: h.Seen, until: h.Until, sender: h.Sender, reason: h.Reason, detail: h.Detail,
 	}
 	if h.Longest != 0 {
@@ -125,38 +129,63 @@ func (t *trouble) passedOn(clock int64) ceiling {
 
 // isRetriedBy reports whether a hold is for the same unread request, whose sender is thus known to be still trying.
 func (t *trouble) isRetriedBy(h *Hold) bool {
-	return t.unread && t.upload.Key != 0 && t.upload.Key == h.Upload.Key
+	otherBody := t.upload.Prefix != 0 && h.Upload.Prefix != 0 && t.upload.Prefix != h.Upload.Prefix
+	return t.unread && t.upload.Key != 0 && t.upload.Key == h.Upload.Key && !otherBody
 }
 
-// isEndedBy reports whether a request that was stored had all the points that the trouble awaits.
-func (t *trouble) isEndedBy(stored Upload) bool {
-	return t.kind == Failed && !t.unread && t.upload.Key == stored.Key && t.upload.Length <= stored.Length
+// awaitedKey returns the hash by which the trouble would know its retry, or zero.
+func (t *trouble) awaitedKey() uint64 {
+	switch {
+	case t.kind != Failed || t.retried:
+		return 0
+	case t.unread:
+		return t.upload.Prefix
+	}
+	return t.upload.Key
 }
 
-// Awaited appends the keys of the failed requests whose retries would end a trouble, in no order.
+// Awaited appends the keys and prefixes of the failed requests whose retries have yet to be seen, in no order.
 func (s *State) Awaited(keys []uint64) []uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, troubles := range s.troubles {
 		for _, t := range troubles {
-			if t.upload.Key != 0 && t.isEndedBy(t.upload) {
-				keys = append(keys, t.upload.Key)
+			if key := t.awaitedKey(); key != 0 {
+				keys = append(keys, key)
 			}
 		}
 	}
 	return keys
 }
 
-// endRetried ends the troubles of requests whose retries have been stored. If a retry
+// noteRetries ends the troubles of requests whose retries have been stored. If a retry
 // came late, its intake has placed a hold for the backlog that may follow it.
-func (s *State) endRetried(stored []Upload) {
+func (s *State) noteRetries(stored []Retry) {
 	if len(stored) == 0 {
 		return
 	}
-	ended := func(t *trouble) bool { return t.upload.Key != 0 && slices.ContainsFunc(stored, t.isEndedBy) }
 	for tenant, troubles := range s.troubles {
-		s.troubles[tenant] = slices.DeleteFunc(troubles, ended)
+		s.troubles[tenant] = slices.DeleteFunc(troubles, func(t *trouble) bool { return t.noteRetries(stored) })
 	}
+}
+
+// noteRetries reports whether one of the stored requests had all the points that the trouble awaits.
+//
+// A request that was not read is known only by its first bytes, which the same sender's other requests may share. So
+// its trouble stays, but now has a sender whose series have all been seen, and awaits only their missing points.
+func (t *trouble) noteRetries(stored []Retry) (ended bool) {
+	key := t.awaitedKey()
+	if key == 0 {
+		return false
+	}
+	if !t.unread {
+		return slices.ContainsFunc(stored, func(r Retry) bool { return r.Key == key && t.upload.Length <= r.Length })
+	}
+	if i := slices.IndexFunc(stored, func(r Retry) bool { return r.Prefix == key }); i >= 0 {
+		t.retried = true
+		t.identity = stored[i].Identity
+	}
+	return false
 }
 
 func (t *trouble) isCoveredBy(other *trouble) bool {
@@ -166,9 +195,10 @@ func (t *trouble) isCoveredBy(other *trouble) bool {
 	stricter := other.kind == t.kind || other.kind == Refused
 	earlier := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own
 	// Troubles that a retry can end or prolong stand only for their own request.
-	sameRequest := t.upload.Key == other.upload.Key && t.upload.Length <= other.upload.Length
+	sameRequest := t.upload.Key == other.upload.Key && t.upload.Prefix == other.upload.Prefix && t.upload.Length <= other.upload.Length
+	sameSender := other.identity.Common(t.identity) == other.identity && !other.retried
 	asLong := t.witness.longest <= other.until || t.witness == other.witness
-	return stricter && earlier && sameRequest && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
+	return stricter && earlier && sameRequest && sameSender && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
 }
 
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
@@ -183,6 +213,7 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 		if old.isRetriedBy(&h) {
 			// Only the first try is prolonged. It has the points at which the sender's series stopped.
 			old.until = max(old.until, h.Until)
+			old.retried = false
 			t.upload = Upload{}
 		}
 		if old.kind == t.kind {
@@ -219,24 +250,21 @@ func (s *State) awaitBacklogs(shard Shard) {
 	}
 }
 
-// mergeNearest joins the two troubles of one kind that end closest together. It prefers two that name new series of
-// the same source, or none, since a pattern that has lost its source holds the alerts of every source.
+// mergeNearest joins the two troubles of one kind that end closest together. It prefers two of one
+// sender that were refused in the same way, since a trouble that has lost its sender holds everyone's alerts.
 func mergeNearest(troubles []*trouble) []*trouble {
+	compareCauses := func(a, b *trouble) int {
+		return cmp.Or(a.identity.compare(b.identity), cmp.Compare(a.limit(), b.limit()))
+	}
 	slices.SortStableFunc(troubles, func(a, b *trouble) int {
-		if a.kind != b.kind {
-			return cmp.Compare(a.kind, b.kind)
-		}
-		if order := a.newSeries.compareSources(b.newSeries); order != 0 {
-			return order
-		}
-		return cmp.Compare(a.to, b.to)
+		return cmp.Or(cmp.Compare(a.kind, b.kind), compareCauses(a, b), cmp.Compare(a.to, b.to))
 	})
 	nearest := 0
 	least := int64(math.MaxInt64)
 	for i := range len(troubles) - 1 {
 		a, b := troubles[i], troubles[i+1]
 		distance := max(b.to-a.to, a.to-b.to)
-		if a.newSeries.compareSources(b.newSeries) != 0 {
+		if compareCauses(a, b) != 0 {
 			distance += retention
 		}
 		if a.kind == b.kind && distance < least {
@@ -249,11 +277,15 @@ func mergeNearest(troubles []*trouble) []*trouble {
 	a.own = a.own.lower(b.own)
 	a.to = max(a.to, b.to)
 	a.until = max(a.until, b.until)
+	a.identity = a.identity.Common(b.identity)
+	a.retried = a.retried && b.retried
+	a.upload.Prefix = 0
 	if !a.unread {
 		a.upload = Upload{}
 	}
 	if (len(a.newSeries) == 0) != (len(b.newSeries) == 0) {
 		a.kind = Refused // Nothing else is as strict as both.
+		a.identity = Identity{}
 	}
 	a.newSeries = a.newSeries.With(b.newSeries...)
 	return slices.Delete(troubles, nearest+1, nearest+2)
@@ -262,26 +294,34 @@ func mergeNearest(troubles []*trouble) []*trouble {
 // outlook returns what the trouble alone makes of a tenant's outlook.
 func (t *trouble) outlook(terms Terms, limit int64) Outlook {
 	mark := t.from.watermark(terms)
-	o := Outlook{Tenant: mark, Unseen: mark, Limit: limit, Troubles: []Span{{From: mark + 1, To: t.to}}}
-	// When Tidemark refuses, any sender may be waiting. One sender's own trouble holds back
-	// the series that have never been seen for a horizon, and after that only those that it named.
-	if t.kind != Refused {
-		o.Unseen = max(mark, limit-terms.Horizon)
+	old := mark < limit-terms.Horizon
+	awaited := Trouble{Span: Span{From: mark + 1, To: t.to}, Identity: t.identity, Stuck: t.kind == Failed && old && !t.retried}
+	switch {
+	case len(t.newSeries) > 0: // All the known series of its request were stored.
+		awaited.NoHoles = true
+	case t.kind == Backlog:
+		awaited.NoHoles = t.to < limit-terms.Horizon
+	case t.unread && t.upload.Prefix == 0: // A sender that gets no further than its headers gets nothing else through either.
+		awaited.NoHoles = awaited.Stuck && t.to < limit-terms.Horizon
 	}
-	if t.kind == Refused || t.kind == Failed {
+	o := Outlook{Tenant: mark, Unseen: t.unseen(terms, mark, limit), Limit: limit, Troubles: []Trouble{awaited}}
+	if t.kind == Refused || (t.kind == Failed && !t.retried) {
 		o.Refusal = t.sender + " (" + t.reason + ")"
-	}
-	// A backlog that is further behind than that has left no holes in other senders' series, and nor has a request
-	// of which all the known series were stored. But their senders may be backing off, with later points in the queue.
-	if (t.kind == Backlog && t.to < limit-terms.Horizon) || len(t.newSeries) > 0 {
-		o.Troubles, o.Stalls = nil, o.Troubles
-	}
-	// A sender that is stuck may have been down just before, so that its series stopped before its trouble began.
-	if t.kind == Failed && o.Unseen > mark {
-		o.Stalls = union(append(o.Stalls, Span{From: mark - terms.Horizon, To: t.to}))
 	}
 	for _, pattern := range t.newSeries {
 		o.Refused = append(o.Refused, Refusal{Pattern: pattern, Watermark: mark})
 	}
 	return o
+}
+
+// unseen returns the watermark of the series that have never been seen. When Tidemark refuses, any sender may be waiting
+// with some. One sender's own trouble delays them by a horizon at most, and not at all once that sender is long overdue.
+func (t *trouble) unseen(terms Terms, mark, limit int64) int64 {
+	switch {
+	case t.kind == Refused:
+		return mark
+	case t.retried, t.to < limit-terms.Horizon-reachBack:
+		return limit
+	}
+	return max(mark, limit-terms.Horizon)
 }

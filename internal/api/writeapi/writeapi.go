@@ -13,7 +13,9 @@ import (
 	"io"
 	"math"
 	"mime"
+	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"strings"
 
@@ -22,6 +24,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -97,12 +100,28 @@ func (h handlers) accept(r *http.Request, tenant string, decoder decode.Decoder,
 		return intake.Written{}, err
 	}
 	return h.intake.Accept(r.Context(), intake.Request{
-		Tenant: tenant, Sender: sender(r), Backfill: rest.IsBackfill(r),
+		Tenant: tenant, Sender: sender(r), SenderTag: senderTag(r), Backfill: rest.IsBackfill(r),
 		Body: r.Body, Length: r.ContentLength, Encoding: encoding, Decoder: decoder, Seen: conntrack.MarkSeen,
 	})
 }
 
-// sender names who to look at when a request holds a watermark. Nothing is decided by it, so a proxy's word will do.
+// senderTag stands for the address that a load balancer gives. The connection's own address may be one
+// of several load balancers', and all the programs of one machine share the loopback address.
+func senderTag(r *http.Request) model.SenderTag {
+	first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ",")
+	if first == "" {
+		return 0
+	}
+	if host, _, err := net.SplitHostPort(first); err == nil {
+		first = host
+	}
+	if ip, err := netip.ParseAddr(first); err != nil || ip.IsLoopback() {
+		return 0
+	}
+	return model.TagAddress(first)
+}
+
+// sender names who to look at when a request holds a watermark. A sender that lies can mislead only its own tenant.
 func sender(r *http.Request) string {
 	const longest = 64
 	if first, _, _ := strings.Cut(r.Header.Get("X-Forwarded-For"), ","); first != "" && len(first) <= longest {

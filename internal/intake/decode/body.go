@@ -122,6 +122,9 @@ func (b *Body) Receive(r io.Reader, reserve Reserve) error {
 	return nil
 }
 
+// Bytes returns what has been received, which is valid until the next Receive.
+func (b *Body) Bytes() []byte { return b.bytes }
+
 // Expected guesses the body's size once decompressed.
 func (b *Body) Expected(e Encoding) int {
 	const usualRatio = 8

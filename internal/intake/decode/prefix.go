@@ -44,6 +44,25 @@ func (b *Builder) DecodePrefix(decode Decoder, body *Body, e Encoding, rules Rul
 	return false
 }
 
+// NamesTarget reports whether the start of a body has the whole value of a label that names a target.
+// It goes by the bytes that follow the label's name, which have the same shape in all the protobuf formats.
+func NamesTarget(start []byte, e Encoding, reserve Reserve) bool {
+	if len(start) == 0 || reserve(prefixOverhead) != nil {
+		return false
+	}
+	plain := decompressPrefix(start, e)
+	for _, name := range []string{"host", "instance", "pod"} {
+		if _, rest, found := bytes.Cut(plain, protowire.AppendString(nil, name)); found {
+			_, kind, n := protowire.ConsumeField(rest)
+			return n > 0 && kind == protowire.BytesType
+		}
+		if _, rest, found := bytes.Cut(plain, []byte(","+name+"=")); found {
+			return bytes.ContainsAny(rest, ", ")
+		}
+	}
+	return false
+}
+
 // decompressPrefix gives nothing for zstd, whose blocks can be read only whole.
 func decompressPrefix(sent []byte, e Encoding) []byte {
 	switch e {

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	version = 1
+	version = 2
 	idSize  = 16
 
 	// The low bits of the number that opens a series' points.
@@ -29,9 +29,10 @@ const (
 
 // Append encodes a batch and appends it to dst. shardSize is the number of partitions over which the sender hashed
 // the tenant's series. The partition rejects the batch if that is out of date.
-func Append(dst []byte, tenant string, shardSize int, batch []model.Series) []byte {
+func Append(dst []byte, tenant string, shardSize int, sender model.SenderTag, batch []model.Series) []byte {
 	dst = codec.AppendString(append(dst, version), tenant)
-	dst = codec.AppendCount(codec.AppendCount(dst, shardSize), len(batch))
+	dst = codec.AppendCount(codec.AppendCount(dst, shardSize), int(sender))
+	dst = codec.AppendCount(dst, len(batch))
 	labelled := 0
 	base := int64(math.MaxInt64)
 	for i := range batch {
@@ -76,7 +77,9 @@ func Append(dst []byte, tenant string, shardSize int, batch []model.Series) []by
 func First(data []byte) (id model.SeriesID, ok bool) {
 	r := codec.NewReader(data)
 	r.Version(version)
-	_, _ = r.Bytes(), r.Uvarint()
+	r.Bytes()   // the tenant
+	r.Uvarint() // the shard size
+	r.Uvarint() // the sender
 	count := r.Count(idSize)
 	id = model.ReadID(r)
 	return id, count > 0 && r.Err() == nil
@@ -94,6 +97,7 @@ func CheckVersion(data []byte) error {
 type Batch struct {
 	Tenant    string
 	ShardSize int
+	Sender    model.SenderTag
 	Series    []model.Series
 	// Labelled counts the series that came with labels.
 	Labelled int
@@ -140,6 +144,7 @@ func (p *Batch) readSeries(r *codec.Reader) {
 	r.Version(version)
 	p.Tenant = p.intern(r.Bytes())
 	p.ShardSize = int(r.Uvarint() & math.MaxInt32)
+	p.Sender = model.SenderTag(r.Uvarint() % (1 << model.SenderTagBits))
 	ids := r.Take(r.Count(idSize) * idSize)
 	p.Series = slices.Grow(p.Series[:0], len(ids)/idSize)
 	for ; len(ids) >= idSize; ids = ids[idSize:] {

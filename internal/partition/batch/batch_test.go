@@ -65,7 +65,7 @@ func TestEverythingComesBackBitForBit(t *testing.T) {
 	var p Batch
 	for range 5000 {
 		batch := randomBatch(rng)
-		data := Append(nil, "team", 8, batch)
+		data := Append(nil, "team", 8, 0, batch)
 		require.NoError(t, p.Decode(data))
 		require.Equal(t, spell(batch), spell(p.Series))
 		require.Equal(t, []any{"team", 8}, []any{p.Tenant, p.ShardSize})
@@ -108,7 +108,7 @@ func TestBytesPerPoint(t *testing.T) {
 		"an hour of decimals a series":      {evenBatch(10, 240, gauge), 3.2},
 	} {
 		points := len(c.batch) * len(c.batch[0].Points)
-		require.LessOrEqual(t, float64(len(Append(nil, "team", 8, c.batch)))/float64(points), c.most, name)
+		require.LessOrEqual(t, float64(len(Append(nil, "team", 8, 0, c.batch)))/float64(points), c.most, name)
 	}
 }
 
@@ -118,7 +118,7 @@ func TestNothingIsAllocatedOnceWarm(t *testing.T) {
 	var data []byte
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		for _, tenant := range [...]string{"one", "another"} {
-			data = Append(data[:0], tenant, 8, batch)
+			data = Append(data[:0], tenant, 8, 0, batch)
 			_ = p.Decode(data)
 		}
 	}))
@@ -127,7 +127,7 @@ func TestNothingIsAllocatedOnceWarm(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	rng := rand.New(rand.NewPCG(5, 6))
 	for range 10 {
-		f.Add(Append(nil, "team", 8, randomBatch(rng)))
+		f.Add(Append(nil, "team", 8, 0, randomBatch(rng)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Batch
@@ -139,7 +139,7 @@ func FuzzDecode(f *testing.F) {
 		if named {
 			require.Equal(t, first.Series[0].ID, id)
 		}
-		require.NoError(t, second.Decode(Append(nil, first.Tenant, first.ShardSize, first.Series)))
+		require.NoError(t, second.Decode(Append(nil, first.Tenant, first.ShardSize, first.Sender, first.Series)))
 		require.Equal(t, spell(first.Series), spell(second.Series))
 	})
 }
@@ -147,14 +147,14 @@ func FuzzDecode(f *testing.F) {
 func BenchmarkBatch(b *testing.B) {
 	for _, points := range []int{1, 240} {
 		batch := evenBatch(8, points, func(i int) float64 { return float64(i*i%9973) / 100 })
-		data := Append(nil, "team-0001", 8, batch)
+		data := Append(nil, "team-0001", 8, 0, batch)
 		perPoint := func(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*8*points), "ns/point")
 			b.ReportMetric(float64(len(data))/float64(8*points), "B/point")
 		}
 		b.Run(fmt.Sprint("append/", points), func(b *testing.B) {
 			for b.Loop() {
-				data = Append(data[:0], "team-0001", 8, batch)
+				data = Append(data[:0], "team-0001", 8, 0, batch)
 			}
 			perPoint(b)
 		})

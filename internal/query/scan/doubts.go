@@ -147,7 +147,7 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	}
 	// This comes second, so that it tells of every write whose points were read.
 	write := set.LastWrite(i)
-	e := watermark.Evidence{Times: buffer.T, At: write.At, Lag: write.Lag, Recorded: write.Via == 0}
+	e := watermark.Evidence{Times: buffer.T, At: write.At, Lag: write.Lag, Target: set.ID(i).TargetHash(), Sender: write.Sender, Recorded: write.Via == 0}
 	if len(buffer.Histograms) > 0 {
 		e.Times = slices.Clone(e.Times)
 		for _, h := range buffer.Histograms {

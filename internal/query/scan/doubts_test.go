@@ -26,7 +26,7 @@ func BenchmarkDoubts(b *testing.B) {
 		}
 		n.shard.Append("t", shard.Origin{}, []model.Series{s})
 	}
-	outlook := &watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Span{{From: held + 1, To: limit}}}
+	outlook := &watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: limit}}}}
 	for _, windows := range []int{1, 3} {
 		pipeline := &pipeline.Pipeline{
 			Grid: kernel.Grid{Start: held + 1, Step: 30_000, Count: windows}, Window: kernel.Window{Func: "rate", Range: 300_000}, Aggregation: kernel.Aggregation{Op: "sum"},

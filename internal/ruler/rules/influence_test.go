@@ -94,7 +94,7 @@ func TestDecidedOutputsDoNotDependOnLatePoints(t *testing.T) {
 		for seed := range uint64(200) {
 			// With newcomers, whole hosts have never been seen. Without them, Unseen has passed and only the doubts count.
 			newcomers := seed%2 == 0
-			o := watermark.Outlook{Tenant: held, Unseen: at + 1, Limit: at + 1, Troubles: []watermark.Span{{From: held + 1, To: at}}}
+			o := watermark.Outlook{Tenant: held, Unseen: at + 1, Limit: at + 1, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: at}}}}
 			if newcomers {
 				o.Unseen = held
 			}

@@ -26,23 +26,44 @@ type Record struct {
 	At       uint32 // when, in Unix seconds
 	// A forgotten series can't be found by its ID. Queries still find it in memory until it is evicted.
 	Forgotten bool
-	// Roaming rises by four with each write through another intake than the last, and falls by one with any other.
-	Roaming uint8
 	// Lag is the age in seconds of the oldest point written lately, as of At. It falls by one each second.
-	Lag uint8
+	Lag    uint8
+	Habits Habits
 }
 
-// MaxRoaming bounds Record.Roaming.
-const MaxRoaming = 15
+// Habits are a sender's tag and a roaming score, packed so that a Record stays at 48 bytes.
+type Habits uint16
+
+// MaxRoaming bounds the roaming score.
+const MaxRoaming = 1<<(16-model.SenderTagBits) - 1
+
+// NewHabits packs them.
+func NewHabits(sender model.SenderTag, roaming int) Habits {
+	return Habits(sender)*(MaxRoaming+1) + Habits(roaming)
+}
+
+// Sender is what the series' writes have had in common.
+func (h Habits) Sender() model.SenderTag { return model.SenderTag(h / (MaxRoaming + 1)) }
+
+// Roaming rises by four with each write through another intake than the last, and falls by one with any other.
+func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
+	roaming := max(rec.Habits.Roaming()-1, 0)
 	if via != rec.Via && rec.Via != 0 && via != 0 {
-		rec.Roaming = min(rec.Roaming+4, MaxRoaming)
-	} else {
-		rec.Roaming = max(rec.Roaming, 1) - 1
+		roaming = min(rec.Habits.Roaming()+4, MaxRoaming)
 	}
+	rec.Habits = NewHabits(rec.Habits.Sender(), roaming)
 	rec.Via, rec.At = via, at
+}
+
+// NoteSender takes the tag of a write through an intake. It must come before that write's Note.
+func (rec *Record) NoteSender(sender model.SenderTag) {
+	if rec.Via != 0 {
+		sender = sender.Common(rec.Habits.Sender())
+	}
+	rec.Habits = NewHabits(sender, rec.Habits.Roaming())
 }
 
 // NoteLag takes the age of a write's oldest point. It must come before that write's Note.
@@ -53,7 +74,7 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
 // takes three changes, since a sender with one address sees one whenever that node is wiped.
-func (rec *Record) Roams() bool { return rec.Roaming > 8 }
+func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 8 }
 
 // A Tally counts one tenant's series that were last written through one intake.
 type Tally struct {
@@ -79,7 +100,7 @@ func (t *Tally) Add(rec *Record, through bool) {
 	if !rec.Roams() {
 		t.notRoaming++
 	}
-	if rec.Roaming == 0 {
+	if rec.Habits.Roaming() == 0 {
 		t.unmoved++
 	}
 }

@@ -248,8 +248,8 @@ type Heartbeat struct {
 	Split       bool   `protobuf:"varint,8,opt,name=split,proto3" json:"split,omitempty"`
 	Unreachable bool   `protobuf:"varint,9,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Encoded by hand, for speed: see docs/formats/watermark.md.
-	Holds         []byte    `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
-	Stored        []*Upload `protobuf:"bytes,11,rep,name=stored,proto3" json:"stored,omitempty"`
+	Holds         []byte   `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
+	Stored        []*Retry `protobuf:"bytes,11,rep,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,7 +354,7 @@ func (x *Heartbeat) GetHolds() []byte {
 	return nil
 }
 
-func (x *Heartbeat) GetStored() []*Upload {
+func (x *Heartbeat) GetStored() []*Retry {
 	if x != nil {
 		return x.Stored
 	}
@@ -426,6 +426,7 @@ type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Length        int64                  `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+	Prefix        uint64                 `protobuf:"fixed64,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +475,66 @@ func (x *Upload) GetLength() int64 {
 	return 0
 }
 
+func (x *Upload) GetPrefix() uint64 {
+	if x != nil {
+		return x.Prefix
+	}
+	return 0
+}
+
+type Retry struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Upload *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	// Packed as docs/formats/watermark.md says.
+	Identity      uint32 `protobuf:"varint,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retry) Reset() {
+	*x = Retry{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retry) ProtoMessage() {}
+
+func (x *Retry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retry.ProtoReflect.Descriptor instead.
+func (*Retry) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Retry) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *Retry) GetIdentity() uint32 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
@@ -486,7 +547,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +559,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +572,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Witness) GetIdHigh() uint64 {
@@ -560,7 +621,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +633,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +646,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetClock() int64 {
@@ -660,7 +721,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +733,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +746,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -755,7 +816,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +828,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +841,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -816,13 +877,15 @@ type Trouble struct {
 	Sender        []byte   `protobuf:"bytes,13,opt,name=sender,proto3" json:"sender,omitempty"`
 	Reason        []byte   `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
 	Detail        []byte   `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
+	Identity      uint32   `protobuf:"varint,16,opt,name=identity,proto3" json:"identity,omitempty"`
+	Retried       bool     `protobuf:"varint,17,opt,name=retried,proto3" json:"retried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +897,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +910,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -955,6 +1018,20 @@ func (x *Trouble) GetDetail() []byte {
 	return nil
 }
 
+func (x *Trouble) GetIdentity() uint32 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *Trouble) GetRetried() bool {
+	if x != nil {
+		return x.Retried
+	}
+	return false
+}
+
 type Loss struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Intake uint64                 `protobuf:"fixed64,1,opt,name=intake,proto3" json:"intake,omitempty"`
@@ -978,7 +1055,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1067,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1080,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -1115,7 +1192,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1204,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1217,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Held) GetTenant() []byte {
@@ -1174,7 +1251,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1263,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1276,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -1272,7 +1349,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1361,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1374,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -1363,7 +1440,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\v_all_within\"1\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xb4\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xb3\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
@@ -1375,15 +1452,19 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05split\x18\b \x01(\bR\x05split\x12 \n" +
 	"\vunreachable\x18\t \x01(\bR\vunreachable\x12\x14\n" +
 	"\x05holds\x18\n" +
-	" \x01(\fR\x05holds\x122\n" +
-	"\x06stored\x18\v \x03(\v2\x1a.tidemark.watermark.UploadR\x06stored\"U\n" +
+	" \x01(\fR\x05holds\x121\n" +
+	"\x06stored\x18\v \x03(\v2\x19.tidemark.watermark.RetryR\x06stored\"U\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
 	"\blateness\x18\x02 \x01(\x03R\blateness\x12\x18\n" +
-	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\"2\n" +
+	"\ahorizon\x18\x03 \x01(\x03R\ahorizon\"J\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"k\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\x06R\x06prefix\"W\n" +
+	"\x05Retry\x122\n" +
+	"\x06upload\x18\x01 \x01(\v2\x1a.tidemark.watermark.UploadR\x06upload\x12\x1a\n" +
+	"\bidentity\x18\x02 \x01(\rR\bidentity\"k\n" +
 	"\aWitness\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
@@ -1409,7 +1490,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aleaving\x18\b \x01(\bR\aleaving\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xd3\x03\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\x89\x04\n" +
 	"\aTrouble\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12/\n" +
@@ -1427,7 +1508,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06intake\x18\f \x01(\x06R\x06intake\x12\x16\n" +
 	"\x06sender\x18\r \x01(\fR\x06sender\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\fR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x0f \x01(\fR\x06detail\"\xef\x02\n" +
+	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
+	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
+	"\aretried\x18\x11 \x01(\bR\aretried\"\xef\x02\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1477,7 +1560,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Entry)(nil),      // 0: tidemark.watermark.Entry
 	(*Tick)(nil),       // 1: tidemark.watermark.Tick
@@ -1485,38 +1568,40 @@ var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Heartbeat)(nil),  // 3: tidemark.watermark.Heartbeat
 	(*Terms)(nil),      // 4: tidemark.watermark.Terms
 	(*Upload)(nil),     // 5: tidemark.watermark.Upload
-	(*Witness)(nil),    // 6: tidemark.watermark.Witness
-	(*Snapshot)(nil),   // 7: tidemark.watermark.Snapshot
-	(*Intake)(nil),     // 8: tidemark.watermark.Intake
-	(*Ceiling)(nil),    // 9: tidemark.watermark.Ceiling
-	(*Trouble)(nil),    // 10: tidemark.watermark.Trouble
-	(*Loss)(nil),       // 11: tidemark.watermark.Loss
-	(*Held)(nil),       // 12: tidemark.watermark.Held
-	(*Roll)(nil),       // 13: tidemark.watermark.Roll
-	(*LateStream)(nil), // 14: tidemark.watermark.LateStream
+	(*Retry)(nil),      // 6: tidemark.watermark.Retry
+	(*Witness)(nil),    // 7: tidemark.watermark.Witness
+	(*Snapshot)(nil),   // 8: tidemark.watermark.Snapshot
+	(*Intake)(nil),     // 9: tidemark.watermark.Intake
+	(*Ceiling)(nil),    // 10: tidemark.watermark.Ceiling
+	(*Trouble)(nil),    // 11: tidemark.watermark.Trouble
+	(*Loss)(nil),       // 12: tidemark.watermark.Loss
+	(*Held)(nil),       // 13: tidemark.watermark.Held
+	(*Roll)(nil),       // 14: tidemark.watermark.Roll
+	(*LateStream)(nil), // 15: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
 	2,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
 	3,  // 2: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
-	5,  // 3: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Upload
-	8,  // 4: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	10, // 5: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	11, // 6: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
-	2,  // 7: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	14, // 8: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
-	9,  // 9: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	9,  // 10: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	5,  // 11: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	6,  // 12: tidemark.watermark.Trouble.witness:type_name -> tidemark.watermark.Witness
-	12, // 13: tidemark.watermark.Loss.held:type_name -> tidemark.watermark.Held
-	13, // 14: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	9,  // 15: tidemark.watermark.Held.ceiling:type_name -> tidemark.watermark.Ceiling
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 3: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
+	5,  // 4: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
+	9,  // 5: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	11, // 6: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	12, // 7: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	2,  // 8: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
+	15, // 9: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	10, // 10: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	10, // 11: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	5,  // 12: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	7,  // 13: tidemark.watermark.Trouble.witness:type_name -> tidemark.watermark.Witness
+	13, // 14: tidemark.watermark.Loss.held:type_name -> tidemark.watermark.Held
+	14, // 15: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	10, // 16: tidemark.watermark.Held.ceiling:type_name -> tidemark.watermark.Ceiling
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -1535,7 +1620,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

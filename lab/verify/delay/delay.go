@@ -82,9 +82,11 @@ func TargetOf(scenario string) Target {
 	switch scenario {
 	case "churn", "half-of-the-tenants-die", "all-tenants-die":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P99: 20 * s}}
-	case "abandoned-uploads":
+	case "abandoned-uploads", "abandoned-opaque-uploads":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P50: 20 * s, Max: 110 * s}}
-	case "abandoning-sender", "lagging-sender", "series-limit":
+	case "unknown-sender": // Nothing tells its series from those of a host that died at the same moment.
+		return Target{Arrived: {P99: 20 * s}}
+	case "abandoning-sender", "bodiless-sender", "lagging-sender", "series-limit":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {Max: 110 * s}}
 	case "quick-restart", "short-pause":
 		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 30 * s, Max: 110 * s}}

@@ -24,6 +24,8 @@ type scenario struct {
 	begin    func(w *world, large *team, end time.Duration)
 	confined bool
 	sign     sign
+	// forwardedFor says that the load balancer gives each agent's address.
+	forwardedFor bool
 }
 
 func scenarios() []scenario {
@@ -34,10 +36,13 @@ func scenarios() []scenario {
 		{name: "abandoned-uploads", lasts: 10 * minute, confined: true, begin: func(w *world, t *team, end time.Duration) {
 			w.until(end, 7500*ms, func() { t.abandonNext = true })
 		}},
-		{name: "abandoning-sender", lasts: 20 * minute, confined: true, begin: func(w *world, t *team, end time.Duration) {
-			t.agents[1].abandonsUntil = end
-			w.bodiesLost = t.seed%2 == 0
+		{name: "abandoned-opaque-uploads", lasts: 10 * minute, confined: true, begin: func(w *world, t *team, end time.Duration) {
+			w.bodiesOpaque = true
+			w.until(end, 7500*ms, func() { t.abandonNext = true })
 		}},
+		{name: "abandoning-sender", lasts: 20 * minute, confined: true, begin: func(_ *world, t *team, end time.Duration) { t.agents[1].abandonsUntil = end }},
+		{name: "bodiless-sender", lasts: 20 * minute, confined: true, forwardedFor: true, begin: abandonBodies},
+		{name: "unknown-sender", lasts: 20 * minute, confined: true, begin: abandonBodies},
 		{name: "lagging-sender", lasts: 20 * minute, confined: true, begin: func(_ *world, t *team, end time.Duration) {
 			t.agents[slices.IndexFunc(t.agents, func(a *agent) bool { return a.every == 2*sec })].lagUntil(end)
 		}},
@@ -114,6 +119,7 @@ func (s scenario) test(t *testing.T) {
 
 func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 	w.sign = s.sign
+	w.forwardedFor = s.forwardedFor
 	w.found(3)
 	w.pinned = false
 	w.slowQuery = 30 * ms // Slow queries are a fault of their own, which the mixed runs have.
@@ -206,6 +212,11 @@ func (n *node) freeze(d time.Duration) {
 func (w *world) cutLink(a, b *node, until time.Duration) {
 	w.cut[[2]*node{a, b}] = until
 	w.cut[[2]*node{b, a}] = until
+}
+
+func abandonBodies(w *world, t *team, end time.Duration) {
+	t.agents[1].abandonsUntil = end
+	w.bodiesLost = true
 }
 
 func loseNodeAndHosts(w *world, _ *team, end time.Duration) {

@@ -45,9 +45,11 @@ func testMixedFaults(t *testing.T) {
 		settings.Partitions = sim.Pick(w, 1, 2)
 		fleet := w.newFleet("a", settings, sim.Pick(w, 2, 4, 8))
 		w.teams = append(w.teams, fleet, w.newTeam("b"))
+		w.forwardedFor = fleet.seed%3 == 0
 		w.Pass(20*sec + w.UpTo(time.Minute))
 
 		w.bodiesLost = fleet.seed%2 == 0
+		w.bodiesOpaque = fleet.seed%4 == 1
 		length := 30*sec + w.UpTo(90*sec)
 		w.until(w.Now+length, 3*sec, func() { incident(w) })
 		if !w.pinned { // A new sender that knows only a node that is down is outside the promise.

@@ -79,7 +79,8 @@ func (l *life) accept(r *request) {
 		if now, _ := l.Tenant(r.id); t == nil || now.Layout.ShardSize() > t.Layout.ShardSize() {
 			old := watch
 			t, watch = now, l.sender.Begin(now, "the balancer")
-			watch.SetLength(r.length())
+			watch.Headers(r.tag(), r.length())
+			watch.Received(r.prefix(), false)
 			watch.Covers(batch, r.points[0].T, r.points[len(r.points)-1].T)
 			old.Superseded()
 		}
@@ -97,7 +98,7 @@ func (l *life) accept(r *request) {
 		case err != nil:
 			finish(err)
 		default:
-			l.forward(t, uint32(l.id), route(t, batch), deadline, func(err error) {
+			l.forward(t, uint32(l.id), r.tag().For(identified(t, batch)), route(t, batch), deadline, func(err error) {
 				switch {
 				case errors.Is(err, errFenced):
 					l.followFence(r.team, t)
@@ -116,14 +117,35 @@ func (l *life) accept(r *request) {
 // length is that of the batch's body. Few lengths are in use, so that unrelated requests often have the same.
 func (b *batch) length() int64 { return 1 + int64(xxh3.HashString(fmt.Sprint(b.host, b.first))%200) }
 
+// prefix stands for the start of the batch's body. All of one host's begin alike, as they do in remote write 2.0.
+func (b *batch) prefix() []byte { return []byte(b.host) }
+
+// tag is that of the agent's address, if the load balancer gives it.
+func (a *agent) tag() model.SenderTag {
+	if !a.w.forwardedFor {
+		return 0
+	}
+	return model.TagAddress(a.host)
+}
+
+func identified(t *tenant.Tenant, batch []model.Series) []model.Series {
+	for i := range batch {
+		batch[i].ID = model.NewHasher(0, t.ID).ID(batch[i].Labels)
+	}
+	return batch
+}
+
 // acceptPart takes a request whose sender hangs up in the middle of the body.
 func (l *life) acceptPart(r *request) {
 	w := l.w
 	t, _ := l.Tenant(r.id)
 	watch := l.sender.Begin(t, "the balancer")
-	watch.SetLength(r.length())
+	watch.Headers(r.tag(), r.length())
 	l.after(w.UpTo(sec), func() {
 		if !w.bodiesLost {
+			watch.Received(r.prefix(), false)
+		}
+		if !w.bodiesLost && !w.bodiesOpaque {
 			first := r.series()[:1]
 			first[0].Points = r.points[:1]
 			watch.Covers(first, r.points[0].T-t.Settings.Lateness().Milliseconds(), r.points[0].T)
@@ -138,7 +160,7 @@ func (l *life) acceptPart(r *request) {
 // Write stores the output of rules.
 func (l *life) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, _ func(model.Labels) int) ([]model.Labels, error) {
 	return await(ctx, l, fmt.Sprint("write ", t.ID, batch[0].Points[0].T), func(answer func([]model.Labels, error)) {
-		l.forward(t, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
+		l.forward(t, 0, 0, route(t, batch), l.w.Now+forward.Timeout, func(err error) {
 			if errors.Is(err, errFenced) {
 				l.followFence(l.w.team(t.ID), t)
 			}
@@ -164,12 +186,12 @@ func route(t *tenant.Tenant, batch []model.Series) (s seriesByPartition) {
 }
 
 // forward acts as the forwarder and the append handlers: it sends each batch to whoever may lead, again and again.
-func (l *life) forward(t *tenant.Tenant, via uint32, s seriesByPartition, deadline time.Duration, done func(error)) {
+func (l *life) forward(t *tenant.Tenant, via uint32, sender model.SenderTag, s seriesByPartition, deadline time.Duration, done func(error)) {
 	w := l.w
 	var encoded [partitions][]byte
 	for p, batch := range s {
 		if len(batch) > 0 {
-			encoded[p] = batchpkg.Append(nil, t.ID, t.Layout.ShardSize(), batch)
+			encoded[p] = batchpkg.Append(nil, t.ID, t.Layout.ShardSize(), sender, batch)
 		}
 	}
 	over := false

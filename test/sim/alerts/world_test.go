@@ -83,8 +83,10 @@ type world struct {
 	pager   pager
 	// pinned says that each agent knows one address, and not a load balancer's.
 	pinned bool
-	// bodiesLost says that not even the first series of an abandoned upload arrives.
-	bodiesLost        bool
+	// bodiesLost says that nothing of an abandoned upload's body arrives, and bodiesOpaque that half does, but can't be decoded.
+	bodiesLost, bodiesOpaque bool
+	// forwardedFor says that the load balancer gives each agent's address.
+	forwardedFor      bool
 	balancerDownUntil time.Duration
 	sign              sign
 
