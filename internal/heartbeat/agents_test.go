@@ -216,7 +216,7 @@ func (f *fleet) write(a *agent, r *request) bool {
 	all := true
 	for id, s := range a.series {
 		if p := f.partitions[id]; p.available() && r.via.reaches(p.leader) {
-			s.Note(uint32(r.via.id), 0)
+			s.Note(p.state.Address(uint32(r.via.id)), 0)
 			s.at = p.state.Clock()
 		} else {
 			all = false

@@ -341,19 +341,18 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 // A shard is a partition's series. They have no IDs, so none is ever a witness.
 type shard []*stored
 
-func (sh shard) CountSeries(via uint32, since int64) map[string]int {
-	return sh.count(via, since, true)
-}
-func (sh shard) CountStickySeries(via uint32, since int64) map[string]int {
-	return sh.count(via, since, false)
-}
 func (sh shard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
 
-func (sh shard) count(via uint32, since int64, roamers bool) map[string]int {
-	count := map[string]int{}
+func (sh shard) CountSeries(via uint32, since int64) map[string]watermark.SeriesCount {
+	count := map[string]watermark.SeriesCount{}
 	for _, s := range sh {
-		if s.Via == via && s.at >= since && (roamers || !s.Roams()) {
-			count[s.tenant]++
+		if s.Via == via && s.at >= since {
+			n := count[s.tenant]
+			n.All++
+			if !s.Roams() {
+				n.Sticky++
+			}
+			count[s.tenant] = n
 		}
 	}
 	return count

@@ -82,7 +82,7 @@ func TestAWriteSaysWhatItLeftOut(t *testing.T) {
 	s := empty(t)
 	s.tick(1_000_000)
 	require.Equal(t, []BatchError{{Batch: 1, Unknown: []int{0}}}, s.write(t, point(8, "a", true, 1), point(8, "b", false, 1), point(8, "a", false, 2)))
-	require.Equal(t, map[string]int{"team": 1}, s.Shard().CountSeries(9, 1_000_000))
+	require.Equal(t, 1, s.Shard().CountSeries(9, 1_000_000)["team"].All)
 
 	s.ProposeForget(2_000_000, func(any, error) {})
 	require.Equal(t, []BatchError{{Unknown: []int{0}}}, s.write(t, point(8, "a", false, 3)))

@@ -70,7 +70,7 @@ func (r *Replica) Warm(batches [][]byte) {
 func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
-	from := shard.Origin{Via: in.Uint32(), At: r.watermark.Clock()}
+	from := shard.Origin{Via: r.watermark.Address(in.Uint32()), At: r.watermark.Clock()}
 	batches := make([][]byte, 0, shard.PrefetchBatch)
 	for in.Len() > 0 {
 		batches = append(batches, in.Bytes())

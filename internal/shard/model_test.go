@@ -66,7 +66,7 @@ func (m reference) forget(before int64) {
 	}
 }
 
-func (m reference) census(via uint32, since int64, roamers bool) map[string]int {
+func (m reference) census(via uint32, since int64) map[string]SeriesCount {
 	roaming := map[string]int{} // less those that do not roam
 	for _, s := range m {
 		if s.known && s.origin.Via != 0 && s.trail.Roams() {
@@ -75,11 +75,16 @@ func (m reference) census(via uint32, since int64, roamers bool) map[string]int 
 			roaming[s.tenant]--
 		}
 	}
-	census := map[string]int{}
+	census := map[string]SeriesCount{}
 	for _, s := range m {
 		sticky := s.trail.Habits.Roaming() == 0 || (roaming[s.tenant] <= 0 && !s.trail.Roams())
-		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 && (roamers || sticky) {
-			census[s.tenant]++
+		if s.known && s.origin.Via == via && s.origin.At/1000 >= since/1000 {
+			n := census[s.tenant]
+			n.All++
+			if sticky {
+				n.Sticky++
+			}
+			census[s.tenant] = n
 		}
 	}
 	return census
@@ -302,8 +307,7 @@ func (s *simulation) check() {
 	}
 
 	r, since := s.replicas[sel.Partitions[0]], s.now-s.rng.Int64N(200_000)
-	require.Equal(s.t, r.reference.census(1<<28, since, true), r.CountSeries(1<<28, since))
-	require.Equal(s.t, r.reference.census(1<<28, since, false), r.CountStickySeries(1<<28, since))
+	require.Equal(s.t, r.reference.census(1<<28, since), r.CountSeries(1<<28, since))
 	active, newest := r.reference.tenant(sel.Tenant)
 	require.Equal(s.t, active, r.Active(sel.Tenant))
 	require.Equal(s.t, newest, r.Newest(sel.Tenant))

@@ -136,7 +136,7 @@ func (sh *Shard) addTenant(name string, newest int64) *tenant {
 
 // Origin says how and when a batch arrived.
 type Origin struct {
-	Via uint32 // low bits of the intake's id; 0 is none
+	Via uint32 // stands for the intake; 0 is none
 	At  int64  // the partition's clock, in milliseconds
 	// Sender counts only for points that came through an intake.
 	Sender model.SenderTag
@@ -286,17 +286,11 @@ func (sh *Shard) Forget(before int64) {
 	}
 }
 
+// A SeriesCount is a number of series, and how many of them seem to have a sender that knows no other intake.
+type SeriesCount = struct{ All, Sticky int }
+
 // CountSeries counts, by tenant, the known series last written through via in the second of since or later.
-func (sh *Shard) CountSeries(via uint32, since int64) map[string]int {
-	return sh.census(via, since, true)
-}
-
-// CountStickySeries is CountSeries without the series that are in the habit of changing intakes.
-func (sh *Shard) CountStickySeries(via uint32, since int64) map[string]int {
-	return sh.census(via, since, false)
-}
-
-func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
+func (sh *Shard) CountSeries(via uint32, since int64) map[string]SeriesCount {
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
 	tallies := make([]seriestable.Tally, len(sh.tenantsByNumber))
@@ -306,14 +300,10 @@ func (sh *Shard) census(via uint32, since int64, roamers bool) map[string]int {
 			tallies[rec.Tenant].Add(rec, rec.Via == via && rec.At >= limit)
 		}
 	}
-	census := map[string]int{}
+	census := map[string]SeriesCount{}
 	for number, tally := range tallies {
-		n := tally.Through
-		if !roamers {
-			n = tally.Sticky()
-		}
-		if n > 0 {
-			census[sh.tenantsByNumber[number].name] = n
+		if tally.Through > 0 {
+			census[sh.tenantsByNumber[number].name] = SeriesCount{All: tally.Through, Sticky: tally.Sticky()}
 		}
 	}
 	return census

@@ -22,7 +22,7 @@
 // Deleted points are hidden by tombstones (tombstone.go) until the blocks are rewritten (purge.go).
 //
 // What callers may rely on:
-//   - Which series a shard knows, and so Append's result, CountSeries, CountStickySeries, LastWritten and Newest, depend
+//   - Which series a shard knows, and so Append's result, CountSeries, LastWritten and Newest, depend
 //     only on the calls to Append, Forget and Delete, never on when snapshots were taken.
 //   - Of two points of a series with one timestamp, reads give the one appended first.
 //     Append does not look for the other: heads and chunk files keep the order of the log,

@@ -145,16 +145,13 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 	return c
 }
 
-// explainLosses gives a loss that holds only because an outage followed it that outage's reason.
+// explainLosses gives a loss that holds only because a later one struck its retries the reason of the latest.
 func (s *State) explainLosses(t Terms) (causes []Cause) {
-	var outage string
 	for l := range s.lossesHolding(t) {
 		c := l.explain(t, s.Clock())
 		if !l.holds(t, s.Clock()) {
-			c.Reason = outage
+			c.Reason = causes[0].Reason
 			c.Detail = c.Detail + " until the outage that followed holds no more"
-		} else if l.total && outage == "" {
-			outage = c.Reason
 		}
 		causes = append(causes, c)
 	}

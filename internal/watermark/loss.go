@@ -11,6 +11,8 @@ const (
 	maxLosses = 1024
 	// longestChain bounds how long outages in a row can keep the ceiling of the first.
 	longestChain = 10 * minute
+	// longestRelapse does the same for the losses of one node, for senders that know no other.
+	longestRelapse = 2 * maxRollCall
 	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
 	lastRefusal = 14 * second
 	// A retry horizon of ampleHorizon has that much to spare over the backoff of any common sender.
@@ -39,7 +41,9 @@ const (
 type loss struct {
 	intake rpc.NodeID
 	name   string
-	kind   lossKind
+	// address is as State.Address gives it, or zero if the loss is not one intake's.
+	address uint32
+	kind    lossKind
 	// total says that no intake was left, so that nobody who was waiting out an
 	// earlier loss could have got through since.
 	total bool
@@ -56,7 +60,7 @@ type loss struct {
 
 // concerns knows a wiped node by its name, as its senders do.
 func (l *loss) concerns(in *Intake) bool {
-	return l.intake == in.ID || (l.name != "" && l.name == in.Name)
+	return l.intake == in.ID || l.address == in.address()
 }
 
 func (l *loss) ceiling(tenant string) ceiling {
@@ -98,7 +102,7 @@ func (l *loss) retriedBy(since int64) int64 {
 }
 
 // outlook returns what the loss alone makes of a tenant's outlook.
-func (l *loss) outlook(t Terms, clock int64, outageFollowed bool) Outlook {
+func (l *loss) outlook(t Terms, clock int64, struck bool) Outlook {
 	mark := l.ceiling(t.Tenant).watermark(t)
 	end := max(l.frozen, l.back)
 	if r := l.rolls[t.Tenant]; r != nil {
@@ -107,30 +111,55 @@ func (l *loss) outlook(t Terms, clock int64, outageFollowed bool) Outlook {
 	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{{Span: Span{From: mark + 1, To: end + loadBalancerDelay}}}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
 	inherits := mark < l.clock-t.Lateness
-	if l.back != 0 && !l.total && !outageFollowed && !inherits && clock >= l.retriedBy(l.clock) {
+	if l.back != 0 && !l.total && !struck && !inherits && clock >= l.retriedBy(l.clock) {
 		o.Unseen = o.Limit
 	}
 	return o
 }
 
-// lossesHolding yields the losses that keep a tenant back, newest first.
-func (s *State) lossesHolding(t Terms) iter.Seq[*loss] {
-	return func(yield func(*loss) bool) {
+// lossesHolding yields the losses that keep a tenant back, newest first, and whether a later one has struck their retries.
+//
+// An outage strikes the retries of every earlier loss. Any loss strikes those of the same node's
+// earlier losses, if the tenant has senders that know no other. Those then hold for as long as it does.
+func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
+	return func(yield func(*loss, bool) bool) {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
-		asOf := clock
+		var striking []*loss
 		for _, l := range slices.Backward(s.losses) {
+			asOf := clock
+			struck := false
+			for _, later := range striking {
+				if later.strikes(l, t, clock) {
+					asOf = min(asOf, later.clock)
+					struck = true
+				}
+			}
 			if l.at <= released || !l.holds(t, asOf) {
 				continue
 			}
-			if !yield(l) {
+			if !yield(l, struck) {
 				return
 			}
-			if l.total && clock < l.at+longestChain {
-				asOf = min(asOf, l.clock)
+			if r := l.rolls[t.Tenant]; l.total || (r != nil && r.sticky) {
+				striking = append(striking, l)
 			}
 		}
 	}
+}
+
+// strikes reports whether a loss that holds a tenant keeps an earlier one from expiring. A mere restart does so only
+// for a short while, since a sender is unlikely to meet one at every try, and a crash loop would hold its tenants throughout.
+func (l *loss) strikes(earlier *loss, t Terms, clock int64) bool {
+	switch r := l.rolls[t.Tenant]; {
+	case l.total && clock < l.at+longestChain:
+		return true
+	case r == nil || !r.sticky || l.address != earlier.address:
+		return false
+	case l.kind == restarted:
+		return clock < earlier.last+reachBack+t.Horizon
+	}
+	return clock < earlier.at+longestRelapse+t.Horizon
 }
 
 // markAway takes an intake off the list of those that the clock waits for.
@@ -145,15 +174,28 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	}
 	// To its senders, a node that was wiped and is back already has merely restarted.
 	replaced := how == silent && s.isReplaced(in)
-	s.reopenRolls(in, replaced || how == restarted, shard)
+	if replaced {
+		how = restarted
+	}
 	l := s.recordLoss(how)
 	l.intake = in.ID
 	l.name = in.Name
-	// For an intake that is back already, the freeze lasts as long as a roll call would.
+	l.address = in.address()
+	l.since = l.clock - Recent
+	// Senders that are still backing off from the node's last loss have written nothing since.
+	relapse := false
+	for _, earlier := range s.losses {
+		if earlier != l && earlier.address == l.address && max(earlier.last, earlier.back) > s.now-reachBack {
+			l.since = min(l.since, max(earlier.since, l.clock-longestRelapse))
+			relapse = true
+		}
+	}
+	// After a single restart, the freeze lasts as long as a roll call would.
+	if how != restarted || relapse {
+		s.openRollCall(l, shard)
+	}
 	if replaced {
 		s.recordReturn(in, shard)
-	} else if how != restarted {
-		l.openRollCall(seriesCounter{all: shard.CountSeries, awaited: shard.CountStickySeries}, s.refused)
 	}
 }
 
@@ -161,7 +203,7 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 func (s *State) recordReturn(in *Intake, shard Shard) {
 	for _, l := range s.losses {
 		if l.back == 0 && l.concerns(in) {
-			l.markReturned(s.now, s.counterFor(l, shard))
+			s.markReturned(l, shard)
 		}
 	}
 }

@@ -316,10 +316,8 @@ func (s *State) Outlook(t Terms) Outlook {
 	for _, trouble := range s.troubles[t.Tenant] {
 		o = o.Merge(trouble.outlook(t, limit))
 	}
-	outageFollowed := false
-	for l := range s.lossesHolding(t) {
-		o = o.Merge(l.outlook(t, s.Clock(), outageFollowed))
-		outageFollowed = outageFollowed || l.total
+	for l, struck := range s.lossesHolding(t) {
+		o = o.Merge(l.outlook(t, s.Clock(), struck))
 	}
 	return o
 }

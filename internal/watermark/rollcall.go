@@ -9,20 +9,16 @@ import (
 //
 // A sender behind a load balancer retries through another intake within one retry horizon, and the freeze in loss.go
 // covers that. A sender that knows only one node cannot deliver until the node is back, however long that takes.
-// A partition cannot see senders, but it knows through which intake each series was last written, so it watches those.
+// A partition cannot see senders, but it knows through which address each series was last written, so it watches those.
 //
-// The series of one tenant that last came through the lost intake are that tenant's roll, and the rolls of one loss are
-// its roll call. A roll is kept as two counts, and not as a list. It goes through these steps:
+// The series of one tenant that last came through the lost intake's address are that tenant's roll, and the rolls of
+// one loss are its roll call. A roll is kept as two counts, and not as a list. It goes through these steps:
 //
 //  1. It is opened when the intake is lost (openRollCall). While it is open, the tenant's watermark stays where it was.
 //  2. It is called every few seconds, which is to count the series that have not turned up elsewhere (callRolls).
 //     Series that roam, which is to say that they often change intakes, are usually left out of that count.
 //  3. It is closed when nine tenths have turned up, when the node is back (markReturned), or at a deadline.
 //     It then holds for one more retry horizon, in which the senders' older requests arrive, or for less after a clean stop.
-//  4. It is reopened if the node is lost again before then (reopenRolls), since those requests may have failed once more.
-//
-// Senders know a node by its address. A node that is wiped comes back as an intake with a new ID and the same name,
-// which is called a successor here, and is treated as the lost intake itself.
 //
 // testdata/scenarios/roll-call and testdata/scenarios/roamers have an example of each case.
 
@@ -32,13 +28,9 @@ const (
 	Recent = 62 * second
 	// maxRollCall is how long a roll stays open for an intake that stays away.
 	maxRollCall = 10 * minute
-	// maxReopenedRollCall is how long after its loss a roll can be open, however often it is reopened.
-	maxReopenedRollCall = 2 * maxRollCall
 	// rollCallAfterReturn is how long a roll is still called once an intake that stopped
 	// cleanly is back, in the hope of ending its hold before the retry horizon does.
 	rollCallAfterReturn = minute
-	// wipeLooksLikeRoaming is how long a slow sender's series seem to roam after their node was wiped and got a new ID.
-	wipeLooksLikeRoaming = 4 * Recent
 
 	// never stands for a time that is not known yet.
 	never = math.MaxInt64
@@ -48,9 +40,11 @@ const (
 type rollCall struct {
 	rolls     map[string]*roll // by tenant
 	openRolls int              // how many of them are not closed
+	// since is when a series must have been written, at the earliest, to be on a roll.
+	since int64
 	// The open rolls are next called at nextCall, and are closed at deadline whoever is still missing.
 	nextCall, deadline int64
-	// sawLoadBalancer says that some tenant's series have changed intakes. It is kept only after a clean stop.
+	// sawLoadBalancer says that some tenant's series change intakes, or have done so since the loss.
 	sawLoadBalancer bool
 }
 
@@ -61,100 +55,38 @@ type roll struct {
 	// includesIdle says that the tenant was being refused, and so had written nothing recently.
 	// All its series that last came through the intake are on the roll, however long ago that was.
 	includesIdle bool
-	closed       bool
+	// sticky says that over a tenth of the series seemed to know no other address.
+	sticky bool
+	closed bool
 	// horizonFrom is when the roll was closed or the intake returned. The roll holds the watermark for one retry horizon from then.
 	horizonFrom int64
 	// cleanStopEnd ends the hold sooner. It is set only if the intake stopped cleanly and the series then turned up.
 	cleanStopEnd int64
-	// closedFor is the longest time that the roll had been closed when another loss reopened it. If the tenant's retry
-	// horizon is no longer than that, the watermark has already passed, so the roll no longer holds it.
-	closedFor int64
 }
 
-// holds reports whether the roll keeps its tenant's watermark back.
+// holds reports whether the roll keeps its tenant's watermark back. It compares cleanStopEnd in whole seconds, because the
+// clock moves once a second and a loss is recorded just after it has, so that the hold would otherwise last a second too long.
 func (r *roll) holds(t Terms, clock int64) bool {
-	withinHorizon := clock-t.Horizon < r.horizonFrom
-	reopenedTooLate := r.closedFor != 0 && r.closedFor >= t.Horizon
-	return withinHorizon && !reopenedTooLate && !r.isPastCleanStop(clock)
+	return clock-t.Horizon < r.horizonFrom && clock/second < r.cleanStopEnd/second
 }
-
-// isPastCleanStop reports whether the clock has reached cleanStopEnd. It compares whole seconds, because the clock moves
-// once a second and a loss is recorded just after it has, so that the hold would otherwise last a second too long.
-func (r *roll) isPastCleanStop(clock int64) bool { return clock/second >= r.cleanStopEnd/second }
 
 func (c *rollCall) hasOpenRolls() bool { return c.openRolls > 0 }
 
-// A seriesCounter counts series in the partition's shard. awaited counts only those that a roll waits for.
-type seriesCounter struct {
-	all, awaited countFunc
-}
-
-// A countFunc counts each tenant's series that were last written through an intake at or after a time.
-type countFunc func(via uint32, since int64) map[string]int
-
-// counterFor returns the counter for a loss's rolls. A wiped node has a new ID but the same address, so a series that
-// has come through a successor of the lost intake has not found another way in, and counts as the lost intake's own.
-func (s *State) counterFor(l *loss, shard Shard) seriesCounter {
-	var successors []uint32
-	successorLost := false
-	for _, in := range s.intakes {
-		if in.ID != l.intake && l.concerns(&in) && in.At >= l.clock {
-			successors = append(successors, uint32(in.ID))
-			successorLost = successorLost || (in.Away && in.Joined != 0) // One that is only now joining is also away.
-		}
-	}
-	all := including(successors, shard.CountSeries)
-	if successorLost || s.awaitsRoamingSeries(l) {
-		return seriesCounter{all: all, awaited: all}
-	}
-	return seriesCounter{all: all, awaited: including(successors, shard.CountStickySeries)}
-}
-
-// including returns a count that adds the series of some other intakes to those of the intake that it is asked about.
-func including(others []uint32, count countFunc) countFunc {
-	return func(via uint32, since int64) map[string]int {
-		total := map[string]int{}
-		for _, intake := range append([]uint32{via}, others...) {
-			for tenant, n := range count(intake, since) {
-				total[tenant] += n
-			}
-		}
-		return total
-	}
-}
-
-// awaitsRoamingSeries reports whether even series that change intakes are waited for. They are while a second intake is lost, since it
-// may be the other address that their senders know. They also are if the node was wiped lately, since that looks like a change of intake.
-func (s *State) awaitsRoamingSeries(l *loss) bool {
-	for _, other := range s.losses {
-		if other.intake == 0 || other.intake == l.intake || other.at <= l.at-maxRollCall {
-			continue
-		}
-		if other.back == 0 || (l.name != "" && other.name == l.name && other.back > l.at-wipeLooksLikeRoaming) {
-			return true
-		}
-	}
-	return false
-}
-
 // openRollCall opens a roll for each tenant that was writing through the lost intake, or would have been if it were not refused.
-func (l *loss) openRollCall(count seriesCounter, refused func(tenant string) bool) {
+func (s *State) openRollCall(l *loss, shard Shard) {
 	l.rolls = map[string]*roll{}
-	add := func(tenant string, series int, includesIdle bool) {
-		if series > 0 {
-			l.rolls[tenant] = &roll{series: series, missing: series, includesIdle: includesIdle, horizonFrom: never, cleanStopEnd: never}
+	add := func(tenant string, n SeriesCount, includesIdle bool) {
+		if n.All > 0 {
+			l.rolls[tenant] = &roll{series: n.All, missing: n.All, includesIdle: includesIdle, sticky: n.Sticky*10 > n.All, horizonFrom: never, cleanStopEnd: never}
 		}
 	}
-	for tenant, n := range count.all(uint32(l.intake), l.clock-Recent) {
+	for tenant, n := range shard.CountSeries(l.address, l.since) {
 		add(tenant, n, false)
 	}
-	var all map[string]int
+	ever := countLazily(shard, l.address, 0)
 	for tenant := range l.held {
-		if l.rolls[tenant] == nil && refused(tenant) {
-			if all == nil {
-				all = count.all(uint32(l.intake), 0)
-			}
-			add(tenant, all[tenant], true)
+		if l.rolls[tenant] == nil && s.refused(tenant) {
+			add(tenant, ever(tenant), true)
 		}
 	}
 	l.openRolls = len(l.rolls)
@@ -162,57 +94,69 @@ func (l *loss) openRollCall(count seriesCounter, refused func(tenant string) boo
 	l.deadline = l.at + maxRollCall
 }
 
-// callRolls counts the series that are still missing, and closes the rolls that have few enough or have reached the deadline.
-// A count reads every series of the partition, so calls grow rarer as time passes.
-func (l *loss) callRolls(now int64, count seriesCounter) {
-	if l.kind == saidGoodbye && !l.sawLoadBalancer {
-		// Fewer series are awaited than were on the roll if some roam, or have moved since.
-		awaited := count.awaited(uint32(l.intake), l.clock-Recent)
-		for tenant, r := range l.rolls {
-			l.sawLoadBalancer = l.sawLoadBalancer || (!r.includesIdle && awaited[tenant] < r.series)
+// countLazily puts off a count until it is needed, since it reads every series of the partition.
+func countLazily(shard Shard, address uint32, since int64) func(tenant string) SeriesCount {
+	var counts map[string]SeriesCount
+	return func(tenant string) SeriesCount {
+		if counts == nil {
+			counts = shard.CountSeries(address, since)
 		}
+		return counts[tenant]
 	}
-	// A clean stop has no freeze. So until each has had its turn to send, even series that roam are awaited, in case they were turned away.
-	if l.kind == saidGoodbye && l.back == 0 && now < l.at+Recent {
-		count.awaited = count.all
+}
+
+// callRolls counts the series that are still missing, and closes the rolls that have few enough or have reached the deadline.
+// Calls grow rarer as time passes.
+func (s *State) callRolls(l *loss, shard Shard) {
+	recent := shard.CountSeries(l.address, l.since)
+	ever := countLazily(shard, l.address, 0)
+	returned := countLazily(shard, l.address, (l.clock/second+1)*second)
+	awaited := func(n SeriesCount) int { return n.Sticky }
+	if s.awaitsRoamingSeries(l, recent) {
+		awaited = func(n SeriesCount) int { return n.All }
 	}
-	recent := l.missingSince(l.clock-Recent, count)
-	var ever map[string]int
+	for tenant, r := range l.rolls {
+		l.sawLoadBalancer = l.sawLoadBalancer || (!r.includesIdle && recent[tenant].Sticky < r.series)
+	}
 	for tenant, r := range l.rolls {
 		if r.closed {
 			continue
 		}
-		r.missing = recent[tenant]
+		r.missing = awaited(recent[tenant])
 		if r.includesIdle {
-			if ever == nil {
-				ever = l.missingSince(0, count)
-			}
-			r.missing = ever[tenant]
+			r.missing = awaited(ever(tenant))
 		}
 		answered := r.missing*10 <= r.series
 		if l.back != 0 {
 			// Behind a load balancer, series that are still silent have most likely ended.
+			r.missing -= awaited(returned(tenant))
 			answered = r.missing <= 0 || l.sawLoadBalancer
 		}
 		if answered && l.kind == saidGoodbye {
-			r.cleanStopEnd = max(l.retriedBy(l.at), l.at+(now-l.at)*3/2)
+			r.cleanStopEnd = max(l.retriedBy(l.at), l.at+(s.now-l.at)*3/2)
 		}
-		if answered || now >= l.deadline {
-			l.closeRoll(r, now)
+		if answered || s.now >= l.deadline {
+			l.closeRoll(r, s.now)
 		}
 	}
-	l.nextCall = now + min(max((now-l.at)/10, 3*second/2), 10*second)
+	l.nextCall = s.now + min(max((s.now-l.at)/10, 3*second/2), 10*second)
 }
 
-// missingSince counts the awaited series that came through the intake at or after a time, and have not been written since its loss.
-func (l *loss) missingSince(since int64, count seriesCounter) map[string]int {
-	missing := count.awaited(uint32(l.intake), since)
-	if l.back != 0 {
-		for tenant, n := range count.awaited(uint32(l.intake), (l.clock/second+1)*second) {
-			missing[tenant] -= n
-		}
+// awaitsRoamingSeries reports whether even series that change intakes are waited for, given those that have not turned up.
+func (s *State) awaitsRoamingSeries(l *loss, left map[string]SeriesCount) bool {
+	// A clean stop has no freeze, so they are until each has had its turn to send, in case they were turned away.
+	if l.kind == saidGoodbye && l.back == 0 && s.now < l.at+Recent {
+		return true
 	}
-	return missing
+	// A second lost intake may be the only other address that their senders know, unless most have found a third.
+	var series, silent int
+	for tenant, r := range l.rolls {
+		series += r.series
+		silent += left[tenant].All
+	}
+	return 2*silent > series && slices.ContainsFunc(s.losses, func(other *loss) bool {
+		return other.address != 0 && other.address != l.address && other.back == 0 && other.at > l.at-maxRollCall
+	})
 }
 
 // closeRoll stops calling a roll, and starts its last retry horizon unless the intake's return has done so.
@@ -225,76 +169,20 @@ func (l *loss) closeRoll(r *roll, now int64) {
 
 // markReturned notes that the intake is back, so that its senders need one more retry at most.
 // The rolls of a clean stop stay open a little longer, since their series may turn up well within the horizon.
-func (l *loss) markReturned(now int64, count seriesCounter) {
-	if l.hasOpenRolls() {
-		l.callRolls(now, count)
+func (s *State) markReturned(l *loss, shard Shard) {
+	if l.kind == saidGoodbye && l.hasOpenRolls() {
+		s.callRolls(l, shard)
 	}
-	l.back = now
-	l.deadline = now + rollCallAfterReturn
+	l.back = s.now
+	l.deadline = s.now + rollCallAfterReturn
 	for _, r := range l.rolls {
 		switch {
 		case r.closed:
 		case l.kind == saidGoodbye:
-			r.horizonFrom = min(r.horizonFrom, now)
+			r.horizonFrom = min(r.horizonFrom, s.now)
 		default:
-			l.closeRoll(r, now)
+			l.closeRoll(r, s.now)
 		}
-	}
-}
-
-// reopenRolls reopens the rolls of a node's earlier losses when it is lost once more, because senders that know only its address
-// may not have delivered all that they owed then. backAlready says that the node restarted before its loss was noticed.
-func (s *State) reopenRolls(in *Intake, backAlready bool, shard Shard) {
-	var previous int64
-	for _, l := range slices.Backward(s.losses) {
-		if !l.concerns(in) {
-			continue
-		}
-		// A roll that the previous loss did not reopen has been answered.
-		previous = max(previous, l.at)
-		if l.back != 0 && (l.hasOpenRolls() || l.last >= previous) && s.now < l.at+maxReopenedRollCall {
-			// After a quick restart, older requests are awaited only if the loss is recent. Otherwise a crash loop would hold its tenants throughout.
-			awaitOlderRequests := !backAlready || s.now < l.at+reachBack
-			l.reopenRollCall(s.now, s.Clock(), awaitOlderRequests, s.counterFor(l, shard))
-		}
-	}
-}
-
-// reopenRollCall reopens the rolls of which more than a tenth has not turned up. With awaitOlderRequests, series that have turned up
-// only at the same node count as missing too, because a sender's newer request can get through while an older one is backing off.
-func (l *loss) reopenRollCall(now, clock int64, awaitOlderRequests bool, count seriesCounter) {
-	missing := l.missingSince(l.clock-Recent, count)
-	back := l.back
-	atSameNode := count.awaited(uint32(l.intake), l.clock-Recent)
-	for tenant, series := range count.all(uint32(l.intake), l.clock-Recent) {
-		r := l.rolls[tenant]
-		if r == nil && l.kind != saidGoodbye {
-			// A quick restart opened no roll. Its freeze amounts to one that was closed at once.
-			r = &roll{series: series, closed: true, horizonFrom: l.at, cleanStopEnd: never}
-		}
-		if r == nil || r.isPastCleanStop(clock) {
-			continue
-		}
-		awaited := missing[tenant]
-		if awaitOlderRequests && r.horizonFrom >= back {
-			awaited = atSameNode[tenant]
-		}
-		if awaited*10 <= r.series {
-			continue
-		}
-		if r.closed {
-			l.openRolls++
-		}
-		if l.rolls == nil {
-			l.rolls = map[string]*roll{}
-		}
-		l.rolls[tenant] = &roll{series: series, missing: missing[tenant], horizonFrom: never, cleanStopEnd: never, closedFor: max(r.closedFor, clock-r.horizonFrom)}
-		l.back = 0
-		l.nextCall = now + second
-		l.deadline = min(now+maxRollCall, l.at+maxReopenedRollCall)
-	}
-	if l.back == 0 && l.kind == silent {
-		l.kind = restarted // Its freeze is not to grow again.
 	}
 }
 

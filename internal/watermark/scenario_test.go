@@ -118,7 +118,7 @@ func (s *scenario) play(words []string) {
 		s.intakes[id].Goodbye = true
 	case "write", "roam":
 		for i := n[1]; i <= n[2]; i++ {
-			s.series[i] = origin{uint32(id), s.state.Clock(), words[0] == "roam"}
+			s.series[i] = origin{s.state.Address(uint32(id)), s.state.Clock(), words[0] == "roam"}
 		}
 	case "refuse":
 		s.hold(id, Hold{Kind: Refused, Unread: true, Until: s.now + s.terms.Horizon, Reason: "overload"})
@@ -196,27 +196,22 @@ func (s *scenario) apply(entry []byte) {
 	s.log = append(s.log, entry)
 }
 
-func (s *scenario) CountSeries(via uint32, since int64) map[string]int {
-	return s.count(via, since, true)
-}
-
-func (s *scenario) CountStickySeries(via uint32, since int64) map[string]int {
-	return s.count(via, since, false)
-}
-
 func (s *scenario) LastWritten(_ string, id model.SeriesID) (int64, bool) {
 	o, known := s.series[int64(id.Lo)]
 	return o.at, known
 }
 
-func (s *scenario) count(via uint32, since int64, roamers bool) map[string]int {
-	count := map[string]int{}
+func (s *scenario) CountSeries(via uint32, since int64) map[string]SeriesCount {
+	var n SeriesCount
 	for _, o := range s.series {
-		if o.via == via && o.at >= since && (roamers || !o.roams) {
-			count[s.terms.Tenant]++
+		if o.via == via && o.at >= since {
+			n.All++
+			if !o.roams {
+				n.Sticky++
+			}
 		}
 	}
-	return count
+	return map[string]SeriesCount{s.terms.Tenant: n}
 }
 
 func relative(t int64) float64 { return (time.Duration(t-zero) * time.Millisecond).Seconds() }

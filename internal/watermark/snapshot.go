@@ -104,7 +104,7 @@ func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 
 func (l *loss) toProto() *watermarkpb.Loss {
 	return &watermarkpb.Loss{
-		Intake: uint64(l.intake), Name: []byte(l.name), Kind: uint32(l.kind), Total: l.total,
+		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
 		Clock: l.clock, At: l.at, Frozen: l.frozen, Back: l.back, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, Moved: l.sawLoadBalancer,
 		Held: codec.ConvertMap(l.held, func(tenant string, c ceiling) *watermarkpb.Held {
 			return &watermarkpb.Held{Tenant: []byte(tenant), Ceiling: c.toProto()}
@@ -112,7 +112,7 @@ func (l *loss) toProto() *watermarkpb.Loss {
 		Rolls: codec.ConvertMap(l.rolls, func(tenant string, r *roll) *watermarkpb.Roll {
 			return &watermarkpb.Roll{
 				Tenant: []byte(tenant), Series: int64(r.series), Missing: int64(r.missing),
-				Tail: r.horizonFrom, Early: r.cleanStopEnd, Gap: r.closedFor, Stale: r.includesIdle, Done: r.closed,
+				Tail: r.horizonFrom, Early: r.cleanStopEnd, Sticky: r.sticky, Stale: r.includesIdle, Done: r.closed,
 			}
 		}),
 	}
@@ -123,15 +123,15 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 		d.fail("a loss of unknown kind %d", m.Kind)
 	}
 	l := &loss{
-		intake: rpc.NodeID(m.Intake), name: string(m.Name), kind: lossKind(m.Kind), total: m.Total,
+		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total,
 		clock: m.Clock, at: m.At, frozen: m.Frozen, back: m.Back, last: m.Last, held: map[string]ceiling{},
-		rollCall: rollCall{rolls: map[string]*roll{}, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.Moved},
+		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.Moved},
 	}
 	for _, h := range m.Held {
 		l.held[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
 	}
 	for _, r := range m.Rolls {
-		l.rolls[string(r.Tenant)] = &roll{series: int(r.Series), missing: int(r.Missing), horizonFrom: r.Tail, cleanStopEnd: r.Early, closedFor: r.Gap, includesIdle: r.Stale, closed: r.Done}
+		l.rolls[string(r.Tenant)] = &roll{series: int(r.Series), missing: int(r.Missing), horizonFrom: r.Tail, cleanStopEnd: r.Early, sticky: r.Sticky, includesIdle: r.Stale, closed: r.Done}
 	}
 	for _, r := range l.rolls {
 		if !r.closed {

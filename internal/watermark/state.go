@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -26,13 +28,14 @@ const (
 
 // Shard is what a State asks of its partition's series. The answers follow from the log, and times are on the partition's clock.
 type Shard interface {
-	// CountSeries counts, for each tenant, the series that were last written through an intake (the low bits of its ID) at or after a time.
-	CountSeries(via uint32, since int64) map[string]int
-	// CountStickySeries is CountSeries without the series that are in the habit of changing intakes.
-	CountStickySeries(via uint32, since int64) map[string]int
+	// CountSeries counts, for each tenant, the series that were last written through an address at or after a time.
+	CountSeries(address uint32, since int64) map[string]SeriesCount
 	// LastWritten returns the start of the second in which a series was last written, if the partition knows it.
 	LastWritten(tenant string, id model.SeriesID) (at int64, known bool)
 }
+
+// A SeriesCount is a number of series, and how many of them are not in the habit of changing intakes.
+type SeriesCount = struct{ All, Sticky int }
 
 // Intake is what a partition knows of one intake.
 type Intake struct {
@@ -45,6 +48,14 @@ type Intake struct {
 	Away bool
 	// Unready and Leaving say that it tells load balancers to stay away: as yet, and from now on.
 	Unready, Leaving bool
+}
+
+// address stands for the name by which senders know the intake. A node that is wiped gets a new ID, but keeps its address.
+func (in *Intake) address() uint32 {
+	if in.Name == "" {
+		return uint32(in.ID)
+	}
+	return max(uint32(xxh3.HashString(in.Name)), 1)
 }
 
 // State is one partition's watermarks. Apply has one caller at a time; all else
@@ -116,6 +127,18 @@ func (s *State) Intake(id rpc.NodeID) (Intake, bool) {
 	return Intake{}, false
 }
 
+// Address returns what a series is to remember of the intake that wrote it, given the low bits of that intake's ID.
+func (s *State) Address(via uint32) uint32 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for i := range s.intakes {
+		if in := &s.intakes[i]; uint32(in.ID) == via {
+			return in.address()
+		}
+	}
+	return via
+}
+
 func (s *State) find(id rpc.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(s.intakes, id, func(in Intake, id rpc.NodeID) int { return cmp.Compare(in.ID, id) })
 }
@@ -185,7 +208,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	}
 	for _, l := range s.losses {
 		if l.hasOpenRolls() && s.now >= l.nextCall {
-			l.callRolls(s.now, s.counterFor(l, shard))
+			s.callRolls(l, shard)
 		}
 	}
 	s.awaitBacklogs(shard)

@@ -73,7 +73,7 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 }
 
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
-// takes three changes, since a sender with one address sees one whenever that node is wiped.
+// takes three changes, since a sender with one address sees one whenever it is pointed at another node.
 func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 8 }
 
 // A Tally counts one tenant's series that were last written through one intake.

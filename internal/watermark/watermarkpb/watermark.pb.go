@@ -1049,6 +1049,8 @@ type Loss struct {
 	Moved         bool    `protobuf:"varint,12,opt,name=moved,proto3" json:"moved,omitempty"`
 	Held          []*Held `protobuf:"bytes,13,rep,name=held,proto3" json:"held,omitempty"`
 	Rolls         []*Roll `protobuf:"bytes,14,rep,name=rolls,proto3" json:"rolls,omitempty"`
+	Address       uint32  `protobuf:"fixed32,15,opt,name=address,proto3" json:"address,omitempty"`
+	Since         int64   `protobuf:"varint,16,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1181,6 +1183,20 @@ func (x *Loss) GetRolls() []*Roll {
 	return nil
 }
 
+func (x *Loss) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *Loss) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // Held is what a loss inherits from one tenant's troubles.
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1242,7 +1258,7 @@ type Roll struct {
 	// 2^63-1 means "not yet" in these two.
 	Tail          int64 `protobuf:"varint,4,opt,name=tail,proto3" json:"tail,omitempty"`
 	Early         int64 `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
-	Gap           int64 `protobuf:"varint,6,opt,name=gap,proto3" json:"gap,omitempty"`
+	Sticky        bool  `protobuf:"varint,6,opt,name=sticky,proto3" json:"sticky,omitempty"`
 	Stale         bool  `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	Done          bool  `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1314,11 +1330,11 @@ func (x *Roll) GetEarly() int64 {
 	return 0
 }
 
-func (x *Roll) GetGap() int64 {
+func (x *Roll) GetSticky() bool {
 	if x != nil {
-		return x.Gap
+		return x.Sticky
 	}
-	return 0
+	return false
 }
 
 func (x *Roll) GetStale() bool {
@@ -1510,7 +1526,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06reason\x18\x0e \x01(\fR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
-	"\aretried\x18\x11 \x01(\bR\aretried\"\xef\x02\n" +
+	"\aretried\x18\x11 \x01(\bR\aretried\"\x9f\x03\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1526,17 +1542,19 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\bdeadline\x18\v \x01(\x03R\bdeadline\x12\x14\n" +
 	"\x05moved\x18\f \x01(\bR\x05moved\x12,\n" +
 	"\x04held\x18\r \x03(\v2\x18.tidemark.watermark.HeldR\x04held\x12.\n" +
-	"\x05rolls\x18\x0e \x03(\v2\x18.tidemark.watermark.RollR\x05rolls\"U\n" +
+	"\x05rolls\x18\x0e \x03(\v2\x18.tidemark.watermark.RollR\x05rolls\x12\x18\n" +
+	"\aaddress\x18\x0f \x01(\aR\aaddress\x12\x14\n" +
+	"\x05since\x18\x10 \x01(\x03R\x05since\"U\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
-	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\xb6\x01\n" +
+	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\xbc\x01\n" +
 	"\x04Roll\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x03R\x06series\x12\x18\n" +
 	"\amissing\x18\x03 \x01(\x03R\amissing\x12\x12\n" +
 	"\x04tail\x18\x04 \x01(\x03R\x04tail\x12\x14\n" +
-	"\x05early\x18\x05 \x01(\x03R\x05early\x12\x10\n" +
-	"\x03gap\x18\x06 \x01(\x03R\x03gap\x12\x14\n" +
+	"\x05early\x18\x05 \x01(\x03R\x05early\x12\x16\n" +
+	"\x06sticky\x18\x06 \x01(\bR\x06sticky\x12\x14\n" +
 	"\x05stale\x18\a \x01(\bR\x05stale\x12\x12\n" +
 	"\x04done\x18\b \x01(\bR\x04done\"\x92\x01\n" +
 	"\n" +

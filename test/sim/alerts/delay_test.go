@@ -155,7 +155,9 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 				if s.confined && t != large {
 					class = delay.Arrived
 				}
-				delays[class] = append(delays[class], w.pager.paged[page{a.alertOn, spell.start}]-window)
+				took := w.pager.paged[page{a.alertOn, spell.start}] - window
+				w.Tell("%s page %v from %v took %v", class, a.alertOn, window, took)
+				delays[class] = append(delays[class], took)
 			}
 		}
 	}

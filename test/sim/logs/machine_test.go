@@ -161,6 +161,5 @@ func (m *machine) Close() {
 // noSeries is the shard of a partition that has none.
 type noSeries struct{}
 
-func (noSeries) CountSeries(uint32, int64) map[string]int         { return nil }
-func (noSeries) CountStickySeries(uint32, int64) map[string]int   { return nil }
-func (noSeries) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }
+func (noSeries) CountSeries(uint32, int64) map[string]watermark.SeriesCount { return nil }
+func (noSeries) LastWritten(string, model.SeriesID) (int64, bool)           { return 0, false }
