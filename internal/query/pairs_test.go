@@ -110,7 +110,7 @@ func TestAPairIsInDoubtOnlyIfNeitherHalfIsWhole(t *testing.T) {
 			endedAt(610, scraped("n", "one has ended", "a", 400, 600)), scraped("n", "one has ended", "b", 404, 634),
 			endedAt(650, scraped("n", "one has just ended", "a", 400, 640)), scraped("n", "one has just ended", "b", 404, 624),
 			scraped("n", "one is dead", "a", 400, 500), scraped("n", "one is dead", "b", 404, 634))
-		outlook := watermark.Outlook{Tenant: held, Unseen: limit, Limit: limit, Troubles: []watermark.Span{{From: held + 30_000, To: limit}}}
+		outlook := watermark.Outlook{Tenant: held, Unseen: limit, Limit: limit, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 30_000, To: limit}}}}
 		a, err := w.Nodes[0].Instant(w.Context(), "t", "sum(n)", time.UnixMilli(limit), query.Options{Outlook: &outlook})
 		require.NoError(w, err)
 		got := map[string]int64{}

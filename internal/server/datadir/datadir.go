@@ -44,7 +44,7 @@ const (
 //
 // It is the first byte of both the identity and the catalog, under their checksums, so damage to one
 // file neither hides the version nor passes for another.
-const FormatVersion = 17
+const FormatVersion = 18
 
 // ErrDamaged says that one of this package's files has failed its checksum, or is missing.
 var ErrDamaged = errors.New("damaged")
